@@ -48,7 +48,7 @@ func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
 	must(t, err)
 	defer again.Close()
 	next, err := lock()
-	defer next.Close()
+	must(t, next.Close())
 	if !errors.Is(err, unix.EWOULDBLOCK) && unix.Unshare(0) == nil { // a container may refuse that call
 		t.Errorf("locking the folder while a write may land: %v", err)
 	}

@@ -1,4 +1,4 @@
-package store
+package agentstore
 
 import (
 	"errors"
@@ -115,23 +115,6 @@ func (e *exclusions) same(other exclusions) bool {
 	return e.from == other.from && e.to == other.to && slices.Equal(e.pages, other.pages)
 }
 
-// distinct leaves out those that tell nothing, or what an earlier one does.
-func distinct(all []exclusions) (left []exclusions) {
-	for _, e := range all {
-		if !e.empty() && !slices.ContainsFunc(left, e.same) {
-			left = append(left, e)
-		}
-	}
-	return left
-}
-
-func heightOf(all []exclusions) (height uint64) {
-	for i := range all {
-		height = max(height, all[i].to)
-	}
-	return height
-}
-
 func (e *exclusions) ended(t trust.Target) bool {
 	return t.Since() <= e.from && e.gone.has(t.Slot) || t.Since() <= e.to && e.vacant.has(t.Slot)
 }
@@ -160,9 +143,44 @@ func (e *exclusions) denies(k *trust.Credential) error {
 	return nil
 }
 
-// Excluded is whom heads or pages that were verified before a restart, and not stored, shut out. It never changes.
+// Excluded is whom an older release shut out by heads or pages that it verified and did not store. Its methods never change it.
 type Excluded struct {
 	records []exclusions
+}
+
+// Code implements codec.Value, in the format of 0.8.0.
+func (x *Excluded) Code(c *codec.Coder) { codec.List(c, &x.records, 1<<16) }
+
+// DecodeUntagged reads the format of 0.7.0.
+func (x *Excluded) DecodeUntagged(c *codec.Coder) {
+	var found []untagged
+	codec.List(c, &found, 1<<16)
+	for _, one := range found {
+		x.records = append(x.records, exclusions(one))
+	}
+}
+
+// With joins two, and leaves out the records that tell nothing new.
+func (x Excluded) With(more Excluded) (joined Excluded) {
+	for _, e := range slices.Concat(x.records, more.records) {
+		if !e.empty() && !slices.ContainsFunc(joined.records, e.same) {
+			joined.records = append(joined.records, e)
+		}
+	}
+	return joined
+}
+
+// Above leaves out what a head of some height makes needless.
+func (x Excluded) Above(height uint64) Excluded {
+	return Excluded{slices.DeleteFunc(slices.Clone(x.records), func(e exclusions) bool { return e.to <= height })}
+}
+
+// Height returns that of the highest head that it tells of.
+func (x Excluded) Height() (height uint64) {
+	for i := range x.records {
+		height = max(height, x.records[i].to)
+	}
+	return height
 }
 
 // Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.

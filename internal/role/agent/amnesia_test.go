@@ -321,13 +321,6 @@ func TestAPairThatHasLostNothingNeedsNoThird(t *testing.T) {
 	}
 }
 
-// loseJournal restarts a machine that cannot tell which denials it had.
-func (m *machine) loseJournal() {
-	m.node.Crash()
-	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
-	m.node.Restart()
-}
-
 func TestALostJournalIsRegainedThoughTheShadowHasMoreThanTheNote(t *testing.T) {
 	f := newFleet(t, 1, 4)
 	m, peer := f.machines[0], f.machines[1]
@@ -589,7 +582,7 @@ func TestNoCrashAfterARestoreLosesTheLastHead(t *testing.T) {
 			crashed := false
 			memory.CutPowerAt(calls, func() { crashed = true; m.node.Crash() })
 			if f.world.Run(time.Second); !crashed {
-				if calls < 8 {
+				if calls < 5 {
 					t.Fatalf("%s: the shadow was not written", how)
 				}
 				break

@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/role/agent/store"
+	"meshlock/internal/migrate/agentstore"
 )
 
 var errUnproved = fmt.Errorf("%w: %w", ErrNotReady, trust.ErrUnproved)
@@ -22,8 +22,8 @@ type view struct {
 	// floor is the height below which no entry counts, so that an old proof brings nobody back.
 	floor   uint64
 	denials *denial.Set
-	// excluded is whom a higher head shut out before the start.
-	excluded store.Excluded
+	// excluded is whom an older release shut out by a head that it could not store.
+	excluded agentstore.Excluded
 	lockOff  bool
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/migrate/agentstore"
 )
 
 // maxBacklog is the weight of the blocks that may wait for the disk. Beyond it the head is stored as a jump.
@@ -24,7 +25,7 @@ type Chain struct {
 	sight, proved *trust.Sight
 	durable       bool
 	// inherited is whom an older version shut out by heads or pages that it did not store.
-	inherited []exclusions
+	inherited agentstore.Excluded
 	// older is the greatest height in the files of older versions.
 	older  uint64
 	recent window
@@ -57,7 +58,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	c.inherit()
 	j.tmpfsCopy.resume(c)
 	j.checkBeyond(c.verified.Height(), h.reserve.log.last)
-	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.excluded.to)
+	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.files.Excluded.Height())
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
 	c.enlarge = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.grow(h.snapshotSize) }} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
@@ -79,7 +80,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 // inherit takes up what versions before 0.9.0 kept in the journal beyond their stored head.
 func (c *Chain) inherit() {
 	j, v := c.config.Journal, c.config.Verifier
-	c.inherited, c.sight = distinct(append(j.found.excluded, j.legacy.excluded)), j.found.evidence.over(v, c.sight)
+	c.inherited, c.sight = j.found.excluded.With(j.legacy.files.Excluded), j.found.evidence.over(v, c.sight)
 	if j.found.evidence.height() > c.sight.Height() {
 		j.Doubt() // it hung from heads that are lost
 	}
@@ -90,8 +91,8 @@ func (c *Chain) inherit() {
 	}
 }
 
-// Excluded returns whom the machine shut out before it started, beyond what its sight shows.
-func (c *Chain) Excluded() Excluded { return Excluded{c.inherited} }
+// Excluded returns whom an older release shut out, beyond what its sight shows.
+func (c *Chain) Excluded() agentstore.Excluded { return c.inherited }
 
 // TmpfsCopyErr returns why the tmpfs copy is not being kept, or nil.
 func (c *Chain) TmpfsCopyErr() error { return c.config.Journal.tmpfsCopy.Err() }
@@ -285,7 +286,7 @@ func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 // letGo has the journal forget what the stored head makes needless.
 func (c *Chain) letGo() {
 	if c.durable {
-		c.inherited = slices.DeleteFunc(slices.Clone(c.inherited), func(e exclusions) bool { return e.to <= c.stored.Height() })
+		c.inherited = c.inherited.Above(c.stored.Height())
 		c.config.Journal.settle(c.stored.Height())
 	}
 	c.config.Journal.save()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 )
 
 // slack keeps a short run from being begun again often.
@@ -45,9 +46,9 @@ func (j *Journal) wanted() int {
 func (j *Journal) limit(kind entryKind) int {
 	const forLosses = 128
 	if kind == entryDenial {
-		return j.room - 2*headerSize - forLosses
+		return j.room - 2*record.HeaderSize - forLosses
 	}
-	return j.room - 2*headerSize
+	return j.room - 2*record.HeaderSize
 }
 
 // A version is an item as it was when a write began.
@@ -71,9 +72,9 @@ func (j *Journal) prepare() Write {
 	for i, v := range batch {
 		entries[i], added = v.written, added+len(v.written)
 	}
-	kind := kindAdded
-	if !j.log.takes(added+headerSize) || j.log.end-j.log.start > 2*size+slack {
-		kind, entries = kindBase, j.base(batch)
+	kind := record.Added
+	if !j.log.takes(added+record.HeaderSize) || j.log.end-j.log.start > 2*size+slack {
+		kind, entries = record.Base, j.base(batch)
 	}
 	return Write{Done: func(err error) { j.wrote(batch, err) }, Do: func(disk.Disk) error { return unkept(j.log.put(kind, bodyOf(entries...))) }}
 }
@@ -150,8 +151,8 @@ func (j *Journal) prepareRoom() Write {
 	var made bool
 	return Write{Do: func(d disk.Disk) error {
 		err := j.log.create(room, body)
-		if made = err == nil; !made && first && j.legacy.spare != "" {
-			made = j.log.install(j.legacy.spare, d.Overwrite, leastRoom, body) == nil
+		if made = err == nil; !made && first && j.legacy.files.Spare != "" {
+			made = j.log.install(j.legacy.files.Spare, d.Overwrite, leastRoom, body) == nil
 		}
 		if made {
 			_ = j.log.open() // the first write tries again, and reports it

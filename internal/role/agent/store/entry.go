@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate/agentstore"
 )
 
 // An entry is one thing in the journal or the tmpfs copy, and a record's body is a list of them. Its kind
@@ -21,7 +22,7 @@ type entry struct {
 
 	// Only older versions put these in the journal.
 	evidence evidence
-	excluded []exclusions
+	excluded agentstore.Excluded
 	jump     *jump
 
 	// These are a tmpfs copy's own.
@@ -79,18 +80,14 @@ func (e *entry) Code(c *codec.Coder) {
 		}
 		e.evidence = slices.Concat(parts[:]...)
 	case entryExcluded:
-		codec.List(c, &e.excluded, 1<<16)
+		e.excluded.Code(c)
 	case entryUntagged:
-		var found []untagged
-		codec.List(c, &found, 1<<16)
-		for _, one := range found {
-			e.excluded = append(e.excluded, exclusions(one))
-		}
+		e.excluded.DecodeUntagged(c)
 		e.kind = entryExcluded
 	case entryJump:
 		codec.Optional(c, &e.jump)
 	case entryTmpfsCopy:
-		codec.List(c, &e.excluded, 1<<16)
+		e.excluded.Code(c)
 		codec.List(c, &e.revouched, 1<<16)
 	case entryGivenUp:
 		new(trust.Hash).Code(c) // only 0.8.0 wrote it

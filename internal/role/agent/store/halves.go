@@ -6,6 +6,8 @@ import (
 	"math/bits"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
+	"meshlock/internal/migrate/agentstore"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	// fullRoom is the size of each half of it, until more is needed.
 	fullRoom = 128 << 10
 	// leastRoom is what a full disk can make of one reserve of 0.6.0.
-	leastRoom = 2 << 10
+	leastRoom = agentstore.SpareSize / 2
 )
 
 // blank is written to set room aside. A write into room that is only allocated would have to sync the file's layout too.
@@ -49,19 +51,19 @@ type halves struct {
 }
 
 // read returns the newest run, and the number of a record that the file proves was once durable.
-func (h *halves) read(data []byte) (run []record, reached uint64) {
-	for at, r := range recordsIn(data) {
-		h.tried = max(h.tried, r.height)
+func (h *halves) read(data []byte) (run []record.Record, reached uint64) {
+	for at, r := range record.All(data) {
+		h.tried = max(h.tried, r.Height)
 		switch {
-		case r.kind == kindBase && r.whole && r.height > h.last && at&(at-1) == 0:
+		case r.Kind == record.Base && r.Whole && r.Height > h.last && at&(at-1) == 0:
 			run, h.start = nil, at
-		case r.kind != kindAdded:
+		case r.Kind != record.Added:
 			continue
-		case !r.whole || at != h.end || r.height != h.last+1:
-			reached = max(reached, r.height-1) // nothing is added before the last write has worked
+		case !r.Whole || at != h.end || r.Height != h.last+1:
+			reached = max(reached, r.Height-1) // nothing is added before the last write has worked
 			continue
 		}
-		run, h.end, h.last = append(run, r), at+r.size, r.height
+		run, h.end, h.last = append(run, r), at+r.Size, r.Height
 	}
 	if h.room = len(data) / 2; h.room < leastRoom || bits.OnesCount(uint(len(data))) != 1 || h.start%h.room != 0 || h.end > h.start+h.room {
 		h.room = 0 // it was cut short
@@ -118,17 +120,19 @@ func (h *halves) release() {
 }
 
 // takes reports whether a body of some size can be added to the run.
-func (h *halves) takes(size int) bool { return h.sound && h.end+headerSize+size <= h.start+h.room }
+func (h *halves) takes(size int) bool {
+	return h.sound && h.end+record.HeaderSize+size <= h.start+h.room
+}
 
 // put durably writes a record of either kind. A base also wipes the rest of its half.
-func (h *halves) put(kind recordKind, body [][]byte) error {
+func (h *halves) put(kind record.Kind, body [][]byte) error {
 	if err := h.open(); err != nil {
 		return err
 	}
 	h.tried++
-	pieces, size := frame(kind, h.tried, body...)
+	pieces, size := record.Frame(kind, h.tried, body...)
 	start, at := h.start, h.end
-	if kind == kindBase {
+	if kind == record.Base {
 		start = (1 - h.start/h.room) * h.room
 		at, pieces = start, append(pieces, blanks(h.reach[start/h.room]-size)...)
 	}
@@ -153,7 +157,7 @@ func (h *halves) create(room int, body [][]byte) error {
 
 // install fills a file, and renames it to take the place of the present one.
 func (h *halves) install(name string, write func(string, ...[]byte) error, room int, body [][]byte) error {
-	pieces, size := frame(kindBase, h.tried+1, body...)
+	pieces, size := record.Frame(record.Base, h.tried+1, body...)
 	if err := write(name, append(pieces, blanks(2*room-size)...)...); err != nil {
 		return err
 	} else if err := h.disk.Sync(name); err != nil {

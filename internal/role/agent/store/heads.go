@@ -23,6 +23,8 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
+	"meshlock/internal/migrate/agentstore"
 )
 
 const (
@@ -77,26 +79,31 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	if err != nil && !missing {
 		return nil, nil, err
 	}
-	found := scanRecords(data)
-	damage := h.load(v, pool, found.records)
+	found := record.Scan(data)
+	damage := h.load(v, pool, found.Records)
 	if h.reserve, err = openReserve(d, v, genesis.Network, pool); err != nil {
 		return nil, nil, err
 	}
 	h.front = h.reserve.kept.evidence.over(v, &h.State().Sight)
-	if err := h.loadFront(v); err != nil {
+	front, err := agentstore.ReadFront(d)
+	if err != nil {
 		return nil, nil, err
 	}
-	if damage == nil && (h.state.Height() < found.reached || h.State().Height() < h.noted && h.legacyHeight < h.noted) {
+	if front != nil {
+		h.front = evidence(front).over(v, h.front)
+		h.legacyHeight = h.front.Height()
+	}
+	if damage == nil && (h.state.Height() < found.Reached || h.State().Height() < h.noted && h.legacyHeight < h.noted) {
 		damage = errors.New("a record is unreadable")
 	}
 	if damage == nil && !missing {
-		h.unsynced = found.confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
+		h.unsynced = found.Confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
 	}
-	sound := !h.unsynced && found.size == len(data)
+	sound := !h.unsynced && found.Size == len(data)
 	if h.inReserve() {
 		h.unsynced, h.loaded = h.noted != h.State().Height() && h.reserve.confirm() != nil, window{}
 	}
-	reached := max(found.reached, h.noted)
+	reached := max(found.Reached, h.noted)
 	switch {
 	case missing:
 		return h, &Loss{errors.New("the file of heads is missing"), reached, h.noted == 0}, nil
@@ -107,20 +114,20 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	return h, nil, nil
 }
 
-func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) error {
-	if len(records) == 0 || records[0].kind != kindSnapshot {
+func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record.Record) error {
+	if len(records) == 0 || records[0].Kind != record.Snapshot {
 		return errors.New("its snapshot is unreadable")
 	}
-	state, err := trust.Restore(v, h.state.Network, records[0].body, pool)
+	state, err := trust.Restore(v, h.state.Network, records[0].Body, pool)
 	if err != nil {
 		return err
 	}
-	h.state, h.snapshotSize = state, len(records[0].body)
+	h.state, h.snapshotSize = state, len(records[0].Body)
 	var blocks []trust.SealedBlock
 	for _, r := range records[1:] {
-		body := slices.Clone(r.body) // so that the rest of the file can be collected
-		h.tailSize += headerSize + len(body)
-		if r.kind == kindJump {
+		body := slices.Clone(r.Body) // so that the rest of the file can be collected
+		h.tailSize += record.HeaderSize + len(body)
+		if r.Kind == record.Jump {
 			if err := h.replay(v, blocks); err != nil {
 				return err
 			}
@@ -209,17 +216,17 @@ func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
 	if h.unsound {
 		return h.rewrite(next)
 	}
-	return h.add(kindBlocks, next, blockList(new(trust.SealedBlocks(applied))))
+	return h.add(record.Blocks, next, blockList(new(trust.SealedBlocks(applied))))
 }
 
 // encodings recycles the memory in which records are encoded.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
-func (h *Heads) add(kind recordKind, next *trust.State, body codec.Value) error {
+func (h *Heads) add(kind record.Kind, next *trust.State, body codec.Value) error {
 	encoding := encodings.Get().(*[]byte)
 	defer encodings.Put(encoding)
 	*encoding = codec.Append((*encoding)[:0], body)
-	pieces, size := frame(kind, next.Height(), *encoding)
+	pieces, size := record.Frame(kind, next.Height(), *encoding)
 	err := h.disk.Append(HeadsFile, pieces...)
 	if err == nil {
 		err = h.disk.Sync(HeadsFile)
@@ -259,6 +266,6 @@ func WriteHead(d disk.Disk, state *trust.State) error {
 }
 
 func writeSnapshot(d disk.Disk, state *trust.State) (size int, err error) {
-	pieces, size := frame(kindSnapshot, state.Height(), state.SnapshotPieces()...)
+	pieces, size := record.Frame(record.Snapshot, state.Height(), state.SnapshotPieces()...)
 	return size, disk.Replace(d, HeadsFile, pieces...)
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 )
 
 // HeightFile names a height that the file of heads or the reserve has held durably. That tells
@@ -20,7 +21,7 @@ func (h *Heads) NoteHeight() error {
 	if h.unsynced || h.unsound && !h.inReserve() || height <= h.noted {
 		return nil
 	}
-	pieces, _ := frame(kindHeight, height, h.state.Network[:])
+	pieces, _ := record.Frame(record.Height, height, h.state.Network[:])
 	if err := h.disk.Overwrite(HeightFile, pieces...); err != nil {
 		return fmt.Errorf("noting head %d: %w", height, err)
 	}
@@ -35,8 +36,8 @@ func syncHeight(d disk.Disk) error { return errors.Join(d.Sync(HeightFile), d.Sy
 // must stall nobody. So it does for another network's.
 func notedHeight(d disk.Disk, network trust.Hash) uint64 {
 	data, err := d.Read(HeightFile)
-	if r := unframe(data); err == nil && r.kind == kindHeight && bytes.Equal(r.body, network[:]) {
-		return r.height
+	if r := record.Unframe(data); err == nil && r.Kind == record.Height && bytes.Equal(r.Body, network[:]) {
+		return r.Height
 	}
 	return 0
 }

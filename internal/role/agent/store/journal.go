@@ -90,7 +90,7 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 
 	owed := j.found.owed
 	if damage == nil && j.log.last == 0 {
-		damage = j.legacy.damage
+		damage = j.legacy.files.Damage
 	}
 	owed.Unknown = owed.Unknown || j.found.overflowing || damage != nil
 	if damage != nil {
@@ -103,9 +103,9 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 	} else {
 		owed.Unknown = owed.Unknown || last.Unknown
 	}
-	j.inherit(j.legacy.denials)
-	j.denials = append(j.denials, j.legacy.denials...)
-	j.noted.denials, j.legacy.denials = nil, nil
+	j.inherit(j.legacy.files.Denials)
+	j.denials = append(j.denials, j.legacy.files.Denials...)
+	j.noted.denials, j.legacy.files.Denials = nil, nil
 	j.markOverflow()
 	j.Owe(owed)
 	if j.last > j.noted.record {
@@ -118,7 +118,7 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 func (j *Journal) load(data []byte, exists, expected bool) (entries []entry, damage error) {
 	run, reached := j.log.read(data)
 	for _, r := range run {
-		more, err := entriesOf(r.body)
+		more, err := entriesOf(r.Body)
 		if err != nil {
 			reached, j.log.sound = forever, false
 			break
@@ -168,7 +168,7 @@ func (j *Journal) take(e *entry, kept bool) {
 		j.setEnd(it, e.evidence.height())
 	case entryExcluded:
 		j.found.excluded = e.excluded
-		j.setEnd(it, heightOf(e.excluded))
+		j.setEnd(it, e.excluded.Height())
 	}
 }
 
@@ -201,7 +201,7 @@ func (j *Journal) HasDenials() bool {
 	return !slices.ContainsFunc(j.due, func(it *item) bool { return it.is(entryDenial) && !j.durable(it) })
 }
 
-func (j *Journal) durable(it *item) bool { return !it.due || it.legacy && j.legacy.durable }
+func (j *Journal) durable(it *item) bool { return !it.due || it.legacy && j.legacy.files.Durable }
 
 // Saved reports whether the file is there, with all that it is to hold.
 func (j *Journal) Saved() bool { return len(j.due) == 0 }

@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk/record"
 )
 
 // A jump that changes more than one slot in jumpShare is stored as a new snapshot.
@@ -25,7 +26,7 @@ func (j *jump) Code(c *codec.Coder) {
 // Jump makes a head that was fetched without its blocks the durable one.
 func (h *Heads) Jump(next *trust.State) error {
 	if j := h.jumpTo(next); j != nil {
-		return h.add(kindJump, next, j)
+		return h.add(record.Jump, next, j)
 	}
 	return h.rewrite(next)
 }

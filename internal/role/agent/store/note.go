@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 )
 
 const (
@@ -29,15 +30,15 @@ type note struct {
 // readNote passes over one that is missing, unreadable, torn or of another network, which must stall nobody.
 func readNote(d disk.Disk, network trust.Hash) note {
 	data, _ := d.Read(NoteFile)
-	r := unframe(data)
-	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) >= 2 && entries[0].network == network {
-		return note{record: r.height, denials: entries[2:]}
+	r := record.Unframe(data)
+	if entries, _ := entriesOf(r.Body); r.Kind == record.Base && len(entries) >= 2 && entries[0].network == network {
+		return note{record: r.Height, denials: entries[2:]}
 	}
 	return note{}
 }
 
-func writeNote(d disk.Disk, record uint64, body [][]byte) error {
-	pieces, size := frame(kindBase, record, body...)
+func writeNote(d disk.Disk, number uint64, body [][]byte) error {
+	pieces, size := record.Frame(record.Base, number, body...)
 	return d.Overwrite(NoteFile, append(pieces, blanks(noteSize-size)...)...)
 }
 
@@ -47,7 +48,7 @@ func (j *Journal) prepareNote() Write {
 		return nothing
 	}
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: j.owed})}
-	left := noteSize - 2*headerSize - sizeOf(entries)
+	left := noteSize - 2*record.HeaderSize - sizeOf(entries)
 	for _, it := range slices.Backward(j.items) {
 		if it.until == forever && it.is(entryDenial) && len(it.data) <= left {
 			entries, left = append(entries, it.data), left-len(it.data)

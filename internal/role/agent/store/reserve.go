@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 )
 
 // ReserveFile is the name of the reserve.
@@ -95,8 +96,8 @@ func openReserve(d disk.Disk, v *trust.Verifier, network trust.Hash, pool *roste
 		return nil, err
 	}
 	run, _ := r.log.read(data)
-	for _, record := range run {
-		if r.replay(v, network, pool, record.body) != nil {
+	for _, stored := range run {
+		if r.replay(v, network, pool, stored.Body) != nil {
 			r.log.sound = false
 			break
 		}
@@ -106,20 +107,20 @@ func openReserve(d disk.Disk, v *trust.Verifier, network trust.Hash, pool *roste
 }
 
 func (r *reserve) replay(v *trust.Verifier, network trust.Hash, pool *roster.Pool, body []byte) error {
-	var record reserveRecord
-	snapshot, err := record.decode(body)
+	var next reserveRecord
+	snapshot, err := next.decode(body)
 	head := r.kept.head
 	switch {
 	case err != nil:
 	case len(snapshot) > 0:
 		head, err = trust.Restore(v, network, snapshot, pool)
-	case record.jump != nil && head == nil:
+	case next.jump != nil && head == nil:
 		err = ErrDamaged
-	case record.jump != nil:
-		head, err = record.jump.from(v, head)
+	case next.jump != nil:
+		head, err = next.jump.from(v, head)
 	}
 	if err == nil {
-		r.kept = reserved{head, record.revouched, record.evidence}
+		r.kept = reserved{head, next.revouched, next.evidence}
 	}
 	return err
 }
@@ -138,9 +139,9 @@ func (r *reserve) put(next reserved) error {
 	defer r.log.release()
 	var err error
 	if added := r.additionFor(next); added != nil {
-		err = r.log.put(kindAdded, added)
-	} else if base := next.base(); sizeOf(base)+headerSize <= r.log.room {
-		err = r.log.put(kindBase, base)
+		err = r.log.put(record.Added, added)
+	} else if base := next.base(); sizeOf(base)+record.HeaderSize <= r.log.room {
+		err = r.log.put(record.Base, base)
 	} else {
 		err = r.log.create(roomFor(sizeOf(base)), base)
 	}
@@ -155,25 +156,25 @@ func (r *reserve) additionFor(next reserved) [][]byte {
 	if next.head == nil || r.kept.head == nil {
 		return nil
 	}
-	record := reserveRecord{revouched: next.revouched, evidence: next.evidence}
+	added := reserveRecord{revouched: next.revouched, evidence: next.evidence}
 	if next.head != r.kept.head {
-		record.jump = shortJump(r.kept.head, next.head)
-		if record.jump == nil {
+		added.jump = shortJump(r.kept.head, next.head)
+		if added.jump == nil {
 			return nil
 		}
 	}
-	if body := record.body(); r.log.takes(sizeOf(body)) {
+	if body := added.body(); r.log.takes(sizeOf(body)) {
 		return body
 	}
 	return nil
 }
 
 func (c reserved) base() [][]byte {
-	record := reserveRecord{revouched: c.revouched, evidence: c.evidence}
+	base := reserveRecord{revouched: c.revouched, evidence: c.evidence}
 	if c.head == nil {
-		return record.body()
+		return base.body()
 	}
-	return record.body(c.head.SnapshotPieces()...)
+	return base.body(c.head.SnapshotPieces()...)
 }
 
 // grow replaces the file by a larger one with the same contents, unless it has room for a snapshot of some size.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/role/agent/store"
@@ -63,6 +64,25 @@ func TestExclusionsThat070StoredStillHold(t *testing.T) {
 		f.wantDenied(f.disk, 1)
 		if c := f.start(f.disk); c.damage != nil || !c.deny(f.denial(len(trusttest.Must(f.disk.Read(store.NoteFile))))) {
 			t.Fatalf("%v, %v", c.damage, c.writer.Err())
+		}
+	}
+}
+
+func TestWhat080JournalledBeyondItsHeadStillHolds(t *testing.T) {
+	f := newFullDisk(t, 3)
+	from := byte(f.stored.Height())
+	f.commit(f.net.Rotate(f.machines[2]))
+	f.credentials = append(f.credentials, f.net.Credential(f.machines[2]))
+	page := trust.Evidence{Checkpoints: f.net.State.Proof()[1:], Proof: f.net.State.Known.Prove(roster.Wants([]uint32{2}))}
+	body := slices.Concat([]byte{3, 1}, codec.Encode(&f.net.ID),
+		[]byte{4, 0, 1}, codec.Encode(&page), []byte{0}, // evidence, in the second of its three lists
+		[]byte{6, 1, from, from + 2, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0}) // exclusions: two heights, and slot 1 vacant
+	f.must(f.disk.Overwrite(store.JournalFile, recordAt(9, 100, body)))
+	f.must(f.disk.Sync(store.JournalFile))
+	for range 2 {
+		f.wantDenied(f.disk, 1, 2)
+		if c := f.start(f.disk); c.damage != nil || c.journal.Owed() != (store.Owed{}) {
+			t.Fatalf("%v; it owes %+v", c.damage, c.journal.Owed())
 		}
 	}
 }

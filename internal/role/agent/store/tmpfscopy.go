@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 	"meshlock/internal/protocol/node"
 )
 
@@ -46,8 +47,8 @@ func OpenTmpfsCopy(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Ver
 	w := NewWriter(env, place, func() {})
 	w.quiet, w.usual.beside, s.file = true, env.Apart, w.Add(s.prepare)
 	data, _ := place.Read(tmpfsCopyFile)
-	r := unframe(data)
-	if entries, _ := entriesOf(r.body); loss == nil && r.kind == kindBase && len(entries) > 0 && entries[0].network == owner {
+	r := record.Unframe(data)
+	if entries, _ := entriesOf(r.Body); loss == nil && r.Kind == record.Base && len(entries) > 0 && entries[0].network == owner {
 		s.found = entries[1:]
 	}
 	return s
@@ -72,7 +73,7 @@ func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 		case entryDenial:
 			j.take(e, false)
 		case entryExcluded:
-			s.last.excluded = append(s.last.excluded, e.excluded...)
+			s.last.excluded = s.last.excluded.With(e.excluded)
 		case entryOwed:
 			owed = Owed{owed.Unknown || e.owed.Unknown, e.owed.Height}
 		case entryOverflowing: // as versions before 0.9.0 said that they could not tell what was lost
@@ -82,7 +83,7 @@ func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 		case entryEvidence:
 			s.last.evidence = e.evidence
 		case entryTmpfsCopy:
-			s.last.excluded, s.last.revouched = append(s.last.excluded, e.excluded...), e.revouched
+			s.last.excluded, s.last.revouched = s.last.excluded.With(e.excluded), e.revouched
 		}
 	}
 	s.found = nil
@@ -98,7 +99,7 @@ func (s *TmpfsCopy) resume(c *Chain) {
 	if last := s.heads.state; last.Height() > c.verified.Height() {
 		c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
 	}
-	c.sight, c.inherited = s.last.evidence.over(c.config.Verifier, c.sight), distinct(append(s.last.excluded, c.inherited...))
+	c.sight, c.inherited = s.last.evidence.over(c.config.Verifier, c.sight), s.last.excluded.With(c.inherited)
 	s.last = entry{}
 }
 
@@ -153,7 +154,7 @@ func (s *TmpfsCopy) prepare() Write {
 		err := s.heads.bringTo(verified, nil)
 		if err == nil {
 			entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: sight.EvidenceBeyond(&verified.Sight)}))
-			pieces, _ := frame(kindBase, 0, bodyOf(entries...)...)
+			pieces, _ := record.Frame(record.Base, 0, bodyOf(entries...)...)
 			err = disk.Replace(d, tmpfsCopyFile, pieces...)
 		}
 		if err != nil {

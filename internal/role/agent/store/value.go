@@ -1,15 +1,15 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/record"
 )
 
 // ErrDamaged reports a small file that fails its checksum or cannot be decoded.
-var ErrDamaged = errors.New("damaged")
+var ErrDamaged = record.ErrDamaged
 
 // Save durably replaces a small file by one value.
 func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
@@ -21,7 +21,7 @@ func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
 
 // Replacement encodes a value now, and returns the SaveMarked of that for later.
 func Replacement(name string, v codec.Value, mark uint64) func(disk.Disk) error {
-	pieces, _ := frame(kindValue, mark, codec.Encode(v))
+	pieces, _ := record.Frame(record.Value, mark, codec.Encode(v))
 	return func(d disk.Disk) error { return disk.Replace(d, name, pieces...) }
 }
 
@@ -34,17 +34,8 @@ func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := decodeValue(data, v, mark); err != nil {
+	if err := record.DecodeValue(data, v, mark); err != nil {
 		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
 	}
 	return nil
-}
-
-func decodeValue(data []byte, v codec.Value, mark *uint64) error {
-	r := unframe(data)
-	if !r.whole || r.size != len(data) || r.kind != kindValue {
-		return errors.New("its checksum does not match")
-	}
-	*mark = r.height
-	return codec.Decode(r.body, v)
 }
