@@ -40,7 +40,7 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 			if version != "0.8.0" { // earlier stores do not show that they are no copies
 				s.endWait()
 			}
-			s.expectServersToGoOn(p)
+			s.expectServersToGoOn(p, version)
 		})
 	}
 }
@@ -68,7 +68,7 @@ func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
 			}
 			s.expectMachinesToTalkAlone(p)
 			s.startServers()
-			s.expectServersToGoOn(p)
+			s.expectServersToGoOn(p, version)
 		})
 	}
 }
@@ -193,18 +193,33 @@ func (s *site) expectMachinesToTalkAlone(p *past) {
 	s.must(s.refuses(p.kept, p.statuses[p.blocked].Agent.Machine.MeshIP))
 }
 
+// revokeAgain is for a revocation of 0.5.0 or 0.6.0, which the log cannot take. It outlasts the switch, with an alarm.
+func (s *site) revokeAgain(p *past) {
+	s.t.Helper()
+	address := p.statuses[p.blocked].Agent.Machine.MeshIP
+	s.awaitSwitch(s.Signers[0], p.kept)
+	s.must(s.refuses(p.kept, address))
+	if alarms := s.status(s.Signers[0]).Alarms; !strings.Contains(fmt.Sprint(alarms), address.String()) {
+		s.t.Errorf("no alarm names %v: %q", address, alarms)
+	}
+	s.run(s.Signers[0], "revoke", "--yes", "blocked")
+}
+
 func (s *site) startServers() {
 	s.must(localnet.Each(slices.Concat(s.Replicas, s.Signers[:4]), func(node *localnet.Node) error { return node.Start() }))
 }
 
 // expectServersToGoOn uses the token, the proposal and the revocation that the old signer kept.
-func (s *site) expectServersToGoOn(p *past) {
+func (s *site) expectServersToGoOn(p *past, version string) {
 	servers := slices.Concat(s.Replicas, s.Signers[:4])
 	s.must(localnet.Each(servers, func(node *localnet.Node) error { return node.AwaitReady(s.ctx) }))
 	newcomer := s.NewNode(home.Agent, "newcomer")
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
 	s.approve(s.Signers[2], p.proposal)
+	if version < "0.7.0" {
+		s.revokeAgain(p)
+	}
 	s.must(p.kept.Await(s.ctx, "past the proposal, with no denial open", func(status control.Status) bool { return p.enacted(status) && status.Denials == 0 }))
 	if shown := harness.Must(localnet.Ask[control.Machine](s.ctx, s.Signers[3], "show", "blocked"))(s.t); shown.State != control.StateRevoked {
 		s.t.Errorf("the blocked machine is %s", shown.State)
