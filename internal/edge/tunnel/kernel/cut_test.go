@@ -102,3 +102,15 @@ func TestConnectionsThatAreOverOrUnansweredPushOutNoIdleOne(t *testing.T) {
 		t.Errorf("%d connections count as open, in %d records", h.flows.opened.Len(), h.flows.records)
 	}
 }
+
+func TestAnUnansweredAttemptOnTheSamePortsLeavesAnEndedConnectionEnded(t *testing.T) {
+	h, f := afterCut()
+	const number = 1 << 30
+	passes := func(flags header.TCPFlags, number uint32) bool {
+		passed, _ := h.sift([][]byte{segment(f.own(), f.peer, flags, number, 2)})
+		return len(passed) == 1
+	}
+	if !passes(header.TCPFlagSyn, number) || passes(header.TCPFlagAck, 1) || !passes(header.TCPFlagAck, number+1) || !passes(header.TCPFlagAck, number+1<<20) {
+		t.Error("the older connection passes, or the newer does not")
+	}
+}

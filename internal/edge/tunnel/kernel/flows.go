@@ -30,6 +30,8 @@ const (
 	wasOpen
 	// ended marks an open flow whose machine has gone.
 	ended
+	// retried marks an ended flow whose ports a new connection has asked for. The mark of the old one stands until the new one sends again.
+	retried
 )
 
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
@@ -186,16 +188,22 @@ func (t *flowTable) add(e *entry) *entry {
 }
 
 func (t *flowTable) begin(f flow, from origin, syn header.TCP) {
+	s := known
 	if place := t.places[f]; place != nil {
+		if old := place.Value.(*entry).stage; old&ended != 0 {
+			s = old | retried
+		}
 		t.forget(place)
 	}
-	t.add(&entry{flow: f, stage: known, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
+	t.add(&entry{flow: f, stage: s, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
 }
+
+// A connection's numbers move by up to firstFlight before it is answered, and by up to anyFlight between two segments.
+const firstFlight, anyFlight = 1 << 16, 1 << 25
 
 // find returns the entry of a segment's connection, or nil. Its numbers are as this end would send them. An older connection may have
 // the same ports as one that is over or was never answered, so for those the numbers must fit too.
 func (t *flowTable) find(f flow, at position) *entry {
-	const firstFlight, anyFlight = 1 << 16, 1 << 25
 	near := func(a, b uint32) bool { return a-b+anyFlight < 2*anyFlight }
 	switch e := t.entry(f); {
 	case e == nil || e.stage&open != 0:

@@ -81,6 +81,9 @@ func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refu
 	}
 	switch e := h.flows.find(f, positionOf(tcp)); {
 	case e == nil:
+	case e.stage&retried != 0 && tcp.SequenceNumber()-e.last.Number < firstFlight:
+		e.last = positionOf(tcp)
+		h.flows.follow(h.flows.put(f, known), flags, sentFIN)
 	case e.stage&ended != 0 && !flags.Contains(header.TCPFlagRst):
 		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	default:
