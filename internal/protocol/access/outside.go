@@ -138,11 +138,7 @@ func (l *link) tellFront(m *wire.AskFront) {
 			slots = []uint32{own[0].Slot}
 		}
 	}
-	l.sendPages(m.After, slots)
-}
-
-func (l *link) sendPages(after uint64, slots []uint32) {
-	node.Send(l.Link, feed.FrontOf(l.guard.cfg.Head(), &wire.AskFront{After: after, Wants: roster.Wants(slots)}))
+	node.Send(l.Link, feed.FrontOf(head, &wire.AskFront{After: m.After, Wants: roster.Wants(slots)}))
 }
 
 // provedSlot returns the other end's slot, if a checkpoint that is still held has it there, and otherwise nil.
@@ -158,10 +154,23 @@ func (l *link) provedSlot(head *trust.Sight) []uint32 {
 
 // HandOver sends a machine that knows the epochs up to a height the page by which it is judged here.
 // It may have missed its own rotation, or its end.
+//
+// One that is only a little behind almost always has the page's bindings, which are half of its bytes. So a node that
+// has a whole head leaves them out. If they have changed after all, the machine takes that head from it instead.
 func HandOver(guarded node.Link, after uint64) {
-	if l, ok := guarded.(*link); ok {
-		if slots := l.provedSlot(l.guard.cfg.Head()); slots != nil {
-			l.sendPages(after, slots)
-		}
+	const littleBehind = 256
+	l, ok := guarded.(*link)
+	if !ok {
+		return
 	}
+	head := l.guard.cfg.Head()
+	slots := l.provedSlot(head)
+	if slots == nil {
+		return
+	}
+	wants := roster.Wants(slots)
+	if after > 0 && after+littleBehind >= head.Height() && head.Known.Whole() {
+		wants[0].Bindings = roster.Wants(slots, head.Known)[0].Bindings
+	}
+	node.Send(l.Link, feed.FrontOf(head, &wire.AskFront{After: after, Wants: wants}))
 }
