@@ -94,7 +94,7 @@ func (pl *puller) reliefLeft() (left time.Duration, known bool) {
 // Or, beside a download of which this machine has only word, it would need longer than that has had so far. On an idle line that is soon untrue.
 func (pl *puller) futileUntil(left time.Duration) time.Duration {
 	switch r, now := &pl.relief, pl.env.Uptime(); {
-	case r.skips && left < reliefLimit:
+	case r.skips: // a jump is a fraction of the bytes that it competes with, so it ends first even on a shared line
 	case r.others == 0:
 		return pl.busySince + min(left, now-pl.busySince+reliefLimit)
 	case r.own < reliefGain*r.others:

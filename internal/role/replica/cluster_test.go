@@ -61,6 +61,8 @@ type request struct {
 func (r *request) answered() bool { return r.done != 0 }
 
 type shape struct {
+	// unbound starts from a network that has just switched to version 3 of the rules.
+	unbound            bool
 	seed               uint64
 	replicas, machines int
 	signers            int // 4 if zero
@@ -77,8 +79,15 @@ func newNetwork(s shape) (*trusttest.Network, []*trusttest.Machine) {
 		for i := range s.replicas {
 			a.Coordinators = append(a.Coordinators, coordinator(i))
 		}
+		if s.unbound {
+			trusttest.FirstRules(a)
+		}
 	})
-	return network, network.Enrol(0, "depot", s.machines)
+	machines := network.Enrol(0, "depot", s.machines)
+	if s.unbound {
+		network.Commit(network.Switch())
+	}
+	return network, machines
 }
 
 // seed writes a network's log into a store.
