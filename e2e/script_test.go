@@ -166,11 +166,11 @@ func (s *session) crash(ts *testscript.TestScript, names []string) {
 }
 
 func (s *session) pause(ts *testscript.TestScript, args []string) {
-	s.find(ts, args[0]).Signal(syscall.SIGSTOP)
+	ts.Check(s.find(ts, args[0]).Signal(syscall.SIGSTOP))
 }
 
 func (s *session) resume(ts *testscript.TestScript, args []string) {
-	s.find(ts, args[0]).Signal(syscall.SIGCONT)
+	ts.Check(s.find(ts, args[0]).Signal(syscall.SIGCONT))
 }
 
 func (s *session) loseHeads(ts *testscript.TestScript, names []string) {

@@ -46,7 +46,9 @@ func (l *Ledger) completeVacated(w *writer, height uint64) error {
 }
 
 // MayHaveRevokedName is false only if no machine that had a name was ever revoked.
-func (l *Ledger) MayHaveRevokedName(name roster.NameHash) bool { return l.mayBeVacated(vacatedName(name)) }
+func (l *Ledger) MayHaveRevokedName(name roster.NameHash) bool {
+	return l.mayBeVacated(vacatedName(name))
+}
 
 // MayHaveRevokedHost is false only if no machine that had a mesh address was ever revoked.
 func (l *Ledger) MayHaveRevokedHost(host roster.Host) bool { return l.mayBeVacated(vacatedHost(host)) }

@@ -179,3 +179,24 @@ func TestADiscardOutlastsARecovery(t *testing.T) {
 	c.world.Run(5 * time.Second)
 	c.wantCounted(false, "a recovery", file)
 }
+
+// Votes wait for the disk too, so the approvals with which a stolen signer keeps replacing its own must share their writes.
+func TestAFloodOfNewApprovalsCostsFewSyncs(t *testing.T) {
+	c := newCluster(t, 4)
+	s, thief, syncs := c.signers[0], c.net.Signers[3].Signing, 0
+	p := trusttest.Must(s.Draft(Draft{Edit: proposal.Edit{Budget: new(uint32(7))}}))
+	s.db.SetFault(func(op kvtest.Op) error {
+		if op == kvtest.OpSync {
+			syncs++
+		}
+		return nil
+	})
+	for generation := range uint32(400) {
+		p.Approvals = []proposal.Approval{{Signer: 3, Signatures: []trust.Signature{thief.Approve(p.Statements()[0], generation)}}}
+		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
+	}
+	c.world.Run(2 * time.Second)
+	if listed := s.Proposals(); syncs > 5 || len(listed) != 1 || len(listed[0].Proposal.Approvals) != 1 {
+		t.Errorf("%d syncs, and it holds %+v", syncs, listed)
+	}
+}
