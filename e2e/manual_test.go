@@ -230,7 +230,7 @@ func TestRunbooks(t *testing.T) {
 			},
 			after: func(r *reader) {
 				r.requireWorking()
-				r.shell(r.host("carol"), "meshlock log | grep 'blocks 1 to 10 are lost'")
+				r.shell(r.host("carol"), "meshlock log | grep 'blocks 1 to 13 are lost'")
 				if status := r.status("carol"); status.Machines != 2 || len(status.Alarms) > 0 {
 					r.t.Errorf("carol has %d machines, and alarms %v", status.Machines, status.Alarms)
 				}

@@ -151,8 +151,8 @@ func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 		Height  uint64
 	}](n.ctx, n.signer, "export", file))(t)
 	hash := exported.Network
-	if exported.Height < 3 || exported.Height > 4 { // the mark that keeps the tokens may have a block of its own
-		t.Fatalf("two joins and a revocation gave height %d", exported.Height)
+	if exported.Height != 5 {
+		t.Fatalf("two tokens, two joins and a revocation gave height %d", exported.Height)
 	}
 	if _, err := n.signer.Run(n.ctx, "", "export", file); exitCode(err) != 2 {
 		t.Errorf("a second export to the same file: %v", err)
@@ -164,9 +164,9 @@ func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 		says string
 	}{
 		{nil, 0, "4 signers and 1 machine were trusted"},
-		{[]string{"--at", "2", "--machine", "LAPTOP"}, 0, "signed by signer1"},
+		{[]string{"--at", "4", "--machine", "LAPTOP"}, 0, "signed by signer1"},
 		{[]string{"--at", "2001-01-01T00:00:00Z"}, 0, "0 machines were trusted"},
-		{[]string{"--machine", "laptop"}, 4, "no machine"},
+		{[]string{"--machine", "laptop"}, 4, "signer1 revoked it at height 5"},
 		{[]string{"--at", "99"}, 4, fmt.Sprint("ends at height ", exported.Height)},
 		{[]string{"--at", "yesterday"}, 2, "neither a height nor a time"},
 		{[]string{"--network", strings.Repeat("0", 64)}, 3, "another network"},
