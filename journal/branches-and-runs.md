@@ -56,7 +56,10 @@ and `TestRivalSealsRaiseAnAlarmWithEvidence` failed. After such a failure it now
 # The wait after a power cut ends after 20 s
 
 Signers that start together waited without a limit for machines in most depots, so a power cut at night stopped sealing until someone ran `recover`. A fork was the end of a network then.
-Now it heals, so the wait ends after 20 s. Restored signers keep the full wait, and so does a network that has not switched to version 3.
+Now it heals, so the wait for those depots ends after 20 s. Restored signers keep the full wait, and so does a network that has not switched to version 3.
+
+A hard limit of 20 s came first, so that a depot on a thin line could not hold the signers for a minute either. It ended a sweep of 400 machines before the one running holder of a later head had been dialled,
+and `TestSignersThatStartTogetherFindTheOneRunningMachineWithALaterHead` failed. A fork that asking would prevent is worse than a minute's wait, so the limit now gives up only the silent depots.
 
 The cost: servers that come back from an image, while the holders of the later head cannot be reached for 20 s, now fork the log where they used to wait. That loses the branch's admissions and token withdrawals.
 

@@ -158,7 +158,7 @@ var mustOccurInWide = []string{
 
 func TestARestoredRackNeitherForksNorAnswersFromThePast(t *testing.T) {
 	t.Parallel()
-	for seed := range simtest.Seeds(40) {
+	for seed := range simtest.Seeds(160) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := play(seed, nil, func(f *fleet) {

@@ -31,7 +31,7 @@ import (
 const (
 	// The signer tries to catch up at each tick, and machines are dialled in rounds.
 	tick, round = 50 * time.Millisecond, 250 * time.Millisecond
-	// LongestWait is how long signers that start together wait for machines, unless they were restored.
+	// LongestWait is how long signers that start together wait for silent depots, unless they were restored.
 	LongestWait = 20 * time.Second
 )
 
@@ -142,17 +142,16 @@ func (c *Check) MachinesAgree() bool {
 		return false
 	}
 	enough := c.canvass.Enough(c.depotsLacking() == 0, c.env.Uptime())
-	return enough && !c.listening() || c.waitedLongEnough()
+	return (enough || c.waitedLongEnough()) && !c.listening()
 }
 
 // waitEnds reports whether the wait for machines has a limit. It has one if nothing says that the
 // disk is old, and if the log could supersede a branch that turns up later.
 func (c *Check) waitEnds() bool { return !c.canvass.Everyone && c.head().Authority().HasRecords() }
 
-// waitedLongEnough lets only the proof of a higher head hold the signer beyond that limit.
+// waitedLongEnough gives up the silent depots. Machines that have yet to be dialled, or are answering, still have their say.
 func (c *Check) waitedLongEnough() bool {
-	now := c.env.Uptime()
-	return c.waitEnds() && now-c.announcedAt >= LongestWait && (!c.cfg.Bridge.AwaitsProof() || c.canvass.Overdue(now))
+	return c.waitEnds() && c.env.Uptime()-c.announcedAt >= LongestWait
 }
 
 // HighestSealed is above the signer's own height if the signer has been shown that it is behind.
