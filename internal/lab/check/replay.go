@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
@@ -111,6 +112,9 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 	}
 }
 
+// vouching lists the kinds of update that let machines in. A signer numbers them apart from its others.
+var vouching = []trust.Kind{trust.KindAdmit, trust.KindRevouch, trust.KindTokens, trust.KindPermit, trust.KindAdoption}
+
 // sequenced checks that a signer's update is signed, and is its next.
 func (m *model) sequenced(u *trust.Update) bool {
 	current := m.authorityAt(m.height())
@@ -119,7 +123,7 @@ func (m *model) sequenced(u *trust.Update) bool {
 		return false
 	}
 	m.requireUpdate(current.signers[u.Signer].SigningKey, u)
-	stream := sequence{u.Signer, u.Kind == trust.KindAdmit || u.Kind == trust.KindRevouch}
+	stream := sequence{u.Signer, slices.Contains(vouching, u.Kind)}
 	if last := m.sequences[stream]; u.After != last {
 		m.disorderedf("signer %d's update %d comes after its update %d", u.Signer, u.After.Number+1, last.Number)
 	}

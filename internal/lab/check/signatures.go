@@ -64,11 +64,14 @@ func (m *model) requireHandOver(signers []trust.Signer, removed *trust.Signer) {
 
 // requireApprovals takes each signer to have one vote, as in every lab fleet.
 func (m *model) requireApprovals(a *authority, u *trust.Update) {
-	approved := map[trust.SignerID]bool{}
+	approved, purpose, change := map[trust.SignerID]bool{}, "approve change", codec.Encode(u.Change)
+	if u.Change.Settings != nil {
+		purpose, change = "approve settings", codec.Encode(codec.Func(func(c *codec.Coder) { trust.CodeChange(c, &u.Change) }))
+	}
 	for _, vote := range u.Approvals {
 		if a.isActive(vote.Signer) {
 			approved[vote.Signer] = true
-			m.pending = append(m.pending, m.signed("approve change", a.signers[vote.Signer].SigningKey, vote.Signature, codec.Encode(u.Change)))
+			m.pending = append(m.pending, m.signed(purpose, a.signers[vote.Signer].SigningKey, vote.Signature, change))
 		}
 	}
 	tolerance, total := a.tolerance()

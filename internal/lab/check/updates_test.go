@@ -16,3 +16,12 @@ func TestRotationsThatShareAKeyAreCounted(t *testing.T) {
 		t.Fatalf("%d shared", shared)
 	}
 }
+
+func TestTheModelReadsTokensAndSettings(t *testing.T) {
+	f := newFixture()
+	f.net.Commit(f.net.Record(1, &trust.TokenBatch{Tokens: []trust.TokenTerms{{Key: f.machines[intruder].Identity.Public(), Uses: 1}}}))
+	f.net.Commit(f.net.Set(func(s *trust.Settings) { s.ExpireAfter = 86400 }))
+	if r := f.check(t); r.Promises["P1"].Broken+r.Promises["P2"].Broken > 0 {
+		t.Errorf("P1 says %q, and P2 %q", r.Promises["P1"].Examples, r.Promises["P2"].Examples)
+	}
+}
