@@ -34,6 +34,8 @@ type generator struct {
 	directory *trust.Directory
 	positions [][trust.Sequences]trust.Position
 	spent     []uint32
+	// tokens is indexed by batch.
+	tokens [][]trust.TokenTerms
 	// targets is indexed by life, and zero until the admission is built.
 	targets []trust.Target
 	// wanted holds the states to keep, by the number of steps before them.
@@ -124,6 +126,9 @@ func newGenerator(spec *Spec) (*generator, error) {
 	}
 	g.directory = trust.NewDirectory(g.state, func(head trust.Head) bool { return head == g.state.Head() })
 	g.positions, g.spent = make([][trust.Sequences]trust.Position, len(g.signers)), make([]uint32, len(g.signers))
+	for number := range g.batches {
+		g.tokens = append(g.tokens, g.termsOf(number))
+	}
 	g.targets = make([]trust.Target, len(g.lives))
 	g.result.machines, g.result.changed = make([]Machine, spec.Fleet.Machines), make([]uint64, spec.Fleet.Machines)
 	g.wanted = map[int]*trust.State{}

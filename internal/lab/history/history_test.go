@@ -45,6 +45,11 @@ func replay(t *testing.T, h *History) map[trust.Kind]int {
 		}
 		for _, entry := range proposal.Entries {
 			kinds[entry.Update.Kind]++
+			for _, admission := range entry.Update.Admissions {
+				if _, recorded := rebuilt.Directory().Registry.Token(admission.Token); !recorded {
+					t.Fatalf("block %d admits %s on no recorded token", height+1, admission.Name)
+				}
+			}
 		}
 	}
 	if rebuilt.State().Head() != h.Head.Head() {
@@ -54,10 +59,14 @@ func replay(t *testing.T, h *History) map[trust.Kind]int {
 }
 
 func TestHistoryIsARealLogWithItsKeys(t *testing.T) {
-	spec := specOf(t, 300, 12, 4703) // longer than one stretch
+	spec := specOf(t, 300, 12, 4751) // longer than one stretch
 	h, v := trusttest.Must(Open(spec)), new(trust.Verifier)
 	kinds := replay(t, h)
-	if kinds[trust.KindRotate] != 2640 || kinds[trust.KindAdmit] != 300+880 || kinds[trust.KindLeave]+kinds[trust.KindRevoke] != 880 || kinds[trust.KindChange] != 3 {
+	if rules := h.Head.Authority().Policy.Rules; rules != 3 {
+		t.Errorf("the log is on version %d of the rules", rules)
+	}
+	if kinds[trust.KindRotate] != 2640 || kinds[trust.KindAdmit] != 300+880 || kinds[trust.KindLeave]+kinds[trust.KindRevoke] != 880 || kinds[trust.KindChange] != 3 ||
+		kinds[trust.KindTokens] != 48 {
 		t.Errorf("the mix is %v", kinds)
 	}
 	depots, vouched := Depots(spec.Fleet), map[trust.SignerID]int{}

@@ -18,6 +18,8 @@ const (
 	revokedShare = 10
 	// One update in sharedShare has the next for company in its block.
 	sharedShare = 25
+	// batchTokens is the size of the batch that each signer records at the start, and after each change.
+	batchTokens = 16
 )
 
 // A plan is a history without its cryptography: who does what, in which order.
@@ -25,6 +27,14 @@ type plan struct {
 	steps []step
 	// lives holds every machine that was ever admitted, in order of admission.
 	lives []life
+	// batches holds every batch of tokens, in the order recorded.
+	batches []batch
+}
+
+// A batch is a record of tokens. Each has exactly the uses that the history makes of it, or else one.
+type batch struct {
+	issuer trust.SignerID
+	uses   [batchTokens]uint32
 }
 
 type life struct {
@@ -32,6 +42,8 @@ type life struct {
 	machine int
 	depot   int
 	voucher trust.SignerID
+	// batch and token say which token admitted it.
+	batch, token int
 }
 
 // A step is one update.
@@ -39,7 +51,7 @@ type step struct {
 	kind trust.Kind
 	// life is whom it is about. An admission covers count lives from there.
 	life, count int
-	// generation is a rotation's, or the number of an authority change.
+	// generation is a rotation's, or the number of an authority change or of a batch of tokens.
 	generation uint32
 	endsBlock  bool
 }
@@ -51,16 +63,20 @@ type planner struct {
 	present     []int
 	generations []uint32
 	departures  int
+	// latest is the index of signer 0's latest batch. Those of the other signers follow it.
+	latest int
 }
 
 func newPlan(spec *Spec) *plan {
 	fleet := spec.Fleet
 	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew)}
+	p.recordTokens(fleet.Signers)
 	p.buildFleet(fleet)
-	churn := max(fleet.History-len(p.steps)-changes, leastChurn)
+	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers), leastChurn)
 	for i := range changes {
 		p.churn(churn / (changes + 1))
 		p.steps = append(p.steps, step{kind: trust.KindChange, generation: uint32(i)})
+		p.recordTokens(fleet.Signers)
 	}
 	p.churn(churn - changes*(churn/(changes+1)))
 
@@ -72,19 +88,29 @@ func newPlan(spec *Spec) *plan {
 		p.lives[p.present[i]].machine, p.lives[p.present[i]].depot = machine, depots[machine]
 	}
 	for i := range p.steps {
-		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].kind == trust.KindChange || p.steps[i].count > 1 || i == len(p.steps)-1
+		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].kind == trust.KindChange || p.steps[i].kind == trust.KindTokens ||
+			p.steps[i].count > 1 || i == len(p.steps)-1
 	}
 	return &p.plan
 }
 
+// recordTokens has each signer record the tokens on which it admits machines from now on.
+func (p *planner) recordTokens(signers int) {
+	p.latest = len(p.batches)
+	for issuer := range trust.SignerID(signers) {
+		p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
+		p.batches = append(p.batches, batch{issuer: issuer})
+	}
+}
+
 // buildFleet admits machines one at a time if the history is long enough for that.
 func (p *planner) buildFleet(fleet scenario.Fleet) {
-	batch := 1
-	if fleet.History < fleet.Machines+leastChurn+changes {
-		batch = min(1+fleet.Machines/max(fleet.History/2, 1), trust.MaxItems, 1+fleet.Machines/50)
+	together := 1
+	if fleet.History < len(p.steps)+fleet.Machines+leastChurn+changes*(1+fleet.Signers) {
+		together = min(1+fleet.Machines/max(fleet.History/2, 1), trust.MaxItems, 1+fleet.Machines/50)
 	}
 	for len(p.present) < fleet.Machines {
-		p.admit(min(batch, fleet.Machines-len(p.present)))
+		p.admit(min(together, fleet.Machines-len(p.present)))
 	}
 }
 
@@ -93,7 +119,9 @@ func (p *planner) admit(count int) {
 	voucher := trust.SignerID(p.vouchers.Draw(p.random))
 	for range count {
 		p.present, p.generations = append(p.present, len(p.lives)), append(p.generations, 0)
-		p.lives = append(p.lives, life{machine: -1, voucher: voucher})
+		l := life{machine: -1, voucher: voucher, batch: p.latest + int(voucher), token: len(p.lives) % batchTokens}
+		p.batches[l.batch].uses[l.token]++
+		p.lives = append(p.lives, l)
 	}
 }
 

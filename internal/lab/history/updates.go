@@ -27,18 +27,30 @@ func (g *generator) address(who int) netip.AddrPort {
 	return g.spec.Gone
 }
 
+// termsOf spells out a batch. Its tokens expire with the log's year.
+func (g *generator) termsOf(number int) (tokens []trust.TokenTerms) {
+	for i, uses := range g.batches[number].uses {
+		key := trust.NewKey(g.keys.secret("token", number, uint32(i))).Public()
+		tokens = append(tokens, trust.TokenTerms{Key: key, Uses: max(uses, 1), Label: "history", Expires: uint64(logStart.Add(logLength).Unix())})
+	}
+	return tokens
+}
+
 // draft makes the part of an update that machines sign, and the vouches. It
 // returns nothing if that needs the slot of a machine not yet admitted.
 func (g *generator) draft(s step) trust.Update {
 	network, target := g.state.Network, g.targets[s.life]
 	switch {
+	case s.kind == trust.KindTokens:
+		return trust.NewRecord(&trust.TokenBatch{Tokens: g.tokens[s.generation], Issued: uint64(logStart.Unix())})
 	case s.kind == trust.KindAdmit:
 		u := trust.Update{Kind: trust.KindAdmit}
 		for who := s.life; who < s.life+s.count; who++ {
 			l := g.lives[who]
 			application := trust.NewApplication(network, g.identity(who), namePrefix+strconv.Itoa(who), DepotName(l.depot), g.keys.nodeKey(who, 0), g.address(who))
 			vouch := g.signers[l.voucher].Signing.Sign(application.VouchStatement(network))
-			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch})
+			token := &g.tokens[l.batch][l.token]
+			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses})
 		}
 		return u
 	case target.Admitted == 0 || s.kind == trust.KindChange:
@@ -65,6 +77,9 @@ func (g *generator) finish(s step, u *trust.Update) {
 		return
 	}
 	signer, authority := g.lives[s.life].voucher, g.state.Authority()
+	if u.Kind == trust.KindTokens {
+		signer = g.batches[s.generation].issuer
+	}
 	if u.Kind == trust.KindRevoke {
 		// Nothing refills a budget after the last change, so none is spent then.
 		if authority.Epoch < changes && g.spent[signer] < authority.Policy.Budget {
