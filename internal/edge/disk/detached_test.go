@@ -75,3 +75,25 @@ func TestDetachedFilesCanBeWrittenSideBySide(t *testing.T) {
 	}
 	writers.Wait()
 }
+
+// BenchmarkPut writes and syncs a denial's worth in $TMPDIR, on the caller's thread and on a detached one.
+func BenchmarkPut(b *testing.B) {
+	dir := disk.Dir(b.TempDir())
+	detached := &disk.Detached{Disk: dir}
+	defer detached.Close()
+	for name, d := range map[string]disk.Disk{"plain": dir, "detached": detached} {
+		b.Run(name, func(b *testing.B) {
+			record := make([]byte, 128)
+			if err := d.Write(name, record); err != nil {
+				b.Fatal(err)
+			}
+			file, err := d.Open(name)
+			for err == nil && b.Loop() {
+				err = disk.Put(file, 0, record)
+			}
+			if err != nil || file.Close() != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+}

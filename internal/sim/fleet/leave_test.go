@@ -17,9 +17,11 @@ func TestANewcomerWithoutARosterCanLeave(t *testing.T) {
 		f.extendAtRest(func() { f.commit(f.network.Change(func(*trust.Change) {})) })
 		m := f.mustJoin(func(m *machine) { f.lieTo([]*machine{m}, f.nodes(), noWholeHead) })
 		if variant == "in a later epoch" {
-			f.island(m)
+			f.lieTo([]*machine{m}, f.nodes(), func(message wire.Message) bool {
+				_, isOutside := message.(*wire.Outside)
+				return !isOutside && onlyAnnounce(message)
+			})
 			f.extendAtRest(func() { f.commit(f.network.Change(func(*trust.Change) {})) })
-			f.Heal()
 		}
 		endSilence := f.censor(func(_, to *sim.Node, message wire.Message) bool {
 			_, isOutside := message.(*wire.Outside)
