@@ -40,6 +40,8 @@ A killed agent kept its ports for as long as one thread was in a write ([8.24](b
 | Write through a child process | A second resident program on every machine, and a protocol for its calls. Not built. |
 | Write on threads that have unshared the table | Chosen: `disk.Detached`. Such a thread keeps the lock that bars the next writer, and nothing else. |
 
+The first version let the store hold the journal's `os.File`. A role that restarted within the process dropped it, and the garbage collector closed that descriptor's number in the *process's* table, which broke control connections at random. The end-to-end scripts that join twice found it. The file now never leaves its thread.
+
 The hop to that thread adds 0.07 to 0.12 ms to storing a denial, on a host at load 130 (`BenchmarkPut`). Enforcement does not wait for it.
 
 `daemon/succession.go` stays. A stop still has to get past the control socket's removal, and the next agent must still not write until the last write has landed.

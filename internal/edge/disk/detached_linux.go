@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"strconv"
@@ -18,9 +19,18 @@ import (
 type Detached struct {
 	Disk
 
-	mu     sync.Mutex
-	idle   []thread
-	closed bool
+	mu   sync.Mutex
+	idle []thread
+	// closed ends with Close.
+	closed context.Context
+	close  context.CancelFunc
+}
+
+// Detach returns a disk that writes to another.
+func Detach(d Disk) *Detached {
+	detached := &Detached{Disk: d}
+	detached.closed, detached.close = context.WithCancel(context.Background())
+	return detached
 }
 
 // A thread runs the functions that it is sent. A descriptor that one of them opens means nothing on any other thread.
@@ -92,21 +102,22 @@ func (d *Detached) take() thread {
 func (d *Detached) giveBack(t thread) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.closed {
+	if d.closed.Err() != nil {
 		close(t)
 	} else {
 		d.idle = append(d.idle, t)
 	}
 }
 
-// Close ends each thread once it is idle. One that holds a file ends when that is closed.
+// Close closes the open files, and ends each thread once it is idle. It does not wait for that.
 func (d *Detached) Close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, t := range d.idle {
 		close(t)
 	}
-	d.idle, d.closed = nil, true
+	d.idle = nil
+	d.close()
 }
 
 func (d *Detached) do(call func() error) error {
@@ -146,29 +157,68 @@ func (d *Detached) Remove(name string) error {
 // SyncDir implements Disk.
 func (d *Detached) SyncDir() error { return d.do(d.Disk.SyncDir) }
 
-// Open implements Disk. The file keeps the thread that has opened it.
+// Open implements Disk. The file never leaves the thread that has opened it. If it were dropped while open,
+// the garbage collector would close its descriptor on another thread, where that number means another file.
 func (d *Detached) Open(name string) (File, error) {
-	f := &detachedFile{disk: d, thread: d.take()}
-	if err := f.thread.run(func() (err error) { f.file, err = d.Disk.Open(name); return err }); err != nil {
-		d.giveBack(f.thread)
+	f, opened := &detachedFile{calls: make(chan func(File)), ended: make(chan struct{})}, make(chan error)
+	var closed context.Context
+	closed, f.close = context.WithCancel(d.closed)
+	go func() {
+		defer close(f.ended)
+		defer f.close()
+		f.closeErr = d.do(func() error {
+			file, err := d.Disk.Open(name)
+			opened <- err
+			if err != nil {
+				return err
+			}
+			f.serve(closed, file)
+			return file.Close()
+		})
+	}()
+	if err := <-opened; err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
 type detachedFile struct {
-	disk   *Detached
-	thread thread
-	file   File
+	calls chan func(File)
+	close context.CancelFunc
+	// ended is closed once the file is, and closeErr is set by then.
+	ended    chan struct{}
+	closeErr error
+}
+
+func (f *detachedFile) serve(closed context.Context, file File) {
+	for {
+		select {
+		case call := <-f.calls:
+			call(file)
+		case <-closed.Done():
+			return
+		}
+	}
+}
+
+func (f *detachedFile) do(call func(File) error) error {
+	done := make(chan error, 1)
+	select {
+	case f.calls <- func(file File) { done <- call(file) }:
+		return <-done
+	case <-f.ended:
+		return os.ErrClosed
+	}
 }
 
 func (f *detachedFile) WriteAt(offset int, pieces ...[]byte) error {
-	return f.thread.run(func() error { return f.file.WriteAt(offset, pieces...) })
+	return f.do(func(file File) error { return file.WriteAt(offset, pieces...) })
 }
 
-func (f *detachedFile) Sync() error { return f.thread.run(f.file.Sync) }
+func (f *detachedFile) Sync() error { return f.do(File.Sync) }
 
 func (f *detachedFile) Close() error {
-	defer f.disk.giveBack(f.thread)
-	return f.thread.run(f.file.Close)
+	f.close()
+	<-f.ended
+	return f.closeErr
 }

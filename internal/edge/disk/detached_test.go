@@ -4,8 +4,10 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,7 +38,7 @@ func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
 	held, err := lock()
 	must(t, err)
 	slow := hanging{disk.Dir(dir), make(chan struct{}), make(chan struct{})}
-	d := &disk.Detached{Disk: slow}
+	d := disk.Detach(slow)
 	defer d.Close()
 	must(t, d.Write("file", []byte("text")))
 	synced := make(chan error)
@@ -57,7 +59,7 @@ func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
 }
 
 func TestDetachedFilesCanBeWrittenSideBySide(t *testing.T) {
-	d := &disk.Detached{Disk: disk.Dir(t.TempDir())}
+	d := disk.Detach(disk.Dir(t.TempDir()))
 	defer d.Close()
 	var writers sync.WaitGroup
 	for _, name := range []string{"a", "b", "c", "d"} {
@@ -76,10 +78,34 @@ func TestDetachedFilesCanBeWrittenSideBySide(t *testing.T) {
 	writers.Wait()
 }
 
+func TestADetachedFileThatIsDroppedClosesNoOther(t *testing.T) {
+	dir := disk.Dir(t.TempDir())
+	d := disk.Detach(dir)
+	must(t, d.Write("file"))
+	for range 4 {
+		_, err := d.Open("file")
+		must(t, err)
+	}
+	var others []*os.File
+	for range 20 { // these take the same numbers in the process's own table
+		file, err := os.Open(string(dir))
+		must(t, err)
+		others = append(others, file)
+	}
+	d.Close()
+	for range 5 {
+		runtime.GC()
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, file := range others {
+		must(t, file.Close())
+	}
+}
+
 // BenchmarkPut writes and syncs a denial's worth in $TMPDIR, on the caller's thread and on a detached one.
 func BenchmarkPut(b *testing.B) {
 	dir := disk.Dir(b.TempDir())
-	detached := &disk.Detached{Disk: dir}
+	detached := disk.Detach(dir)
 	defer detached.Close()
 	for name, d := range map[string]disk.Disk{"plain": dir, "detached": detached} {
 		b.Run(name, func(b *testing.B) {

@@ -116,7 +116,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	} else if err != nil {
 		return nil, err
 	}
-	detached := &disk.Detached{Disk: data}
+	detached := disk.Detach(data)
 	store := &disk.Impatient{Disk: detached, Patience: startPatience, Barred: barred}
 	if err := store.Do(func() error { d.bindings.setAside(); return plan.noteMode(d.Dir) }); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
