@@ -44,7 +44,7 @@ func TestG7NoAddressOrNameHasASecondOwnerThroughAnyRecovery(t *testing.T) {
 			switch choice, at := r.IntN(10), r.IntN(max(1, len(in))); {
 			case choice < 4 || len(in) == 0:
 				if n.Commit(n.Admit(0, m)); taken != (n.Credential(m) == nil) {
-					t.Fatalf("seed %d, step %d: the name is taken: %t, and the machine is in: %t", seed, step, taken, !taken)
+					t.Fatalf("seed %d, step %d: the name is taken: %t, and the machine is in: %t", seed, step, taken, n.Credential(m) != nil)
 				} else if taken {
 					continue
 				}
