@@ -32,7 +32,6 @@ type Edit struct {
 	Tolerance *int    `json:"tolerance,omitempty"`
 	Approvals *int    `json:"approvals,omitempty"`
 	Budget    *uint32 `json:"budget,omitempty"`
-	Rest      *uint32 `json:"rest,omitempty"`
 	// Rules switches to that version of the log's rules.
 	Rules *uint32 `json:"rules,omitempty"`
 
@@ -120,9 +119,6 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 	}
 	if e.Budget != nil {
 		policy.Budget = *e.Budget
-	}
-	if e.Rest != nil {
-		policy.Rest = *e.Rest
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func (c *cluster) awaitApprovals(signer, want int) {
 func TestADiscardTakesAnApprovalBack(t *testing.T) {
 	t.Parallel()
 	for name, draft := range map[string]func(*cluster) Draft{
-		"change":     func(*cluster) Draft { return setRest(7) },
+		"change":     func(*cluster) Draft { return setSecret(7) },
 		"removal":    func(*cluster) Draft { return retire("signer-4") },
 		"revocation": func(c *cluster) Draft { return Draft{Revoke: c.enrol(0, 2)} },
 	} {
@@ -64,7 +64,7 @@ func TestADiscardTakesAnApprovalBack(t *testing.T) {
 
 func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
 	c := newCluster(t, 5, threeApprove)
-	p := c.propose(0, setRest(7)).must()
+	p := c.propose(0, setSecret(7)).must()
 	c.awaitApprovals(1, 1)
 	c.check(c.signers[0].Discard(p))
 	c.awaitApprovals(1, 0)
@@ -110,7 +110,7 @@ func TestADiscardDoesNotStrandAnApprovedDenial(t *testing.T) {
 func TestASignerThatNeverHeldAProposalHearsOfItsRetraction(t *testing.T) {
 	c := newCluster(t, 4)
 	c.signers[3].node.Crash()
-	file := c.propose(0, setRest(7)).must()
+	file := c.propose(0, setSecret(7)).must()
 	c.check(c.signers[0].Discard(file))
 	c.world.Run(time.Second)
 	c.signers[0].node.Crash()
@@ -204,7 +204,7 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 
 func TestARestoreAloneTakesNoApprovalBack(t *testing.T) {
 	c := newCluster(t, 7, threeApprove)
-	s, p := c.signers[1], c.approve(c.propose(0, setRest(7)).must(), 1)
+	s, p := c.signers[1], c.approve(c.propose(0, setSecret(7)).must(), 1)
 	c.check(s.Discard(p))
 	c.stored(s)
 	backup := s.db.Clone()

@@ -16,7 +16,10 @@ import (
 
 func refill(signer string) Draft { return Draft{Edit: proposal.Edit{Refill: []string{signer}}} }
 
-func setRest(rest uint32) Draft { return Draft{Edit: proposal.Edit{Rest: &rest}} }
+// setSecret is a change that affects nothing else. Each number gives another.
+func setSecret(n uint32) Draft {
+	return Draft{Edit: proposal.Edit{Disablements: []trust.Hash{{byte(n), byte(n >> 8), byte(n >> 16)}}}}
+}
 
 // approveByID approves the copy that came by mail.
 func (c *cluster) approveByID(signer int, id string) {
@@ -32,7 +35,7 @@ func (c *cluster) approveByID(signer int, id string) {
 func TestFourOfTwelveApproveByMailAndTheChangeSubmitsItself(t *testing.T) {
 	c := newCluster(t, 12)
 	c.signers[11].node.Crash()
-	p := c.propose(0, setRest(7)).must()
+	p := c.propose(0, setSecret(7)).must()
 	c.approveByID(5, p.ID())
 	c.approveByID(6, p.ID()[:6])
 	c.world.Run(20 * time.Second)
@@ -43,7 +46,7 @@ func TestFourOfTwelveApproveByMailAndTheChangeSubmitsItself(t *testing.T) {
 
 	c.signers[11].restartWith(kvtest.NewMemory())
 	c.approveByID(11, p.ID())
-	c.await("the change", func() bool { return c.head().Authority().Policy.Rest == 7 })
+	c.await("the change", func() bool { return c.head().Authority().Disablements[0] == trust.Hash{7} })
 	c.settle()
 	for i, s := range c.signers {
 		if len(s.Proposals()) > 0 {
@@ -53,27 +56,27 @@ func TestFourOfTwelveApproveByMailAndTheChangeSubmitsItself(t *testing.T) {
 	if receipt := c.submit(3, p).must(); receipt.Head != c.head().Head() {
 		t.Errorf("a repeat gives %+v", receipt)
 	}
-	c.want(c.propose(0, setRest(7)).wait(), ErrNothingToDo)
+	c.want(c.propose(0, setSecret(7)).wait(), ErrNothingToDo)
 }
 
 func TestApprovalsGivenApartOutlastACrashAndMeetLater(t *testing.T) {
 	c := newCluster(t, 4)
 	c.stopReplicas()
-	c.propose(0, setRest(7)).must()
-	c.propose(1, setRest(7)).must()
+	c.propose(0, setSecret(7)).must()
+	c.propose(1, setSecret(7)).must()
 	for _, s := range c.signers {
 		c.stored(s)
 		s.node.Restart()
 	}
 	c.startReplicas()
-	c.await("the change", func() bool { return c.head().Authority().Policy.Rest == 7 })
+	c.await("the change", func() bool { return c.head().Authority().Disablements[0] == trust.Hash{7} })
 }
 
 func TestAColdSignerApprovesByFile(t *testing.T) {
 	c := newCluster(t, 5, func(a *trust.Authority) { a.Signers[4].Votes = 0 })
 	c.signers[4].node.Crash()
 	var file proposal.Proposal
-	c.check(file.UnmarshalText(trusttest.Must(c.propose(0, setRest(7)).must().MarshalText())))
+	c.check(file.UnmarshalText(trusttest.Must(c.propose(0, setSecret(7)).must().MarshalText())))
 	c.check(file.Verify(new(trust.Verifier), c.net.ID))
 	c.check(file.Approve(c.net.Signers[4].Signing))
 	c.submit(1, &file).must()
@@ -81,7 +84,7 @@ func TestAColdSignerApprovesByFile(t *testing.T) {
 
 func TestAForgedApprovalCountsByNoRoute(t *testing.T) {
 	c := newCluster(t, 4)
-	forged := *c.propose(0, setRest(7)).must()
+	forged := *c.propose(0, setSecret(7)).must()
 	forged.Approvals = append(slices.Clone(forged.Approvals), proposal.Approval{Signer: 3, Signatures: forged.Approvals[0].Signatures})
 	for _, s := range c.signers[:2] { // the first holds the proposal, and the second does not yet
 		_, err := s.Import(&forged)
@@ -156,7 +159,7 @@ func TestARemovedSignersApprovalNoLongerCounts(t *testing.T) {
 
 func TestADiscardedProposalStaysOffTheList(t *testing.T) {
 	c := newCluster(t, 4)
-	p := c.propose(0, setRest(7)).must()
+	p := c.propose(0, setSecret(7)).must()
 	c.world.Run(time.Second)
 	c.check(c.signers[1].Discard(p))
 	c.stored(c.signers[1])
@@ -173,14 +176,14 @@ func TestAFloodOfProposalsCrowdsOutOnlyItsAuthors(t *testing.T) {
 	honest := c.propose(1, refill("signer-1")).must()
 	c.world.Run(time.Second)
 	for i := range uint32(maxCharged + 50) {
-		p := trusttest.Must(s.Draft(setRest(i)))
+		p := trusttest.Must(s.Draft(setSecret(i)))
 		c.check(p.Approve(c.net.Signers[3].Signing))
 		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
 	}
 	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != maxCharged+1 {
 		t.Fatalf("%d proposals are held: %v", len(s.Proposals()), err)
 	}
-	c.enact(setRest(1<<20), 0, 1)
+	c.enact(setSecret(1<<20), 0, 1)
 }
 
 func TestC18AChangeThatWouldStrandTheNetworkOrCrossACapIsRefused(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *testing.T) {
 	t.Parallel()
 	const budget = 2
-	changes := []Draft{{Edit: proposal.Edit{Rest: new(uint32(9))}}, needApprovals(4), retire("signer-0"), setBudget(1)}
+	changes := []Draft{setSecret(9), needApprovals(4), retire("signer-0"), setBudget(1)}
 	for seed := range simtest.Seeds(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -84,7 +84,7 @@ var mutants = []struct {
 		{"role/agent/agent.go", "a.floor = max(a.keys.floor, a.keys.pin.Height)", ""},
 		{"role/agent/self.go", "max(a.floor, credential.Admitted)", "0"},
 	}},
-	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "l.sendPages(m.After, slots)", "l.sendPages(m.After, append(slots, 0))"}}},
+	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "After: m.After, Wants: roster.Wants(slots)", "After: m.After, Wants: roster.Wants(append(slots, 0))"}}},
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return why == hearsay && r.budget.TokensAt"}}},
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return true || r.budget.TokensAt"}}},
 	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"errors"
 	"net/netip"
 	"regexp"
 	"strings"
@@ -40,8 +41,10 @@ func (c *Config) checkNewcomer(a *applicant) error {
 			return err
 		}
 	}
-	if err := c.Ledger.Directory().CheckAdmission(&a.Admission); err != nil {
-		return err
+	// The name may be taken by the applicant's own stand-in, and then its identity is the better answer.
+	refusal := c.Ledger.Directory().CheckAdmission(&a.Admission)
+	if refusal != nil && !errors.Is(refusal, trust.ErrNameTaken) {
+		return refusal
 	}
 	switch m, err := c.Ledger.Identified(a.Identity); {
 	case c.Signer.Fatal(err) != nil:
@@ -50,7 +53,7 @@ func (c *Config) checkNewcomer(a *applicant) error {
 		return retry.ErrBusy // its credential is about to be in the log again
 	case m.Credential != nil:
 		return trust.ErrIdentityUsed
-	case len(c.Ledger.Named(a.Name)) > 0:
+	case refusal != nil || len(c.Ledger.Named(a.Name)) > 0:
 		return trust.ErrNameTaken
 	}
 	return nil
