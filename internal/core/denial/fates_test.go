@@ -79,7 +79,7 @@ func TestALoweredBudgetLiftsNothing(t *testing.T) {
 		t.Errorf("its proposer would revoke %v first", atStake)
 	}
 	b.commit(lowering)
-	if b.want("without a budget", set, 0, 1); !slices.Equal(set.Trouble().Unsealed, b.targets(0, 1)) {
+	if b.want("without a budget", set, 0, 1); !slices.Equal(set.Trouble().Unsealed, b.targets(0, 1)) || len(set.Overspent()) > 0 {
 		t.Errorf("it reports %+v", set.Trouble())
 	}
 }

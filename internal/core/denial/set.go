@@ -178,9 +178,11 @@ func (set *Set) entries(wanted func(*entry) bool) []*entry {
 			found = append(found, e)
 		}
 	}
-	slices.SortFunc(found, func(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) })
+	slices.SortFunc(found, byArrival)
 	return found
 }
+
+func byArrival(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) }
 
 func denialsOf(entries []*entry) (denials []*trust.Denial) {
 	for _, e := range entries {

@@ -104,9 +104,18 @@ func (set *Set) Trouble() (t Trouble) {
 // That accuses a signer only if the head is known to be the latest, so only such a server may report it.
 func (set *Set) Overspent() (ids []trust.SignerID) {
 	for _, id := range set.head.Authority().ActiveIDs() {
-		if set.excess[id] != nil || len(set.taken[id]) > set.head.Budget(id) {
+		beyond := denialsOf(set.taken[id][min(len(set.taken[id]), set.head.Budget(id)):])
+		if excess := set.excess[id]; excess != nil {
+			beyond = append(beyond, excess)
+		}
+		if slices.ContainsFunc(beyond, func(d *trust.Denial) bool { return !set.budgetCutSince(d.Epoch) }) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// budgetCutSince reports whether the budget was larger in an epoch than it is now, so that an honest denial of that epoch may not fit.
+func (set *Set) budgetCutSince(epoch uint32) bool {
+	return int(epoch) < len(set.head.Epochs) && set.head.Epochs[epoch].Summary.Authority.Policy.Budget > set.head.Authority().Policy.Budget
 }

@@ -19,8 +19,15 @@ func (set *Set) Refuses(k *trust.Credential) error {
 	return nil
 }
 
-// Blocks reports whether a revocation of a machine is in force.
+// Blocks reports whether a revocation of a machine is in force, or will be once the head has that machine.
 func (set *Set) Blocks(t trust.Target) bool {
+	if t.Since() > set.head.Height() {
+		for _, queue := range set.queued {
+			if slices.ContainsFunc(queue, func(e *entry) bool { return e.Targets[0].MayName(t) }) {
+				return true
+			}
+		}
+	}
 	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.MayName(t) })
 }
 
@@ -48,8 +55,8 @@ func (set *Set) DeniedBy(id trust.SignerID) (machines []trust.Target) {
 	return machines
 }
 
-// Sealable returns the updates by which any server can log the node's denials: the releases, and then each
-// current signer's own revocations, in the order of arrival. The log's rules may still refuse some.
+// Sealable returns the updates by which any server can log the node's denials: the releases, and then the
+// current signers' own revocations, in the order of arrival. The log's rules may still refuse some.
 func (set *Set) Sealable() (updates []trust.Update) {
 	if set.Len() == 0 || !set.whole.Authority().HasRecords() {
 		return nil
@@ -59,11 +66,14 @@ func (set *Set) Sealable() (updates []trust.Update) {
 			updates = append(updates, trust.Update{Kind: trust.KindRelease, Release: r.Release(), Approvals: r.Approvals})
 		}
 	}
-	for _, id := range set.whole.Authority().ActiveIDs() {
-		for _, e := range set.taken[id] {
-			if e.state == open && !set.unaffordable(e.Denial) {
-				updates = append(updates, trust.NewSealedDenial(e.Denial))
-			}
+	var revocations []*entry
+	for _, taken := range set.taken {
+		revocations = append(revocations, taken...)
+	}
+	slices.SortFunc(revocations, byArrival)
+	for _, e := range revocations {
+		if e.state == open && !set.unaffordable(e.Denial) {
+			updates = append(updates, trust.NewSealedDenial(e.Denial))
 		}
 	}
 	return updates

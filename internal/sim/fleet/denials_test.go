@@ -59,7 +59,7 @@ func (f *fleet) denyAmidTheft() {
 	f.await("G3 and G4", func() error {
 		for _, m := range others {
 			set := m.agent.Denials()
-			switch blocked := slices.DeleteFunc(set.DeniedBy(stolen.id), func(t trust.Target) bool { return !set.Blocks(t) }); {
+			switch blocked := slices.DeleteFunc(set.DeniedBy(stolen.id), func(t trust.Target) bool { return t.Since() > m.agent.Head().Height() }); {
 			case len(blocked) > budget || set.Len() > 2*budget+1:
 				f.fail("G4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
 			case !set.Blocks(target) && !m.agent.State().Gone(target):
