@@ -85,7 +85,9 @@ func (set *Set) budget() int {
 }
 
 // showsExcess reports whether a denial for which there is no room shows that its signer has overspent. One that a sealed release has ended does not.
-func (set *Set) showsExcess(d *trust.Denial) bool { return !set.endedByLog(d) || set.spentAll(d.Signer) }
+func (set *Set) showsExcess(d *trust.Denial) bool {
+	return !set.endedByLog(d) || set.spentAll(d.Signer)
+}
 
 // hasRoom reports whether a single signer's denial may come into force.
 func (set *Set) hasRoom(d *trust.Denial) bool {

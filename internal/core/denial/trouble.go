@@ -86,10 +86,12 @@ func (set *Set) Trouble() (t Trouble) {
 		}
 	}
 	for _, machine := range slices.SortedFunc(maps.Keys(best), compareTargets) {
-		if best[machine] == Unsealed {
+		switch best[machine] {
+		case Unsealed:
 			t.Unsealed = append(t.Unsealed, machine)
-		} else if best[machine] == Overtaken {
+		case Overtaken:
 			t.Overtaken = append(t.Overtaken, machine)
+		case Pending:
 		}
 	}
 	for id := range trust.SignerID(len(set.head.Authority().Signers)) {
@@ -107,6 +109,11 @@ func (set *Set) Overspent() (ids []trust.SignerID) {
 		beyond := denialsOf(set.taken[id][min(len(set.taken[id]), set.head.Budget(id)):])
 		if excess := set.excess[id]; excess != nil {
 			beyond = append(beyond, excess)
+		}
+		for _, e := range set.overtaken {
+			if e.Signer == id && set.spentAll(id) {
+				beyond = append(beyond, e.Denial)
+			}
 		}
 		if slices.ContainsFunc(beyond, func(d *trust.Denial) bool { return !set.budgetCutSince(d.Epoch) }) {
 			ids = append(ids, id)

@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"bytes"
 	"cmp"
 	"net/netip"
 
@@ -68,10 +67,6 @@ func (t *Target) Code(c *codec.Coder) {
 	t.Identity.Code(c)
 	codec.Uint(c, &t.Slot)
 	codec.Uint(c, &t.Admitted)
-}
-
-func compareTargets(a, b Target) int {
-	return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Admitted, b.Admitted), bytes.Compare(a.Identity[:], b.Identity[:]))
 }
 
 func (t *Target) occupant() [2]byte {

@@ -178,5 +178,3 @@ func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, i
 	d.Signature = n.Signers[signer].Signing.Sign(d.Statement(n.ID))
 	return d
 }
-
-func removalOf(u trust.Update) *trust.Denial { return trust.RemovalIn([]trust.Entry{{Update: u}}) }

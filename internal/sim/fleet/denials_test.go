@@ -81,6 +81,12 @@ func (f *fleet) denyAmidTheft() {
 		}
 		return nil
 	})
+	f.awaitEndOfTheft(stolen, successor, others)
+	stolen.Restart()
+}
+
+// awaitEndOfTheft requires sealing alone to end all that a thief blocks, and then removes the thief.
+func (f *fleet) awaitEndOfTheft(stolen, successor *server, others []*machine) {
 	f.await("G4, once sealing is up", func() error {
 		for _, m := range others {
 			if _, in := f.newest().find(m.Key); in && m.agent.Denials().InForce() > 0 {
@@ -101,5 +107,4 @@ func (f *fleet) denyAmidTheft() {
 		}
 		return nil
 	})
-	stolen.Restart()
 }
