@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
@@ -78,20 +79,30 @@ func TestDetachedFilesCanBeWrittenSideBySide(t *testing.T) {
 	writers.Wait()
 }
 
+// dropping opens a file under a high number, which is sure to be one of a test's own in the process's table.
+type dropping struct{ disk.Dir }
+
+func (d dropping) Open(name string) (disk.File, error) {
+	for range 10 {
+		if _, err := unix.Dup(unix.Stderr); err != nil {
+			return nil, err
+		}
+	}
+	return d.Dir.Open(name)
+}
+
 func TestADetachedFileThatIsDroppedClosesNoOther(t *testing.T) {
 	dir := disk.Dir(t.TempDir())
-	d := disk.Detach(dir)
-	must(t, d.Write("file"))
-	for range 4 {
-		_, err := d.Open("file")
-		must(t, err)
-	}
+	must(t, dir.Write("file"))
 	var others []*os.File
-	for range 20 { // these take the same numbers in the process's own table
-		file, err := os.Open(string(dir))
+	for range 20 { // the detached threads close these, and use their numbers again
+		file, err := os.Open(filepath.Join(string(dir), "file"))
 		must(t, err)
 		others = append(others, file)
 	}
+	d := disk.Detach(dropping{dir})
+	_, err := d.Open("file")
+	must(t, err)
 	d.Close()
 	for range 5 {
 		runtime.GC()
