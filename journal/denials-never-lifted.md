@@ -50,8 +50,10 @@ slot that looks the same. Bound entries make that 1 in 2^80. A network that stil
   denial, since an earlier one cost that signer nothing. The room is one whole budget.
 - **Denials of a later epoch should wait.** Then a node that has missed a refill enforces nothing until the head comes. They are in
   force at once, and the log ends all of a signer's denials when it finds one dated after a refill that never came.
-- **A node stores whatever its own role gives it.** A waiting denial then came back from the disk in force, and held its room for
-  good. Seven of 60 seeds of `TestDenialsWithAStolenSignerAndALyingCoordinator` showed that. Only a server stores one that waits.
+- **Whatever comes from the disk is in force.** A waiting denial then held its room for good after a restart, which 7 of 60 seeds of
+  `TestDenialsWithAStolenSignerAndALyingCoordinator` showed. Not storing those lost a denial that came while a machine fetched its heads.
+  They are stored, and wait again. They need no room afterwards, since the disk's head may be older than the one that enforced them. So a
+  node that restarts while it is behind can hold two budgets of a thief's denials until those are sealed.
 - **The leader sets a disputed change aside when its pool has other updates.** Denials are not in the pool, so a revocation waited
   behind the change. `TestL2OneSignerThatRefusesAChangeHoldsUpNothingElse` showed it.
 

@@ -238,7 +238,7 @@ func (set *Set) promote() {
 				continue
 			}
 			set.weigh(e, -1)
-			if set.settled(e.Denial) || !set.hasRoom(e.Denial) {
+			if set.settled(e.Denial) || !e.restored && !set.hasRoom(e.Denial) {
 				set.forget(e)
 				continue
 			}

@@ -14,8 +14,8 @@ import (
 type state uint8
 
 const (
-	// waiting is a single signer's denial of a machine that joined above the head. It is passed on, but
-	// neither enforced nor stored. It becomes open when the head shows the machine, if there is room then.
+	// waiting is a single signer's denial of a machine that joined above the head. It is stored and passed on,
+	// and has nobody to block yet. It becomes open when the head shows the machine, if there is room then.
 	waiting state = iota + 1
 	// open is enforced, stored and passed on.
 	open
@@ -31,6 +31,8 @@ type entry struct {
 	id      trust.Hash
 	arrival uint64
 	state   state
+	// restored says that it came from the disk, whose head may be older than the one at which it was taken.
+	restored bool
 	// endedAt is the log's date at which a spent budget ended it.
 	endedAt uint64
 	// left counts its namings in bySlot.
@@ -206,12 +208,7 @@ func (set *Set) Len() int {
 
 // All returns the denials that the node must store.
 func (set *Set) All() []*trust.Denial {
-	return denialsOf(set.entries(func(e *entry) bool { return e.state != waiting }))
-}
-
-// Stores reports whether a denial is among All.
-func (set *Set) Stores(id trust.Hash) bool {
-	return set.byID[id] != nil && set.byID[id].state != waiting
+	return denialsOf(set.entries(func(*entry) bool { return true }))
 }
 
 // Open returns the denials that the node passes on. Releases come first, because they make room. Removals
@@ -243,7 +240,7 @@ func (set *Set) Forgotten() (ids []trust.Hash) {
 	return ids
 }
 
-// Promoted returns the denials that have stopped waiting and come into force since the last call, for a store to keep.
+// Promoted returns the denials that have stopped waiting and come into force since the last call, for the node to enforce.
 func (set *Set) Promoted() (denials []*trust.Denial) {
 	denials, set.promoted = set.promoted, nil
 	return denials

@@ -119,15 +119,20 @@ func (set *Set) hasTwin(d *trust.Denial) bool {
 	return slices.ContainsFunc(set.taken[d.Signer], twin) || slices.ContainsFunc(set.queued[d.Signer], twin)
 }
 
-// Restore puts back denials that this node had stored. It had taken them, so they need no room, and they are
+// Restore puts back denials that this node had stored. It may have enforced them, so they need no room, and they are
 // in force even if the disk's head is too old to know their signers.
 func (set *Set) Restore(denials []*trust.Denial) {
 	for _, d := range denials {
 		id := d.ID()
-		if known := set.byID[id]; known != nil && known.state != waiting {
+		if set.byID[id] != nil {
+			set.byID[id].restored = true
 			continue
 		}
 		e := set.enter(d, id, open)
+		e.restored = true
+		if d.Kind == trust.DenySingleSigner && d.Targets[0].Since() > set.head.Height() {
+			e.state = waiting
+		}
 		// A store may keep a released denial for a while. That is told from an overtaken one only by the tally.
 		if bySingleSigner(d) && set.endedByLog(d) && !set.spentAll(d.Signer) {
 			set.forget(e)

@@ -22,7 +22,7 @@ func Sift(stored []*trust.Denial, head *trust.Sight) []*trust.Denial {
 	for _, d := range stored {
 		if d.Pardon() {
 			allPardons = append(allPardons, d)
-		} else if (d.Kind == trust.DenySingleSigner || d.Kind == trust.DenyUndated) && !head.Gone(d.Targets[0]) {
+		} else if (d.Kind == trust.DenySingleSigner || d.Kind == trust.DenyUndated) && d.Targets[0].Since() <= head.Height() && !head.Gone(d.Targets[0]) {
 			key := account{d.Signer, d.Epoch}
 			accounts[key] = append(accounts[key], d)
 		}

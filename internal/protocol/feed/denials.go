@@ -102,10 +102,7 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	for _, watch := range b.onNews {
 		watch(d)
 	}
-	// A signer stores its own denial even if that has to wait for a head, since it may be the only copy.
-	if from == nil && b.isServer() || b.denials.Stores(d.ID()) {
-		b.keep(d)
-	}
+	b.keep(d)
 	if from != nil {
 		if from.contact {
 			b.hurry(from.link) // a head that it has may void the denial
