@@ -94,7 +94,7 @@ func TestEveryDamagedFileIsRefused(t *testing.T) {
 	secret := harness.Must(filepath.Glob(filepath.Join(n.Secrets(), "*")))(t)[0]
 	n.Signers[1].Kill()
 	n.Replicas[0].Kill()
-	must(t, os.WriteFile(in("signer2/permits.json"), harness.Must(os.ReadFile(in("signer1/permits.json")))(t), 0o600))
+	must(t, os.WriteFile(in("signer2/permits.json"), []byte(`[{"label": "as 0.8.0 kept it", "per_day": 100, "token_lifetime_ns": 86400000000000}]`), 0o600))
 
 	for file, args := range map[string][]string{
 		"token":                {"join", "--token-file", "token", "--dir", "applicant"},
