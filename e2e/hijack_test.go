@@ -22,8 +22,8 @@ func TestC5EveryCoordinatorSecretGainsNothing(t *testing.T) {
 	t.Parallel()
 	ctx, n := harness.Context(t), harness.Network(t, 1, 2)
 	replica := n.Replicas[0]
-	member := harness.Must(harness.Join(ctx, n, n.Signers[0], "member", "leeds"))(t)
 	token := harness.Must(n.Token(ctx))(t)
+	member := harness.Must(harness.Join(ctx, n, n.Signers[0], "member", "leeds"))(t)
 	key, genesis := harness.Must(replica.Dir.ReplicaKey())(t), harness.Must(replica.Dir.Genesis())(t)
 	state := harness.Must(trust.Begin(genesis.Header.Hash(), genesis, nil))(t)
 
@@ -56,7 +56,7 @@ func TestC5EveryCoordinatorSecretGainsNothing(t *testing.T) {
 	if status := harness.Must(newcomer.Client().Status(ctx))(t); status.Network != state.Network || status.Authority != nil {
 		t.Errorf("the newcomer took another genesis: %+v", status)
 	}
-	if status := harness.Must(member.Client().Status(ctx))(t); status.Network != state.Network || status.Height != 1 || status.LockOff || !status.Ready {
+	if status := harness.Must(member.Client().Status(ctx))(t); status.Network != state.Network || status.Height != 3 || status.LockOff || !status.Ready {
 		t.Errorf("the member was moved: %+v", status)
 	}
 

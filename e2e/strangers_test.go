@@ -120,7 +120,7 @@ func TestC6OtherUser(t *testing.T) {
 			t.Errorf("%s: %v, want exit code %d\n%s", try.args, err, try.code, out)
 		}
 	}
-	if status := harness.Must(machine.Client().Status(ctx))(t); !status.Ready || status.Height != 1 {
+	if status := harness.Must(machine.Client().Status(ctx))(t); !status.Ready || status.Height != 2 {
 		t.Errorf("something changed: %+v", status)
 	}
 }
