@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/retry"
 )
 
 // standByStep spaces out the signers that take over a fully approved proposal
@@ -37,7 +38,7 @@ func (e *enactment) end(receipt ledger.Receipt, err error) {
 	e.stopTimer()
 	e.change.cancel()
 	*e = enactment{}
-	tell(waiters, receipt, err)
+	retry.Tell(waiters, receipt, err)
 }
 
 // standBy has the signer enact an approved proposal if nobody else does first.

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/retry"
 )
 
 const (
@@ -271,7 +272,7 @@ func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) 
 	case h.Missing() > 0:
 		done(ledger.Receipt{}, fmt.Errorf("%w: %d more must", trust.ErrTooFewApprovals, h.Missing()))
 	default:
-		h.waiters = addWaiter(h.waiters, done)
+		h.waiters = retry.Add(h.waiters, done)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/retry"
 )
 
 // dropAdmissions follows a recovery, which has ended every token and permit. Those who wait for one ask again.
@@ -13,7 +14,7 @@ func (s *Signer) dropAdmissions() {
 	q := &s.sequences[trust.SequenceVouch]
 	for _, j := range slices.Clone(q.jobs) {
 		q.remove(j)
-		tell(j.waiters, ledger.Receipt{}, ErrBusy)
+		retry.Tell(j.waiters, ledger.Receipt{}, ErrBusy)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/retry"
 )
 
 // ErrReleased refuses a revocation whose denial no node would enforce.
@@ -40,7 +41,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		}
 		at, s.revocations = len(s.revocations), append(s.revocations, &revocation{targets: slices.Clone(targets)})
 	}
-	s.revocations[at].waiters = addWaiter(s.revocations[at].waiters, done)
+	s.revocations[at].waiters = retry.Add(s.revocations[at].waiters, done)
 	s.sealOwn()
 	s.settleRevocations()
 	return nil
@@ -77,7 +78,7 @@ func (s *Signer) settleRevocations() {
 			s.revocations = slices.DeleteFunc(s.revocations, func(other *revocation) bool { return other == r })
 			waiters := r.waiters
 			r.waiters = nil
-			tell(waiters, receipt, err)
+			retry.Tell(waiters, receipt, err)
 		}
 	}
 }

@@ -66,16 +66,10 @@ func (o *outbox) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job
 		o.number(stream, id)
 	}
 	if done != nil {
-		j.waiters = addWaiter(j.waiters, done)
+		j.waiters = retry.Add(j.waiters, done)
 	}
 	return j, nil
 }
-
-func addWaiter[T any](waiters []func(T, error), done func(T, error)) []func(T, error) {
-	return retry.Add(waiters, done)
-}
-
-func tell[T any](waiters []func(T, error), result T, err error) { retry.Tell(waiters, result, err) }
 
 func (q *sequence) find(content trust.Hash) *job {
 	if i := slices.IndexFunc(q.jobs, func(j *job) bool { return j.content == content }); i >= 0 {
@@ -126,7 +120,7 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 		}
 		for _, j := range slices.Clone(s.sequences[stream].jobs) {
 			s.sequences[stream].remove(j)
-			outcomes = append(outcomes, func() { tell(j.waiters, ledger.Receipt{}, err) })
+			outcomes = append(outcomes, func() { retry.Tell(j.waiters, ledger.Receipt{}, err) })
 		}
 	}
 	for _, report := range outcomes {
@@ -147,7 +141,7 @@ func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
 			if j := o.sequences[stream].find(contentOf(entry.Update)); j != nil {
 				o.sequences[stream].remove(j)
 				receipt := ledger.Receipt{Update: entry.Update.Hash(), Head: trust.Head{Height: block.Header.Height, Hash: block.Hash}, Outcomes: entry.Outcomes}
-				outcomes = append(outcomes, func() { tell(j.waiters, receipt, nil) })
+				outcomes = append(outcomes, func() { retry.Tell(j.waiters, receipt, nil) })
 			}
 		}
 	}
