@@ -105,11 +105,11 @@ func (b watchedBind) sendFirst(initiation []byte, to conn.Endpoint) {
 // sendHandshake sends nothing to a peer that has been removed since WireGuard began on the datagram.
 func (b watchedBind) sendHandshake(datagram []byte, to conn.Endpoint) error {
 	r, removed := b.tunnel.passAt(addressOf(to))
-	if removed {
-		return nil
-	}
 	if r != nil {
 		defer r.passing.RUnlock()
+	}
+	if removed || r == nil && b.tunnel.isForRemoved(datagram) {
+		return nil
 	}
 	return b.send([][]byte{datagram}, to, nil)
 }

@@ -76,3 +76,11 @@ func (t *Tunnel) HasEarlyInitiation() bool {
 	}
 	return false
 }
+
+// Expel is a removal whose teardown in the background has yet to begin.
+func (t *Tunnel) Expel(address netip.Addr) {
+	t.mu.Lock()
+	r := t.routes[address]
+	t.mu.Unlock()
+	t.expel(r)
+}

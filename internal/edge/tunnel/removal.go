@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.zx2c4.com/wireguard/conn"
+	"golang.zx2c4.com/wireguard/device"
 
 	"meshlock/internal/core/trust"
 )
@@ -159,6 +160,27 @@ func (s *peerSet) clashes(peer Peer) bool {
 type initiation struct {
 	datagram []byte
 	from     conn.Endpoint
+}
+
+// isForRemoved reports whether a handshake message is addressed to the key of a removed peer.
+// WireGuard answers that key, at whatever address, until the teardown has begun.
+func (t *Tunnel) isForRemoved(message []byte) bool {
+	addressee := func(r *route) bool {
+		if !r.admitted { // it is only being prepared
+			return false
+		}
+		var checker device.CookieChecker
+		checker.Init(device.NoisePublicKey(r.peer.Key))
+		return checker.CheckMAC1(message)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, leaving := range t.leavingAt {
+		if slices.ContainsFunc(leaving, addressee) {
+			return true
+		}
+	}
+	return false
 }
 
 // keepEarly keeps an initiation that a removed peer's successor should answer,

@@ -258,6 +258,25 @@ func TestAHandshakeThatComesDuringATeardownIsAnsweredAfterIt(t *testing.T) {
 	a.expect("early")
 }
 
+func TestARemovedKeyGetsNoHandshakeAtAnotherAddressBeforeItsTeardown(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	a.Add(b.End)
+	elsewhere := newMachine(t, 2, tunnel.Config{})
+	elsewhere.Become(b.Private)
+	a.Expel(b.Peer.Address)
+	elsewhere.Add(a.End)
+	elsewhere.send(a, "hello")
+	answered := func() bool { return !strings.Contains(must(elsewhere.Status()), "last_handshake_time_sec=0") }
+	edgetest.Eventually(t, "the initiation is answered, or repeated twice", func() bool {
+		datagrams, _ := elsewhere.wire.counts()
+		return answered() || datagrams >= 3
+	})
+	if answered() || a.wire.hasSent() {
+		t.Error("the removed key got an answer")
+	}
+}
+
 func TestTheKernelQueuesLittleForTheUplink(t *testing.T) {
 	a, b := tunneltest.New(t, 1, tunnel.Config{Device: tunnel.NewPort(nil), Listen: batching}), newMachine(t, 2, tunnel.Config{})
 	a.Add(b.End)
