@@ -18,8 +18,8 @@ import (
 func (c *conductor) planAilment(o occasion) {
 	var victims []*machine
 	freezes := o.Do == scenario.FreezeMachines
-	if o.Who == scenario.WhoMachines {
-		victims = c.fleet.sample(o.random, o.Count)
+	if o.Who != scenario.WhoRelays {
+		victims = c.fleet.pick(o)
 		for _, m := range victims {
 			m.troubled = m.troubled || freezes
 		}
@@ -72,7 +72,7 @@ func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) [
 	dependants := f.countDependants(sources)
 	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
 		_, runs := sources[m.id]
-		return !runs
+		return !runs || slices.Contains(f.trafficRelays, m)
 	})
 	slices.SortStableFunc(running, func(a, b *machine) int { return dependants[b] - dependants[a] })
 	round, taken := map[*machine]int{}, map[int]int{}
@@ -80,8 +80,10 @@ func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) [
 		round[m] = taken[m.depot]
 		taken[m.depot]++
 	}
-	slices.SortFunc(running, func(a, b *machine) int { return cmp.Or(round[a]-round[b], a.depot-b.depot) })
-	for _, m := range f.machines[:f.founders] { // if too few run, the rest are struck once they do
+	slices.SortFunc(running, func(a, b *machine) int {
+		return cmp.Or(round[a]-round[b], len(f.byDepot[b.depot])-len(f.byDepot[a.depot]), a.depot-b.depot)
+	})
+	for _, m := range f.machines[:f.drawable] { // if too few run, the rest are struck once they do
 		if _, runs := sources[m.id]; !runs {
 			running = append(running, m)
 		}
@@ -91,14 +93,25 @@ func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) [
 
 // countDependants counts for each machine those that follow it, directly or not.
 func (f *fleet) countDependants(sources map[record.MachineID]netip.AddrPort) map[*machine]int {
-	at := map[netip.AddrPort]*machine{}
+	type inside struct {
+		depot   int
+		address netip.AddrPort
+	}
+	public, private := map[netip.AddrPort]*machine{}, map[inside]*machine{}
 	for _, m := range f.machines {
-		at[m.address] = m
+		if f.nats[m.depot] == scenario.NoNAT {
+			public[m.address] = m
+		} else {
+			private[inside{m.depot, m.address}] = m
+		}
+	}
+	sourceOf := func(m *machine) *machine {
+		return cmp.Or(private[inside{m.depot, sources[m.id]}], public[sources[m.id]])
 	}
 	dependants := map[*machine]int{}
-	for id, source := range sources {
+	for id := range sources {
 		passed := []*machine{f.machines[id]} // a tree that is changing may show a loop
-		for m := at[source]; m != nil && !slices.Contains(passed, m); m = at[sources[m.id]] {
+		for m := sourceOf(passed[0]); m != nil && !slices.Contains(passed, m); m = sourceOf(m) {
 			dependants[m]++
 			passed = append(passed, m)
 		}

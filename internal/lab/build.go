@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -167,6 +168,9 @@ func (c *conductor) specOf(id servers.ID) servers.Spec {
 		return spec
 	}
 	spec.Key, spec.Address = c.history.Replicas[id.Index].Seed(), c.layout.Replicas[id.Index].Address
+	if c.serversAreApart() {
+		spec.Loss = c.scenario.Network.Loss
+	}
 	if c.needsFronts() || c.serversAreApart() {
 		spec.Fronted, spec.Sites = true, c.serverSites()
 		for _, replica := range c.layout.Replicas {
@@ -251,12 +255,15 @@ func (c *conductor) workerSetup() worker.Setup {
 	setup := worker.Setup{
 		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == scenario.RealDisk, SharePages: c.setup.SharedPages,
 		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
-		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: pickOutboundOnly(s),
+		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: s.OutboundOnlyDepots(),
+		Uncapped: s.Fleet.Sites() - s.Fleet.Depots, NATs: c.fleet.nats, ReplicaDelays: map[netip.AddrPort]time.Duration{},
 	}
-	for _, replica := range c.layout.Replicas {
-		setup.Replicas = append(setup.Replicas, replica.Address)
+	sites := c.serverSites()
+	for _, id := range c.replicaIDs() {
+		address := c.layout.Replicas[id.Index].Address
+		setup.Replicas, setup.ReplicaDelays[address] = append(setup.Replicas, address), sites[id].Delay
 	}
-	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 {
+	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
 		for _, m := range c.fleet.machines {
 			setup.Places = append(setup.Places, m.place())
 		}

@@ -230,7 +230,7 @@ func (c *conductor) planCut(o occasion) {
 }
 
 func (c *conductor) planCrash(o occasion) {
-	victims := c.fleet.sample(o.random, o.Count)
+	victims := c.fleet.pick(o)
 	for _, m := range victims {
 		m.troubled = true
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/worker"
@@ -15,13 +16,14 @@ import (
 // A machine is what the conductor knows of one machine.
 type machine struct {
 	// Fixed by the plan.
-	id       record.MachineID
-	depot    int
-	worker   int
-	address  netip.AddrPort
-	behind   scenario.Behind
-	reserved bool // will be revoked or cloned
-	troubled bool // will crash, freeze or be cut off
+	id     record.MachineID
+	depot  int
+	worker int
+	// address is the one that it knows as its own. Behind NAT its sockets lie at another, and else at the same.
+	address, socket netip.AddrPort
+	behind          scenario.Behind
+	reserved        bool // will be revoked or cloned
+	troubled        bool // will crash, freeze or be cut off
 
 	// Guarded by the fleet's mutex.
 	host    roster.Host
@@ -32,14 +34,30 @@ type machine struct {
 }
 
 func (m *machine) place() worker.Place {
-	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address}
+	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address, Socket: m.socket}
+}
+
+// source is the address that replicas see its streams come from. A NAT's outside address cannot leave its host.
+func (m *machine) source() netip.Addr {
+	if m.address != m.socket && m.socket.Addr().IsLoopback() {
+		return netem.OutsideAddress(m.depot)
+	}
+	return m.socket.Addr()
 }
 
 // A fleet is every machine of the run, by its ID. The first are those of the
 // history, and the rest start later.
 type fleet struct {
-	machines     []*machine
-	founders     int
+	machines []*machine
+	founders int
+	// The first founders are drawable: events pick among them. The data centre follows, and then the trafficRelays.
+	drawable      int
+	trafficRelays []*machine
+	// depots counts the sites that are depots. The lists by depot go on with the other sites.
+	depots int
+	nats   []scenario.NAT
+	// sizes counts the members of each site, switched off or not, and the newcomers that are planned there.
+	sizes        []int
 	byDepot      [][]*machine // empty for a depot that is switched off
 	outboundOnly []bool       // by depot
 	// Skewed picks rank the founders in an order of their own for each purpose.
@@ -60,19 +78,29 @@ func (r ranking) draw(random *rand.Rand) int { return r.order[r.zipf.Draw(random
 
 // newFleet makes founders in these depots. They have no address yet.
 func newFleet(s *scenario.Scenario, depots []int) *fleet {
-	n := len(depots)
+	n, sites := len(depots), s.Fleet.Sites()
+	relaysFrom := n - s.Fleet.TrafficRelays
+	drawable := relaysFrom - s.Fleet.DataCentre
 	f := &fleet{
-		founders: n, outboundOnly: make([]bool, s.Fleet.Depots),
-		byDepot: make([][]*machine, s.Fleet.Depots), cuts: make([]int, s.Fleet.Depots),
+		founders: n, drawable: drawable, depots: s.Fleet.Depots, nats: s.NATs(), sizes: s.Fleet.SiteSizes(),
+		outboundOnly: make([]bool, sites), byDepot: make([][]*machine, sites), cuts: make([]int, sites),
 		peers:      ranking{scenario.NewZipf(n, s.Load.PeerSkew), scenario.Rand(s.Seed, "peer ranks").Perm(n)},
 		rotators:   ranking{scenario.NewZipf(n, s.Load.RotationSkew), scenario.Rand(s.Seed, "rotation ranks").Perm(n)},
-		unreserved: scenario.Rand(s.Seed, "victims").Perm(n),
+		unreserved: scenario.Rand(s.Seed, "victims").Perm(drawable),
 	}
+	rank := func(id int) int { // the data centre takes the top ranks
+		if id >= drawable && id < relaysFrom {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(f.peers.order, func(a, b int) int { return rank(a) - rank(b) })
 	for id, depot := range depots {
 		m := &machine{id: record.MachineID(id), depot: depot, inUse: true}
 		f.machines, f.byDepot[depot] = append(f.machines, m), append(f.byDepot[depot], m)
 	}
-	for _, depot := range pickOutboundOnly(s) {
+	f.trafficRelays = slices.Clone(f.machines[relaysFrom:])
+	for _, depot := range s.OutboundOnlyDepots() {
 		f.outboundOnly[depot] = true
 	}
 	return f
@@ -89,10 +117,10 @@ func (f *fleet) contacts(exchanges float64) []float64 {
 
 // drawDepots lists the depots that run, in a random order.
 func (f *fleet) drawDepots(random *rand.Rand) []int {
-	return slices.DeleteFunc(random.Perm(len(f.byDepot)), func(depot int) bool { return len(f.byDepot[depot]) == 0 })
+	return slices.DeleteFunc(random.Perm(f.depots), func(depot int) bool { return len(f.byDepot[depot]) == 0 })
 }
 
-// canDial reports whether no firewall keeps one machine from another.
+// canDial reports whether no firewall keeps one machine from another. A NAT does not count: the product has to get through it.
 func (f *fleet) canDial(from, to *machine) bool {
 	return from.depot == to.depot || !f.outboundOnly[to.depot]
 }
@@ -108,8 +136,11 @@ func (f *fleet) reserve() *machine {
 	return m
 }
 
-// finishPlan notes which machines the plan leaves alone.
+// finishPlan notes which machines the plan leaves alone. None can be reserved afterwards.
 func (f *fleet) finishPlan() {
+	for id := f.drawable; id < f.founders; id++ {
+		f.unreserved = append(f.unreserved, id)
+	}
 	for _, id := range f.unreserved {
 		if m := f.machines[id]; !m.troubled {
 			f.calm = append(f.calm, m)
@@ -122,9 +153,17 @@ func (f *fleet) finishPlan() {
 	}
 }
 
-// sample picks count different founders.
+// pick draws the machines that an event strikes.
+func (f *fleet) pick(o occasion) []*machine {
+	if o.Who == scenario.WhoTrafficRelays {
+		return sampleOf(o.random, f.trafficRelays, o.Count)
+	}
+	return f.sample(o.random, o.Count)
+}
+
+// sample picks count different drawable founders.
 func (f *fleet) sample(random *rand.Rand, count int) (picked []*machine) {
-	for _, id := range random.Perm(f.founders)[:count] {
+	for _, id := range random.Perm(f.drawable)[:count] {
 		picked = append(picked, f.machines[id])
 	}
 	return picked

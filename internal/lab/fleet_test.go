@@ -45,7 +45,7 @@ func TestOnlyWholeSmallDepotsRun(t *testing.T) {
 func TestTheLoadGoesOnlyWhereItCanDial(t *testing.T) {
 	for _, share := range []float64{0.9, 1} {
 		s := &scenario.Scenario{Fleet: scenario.Fleet{Machines: 100, Depots: 20, OutboundOnly: share}}
-		f, random, closed := newFleet(s, history.Depots(s.Fleet)), scenario.Rand(1, "test"), pickOutboundOnly(s)
+		f, random, closed := newFleet(s, history.Depots(s.Fleet)), scenario.Rand(1, "test"), s.OutboundOnlyDepots()
 		f.finishPlan()
 		if len(closed) != int(20*share) {
 			t.Errorf("%d depots of 20 are a share of %v", len(closed), share)
@@ -73,5 +73,36 @@ func TestRelaysAreTakenRoundTheDepots(t *testing.T) {
 	}
 	if got, want := idsOf(f.relays(sources, 8)), []record.MachineID{4, 6, 3, 7, 2, 0, 1, 5}; !slices.Equal(got, want) {
 		t.Errorf("picked %v, want %v", got, want)
+	}
+}
+
+func TestTheDataCentreAndTheRelaysAlwaysRunAndAreNotDrawn(t *testing.T) {
+	s := &scenario.Scenario{Fleet: scenario.Fleet{Machines: 410, Depots: 40, Running: 110, DataCentre: 10, TrafficRelays: 3, NAT: scenario.NATShares{Easy: 1}}}
+	everyDepot := history.Depots(s.Fleet)
+	booted, err := pickBooted(s, everyDepot)
+	if err != nil || len(booted) != 113 || booted[100] != 400 {
+		t.Fatalf("these boot: %v, %v", booted, err)
+	}
+	var depots []int
+	for _, index := range booted {
+		depots = append(depots, everyDepot[index])
+	}
+	f, random := newFleet(s, depots), scenario.Rand(1, "test")
+	if top := slices.Sorted(slices.Values(f.peers.order[:10])); top[0] != 100 || top[9] != 109 {
+		t.Errorf("the busiest peers are %v", top)
+	}
+	drawn := f.pick(occasion{Event: scenario.Event{Count: 100}, random: random})
+	for m := f.reserve(); m != nil; m = f.reserve() {
+		drawn = append(drawn, m)
+	}
+	if slices.Max(idsOf(drawn)) != 99 || slices.Max(f.drawDepots(random)) >= 40 {
+		t.Errorf("machines %v and depots %v were drawn", idsOf(drawn), f.drawDepots(random))
+	}
+	relays := f.pick(occasion{Event: scenario.Event{Who: scenario.WhoTrafficRelays, Count: 3}, random: random})
+	if got := slices.Sorted(slices.Values(idsOf(relays))); !slices.Equal(got, []record.MachineID{110, 111, 112}) {
+		t.Errorf("the traffic relays are %v", got)
+	}
+	if !f.canDial(f.machines[100], f.machines[0]) {
+		t.Error("the load avoids a machine behind NAT")
 	}
 }

@@ -60,8 +60,8 @@ func (c *conductor) awaitFirstLie(ctx context.Context, hosts []*remote.Peer, eve
 }
 
 // pickDupes picks the machines that are lied to: whole depots while any fits,
-// then part of one. The liar knows them by their IP addresses, so on several
-// hosts it lies to whole hosts, and the depots are neighbours to keep those few.
+// then part of one. The liar knows them by their IP addresses, so behind NAT it lies to whole
+// depots. On several hosts it lies to whole hosts, and the depots are neighbours to keep those few.
 func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip.Addr) {
 	depots := c.fleet.drawDepots(o.random)
 	if first := depots[0]; c.options.Hosts > 0 {
@@ -79,10 +79,10 @@ func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip
 	}
 	chosen := map[netip.Addr]bool{}
 	for _, m := range append(picked, spare[:o.Machines-len(picked)]...) {
-		chosen[m.address.Addr()] = true
+		chosen[m.source()] = true
 	}
 	for _, m := range c.fleet.machines[:c.fleet.founders] {
-		if chosen[m.address.Addr()] {
+		if chosen[m.source()] {
 			victims = append(victims, m)
 		}
 	}

@@ -43,14 +43,14 @@ func (c *conductor) planLoad() error {
 
 // newcomer plans a machine in the depot and the process of another.
 func (c *conductor) newcomer(beside *machine) (*machine, error) {
-	address, err := c.layout.Allocate(c.layout.Workers[beside.worker].Host)
-	m := &machine{id: record.MachineID(len(c.fleet.machines)), depot: beside.depot, worker: beside.worker, address: address}
+	m := &machine{id: record.MachineID(len(c.fleet.machines)), depot: beside.depot, worker: beside.worker}
 	c.fleet.machines = append(c.fleet.machines, m)
-	return m, err
+	c.fleet.sizes[m.depot]++
+	return m, c.giveAddress(m, c.fleet.sizes[m.depot]-1)
 }
 
 func (c *conductor) newcomerAnywhere(random *rand.Rand) (*machine, error) {
-	return c.newcomer(c.fleet.machines[random.IntN(c.fleet.founders)])
+	return c.newcomer(c.fleet.machines[random.IntN(c.fleet.drawable)])
 }
 
 func (c *conductor) planJoin(at time.Duration, random *rand.Rand) error {

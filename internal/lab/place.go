@@ -3,13 +3,14 @@ package lab
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
+	"sort"
 
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
+	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"
@@ -57,18 +58,31 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		most = max(most, c.layout.MachinesOn(place.Host))
 		for _, m := range c.fleet.machines[place.First:place.End] {
 			m.worker = w
-			if m.address, err = c.layout.Allocate(place.Host); err != nil {
+			if err := c.giveAddress(m, c.booted[m.id]-sort.SearchInts(everyDepot, m.depot)); err != nil {
 				return err
 			}
 		}
 	}
 	// Machines that are switched off make the others' rosters larger.
-	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Machines > mostOwnRosters*s.Fleet.Booted()
+	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnRosters*s.Fleet.Booted()
 	if most > mostRealDisks {
 		c.setup.Disk = scenario.MemoryDisk
 	}
 	c.setup.Disk = cmp.Or(c.options.Disk, s.Disk, c.setup.Disk)
 	return nil
+}
+
+// giveAddress places the nth machine of its depot on its worker's host.
+func (c *conductor) giveAddress(m *machine, n int) (err error) {
+	m.socket, err = c.layout.Allocate(c.layout.Workers[m.worker].Host)
+	if m.address = m.socket; c.fleet.nats[m.depot] == scenario.NoNAT {
+		return err
+	}
+	if n >= netem.MostHidden {
+		return fmt.Errorf("depot %d has more than the %d machines that fit behind one NAT: add depots", m.depot, netem.MostHidden)
+	}
+	m.address = netem.InsideAddress(n)
+	return err
 }
 
 func countNewcomers(s *scenario.Scenario) int {
@@ -83,17 +97,15 @@ func countNewcomers(s *scenario.Scenario) int {
 
 // pickBooted lists in order the machines that run, given the depot of each. They are whole
 // depots, none above a quarter of their number. If no choice found adds up, the last is a part.
+// The data centre and the traffic relays always run.
 func pickBooted(s *scenario.Scenario, depots []int) (booted []int, err error) {
-	wanted := s.Fleet.Booted()
-	if wanted == len(depots) {
+	if s.Fleet.Booted() == len(depots) {
 		return indexes(depots), nil
 	}
-	sizes, running := make([]int, s.Fleet.Depots), make([]int, s.Fleet.Depots)
-	for _, depot := range depots {
-		sizes[depot]++
-	}
-	small := slices.DeleteFunc(scenario.Rand(s.Seed, "running depots").Perm(len(sizes)), func(depot int) bool { return 4*sizes[depot] > wanted })
-	left, spare := wanted, map[int]int{} // a depot of each size that did not fit
+	wanted, sizes, running := s.Fleet.Running, s.Fleet.SiteSizes(), s.Fleet.SiteSizes()
+	clear(running[:s.Fleet.Depots])
+	small := slices.DeleteFunc(scenario.Rand(s.Seed, "running depots").Perm(s.Fleet.Depots), func(depot int) bool { return 4*sizes[depot] > wanted })
+	left, spare := s.Fleet.Drawable(), map[int]int{} // a depot of each size that did not fit
 	for _, depot := range small {
 		if sizes[depot] <= left {
 			running[depot], left = sizes[depot], left-sizes[depot]
@@ -119,20 +131,19 @@ func pickBooted(s *scenario.Scenario, depots []int) (booted []int, err error) {
 	return booted, nil
 }
 
-// pickOutboundOnly draws the depots that cannot be dialled from outside.
-func pickOutboundOnly(s *scenario.Scenario) []int {
-	count := int(math.Round(s.Fleet.OutboundOnly * float64(s.Fleet.Depots)))
-	return scenario.Rand(s.Seed, "outbound only").Perm(s.Fleet.Depots)[:count]
-}
-
 // rosterAddresses gives the address of every machine in the roster, also of those that are switched off.
 func (c *conductor) rosterAddresses() (addresses []netip.AddrPort, err error) {
-	addresses = make([]netip.AddrPort, c.scenario.Fleet.Machines)
+	depots := history.Depots(c.scenario.Fleet)
+	addresses = make([]netip.AddrPort, len(depots))
 	for id, index := range c.booted {
 		addresses[index] = c.fleet.machines[id].address
 	}
-	for index := range addresses {
-		if !addresses[index].IsValid() {
+	for index, depot := range depots {
+		switch {
+		case addresses[index].IsValid():
+		case c.fleet.nats[depot] != scenario.NoNAT:
+			addresses[index] = netem.InsideAddress((index - sort.SearchInts(depots, depot)) % netem.MostHidden)
+		default:
 			if addresses[index], err = c.layout.Unused(); err != nil {
 				return nil, err
 			}
@@ -155,6 +166,19 @@ func (c *conductor) serverSites() map[servers.ID]servers.Site {
 		sites[id] = site
 	}
 	return sites
+}
+
+// delays lists what the scenario's network puts on the way out of each site and each signer.
+func (c *conductor) delays() (delays record.Delays) {
+	s, sites := c.scenario, c.serverSites()
+	network := netem.Config{Seed: s.Seed, Depots: s.Fleet.Depots, Uncapped: s.Fleet.Sites() - s.Fleet.Depots, Network: s.Network}
+	for _, delay := range network.Delays() {
+		delays.Depots = append(delays.Depots, delay.Microseconds())
+	}
+	for _, id := range c.signerIDs() {
+		delays.Signers = append(delays.Signers, sites[id].Delay.Microseconds())
+	}
+	return delays
 }
 
 func (c *conductor) serversAreApart() bool {

@@ -147,7 +147,7 @@ func (c *conductor) conduct(ctx context.Context, stage *stage) error {
 		return err
 	}
 	callOff()
-	run := record.Run{Scenario: *c.scenario, Zero: c.zero, End: c.clock.Now(), StartHeight: c.history.Head.Height(), Setup: c.setup}
+	run := record.Run{Scenario: *c.scenario, Zero: c.zero, End: c.clock.Now(), StartHeight: c.history.Head.Height(), Setup: c.setup, Delays: c.delays()}
 	usage, err := c.meter(ctx)
 	if err != nil {
 		return err

@@ -201,7 +201,7 @@ func (c *conductor) planDisable(o occasion) {
 			return err // the record shows whether any lock went off
 		})
 		const pressed = 100
-		return c.byWorker(c.fleet.sample(o.random, min(pressed, c.fleet.founders)), func(w *remote.Peer, ids []record.MachineID) error {
+		return c.byWorker(c.fleet.sample(o.random, min(pressed, c.fleet.drawable)), func(w *remote.Peer, ids []record.MachineID) error {
 			return worker.Disable.Do(ctx, w, worker.Disabling{Machines: ids, Secret: wrong})
 		})
 	})

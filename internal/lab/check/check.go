@@ -81,6 +81,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkExchanges()
 	c.checkComplete()
 	c.sampleLastPayloads()
+	c.countPaths()
 	c.shareReplayed()
 	c.averageUsage()
 
@@ -139,12 +140,13 @@ func (c *checker) averageUsage() {
 		total.ReceivedBytes += u.ReceivedBytes
 		total.CPUMicroseconds += u.CPUMicroseconds
 		total.Dials += u.Dials
+		total.Syncs += u.Syncs
 	}
 	if c.complete.expectf(total.Machines > 0, "no process reported what its machines used") {
 		mean := func(sum, unit uint64) float64 { return float64(sum*10/unit/uint64(total.Machines)) / 10 }
 		c.report.Machine = report.Machine{
 			HeapKB: mean(total.HeapBytes, 1024), DiskKB: mean(total.DiskBytes, 1024), ReceivedKB: mean(total.ReceivedBytes, 1024),
-			CPUMS: mean(total.CPUMicroseconds, 1000), Dials: mean(total.Dials, 1),
+			CPUMS: mean(total.CPUMicroseconds, 1000), Dials: mean(total.Dials, 1), Syncs: mean(total.Syncs, 1),
 		}
 	}
 }

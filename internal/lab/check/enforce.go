@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
 )
 
 // A revocation is all that shuts one identity out.
@@ -72,25 +73,67 @@ func (c *checker) enforcementStart(u *update, r *revocation) record.Time {
 	return c.submitterStruck(u).excuse(u.Due, min(r.firstDenied, c.sealedWhen(r.height)))
 }
 
+// enforcements are samples of enforced_ms, each also split into the network's delay and the rest.
+type enforcements struct {
+	whole, path, excess samples
+	// excluded counts the machines that gave none because they were catching up.
+	excluded int64
+}
+
+func newEnforcements() enforcements {
+	return enforcements{whole: newSamples(), path: newSamples(), excess: newSamples()}
+}
+
+func (e *enforcements) merge(other enforcements) {
+	e.whole.merge(other.whole)
+	e.path.merge(other.path)
+	e.excess.merge(other.excess)
+	e.excluded += other.excluded
+}
+
+// pathDelay is the one-way delay on the direct path from an update's signer to a machine.
+func (c *checker) pathDelay(u *update, m *machine) (delay record.Time) {
+	add := func(delays []int64, site int) {
+		if site >= 0 && site < len(delays) {
+			delay += record.Time(delays[site])
+		}
+	}
+	if add(c.run.Delays.Depots, m.Depot); u.Signer != nil {
+		add(c.run.Delays.Signers, *u.Signer)
+	}
+	return delay
+}
+
+// isLone reports whether a revocation is the load's. Those of an event are due at its start.
+func (c *checker) isLone(u *update) bool {
+	return !slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		do := c.event(f).Do
+		return f.Start == u.Due && (do == scenario.RevokeMachines || do == scenario.ConcurrentSigners)
+	})
+}
+
 // sampleEnforcement takes one sample for each connected machine, and counts those
 // that were catching up. P2 has failed a machine that gives none.
-func (c *checker) sampleEnforcement(u *update) (taken samples, excluded int64) {
-	taken = newSamples()
+func (c *checker) sampleEnforcement(u *update) enforcements {
+	taken := newEnforcements()
 	r := c.revocations[u.Identity]
 	if r == nil {
-		return taken, 0 // its receipt is false, which P2 reports
+		return taken // its receipt is false, which P2 reports
 	}
 	start, deadline := c.enforcementStart(u, r), c.sealedWhen(r.height).Add(spreadLimit)
 	for _, m := range c.members {
 		switch at, away := c.enforcedAt(m, r), m.absent.next(start); {
 		case away == start && m.catchingUp(start):
-			excluded++
+			taken.excluded++
 		case away == start, away < at && away <= deadline, at == never:
 		default:
-			taken.add(start, at)
+			delay := c.pathDelay(u, m)
+			taken.whole.add(start, at)
+			taken.path.add(0, delay)
+			taken.excess.add(start+delay, at)
 		}
 	}
-	return taken, excluded
+	return taken
 }
 
 // checkShutOut reports whether guard could still pass a payload of peer's at a

@@ -21,6 +21,8 @@ type model struct {
 	authorities []authority
 	lives       map[trust.PublicKey]*life
 	sequences   map[sequence]trust.Position
+	// relays counts those that the latest settings name.
+	relays int
 
 	// The blocks above startHeight were sealed in the run. Only their updates
 	// and effects are listed.

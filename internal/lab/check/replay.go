@@ -153,6 +153,9 @@ func (m *model) change(u *trust.Update) {
 	for i := range next.Signers {
 		m.requireHandOver(next.Signers, &next.Signers[i])
 	}
+	if settings := u.Change.Settings; settings != nil {
+		m.relays = len(settings.Relays)
+	}
 	m.did(record.Authority, trust.PublicKey{})
 }
 

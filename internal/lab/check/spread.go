@@ -18,34 +18,40 @@ import (
 func (c *checker) checkSpread() {
 	saved := slices.DeleteFunc(c.inOrder(), func(u *update) bool { return !u.isSaved() })
 	c.report.Timeline = make([]report.Point, len(saved))
-	updates, enforcements, revocations, outsideOutage := newSamples(), newSamples(), newSamples(), newSamples()
+	updates, lone, revocations, outsideOutage := newSamples(), newSamples(), newSamples(), newSamples()
+	allEnforced, first := newEnforcements(), slices.IndexFunc(saved, func(u *update) bool { return u.Kind == record.Revoke })
 	var mu sync.Mutex
 	parallel.For(len(saved), func(i int) {
 		u := saved[i]
 		start := c.clockStart(u)
 		taken := c.sampleSpread(u, start)
 		c.report.Timeline[i] = report.Point{AtSeconds: c.seconds(u.Due), Kind: u.Kind, Latency: taken.summary()}
-		var enforced samples
-		var excluded int64
+		var enforced enforcements
 		if u.Kind == record.Revoke {
-			enforced, excluded = c.sampleEnforcement(u)
-			c.report.Timeline[i].Enforced = enforced.summary()
+			enforced = c.sampleEnforcement(u)
+			c.report.Timeline[i].Enforced = enforced.whole.summary()
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		updates.merge(taken)
 		if u.Kind == record.Revoke {
-			enforcements.merge(enforced)
-			c.report.Enforced.Excluded += excluded
+			if allEnforced.merge(enforced); c.isLone(u) {
+				lone.merge(enforced.whole)
+			}
 			revocations.merge(taken)
 			if !c.outages.cover(start) {
 				outsideOutage.merge(taken)
 			}
 		}
 	})
+	if first >= 0 {
+		c.report.FirstEnforced = c.report.Timeline[first].Enforced
+	}
 	c.report.Timeline = slices.DeleteFunc(c.report.Timeline, func(p report.Point) bool { return p.Count+p.Enforced.Count == 0 })
 	c.report.Update, c.report.Revocation = updates.summary(), revocations.summary()
-	c.report.Enforced.Latency, c.report.RevocationOutsideOutage = enforcements.summary(), outsideOutage.summary()
+	c.report.Enforced = report.Enforced{Latency: allEnforced.whole.summary(), Excluded: allEnforced.excluded}
+	c.report.Path, c.report.Excess = allEnforced.path.summary(), allEnforced.excess.summary()
+	c.report.LoneEnforced, c.report.RevocationOutsideOutage = lone.summary(), outsideOutage.summary()
 }
 
 // sampleSpread leaves out a machine only if it was away from when the update
@@ -129,7 +135,7 @@ func describe(e scenario.Event) string {
 	case e.Do.Takes("replica"):
 		replica, _ := e.Replica.MarshalJSON()
 		return fmt.Sprintf("%s (%s)", e.Do, bytes.Trim(replica, `"`))
-	case e.Do.Takes("who"):
+	case e.Who != "":
 		return fmt.Sprintf("%s (%s) ×%d", e.Do, e.Who, e.Count)
 	case e.Do.Takes("count"):
 		return fmt.Sprintf("%s ×%d", e.Do, e.Count)

@@ -50,6 +50,32 @@ func (c *checker) checkExchanges() {
 	c.report.Exchange, c.report.FirstExchange = all.summary(), first.summary()
 }
 
+// countPaths sorts the exchanges between depots by their first reply. That came directly if its
+// datagram had the peer's own source address, and any other way counts as relayed.
+func (c *checker) countPaths() {
+	across, replies := map[uint64]record.MachineID{}, map[uint64]*record.Delivery{}
+	for _, e := range c.Exchanges {
+		if e.Error == "" && c.machine(e.From).Depot != c.machine(e.To).Depot {
+			across[e.ID] = e.From
+		}
+	}
+	for i := range c.Deliveries {
+		d := &c.Deliveries[i]
+		caller, counts := across[d.Exchange]
+		if earlier := replies[d.Exchange]; counts && d.To.Machine == caller && (earlier == nil || d.To.At < earlier.To.At) {
+			replies[d.Exchange] = d
+		}
+	}
+	for _, d := range replies {
+		peer := c.machine(d.From.Machine).Tunnel
+		if d.Via.IsValid() && d.Via.Addr() == peer.Addr() && (peer.Port() == 0 || d.Via.Port() == peer.Port()) {
+			c.report.Paths.Direct++
+		} else {
+			c.report.Paths.Relayed++
+		}
+	}
+}
+
 // judgeExchange returns the time for which the exchange was refused, which may be empty.
 func (c *checker) judgeExchange(e record.Exchange, start record.Time, apart spans) (lost span, judged bool) {
 	deadline := start.Add(exchangeLimit)

@@ -62,8 +62,8 @@ func (s *Spec) lags() []scenario.Behind {
 
 // Open returns the history of a Spec, and first makes it if it is not cached.
 func Open(spec Spec) (*History, error) {
-	if len(spec.Machines) != spec.Fleet.Machines {
-		return nil, fmt.Errorf("history: %d addresses for %d machines", len(spec.Machines), spec.Fleet.Machines)
+	if len(spec.Machines) != spec.Fleet.Members() {
+		return nil, fmt.Errorf("history: %d addresses for %d machines", len(spec.Machines), spec.Fleet.Members())
 	}
 	spec.Behind = slices.DeleteFunc(slices.Clone(spec.Behind), func(behind int) bool { return behind <= 0 })
 	dir, err := spec.cachePath()
@@ -96,8 +96,8 @@ func (s *Spec) cachePath() (string, error) {
 	}
 	hash, db, address := sha256.New(), kvtest.NewMemory(), netip.MustParseAddrPort("127.0.0.1:1")
 	sample, err := generate(&Spec{
-		Fleet:    scenario.Fleet{Machines: 4, Depots: 2, Signers: 2, History: 60},
-		Machines: slices.Repeat([]netip.AddrPort{address}, 4), Gone: address, Replicas: [scenario.Replicas]string{"a", "b", "c"},
+		Fleet:    scenario.Fleet{Machines: 4, Depots: 2, Signers: 2, History: 60, DataCentre: 1, TrafficRelays: 1},
+		Machines: slices.Repeat([]netip.AddrPort{address}, 5), Gone: address, Replicas: [scenario.Replicas]string{"a", "b", "c"},
 	}, db, hash)
 	if err != nil {
 		return "", err
@@ -177,14 +177,14 @@ func load(spec *Spec, dir string) (*History, error) {
 	if err := codec.Decode(data, &stored); err != nil {
 		return nil, err
 	}
-	if len(stored.snapshots) != len(spec.lags()) || len(stored.machines) != spec.Fleet.Machines {
+	if len(stored.snapshots) != len(spec.lags()) || len(stored.machines) != spec.Fleet.Members() {
 		return nil, errors.New("it is of another size")
 	}
 	keys := keyring(spec.Seed)
 	h := &History{
 		Genesis: stored.genesis, Signers: keys.signers(spec.Fleet.Signers), Secret: keys.disablement(0),
 		Machines: stored.machines, Revoked: stored.revoked, RotatedOut: stored.rotatedOut,
-		seed: spec.Seed, dir: dir, states: map[scenario.Behind]*trust.State{}, changed: stored.changed,
+		seed: spec.Seed, atHead: spec.Fleet.DataCentre + spec.Fleet.TrafficRelays, dir: dir, states: map[scenario.Behind]*trust.State{}, changed: stored.changed,
 	}
 	for i := range h.Replicas {
 		h.Replicas[i] = keys.replica(i)

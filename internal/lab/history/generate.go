@@ -27,13 +27,14 @@ var logStart, logLength = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), 365 * 24 
 // seals lie outside them, so both are made on every core.
 type generator struct {
 	*plan
-	spec      *Spec
-	keys      keyring
-	signers   []SignerKeys
-	state     *trust.State
-	directory *trust.Directory
-	positions [][trust.Sequences]trust.Position
-	spent     []uint32
+	spec        *Spec
+	keys        keyring
+	signers     []SignerKeys
+	state       *trust.State
+	directory   *trust.Directory
+	positions   [][trust.Sequences]trust.Position
+	spent       []uint32
+	changesMade int
 	// tokens is indexed by batch.
 	tokens [][]trust.TokenTerms
 	// targets is indexed by life, and zero until the admission is built.
@@ -130,7 +131,7 @@ func newGenerator(spec *Spec) (*generator, error) {
 		g.tokens = append(g.tokens, g.termsOf(number))
 	}
 	g.targets = make([]trust.Target, len(g.lives))
-	g.result.machines, g.result.changed = make([]Machine, spec.Fleet.Machines), make([]uint64, spec.Fleet.Machines)
+	g.result.machines, g.result.changed = make([]Machine, spec.Fleet.Members()), make([]uint64, spec.Fleet.Members())
 	g.wanted = map[int]*trust.State{}
 	for _, behind := range spec.lags() {
 		g.wanted[g.blockEnd(behind)] = nil

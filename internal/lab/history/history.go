@@ -27,7 +27,7 @@ type Spec struct {
 	Fleet scenario.Fleet
 	// Behind lists the lags, in updates, at which State will be asked for.
 	Behind []int
-	// Machines holds the address of each machine of the fleet, and Gone that of
+	// Machines holds the address of each member of the fleet, and Gone that of
 	// all the machines that have since departed.
 	Machines []netip.AddrPort
 	Gone     netip.AddrPort
@@ -53,7 +53,9 @@ type History struct {
 	// The identities in RotatedOut are still in the fleet.
 	Revoked, RotatedOut []Machine
 
-	seed   int64
+	seed int64
+	// atHead counts the last of the Machines, which never lag: the data centre and the traffic relays.
+	atHead int
 	dir    string
 	states map[scenario.Behind]*trust.State
 	// changed is the height of each machine's latest admission or rotation.
@@ -77,10 +79,10 @@ func (m *Machine) Code(c *codec.Coder) {
 	m.Credential.Code(c)
 }
 
-// Depots gives the depot of each machine. Depot 0 is the largest and comes first.
+// Depots gives the site of each member. The data centre and each traffic relay's site count as depots here.
 func Depots(fleet scenario.Fleet) []int {
-	depots := make([]int, 0, fleet.Machines)
-	for depot, size := range scenario.NewZipf(fleet.Depots, fleet.DepotSkew).Split(fleet.Machines) {
+	depots := make([]int, 0, fleet.Members())
+	for depot, size := range fleet.SiteSizes() {
 		depots = append(depots, slices.Repeat([]int{depot}, size)...)
 	}
 	return depots
@@ -108,14 +110,14 @@ func (h *History) Narrow(indexes []int) {
 // when those run out. These start only as far behind as their credential allows.
 func (h *History) Lagging(lags []scenario.Lag) []scenario.Behind {
 	behind := make([]scenario.Behind, len(h.Machines))
-	free := scenario.Rand(h.seed, "lag").Perm(len(h.Machines))
+	free := scenario.Rand(h.seed, "lag").Perm(len(h.Machines) - h.atHead)
 	deepestFirst := func(a, b scenario.Lag) int { return cmp.Compare(b.Behind, a.Behind) } // and BehindAll last
 	for _, lag := range slices.SortedStableFunc(slices.Values(lags), deepestFirst) {
 		if lag.Behind != scenario.BehindAll {
 			height := h.State(lag.Behind).Height()
 			slices.SortStableFunc(free, func(a, b int) int { return cmp.Compare(max(h.changed[a], height), max(h.changed[b], height)) })
 		}
-		count := min(int(math.Round(lag.Share*float64(len(h.Machines)))), len(free))
+		count := min(int(math.Round(lag.Share*float64(len(h.Machines)-h.atHead))), len(free))
 		for _, machine := range free[:count] {
 			behind[machine] = h.deepestLag(machine, lag.Behind)
 		}

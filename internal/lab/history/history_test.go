@@ -153,3 +153,27 @@ func BenchmarkGenerate(b *testing.B) {
 		})
 	}
 }
+
+func TestTrafficRelaysAreApprovedAndTheDataCentreNeverLags(t *testing.T) {
+	spec := specOf(t, 103, 4, 400)
+	spec.Fleet.Machines, spec.Fleet.DataCentre, spec.Fleet.TrafficRelays = 100, 10, 3
+	h := trusttest.Must(Open(spec))
+	total := 0
+	for _, count := range replay(t, h) {
+		total += count
+	}
+	relays := h.State(40).Settings().Relays
+	if total != 400 || len(relays) != 3 || h.Head.Summary.Machines != 103 || h.Head.Budget(0) != 16 {
+		t.Fatalf("%d updates leave %d machines, %d relays and a budget of %d", total, h.Head.Summary.Machines, len(relays), h.Head.Budget(0))
+	}
+	for i, relay := range relays {
+		if k := &h.Machines[100+i].Credential; relay.Machine != k.Target() || relay.Addresses[0] != spec.Machines[100+i] || k.Depot != DepotName(2+i) {
+			t.Errorf("relay %d is %+v, and its machine has %+v", i, relay, k)
+		}
+	}
+	for i, behind := range h.Lagging([]scenario.Lag{{Share: 1, Behind: scenario.BehindAll}}) {
+		if (behind == 0) != (i >= 90) {
+			t.Errorf("machine %d is %d behind", i, behind)
+		}
+	}
+}

@@ -53,7 +53,9 @@ type step struct {
 	life, count int
 	// generation is a rotation's, or the number of an authority change or of a batch of tokens.
 	generation uint32
-	endsBlock  bool
+	// namesRelays marks the one change that is not counted among the changes.
+	namesRelays bool
+	endsBlock   bool
 }
 
 type planner struct {
@@ -71,6 +73,7 @@ func newPlan(spec *Spec) *plan {
 	fleet := spec.Fleet
 	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew)}
 	p.recordTokens(fleet.Signers)
+	p.nameRelays(fleet)
 	p.buildFleet(fleet)
 	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers), leastChurn)
 	for i := range changes {
@@ -82,13 +85,16 @@ func newPlan(spec *Spec) *plan {
 
 	depots := Depots(fleet)
 	for i := range p.lives {
-		p.lives[i].depot = depots[p.random.IntN(len(depots))]
+		p.lives[i].depot = depots[p.random.IntN(fleet.Machines)]
 	}
 	for i, machine := range p.random.Perm(fleet.Machines) {
 		p.lives[p.present[i]].machine, p.lives[p.present[i]].depot = machine, depots[machine]
 	}
+	for relay := range fleet.TrafficRelays {
+		p.lives[relay].machine, p.lives[relay].depot = fleet.Machines+relay, depots[fleet.Machines+relay]
+	}
 	for i := range p.steps {
-		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].kind == trust.KindChange || p.steps[i].kind == trust.KindTokens ||
+		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].endsBlock || p.steps[i].kind == trust.KindChange || p.steps[i].kind == trust.KindTokens ||
 			p.steps[i].count > 1 || i == len(p.steps)-1
 	}
 	return &p.plan
@@ -100,6 +106,16 @@ func (p *planner) recordTokens(signers int) {
 	for issuer := range trust.SignerID(signers) {
 		p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
 		p.batches = append(p.batches, batch{issuer: issuer})
+	}
+}
+
+// nameRelays admits the traffic relays as the first lives, and has the signers approve them. They stay for good.
+func (p *planner) nameRelays(fleet scenario.Fleet) {
+	if fleet.TrafficRelays > 0 {
+		p.admit(fleet.TrafficRelays)
+		p.present = nil
+		p.steps[len(p.steps)-1].endsBlock = true
+		p.steps = append(p.steps, step{kind: trust.KindChange, namesRelays: true})
 	}
 }
 

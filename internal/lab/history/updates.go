@@ -65,6 +65,10 @@ func (g *generator) draft(s step) trust.Update {
 
 // finish adds to a draft what depends on the updates before it.
 func (g *generator) finish(s step, u *trust.Update) {
+	if s.namesRelays {
+		*u = g.nameRelays()
+		return
+	}
 	if s.kind == trust.KindChange {
 		*u = g.change(int(s.generation))
 		return
@@ -82,7 +86,7 @@ func (g *generator) finish(s step, u *trust.Update) {
 	}
 	if u.Kind == trust.KindRevoke {
 		// Nothing refills a budget after the last change, so none is spent then.
-		if authority.Epoch < changes && g.spent[signer] < authority.Policy.Budget {
+		if g.changesMade < changes && g.spent[signer] < authority.Policy.Budget {
 			g.spent[signer]++
 		} else {
 			u.Approvals = g.approve(trust.RevokeStatement(g.state.Network, u.Targets))
@@ -106,6 +110,16 @@ func (g *generator) change(number int) trust.Update {
 	}
 	change.Refill = next.ActiveIDs()
 	clear(g.spent)
+	g.changesMade++
+	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
+}
+
+// nameRelays names the first lives as relays, each at its address in the roster.
+func (g *generator) nameRelays() trust.Update {
+	change := &trust.Change{Authority: g.state.Authority().Next(), Settings: g.state.Settings().Clone()}
+	for who := range g.spec.Fleet.TrafficRelays {
+		change.Settings.Relays = append(change.Settings.Relays, trust.Relay{Machine: g.targets[who], Addresses: []netip.AddrPort{g.address(who)}})
+	}
 	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
 }
 

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
+
+	"meshlock/internal/edge/sockets"
 )
 
-// neighbour is the first byte of a stream inside a depot. The address that a
-// stream comes from does not tell, since machines may share an IP address. No
-// TLS record starts with it.
-const neighbour = 0xff
+// The first byte of a stream between machines says whether they share a depot. The address that a
+// stream comes from does not tell, since machines may share an IP address. No TLS record starts with either.
+const neighbour, farMachine = 0xff, 0xfe
 
 // firstByteWait is how long a stream may be silent before it is taken for a stranger's.
 const firstByteWait = time.Second
@@ -19,6 +21,30 @@ const firstByteWait = time.Second
 type listener struct {
 	net.Listener
 	network *network
+	hidden  *hiddenSocket // nil unless it is behind NAT
+}
+
+func (n *network) Listen(address string) (net.Listener, error) {
+	known, _ := netip.ParseAddrPort(address) // a name is behind no NAT
+	actual, hidden, err := n.bind(known)
+	if err != nil {
+		return nil, err
+	}
+	if hidden != nil {
+		address = actual.String()
+	}
+	inner, err := sockets.OS{}.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{inner, n, hidden}, nil
+}
+
+func (l listener) Addr() net.Addr {
+	if l.hidden != nil {
+		return net.TCPAddrFromAddrPort(l.hidden.Inside)
+	}
+	return l.Listener.Addr()
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -34,11 +60,14 @@ func (l listener) Accept() (net.Conn, error) {
 		accepted.sorted = sync.OnceValue(func() net.Conn { return l.network.sort(accepted) })
 		conn = accepted
 	}
+	if l.hidden != nil {
+		conn = translatedConn{conn, l.hidden.Inside, sockets.AddrPort(conn.RemoteAddr())}
+	}
 	return countedConn{conn, &l.network.received}, nil
 }
 
-// An acceptedConn reads its first byte at its first use. From another depot
-// that byte comes a delay later, and Accept must not keep the next caller waiting for it.
+// An acceptedConn reads its first byte at its first use. From a server
+// that byte may come late or never, and Accept must not keep the next caller waiting for it.
 type acceptedConn struct {
 	net.Conn
 	sorted func() net.Conn
@@ -56,9 +85,13 @@ func (n *network) sort(c *acceptedConn) net.Conn {
 	if first[0] == neighbour {
 		return socket
 	}
+	way := path{n.site.loss, 2 * n.up.delay}
+	if first[0] == farMachine {
+		size, way = 0, path{} // the dialler acts out the losses
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down)
+	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down, way)
 	if c.closed {
 		c.shaped.Close()
 	}

@@ -42,6 +42,8 @@ type FrontConfig struct {
 	Peers []netip.Addr
 	// Client, if set, gives the delay each way on a stream that has come in, and says whether a server dialled it.
 	Client func(net.Conn) (delay time.Duration, server bool)
+	// Loss is the share of packets lost on the streams that servers dial. A machine acts out its own.
+	Loss float64
 }
 
 // NewFront listens on the public address.
@@ -123,9 +125,9 @@ func (f *Front) accept() {
 
 func (f *Front) relay(client net.Conn) {
 	source := sockets.AddrPort(client.RemoteAddr()).Addr()
-	path, fromServer := &lane{gates: []*gate{&f.own}}, false
+	link, fromServer := &lane{gates: []*gate{&f.own}}, false
 	if f.config.Client != nil {
-		path.delay, fromServer = f.config.Client(client)
+		link.delay, fromServer = f.config.Client(client)
 	}
 	if !fromServer && turnAway(client) {
 		return
@@ -149,9 +151,16 @@ func (f *Front) relay(client net.Conn) {
 		forget()
 		return
 	}
-	time.Sleep(2 * path.delay) // the handshake of TCP
-	if g := f.sources[source]; g != nil {
-		path.gates = append(path.gates, g)
+	way := path{roundTrip: 2 * link.delay}
+	if fromServer {
+		way.loss = f.config.Loss
 	}
-	splice(client, server, path, path, forget)
+	for way.losesHandshake() {
+		time.Sleep(resendDial)
+	}
+	time.Sleep(way.roundTrip) // the handshake of TCP
+	if g := f.sources[source]; g != nil {
+		link.gates = append(link.gates, g)
+	}
+	splice(client, server, link, link, way, forget)
 }

@@ -12,31 +12,48 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
+// largestDatagram is more than any that a machine sends.
+const largestDatagram = 2 << 10
+
 type packetConn struct {
 	*net.UDPConn
 	network  *network
 	firewall *firewall
+	hidden   *hiddenSocket // nil unless it is behind NAT
 
 	reading sync.Mutex
 	flight  []datagram // read from the socket but not yet due, in order
-	timed   bool       // the socket has a read deadline
+	spare   []byte
+	timed   bool // the socket has a read deadline
 }
 
 type datagram struct {
-	chunk
+	data []byte
+	due  time.Time
 	from netip.AddrPort
 }
 
 func (n *network) ListenPacket(address netip.AddrPort) (sockets.PacketConn, error) {
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	actual, hidden, err := n.bind(address)
 	if err != nil {
 		return nil, err
 	}
-	c := &packetConn{UDPConn: conn, network: n}
-	if n.outboundOnly {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(actual))
+	if err != nil {
+		return nil, err
+	}
+	c := &packetConn{UDPConn: conn, network: n, hidden: hidden}
+	if n.outboundOnly && hidden == nil {
 		c.firewall = &firewall{flows: map[netip.AddrPort]time.Time{}}
 	}
 	return c, nil
+}
+
+func (c *packetConn) LocalAddr() net.Addr {
+	if c.hidden != nil {
+		return net.UDPAddrFromAddrPort(c.hidden.Inside)
+	}
+	return c.UDPConn.LocalAddr()
 }
 
 // SetReadBuffer is for what wraps a socket of this package, and must pass that call on.
@@ -54,16 +71,25 @@ func (l *lane) transit(size int) (due time.Time, arrives bool) {
 }
 
 func (c *packetConn) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
-	if !c.network.crosses(to) {
-		return c.UDPConn.WriteToUDPAddrPort(packet, to)
+	to, now := sockets.Unmap(to), time.Now()
+	data, actual, passes := c.translatesOut(packet, to, now)
+	if !passes {
+		return len(packet), nil
 	}
-	c.firewall.sent(sockets.Unmap(to), time.Now())
+	if !c.network.crosses(actual) {
+		return c.UDPConn.WriteToUDPAddrPort(packet, actual)
+	}
+	c.firewall.sent(to, now)
 	due, arrives := c.network.up.transit(len(packet))
-	if wait := time.Until(due); arrives && wait <= 0 {
-		return c.UDPConn.WriteToUDPAddrPort(packet, to)
-	} else if arrives {
-		held := bytes.Clone(packet)
-		time.AfterFunc(wait, func() { _, _ = c.UDPConn.WriteToUDPAddrPort(held, to) }) // a datagram may be lost
+	switch wait := time.Until(due); {
+	case !arrives || lost(c.network.site.loss):
+	case wait <= 0:
+		if _, err := c.UDPConn.WriteToUDPAddrPort(data, actual); err != nil {
+			return 0, err
+		}
+	default:
+		held := bytes.Clone(data)
+		time.AfterFunc(wait, func() { _, _ = c.UDPConn.WriteToUDPAddrPort(held, actual) }) // a datagram may be lost
 	}
 	return len(packet), nil
 }
@@ -85,22 +111,47 @@ func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
 			oldest := c.flight[0]
 			if deadline = oldest.due; !time.Now().Before(deadline) {
 				c.flight = c.flight[1:]
-				return copy(packet, oldest.data), oldest.from, nil
+				if d, passes := c.translatesIn(oldest, oldest.due); passes && c.firewall.admits(d.from, d.due) {
+					return copy(packet, d.data), d.from, nil
+				}
+				continue
 			}
 		}
 		if c.timed || !deadline.IsZero() {
 			c.timed = !deadline.IsZero()
 			_ = c.SetReadDeadline(deadline) // a broken socket fails the read
 		}
-		n, from, err := c.UDPConn.ReadFromUDPAddrPort(packet)
+		buffer := c.bufferFor(packet)
+		n, from, err := c.UDPConn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
 		}
-		if err != nil || !c.network.crosses(from) {
+		if err != nil {
 			return n, from, err
 		}
-		if due, arrives := c.network.down.transit(n); arrives && c.firewall.admits(sockets.Unmap(from), time.Now()) {
-			c.flight = append(c.flight, datagram{chunk{bytes.Clone(packet[:n]), due}, from})
+		site, actual := c.network.site, sockets.Unmap(from)
+		if !c.network.crosses(actual) {
+			if neighbour := site.hidden[actual]; neighbour != nil {
+				from = neighbour.Inside
+			}
+			return copy(packet, buffer[:n]), from, nil
+		}
+		if site.config.DepotOf(actual) < 0 && lost(site.loss) { // a machine has acted out its own losses
+			continue
+		}
+		if due, arrives := c.network.down.transit(n); arrives {
+			c.flight = append(c.flight, datagram{bytes.Clone(buffer[:n]), due, actual})
 		}
 	}
+}
+
+// bufferFor has room for a datagram that fills the caller's buffer once its outside ports are taken off.
+func (c *packetConn) bufferFor(packet []byte) []byte {
+	if len(c.network.site.routers) == 0 || len(packet) >= largestDatagram+portsBytes {
+		return packet
+	}
+	if len(c.spare) < len(packet)+portsBytes {
+		c.spare = make([]byte, len(packet)+portsBytes)
+	}
+	return c.spare
 }

@@ -1,5 +1,5 @@
 // Package netem gives the lab's depots a wide-area network: delay, a shared
-// bandwidth cap and cuts, all in userspace and on top of real sockets.
+// bandwidth cap, loss, NAT and cuts, all in userspace and on top of real sockets.
 //
 // A depot has an uplink and a downlink, and each machine's sockets pass what
 // crosses the depot's edge through them. A cut is silent, as a real one is:
@@ -8,14 +8,10 @@
 package netem
 
 import (
-	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"meshlock/internal/edge/sockets"
@@ -27,15 +23,22 @@ type Config struct {
 	// Seed draws each depot's round trip, alike in every process.
 	Seed   int64
 	Depots int
+	// Uncapped counts the further sites, numbered after the depots, that have no cap and the lowest delay.
+	Uncapped int
 	// Network is nil for no delay and no cap.
 	Network *scenario.Network
 	// Cuts must be set if Cut will be called.
 	Cuts bool
 	// OutboundOnly lists the depots that let in only the answers to what they send.
 	OutboundOnly []int
+	// NATs is indexed by depot, and Hidden lists the addresses of all machines behind them, alike in every process.
+	NATs   []scenario.NAT
+	Hidden []Hidden
 	// Servers are the addresses whose hosts stay up, and refuse a dial while nothing listens.
 	Servers []netip.AddrPort
-	// DepotOf gives the depot of a machine's listener or datagram socket, or -1.
+	// ServerDelays holds what a server's own site adds each way. Its Front acts that out.
+	ServerDelays map[netip.AddrPort]time.Duration
+	// DepotOf gives the depot of a machine's listener or datagram socket by its real address, or -1.
 	DepotOf func(netip.AddrPort) int
 	// Share gives the part of a depot's machines that this process runs, and so
 	// its part of the depot's bandwidth. If it is nil, depots are whole.
@@ -46,6 +49,10 @@ type Config struct {
 type Site struct {
 	config Config
 	depots []*depot
+	loss   float64
+	// hidden goes by real addresses, and routers by outside ones.
+	hidden  map[netip.AddrPort]*hiddenSocket
+	routers map[netip.Addr]*nat
 }
 
 type depot struct {
@@ -53,28 +60,49 @@ type depot struct {
 	up, down     lane
 	received     atomic.Uint64
 	outboundOnly bool
+	nat          *nat // nil if it has none
 }
 
 // NewSite builds the depots' links.
 func NewSite(config Config) *Site {
-	site, random := &Site{config: config}, scenario.Rand(config.Seed, "round trips")
-	for index := range config.Depots {
+	site := &Site{config: config}
+	if config.Network != nil {
+		site.loss = config.Network.Loss
+	}
+	for index, delay := range config.Delays() {
 		d := new(depot)
 		d.up.gates, d.down.gates = []*gate{&d.gate}, []*gate{&d.gate}
-		if n := config.Network; n != nil {
-			d.up.delay = DrawDelay(random, n.RTT)
+		d.up.delay, d.down.delay = delay, delay
+		if n := config.Network; n != nil && index < config.Depots {
 			d.up.bytesPerSecond = n.DepotMbit * 1e6 / 8
 			if config.Share != nil {
 				d.up.bytesPerSecond *= config.Share(index)
 			}
-			d.down.delay, d.down.bytesPerSecond = d.up.delay, d.up.bytesPerSecond
+			d.down.bytesPerSecond = d.up.bytesPerSecond
 		}
 		site.depots = append(site.depots, d)
 	}
 	for _, index := range config.OutboundOnly {
 		site.depots[index].outboundOnly = true
 	}
+	site.buildNATs()
 	return site
+}
+
+// Delays gives each site's delay, each way, to everything outside it.
+func (c Config) Delays() []time.Duration {
+	delays, random := make([]time.Duration, c.Depots+c.Uncapped), scenario.Rand(c.Seed, "round trips")
+	if c.Network == nil {
+		return delays
+	}
+	for index := range delays {
+		rtt := c.Network.RTT
+		if index >= c.Depots {
+			rtt = []float64{rtt[0], rtt[0]}
+		}
+		delays[index] = DrawDelay(random, rtt)
+	}
+	return delays
 }
 
 // DrawDelay draws a round trip from a range of milliseconds, and returns half of it.
@@ -107,64 +135,12 @@ type network struct {
 
 // shaping is false if sockets are only counted.
 func (s *Site) shaping() bool {
-	return s.config.Network != nil || s.config.Cuts || len(s.config.OutboundOnly) > 0
+	return s.config.Network != nil || s.config.Cuts || len(s.config.OutboundOnly) > 0 || len(s.routers) > 0
 }
 
-// crosses reports whether traffic with an address goes through the depot's links.
+// crosses reports whether traffic with a real address goes through the depot's links.
 func (n *network) crosses(remote netip.AddrPort) bool {
 	return n.site.shaping() && n.site.config.DepotOf(sockets.Unmap(remote)) != n.index
-}
-
-// Dial takes a round trip, as the handshake of TCP would. Where no machine
-// listens, none has power, so nothing refuses the dial: it goes unanswered.
-func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
-	target, _ := netip.ParseAddrPort(address) // a name is in no depot
-	crosses := n.crosses(target)
-	for {
-		again := time.Now().Add(resendDial)
-		if !crosses || n.reach(target, ctx.Done()) {
-			conn, err := sockets.OS{}.Dial(ctx, source, address)
-			if err == nil && !turnAway(conn) {
-				return n.dialled(conn, crosses), nil
-			} else if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target)) {
-				return nil, err
-			}
-		}
-		if sleep(time.Until(again), ctx.Done()); ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-	}
-}
-
-// reach sends the first packet of a dial out of the depot. If that gets through, it waits for the answer.
-func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
-	left, admitted := n.up.admit(0)
-	if !admitted || !n.up.await(left.Add(2*n.up.delay), stop) {
-		return false
-	}
-	index := n.site.config.DepotOf(target)
-	if index < 0 {
-		return true
-	}
-	far := n.site.depots[index]
-	return !far.outboundOnly && far.down.await(time.Now().Add(2*far.down.delay), stop)
-}
-
-func (n *network) dialled(conn net.Conn, crosses bool) net.Conn {
-	if crosses {
-		conn = shape(conn, &n.up, &n.down)
-	} else if n.site.shaping() {
-		_, _ = conn.Write([]byte{neighbour}) // a broken stream fails its next use
-	}
-	return countedConn{conn, &n.received}
-}
-
-func (n *network) Listen(address string) (net.Listener, error) {
-	inner, err := sockets.OS{}.Listen(address)
-	if err != nil {
-		return nil, err
-	}
-	return listener{inner, n}, nil
 }
 
 type countedConn struct {

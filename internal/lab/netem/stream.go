@@ -24,24 +24,26 @@ type shapedConn struct {
 func (c shapedConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c shapedConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-func shape(socket net.Conn, out, in *lane) net.Conn {
+func shape(socket net.Conn, out, in *lane, way path) net.Conn {
 	near, far := net.Pipe()
-	splice(far, socket, out, in, func() {})
+	splice(far, socket, out, in, way, func() {})
 	return shapedConn{near, socket}
 }
 
 type chunk struct {
 	data []byte
 	due  time.Time
+	// overtaken is set if the chunk's last packet was lost. It gets an earlier due time if more data follows.
+	overtaken chan time.Time
 }
 
 // splice carries a's bytes to b over one lane and b's to a over the other.
 // The end of a stream travels as its bytes do. It calls done once a is closed.
-func splice(a, b net.Conn, forth, back *lane, done func()) {
+func splice(a, b net.Conn, forth, back *lane, way path, done func()) {
 	aEnded, bEnded := make(chan struct{}), make(chan struct{})
 	toB, toA := make(chan chunk, window), make(chan chunk, window)
-	go forth.load(a, toB, aEnded)
-	go back.load(b, toA, bEnded)
+	go forth.load(a, toB, aEnded, newSender(way))
+	go back.load(b, toA, bEnded, newSender(way))
 	go forth.unload(toB, b, bEnded)
 	go func() {
 		back.unload(toA, a, aEnded)
@@ -51,14 +53,26 @@ func splice(a, b net.Conn, forth, back *lane, done func()) {
 
 // load books one chunk at a time, so streams share the lane fairly and a long
 // transfer does not build a queue in front of a short message.
-func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}) {
+func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, tcp *sender) {
 	defer close(flight)
 	buffer := make([]byte, smallChunk)
+	var last chunk
+	var lastCost repair
 	for {
 		n, err := from.Read(buffer)
 		if n > 0 {
+			leaves, cost := tcp.send(time.Now(), n)
+			time.Sleep(time.Until(leaves))
 			left := l.book(n)
-			flight <- chunk{bytes.Clone(buffer[:n]), left.Add(l.delay)}
+			if last.overtaken != nil {
+				last.overtaken <- left.Add(l.delay + lastCost.prompt)
+			}
+			last, lastCost = chunk{data: bytes.Clone(buffer[:n]), due: left.Add(l.delay + cost.timed)}, cost
+			if cost.timed > cost.prompt {
+				last.overtaken = make(chan time.Time, 1)
+			}
+			flight <- last
+			last.data = nil // an idle stream keeps no chunk
 			time.Sleep(time.Until(left) - lookahead)
 		}
 		if err != nil {
@@ -93,9 +107,25 @@ func (l *lane) book(size int) (left time.Time) {
 	return left
 }
 
+// arrival waits until it is known when the chunk arrives.
+func (c chunk) arrival(stop <-chan struct{}) time.Time {
+	if c.overtaken == nil {
+		return c.due
+	}
+	select {
+	case sooner := <-c.overtaken:
+		if sooner.Before(c.due) {
+			return sooner
+		}
+	case <-time.After(time.Until(c.due)):
+	case <-stop:
+	}
+	return c.due
+}
+
 func (l *lane) unload(flight <-chan chunk, to net.Conn, toEnded <-chan struct{}) {
 	for c := range flight {
-		if !l.await(c.due, toEnded) || c.data == nil {
+		if !l.await(c.arrival(toEnded), toEnded) || c.data == nil {
 			break
 		}
 		if _, err := to.Write(c.data); err != nil {

@@ -6,6 +6,7 @@
 package record
 
 import (
+	"net/netip"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -41,6 +42,14 @@ type Run struct {
 	StartHeight uint64      `json:"start_height"`
 	Setup       Setup       `json:"setup"`
 	Coordinator Coordinator `json:"coordinator"`
+	Delays      Delays      `json:"delays_us"`
+}
+
+// Delays holds the microseconds that the scenario's network puts, each way, between a site and everything outside it.
+type Delays struct {
+	// Depots is indexed by a Machine's Depot, and Signers by signer.
+	Depots  []int64 `json:"depots"`
+	Signers []int64 `json:"signers"`
 }
 
 // Setup says what the run stood on.
@@ -67,6 +76,8 @@ type Usage struct {
 	DiskBytes     uint64 `json:"disk_bytes"`
 	ReceivedBytes uint64 `json:"received_bytes"`
 	Dials         uint64 `json:"dials"`
+	// Syncs counts those of files and of the directory, but not those of the copy in /run.
+	Syncs uint64 `json:"syncs"`
 	// CPUMicroseconds is the whole process's, with the lab's own work for its machines.
 	CPUMicroseconds uint64 `json:"cpu_us"`
 }
@@ -87,6 +98,8 @@ type Machine struct {
 	Role     Role            `json:"role"`
 	Depot    int             `json:"depot"`
 	Identity trust.PublicKey `json:"identity"`
+	// Tunnel is the source that other sites see on its WireGuard datagrams. Behind NAT the port is 0, which stands for any.
+	Tunnel netip.AddrPort `json:"tunnel,omitzero"`
 	// Lagging is set if the scenario started it behind the head.
 	Lagging bool `json:"lagging,omitempty"`
 }
@@ -227,6 +240,8 @@ type Delivery struct {
 	To End `json:"to"`
 	// Session is when the receiver's end of the handshake was done. The payload cannot have left before.
 	Session Time `json:"session"`
+	// Via is the source of the datagram that carried it, if that came on the receiver's WireGuard socket.
+	Via netip.AddrPort `json:"via,omitzero"`
 }
 
 // End is one machine at one moment of a delivery.

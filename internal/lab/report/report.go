@@ -31,16 +31,23 @@ type Report struct {
 	MachinesAtHead int `json:"machines_at_head"`
 
 	// Enforced is the headline: until a machine has shut a revoked peer out, sealed or not.
-	Enforced                Enforced `json:"enforced_ms"`
-	Revocation              Latency  `json:"revocation_ms"`
-	RevocationOutsideOutage Latency  `json:"revocation_ms_outside_outage"`
-	LastPayload             Latency  `json:"last_payload_ms"`
-	Update                  Latency  `json:"update_ms"`
-	Ack                     Latency  `json:"ack_ms"`
-	FirstExchange           Latency  `json:"first_exchange_ms"`
-	Exchange                Latency  `json:"exchange_ms"`
-	Recovery                Latency  `json:"recovery_ms"`
-	RosterComplete          Latency  `json:"roster_complete_ms"`
+	Enforced Enforced `json:"enforced_ms"`
+	// Path is the network's own delay for each of those samples, and Excess the sample less that delay.
+	Path   Latency `json:"path_ms"`
+	Excess Latency `json:"excess_ms"`
+	// LoneEnforced leaves out the revocations of events, which come many at once. FirstEnforced is the run's first alone.
+	LoneEnforced  Latency `json:"lone_enforced_ms"`
+	FirstEnforced Latency `json:"first_enforced_ms"`
+
+	Revocation              Latency `json:"revocation_ms"`
+	RevocationOutsideOutage Latency `json:"revocation_ms_outside_outage"`
+	LastPayload             Latency `json:"last_payload_ms"`
+	Update                  Latency `json:"update_ms"`
+	Ack                     Latency `json:"ack_ms"`
+	FirstExchange           Latency `json:"first_exchange_ms"`
+	Exchange                Latency `json:"exchange_ms"`
+	Recovery                Latency `json:"recovery_ms"`
+	RosterComplete          Latency `json:"roster_complete_ms"`
 
 	// ReplayedShare is of the updates that connected machines passed. They jumped over the rest.
 	ReplayedShare float64 `json:"replayed_share"`
@@ -49,6 +56,7 @@ type Report struct {
 	Intruders             Intruders `json:"intruders"`
 	IntrudersAtStaleHeads int       `json:"intruders_at_stale_heads"`
 	Transfers             Transfers `json:"transfers"`
+	Paths                 Paths     `json:"paths"`
 	// SharedRotations were answered with another's key, and so added nothing to the load.
 	SharedRotations int `json:"shared_rotations"`
 
@@ -95,6 +103,12 @@ type Transfers struct {
 	Flowing int `json:"flowing"`
 }
 
+// Paths counts the exchanges between depots that worked, by how the first reply came.
+type Paths struct {
+	Direct  int `json:"direct"`
+	Relayed int `json:"relayed"`
+}
+
 // Machine is what the mean machine used.
 type Machine struct {
 	HeapKB     float64 `json:"heap_kb"`
@@ -102,6 +116,7 @@ type Machine struct {
 	ReceivedKB float64 `json:"received_kb"`
 	CPUMS      float64 `json:"cpu_ms"`
 	Dials      float64 `json:"dials"`
+	Syncs      float64 `json:"syncs"`
 }
 
 // A Point is how long one update took to reach the connected machines.
@@ -144,7 +159,8 @@ type namedLatency struct {
 
 func (r *Report) latencies() []namedLatency {
 	return []namedLatency{
-		{"revocation enforced", r.Enforced.Latency}, {"revocation sealed and stored", r.Revocation},
+		{"revocation enforced", r.Enforced.Latency}, {"the network's part of that", r.Path}, {"the excess over the network", r.Excess},
+		{"enforced, one at a time", r.LoneEnforced}, {"enforced, the run's first", r.FirstEnforced}, {"revocation sealed and stored", r.Revocation},
 		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
 		{"update", r.Update}, {"receipt", r.Ack}, {"first exchange", r.FirstExchange},
 		{"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
@@ -191,6 +207,7 @@ func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
 		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
 	fmt.Fprintf(table, "%d of %d revoked machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
+	fmt.Fprintf(table, "%d exchanges between depots went direct, and %d were relayed\n", r.Paths.Direct, r.Paths.Relayed)
 	fmt.Fprintf(table, "%d samples of enforcement left out for catching up; %.2f%% of updates replayed\n", r.Enforced.Excluded, r.replayedPercent())
 	if r.SharedRotations > 0 {
 		fmt.Fprintf(table, "%d rotations shared a key with another that waited\n", r.SharedRotations)

@@ -40,10 +40,11 @@ const (
 
 // The values of Event.Who, Event.During, Event.Mode and Event.Secret.
 const (
-	WhoMachines = "machines"
-	WhoRelays   = "relays"
-	WhoSigners  = "signers"
-	WhoLeader   = "leader"
+	WhoMachines      = "machines"
+	WhoRelays        = "relays"
+	WhoSigners       = "signers"
+	WhoTrafficRelays = "traffic_relays"
+	WhoLeader        = "leader"
 
 	DuringAny      = "any"
 	DuringRotation = "rotation"
@@ -87,6 +88,11 @@ var arguments = map[Action][]string{
 	Disable:           {"secret"},
 }
 
+// changeRules is an event of the format that the lab refuses, for the reason in noAccessRules.
+const changeRules Action = "change_rules"
+
+const noAccessRules = "needs access rules, which meshlock does not have yet"
+
 // An Event is one scheduled action. It sets only the fields that its action takes.
 type Event struct {
 	At          Seconds `json:"at_s"`
@@ -113,12 +119,22 @@ func (e Event) SyncTime() time.Duration { return Seconds(e.SyncMS / 1000).Durati
 // plainEvent has Event's fields without its methods.
 type plainEvent Event
 
-func (a Action) keys() []string { return append([]string{"at_s", "do"}, arguments[a]...) }
+// keys lists those that the event has. A crash strikes machines at random unless it says who.
+func (e Event) keys() []string {
+	keys := append([]string{"at_s", "do"}, arguments[e.Do]...)
+	if e.Do == CrashMachines && e.Who != "" {
+		keys = append(keys, "who")
+	}
+	return keys
+}
 
 // Takes reports whether the action has that argument, such as "for_s".
 func (a Action) Takes(key string) bool { return slices.Contains(arguments[a], key) }
 
 func (a Action) check() error {
+	if a == changeRules {
+		return fmt.Errorf("the event %s %s", a, noAccessRules)
+	}
 	if _, known := arguments[a]; !known {
 		return fmt.Errorf("unknown event %q: want one of %v", a, slices.Sorted(maps.Keys(arguments)))
 	}
@@ -137,13 +153,13 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 	if err := e.Do.check(); err != nil {
 		return err
 	}
-	for _, key := range e.Do.keys() {
+	for _, key := range e.keys() {
 		if value, ok := given[key]; !ok || string(value) == "null" {
 			return fmt.Errorf("event %s at %v s needs %q", e.Do, e.At, key)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(given)) {
-		if !slices.Contains(e.Do.keys(), key) {
+		if !slices.Contains(e.keys(), key) {
 			return fmt.Errorf("event %s at %v s takes %s, not %q", e.Do, e.At, strings.Join(arguments[e.Do], ", "), key)
 		}
 	}
@@ -160,7 +176,7 @@ func (e Event) MarshalJSON() ([]byte, error) {
 	if err := json.Unmarshal(data, &fields); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool { return !slices.Contains(e.Do.keys(), key) })
+	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool { return !slices.Contains(e.keys(), key) })
 	return json.Marshal(fields)
 }
 

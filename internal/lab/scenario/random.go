@@ -25,6 +25,7 @@ const (
 func Random(seed int64, machines int) *Scenario {
 	d := &draft{random: Rand(seed, "schedule"), Scenario: &Scenario{Name: fmt.Sprint("random-", seed), Seed: seed}}
 	d.drawFleet(machines)
+	d.drawSites(Rand(seed, "sites"))
 	for count := d.between(6, 12); len(d.Events) < count; {
 		if event := d.drawEvent(); d.allows(event) {
 			d.Events = append(d.Events, event)
@@ -64,6 +65,16 @@ func (d *draft) drawFleet(machines int) {
 	}
 	if machines < largeFleet && d.random.IntN(3) == 0 {
 		d.Network = &Network{RTT: []float64{5, float64(d.between(10, 80))}, DepotMbit: 100}
+	}
+}
+
+// drawSites has numbers of its own, so that it leaves a seed's events as they are.
+func (d *draft) drawSites(random *rand.Rand) {
+	if random.IntN(2) == 0 {
+		d.Fleet.DataCentre = 1 + random.IntN(min(d.Fleet.Machines/10, 60))
+	}
+	if d.Network != nil && random.IntN(2) == 0 {
+		d.Network.Loss = float64(1+random.IntN(10)) / 1000
 	}
 }
 

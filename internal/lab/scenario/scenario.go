@@ -5,7 +5,6 @@ package scenario
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,10 +51,14 @@ type Fleet struct {
 	OutboundOnly float64 `json:"outbound_only,omitempty"`
 	// Running, unless it is 0, is how many of the machines boot. The rest are only in the roster.
 	Running int `json:"running,omitempty"`
+	// DataCentre is how many of the machines, and of those that run, stand in the data centre and in no depot.
+	DataCentre int       `json:"data_centre,omitempty"`
+	NAT        NATShares `json:"nat,omitzero"`
+	// TrafficRelays is how many further machines the log names as relays.
+	TrafficRelays int `json:"traffic_relays,omitempty"`
+	// Tags is read only so that Validate can say why it is refused.
+	Tags int `json:"tags,omitempty"`
 }
-
-// Booted is how many of the machines run.
-func (f Fleet) Booted() int { return cmp.Or(f.Running, f.Machines) }
 
 // Lag starts a share of the machines behind the head.
 type Lag struct {
@@ -80,6 +83,8 @@ type Network struct {
 	DepotMbit float64   `json:"depot_mbit"`
 	// ServersRTT, if given, is the same range for each replica and each signer.
 	ServersRTT []float64 `json:"servers_rtt_ms,omitempty"`
+	// Loss is the share of packets lost between any two sites, each way.
+	Loss float64 `json:"loss,omitempty"`
 }
 
 // Seconds is a length of time, or an instant counted from the start of the load.

@@ -1,9 +1,12 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+
+	"meshlock/internal/core/trust"
 )
 
 // Limits that keep a slip of the finger from exhausting the host.
@@ -14,6 +17,7 @@ const (
 	maxSeconds  = 7 * 24 * 3600
 	maxRate     = 1_000_000
 	maxSkew     = 10
+	maxLoss     = 0.5
 	maxClockS   = 200 * 365 * 24 * 3600
 )
 
@@ -76,7 +80,7 @@ func (s *Scenario) Validate() error {
 
 func (f Fleet) validate(p *problems) {
 	within(p, "fleet.machines", f.Machines, 2, maxMachines)
-	within(p, "fleet.depots", f.Depots, 1, max(1, f.Machines))
+	within(p, "fleet.depots", f.Depots, 1, max(1, f.Machines-f.DataCentre))
 	within(p, "fleet.depot_skew", f.DepotSkew, 0, maxSkew)
 	within(p, "fleet.signers", f.Signers, 1, maxSigners)
 	within(p, "fleet.signer_skew", f.SignerSkew, 0, maxSkew)
@@ -84,6 +88,17 @@ func (f Fleet) validate(p *problems) {
 	within(p, "fleet.outbound_only", f.OutboundOnly, 0, 1)
 	if f.Running != 0 {
 		within(p, "fleet.running", f.Running, 2, f.Machines)
+	}
+	within(p, "fleet.data_centre", f.DataCentre, 0, max(0, cmp.Or(f.Running, f.Machines)-2))
+	within(p, "fleet.traffic_relays", f.TrafficRelays, 0, trust.MaxRelays)
+	within(p, "fleet.nat.easy", f.NAT.Easy, 0, 1)
+	within(p, "fleet.nat.random", f.NAT.Random, 0, 1)
+	within(p, "fleet.nat.no_udp", f.NAT.NoUDP, 0, 1)
+	if hidden := f.NAT.Easy + f.NAT.Random + f.NAT.NoUDP; hidden > 0 && hidden+f.OutboundOnly > 1+1e-9 {
+		p.addf("the shares in fleet.nat and fleet.outbound_only add up to %.4g: want at most 1", hidden+f.OutboundOnly)
+	}
+	if f.Tags != 0 {
+		p.addf("fleet.tags %s", noAccessRules)
 	}
 }
 
@@ -99,6 +114,7 @@ func (l Load) validate(p *problems) {
 func (n Network) validate(p *problems) {
 	p.roundTrips("network.rtt_ms", n.RTT)
 	within(p, "network.depot_mbit", n.DepotMbit, 0.001, 1_000_000)
+	within(p, "network.loss", n.Loss, 0, maxLoss)
 	if n.ServersRTT != nil {
 		p.roundTrips("network.servers_rtt_ms", n.ServersRTT)
 	}
@@ -139,13 +155,18 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 	if e.Do.Takes("to_s") {
 		within(p, "to_s", e.To, 0, e.At)
 	}
-	if e.Do.Takes("count") {
+	if e.Who == WhoTrafficRelays && s.Fleet.TrafficRelays == 0 {
+		p.addf("who is %q, but fleet.traffic_relays is 0", e.Who)
+	} else if e.Do.Takes("count") {
 		within(p, "count", e.Count, 1, s.mostOf(e))
 	}
 	switch e.Do {
 	case CrashMachines:
 		p.oneOf("during", e.During, DuringAny, DuringRotation)
-	case FreezeMachines, FullDisks:
+		p.oneOf("who", cmp.Or(e.Who, WhoMachines), WhoMachines, WhoTrafficRelays)
+	case FreezeMachines:
+		p.oneOf("who", e.Who, WhoMachines, WhoRelays, WhoTrafficRelays)
+	case FullDisks:
 		p.oneOf("who", e.Who, WhoMachines, WhoRelays)
 	case SlowDisks:
 		p.oneOf("who", e.Who, WhoMachines, WhoRelays, WhoSigners, WhoLeader)
@@ -160,7 +181,7 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 		p.oneOf("mode", e.Mode, Retire, Compromised)
 	case Lie:
 		p.oneOf("mode", e.Mode, Withhold, Rollback, Forge, SplitView, FakeDisable)
-		within(p, "machines", e.Machines, 1, s.Fleet.Booted())
+		within(p, "machines", e.Machines, 1, s.Fleet.Drawable())
 	case Disable:
 		p.oneOf("secret", e.Secret, ValidSecret, WrongSecret)
 	}
@@ -173,6 +194,8 @@ func (s *Scenario) mostOf(e Event) int {
 		return s.Fleet.Signers
 	case WhoLeader:
 		return 1
+	case WhoTrafficRelays:
+		return s.Fleet.TrafficRelays
 	}
 	switch e.Do {
 	case KillSigners, WipeSigners, RollbackSigners:
@@ -182,5 +205,5 @@ func (s *Scenario) mostOf(e Event) int {
 	case BurstJoins, Intruders:
 		return maxMachines
 	}
-	return s.Fleet.Booted()
+	return s.Fleet.Drawable()
 }

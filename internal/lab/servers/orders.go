@@ -70,6 +70,8 @@ type Spec struct {
 	Replicas []netip.Addr
 	// Sites says where every server is, for a front.
 	Sites map[ID]Site
+	// Loss is the share of packets lost between servers, if each has a site of its own.
+	Loss float64
 }
 
 // Site is the address from which a server dials, and its delay each way to everything else.

@@ -59,7 +59,7 @@ func install(h *Host, spec Spec) error {
 	h.servers[spec.ID] = s // before its first dial, which a front traces back to it
 	h.mu.Unlock()
 	if spec.Fronted {
-		config := netem.FrontConfig{Public: spec.Address.String(), Hidden: spec.listen().String(), Peers: spec.Replicas, Client: s.placeClient}
+		config := netem.FrontConfig{Public: spec.Address.String(), Hidden: spec.listen().String(), Peers: spec.Replicas, Client: s.placeClient, Loss: spec.Loss}
 		if s.front, err = netem.NewFront(config); err != nil {
 			return err
 		}

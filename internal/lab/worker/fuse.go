@@ -12,12 +12,14 @@ import (
 	"meshlock/internal/lab/netem"
 )
 
-// ailments are the faults in force on a machine. They outlast its lives.
+// ailments are the faults in force on a machine, and its meter. They outlast its lives.
 type ailments struct {
 	net    *netem.Machine
 	brake  brake.Brake
 	full   atomic.Int32
 	stalls stalls
+	// syncs counts those asked of the disk.
+	syncs atomic.Uint64
 }
 
 // A fusedDisk is one life's view of a disk, and is safe for concurrent use. It can be slow, full
@@ -74,6 +76,7 @@ func (d *fusedDisk) write(name string, call func() error) error {
 
 // sync makes nothing durable until its time is up.
 func (d *fusedDisk) sync(call func() error) error {
+	d.ailments.syncs.Add(1)
 	if a := d.ailments; a.brake.Applied() {
 		a.stalls.begin()
 		_ = a.brake.Wait(d.power.Off()) // only a power cut fails it, and do reports that

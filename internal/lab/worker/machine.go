@@ -39,6 +39,8 @@ type machine struct {
 	role     record.Role
 	disk     disk.Disk
 	identity trust.PublicKey
+	// run stands for /run, where the agent keeps a second copy of what it enforces. A power cut empties it, under power.
+	run *disktest.Memory
 
 	life       atomic.Pointer[life]
 	credential atomic.Pointer[trust.Credential] // the last that it showed
@@ -61,8 +63,10 @@ type machine struct {
 // A life is one run of the agent, from power to power cut.
 type life struct {
 	*machine
-	sockets  *netem.Life
-	fuse     *fusedDisk
+	sockets *netem.Life
+	fuse    *fusedDisk
+	// volatile is this life's view of run. It ends with the life, and no fault on the disk touches it.
+	volatile *fusedDisk
 	host     *host.Host
 	env      *crowdedHost
 	endpoint *endpoint
@@ -95,6 +99,7 @@ func (m *machine) powerOff() {
 	}
 	m.halt()
 	m.worker.record.Add(record.Stop{Machine: m.ID, At: m.worker.clock.Now()})
+	m.run = disktest.NewMemory()
 	if memory, is := m.disk.(*disktest.Memory); is {
 		memory.Crash()
 	}
@@ -126,9 +131,11 @@ func (m *machine) haltCleanly() {
 // end returns once nothing of this life can touch the disk.
 func (l *life) end() {
 	l.fuse.blow()
+	l.volatile.blow()
 	_ = l.endpoint.Close()
 	l.host.Stop()
 	l.fuse.betweenCalls(l.fuse.closeFiles)
+	l.volatile.betweenCalls(l.volatile.closeFiles)
 }
 
 // boot wires an agent as the daemon does, on the lab's sockets and clock.
@@ -136,6 +143,7 @@ func (m *machine) boot() error {
 	w := m.worker
 	l := &life{machine: m, sockets: m.net.PowerOn()}
 	l.fuse = &fusedDisk{Disk: m.disk, ailments: &m.ailments, power: l.sockets}
+	l.volatile = &fusedDisk{Disk: m.run, ailments: new(ailments), power: l.sockets, onBlow: func() {}}
 	l.sockets.Runs() // a frozen machine starts at its thaw
 	l.source.Store(new(netip.AddrPort))
 	l.key.Store(new(trust.NodeKey))
@@ -169,7 +177,8 @@ func (l *life) startAgent() (err error) {
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
 	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
 	l.agent, err = agent.Start(l.env, agent.Config{
-		Disk: l.fuse, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+		Disk: l.fuse, Volatile: l.volatile, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l},
+		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
 	if err != nil {
 		return err

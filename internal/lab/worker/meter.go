@@ -48,6 +48,7 @@ func (w *Worker) Finish(_ remote.None, turnedAway *int) error {
 	runtime.ReadMemStats(&memory)
 	usage.HeapBytes = memory.HeapAlloc + memory.StackInuse
 	usage.ReceivedBytes -= w.meter.before.ReceivedBytes
+	usage.Syncs -= w.meter.before.Syncs
 	usage.Dials -= w.meter.before.Dials
 	usage.CPUMicroseconds -= w.meter.before.CPUMicroseconds
 	for _, m := range w.all() {
@@ -64,6 +65,7 @@ func (w *Worker) usedSoFar() record.Usage {
 	usage := record.Usage{ReceivedBytes: w.site.Received(), CPUMicroseconds: uint64(process.Utime.Nano()+process.Stime.Nano()) / 1000}
 	for _, m := range w.all() {
 		usage.Dials += m.net.Dials()
+		usage.Syncs += m.syncs.Load()
 	}
 	return usage
 }

@@ -11,6 +11,8 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
@@ -77,23 +79,36 @@ type Setup struct {
 	// Verbose logs what the agents say, and not only their warnings.
 	Verbose bool
 
-	Depots  int
-	Network *scenario.Network
-	Cuts    bool
+	// Uncapped counts the sites beyond the depots.
+	Depots, Uncapped int
+	Network          *scenario.Network
+	Cuts             bool
 	// OutboundOnly lists the depots that cannot be dialled, and Replicas the replicas' addresses.
 	OutboundOnly []int
 	Replicas     []netip.AddrPort
+	// ReplicaDelays holds what each replica's own site adds to a path, and NATs is indexed by depot.
+	ReplicaDelays map[netip.AddrPort]time.Duration
+	NATs          []scenario.NAT
 	// Shares holds this worker's part of each depot that it shares with another.
 	Shares map[int]float64
-	// Places lists every machine of the run, if depots can be slow, cut off or outbound only.
+	// Places lists every machine of the run, if depots can be slow, cut off, outbound only or behind NAT.
 	Places []Place
 }
 
 // Place is a machine's number and where it stands.
 type Place struct {
-	ID      record.MachineID
-	Depot   int
-	Address netip.AddrPort
+	ID    record.MachineID
+	Depot int
+	// Address is the one that the machine knows as its own. Socket is where it really listens, which differs behind NAT.
+	Address, Socket netip.AddrPort
+}
+
+// tunnelSeen is where other sites see the machine's WireGuard datagrams come from. Behind NAT the port is not fixed.
+func (p Place) tunnelSeen() netip.AddrPort {
+	if p.Address != p.Socket {
+		return netip.AddrPortFrom(netem.OutsideAddress(p.Depot), 0)
+	}
+	return layout.Second(p.Address)
 }
 
 // Batch is machines that start from one head.

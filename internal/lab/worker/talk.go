@@ -71,7 +71,7 @@ func (e *endpoint) receive(by session, from netip.Addr, data []byte) {
 	}
 	to := e.describe()
 	p.from.Key, to.Key = by.peer, by.own
-	e.worker.record.Add(record.Delivery{Exchange: p.exchange, From: p.from, To: to, Session: by.since})
+	e.worker.record.Add(record.Delivery{Exchange: p.exchange, From: p.from, To: to, Session: by.since, Via: by.via})
 	if p.reply {
 		e.worker.talks.answer(p.exchange, to.At)
 	} else {

@@ -26,7 +26,14 @@ type session struct {
 	own, peer trust.NodeKey
 	// since is when this end sent or got the response.
 	since record.Time
+	// via is where one payload's datagram came from. It is zero if that did not come on WireGuard's socket.
+	via netip.AddrPort
 }
+
+// A packetID is a session's number at this end, and a packet's counter in that session.
+type packetID [device.MessageTransportHeaderSize - device.MessageTransportOffsetReceiver]byte
+
+func idOf(header []byte) packetID { return packetID(header[device.MessageTransportOffsetReceiver:]) }
 
 // A noted is what the tap saw, and when.
 type noted[T any] struct {
@@ -57,7 +64,9 @@ type tappedTunnel struct {
 	// sessions goes by this end's numbers. asked has its own key in each initiation that came, by the caller's.
 	sessions map[uint32]noted[session]
 	asked    map[uint32]noted[trust.NodeKey]
-	forgot   record.Time
+	// arrived has the source of each packet that has come, until WireGuard has decrypted it.
+	arrived map[packetID]noted[netip.AddrPort]
+	forgot  record.Time
 }
 
 // newTappedTunnel gives the tunnel a device that hands each payload to receive.
@@ -133,6 +142,7 @@ func (t *tappedTunnel) forgetOld() {
 		}
 	}
 	maps.DeleteFunc(t.sessions, func(_ uint32, s noted[session]) bool { return s.at < oldest })
+	maps.DeleteFunc(t.arrived, func(_ packetID, from noted[netip.AddrPort]) bool { return from.at < oldest })
 	maps.DeleteFunc(t.asked, func(_ uint32, key noted[trust.NodeKey]) bool { return key.at < oldest })
 }
 
@@ -174,7 +184,7 @@ func (t *tappedTunnel) sent(message []byte, to netip.AddrPort) {
 	switch now := t.now(); {
 	case t.sessions[ours].value.peer == peer: // it is a repeat
 	case message[0] == device.MessageResponseType:
-		t.sessions[ours] = noted[session]{session{t.asked[theirs].value, peer, now}, now}
+		t.sessions[ours] = noted[session]{session{own: t.asked[theirs].value, peer: peer, since: now}, now}
 	default:
 		t.sessions[ours] = noted[session]{session{peer: peer}, now}
 	}
@@ -195,7 +205,20 @@ func (t *tappedTunnel) received(message []byte) {
 		}
 		t.asked[theirs] = noted[trust.NodeKey]{own, now}
 	} else if s, begun := t.sessions[ours]; begun && s.value.since == 0 {
-		t.sessions[ours] = noted[session]{session{own, s.value.peer, now}, now}
+		t.sessions[ours] = noted[session]{session{own: own, peer: s.value.peer, since: now}, now}
+	}
+}
+
+// noteSource keeps the source of a packet's first copy, which is the one that WireGuard accepts.
+func (t *tappedTunnel) noteSource(packet []byte, from netip.AddrPort) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forgetOld()
+	if t.arrived == nil {
+		t.arrived = map[packetID]noted[netip.AddrPort]{}
+	}
+	if _, repeated := t.arrived[idOf(packet)]; !repeated {
+		t.arrived[idOf(packet)] = noted[netip.AddrPort]{sockets.Unmap(from), t.now()}
 	}
 }
 
@@ -206,7 +229,10 @@ func (t *tappedTunnel) sessionOf(header []byte) session {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.sessions[binary.LittleEndian.Uint32(header[device.MessageTransportOffsetReceiver:])].value
+	by := t.sessions[binary.LittleEndian.Uint32(header[device.MessageTransportOffsetReceiver:])].value
+	by.via = t.arrived[idOf(header)].value
+	delete(t.arrived, idOf(header))
+	return by
 }
 
 type tappedPort struct {
@@ -248,8 +274,12 @@ func (s tappedSocket) SetReadBuffer(bytes int) error { return netem.SetReadBuffe
 
 func (s tappedSocket) ReadFromUDPAddrPort(datagram []byte) (int, netip.AddrPort, error) {
 	n, from, err := s.PacketConn.ReadFromUDPAddrPort(datagram)
-	if err == nil && isHandshake(datagram[:n]) {
+	switch {
+	case err != nil:
+	case isHandshake(datagram[:n]):
 		s.tap.received(datagram[:n])
+	case n > device.MessageKeepaliveSize && datagram[0] == device.MessageTransportType:
+		s.tap.noteSource(datagram, from)
 	}
 	return n, from, err
 }

@@ -62,6 +62,9 @@ func (e *tappedEnd) expect(from *tappedEnd) {
 		if by.own != e.key || by.peer != from.key || by.since < e.added {
 			e.t.Fatalf("the session is %v: want that of %v and %v, from %v on", by, e.key, from.key, e.added)
 		}
+		if !by.via.Addr().IsLoopback() || by.via.Port() == e.Port() {
+			e.t.Fatalf("the payload is said to have come from %v", by.via)
+		}
 	case <-time.After(20 * time.Second):
 		e.t.Fatal("no payload came")
 	}

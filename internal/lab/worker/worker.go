@@ -119,11 +119,18 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 
 func newSite(setup Setup) *netem.Site {
 	depots := map[netip.AddrPort]int{}
+	var hidden []netem.Hidden
 	for _, place := range setup.Places {
-		depots[place.Address], depots[layout.Second(place.Address)] = place.Depot, place.Depot
+		depots[place.Socket], depots[layout.Second(place.Socket)] = place.Depot, place.Depot
+		if place.Address != place.Socket {
+			hidden = append(hidden,
+				netem.Hidden{Depot: place.Depot, Inside: place.Address, Real: place.Socket},
+				netem.Hidden{Depot: place.Depot, Inside: layout.Second(place.Address), Real: layout.Second(place.Socket)})
+		}
 	}
 	return netem.NewSite(netem.Config{
 		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
+		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays,
 		DepotOf: func(address netip.AddrPort) int {
 			if depot, found := depots[address]; found {
 				return depot
@@ -176,9 +183,9 @@ func inParallel[T any](w *Worker, items []T, f func(T) error) error {
 
 // add introduces a machine, which has no power yet.
 func (w *Worker) add(place Place, about record.Machine, d disk.Disk) *machine {
-	about.ID, about.Depot = place.ID, place.Depot
+	about.ID, about.Depot, about.Tunnel = place.ID, place.Depot, place.tunnelSeen()
 	w.record.Add(about)
-	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, cuts: 1}
+	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, run: disktest.NewMemory(), cuts: 1}
 	m.net = w.site.Machine(place.Depot)
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -1,0 +1,85 @@
+package netem
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"time"
+
+	"meshlock/internal/edge/sockets"
+)
+
+// Dial takes a round trip, as the handshake of TCP would. Where no machine listens, none has
+// power, so nothing refuses the dial: it goes unanswered. So does a dial that a NAT is in the way of.
+func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	known, _ := netip.ParseAddrPort(address) // a name is in no depot
+	target, found := n.locate(known)
+	if !found {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if target != known {
+		address = target.String()
+	}
+	// Both kinds of address behind NAT are loopback ones, so the other end really sees the right one.
+	seen := source
+	if n.nat != nil && n.crosses(target) {
+		seen = n.nat.outside
+	}
+	conn, err := n.connect(ctx, seen, address, target)
+	if err == nil && n.nat != nil {
+		conn = translatedConn{conn, netip.AddrPortFrom(source, sockets.AddrPort(conn.LocalAddr()).Port()), known}
+	}
+	return conn, err
+}
+
+func (n *network) connect(ctx context.Context, source netip.Addr, address string, target netip.AddrPort) (net.Conn, error) {
+	crosses := n.crosses(target)
+	for {
+		again := time.Now().Add(resendDial)
+		if !crosses || n.reach(target, ctx.Done()) {
+			conn, err := sockets.OS{}.Dial(ctx, source, address)
+			if err == nil && !turnAway(conn) {
+				return n.dialled(conn, target), nil
+			} else if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target)) {
+				return nil, err
+			}
+		}
+		if sleep(time.Until(again), ctx.Done()); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// reach sends the first packet of a dial out of the depot. If that gets through, it waits for the answer.
+func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
+	left, admitted := n.up.admit(0)
+	if !admitted || (path{loss: n.site.loss}).losesHandshake() || !n.up.await(left.Add(2*n.up.delay), stop) {
+		return false
+	}
+	index := n.site.config.DepotOf(target)
+	if index < 0 {
+		return true
+	}
+	far := n.site.depots[index]
+	return !far.outboundOnly && far.down.await(time.Now().Add(2*far.down.delay), stop)
+}
+
+// dialled tells a machine where the stream comes from. The dialling end acts out the losses of both directions.
+func (n *network) dialled(conn net.Conn, target netip.AddrPort) net.Conn {
+	switch {
+	case n.crosses(target):
+		beyond := n.site.config.ServerDelays[target]
+		if far := n.site.config.DepotOf(target); far >= 0 {
+			beyond = n.site.depots[far].down.delay
+			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
+		}
+		conn = shape(conn, &n.up, &n.down, path{n.site.loss, 2 * (n.up.delay + beyond)})
+	case n.site.shaping():
+		_, _ = conn.Write([]byte{neighbour})
+	}
+	return countedConn{conn, &n.received}
+}
