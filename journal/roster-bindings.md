@@ -63,9 +63,11 @@ Until then a freed slot rests for 60,000 more admissions, and sealed removals ar
 | With whole pages | 13.6 to 17.9 | 2.0 to 2.2 MB |
 | A proof leaves out bindings that the asker has | 16.4 and 20.6 on the test's two seeds: no gain | |
 | A vacant slot also keeps its last binding | 10.6 to 12.8 | 1.3 to 1.5 MB |
-| An unasked hand-over also leaves them out for a machine that is near | 9.1 to 10.2 | 1.0 to 1.2 MB |
+| An unasked hand-over also leaves them out for a machine that is near, by its last mark | 9.1 to 10.2 | 1.0 to 1.2 MB |
+| The same, by the height in its greeting (six seeds, on a later main) | 8.1 to 11.7 | 0.9 to 1.1 MB |
 
 The third row gained nothing by itself because each revocation cleared a binding, so the asker's were always out of date.
+The fifth row was not enough, and the test failed again after other changes: four hand-overs in five came before the machine's first mark.
 Passing on the asker's hash in answers to non-members changed no figure, and was dropped.
 
 `TestFalseWordKeepsNoDepotFromItsHeads` failed on one seed. A relief that jumps over a large block was given up as futile when it would take over 40 s, and the jump had doubled.

@@ -349,7 +349,7 @@ func (c *contact) swapProofs() {
 		a.feed.AskProof(c.link, slot)
 	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true
-		access.HandOver(c.link, min(theirs, a.feed.Height(c.link))) // it may not have taken all that it was sent
+		access.HandOver(c.link, min(theirs, a.feed.Height(c.link)), theirs) // it may not have taken all that it was sent
 	}
 }
 
