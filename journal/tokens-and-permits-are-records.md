@@ -31,3 +31,6 @@ Two tests of recovery restored a backup from before their token, which had not m
 
 **Costs.** Issuing needs a quorum and a block. Every member can read labels. Servers keep each token's terms in memory until a recovery, and in rows for good,
 because no rule reads a clock. Machines download a large run too, at about 60 bytes a token.
+
+**A large run.** `token create --csv` rewrote its output for each 1,000 tokens, and took a file over 64 MiB for a stranger's. It now saves about 20 times a run, and reads its own
+output up to 500,000 rows. 110,000 tokens took 45 s, sealing included, and the repeat 6 s: one run, on a shared host at a load near 90. The report on 0.8.0 had 102 to 117 s, and a repeat that failed.
