@@ -75,3 +75,7 @@ such machines the honest denial first. A larger room would let a thief block mor
 `Skim` and `replayOrStep` let processor load decide whether a machine checked updates' signatures. They went together with three
 smaller measures for a crowded lab host: the pacing of marks to twins, the late-timer test of broadcasts, and `stir`. One test failed
 without them, which was stepping's own. No lab run was made, so the effect on 40,000 machines on one host is not measured.
+
+`TestABusyDepotGetsItsHeadsAfterABacklogAndABurst` passed at that commit and failed later the same day, so the pacing of marks was tried again, on 14 seeds.
+The slowest call had a median of 4.05 s with it and 3.65 s without, and the worst were 5.65 s and 7.05 s. Three seeds missed the test's limit of 5 s either way.
+So the pacing is no cure, and any change of timing can move the test's two seeds across the limit.
