@@ -39,3 +39,11 @@ Its first run found that old agents stuck at the switch, because they were sent 
 
 Simulated tests own their clocks, so their set-up functions now make them parallel. On 32 cores shared with other work, the agent's tests went from 118 s to 30 s, the replica's from 69 s to 23 s, and the signer's from 180 s to 41 s. These are single runs, and the later ones used `-short`.
 Subtests are not made parallel unasked, since a parent may add up what they did.
+
+`-short` also skips the floods, which keep every other package of real processes waiting, and the round of faults, which takes minutes of real time.
+
+## Quicker CI
+
+Lint, the old releases, the mutants and the comparison's tests measure no time, and now run side by side. The rest take turns.
+The outside cases were the largest part: 297 of them averaged 23 s, which for all 455 is 11 minutes at 16 at a time. A sample of 59 used 278 s of processor time in 1,195 s, and passed on a host with a load over 60. So they now run one to a core.
+Running the mutants beside the outside cases was not tried: they fill every core, and some cases have limits of a few seconds.

@@ -5,6 +5,7 @@ package badinput
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"net/netip"
@@ -39,8 +40,11 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	if err := harness.TakeHost(); err != nil {
-		panic(err)
+	flag.Parse()
+	if !testing.Short() { // the floods need the whole host
+		if err := harness.TakeHost(); err != nil {
+			panic(err)
+		}
 	}
 	os.Exit(harness.Main(m))
 }

@@ -13,6 +13,9 @@ import (
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 
 func TestOneRoundOfEveryFaultBreaksNoPromise(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a round takes minutes of real time")
+	}
 	config := drive.Config{Binary: harness.Binary, Dir: t.TempDir(), Seed: 1, Residents: 3, Guests: 2}
 	if err := drive.Run(t.Context(), config); err != nil {
 		t.Fatal(err)
