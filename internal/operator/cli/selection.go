@@ -150,8 +150,12 @@ func (a *app) refuseDoubtful(s *selection) error {
 			lost.add(p.line, "%s", meaning.Doubt)
 		}
 		if earlier := meaning.Predecessor; earlier != nil && !p.machine.Gone() {
-			replaced.add(p.line, "%q is now identity %s, admitted at height %d; before that it was identity %s (%s)",
-				p.text, p.machine.Identity, p.machine.Admitted, earlier.Identity, earlier.Reason)
+			which := fmt.Sprintf("admitted at height %d", p.machine.Admitted)
+			if p.machine.Target().StandsIn() {
+				which = fmt.Sprintf("the unknown machine at %s", p.machine.MeshIP)
+			}
+			replaced.add(p.line, "%q is now identity %s, %s; before that it was identity %s (%s)",
+				p.text, p.machine.Identity, which, earlier.Identity, earlier.Reason)
 			identities = append(identities, p.machine.Identity.String())
 		}
 	}
