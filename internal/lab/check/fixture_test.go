@@ -100,7 +100,8 @@ func newFixture() *fixture {
 
 	f.commit(record.Join, f.machines[joiner], f.net.Admit(1, f.machines[joiner]))
 	f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
-	f.commit(record.Revoke, f.machines[victim], f.net.Revoke(1, f.machines[victim]))
+	denial := trust.NewDenial(f.net.ID, 1, f.net.Signers[1].Signing, f.net.Credential(f.machines[victim]).Target(), 1)
+	f.commit(record.Revoke, f.machines[victim], trust.NewSealedDenial(denial))
 	f.mark()
 
 	f.Stops = []record.Stop{{Machine: crasher, At: at(4.5)}}
