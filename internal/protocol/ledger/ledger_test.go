@@ -258,8 +258,7 @@ func TestDenialsOutlastACrashAndNoneGoesMissingUnnoticed(t *testing.T) {
 		t.Fatalf("got %+v", got)
 	}
 	var loss kv.Batch
-	id := kept.ID()
-	loss.Delete(denialRows.key(id[:]...))
+	loss.Delete(denialKey(kept.ID(), 2))
 	if err := db.Write(&loss); err != nil {
 		t.Fatal(err)
 	}
