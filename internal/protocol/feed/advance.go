@@ -58,6 +58,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if applied == nil && next.Height() > before.Height+waveBlocks {
 		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
+	if applied == nil && before.Height > 0 {
+		f.env.Log().Info("synced from a checkpoint, and relied on its seal for the updates between", "from", before.Height, "to", next.Height())
+	}
 	f.guess = next.Roster
 	hadEvidence, haste := f.evidence != nil, f.hasteOf(applied)
 	if f.caughtUp(next); hadEvidence {
