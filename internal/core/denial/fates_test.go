@@ -133,3 +133,38 @@ func TestDenialsOfMachinesThatNeverJoinAreNewsOnlyTwoBudgetsAnEpoch(t *testing.T
 	}
 	b.want("beside them", set, 0)
 }
+
+func TestG4ADenialThatWaitsIsNotTakenFromAKeyThatTheSameStepShowsRemoved(t *testing.T) {
+	for _, stolen := range []bool{false, true} {
+		b := newBoard(t, 1, 1)
+		behind := denial.NewSet(&b.State.Sight)
+		b.enrol(0, 1)
+		b.commit(b.Remove(1, 0, 0, stolen))
+		b.enrol(0, 1)
+		b.offer(behind, []*trust.Denial{b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.singleSigner(1, 2, 1)})
+		behind.Follow(&b.State.Sight, nil)
+		b.want("it had taken only the first", behind, 0)
+	}
+}
+
+func TestG4SealingEndsPostdatedDenialsHoweverTheBudgetRanOut(t *testing.T) {
+	b := newBoard(t, 1, 2)
+	b.seal(1, 0)
+	b.commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 1 }))
+	set := b.set(trust.NewDenialIn(99, b.ID, 1, b.Signers[1].Signing, b.machines[1].Target(), 1))
+	b.want("on the chance of a refill", set, 1)
+	b.commit(set.Sealable()[0])
+	if b.want("once it is sealed", set); b.State.Gone(b.machines[1].Target()) {
+		t.Error("it revoked a machine beyond the budget")
+	}
+}
+
+func TestAReleaseWhoseApprovalsHaveStoppedCountingHoldsBackNoBlock(t *testing.T) {
+	b := newBoard(t, 1, 1)
+	release := b.release(6, 1)
+	set, d := b.set(release), b.singleSigner(6, 0, 1)
+	b.commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Approvals = uint16(len(release.Approvals) + 1) }))
+	expect(t, "sealing the denial", b.allows(set, trust.NewSealedDenial(d)), nil)
+	b.offer(set, []*trust.Denial{d})
+	b.want("as on the nodes that never had the release", set, 0)
+}

@@ -117,15 +117,23 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 			return open, true
 		case e.Kind == trust.DenyRemoval:
 			return ended, !set.stale(e)
+		case e.Kind == trust.DenyRelease:
+			// No leader can be given a release whose approvals have stopped counting. A signer that kept it would
+			// refuse every block with one of its denials. It stays only while the head may yet show it sealed.
+			return leftover, set.aboveHead(e) || e.CheckSigners(set.whole.Authority()) == nil
 		default:
 			return leftover, true
 		}
 	}
 	removed := handOver(set.head.Authority(), e.Signer) != nil
 	switch {
+	case e.state == waiting && removed:
+		// The node has not taken it yet, and takes nothing from a removed key. Otherwise a key that was removed
+		// long ago could block machines for good on every node that is catching up.
+		return 0, false
 	case e.state == waiting && e.Targets[0].Since() > set.head.Height():
-		// A signer cannot have denied a machine that joined after its removal, or after its budget was spent.
-		return waiting, !removed && !set.endedByLog(e.Denial)
+		// A signer cannot have denied a machine that joined after its budget was spent.
+		return waiting, !set.endedByLog(e.Denial)
 	case e.state == waiting && !set.endedByLog(e.Denial):
 		return waiting, true
 	case e.state == ended:
@@ -227,7 +235,7 @@ func (set *Set) settleSlot(slot uint32) {
 }
 
 // promote ends the wait of each denial whose machine the head has reached. The denial arrived before any
-// removal of its signer that the node has learnt of since, so it needs only room.
+// unsealed removal of its signer that the node has learnt of since, so it needs only room.
 func (set *Set) promote() {
 	for _, id := range slices.Sorted(maps.Keys(set.queued)) {
 		queue := set.queued[id]

@@ -100,9 +100,9 @@ func (r *run) chargeDenial(d *Denial) {
 
 // Postdated reports whether a denial names an epoch that has not begun, though its signer has spent its whole budget.
 // A node cannot tell it from a denial that follows a refill which the node has yet to see. So the log takes it,
-// revokes nobody, and ends all that signer's denials.
+// revokes nobody, and ends all that signer's denials. The budget may have been spent before version 3, or have been cut.
 func (s *Summary) Postdated(d *Denial) bool {
-	return d.Epoch > s.Authority.Epoch && s.budget(d.Signer) == 0 && s.DenialsFrom(d.Signer) > 0
+	return d.Epoch > s.Authority.Epoch && s.budget(d.Signer) == 0 && s.Authority.Policy.Budget > 0
 }
 
 // A Release is the approvers' decision to end a signer's unsealed denials of the epochs before one.

@@ -67,11 +67,12 @@ func TestG4OnlyAMachineThatHasGoneMakesRoomForAnotherDenial(t *testing.T) {
 
 // An honest signer spends its budget in each of many epochs, and an outsider keeps its denials.
 func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
-	open := []string{"of this epoch", "of this epoch, later", "of the last epoch", "of the last epoch, later", "on machines that are behind"}
+	open := []string{"of this epoch", "of this epoch, later", "of the last epoch", "of the last epoch, later", "on machines that are behind", "on machines that are behind, later"}
 	variants(t, mostlyOff, open, func(f *fleet, open string) {
 		n, m, out := f.network, f.machines[0], f.machines[2]
 		var kept []*trust.Denial
-		if open == "on machines that are behind" {
+		behind := strings.HasPrefix(open, "on machines that are behind")
+		if behind {
 			f.island(f.machines...)
 		}
 		f.extendAtRest(func() {
@@ -87,9 +88,12 @@ func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
 			f.commit(n.Change(func(*trust.Change) {})) // so the last epoch has some budget left
 		})
 		honest := f.denial(1, out.tunnel.own.Target(), 1<<20)
+		if !behind {
+			f.await("progress", f.recovered)
+		}
 		if open == "on machines that are behind" {
 			honest = f.denialIn(0, 1, honest.Targets[0], 0)
-		} else if f.await("progress", f.recovered); strings.HasPrefix(open, "of the last epoch") {
+		} else if strings.HasPrefix(open, "of the last epoch") {
 			honest = f.denialIn(f.newest().authority.Epoch-1, 1, honest.Targets[0], 1<<20)
 		}
 		if f.sealNothing(); open == "on machines that are behind" {
@@ -105,12 +109,31 @@ func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
 		}
 		f.run(3 * time.Second)
 		link.Close()
-		f.deny(honest, m)
+		if open == "on machines that are behind, later" {
+			f.denyOnSignersAndCatchUp(honest) // the replays have left the machines no room until then
+		} else {
+			f.deny(honest, m)
+		}
 		f.within(time.Second, "G3", func() error {
 			if i := slices.IndexFunc(f.machines, func(m *machine) bool { return !m.agent.Denials().Blocks(out.tunnel.own.Target()) }); i >= 0 {
 				return fmt.Errorf("a replay ended an honest denial on %s", describe(f.machines[i]))
 			}
 			return nil
 		})
+	})
+}
+
+// denyOnSignersAndCatchUp gives a denial only to the signers, and lets the machines reach the head.
+func (f *fleet) denyOnSignersAndCatchUp(d *trust.Denial) {
+	f.deny(d) // this only tells the judge
+	for _, s := range f.signers {
+		f.require(s.signer.Feed().Deny(d) == nil, "%s refuses the denial", s.Name)
+	}
+	f.Heal()
+	f.await("the head", func() error {
+		if i := slices.IndexFunc(f.machines, func(m *machine) bool { return m.agent.State().Height() < f.network.State.Height() }); i >= 0 {
+			return fmt.Errorf("%s is behind", describe(f.machines[i]))
+		}
+		return nil
 	})
 }

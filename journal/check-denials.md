@@ -1,0 +1,42 @@
+# A second look at G3, G4 and G10
+
+The new rules for denials were checked by someone who had not written them. The networks were real processes on loopback: one replica, four
+signers and a budget of 2. A test program held one signer's key. Some networks were founded by 0.8.0 and upgraded. `e2e/denials_test.go` keeps the cases that need no old program.
+
+## What held
+
+| Tried | Result |
+|---|---|
+| The thief shows the replica and two machines three different sets of denials while each is alone, dated now or far ahead | Each node takes two. Once sealing is up, exactly the replica's two are revoked, the others talk, and `fleet` reports those that ended. |
+| A release while the replica is down, after its leader has proposed the denials. Then kill -9 of every node. One machine is off throughout. | The machines talk without any server. The one that was off learns the release from a peer. The log takes the release and goes on. |
+| Only one machine holds a denial, and it is off during a change of policy | The denial is sealed when the machine returns. |
+| A release and the retirement of one of its approvers are approved in one outage | The release is sealed first. |
+| A denial is open on 0.8.0, its signer dies, and the others upgrade | It blocks throughout, and is sealed after the forced switch. |
+| An agent of 0.8.0 holds a thief's denials | They end there when the budget is sealed, and when the key is removed. |
+
+## What did not
+
+| Fault | Cause | Cure |
+|---|---|---|
+| A replica that restarted sealed the thief's denial, and so ended the owner's, which had come first. | Rows were read back in the order of their IDs, which a thief chooses by its date. | The row's key carries a number of arrival. |
+| A key that had been removed blocked a machine that joined afterwards, until a release. | A waiting denial was dropped only if the head stopped between the removal and the join. A machine that catches up takes both in one step. | A waiting denial is dropped with its signer. |
+| With sealing up, a thief blocked a budget for good, and `fleet` said "blocked until it is sealed". | The log took a postdated denial only if version 3 had seen the budget run out. It had run out under 0.8.0. A cut in the budget does the same. | The tally decides. |
+| The log stopped. This one was shown in the signers' simulation. | A change had ended a release's approvals. Signers kept the release, could pass it to no leader, and refused each block with the released denial. | Such a release is forgotten. |
+| No jump over updates was reported, although G10 asks for that. | It had not been built. | The node logs it. There is no metric. |
+
+Dropping a waiting denial has a cost. A machine that is shown a bare checkpoint with a retirement no longer blocks a newcomer that the retired signer had denied, until it gets that page.
+That is what would have happened if the denial had come a moment later. The alternative let a key that was removed years ago block servers on every machine that is joining.
+
+## Limits that remain
+
+- An agent of 0.8.0 ignores a release. It blocked the released machine for the 40 s that the test waited, and stopped once it was upgraded. `fleet` shows only that it is old.
+- A machine whose head is below a removal still takes that key's denials of machines that it knows, and keeps them. G3 demands that. A release of the removed key ends them all.
+- From the code, and not run: after a recovery the leader cannot seal a denial of a machine that the log knows only by a stand-in. If its signer is dead, `fleet` calls it pending until the machine returns or is revoked again.
+
+## The tests that changed with the rules
+
+The diffs of the simulation's judge, the lab's checker, the signers' and the agents' denial tests and four outside cases were read. The judge and the checker became stricter, and none of those tests lost a seed, a limit or load.
+
+- `TestG3NoReplayEndsAnHonestDenial` had stopped sending the honest denial after the replays to machines that are behind. That order is back as a variant of its own, which requires the denial in force within a second of catching up.
+  The manual said that this takes several refills. One is enough, since one budget of old denials fills a machine.
+- The variant "signer retired first" is rightly gone, because no node takes a denial from a removed key. `core/denial` tests that.
