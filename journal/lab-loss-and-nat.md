@@ -36,3 +36,7 @@ It also broke P1 once, at a load of 88 on 32 cores. An intruder with a revoked k
 the denial, though no payload passed. The tunnel dropped handshakes for a removed peer by its address alone, and WireGuard goes on answering the key until the teardown's goroutine
 runs. That code was as in 0.8.0. The tunnel now also drops a handshake message whose MAC is under a removed key.
 `TestARemovedKeyGetsNoHandshakeAtAnotherAddressBeforeItsTeardown` failed three times of three before that.
+
+A random schedule (seed 1017) broke P2 when one command revoked three machines. Version 3 seals each denial as an update of its own, here in two blocks,
+and the one receipt names the last. The checker had wanted every machine in the receipt's block. It now lets a command's other machines be in earlier
+blocks, if the receipt is true of one of them and none is below what was acknowledged before the command.

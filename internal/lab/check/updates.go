@@ -86,6 +86,7 @@ func (c *checker) checkReceipts() {
 	}
 	slices.SortFunc(answered, func(a, b *record.Receipt) int { return cmp.Compare(a.At, b.At) })
 	var floor uint64
+	commands := c.revokeCommands()
 	for _, u := range c.inOrder() {
 		for ; len(answered) > 0 && answered[0].At.Add(c.clockSlack()) < u.Due; answered = answered[1:] {
 			floor = max(floor, answered[0].Height)
@@ -94,14 +95,41 @@ func (c *checker) checkReceipts() {
 			c.checkUnsaved(u)
 			continue
 		}
-		r := u.receipt
+		r := *u.receipt
 		acks.add(c.submitterStruck(u).excuse(u.Due, r.At), r.At)
-		problem := c.log.contradicts(u.Submission, *r)
+		if _, removed := c.log.membership(u.Identity); u.Kind == record.Revoke && commands[commandOf(u)] && 0 < removed && removed < r.Height {
+			r = record.Receipt{Height: removed}
+		}
+		problem := c.log.contradicts(u.Submission, r)
 		c.saved.expectf(problem == "", "%s %d was acknowledged at height %d, but %s", u.Kind, u.ID, r.Height, problem)
 		// A second revocation of one machine may be answered with the first one's receipt.
 		c.saved.expectf(r.Height >= floor || u.MayFail, "%s %d is at height %d, though height %d was acknowledged before it was submitted", u.Kind, u.ID, r.Height, floor)
 	}
 	c.report.Ack, c.report.SharedRotations = acks.summary(), c.sharedRotations()
+}
+
+// A command is one request to a signer, for one machine or several. All its submissions have one receipt.
+type command struct {
+	due     record.Time
+	receipt record.Receipt
+}
+
+func commandOf(u *update) command {
+	shared := command{u.Due, *u.receipt}
+	shared.receipt.Submission = 0
+	return shared
+}
+
+// revokeCommands finds those whose receipt names the revocation of one of their machines. Each machine
+// is sealed in an update of its own, and the receipt names the last, so the others may be in earlier blocks.
+func (c *checker) revokeCommands() map[command]bool {
+	commands := map[command]bool{}
+	for _, u := range c.updates {
+		if u.Kind == record.Revoke && u.isSaved() && !u.MayFail && c.log.contradicts(u.Submission, *u.receipt) == "" {
+			commands[commandOf(u)] = true
+		}
+	}
+	return commands
 }
 
 // sharedRotations counts those that added nothing to the log. Each fails the run.
