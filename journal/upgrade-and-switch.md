@@ -47,3 +47,4 @@ Subtests are not made parallel unasked, since a parent may add up what they did.
 Lint, the old releases, the mutants and the comparison's tests measure no time, and now run side by side. The rest take turns.
 The outside cases were the largest part: 297 of them averaged 23 s, which for all 455 is 11 minutes at 16 at a time. A sample of 59 used 278 s of processor time in 1,195 s, and passed on a host with a load over 60. So they now run one to a core.
 Running the mutants beside the outside cases was not tried: they fill every core, and some cases have limits of a few seconds.
+The tests of `e2e/hosts` that ran one after another now run side by side too. On a busy host the package went from 356 s to 94 s, in single runs.

@@ -19,6 +19,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"meshlock/internal/sim/simtest"
 )
 
 // patience only bounds a test that has already failed.
@@ -83,6 +85,7 @@ type host struct {
 }
 
 func newSite(t testing.TB) *site {
+	simtest.Parallel(t) // a site has namespaces of its own
 	s := &site{t: t, dir: t.TempDir(), hosts: map[string]*host{}}
 	s.hub = s.boot("switch")
 	s.hub.run("ip link add lan type bridge; ip link set lan up")
