@@ -1,7 +1,8 @@
 # A second look at G3, G4 and G10
 
 The new rules for denials were checked by someone who had not written them. The networks were real processes on loopback: one replica, four
-signers and a budget of 2. A test program held one signer's key. Some networks were founded by 0.8.0 and upgraded. `e2e/denials_test.go` keeps the cases that need no old program.
+signers and a budget of 2. A test program held one signer's key. Some networks were founded by 0.8.0 and upgraded. `e2e/denials_test.go` keeps five of the cases.
+No lying coordinator, cut link or wrong clock was tried on real processes, and the lab was not run.
 
 ## What held
 
@@ -9,6 +10,8 @@ signers and a budget of 2. A test program held one signer's key. Some networks w
 |---|---|
 | The thief shows the replica and two machines three different sets of denials while each is alone, dated now or far ahead | Each node takes two. Once sealing is up, exactly the replica's two are revoked, the others talk, and `fleet` reports those that ended. |
 | A release while the replica is down, after its leader has proposed the denials. Then kill -9 of every node. One machine is off throughout. | The machines talk without any server. The one that was off learns the release from a peer. The log takes the release and goes on. |
+| The stolen key is removed while the replica is stopped by SIGSTOP, or with `--release` while a needed signer is | Exactly one budget is revoked, or with the release nobody. Nothing stays blocked. |
+| A machine, a signer and the replica go back to disks from before a release and a refill. The denial is replayed. | The machine stays in and talks. |
 | Only one machine holds a denial, and it is off during a change of policy | The denial is sealed when the machine returns. |
 | A release and the retirement of one of its approvers are approved in one outage | The release is sealed first. |
 | A denial is open on 0.8.0, its signer dies, and the others upgrade | It blocks throughout, and is sealed after the forced switch. |
@@ -18,7 +21,7 @@ signers and a budget of 2. A test program held one signer's key. Some networks w
 
 | Fault | Cause | Cure |
 |---|---|---|
-| A replica that restarted sealed the thief's denial, and so ended the owner's, which had come first. | Rows were read back in the order of their IDs, which a thief chooses by its date. | The row's key carries a number of arrival. |
+| A replica that restarted sealed the thief's denial, and so ended the owner's, which had come first. | Rows were read back in the order of their IDs, which a thief chooses by its date. | A second row has the number of arrival. The first cure put it in the key, where 0.8.0 could not have deleted it after a rollback. |
 | A key that had been removed blocked a machine that joined afterwards, until a release. | A waiting denial was dropped only if the head stopped between the removal and the join. A machine that catches up takes both in one step. | A waiting denial is dropped with its signer. |
 | With sealing up, a thief blocked a budget for good, and `fleet` said "blocked until it is sealed". | The log took a postdated denial only if version 3 had seen the budget run out. It had run out under 0.8.0. A cut in the budget does the same. | The tally decides. |
 | The log stopped. This one was shown in the signers' simulation. | A change had ended a release's approvals. Signers kept the release, could pass it to no leader, and refused each block with the released denial. | Such a release is forgotten. |

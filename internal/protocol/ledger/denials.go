@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,27 +13,19 @@ import (
 
 type storedDenials struct {
 	loaded []*trust.Denial
-	// rows has each denial's number in the order of arrival, which is the order in which a leader seals them.
-	// A row of 0.8.0 has no number, and counts as 0.
-	rows map[trust.Hash]uint64
-	last uint64
+	rows   map[trust.Hash]bool
+	// arrivals is the highest number in the order of arrival, which is the order in which a leader seals denials.
+	arrivals uint64
 	// converted are those that are on disk only as notices.
 	converted []*trust.Denial
 	notices   bool
-}
-
-func denialKey(id trust.Hash, arrival uint64) []byte {
-	if arrival == 0 {
-		return denialRows.key(id[:]...)
-	}
-	return binary.BigEndian.AppendUint64(denialRows.key(id[:]...), arrival)
 }
 
 func (l *Ledger) loadDenials() error {
 	var plain, dated notices.List
 	var count uint64
 	d := &l.denials
-	d.rows = map[trust.Hash]uint64{}
+	d.rows = map[trust.Hash]bool{}
 	found, noticesErr := l.get(noticesRow.key(), &plain)
 	_, datedErr := l.get(datedRow.key(), &dated)
 	_, countErr := l.get(deniedRow.key(), number(&count))
@@ -43,23 +34,32 @@ func (l *Ledger) loadDenials() error {
 		if err := decode(key, bytes.Clone(row), denial); err != nil {
 			return err
 		}
-		id, arrival := denial.ID(), uint64(0)
-		if suffix := bytes.TrimPrefix(key, denialKey(id, 0)); len(suffix) == 8 {
-			arrival = binary.BigEndian.Uint64(suffix)
-		}
-		d.loaded, d.rows[id], d.last = append(d.loaded, denial), arrival, max(d.last, arrival)
+		d.loaded, d.rows[denial.ID()] = append(d.loaded, denial), true
 		return nil
 	})
-	if err := errors.Join(noticesErr, datedErr, countErr, err); err != nil {
+	if err := errors.Join(noticesErr, datedErr, countErr, err, l.sortDenials()); err != nil {
 		return err
 	}
 	if !found || count != uint64(len(d.rows)) {
 		return damaged("some denials are missing")
 	}
-	slices.SortStableFunc(d.loaded, func(a, b *trust.Denial) int { return cmp.Compare(d.rows[a.ID()], d.rows[b.ID()]) })
 	all := slices.Concat(plain, dated)
 	d.notices, d.converted = len(all) > 0, all.Denials(&l.State().Sight)
 	d.loaded = append(d.loaded, d.converted...)
+	return nil
+}
+
+// sortDenials puts the loaded ones in the order of their arrival. Those that 0.8.0 stored have no number, and come first.
+func (l *Ledger) sortDenials() (err error) {
+	d, order := &l.denials, map[*trust.Denial]uint64{}
+	for _, denial := range d.loaded {
+		id, arrival := denial.ID(), uint64(0)
+		if _, err = l.get(arrivalRows.key(id[:]...), number(&arrival)); err != nil {
+			return err
+		}
+		order[denial], d.arrivals = arrival, max(d.arrivals, arrival)
+	}
+	slices.SortStableFunc(d.loaded, func(a, b *trust.Denial) int { return cmp.Compare(order[a], order[b]) })
 	return nil
 }
 
@@ -75,11 +75,12 @@ func (l *Ledger) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
 	var w writer
 	add := func(denial *trust.Denial) {
 		id := denial.ID()
-		if _, stored := d.rows[id]; !stored {
-			d.last++
-			d.rows[id] = d.last
+		if !d.rows[id] {
+			d.arrivals++
+			w.put(arrivalRows.key(id[:]...), number(&d.arrivals))
 		}
-		w.put(denialKey(id, d.rows[id]), denial)
+		d.rows[id] = true
+		w.put(denialRows.key(id[:]...), denial)
 	}
 	if d.notices {
 		w.put(noticesRow.key(), new(notices.List))
@@ -93,8 +94,9 @@ func (l *Ledger) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
 		add(news)
 	}
 	for _, id := range forgotten {
-		w.batch.Delete(denialKey(id, d.rows[id]))
 		delete(d.rows, id)
+		w.batch.Delete(denialRows.key(id[:]...))
+		w.batch.Delete(arrivalRows.key(id[:]...))
 	}
 	w.put(deniedRow.key(), number(new(uint64(len(d.rows)))))
 	if err := l.db.Write(&w.batch); err != nil {

@@ -17,7 +17,8 @@ func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	old := []*trust.Denial{deny(98), deny(99)}
 	var w writer
 	for _, d := range old {
-		w.put(denialKey(d.ID(), 0), d)
+		id := d.ID()
+		w.put(denialRows.key(id[:]...), d)
 	}
 	w.put(deniedRow.key(), number(new(uint64(len(old)))))
 	if err := db.Write(&w.batch); err != nil {

@@ -258,7 +258,8 @@ func TestDenialsOutlastACrashAndNoneGoesMissingUnnoticed(t *testing.T) {
 		t.Fatalf("got %+v", got)
 	}
 	var loss kv.Batch
-	loss.Delete(denialKey(kept.ID(), 2))
+	id := kept.ID()
+	loss.Delete(denialRows.key(id[:]...))
 	if err := db.Write(&loss); err != nil {
 		t.Fatal(err)
 	}

@@ -31,7 +31,8 @@ const (
 	recordCountRow table = 'R' // how many record rows there are, or missing for none
 	recordRows     table = 'r' // by number: a record, with its place in the log
 
-	denialRows     table = 'D' // by ID and number of arrival: a denial
+	denialRows     table = 'D' // by ID: a denial
+	arrivalRows    table = 'q' // by the same: its number in the order of arrival
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it
 	pageRows       table = 'p' // by index: a page of the roster
