@@ -17,6 +17,19 @@ import (
 	"meshlock/internal/core/trust"
 )
 
+// Credible reports whether enough of the current signers have sealed a rival head for the log to repeat its revocations.
+// Whoever was a quorum in an earlier epoch, such as a founder, can seal any head from there. So the seal must have more
+// current votes than may lie, and more than one signer has, unless those seal the live log by themselves too.
+func Credible(live, rival *trust.Trail) bool {
+	current := live.Authority()
+	suspect := current.Tolerance()
+	for _, id := range current.ActiveIDs() {
+		suspect = max(suspect, current.Weight(id))
+	}
+	votes := rival.Backing(&rival.SealedHeader, current)
+	return votes > suspect || votes >= current.Quorum()
+}
+
 // sharedEpochs counts the epochs that both branches began with the same block. The genesis is one.
 func sharedEpochs(live, rival *trust.Trail) int {
 	count := 0

@@ -43,7 +43,7 @@ func branchAlarms(f *feed.Feed) (alarms []string) {
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
 	}
 	if height := f.Foreign(); height > 0 {
-		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that only former signers have sealed. It is not superseded, so its machines must join again", height))
+		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed. It is not superseded, so its machines must join again", height))
 	}
 	return alarms
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
@@ -69,8 +70,8 @@ func (r *rivals) Rivals() []*trust.State {
 	return r.held
 }
 
-// Foreign returns the height of a rival head that this server will not supersede, or 0. Only signers that have been
-// removed vouch for that head, so thieves of their keys may have made it up, to have machines revoked.
+// Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
+// signers vouch for that head, so a thief may have made it up, to have machines revoked.
 func (r *rivals) Foreign() uint64 { return r.foreign }
 
 func awaitsSupersession(own, rival *trust.Trail) bool {
@@ -125,8 +126,8 @@ func (r *rivals) has(p *peer, head trust.Hash) bool {
 }
 
 func (r *rivals) fetch(p *peer, trail trust.Trail) {
-	now, current := r.env.Uptime(), r.State().Authority()
-	if trail.Backing(&trail.SealedHeader, current) <= current.Tolerance() {
+	now := r.env.Uptime()
+	if !supersede.Credible(&r.State().Trail, &trail) {
 		r.foreign = trail.Height()
 		return
 	}
