@@ -73,7 +73,8 @@ func (s *Supersession) Code(c *codec.Coder) {
 	CodeVotes(c, &s.Votes)
 }
 
-// Statement names the run that the log is in. The word is true of that branch, and perhaps of no other.
+// Statement names the run of the block that carries it. The word is true of that branch, and perhaps of no other.
+// So it is void in a block that begins a run, whose signers may have been restored to before the revocations that it promises.
 func (s *Supersession) Statement(network Hash, run lineage.ID) Statement {
 	return NewStatement("supersede", network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(run[:])
@@ -148,7 +149,7 @@ func (r *run) annex(a *Annex, parent Hash) error {
 	}
 	if s := a.Supersedes; s != nil {
 		var err error
-		if pending, err = authority.quorum(pending, s.Statement(r.network, before.Current()), s.Votes); err != nil {
+		if pending, err = authority.quorum(pending, s.Statement(r.network, after.Current()), s.Votes); err != nil {
 			return err
 		}
 		after = after.Supersede(s.Stretches)

@@ -114,3 +114,17 @@ func FuzzAnnex(f *testing.F) {
 		}
 	})
 }
+
+// A coordinator keeps the votes to supersede a branch. The servers are then restored to before its revocation was repeated.
+func TestRestoredSignersSealNoSupersessionOfTheirEarlierRun(t *testing.T) {
+	n := trusttest.New(1, 4)
+	n.BeginRun("founding")
+	kept := &trust.Supersession{Stretches: []lineage.Stretch{{Run: lineage.ID{1}, Last: 9}}}
+	kept.Votes = n.Quorum(kept.Statement(n.ID, n.State.Summary.Extension.Lineage.Current()))
+	if _, err := n.ProposeWith(trust.Annex{Starts: n.Starts("alone", 2), Supersedes: kept}); err != nil {
+		t.Errorf("within the run: %v", err)
+	}
+	if _, err := n.ProposeWith(trust.Annex{Starts: n.Starts("restored", 0, 1, 2), Supersedes: kept}); !errors.Is(err, trust.ErrBadSignature) {
+		t.Errorf("in the first block after the restore: %v", err)
+	}
+}

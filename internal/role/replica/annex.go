@@ -41,8 +41,20 @@ func (a annexes) settle(applied []trust.Applied) {
 	}
 }
 
-// after returns the annex for the block after a head: every start, and a supersession that a quorum has voted for.
-func (a annexes) after(head *trust.State) (annex trust.Annex) {
+// after returns the annex for the block after a head. If its starts begin a run, a supersession waits for votes in that run.
+func (a annexes) after(head *trust.State) trust.Annex {
+	annex, weight := a.wished(head), 0
+	for _, start := range annex.Starts {
+		weight += head.Authority().Weight(start.Signer)
+	}
+	if weight > head.Authority().Tolerance() {
+		annex.Supersedes = nil
+	}
+	return annex
+}
+
+// wished returns every start, and a supersession that a quorum has voted for.
+func (a annexes) wished(head *trust.State) (annex trust.Annex) {
 	authority, lineage := head.Authority(), &head.Summary.Extension.Lineage
 	if !authority.HasRecords() {
 		return annex
@@ -77,7 +89,7 @@ func (g *reign) supersedingDue() bool {
 	if g.loading() || g.ledger.Directory().AwaitsRecovery() {
 		return false
 	}
-	return head.Height() < head.Summary.Extension.Lineage.Overtakes() || g.annexes.after(head).Supersedes != nil
+	return head.Height() < head.Summary.Extension.Lineage.Overtakes() || g.annexes.wished(head).Supersedes != nil
 }
 
 // lacksStart reports whether a signer will refuse a block, because it has started since that was built.

@@ -224,3 +224,19 @@ func TestG5ADenialReachesBothBranches(t *testing.T) {
 		})
 	})
 }
+
+func TestG5SignersThatHaveJustStartedSupersedeABranch(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		w.fork(c, func() { w.rotate(c.holders[0]) }, func() {
+			w.rotate(c.others[0])
+			for _, s := range w.signers {
+				s.PowerOff()
+				s.Restart()
+			}
+			w.awaitSealing()
+		})
+		w.awaitTogether()
+		w.requireEnded(c, nil)
+	})
+}
