@@ -152,3 +152,21 @@ func FuzzLineage(f *testing.F) {
 		}
 	})
 }
+
+func TestWithoutACommonRunTheForkLiesBetweenSharedAndSharedAtMost(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		grow := func(tip *block) *block { // it may begin no run, or more than a head lists
+			odds := random.IntN(3)
+			for range random.IntN(100) {
+				tip = tip.next(random, random.IntN(2) < odds)
+			}
+			return tip
+		}
+		fork := grow(new(block))
+		a, b := grow(fork.next(random, true)), grow(fork)
+		if atLeast, atMost := Shared(a.Head, b.Head), SharedAtMost(a.Head, b.Head); atLeast > fork.Height || atMost < fork.Height {
+			t.Fatalf("seed %d: the fork is after height %d, and not between %d and %d", seed, fork.Height, atLeast, atMost)
+		}
+	}
+}

@@ -101,6 +101,22 @@ func Shared(a, b Head) uint64 {
 	return 0
 }
 
+// SharedAtMost returns the greatest height up to which two heads may have the same blocks. It is
+// Shared if they list a run in common. Otherwise they parted before any run that one has and the other would list.
+func SharedAtMost(a, b Head) uint64 {
+	if slices.ContainsFunc(a.Runs, func(run Run) bool { return slices.Contains(b.Runs, run) }) {
+		return Shared(a, b)
+	}
+	height := min(a.Height, b.Height)
+	for _, pair := range [][2][]Run{{a.Runs, b.Runs}, {b.Runs, a.Runs}} {
+		ours, theirs := pair[0], pair[1]
+		if len(ours) > 0 && (len(theirs) < MaxRuns || theirs[0].First <= ours[0].First) {
+			height = min(height, ours[0].First-1)
+		}
+	}
+	return height
+}
+
 // Unsuperseded returns the stretches that a live head must supersede, for the machines on
 // a rival head and on all that head's ancestors to move. It is empty if there are none left.
 func Unsuperseded(live, rival Head) (stretches []Stretch) {

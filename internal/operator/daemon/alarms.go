@@ -5,18 +5,22 @@ import (
 	"strings"
 
 	"meshlock/internal/core/supersede"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 )
 
+// maxNamedMachines bounds the machines that one alarm names.
+const maxNamedMachines = 50
+
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
-func logAlarms(f *feed.Feed) []string {
+func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
 	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
 	if f.Fork() != nil {
 		alarms = append(alarms, forkAlarm)
 	} else if height := f.Rival(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("fork: another block than this server's is sealed at height %d. A server that holds the seal of its own has the evidence", height))
 	}
-	alarms = append(alarms, branchAlarms(f)...)
+	alarms = append(alarms, branchAlarms(f, directory)...)
 	lost := f.Lost()
 	if lost == nil {
 		return alarms
@@ -33,12 +37,19 @@ func logAlarms(f *feed.Feed) []string {
 }
 
 // branchAlarms name the other branches of the log that machines are on, until the log has superseded them.
-func branchAlarms(f *feed.Feed) (alarms []string) {
+func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 	live := &f.State().Trail
 	for _, rival := range f.Rivals() {
 		remedy := "The signers repeat its revocations and supersede it unasked; approve a proposal of theirs if it stays open"
 		if changes := supersede.Unrepeated(live, &rival.Trail); len(changes) > 0 {
 			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
+		} else if undecided := supersede.Undecided(f.State(), rival, directory.Slot); len(undecided) > 0 {
+			var names []string
+			for _, k := range undecided[:min(len(undecided), maxNamedMachines)] {
+				names = append(names, k.Name)
+			}
+			remedy = fmt.Sprintf("It lacks %d of this log's machines, which were either ended on it or admitted after the restore. "+
+				"Its machines stay there until you have revoked those: %s", len(undecided), strings.Join(names, ", "))
 		}
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
 	}

@@ -109,7 +109,7 @@ func (s *Signer) reviewRivals() {
 		ended := supersede.Ended(live, rival, s.bestCredential)
 		if len(ended) > 0 {
 			s.approveRevocation(ended[:min(len(ended), trust.MaxItems)], s.approveUnasked)
-		} else if s.annex.supersedes == nil && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 {
+		} else if s.annex.supersedes == nil && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0 {
 			s.annex.supersedes = &trust.Supersession{
 				Stretches: lineage.Unsuperseded(live.Lineage(), rival.Lineage()), NextAddress: rival.Summary.Extension.NextAddress,
 			}
