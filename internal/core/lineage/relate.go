@@ -70,6 +70,14 @@ func (h Head) relationTo(other span) Relation {
 	}
 }
 
+// SupersedesAt reports whether the head supersedes a branch that may have had a block of its own at a height.
+func (h Head) SupersedesAt(height uint64) bool {
+	return slices.ContainsFunc(h.Superseded, func(s Stretch) bool {
+		own, listed := find(h.spans(), s.Run)
+		return height <= s.Last && (!listed || s.Run == ID{} || height >= own.Last)
+	})
+}
+
 // Parted reports whether two heads of any heights are proved to be on different branches.
 // It is false of two rivals within one run, which only signers that lie or have
 // lost votes unawares can seal.

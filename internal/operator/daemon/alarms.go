@@ -15,7 +15,7 @@ const maxNamedMachines = 50
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
 func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
 	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
-	if f.Fork() != nil {
+	if f.Forked() {
 		alarms = append(alarms, forkAlarm)
 	} else if height := f.Rival(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("fork: another block than this server's is sealed at height %d. A server that holds the seal of its own has the evidence", height))

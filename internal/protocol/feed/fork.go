@@ -19,7 +19,20 @@ type witness struct {
 
 // Rival returns the height of a sealed block that is not the one in this server's log, or 0.
 // It shows a fork even where the server lacks the seal that would prove it to others.
-func (w *witness) Rival() uint64 { return w.rival }
+func (w *witness) Rival() uint64 {
+	if w.State().Lineage().SupersedesAt(w.rival) {
+		return 0
+	}
+	return w.rival
+}
+
+// Forked reports whether the node holds evidence of a fork that its head has not superseded.
+// The evidence of one that it has superseded stays, until that of another fork replaces it.
+func (w *witness) Forked() bool { return w.fork != nil && !w.superseded(w.fork) }
+
+func (w *witness) superseded(fork *trust.Fork) bool {
+	return w.State().Lineage().SupersedesAt(min(fork.Ours.Header.Height, fork.Rival.Header.Height))
+}
 
 // compare looks for a fork between our head and a block that a peer sent.
 func (w *witness) compare(b *trust.SealedBlock) {
@@ -29,7 +42,7 @@ func (w *witness) compare(b *trust.SealedBlock) {
 }
 
 func (w *witness) sendWitness(p *peer) {
-	if state := w.State(); p.witnessed < state.Height() && w.fork == nil {
+	if state := w.State(); p.witnessed < state.Height() && !w.Forked() {
 		p.witnessed = state.Height()
 		w.send(p, wire.Encode(&wire.Witness{SealedHeader: state.SealedHeader}))
 	}
@@ -44,7 +57,7 @@ func (w *witness) compareSummary(p *peer, theirs wire.SyncSummary) {
 	}
 	p.compared = theirs.Head
 	if hash, sealed := w.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
-		if w.showBranch(p); w.fork != nil {
+		if w.showBranch(p); w.Forked() {
 			return
 		}
 		w.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
@@ -74,30 +87,33 @@ func (w *witness) chainAt(height uint64) (trust.Hash, *trust.SealedHeader) {
 // onWitness compares a sealed header with our own block at that height, or the one before.
 func (w *witness) onWitness(rival *trust.SealedHeader) {
 	height := min(rival.Header.Height, w.State().Height())
-	if w.fork != nil || height == 0 {
+	if w.Forked() || height == 0 {
 		return
 	}
 	hash, ours := w.chainAt(height)
 	if ours == nil {
 		return
 	}
-	if w.isServer() && w.rival == 0 && height == rival.Header.Height && hash != rival.Header.Hash() && w.State().CheckSeal(w.verifier, rival) == nil {
+	if w.isServer() && w.Rival() == 0 && height == rival.Header.Height && hash != rival.Header.Hash() && w.State().CheckSeal(w.verifier, rival) == nil {
 		w.rival = height
 	}
 	w.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
 }
 
 func (w *witness) takeFork(fork trust.Fork) {
-	if w.fork != nil || w.State().CheckFork(w.verifier, &fork) != nil {
+	if w.Forked() || w.fork != nil && w.superseded(&fork) || w.State().CheckFork(w.verifier, &fork) != nil {
 		return
 	}
 	w.fork = &fork
-	w.env.Log().Error("two rival blocks are sealed: more signers than the policy tolerates have lied, or were restored",
-		"height", fork.Rival.Header.Height, "ours", fork.Ours.Header.Hash(), "rival", fork.Rival.Header.Hash())
+	if w.Forked() {
+		w.env.Log().Error("two rival blocks are sealed: more signers than the policy tolerates have lied, or were restored",
+			"height", fork.Rival.Header.Height, "ours", fork.Ours.Header.Hash(), "rival", fork.Rival.Header.Hash())
+	}
 	if w.config.Forked != nil {
 		w.config.Forked(fork)
 	}
 	for _, p := range w.peers {
+		p.toldFork = false
 		w.sendFork(p)
 	}
 }

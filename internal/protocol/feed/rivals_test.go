@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/wire"
@@ -115,4 +116,38 @@ func TestABranchThatOnlyFormerSignersSealedIsNotFetched(t *testing.T) {
 	if live.Run(10 * time.Second); asked || server.Feed.Foreign() != forged.State.Height() {
 		t.Errorf("the server asked for the roster: %t; it reports a foreign head at height %d", asked, server.Feed.Foreign())
 	}
+}
+
+func TestTheForkAlarmEndsOnceTheBranchIsSupersededAndALaterForkRaisesItAgain(t *testing.T) {
+	live, lost := restored(t)
+	lost.rotate(1)
+	server, machine := live.server(), live.add(lost.State)
+	require := func(when string, forked bool) {
+		t.Helper()
+		live.Run(10 * time.Second)
+		for _, n := range []*feedtest.Node{server, machine} {
+			if n.Feed.Forked() != forked || n.Feed.Fork() == nil || !forked && n.Feed.Rival() != 0 {
+				t.Fatalf("%s, %s has the alarm: %t, and the evidence: %t", when, n.Name, n.Feed.Forked(), n.Feed.Fork() != nil)
+			}
+		}
+	}
+	offer := func() {
+		t.Helper()
+		if err := server.Feed.Offer(live.Blocks[server.Height():]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	machine.Link(server, feed.Upstream)
+	require("on two branches", true)
+	live.Supersede(lost.State)
+	offer()
+	live.add(lost.State).Link(server, feed.Upstream)
+	require("on one branch", false)
+
+	lie := trusttest.Must(live.Propose(live.Revoke(0, live.machines[1])))
+	rival, _ := lie.Adopt(live.Seal(&lie.Block))
+	live.Commit()
+	offer()
+	live.add(rival).Link(server, feed.Upstream)
+	require("after a second fork", true)
 }

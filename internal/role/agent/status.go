@@ -148,7 +148,7 @@ func (a *Agent) Status() Status {
 		s.Relay, s.RotationLate, s.Behind = a.relay.Status(), a.rotation.late(), a.behind()
 		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
 		s.Trouble, s.TmpfsCopyError = a.trouble(), a.chain.TmpfsCopyErr()
-		if s.Fork = a.feed.Fork(); s.Fork != nil {
+		if s.Fork = a.feed.Fork(); a.feed.Forked() {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
 	}
@@ -170,7 +170,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.LockUnstored: a.lockOff && !a.kept.lockOff,
 		wire.Stale:        a.feed.Stale(),
 		wire.CloneAlarm:   a.keys.cloned,
-		wire.ForkAlarm:    a.feed.Fork() != nil,
+		wire.ForkAlarm:    a.feed.Forked(),
 		wire.DenialAlarm:  a.trouble().Any(),
 		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil || a.chain.TmpfsCopyErr() != nil,
 		wire.NoTraffic:    a.ready() != nil,

@@ -182,5 +182,7 @@ func (f *storedFork) Code(c *codec.Coder) {
 func (a *Agent) forked(fork trust.Fork) {
 	a.fork.evidence = &fork
 	a.fork.file.Save()
-	a.raise(AlarmFork, "signers have sealed two rival blocks: this machine keeps its head and the evidence")
+	if a.feed.Forked() {
+		a.raise(AlarmFork, "signers have sealed two rival blocks: this machine keeps its head and the evidence")
+	}
 }

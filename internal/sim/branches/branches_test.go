@@ -92,6 +92,11 @@ func (w *world) requireEnded(c cast, revoked []*machine) {
 	}
 	w.Run(time.Second)
 	w.awaitTogether()
+	for _, m := range slices.Concat(c.holders, c.others) {
+		if alarms := m.agent.Status().Alarms; slices.Contains(alarms, agent.AlarmFork) {
+			w.t.Fatalf("%s reports a fork, though the fleet has one head", m.Name)
+		}
+	}
 }
 
 func eachSeed(t *testing.T, count uint64, test func(w *world)) {
