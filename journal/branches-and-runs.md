@@ -51,7 +51,7 @@ and `TestRivalSealsRaiseAnAlarmWithEvidence` failed. After such a failure it now
 - **Crossing unasked to a descendant whose blocks nobody has.** It would end every token and leave a gap in the history for good, although the operator may only have restored the wrong backup.
   The servers still stop and ask for `recover`, so the plain `restored-fleet-with-read-only-disk-stops` stays open.
 - **Withdrawals of tokens on the lost branch** are not in a checkpoint, so they cannot be repeated.
-- **The fork alarm stays on after a branch is superseded.** If superseding ended it, a stolen quorum could silence the evidence against itself.
+- **The fork alarm stays on after a branch is superseded.** If superseding ended it, a stolen quorum could silence the evidence against itself. [A later check](check-branches-and-restarts.md) ended the alarm, and kept the evidence.
 
 # The wait after a power cut ends after 20 s
 

@@ -1,0 +1,34 @@
+# An independent check of G5 and G6
+
+G5 (branches) and G6 (the wait after lost state) were tried on real processes, on loopback and in network namespaces.
+
+## What did not hold
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| One stolen signer could have the whole fleet revoked. | A network is founded by one signer and grows to three, so its tolerance is 0. The founder's key seals an empty roster at height 2^40 from the genesis. The two honest signers approved the revocation of the only machine, and sealed 678 blocks in 5 s with no end in sight. With four signers nothing happened. `TestG5OneStolenSignerGainsNothingByAFalseLostBranch`. | `supersede.Credible`: the seal needs a current quorum, or more current votes than both the tolerance and any one signer. Asking for `Approvals` signers was rejected, since that can be more than any real seal has. |
+| A restore to before the switch took revocations back. | Back up 0.8.0, upgrade, revoke, restore. The heads share no run, so the signers repeated nothing and superseded the branch. Its machine then answered the revoked peer. The manual listed this as a limit, but a backup before an upgrade is the likeliest one. `backup-before-the-switch-loses-revocation`. | `supersede.Undecided`: signers wait, and the alarm names the machines. Revoking them unasked would lock out those that were admitted after the restore. |
+| A supersession could be replayed after a second restore. | Found by reading, and shown only at the level of the rules: its votes named the run before the block, so they were valid in the first block of restored signers, whose log lacks the repeated revocations. `TestRestoredSignersSealNoSupersessionOfTheirEarlierRun`. | The votes name the run of their own block. The leader seals the starts first. |
+| The fork alarm stayed on for good, and so hid any later fork. | Every node had it after the fleet had one head again. | It ends once the head supersedes a branch at the evidence's height. The evidence stays. A stolen quorum can so end the alarm, but it can already seal anything. |
+
+A member with no signer's key can show only heads that were really sealed. Those lead to the revocations that were really made on that branch, and to as many empty blocks as it was higher.
+This was settled by reading: `Trail.Branch` verifies every vote, and `Backing` counts only verified ones.
+
+## What held
+
+- A restore of all servers of a new network: the lost revocation was repeated, and the machine on the lost branch moved and went on refusing the revoked peer.
+- A boot on a read-only disk, in a new network and in one upgraded from 0.8.0. The wait lasted through `kill -9`, a mended disk and another reboot. One signer's answer did not end it.
+  With all replicas dead it ended in 1.5 s, and the unsealed denial was back and survived a further reboot.
+- A full disk, new and upgraded, kept its head through `kill -9` and a reboot, refused the revoked peer, and did not wait.
+- A disk restored under a running host: the tmpfs copy won, and had reached the disk by the next reboot.
+
+## What remains
+
+- Signers that were paused for about 40 s while no replica runs give no answer, as if they had restarted. The machine then waits for a replica, or for `agent stop-waiting`.
+- An answer names a height and no branch. While a fork is not yet superseded, a waiting machine can reach that height on the lost branch. This was found by reading, and has no test.
+- No lying coordinator was run as a real process against G5, and no stolen signer against G6.
+
+## The changed tests
+
+The diffs of the signers' start-up tests, the agent's tests of forgetting, the fleet's judge and five of the changed scripts were read. The agent store's deleted tests were not.
+One check had become weaker than the new rule allows: `restored-fleet-with-damaged-heads-stops late` no longer looked at the fork alarm. It now requires the alarm to end.
