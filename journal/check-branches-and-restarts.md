@@ -17,6 +17,7 @@ This was settled by reading: `Trail.Branch` verifies every vote, and `Backing` c
 ## What held
 
 - A restore of all servers of a new network: the lost revocation was repeated, and the machine on the lost branch moved and went on refusing the revoked peer.
+- The same with replicas from a later image than the signers', so that they replayed part of the lost branch.
 - A boot on a read-only disk, in a new network and in one upgraded from 0.8.0. The wait lasted through `kill -9`, a mended disk and another reboot. One signer's answer did not end it.
   With all replicas dead it ended in 1.5 s, and the unsealed denial was back and survived a further reboot.
 - A full disk, new and upgraded, kept its head through `kill -9` and a reboot, refused the revoked peer, and did not wait.
@@ -26,7 +27,7 @@ This was settled by reading: `Trail.Branch` verifies every vote, and `Backing` c
 
 - Signers that were paused for about 40 s while no replica runs give no answer, as if they had restarted. The machine then waits for a replica, or for `agent stop-waiting`.
 - An answer names a height and no branch. While a fork is not yet superseded, a waiting machine can reach that height on the lost branch. This was found by reading, and has no test.
-- No lying coordinator was run as a real process against G5, and no stolen signer against G6.
+- Beyond that replay, no lying coordinator was run as a real process against G5, and no stolen signer against G6.
 
 ## The changed tests
 
