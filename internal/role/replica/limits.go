@@ -22,7 +22,8 @@ type Rate struct {
 type Limits struct {
 	// Rotations is for each machine. The default is 128, then one in 10 s.
 	Rotations Rate
-	// Vouches is the machines that each signer admits or vouches for again.
+	// Vouches is the machines that each signer admits or vouches for again, and
+	// the tokens and permits that it records, since servers keep those in memory too.
 	// The default is 50,000, then 2,000 a second.
 	Vouches Rate
 	// Revocations is each signer's revoking and withdrawing updates, of any
@@ -84,12 +85,23 @@ func (l *limiter) allowAuthor(now time.Duration, u *trust.Update) bool {
 	case u.Kind == trust.KindRotate:
 		who.slot, limit = u.Machine.Slot, l.Rotations
 	case who.class == classVouch:
-		limit, cost = l.Vouches, min(max(u.Items(), 1), l.Vouches.Burst)
+		limit, cost = l.Vouches, min(max(vouchCost(u), 1), l.Vouches.Burst)
 	}
 	if l.authors[who] == nil {
 		l.authors[who] = limit.bucket()
 	}
 	return l.authors[who].AllowN(instant(now), cost)
+}
+
+// vouchCost counts the things that an update makes servers keep. A record is one item, however many it lists.
+func vouchCost(u *trust.Update) int {
+	switch record := u.Record.(type) {
+	case *trust.TokenBatch:
+		return len(record.Tokens)
+	case *trust.Permit:
+		return len(record.Depots)
+	}
+	return u.Items()
 }
 
 // forgetFull drops the buckets that are as good as new.
