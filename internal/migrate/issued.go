@@ -94,6 +94,9 @@ func scanTokens(db kv.Reader, visit func(key, row []byte, t *Token)) (err error)
 			if err := codec.Decode(row, t); err != nil {
 				return err
 			}
+			if t.found {
+				t.Label = trust.LabelLost
+			}
 			visit(key, row, t)
 			return nil
 		}))
@@ -149,9 +152,12 @@ func (old *Issued) Tokens() []*Token { return old.tokens }
 // Permits returns the signer's permits, dead or live.
 func (old *Issued) Permits() []Permit { return old.permits }
 
-// Has reports whether a token is among Tokens.
-func (old *Issued) Has(key trust.PublicKey) bool {
-	return old.rows[key] != nil && old.rows[key].Grant.Uses > 0
+// Label returns the label of one of the signer's tokens, or trust.LabelLost if the disk lacks it.
+func (old *Issued) Label(key trust.PublicKey) string {
+	if t := old.rows[key]; t != nil {
+		return t.Label
+	}
+	return trust.LabelLost
 }
 
 // Closings names the depots whose tokens the signer had promised to end, and had yet to.

@@ -59,6 +59,9 @@ func codeRecord(c *codec.Coder, kind Kind, r *Record) {
 	(*r).Code(c)
 }
 
+// LabelLost is the label of a migrated token whose issuer had lost the real one. That may have been any, so the closure of any label ends the token.
+const LabelLost = "(lost)"
+
 // TokenTerms are what the log knows of one join token.
 type TokenTerms struct {
 	Key PublicKey

@@ -14,6 +14,8 @@ type Registry struct {
 	closed   map[Closure]uint64
 	adopted  map[adopter]uint64
 	discards map[approver][]Hash
+	// labelClosed is set once any label has a closure.
+	labelClosed bool
 }
 
 // A RecordedToken is one token of a logged TokenBatch.
@@ -47,6 +49,7 @@ func (g *Registry) Add(l *Logged) {
 	case *Closure:
 		subject := record.subject()
 		g.closed[subject] = max(g.closed[subject], record.Through)
+		g.labelClosed = g.labelClosed || record.Label != ""
 	case *Adoption:
 		pair := adopter{l.Signer, record.Issuer}
 		g.adopted[pair] = max(g.adopted[pair], record.Through)
@@ -78,6 +81,9 @@ func (g *Registry) Token(key PublicKey) (_ RecordedToken, isToken bool) {
 // Closed reports whether a closure has ended a token.
 func (g *Registry) Closed(t RecordedToken) bool {
 	for ; g != nil; g = g.under {
+		if g.labelClosed && t.Label == LabelLost && t.Batch().Migrated {
+			return true
+		}
 		for _, closure := range []Closure{{Depot: t.Depot}, {Label: t.Label}} {
 			if through, closed := g.closed[closure.subject()]; closed && (t.Batch().Migrated || t.Height <= through) {
 				return true

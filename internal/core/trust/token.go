@@ -39,7 +39,7 @@ func (g *Grant) Code(c *codec.Coder) {
 	g.Signature.Code(c)
 }
 
-// statement names the epoch that the latest recovery opened, so that an issuer that has lost its records can tell the tokens that this ended.
+// statement names the epoch of the latest beginning. So a grant shows by itself whether a recovery has ended it, and whether it is older than records.
 func (g *Grant) statement(network Hash, recovered uint32) Statement {
 	if recovered == 0 {
 		return NewStatement("grant", network, codec.Func(g.codeSigned))
@@ -50,25 +50,41 @@ func (g *Grant) statement(network Hash, recovered uint32) Statement {
 	}))
 }
 
-// beginnings returns the epochs that recoveries opened, the latest first, and then the genesis's.
+// beginnings returns the epochs that recoveries and the switch to records opened, the latest first, and then the genesis's.
 func (t *Trail) beginnings() (epochs []uint32) {
 	for epoch := t.Authority().Epoch; epoch > 0; epoch-- {
-		if k := &t.Epochs[epoch]; k.Summary.Recovered() == k.Header.Height {
+		k := &t.Epochs[epoch]
+		switched := k.Summary.Authority.HasRecords() && !t.Epochs[epoch-1].Summary.Authority.HasRecords()
+		if switched || k.Summary.Recovered() == k.Header.Height {
 			epochs = append(epochs, epoch)
 		}
 	}
 	return append(epochs, 0)
 }
 
-// GrantedAfter returns the height of the recovery that a current signer's grant names, or 0 if it names none.
+// GrantedAfter returns the height of the latest recovery before a current signer's grant, or 0 if there was none.
 func (t *Trail) GrantedAfter(v *Verifier, g *Grant) (recovered uint64, genuine bool) {
+	if k := t.beginningOf(v, g); k != nil {
+		return k.Summary.Recovered(), true
+	}
+	return 0, false
+}
+
+// GrantedBeforeRecords reports whether a current signer made a grant while the log did not record tokens.
+func (t *Trail) GrantedBeforeRecords(v *Verifier, g *Grant) bool {
+	k := t.beginningOf(v, g)
+	return k != nil && !k.Summary.Authority.HasRecords()
+}
+
+// beginningOf returns the checkpoint of the epoch that a grant names, or nil if no current signer made the grant.
+func (t *Trail) beginningOf(v *Verifier, g *Grant) *Checkpoint {
 	issuer := t.Authority().Active(g.Issuer)
 	for _, epoch := range t.beginnings() {
 		if issuer != nil && v.all([]signed{bySigner(issuer.SigningKey, g.statement(t.Network, epoch), g.Signature)}) {
-			return t.Epochs[epoch].Header.Height, true
+			return &t.Epochs[epoch]
 		}
 	}
-	return 0, false
+	return nil
 }
 
 // A Token is all that a new machine needs. Only the machine sees its seed.

@@ -64,3 +64,28 @@ func TestAGrantNamesTheLatestRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrantShowsWhetherItIsOlderThanRecords(t *testing.T) {
+	n, v := trusttest.New(1, 4, trusttest.FirstRules), new(trust.Verifier)
+	issue := func() *trust.Token {
+		return n.State.NewToken(n.Signers[1].Signing, [32]byte{1}, trust.Grant{Issuer: 1, Uses: 1})
+	}
+	first := issue()
+	n.Commit(n.Recover())
+	second, recovered := issue(), n.State.Height()
+	n.Commit(n.Switch())
+	third := issue()
+	n.Commit(n.Recover())
+	for token, want := range map[*trust.Token]struct {
+		older bool
+		after uint64
+	}{first: {true, 0}, second: {true, recovered}, third: {false, recovered}, issue(): {false, n.State.Height()}} {
+		after, genuine := n.State.GrantedAfter(v, &token.Grant)
+		if older := n.State.GrantedBeforeRecords(v, &token.Grant); older != want.older || after != want.after || !genuine {
+			t.Errorf("got %t, %d and %t, want %+v", older, after, genuine, want)
+		}
+		if !token.IssuedBy(v, n.Signers[1].Signing.Public()) {
+			t.Errorf("a machine cannot tell the issuer of %+v", want)
+		}
+	}
+}

@@ -36,6 +36,9 @@ depot, so far. Later tokens work. --depot does not touch tokens that name no dep
 				return err
 			}
 			count := terminal.Count(found, "token")
+			if slices.Contains(w.Labels, trust.LabelLost) {
+				count += " and any from 0.8.0 or older that no signer lists"
+			}
 			if err := a.confirm("Withdraw %s?", count); err != nil {
 				return err
 			}
@@ -71,6 +74,8 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 		case err != nil:
 			return w, 0, err
 		case len(found) > 0:
+		case name == trust.LabelLost: // no signer can list such a token until a machine shows it
+			w.Labels = append(w.Labels, name)
 		case id != trust.PublicKey{}:
 			w.IDs = append(w.IDs, id)
 		case behind != nil:

@@ -153,6 +153,10 @@ func (d *Desk) judge(grant *trust.Grant, done func(error)) {
 		if err == nil {
 			err = d.book.checkGrant(grant)
 		}
+		if errors.Is(err, errMigrating) {
+			d.book.migrateShown(grant, done)
+			return
+		}
 		done(err)
 	}
 	_, unsure := signer.JudgingTime()

@@ -13,6 +13,7 @@ import (
 // Releases up to 0.8.0 kept tokens and permits on the issuer's disk. Until the network switches to records, the issuer
 // judges its tokens by that disk. Then it logs those that are still live. It stores nothing about its progress: at each
 // start it logs whatever is live and has no record, so neither a crash nor an old disk loses or revives anything.
+// Any other token from before the switch, such as one that the disk had lost, is logged when a machine shows its grant.
 
 var errMigrating = fmt.Errorf("%w: it has yet to log this token, which an earlier release issued", retry.ErrBusy)
 
@@ -37,15 +38,37 @@ func (b *Book) oldView() migrate.View {
 
 // checkUnrecorded judges a token that the log has no record of.
 func (b *Book) checkUnrecorded(grant *trust.Grant) error {
-	switch old := b.migration.old; {
-	case old.Ended(b.oldView(), grant):
+	switch {
+	case b.migration.old.Ended(b.oldView(), grant):
 		return trust.ErrTokenWithdrawn
 	case !b.cfg.head().Authority().HasRecords():
 		return nil
-	case old.Has(grant.Key):
-		return errMigrating
+	case !b.cfg.head().GrantedBeforeRecords(b.cfg.Verifier, grant):
+		return trust.ErrTokenUnrecorded
+	case b.closed(trust.RecordedToken{Logged: &trust.Logged{Record: &trust.TokenBatch{Migrated: true}}, TokenTerms: new(b.oldTerms(grant))}):
+		return trust.ErrTokenWithdrawn
 	}
-	return trust.ErrTokenUnrecorded
+	return errMigrating
+}
+
+// migrateShown logs a token for which checkGrant gave errMigrating, and then judges it again. It comes after the
+// signer's own list, because the log refuses a whole batch that repeats one key.
+func (b *Book) migrateShown(grant *trust.Grant, done func(error)) {
+	b.Advanced()
+	if b.migration.state != migrationDone || b.cfg.Signer.MayIssue() != nil {
+		done(errMigrating)
+		return
+	}
+	b.cfg.submitAll(migrated([]trust.TokenTerms{b.oldTerms(grant)}), func(ledger.Receipt, error) { done(b.checkGrant(grant)) })
+}
+
+func (b *Book) oldTerms(grant *trust.Grant) trust.TokenTerms {
+	label := b.migration.old.Label(grant.Key)
+	terms := termsOf(grant, label)
+	if checkLabel(label) != nil { // composing has made it too long, so it is logged as it was typed
+		terms.Label = label
+	}
+	return terms
 }
 
 func (b *Book) describeOld(t *migrate.Token, now time.Time) TokenInfo {
@@ -95,14 +118,14 @@ func (b *Book) oldTokens() []trust.Update {
 	var live []trust.TokenTerms
 	for _, t := range b.migration.old.Tokens() {
 		if b.describeOld(t, now.Add(-listedFor)).Refusal == 0 && b.cfg.registry().Find(t.Grant.Key) == nil {
-			terms := termsOf(&t.Grant, t.Label)
-			if checkLabel(t.Label) != nil { // composing has made it too long, so it is logged as it was typed
-				terms.Label = t.Label
-			}
-			live = append(live, terms)
+			live = append(live, b.oldTerms(&t.Grant))
 		}
 	}
-	return chunked(live, func(tokens []trust.TokenTerms) trust.Update {
+	return migrated(live)
+}
+
+func migrated(all []trust.TokenTerms) []trust.Update {
+	return chunked(all, func(tokens []trust.TokenTerms) trust.Update {
 		return trust.NewRecord(&trust.TokenBatch{Tokens: tokens, Migrated: true})
 	})
 }
