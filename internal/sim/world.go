@@ -36,6 +36,9 @@ var Epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A World holds nodes, the network between them and the clock.
 type World struct {
+	// sealed holds every record of every nested link.
+	sealed []sealedRecord
+
 	// Network may be changed at any time.
 	Network Network
 	// LogTo, if set before a node starts, receives that node's log.

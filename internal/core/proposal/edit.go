@@ -41,6 +41,10 @@ type Edit struct {
 	Reserve   []netip.Prefix `json:"reserve,omitempty"`
 	Unreserve []netip.Prefix `json:"unreserve,omitempty"`
 
+	// SetRelays adds relays or replaces their addresses, and DropRelays are the identities of those to remove.
+	SetRelays  []trust.Relay     `json:"set_relays,omitempty"`
+	DropRelays []trust.PublicKey `json:"drop_relays,omitempty"`
+
 	// Disablements replaces the whole set.
 	Disablements []trust.Hash `json:"disablements,omitempty"`
 	// DropReplicas are addresses or keys. One of SetReplicas whose key is known is moved.
@@ -131,6 +135,14 @@ func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
 	for _, reserved := range e.Reserve {
 		if !slices.Contains(next.Reserved, reserved) {
 			next.Reserved = append(next.Reserved, reserved)
+		}
+	}
+	next.Relays = slices.DeleteFunc(next.Relays, func(r trust.Relay) bool { return slices.Contains(e.DropRelays, r.Machine.Identity) })
+	for _, relay := range e.SetRelays {
+		if at := slices.IndexFunc(next.Relays, func(r trust.Relay) bool { return r.Machine.Slot == relay.Machine.Slot }); at >= 0 {
+			next.Relays[at] = relay
+		} else {
+			next.Relays = append(next.Relays, relay)
 		}
 	}
 	if next.Equal(current) {

@@ -62,6 +62,7 @@ func (t *Tunnel) startEngine() error {
 	} else {
 		e.bind = &systemBind{source: t.source, pace: pace{buffer: sendBuffer}}
 	}
+	e.bind = t.withPaths(e.bind)
 	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t, &e.outbox}, &device.Logger{
 		Verbosef: device.DiscardLogf,
 		Errorf: func(format string, args ...any) {

@@ -145,6 +145,7 @@ type Tunnel struct {
 	parted                chan struct{} // closed once parting is empty
 	removed, closedDevice chan struct{}
 
+	paths              pathTable
 	anyOpening         atomic.Bool
 	responses, records backlog
 }

@@ -42,7 +42,7 @@ this machine and the peer enforce at their own heads, and needs no signer or rep
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
 				if pongs = append(pongs, pong); !a.json {
-					a.say("answer from %s (%s) in %v", pong.Peer.Name, pong.Peer.MeshIP, pong.RoundTrip.Round(10*time.Microsecond))
+					a.say("answer from %s (%s) in %v, %s", pong.Peer.Name, pong.Peer.MeshIP, pong.RoundTrip.Round(10*time.Microsecond), describePath(pong.Relay))
 				}
 				if len(pongs) < count {
 					time.Sleep(200 * time.Millisecond)

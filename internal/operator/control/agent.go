@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/netip"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -50,4 +51,15 @@ type Left struct {
 type Pong struct {
 	Peer      Machine       `json:"peer"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
+	// Relay is nil if the path is direct.
+	Relay *Via `json:"relay,omitempty"`
+}
+
+// Via is the relay through which a peer is reached.
+type Via struct {
+	// Name is the relay's mesh address if its name could not be verified.
+	Name    string         `json:"name"`
+	Address netip.AddrPort `json:"address"`
+	// UDP is false while this machine's traffic goes to the relay by TLS.
+	UDP bool `json:"udp"`
 }

@@ -207,8 +207,16 @@ type Authority struct {
 	OldAgentsEnded bool   `json:"old_agents_ended"`
 	// Reserved are the ranges from which no new machine gets its mesh address.
 	Reserved []netip.Prefix `json:"reserved,omitempty"`
+	// Relays carry traffic for machines that cannot reach each other.
+	Relays []Relay `json:"relays,omitempty"`
 	// Moved gives each address that a current replica has left, with its key.
 	Moved map[string]trust.PublicKey `json:"replicas_moved,omitempty"`
+}
+
+// Relay is a machine that the log names as a relay.
+type Relay struct {
+	Identity  trust.PublicKey  `json:"identity"`
+	Addresses []netip.AddrPort `json:"addresses"`
 }
 
 // Signer is a current or removed signer.

@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/forwarder"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/underlay"
@@ -31,6 +32,8 @@ type machine struct {
 	agent *agent.Agent
 	mesh  *mesh
 	plan  meshPlan
+	// forwarder opens no socket unless the machine is a relay.
+	forwarder *forwarder.Forwarder
 }
 
 func closeMachine(l *life[*machine]) {
@@ -133,10 +136,11 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if barred {
 		go d.awaitPredecessor(living)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
+		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(),
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(), Forwarder: m.forwarder,
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
@@ -167,6 +171,7 @@ func reportAgent(m *machine, status *control.Status) {
 			Detail: "the weekly rotation is late: the node key is over nine days old", Next: "meshlock rotate, which says what holds it up"})
 	}
 	reportLoss(&own, status)
+	m.reportRelaying(status)
 }
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
@@ -278,5 +283,6 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).
 			WithHint("check that UDP gets through between the two machines")
 	}
-	return control.Pong{Peer: c.peer, RoundTrip: roundTrip}, nil
+	via, err := d.via(ctx, address)
+	return control.Pong{Peer: c.peer, RoundTrip: roundTrip, Relay: via}, err
 }

@@ -48,6 +48,9 @@ func Authority(state *trust.Sight) *control.Authority {
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
 	}
+	for _, r := range state.Settings().Relays {
+		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses})
+	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)
 		signer := control.Signer{ID: id, Name: s.Name, Votes: uint16(a.Weight(id)), SigningKey: s.SigningKey, SealingKey: s.SealingKey,

@@ -51,6 +51,9 @@ type Env interface {
 	// must prove that key. The link accepts frames at once; h then gets
 	// Opened, or Closed if the attempt fails or is silent for a few seconds.
 	Dial(address string, peer trust.PublicKey, h Handler) Link
+	// Nest opens a link whose bytes the node itself carries, inside another link. With a handler
+	// it is like Dial. Without one it is the answering end, which goes to Accept's handler, and the Link is nil.
+	Nest(nesting Nesting, peer trust.PublicKey, h Handler) (Link, Inlet)
 	// Knock finds out whether anything listens at a host:port, and costs it no
 	// handshake. Done is called within a few seconds.
 	Knock(address string, done func(listening bool))

@@ -22,6 +22,8 @@ type candidate struct {
 	// near marks a parent in the depot, and far a machine that was drawn from outside it. Slot is theirs.
 	near, far bool
 	slot      uint32
+	// relays marks one that the log names as a relay. Slot is its own.
+	relays bool
 	// below, if set, is the slot that a parent's must be lower than, or the tree could close into a ring.
 	below uint32
 	// newcomer marks a machine that a signer welcomes.

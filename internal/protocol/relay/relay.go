@@ -11,6 +11,7 @@
 //	gossip.go, calls.go         datagrams, which find whom to dial when those fail
 //	hails.go                    peers of which one is cut off
 //	broadcast.go                    datagrams that carry a denial past the dead
+//	relays.go                   spares to the named relays, and rings down the tree
 //	lost.go, survey.go          a machine without a roster, and one that has just started
 //	timing.go                   every interval, and why
 package relay
@@ -51,6 +52,8 @@ type Config struct {
 	Guide node.Link
 	// Hint, if set, gets the datagrams that ask or tell whether a machine has moved.
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
+	// Rung, if set, gets word of a call that waits for this machine at a relay.
+	Rung func(*wire.Ring)
 	// Heard, if set, follows each message on a link that the relay has dialled.
 	Heard func(node.Link)
 	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
@@ -67,6 +70,7 @@ type Relay struct {
 	hails      hails
 	lost       lost
 	broadcasts broadcasts
+	rings      rings
 	budget     *rate.Limiter
 	survey     *survey // nil unless it has just started or woken
 
@@ -181,6 +185,7 @@ func (r *Relay) choose() {
 	if r.feed.SetRank(r.chart.rank); r.head {
 		r.feed.SetRank(0)
 		r.keepOutside(up)
+		r.standByRelays()
 	}
 	if r.listed() {
 		r.call()
@@ -316,6 +321,8 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		if from.question != nil {
 			r.lost.directed(m, from)
 		}
+	case *wire.Ring:
+		r.rung(from, m)
 	case *wire.DialledBack:
 		if m.Reached {
 			r.reach = Reachable

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -34,6 +35,13 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 		}
 	}
 	f.Watch(restart)
+	epoch := f.Furthest().Authority().Epoch
+	f.Watch(func() {
+		if head := f.Furthest(); head.Authority().Epoch != epoch && len(head.Settings().Relays) > 0 {
+			epoch = head.Authority().Epoch
+			l.repairIn(0)
+		}
+	})
 	f.WatchDenials(func(*trust.Denial) { restart() })
 	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
 		if slot, found := l.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
@@ -57,6 +65,7 @@ func (s signer) choose() {
 			}
 		}
 	})
+	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), trust.MaxRelays)
 }
 
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -36,6 +38,8 @@ type tie struct {
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int
+	// rings limits those that it brings.
+	rings *rate.Limiter
 }
 
 // put tells the other end what the link is for.
@@ -44,7 +48,7 @@ func (t *tie) put(u use, twin bool) {
 	if t.use == u || t.question != nil {
 		return
 	}
-	if t.far || t.replica() {
+	if t.far || t.relays || t.replica() {
 		l.feed.Far(t.link)
 	}
 	if u == spare {
@@ -191,7 +195,7 @@ func (t *tie) leadsTo(c candidate) bool {
 		return !known
 	}
 	meant, met := t.links.feed.Sight().Entry(c.slot), t.links.feed.Sight().Entry(slot)
-	return slot == c.slot || !c.near && !c.far || c.near && met.Depot == meant.Depot && met.Address == meant.Address
+	return slot == c.slot || !c.near && !c.far && !c.relays || c.near && met.Depot == meant.Depot && met.Address == meant.Address
 }
 
 // becomes gives a trial the part of a parent at its address, unless another machine has answered there.

@@ -21,7 +21,9 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/exchange"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
@@ -36,11 +38,13 @@ type Agent struct {
 	client   *client.Client
 	override client.Override
 	guard    *access.Guard
+	circuits *circuit.Ends
 
 	// The view's head, feed, relay and chain are unset until the genesis is known.
 	view
-	feed  *feed.Feed
-	relay *relay.Relay
+	feed     *feed.Feed
+	relay    *relay.Relay
+	exchange *exchange.Exchange
 
 	self     self
 	peers    peerSet
@@ -95,9 +99,10 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	}
 	a := &Agent{env: env, cfg: cfg, identity: trust.NewKey(*keys.identity), view: view{verifier: new(trust.Verifier)}}
 	a.override.Replicas = cfg.Coordinators
+	a.env = a.wrapCircuits()
 	env = a.guardLinks()
 	a.env = env
-	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer}
+	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer, circuits: a.circuits}
 	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent = a, a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
@@ -154,6 +159,7 @@ func (a *Agent) open() error {
 	a.floor = max(a.keys.floor, a.keys.pin.Height)
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
+	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)
 	if a.keys.credential != nil {
@@ -188,7 +194,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe, CutOff: a.setHailing,
+		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.circuits.Answer,
 	})
 }
 

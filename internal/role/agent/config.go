@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/exchange"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -29,6 +30,8 @@ type Config struct {
 	Coordinators []trust.Coordinator
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool
+	// Forwarder, if set, has the sockets on which the machine relays, should the log name it.
+	Forwarder exchange.Forwarder
 	// Release is the program's, for the answer to a poll.
 	Release wire.Release
 	// Pool is nil unless many machines in one process share roster pages.

@@ -53,6 +53,8 @@ type contact struct {
 	agent *Agent
 	link  node.Link
 	want  *want // nil for the answerer
+	// relayed says that this machine has dialled it through a relay.
+	relayed bool
 
 	open, closed, greeted, admitted bool
 	theirs                          *wire.Hello
@@ -294,6 +296,7 @@ func (c *contact) judge() {
 		return
 	}
 	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
+	peer.arriveBy(c.link)
 	if peer.pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.peers.add(peer, a.head)
 	}

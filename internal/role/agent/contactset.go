@@ -36,6 +36,7 @@ func (a *Agent) newContact(w *want) *contact {
 
 // reconsider follows whatever may have changed a gate's answer.
 func (a *Agent) reconsider() {
+	a.reviewRelaying()
 	if s := &a.contacts; len(s.due) > 0 {
 		s.again = true
 	} else {

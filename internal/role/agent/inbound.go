@@ -20,6 +20,8 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Hello:
 		a.answer(link, m)
+	case *wire.Call:
+		a.exchange.Take(link, m)
 	case *wire.WhereIs:
 		a.tellWhere(link, m.Slot)
 	case *wire.AskCredential:

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -38,6 +39,7 @@ func (p Peer) Address() netip.Addr { return p.Credential.MeshAddress() }
 type peerSet struct {
 	tunnel   Tunnel
 	observer *Observer
+	circuits *circuit.Ends
 	live     []*livePeer // by slot
 	byHost   map[roster.Host]*livePeer
 	// former and shutOut serve Observer.Parted.
@@ -51,6 +53,8 @@ type livePeer struct {
 	Peer
 	pass                 pass
 	contacted, roundTrip time.Duration
+	// circuit names the one on which a relayed peer passed the gate.
+	circuit netip.AddrPort
 }
 
 func (s *peerSet) search(slot uint32) (int, bool) {
@@ -101,7 +105,13 @@ func (s *peerSet) put(p *livePeer, head *trust.Sight, reset bool) error {
 	if tell := s.observer.PeerAdded; tell != nil {
 		tell(p.Peer, cmp.Or(head.Showing(p.Credential), head.At(slot)))
 	}
-	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: reset, RoundTrip: p.roundTrip})
+	var err error
+	if reset {
+		err = s.route(p)
+	}
+	if err == nil {
+		err = s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: reset, RoundTrip: p.roundTrip})
+	}
 	if err != nil {
 		s.remove(slot, err)
 	}
@@ -115,6 +125,7 @@ func (s *peerSet) remove(slot uint32, cause error) {
 	}
 	peer := s.live[i].Peer
 	s.tunnel.RemovePeer(peer.Address())
+	s.circuits.Release(slot)
 	s.live = slices.Delete(s.live, i, i+1)
 	delete(s.byHost, peer.Credential.Host())
 	if tell := s.observer.PeerRemoved; tell != nil {

@@ -56,6 +56,7 @@ type want struct {
 	vacant, guessed bool
 	beganVacant     bool
 	search          search
+	detour          detour
 	// shown is its credential, once a denial has refused that, and doubt is set while a denial parts the two.
 	shown *trust.Credential
 	doubt *doubt
@@ -230,13 +231,14 @@ func (w *want) pursue() time.Duration {
 			a.lookAround() // the roster may be too old to say where the machine is, and may list others that know
 		}
 	}
+	w.planDetour()
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
 		if w.dial() && !w.vacant {
 			w.pause = min(2*w.pause, lastRedialDelay)
 		}
 	}
-	return min(w.dialAt-now, searchAfter/3)
+	return min(w.dialAt-now, searchAfter/3, w.pursueDetour())
 }
 
 // dial reports whether there was room for it.
@@ -264,7 +266,7 @@ func (w *want) dial() bool {
 		addresses = append(addresses, known.hint.Address)
 	}
 	for _, address := range addresses {
-		if address.IsValid() && w.contacts[address] == nil {
+		if address.IsValid() && w.contacts[address] == nil && a.env.Uptime() >= w.detour.directAt {
 			if !w.mayDial() {
 				return false
 			}
@@ -333,7 +335,9 @@ func (w *want) astray(link node.Link) error {
 }
 
 // soleContact reports whether c's outcome decides the want.
-func (w *want) soleContact(c *contact) bool { return len(w.contacts) == 1 && c.open }
+func (w *want) soleContact(c *contact) bool {
+	return (len(w.contacts) == 1 || w.othersUnanswered(c)) && c.open
+}
 
 func (w *want) lost(c *contact, cause error) {
 	w.agent.contacts.dialled--

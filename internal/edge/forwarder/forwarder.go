@@ -1,0 +1,195 @@
+// Package forwarder has a relay's sockets, and moves its datagrams.
+//
+// It decides nothing. Package exchange gives it a route for each tag, and it forwards the datagrams
+// that come with that tag from that route's address, in the batches in which they came. It answers
+// no datagram itself, and keeps nothing about a sender without a route.
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/circuit/lane"
+)
+
+const (
+	// maxOutgoing bounds the batches that Send lets wait for the socket.
+	maxOutgoing = 256
+	// readPause follows a failure to read.
+	readPause = 10 * time.Millisecond
+)
+
+// A Host takes links. A *host.Host is one.
+type Host interface {
+	Address() netip.AddrPort
+	ListenAlso(port uint16) (io.Closer, error)
+}
+
+// A Forwarder implements exchange.Forwarder. It is safe for concurrent use.
+type Forwarder struct {
+	host Host
+
+	// control is for opening and closing, and never on a datagram's path.
+	control   sync.Mutex
+	listeners map[uint16]io.Closer
+	udp       *udpPort
+	closed    bool
+
+	mu     sync.RWMutex
+	routes map[lane.Tag]lane.Route
+}
+
+type udpPort struct {
+	number   uint16
+	socket   *tunnel.BatchSocket
+	outgoing chan batch
+}
+
+type batch struct {
+	to        lane.Origin
+	datagrams [][]byte
+}
+
+// New returns a Forwarder that has no port open.
+func New(host Host) *Forwarder {
+	return &Forwarder{host: host, listeners: map[uint16]io.Closer{}, routes: map[lane.Tag]lane.Route{}}
+}
+
+// Open takes links on each of the ports, and datagrams on the first that is free. It closes all others.
+func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err error) {
+	f.control.Lock()
+	defer f.control.Unlock()
+	if f.closed {
+		return 0, net.ErrClosed
+	}
+	f.closeAllBut(ports)
+	own := f.host.Address()
+	var udpErr error
+	for _, port := range ports {
+		if port != own.Port() && f.listeners[port] == nil {
+			if listener, failure := f.host.ListenAlso(port); failure == nil {
+				f.listeners[port] = listener
+			} else {
+				err = errors.Join(err, fmt.Errorf("TCP port %d: %w", port, failure))
+			}
+		}
+		if f.udp == nil {
+			udpErr = f.openUDP(netip.AddrPortFrom(own.Addr(), port), events)
+		}
+	}
+	if f.udp == nil {
+		return 0, errors.Join(err, udpErr)
+	}
+	return f.udp.number, err
+}
+
+func (f *Forwarder) openUDP(address netip.AddrPort, events lane.Events) error {
+	socket, err := tunnel.OpenBatchSocket(address)
+	if err != nil {
+		return fmt.Errorf("UDP port %d: %w", address.Port(), err)
+	}
+	port := &udpPort{address.Port(), socket, make(chan batch, maxOutgoing)}
+	f.udp = port
+	go f.read(socket, events)
+	go func() {
+		for b := range port.outgoing {
+			_ = socket.Send(b.to, b.datagrams) // as if they were lost
+		}
+	}()
+	return nil
+}
+
+func (f *Forwarder) closeAllBut(ports []uint16) {
+	for port, listener := range f.listeners {
+		if !slices.Contains(ports, port) {
+			listener.Close()
+			delete(f.listeners, port)
+		}
+	}
+	if f.udp != nil && !slices.Contains(ports, f.udp.number) {
+		f.udp.socket.Close()
+		close(f.udp.outgoing)
+		f.udp = nil
+	}
+}
+
+// Close frees the ports for good.
+func (f *Forwarder) Close() {
+	f.control.Lock()
+	defer f.control.Unlock()
+	f.closed = true
+	f.closeAllBut(nil)
+}
+
+// SetRoute says what to do with a tag's datagrams.
+func (f *Forwarder) SetRoute(tag lane.Tag, route lane.Route) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.routes[tag] = route
+}
+
+// DropRoute stops a tag's datagrams. One batch may be on its way out already.
+func (f *Forwarder) DropRoute(tag lane.Tag) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.routes, tag)
+}
+
+// Send keeps the datagrams, and drops them if the socket is behind.
+func (f *Forwarder) Send(to lane.Origin, datagrams [][]byte) {
+	f.control.Lock()
+	defer f.control.Unlock()
+	if f.udp != nil {
+		select {
+		case f.udp.outgoing <- batch{to, datagrams}:
+		default:
+		}
+	}
+}
+
+func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
+	var datagrams [][]byte
+	var origins []lane.Origin
+	send := func(to lane.Origin, run [][]byte) { _ = socket.Send(to, run) } // as if they were lost
+	for {
+		var err error
+		datagrams, origins, err = socket.Receive(datagrams, origins)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(readPause)
+		}
+		f.forward(datagrams, origins, events, send)
+	}
+}
+
+// forward handles a batch in runs, each of one tag from one address.
+func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events lane.Events, send func(lane.Origin, [][]byte)) {
+	for len(datagrams) > 0 {
+		first, origin, tag, n := datagrams[0], origins[0], lane.TagOf(datagrams[0]), 1
+		for lane.IsWireGuard(first) && n < len(datagrams) && lane.IsWireGuard(datagrams[n]) && lane.TagOf(datagrams[n]) == tag && origins[n] == origin {
+			n++
+		}
+		f.mu.RLock()
+		route, known := f.routes[tag]
+		f.mu.RUnlock()
+		switch run := datagrams[:n]; {
+		case known && lane.IsKnock(first):
+			events.Knocked(origin, first)
+		case !known || !lane.IsWireGuard(first) || origin.From != route.From:
+		case route.To.From.IsValid():
+			route.Tag.Mark(run...)
+			send(route.To, run)
+		default:
+			events.Stranded(tag, run)
+		}
+		datagrams, origins = datagrams[n:], origins[n:]
+	}
+}

@@ -1,0 +1,241 @@
+// Package circuit is a machine's side of calls through relays.
+//
+// A circuit is two links to one relay, the caller's and the callee's. It carries a nested link from
+// end to end, on which the two machines make their ordinary contact, and then their WireGuard
+// datagrams. So a relay proves nothing to either end, and the gate is the same as on a direct path.
+//
+//	agent --Dial(Address(relay, slot))--> Ends --Call--> relay (package exchange)
+//	agent <--------Accept---------------- Ends <--Ring-- the depot's tree
+//	agent --Use(slot, link)-------------> Ends --paths--> tunnel
+//
+// A circuit lasts while its nested link is open, or while it is one of a peer's paths.
+//
+//	end.go       the life of one end
+//	knock.go     moving its datagrams from the link to UDP
+//	rank.go      which relays a depot uses
+//	handover.go  datagrams on links
+package circuit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// maxAnswering bounds the rings of one relay that are being answered at once.
+	maxAnswering = 512
+	// maxPaths is how many circuits a peer keeps. When calls cross, each end may send on another one.
+	maxPaths = 2
+	// shunFor is how long a relay that has failed is tried last.
+	shunFor = 30 * time.Second
+
+	addressPrefix, addressFormat = "relay/", addressPrefix + "%d/%d"
+)
+
+// A Tunnel sends a relayed peer's datagrams by its paths. A *tunnel.Tunnel is one.
+type Tunnel interface {
+	// SetPaths says how the peer at a stand-in is reached. It is sent to by the last path, and heard on all.
+	SetPaths(standIn netip.AddrPort, paths []lane.Path)
+	// Deliver takes datagrams that came from that peer on a link. It may keep them.
+	Deliver(standIn netip.AddrPort, datagrams [][]byte)
+	// Knock sends a datagram from WireGuard's socket.
+	Knock(relay netip.AddrPort, datagram []byte)
+}
+
+// Config is what Ends know of their machine.
+type Config struct {
+	// Guarded returns the Env through which links to relays are dialled.
+	Guarded func() node.Env
+	Feed    func() *feed.Feed
+	Head    func() *trust.Sight
+	// Own returns the machine's credential, or nil while it can take no call.
+	Own func() *trust.Credential
+	// Tunnel is nil if the machine's tunnel cannot use relays. It then makes and takes no call.
+	Tunnel Tunnel
+	// Lost says that the peer in a slot has no path left.
+	Lost func(slot uint32, cause error)
+}
+
+// Ends holds a machine's ends of circuits. It is an Env whose Dial also takes an Address, and whose
+// Accept also gets the calls that come through relays. While no relay is named it does nothing.
+type Ends struct {
+	node.Env
+	cfg   Config
+	queue Queue
+
+	made uint64
+	// byLocal finds an end by the Local address of its nested link.
+	byLocal map[netip.AddrPort]*end
+	// paths holds each relayed peer's ends, the newest last.
+	paths map[uint32][]*end
+	// relays is what has been learnt of each, by its slot.
+	relays map[uint32]*record
+}
+
+type record struct {
+	// worked is the address at which it last answered.
+	worked       netip.AddrPort
+	shunnedUntil time.Duration
+	answering    int
+}
+
+// New wraps an Env.
+func New(env node.Env, cfg Config) *Ends {
+	return &Ends{Env: env, cfg: cfg, byLocal: map[netip.AddrPort]*end{}, paths: map[uint32][]*end{}, relays: map[uint32]*record{}}
+}
+
+// Address returns what to dial for the machine in the slot callee, through the relay in another slot.
+func Address(relay, callee uint32) string { return fmt.Sprintf(addressFormat, relay, callee) }
+
+// IsNested reports whether an open link runs through a relay.
+func IsNested(link node.Link) bool { return lane.IsStandIn(link.Local()) }
+
+// Dial implements node.Env. The caller must check whom a link through a relay has reached.
+func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
+	if !strings.HasPrefix(address, addressPrefix) {
+		return s.Env.Dial(address, peer, h)
+	}
+	var slot, callee uint32
+	if _, err := fmt.Sscanf(address, addressFormat, &slot, &callee); err != nil {
+		return s.Env.Dial(address, peer, h) // which fails
+	}
+	relay, _ := Named(s.cfg.Head(), slot)
+	e := s.newEnd(relay, wire.Call{Callee: callee})
+	link := e.nest(peer, h)
+	e.dialNext()
+	return link
+}
+
+// Answer goes to the relay at which a call waits for this machine.
+func (s *Ends) Answer(ring *wire.Ring) {
+	relay, named := Named(s.cfg.Head(), ring.Relay)
+	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil || s.recordOf(ring.Relay).answering >= maxAnswering {
+		return
+	}
+	e := s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket})
+	e.record.answering++
+	e.dialNext()
+}
+
+func (s *Ends) recordOf(relay uint32) *record {
+	if s.relays[relay] == nil {
+		s.relays[relay] = new(record)
+	}
+	return s.relays[relay]
+}
+
+// Toward returns the relays through which to call a machine, best first.
+func (s *Ends) Toward(callee uint32) []trust.Relay {
+	head := s.cfg.Head()
+	if s.cfg.Tunnel == nil || len(head.Settings().Relays) == 0 || !head.Entry(callee).Occupied() {
+		return nil
+	}
+	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
+	shunned := func(r trust.Relay) time.Duration { return max(now, s.recordOf(r.Machine.Slot).shunnedUntil) }
+	slices.SortStableFunc(relays, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
+	return relays
+}
+
+// Shun puts last the relay through which a peer has gone silent.
+func (s *Ends) Shun(slot uint32) {
+	if e := s.current(slot); e != nil {
+		e.record.shunnedUntil = s.Uptime() + shunFor
+	}
+}
+
+func (s *Ends) current(slot uint32) *end {
+	if ends := s.paths[slot]; len(ends) > 0 {
+		return ends[len(ends)-1]
+	}
+	return nil
+}
+
+// A Via describes the path to a relayed peer.
+type Via struct {
+	Relay trust.Target
+	// Name is empty if the head does not bear out what the relay says of itself.
+	Name    string
+	Address netip.AddrPort
+	// UDP is false while this machine's datagrams go by TLS.
+	UDP bool
+}
+
+// Via returns the path to the peer in a slot, if it is relayed.
+func (s *Ends) Via(slot uint32) (via Via, relayed bool) {
+	e := s.current(slot)
+	if e == nil {
+		return Via{}, false
+	}
+	return Via{Relay: e.relay.Machine, Name: e.name, Address: e.address, UDP: e.knocks.bound}, true
+}
+
+var errEnded = errors.New("the circuit through the relay has ended")
+
+// Use makes a circuit the path to a peer that has passed the gate on it. Local is that of the nested link.
+func (s *Ends) Use(slot uint32, local netip.AddrPort) error {
+	e := s.byLocal[local]
+	if e == nil || e.state != joined || e.used && e.peer != slot {
+		return errEnded
+	}
+	if e.used {
+		return nil
+	}
+	e.used, e.peer = true, slot
+	s.setPaths(slot, append(s.paths[slot], e))
+	e.knocks.start()
+	return nil
+}
+
+// Release gives up a peer's circuits.
+func (s *Ends) Release(slot uint32) {
+	if len(s.paths[slot]) > 0 {
+		s.setPaths(slot, nil)
+	}
+}
+
+// setPaths keeps the newest of a peer's ends, lets its others go, and tells the tunnel.
+func (s *Ends) setPaths(slot uint32, ends []*end) {
+	old := s.paths[slot]
+	ends = ends[max(0, len(ends)-maxPaths):]
+	s.paths[slot] = ends
+	if len(ends) == 0 {
+		delete(s.paths, slot)
+	}
+	paths := make([]lane.Path, len(ends))
+	for i, e := range ends {
+		paths[i] = e.path()
+	}
+	s.cfg.Tunnel.SetPaths(lane.StandIn(uint64(slot)), paths)
+	for _, e := range old {
+		if !slices.Contains(ends, e) {
+			e.used = false
+			e.knocks.stop()
+			e.closeIfUnneeded()
+		}
+	}
+}
+
+// Review follows a new head. It ends the circuits through relays that are no longer named.
+func (s *Ends) Review() {
+	var ended []*end
+	for _, e := range s.byLocal {
+		if relay, _ := Named(s.cfg.Head(), e.relay.Machine.Slot); relay.Machine != e.relay.Machine {
+			ended = append(ended, e)
+		}
+	}
+	slices.SortFunc(ended, func(a, b *end) int { return a.local.Compare(b.local) })
+	for _, e := range ended {
+		e.close(&wire.Declined{Reason: wire.NotRelaying})
+	}
+}

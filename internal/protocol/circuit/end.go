@@ -1,0 +1,261 @@
+package circuit
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// nextAddressAfter is how long one of a relay's addresses has before the next is dialled too.
+	nextAddressAfter = 400 * time.Millisecond
+	// evenAfter is how long a call waits before the machine offers the relay its head, which the relay may need to judge it.
+	evenAfter = 500 * time.Millisecond
+	// joinWithin is how long an end waits to be joined.
+	joinWithin = 10 * time.Second
+)
+
+var errNotJoined = errors.New("the relay did not join the call")
+
+// An end only moves forward through these states.
+type state uint8
+
+const (
+	// dialling has links to one or more of the relay's addresses, and none is open.
+	dialling state = iota
+	// waiting has sent its Call.
+	waiting
+	joined
+	closed
+)
+
+// An end is this machine's half of a circuit. It is in Ends.byLocal until it is closed.
+type end struct {
+	ends   *Ends
+	relay  trust.Relay
+	record *record
+	call   wire.Call
+	local  netip.AddrPort
+	state  state
+
+	untried []netip.AddrPort
+	dials   []dial
+	// link and address are set from waiting on, and name from joined on.
+	link    node.Link
+	address netip.AddrPort
+	name    string
+	// step leads to the next address or to evening out, and limit to giving up.
+	step, limit node.Timer
+
+	// inlet is set while the nested link is open. Early holds what that link sent before the other end came.
+	inlet node.Inlet
+	early []*wire.Spliced
+
+	// used says that the end is one of the paths to the slot peer.
+	used   bool
+	peer   uint32
+	knocks knocks
+}
+
+type dial struct {
+	link    node.Link
+	address netip.AddrPort
+}
+
+func (s *Ends) newEnd(relay trust.Relay, call wire.Call) *end {
+	s.made++
+	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, local: lane.StandIn(s.made), untried: slices.Clone(relay.Addresses)}
+	if i := slices.Index(e.untried, e.record.worked); i > 0 {
+		e.untried[0], e.untried[i] = e.untried[i], e.untried[0]
+	}
+	e.knocks.end, s.byLocal[e.local] = e, e
+	e.limit = s.After(joinWithin, func() { e.close(errNotJoined) })
+	return e
+}
+
+func stop(timer node.Timer) {
+	if timer != nil {
+		timer.Stop()
+	}
+}
+
+// nest begins the link to the other end. Without a handler it is an accepted one.
+func (e *end) nest(peer trust.PublicKey, h node.Handler) (link node.Link) {
+	nesting := node.Nesting{Local: e.local, Remote: e.address, Send: e.splice}
+	if !e.address.IsValid() && len(e.untried) > 0 {
+		nesting.Remote = e.untried[0]
+	}
+	link, e.inlet = e.ends.Nest(nesting, peer, h)
+	return link
+}
+
+func (e *end) splice(piece *wire.Spliced) {
+	if e.state == joined {
+		node.Send(e.link, piece)
+	} else if e.state != closed {
+		e.early = append(e.early, piece)
+	}
+	if piece.End {
+		e.inlet = nil
+		e.closeIfUnneeded()
+	}
+}
+
+func (e *end) dialNext() {
+	stop(e.step)
+	if len(e.relay.Addresses) == 0 {
+		e.close(&wire.Declined{Reason: wire.NotRelaying})
+	} else if len(e.untried) > 0 {
+		address := e.untried[0]
+		e.untried = e.untried[1:]
+		e.dials = append(e.dials, dial{e.ends.cfg.Guarded().Dial(address.String(), e.relay.Machine.Identity, e), address})
+		e.step = e.ends.After(nextAddressAfter, e.dialNext)
+	}
+}
+
+// Opened implements node.Handler.
+func (e *end) Opened(link node.Link) {
+	for _, d := range e.dials {
+		if d.link == link {
+			e.link, e.address, e.record.worked = link, d.address, d.address
+		} else {
+			d.link.Close()
+		}
+	}
+	e.dials, e.state = nil, waiting
+	own := e.ends.cfg.Own()
+	if own == nil {
+		e.close(errNotJoined)
+		return
+	}
+	e.call.Credential = *own
+	node.Send(link, &e.call)
+	stop(e.step)
+	e.step = e.ends.After(evenAfter, func() { e.ends.cfg.Feed().Attach(link, feed.Quick) })
+}
+
+// Received implements node.Handler.
+func (e *end) Received(link node.Link, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Joined:
+		if e.state == waiting {
+			e.join(m)
+		}
+	case *wire.Declined:
+		e.close(m)
+	case *wire.Spliced:
+		if e.state == joined && e.inlet != nil {
+			e.inlet.Take(m)
+		}
+	case *wire.Carried:
+		if e.used {
+			e.ends.cfg.Tunnel.Deliver(lane.StandIn(uint64(e.peer)), Carriable(m.Datagrams))
+		}
+	default:
+		if e.state == waiting {
+			e.ends.cfg.Feed().Handle(link, message)
+		}
+	}
+}
+
+func (e *end) join(m *wire.Joined) {
+	e.stopWaiting()
+	e.state = joined
+	if m.Relay.Target() == e.relay.Machine && e.ends.cfg.Head().Showing(&m.Relay) != nil {
+		e.name = m.Relay.Name
+	}
+	if tag := lane.Tag(m.Tag); m.Port != 0 && tag != 0 && tag <= lane.MaxTag {
+		e.knocks.to, e.knocks.tag, e.knocks.key = netip.AddrPortFrom(e.address.Addr(), m.Port), tag, m.Key
+	}
+	if e.call.Ticket != 0 {
+		e.nest(trust.PublicKey{}, nil)
+	}
+	for _, piece := range e.early {
+		node.Send(e.link, piece)
+	}
+	e.early = nil
+}
+
+// stopWaiting is called once, when the end is joined or is closed before that.
+func (e *end) stopWaiting() {
+	stop(e.step)
+	stop(e.limit)
+	if e.link != nil {
+		e.ends.cfg.Feed().Detach(e.link)
+	}
+	if e.call.Ticket != 0 {
+		e.record.answering--
+	}
+}
+
+// Closed implements node.Handler.
+func (e *end) Closed(link node.Link, cause error) {
+	e.dials = slices.DeleteFunc(e.dials, func(d dial) bool { return d.link == link })
+	if e.state == dialling && len(e.dials)+len(e.untried) > 0 {
+		e.dialNext()
+	} else {
+		e.close(cause)
+	}
+}
+
+func (e *end) closeIfUnneeded() {
+	if e.inlet == nil && !e.used {
+		e.close(errEnded)
+	}
+}
+
+func (e *end) close(cause error) {
+	s, was := e.ends, e.state
+	if was == closed {
+		return
+	}
+	e.state = closed
+	delete(s.byLocal, e.local)
+	if was != joined {
+		e.stopWaiting()
+	}
+	if was == dialling {
+		e.record.shunnedUntil = s.Uptime() + shunFor
+	}
+	for _, d := range e.dials {
+		d.link.Close()
+	}
+	if e.link != nil {
+		e.link.Close()
+	}
+	cause = fmt.Errorf("through a relay: %w", cause)
+	if e.inlet != nil {
+		e.inlet.Cut(cause)
+	}
+	if e.used {
+		s.setPaths(e.peer, slices.DeleteFunc(slices.Clone(s.paths[e.peer]), func(other *end) bool { return other == e }))
+		if s.current(e.peer) == nil {
+			s.cfg.Lost(e.peer, cause)
+		}
+	}
+}
+
+func (e *end) path() lane.Path {
+	s := e.ends
+	return lane.Path{
+		Relay: e.knocks.to, Tag: e.knocks.tag, Bound: e.knocks.bound,
+		Carry: func(datagrams [][]byte) {
+			s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
+				if e.used {
+					Carry(e.link, copies)
+				}
+			})
+		},
+		Echoed: func(datagram []byte) {
+			s.queue.Post(s.Env, [][]byte{datagram}, func(copies [][]byte) { e.knocks.echoed(copies[0]) })
+		},
+	}
+}

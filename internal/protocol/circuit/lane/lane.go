@@ -1,0 +1,141 @@
+// Package lane holds the formats of the datagrams between a relay and one end of a circuit.
+//
+// A full WireGuard packet already fills the narrowest path, so there is no room for a header.
+// WireGuard's first byte is a type and the next three are zero. Those three carry a Tag on the
+// way to and from a relay, and are cleared again before WireGuard sees them.
+//
+// A relay forwards a tag's datagrams only from the address that the end has proved with a Knock.
+package lane
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+)
+
+// A Tag names one end of one circuit at a relay. It has 24 bits, and zero means no relay.
+type Tag uint32
+
+// MaxTag is the largest Tag.
+const MaxTag Tag = 1<<24 - 1
+
+// The types of WireGuard's datagrams run from 1 to 4, and its shortest is a keep-alive.
+const lastWireGuardType, shortestWireGuard = 4, 32
+
+// IsWireGuard reports whether a datagram could be one of WireGuard's, with or without a tag.
+func IsWireGuard(datagram []byte) bool {
+	return len(datagram) >= shortestWireGuard && datagram[0] >= 1 && datagram[0] <= lastWireGuardType
+}
+
+// TagOf returns a datagram's tag, or zero if it is too short for one.
+func TagOf(datagram []byte) Tag {
+	if len(datagram) < 4 {
+		return 0
+	}
+	return Tag(binary.LittleEndian.Uint32(datagram) >> 8)
+}
+
+// Mark writes the tag into datagrams of at least four bytes each.
+func (t Tag) Mark(datagrams ...[]byte) {
+	for _, datagram := range datagrams {
+		datagram[1], datagram[2], datagram[3] = byte(t), byte(t>>8), byte(t>>16)
+	}
+}
+
+// A Knock proves to a relay where an end's datagrams come from. The relay answers with an echo
+// of the same size that holds a cookie for that address, and believes the address once a knock
+// from there brings the cookie back. So neither a forged source nor a replay moves a circuit.
+type Knock struct {
+	Echo bool
+	Tag  Tag
+	// Number rises with each knock. An echo repeats it.
+	Number uint64
+	Cookie [8]byte
+}
+
+// KnockSize is the length of a knock and of an echo.
+const KnockSize = knockBody + 16
+
+const knockType, echoType, knockBody = 0xf0, 0xf1, 4 + 8 + 8
+
+// Seal returns the datagram, authenticated with the key that the relay gave this end.
+func (k Knock) Seal(key *[32]byte) []byte {
+	datagram := append(make([]byte, 0, KnockSize), knockType, 0, 0, 0)
+	if k.Echo {
+		datagram[0] = echoType
+	}
+	k.Tag.Mark(datagram)
+	datagram = append(binary.BigEndian.AppendUint64(datagram, k.Number), k.Cookie[:]...)
+	return append(datagram, Sum(key, datagram)[:KnockSize-knockBody]...)
+}
+
+// IsKnock reports whether a datagram has the shape of a knock or an echo.
+func IsKnock(datagram []byte) bool {
+	return len(datagram) == KnockSize && (datagram[0] == knockType || datagram[0] == echoType)
+}
+
+// OpenKnock reads what Seal made with the same key.
+func OpenKnock(datagram []byte, key *[32]byte) (k Knock, genuine bool) {
+	if !IsKnock(datagram) || !hmac.Equal(datagram[knockBody:], Sum(key, datagram[:knockBody])[:KnockSize-knockBody]) {
+		return Knock{}, false
+	}
+	return Knock{datagram[0] == echoType, TagOf(datagram), binary.BigEndian.Uint64(datagram[4:]), [8]byte(datagram[12:])}, true
+}
+
+// Sum is HMAC-SHA256.
+func Sum(key *[32]byte, message []byte) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(message)
+	return mac.Sum(nil)
+}
+
+// standIns is the IPv6 prefix that is reserved for discarding, so no real host has such an address.
+var standIns = netip.MustParsePrefix("100::/64")
+
+// StandIn returns an address that only stands for a number. WireGuard knows a relayed peer by its
+// slot's stand-in, so peers behind one relay do not collide and a peer's path can change unnoticed.
+func StandIn(number uint64) netip.AddrPort {
+	ip := standIns.Addr().As16()
+	binary.BigEndian.PutUint64(ip[8:], number)
+	return netip.AddrPortFrom(netip.AddrFrom16(ip), 1)
+}
+
+// IsStandIn reports whether StandIn could have made an address.
+func IsStandIn(address netip.AddrPort) bool { return standIns.Contains(address.Addr()) }
+
+// A Path is one circuit to a peer, as the machine's tunnel sees it.
+// Its functions are called on the tunnel's goroutines, keep nothing and do not block.
+type Path struct {
+	// Relay is the relay's UDP address, if it has one.
+	Relay netip.AddrPort
+	Tag   Tag
+	// Bound says that UDP works both ways. Until then, datagrams leave by Carry.
+	Bound bool
+	Carry func(datagrams [][]byte)
+	// Echoed gets what the relay sends in answer to a knock.
+	Echoed func(datagram []byte)
+}
+
+// An Origin is where an end's datagrams come from, and which of the relay's addresses they call.
+type Origin struct {
+	From netip.AddrPort
+	At   netip.Addr
+}
+
+// A Route tells a relay's forwarder what to do with one tag's datagrams.
+type Route struct {
+	// From is the only address that they are taken from. It is unset until a knock has proved one.
+	From netip.AddrPort
+	// To is the other end, and Tag is that end's. If To is unset, they go to Events.Stranded.
+	To  Origin
+	Tag Tag
+}
+
+// Events are what a forwarder hands to its relay. They are called on the forwarder's goroutines, keep nothing and do not block.
+type Events struct {
+	// Knocked gets each knock whose tag has a route.
+	Knocked func(origin Origin, datagram []byte)
+	// Stranded gets a tag's datagrams while the other end has no UDP.
+	Stranded func(tag Tag, datagrams [][]byte)
+}

@@ -1,0 +1,38 @@
+package circuit
+
+import (
+	"bytes"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+)
+
+// Ranked returns the named relays that are still members, in the order in which a depot uses them.
+// The order is by a hash of both, so depots spread evenly and a change of one relay moves few of them.
+func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
+	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return head.Gone(r.Machine) })
+	scores := make(map[uint32]trust.Hash, len(relays))
+	for _, r := range relays {
+		scores[r.Machine.Slot] = trust.HashOf("relay rank", codec.Func(func(c *codec.Coder) {
+			codec.Uint(c, &depot)
+			r.Machine.Code(c)
+		}))
+	}
+	slices.SortFunc(relays, func(a, b trust.Relay) int {
+		first, second := scores[a.Machine.Slot], scores[b.Machine.Slot]
+		return bytes.Compare(first[:], second[:])
+	})
+	return relays
+}
+
+// Named returns the relay in a slot, if the head names one and it is still a member.
+func Named(head *trust.Sight, slot uint32) (trust.Relay, bool) {
+	for _, r := range head.Settings().Relays {
+		if r.Machine.Slot == slot && !head.Gone(r.Machine) {
+			return r, true
+		}
+	}
+	return trust.Relay{}, false
+}

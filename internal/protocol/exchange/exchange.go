@@ -1,0 +1,181 @@
+// Package exchange is the work of a machine that the log names as a relay: it joins callers to
+// callees, and passes on what they send each other. Package circuit has their side.
+//
+// An Exchange decides who is served, and reads nothing that it passes on. Both ends of a circuit
+// must pass the machine's own gate, at the start and at every later head or denial. Datagrams
+// between two ends that have UDP never reach it: it only gives the Forwarder their routes.
+//
+//	line.go       one end's link, from its Call to its close
+//	datagrams.go  routes, knocks, and ends without UDP
+//	roots.go      where to ring
+package exchange
+
+import (
+	"io"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// One caller may begin callRate calls a second after the first callBurst, and hold maxCircuits.
+	callRate, callBurst, maxCircuits = 200, 1024, 8192
+	// maxUnjudged bounds the calls from one IP address that have not passed the gate.
+	maxUnjudged = 64
+	// reopenAfter is the pause before ports that could not be opened are tried again.
+	reopenAfter = 5 * time.Second
+)
+
+// A Forwarder has a relay's sockets. None of its methods waits for the network.
+type Forwarder interface {
+	// Open takes links and datagrams on exactly these ports. It returns a UDP port that is open, if any is, even with an error.
+	Open(ports []uint16, events lane.Events) (udp uint16, err error)
+	SetRoute(lane.Tag, lane.Route)
+	// DropRoute stops a tag's datagrams.
+	DropRoute(lane.Tag)
+	// Send may keep the datagrams.
+	Send(to lane.Origin, datagrams [][]byte)
+}
+
+// Config is what an Exchange knows of its machine.
+type Config struct {
+	// Forwarder may be nil. The relay is then reached only at the machine's own port, and only by TLS.
+	Forwarder Forwarder
+	Feed      *feed.Feed
+	// Own returns the machine's credential, or nil while its gate cannot be relied on.
+	Own func() *trust.Credential
+	// Gate returns a function that judges a credential at the view of the moment.
+	Gate func(*trust.Credential) func() error
+	// Rung gets the rings for the machine's own depot.
+	Rung func(*wire.Ring)
+}
+
+// An Exchange does nothing until a head names its machine.
+type Exchange struct {
+	env   node.Env
+	cfg   Config
+	queue circuit.Queue
+
+	// ports is empty unless the machine is a relay. Trouble is why some of them are not open.
+	ports   []uint16
+	udp     uint16
+	trouble error
+	reopen  node.Timer
+	// secret makes the cookies.
+	secret [32]byte
+
+	made     uint64
+	lines    map[uint64]*line // by number
+	ringing  map[uint64]*line // by ticket
+	byTag    map[lane.Tag]*line
+	callers  map[uint32]*caller // by slot
+	unjudged map[netip.Addr]int
+	roots    rootIndex
+}
+
+// A caller is one machine's allowance. It is kept, so that hanging up does not renew it.
+type caller struct {
+	calls    *rate.Limiter
+	circuits int
+}
+
+// New returns an Exchange. The machine must call Review after each head and each denial.
+func New(env node.Env, cfg Config) *Exchange {
+	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
+		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}}
+}
+
+// Status describes a relay's work.
+type Status struct {
+	Relaying bool
+	Circuits int
+	// Trouble is why a port is not open.
+	Trouble error
+}
+
+// Status returns the relay's state.
+func (x *Exchange) Status() Status {
+	return Status{Relaying: len(x.ports) > 0, Circuits: len(x.byTag) / 2, Trouble: x.trouble}
+}
+
+// Review starts or stops relaying, ends the circuits of machines that the gate now refuses, and lets waiting calls go on.
+func (x *Exchange) Review() {
+	if ports := x.namedPorts(); !slices.Equal(ports, x.ports) {
+		x.closeAll()
+		x.ports = ports
+		_, _ = io.ReadFull(x.env.Entropy(), x.secret[:]) // it never fails
+		x.open()
+	}
+	var due []*line
+	for _, l := range x.lines {
+		if l.state == unjudged || l.gate() != nil {
+			due = append(due, l)
+		}
+	}
+	slices.SortFunc(due, func(a, b *line) int { return int(a.number) - int(b.number) })
+	for _, l := range due {
+		if l.state == unjudged {
+			l.judge()
+		} else {
+			l.decline(wire.NotServed)
+		}
+	}
+}
+
+func (x *Exchange) namedPorts() (ports []uint16) {
+	own := x.cfg.Own()
+	if own == nil {
+		return nil
+	}
+	if relay, _ := circuit.Named(x.cfg.Feed.Sight(), own.Slot); relay.Machine == own.Target() {
+		for _, address := range relay.Addresses {
+			if !slices.Contains(ports, address.Port()) {
+				ports = append(ports, address.Port())
+			}
+		}
+	}
+	return ports
+}
+
+func (x *Exchange) closeAll() {
+	for _, number := range slices.Sorted(maps.Keys(x.lines)) {
+		if l := x.lines[number]; l != nil {
+			l.decline(wire.NotRelaying)
+		}
+	}
+}
+
+func (x *Exchange) open() {
+	if x.reopen != nil {
+		x.reopen.Stop()
+	}
+	if x.cfg.Forwarder == nil {
+		return
+	}
+	known := x.trouble != nil
+	x.udp, x.trouble = x.cfg.Forwarder.Open(x.ports, x.events())
+	if x.trouble == nil {
+		return
+	}
+	if !known {
+		x.env.Log().Warn("cannot open a port for relaying; retrying", "error", x.trouble)
+	}
+	x.reopen = x.env.After(reopenAfter, x.open)
+}
+
+func (x *Exchange) callerIn(slot uint32) *caller {
+	if x.callers[slot] == nil {
+		x.callers[slot] = &caller{calls: rate.NewLimiter(callRate, callBurst)}
+	}
+	return x.callers[slot]
+}

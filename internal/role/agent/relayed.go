@@ -1,0 +1,180 @@
+package agent
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/exchange"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// This file joins the agent to the relays that the log names: as a caller, as a callee, and as a relay.
+// With none named, nothing in it sends a message, sets a timer or draws a random number.
+
+const (
+	// directLead is how long a direct dial may go unanswered before a relay is tried too.
+	directLead = 200 * time.Millisecond
+	// nextRelayAfter is how long a relay, or an address at which something answers, has before the next relay is tried too.
+	nextRelayAfter = time.Second
+	// relayLead is how long relays have alone, when the direct path has been seen to carry no datagrams.
+	relayLead = 2 * time.Second
+)
+
+// wrapCircuits returns an Env that also dials and accepts through relays. It must lie beneath the guard.
+func (a *Agent) wrapCircuits() node.Env {
+	tunnel, _ := a.cfg.Tunnel.(circuit.Tunnel)
+	a.circuits = circuit.New(a.env, circuit.Config{
+		Guarded: func() node.Env { return a.guard },
+		Feed:    func() *feed.Feed { return a.feed },
+		Head:    a.Head,
+		Own:     a.credentialIfIn,
+		Tunnel:  tunnel,
+		Lost:    func(slot uint32, cause error) { a.peers.remove(slot, cause) }, // its next packet calls again
+	})
+	return a.circuits
+}
+
+// credentialIfIn returns nil if the machine is out, or knows that its view lacks something that it once had.
+func (a *Agent) credentialIfIn() *trust.Credential {
+	if a.self.gone || a.keys.departed || a.behind() || a.kept.awaited {
+		return nil
+	}
+	return a.self.credential
+}
+
+func (a *Agent) startExchange() {
+	a.exchange = exchange.New(a.env, exchange.Config{
+		Forwarder: a.cfg.Forwarder,
+		Feed:      a.feed,
+		Own:       a.credentialIfIn,
+		Gate: func(k *trust.Credential) func() error {
+			var last pass
+			return func() (err error) {
+				last, err = a.verdict(k, last)
+				return err
+			}
+		},
+		Rung: func(ring *wire.Ring) { a.relay.Ring(ring) },
+	})
+}
+
+// reviewRelaying follows whatever may have changed a gate's answer, or the list of relays.
+func (a *Agent) reviewRelaying() {
+	if a.exchange != nil {
+		a.exchange.Review()
+		a.circuits.Review()
+	}
+}
+
+// Relaying describes the machine's work as a relay.
+func (a *Agent) Relaying() exchange.Status {
+	if a.exchange == nil {
+		return exchange.Status{}
+	}
+	return a.exchange.Status()
+}
+
+// Via returns the relay through which the peer at a mesh address is reached. It reports false for a direct peer.
+func (a *Agent) Via(address netip.Addr) (via circuit.Via, relayed bool) {
+	if peer, live := a.PeerAt(address); live {
+		return a.circuits.Via(peer.Credential.Slot)
+	}
+	return circuit.Via{}, false
+}
+
+// arriveBy gives a peer its endpoint on a link through a relay.
+func (p *livePeer) arriveBy(link node.Link) {
+	if circuit.IsNested(link) {
+		p.circuit, p.Endpoint = link.Local(), lane.StandIn(uint64(p.Credential.Slot))
+	}
+}
+
+// route gives the tunnel a relayed peer's path, or takes a direct peer's old paths away.
+func (s *peerSet) route(p *livePeer) error {
+	if p.circuit.IsValid() {
+		return s.circuits.Use(p.Credential.Slot, p.circuit)
+	}
+	s.circuits.Release(p.Credential.Slot)
+	return nil
+}
+
+// A detour is a want's way through the relays. They are tried in turn, each while the earlier ones
+// go on, so a relay that stalls or lies costs nextRelayAfter and no more.
+type detour struct {
+	planned bool
+	// relays are those of this round that have not been tried.
+	relays []trust.Relay
+	// The next relay is due at dueAt, or at soonAt if no contact shows signs of life. None is dialled directly before directAt.
+	dueAt, soonAt, directAt time.Duration
+}
+
+// planDetour decides, when a want first dials, whether the direct path or the relays go first.
+func (w *want) planDetour() {
+	a, d, now := w.agent, &w.detour, w.agent.env.Uptime()
+	if d.planned || len(a.head.Settings().Relays) == 0 {
+		return
+	}
+	d.planned, d.soonAt, d.dueAt = true, now+directLead, now+nextRelayAfter
+	p := a.peers.at(w.slot)
+	if p == nil {
+		return
+	}
+	// A contact is over TCP, so it can succeed again and again on a path that drops UDP.
+	tunnel, can := a.cfg.Tunnel.(hearer)
+	if unheard := can && !tunnel.HeardWithin(p.Address(), now-p.contacted); unheard || p.circuit.IsValid() {
+		a.circuits.Shun(w.slot)
+		d.soonAt, d.dueAt, d.directAt = now, now, now+relayLead
+	}
+}
+
+// pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.
+func (w *want) pursueDetour() time.Duration {
+	a, d, now := w.agent, &w.detour, w.agent.env.Uptime()
+	if !d.planned {
+		return nextRelayAfter
+	}
+	lively := false
+	for _, c := range w.contacts {
+		if c.theirs != nil {
+			return nextRelayAfter // the machine has been reached, and the gate decides the rest
+		}
+		lively = lively || c.relayed || c.answered()
+	}
+	if now < d.dueAt && (lively || now < d.soonAt) {
+		return min(d.dueAt-now, directLead)
+	}
+	if len(d.relays) == 0 {
+		d.relays = a.circuits.Toward(w.slot)
+	}
+	d.soonAt, d.dueAt = now+directLead, now+nextRelayAfter
+	if len(d.relays) == 0 {
+		return nextRelayAfter
+	}
+	relay := d.relays[0]
+	if d.relays = d.relays[1:]; len(d.relays) == 0 {
+		d.soonAt = now + max(nextRelayAfter, w.pause) // between rounds, it backs off as direct dials do
+		d.dueAt = d.soonAt
+	}
+	if address := relay.Addresses[0]; w.contacts[address] == nil && w.mayDial() {
+		c := a.newContact(w)
+		c.relayed, w.contacts[address] = true, c
+		a.contacts.dialled++
+		c.link = a.env.Dial(circuit.Address(relay.Machine.Slot, w.slot), trust.PublicKey{}, c)
+	}
+	return directLead
+}
+
+// othersUnanswered reports whether c is a contact through a relay, and the only one that has been answered.
+func (w *want) othersUnanswered(c *contact) bool {
+	for _, other := range w.contacts {
+		if other != c && other.answered() {
+			return false
+		}
+	}
+	return c.relayed
+}
