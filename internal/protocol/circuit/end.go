@@ -19,6 +19,8 @@ const (
 	nextAddressAfter = 400 * time.Millisecond
 	// evenAfter is how long a call waits before the machine offers the relay its head, which the relay may need to judge it.
 	evenAfter = 500 * time.Millisecond
+	// slowDial is the time after which a dial that was given up counts against the relay.
+	slowDial = time.Second
 	// joinWithin is how long an end waits to be joined.
 	joinWithin = 10 * time.Second
 )
@@ -45,6 +47,7 @@ type end struct {
 	call   wire.Call
 	local  netip.AddrPort
 	state  state
+	began  time.Duration
 
 	untried []netip.AddrPort
 	dials   []dial
@@ -72,7 +75,7 @@ type dial struct {
 
 func (s *Ends) newEnd(relay trust.Relay, call wire.Call) *end {
 	s.made++
-	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, local: lane.StandIn(s.made), untried: slices.Clone(relay.Addresses)}
+	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, began: s.Uptime(), local: lane.StandIn(s.made), untried: slices.Clone(relay.Addresses)}
 	if i := slices.Index(e.untried, e.record.worked); i > 0 {
 		e.untried[0], e.untried[i] = e.untried[i], e.untried[0]
 	}
@@ -222,7 +225,7 @@ func (e *end) close(cause error) {
 	if was != joined {
 		e.stopWaiting()
 	}
-	if was == dialling {
+	if was == dialling && (!errors.Is(cause, errEnded) || s.Uptime()-e.began >= slowDial) {
 		e.record.shunnedUntil = s.Uptime() + shunFor
 	}
 	for _, d := range e.dials {

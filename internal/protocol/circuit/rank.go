@@ -9,6 +9,9 @@ import (
 	"meshlock/internal/core/trust"
 )
 
+// PerDepot is how many relays each of a depot's roots keeps a link to.
+const PerDepot = 3
+
 // Ranked returns the named relays that are still members, in the order in which a depot uses them.
 // The order is by a hash of both, so depots spread evenly and a change of one relay moves few of them.
 func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {

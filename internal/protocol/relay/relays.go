@@ -18,8 +18,6 @@ import (
 // signers keep to them, and the way of a ring down the tree.
 
 const (
-	// relaysPerRoot is how many relays a root keeps a spare to.
-	relaysPerRoot = 3
 	// A machine passes a ring on once in ringLife, although it may come from both parents. It is shorter than a relay's pause between rings.
 	ringLife = 500 * time.Millisecond
 	// One link may bring ringRate rings a second, after the first ringBurst.
@@ -52,7 +50,7 @@ const relayRest = 8 * time.Second
 func (r *Relay) standByRelays() {
 	relays := circuit.Ranked(r.feed.Sight(), r.depot)
 	if len(relays) > 0 && (r.config.Direct || r.chart.rank < smallDepot || r.reached(r.headSince+detourTime)) {
-		r.keepRelays(relays, relaysPerRoot)
+		r.keepRelays(relays, circuit.PerDepot)
 	}
 }
 

@@ -336,7 +336,7 @@ func (w *want) astray(link node.Link) error {
 
 // soleContact reports whether c's outcome decides the want.
 func (w *want) soleContact(c *contact) bool {
-	return (len(w.contacts) == 1 || w.othersUnanswered(c)) && c.open
+	return (len(w.contacts) == 1 || w.decidesDetour(c)) && c.open
 }
 
 func (w *want) lost(c *contact, cause error) {

@@ -140,8 +140,8 @@ func (w *want) pursueDetour() time.Duration {
 	}
 	lively := false
 	for _, c := range w.contacts {
-		if c.theirs != nil {
-			return nextRelayAfter // the machine has been reached, and the gate decides the rest
+		if c.reachedMachine() {
+			return nextRelayAfter // the gate decides the rest
 		}
 		lively = lively || c.relayed || c.answered()
 	}
@@ -169,12 +169,21 @@ func (w *want) pursueDetour() time.Duration {
 	return directLead
 }
 
-// othersUnanswered reports whether c is a contact through a relay, and the only one that has been answered.
-func (w *want) othersUnanswered(c *contact) bool {
+// reachedMachine reports whether the other end has proved that it is the one that is wanted, and not a relay that poses as it.
+func (c *contact) reachedMachine() bool {
+	if c.theirs == nil {
+		return false
+	}
+	k := &c.theirs.Credential
+	return k.Slot == c.want.slot && k.Identity == c.link.Peer() && c.agent.head.Showing(k) != nil
+}
+
+// decidesDetour reports whether a contact through a relay speaks for the want, although other dials are under way.
+func (w *want) decidesDetour(c *contact) bool {
 	for _, other := range w.contacts {
 		if other != c && other.answered() {
 			return false
 		}
 	}
-	return c.relayed
+	return c.relayed && (c.reachedMachine() || len(w.detour.relays) == 0)
 }

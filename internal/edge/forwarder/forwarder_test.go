@@ -1,0 +1,59 @@
+package forwarder
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"meshlock/internal/protocol/circuit/lane"
+)
+
+var (
+	caller   = lane.Origin{From: netip.MustParseAddrPort("192.0.2.1:1")}
+	callee   = lane.Origin{From: netip.MustParseAddrPort("192.0.2.2:2")}
+	stranger = lane.Origin{From: netip.MustParseAddrPort("192.0.2.3:3")}
+)
+
+func packet(tag lane.Tag) []byte {
+	datagram := append([]byte{4}, make([]byte, 40)...)
+	tag.Mark(datagram)
+	return datagram
+}
+
+func routed() *Forwarder {
+	f := New(nil)
+	f.SetRoute(1, lane.Route{From: caller.From, To: callee, Tag: 2})
+	f.SetRoute(3, lane.Route{From: caller.From, Tag: 4})
+	return f
+}
+
+func TestOnlyARoutesOwnAddressIsForwardedAndInBatches(t *testing.T) {
+	f := routed()
+	var batches []int
+	stranded, knocked := 0, 0
+	events := lane.Events{Knocked: func(lane.Origin, []byte) { knocked++ }, Stranded: func(_ lane.Tag, run [][]byte) { stranded += len(run) }}
+	send := func(to lane.Origin, run [][]byte) {
+		if batches = append(batches, len(run)); to != callee || !bytes.Equal(run[len(run)-1], packet(2)) {
+			t.Errorf("sent %x to %v", run, to)
+		}
+	}
+	knock := func(tag lane.Tag) []byte { return lane.Knock{Tag: tag}.Seal(new([32]byte)) }
+	f.forward([][]byte{packet(1), packet(1), packet(1), packet(1), packet(9), packet(3), knock(1), knock(9), packet(1)},
+		[]lane.Origin{caller, caller, caller, stranger, caller, caller, stranger, stranger, caller}, events, send)
+	f.DropRoute(1)
+	f.forward([][]byte{packet(1)}, []lane.Origin{caller}, events, send)
+	if !slices.Equal(batches, []int{3, 1}) || stranded != 1 || knocked != 1 {
+		t.Errorf("batches %v, %d stranded, %d knocks", batches, stranded, knocked)
+	}
+}
+
+func FuzzAStrangerGetsNothingForwarded(f *testing.F) {
+	f.Add(packet(1), packet(3))
+	f.Add([]byte{}, lane.Knock{Tag: 1}.Seal(new([32]byte)))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		routed().forward([][]byte{first, second}, []lane.Origin{stranger, stranger},
+			lane.Events{Knocked: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
+			func(lane.Origin, [][]byte) { t.Error("forwarded") })
+	})
+}

@@ -1,0 +1,27 @@
+package tunnel
+
+import (
+	"net/netip"
+	"testing"
+
+	"meshlock/internal/protocol/circuit/lane"
+)
+
+func FuzzOnlyAPathsRelayAndTagReachWireGuard(f *testing.F) {
+	relay, other := netip.MustParseAddrPort("192.0.2.1:7413"), netip.MustParseAddrPort("192.0.2.2:7413")
+	f.Add(append([]byte{4, 7, 0, 0}, make([]byte, 28)...), true)
+	f.Add(append([]byte{4, 7, 0, 0}, make([]byte, 28)...), false)
+	f.Add(lane.Knock{Echo: true, Tag: 7}.Seal(new([32]byte)), true)
+	f.Fuzz(func(t *testing.T, datagram []byte, fromRelay bool) {
+		var tunnel Tunnel
+		tunnel.SetPaths(lane.StandIn(3), []lane.Path{{Relay: relay, Tag: 7, Echoed: func([]byte) {}}})
+		from, wanted := other, fromRelay && lane.TagOf(datagram) == 7 && lane.IsWireGuard(datagram)
+		if fromRelay {
+			from = relay
+		}
+		size, sender := tunnel.paths.untag(datagram, &endpoint{to: from})
+		if passed := size > 0; passed != wanted || passed && (addressOf(sender) != lane.StandIn(3) || lane.TagOf(datagram) != 0) {
+			t.Errorf("%x from %v came out as %d bytes from %v", datagram, from, size, addressOf(sender))
+		}
+	})
+}
