@@ -46,7 +46,7 @@ func TestANestedLinkProvesBothKeysAndHidesItsFrames(t *testing.T) {
 		t.Error("the frame was changed")
 	}
 	client.do(link.Close)
-	edgetest.Next(t, server.closed)
+	_ = edgetest.Next(t, server.closed)
 	edgetest.Eventually(t, "both have no link", func() bool { return client.Stats().Links+server.Stats().Links == 0 })
 
 	nest(client, server, client.key(), func(*wire.Spliced) {})
@@ -65,7 +65,7 @@ func TestAChangedPieceClosesANestedLink(t *testing.T) {
 	})
 	edgetest.Next(t, server.opened)
 	client.do(func() { lies = true; link.Send(frameOf([]byte("word"))) })
-	if edgetest.Next(t, server.closed); len(server.received) > 0 {
+	if cause := edgetest.Next(t, server.closed); len(server.received) > 0 || cause == nil {
 		t.Error("the changed frame arrived")
 	}
 }

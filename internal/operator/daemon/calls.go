@@ -81,6 +81,7 @@ var classes = []struct {
 	hint  string
 }{
 	{trust.ErrBudgetSpent, control.NeedsApprovals, ""},
+	{trust.ErrRelay, control.NeedsApprovals, ""},
 	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
 	{trust.ErrNameTaken, control.Refused, "pass another --name, or revoke the machine that has it"},
 	{trust.ErrIdentityUsed, control.Refused, "on the machine, run `meshlock leave`, and then join or apply again"},

@@ -39,8 +39,8 @@ func (e *exam) checkStatus(s *control.Status) {
 			}
 			e.found(level, trouble.Check, trouble.Next, "%s", trouble.Detail)
 		}
-		if s.Agent.Reach == relay.DialsOutOnly {
-			e.found(Warning, "reach", "if others are to dial it, forward its ports and give it --advertise",
+		if s.Agent.Reach == relay.DialsOutOnly && (s.Authority == nil || len(s.Authority.Relays) == 0) {
+			e.found(Warning, "reach", "if others are to dial it, name a relay with `meshlock relay add`, or forward its ports and give it --advertise",
 				"this machine can only dial out: it hears every revocation, but must open each tunnel to another depot itself")
 		}
 	}
