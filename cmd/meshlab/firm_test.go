@@ -30,7 +30,7 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	}
 }
 
-// This is an expected failure: meshlock has no NAT traversal. Once it has, the run must pass.
+// This is an expected failure: the lab names no relay. Once it does, the run must pass.
 func TestBehindNATOnlyThePairsThatNeedTraversalFail(t *testing.T) {
 	out := t.TempDir()
 	expectExit(t, exitBroken, "run", "testdata/firm.json", "--out", out)
