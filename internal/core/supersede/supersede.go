@@ -52,14 +52,26 @@ func Ended(live, rival *trust.State, credential func(slot uint32) *trust.Credent
 		target := credential(slot).Target()
 		wasShared := target.Since() <= shared
 		if target.StandsIn() {
-			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only a vacancy tells.
-			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || !rival.Roster.Entry(slot).Occupied())
+			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
+			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || mayHavePreceded(live, rival, slot, shared))
 		}
 		if wasShared && !rival.Holds(target) {
 			ended = append(ended, target)
 		}
 	}
 	return ended
+}
+
+// mayHavePreceded reports whether a slot's live machine may have joined by the shared height, and have held the slot
+// before whatever the rival has there. Slots are reused at once, but mesh addresses go out in order.
+func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool {
+	host, theirs := live.Roster.Entry(slot).HostIn(slot), rival.Roster.Entry(slot)
+	if host > live.Summary.LastHost() {
+		return true // the addresses have wrapped since it joined
+	}
+	// The first checkpoint after the parting bounds the addresses that had gone out by then.
+	parting := append(slices.Clip(trust.Above(live.Epochs, shared)), live.Checkpoint)[0].Summary
+	return host <= parting.LastHost() && (!theirs.Occupied() || theirs.HostIn(slot) > host)
 }
 
 // Unrepeated names the changes of authority and settings that the rival made after

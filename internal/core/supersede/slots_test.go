@@ -1,0 +1,43 @@
+package supersede
+
+import (
+	"slices"
+	"testing"
+
+	"meshlock/internal/core/trust"
+)
+
+// Both branches give freed slots to newcomers, and then a recovery leaves the live one only stand-ins.
+func TestAStandInHasEndedOnTheRivalWhoeverHasItsSlotThere(t *testing.T) {
+	for _, recoveries := range []int{1, 2} {
+		live, lost := parted()
+		if recoveries == 2 {
+			live.Commit(live.Recover())
+		}
+		want := []trust.Target{live.Directory.Slot(1).Target()}
+		lost.Commit(lost.Revoke(0, lost.machines[1]))
+		lost.Enrol(0, "oslo", 1)
+		live.Commit(live.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{live.Directory.Slot(3).Target()}}))
+		live.Enrol(1, "rome", 2) // the rival has never had these
+		live.Commit(live.Recover())
+		got := Ended(live.State, lost.State, live.Directory.Slot)
+		if !slices.EqualFunc(got, want, func(a, b trust.Target) bool { return a.Names(b) }) {
+			t.Errorf("after %d recoveries: got %v, want %v", recoveries, got, want)
+		}
+	}
+}
+
+// Both branches have ended the same machines. The live one gave their slots to newcomers after its first recovery.
+func TestANewcomerDoesNotEndWithItsSlotsLastMachine(t *testing.T) {
+	live, lost := parted()
+	live.Commit(live.Revoke(0, live.machines[1], live.machines[2]))
+	live.Commit(live.Recover())
+	live.Enrol(1, "rome", 2)
+	live.Commit(live.Recover())
+	lost.Enrol(0, "oslo", 3)
+	lost.Commit(lost.Revoke(0, lost.machines[1], lost.machines[2]))
+	lost.Enrol(0, "oslo", 1)
+	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) > 0 {
+		t.Errorf("%v would be revoked", got)
+	}
+}
