@@ -1,0 +1,41 @@
+package kernel
+
+import (
+	"net/netip"
+	"path/filepath"
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// The attempt is refused, answered with the old connection's numbers, repeated, or ignored. The agent may restart after it.
+func TestAnEndedConnectionDoesNotPassUnderTheRecordOfAnAttemptOnItsPorts(t *testing.T) {
+	const syn, ack, rst = header.TCPFlagSyn, header.TCPFlagAck, header.TCPFlagRst
+	for seed := range uint32(64) {
+		path, f, own, theirs := filepath.Join(t.TempDir(), "flows"), successors, seed<<26-5, seed*77777777
+		d := restarted(t, path)
+		send := func(flags header.TCPFlags, n uint32) bool {
+			return d.passes(segment(f.own(), f.peer, flags, own+n, theirs))
+		}
+		get := func(flags header.TCPFlags, n uint32) {
+			d.record.watch([][]byte{segment(f.peer, f.own(), flags, theirs, own+n)}, 0)
+		}
+		send(syn, 1<<30-1)
+		send(ack, 1<<30)
+		d.record.cut(netip.PrefixFrom(f.peer.Addr(), 32))
+		switch send(syn, 0); seed % 4 {
+		case 0:
+			get(rst|ack, 1)
+		case 1:
+			get(ack, 1<<30) // the successor's guess
+		case 2:
+			send(syn, 0)
+		}
+		if seed%8 < 4 {
+			d = restarted(t, path)
+		}
+		if send(ack, 1<<30) || !send(ack, 1) {
+			t.Errorf("seed %d: the older connection passes, or the newer does not", seed)
+		}
+	}
+}
