@@ -108,7 +108,7 @@ func (p *pass) beginAgain(at *trust.State) {
 	earlier := map[uint32]*trust.Credential{}
 	for k := range p.directory.Credentials() {
 		switch known := cmp.Or(p.earlier[k.Slot], k); {
-		case known.StandsIn():
+		case known.StandsIn() && at.Holds(k.Target()):
 		case at.Holds(known.Target()) && at.Roster.Entry(k.Slot).Depot == trust.DepotOf(known.Depot):
 			earlier[k.Slot] = known
 		default:

@@ -120,18 +120,26 @@ func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten 
 }
 
 // setAside keeps each known credential as an earlier one if a head still has its machine, and else as a former one.
+// Commands have printed the identities of stand-ins, so each leads on to what the ledger will have for its machine.
 func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*trust.Credential) error {
+	// went has the real identities of the machines that have gone, by slot. Earlier credentials are read before their stand-ins.
+	went := map[uint32]*trust.PublicKey{}
 	keep := func(k *trust.Credential) {
-		switch {
-		case k == nil:
-		case k.StandsIn():
-			entry := next.Roster.Entry(k.Slot)
-			if later := trust.StandIn(k.Slot, entry, next.Height()); k.Fills(entry) && k.Target().Since() < next.Height() {
-				w.put(stoodInRows.key(k.Identity[:]...), &later.Identity)
-			}
-		case next.Holds(k.Target()) && next.Roster.Entry(k.Slot).Depot == trust.DepotOf(k.Depot):
+		if k == nil {
+			return
+		}
+		entry := next.Roster.Entry(k.Slot)
+		switch stays := next.Holds(k.Target()) && (k.StandsIn() || entry.Depot == trust.DepotOf(k.Depot)); {
+		case stays && !k.StandsIn():
 			w.put(earlierRows.at(uint64(k.Slot)), k)
+		case stays:
+			if k.Target().Since() < next.Height() {
+				w.put(stoodInRows.key(k.Identity[:]...), &trust.StandIn(k.Slot, entry, next.Height()).Identity)
+			}
+		case k.StandsIn() && went[k.Slot] != nil:
+			w.put(stoodInRows.key(k.Identity[:]...), went[k.Slot])
 		default:
+			went[k.Slot] = &k.Identity
 			w.put(formerRows.key(k.Identity[:]...), &Machine{k, &End{Kind: EndLost, Height: next.Height()}})
 		}
 	}
