@@ -10,6 +10,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
 
@@ -45,6 +46,9 @@ type flowTable struct {
 	latest *list.Element
 	// opened and brief hold *entry, the quietest first.
 	opened, brief list.List
+	// inheritedCuts holds the single addresses, or the whole mesh, that an agent of 0.8.0 has cut since the host started. That release
+	// forgot the flows that it ended, and reused addresses soon. So a flow with such an address has ended unless it is on record.
+	inheritedCuts map[netip.Prefix]bool
 
 	path    string
 	file    *os.File
@@ -67,12 +71,12 @@ type position struct{ Number, Acknowledged uint32 }
 
 func positionOf(tcp header.TCP) position { return position{tcp.SequenceNumber(), tcp.AckNumber()} }
 
-// A record is a flow if it has a Stage, and else free.
+// A record is a flow if it has a Stage, a range that 0.8.0 cut if it has Bits, and else free.
 type record struct {
 	Address        [4]byte
 	Port, PeerPort uint16
 	Stage          stage
-	_              uint8
+	Bits           uint8
 	Origin         origin
 	Last           position
 	_              [2]byte
@@ -81,13 +85,15 @@ type record struct {
 const recordSize = 32
 
 func (t *flowTable) load(path string) {
-	*t = flowTable{path: path, places: map[flow]*list.Element{}}
+	*t = flowTable{path: path, places: map[flow]*list.Element{}, inheritedCuts: map[netip.Prefix]bool{}}
 	data, _ := os.ReadFile(path) // there is none before the first flow
 	for encoded := range slices.Chunk(data, recordSize) {
 		var r record
 		_, _ = binary.Decode(encoded, binary.BigEndian, &r) // a short one is free
 		address := netip.AddrFrom4(r.Address)
 		switch f := (flow{r.Port, netip.AddrPortFrom(address, r.PeerPort)}); {
+		case r.Bits != 0:
+			t.inheritedCuts[netip.PrefixFrom(address, int(r.Bits))] = true
 		case r.Stage != 0 && t.places[f] == nil:
 			t.places[f] = t.queue(r.Stage).PushBack(&entry{flow: f, stage: r.Stage, record: t.records, origin: r.Origin, last: r.Last})
 		default:
@@ -95,6 +101,10 @@ func (t *flowTable) load(path string) {
 		}
 		t.records++
 	}
+}
+
+func (t *flowTable) inheritsCut(address netip.Addr) bool {
+	return t.inheritedCuts[netip.PrefixFrom(address, 32)] || t.inheritedCuts[trust.MeshPrefix]
 }
 
 func (t *flowTable) close() {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/core/trust"
 )
 
 // The attempt is refused, answered with the old connection's numbers, repeated, or ignored. The agent may restart after it.
@@ -36,6 +38,21 @@ func TestAnEndedConnectionDoesNotPassUnderTheRecordOfAnAttemptOnItsPorts(t *test
 		}
 		if send(ack, 1<<30) || !send(ack, 1) {
 			t.Errorf("seed %d: the older connection passes, or the newer does not", seed)
+		}
+	}
+}
+
+func TestAnUpgradeKeepsEndedWhatTheOldAgentCut(t *testing.T) {
+	ended, fresh, other := successors, flow{4001, successors.peer}, flow{4000, netip.AddrPortFrom(trust.HostAddress(3), 80)}
+	for _, cut := range []netip.Prefix{netip.PrefixFrom(ended.peer.Addr(), 32), trust.MeshPrefix} {
+		path := filepath.Join(t.TempDir(), "flows")
+		restarted(t, path).record.flows.write(0, record{Address: cut.Addr().As4(), Bits: uint8(cut.Bits())})
+		restarted(t, path).record.sends(fresh, header.TCPFlagSyn)
+		d := restarted(t, path)
+		for f, wanted := range map[flow]bool{ended: false, fresh: true, other: cut.IsSingleIP()} {
+			if d.record.sends(f, header.TCPFlagAck) != wanted {
+				t.Errorf("after a cut of %v, %v should pass: %t", cut, f, wanted)
+			}
 		}
 	}
 }

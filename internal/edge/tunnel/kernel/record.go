@@ -80,6 +80,8 @@ func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refu
 		return false, nil
 	}
 	switch e := h.flows.find(f, positionOf(tcp)); {
+	case e == nil && h.flows.inheritsCut(peer.Addr()) && !flags.Contains(header.TCPFlagRst):
+		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	case e == nil:
 	case e.stage&retried != 0 && tcp.SequenceNumber()-e.last.Number < firstFlight:
 		e.last = positionOf(tcp)
