@@ -44,7 +44,7 @@ type limiter struct {
 // An author is one sequence of one signer, one machine, or one address.
 type author struct {
 	laneID
-	slot    uint32
+	machine trust.Target
 	address netip.Addr
 }
 
@@ -83,7 +83,7 @@ func (l *limiter) allowAuthor(now time.Duration, u *trust.Update) bool {
 	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange || u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return true
 	case u.Kind == trust.KindRotate:
-		who.slot, limit = u.Machine.Slot, l.Rotations
+		who.machine, limit = u.Machine, l.Rotations
 	case who.class == classVouch:
 		limit, cost = l.Vouches, min(max(vouchCost(u), 1), l.Vouches.Burst)
 	}
