@@ -70,7 +70,8 @@ func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool 
 		return true // the addresses have wrapped since it joined
 	}
 	// The first checkpoint after the parting bounds the addresses that had gone out by then.
-	parting := append(slices.Clip(trust.Above(live.Epochs, shared)), live.Checkpoint)[0].Summary
+	parted := max(shared, lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
+	parting := append(slices.Clip(trust.Above(live.Epochs, parted)), live.Checkpoint)[0].Summary
 	return host <= parting.LastHost() && (!theirs.Occupied() || theirs.HostIn(slot) > host)
 }
 
