@@ -7,6 +7,7 @@ package census
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,10 +32,12 @@ type Census struct {
 	// stamp is that of the newest poll, and sent is the newest that could reach the fleet.
 	stamp time.Time
 	sent  Poll
+	held  holdings
 }
 
 type answer struct {
 	asked time.Time
+	slot  uint32
 	wire.SyncSummary
 	conditions wire.Condition
 	release    wire.Release
@@ -76,6 +79,17 @@ func (c *Census) Sent(poll Poll) {
 // Take looks up who should have signed each report, and verifies them in the
 // background, so that a signer's votes never wait for a census.
 func (c *Census) Take(poll Poll, reports []wire.Report, directory *trust.Directory) {
+	c.take(poll, reports, directory, (*wire.Report).Statement, c.keep)
+}
+
+type (
+	// A statementOf gives what a report's author must have signed.
+	statementOf = func(report *wire.Report, network trust.Hash, nonce [16]byte) trust.Statement
+	// A keeper stores a verified report. It is called with the lock held.
+	keeper = func(poll Poll, author *trust.Credential, report wire.Report)
+)
+
+func (c *Census) take(poll Poll, reports []wire.Report, directory *trust.Directory, statement statementOf, keep keeper) {
 	authors := make([]*trust.Credential, len(reports))
 	for i := range reports {
 		authors[i] = directory.Slot(reports[i].Slot)
@@ -84,15 +98,15 @@ func (c *Census) Take(poll Poll, reports []wire.Report, directory *trust.Directo
 	defer c.mu.Unlock()
 	if c.waiting+len(reports) <= maxWaiting {
 		c.waiting += len(reports)
-		go c.verify(poll, reports, authors)
+		go c.verify(poll, reports, authors, statement, keep)
 	}
 }
 
-func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Credential) {
+func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Credential, statement statementOf, keep keeper) {
 	c.cores <- struct{}{}
 	var v trust.Verifier
 	for i, author := range authors {
-		if author != nil && !v.Verify(author.Identity, reports[i].Statement(poll.Network, poll.Nonce), reports[i].Signature) {
+		if author != nil && !v.Verify(author.Identity, statement(&reports[i], poll.Network, poll.Nonce), reports[i].Signature) {
 			authors[i] = nil
 		}
 	}
@@ -101,14 +115,16 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 	defer c.mu.Unlock()
 	c.waiting -= len(reports)
 	for i, author := range authors {
-		if author == nil {
-			continue
+		if author != nil {
+			keep(poll, author, reports[i])
 		}
-		old, report := c.latest[author.Identity], reports[i]
-		release := report.TakeRelease()
-		if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
-			c.latest[author.Identity] = answer{poll.Asked, report.SyncSummary, report.Conditions, release}
-		}
+	}
+}
+
+func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
+	old, release := c.latest[author.Identity], report.TakeRelease()
+	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
+		c.latest[author.Identity] = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release}
 	}
 }
 
@@ -119,7 +135,7 @@ var conditionNames = []struct {
 	{wire.CloneAlarm, "clone alarm"}, {wire.ForkAlarm, "fork alarm"}, {wire.LockOff, "lock off"}, {wire.Stale, "stale"},
 	{wire.DiskFailing, "disk failing"}, {wire.NoTraffic, "passes no traffic"}, {wire.ClockSkewed, "clock skewed"}, {wire.RotationLate, "rotation late"},
 	{wire.BadAddress, "address unusable"}, {wire.RangeClash, "network in the mesh's range"}, {wire.InterfaceDamaged, "interface damaged"},
-	{wire.DenialAlarm, "denial alarm"}, {wire.LockUnstored, "lock off is not stored"}, {wire.ForwardAlarm, "forward alarm"},
+	{wire.DenialAlarm, control.DenialAlarm}, {wire.LockUnstored, "lock off is not stored"}, {wire.ForwardAlarm, "forward alarm"},
 }
 
 // A chain is a server's log, as far as reports have named its heights.
@@ -196,6 +212,9 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		count(&fleet.Depots[depots[depot]].Tally, &report)
 		for _, name := range report.Conditions {
 			fleet.Conditions[name]++
+		}
+		if slices.Contains(report.Conditions, control.DenialAlarm) && !c.held.of(k.Identity, q.Since).has(math.MaxInt) {
+			fleet.UnnamedHolders++
 		}
 		if report.Release != "" {
 			fleet.Releases[report.Release]++

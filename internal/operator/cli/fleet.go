@@ -75,16 +75,24 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 	if cached {
 		return a.sumFleet(client, query)
 	}
-	return a.watchFleet(client, query, quietFleet)
-}
-
-// watchFleet polls until every machine has confirmed, none has for the given time, or --timeout is
-// over. A machine is not left silent after one poll, which a replica that has just hung may have swallowed.
-func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patience time.Duration) (control.Fleet, error) {
-	var err error
 	if query.Since, err = a.firstPoll(client, query.Height); err != nil {
 		return control.Fleet{}, err
 	}
+	fleet, err := a.watchFleet(client, query, quietFleet)
+	if err != nil || fleet.Conditions[control.DenialAlarm] == 0 {
+		return fleet, err
+	}
+	// If this fails, the answer stands, and counts the machines that have not named their revocations.
+	if _, err := call(a, client, control.HeldRoute, query.Since); err != nil {
+		a.note("The machines with a denial alarm could not be asked about it: %v", err)
+		return fleet, nil
+	}
+	return a.sumFleet(client, query)
+}
+
+// watchFleet follows a first poll, and polls again, until every machine has confirmed, none has for the given time, or --timeout is
+// over. A machine is not left silent after one poll, which a replica that has just hung may have swallowed.
+func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patience time.Duration) (control.Fleet, error) {
 	var progress *terminal.Progress
 	started := time.Now() // the wait for a turn is no silence of the machines
 	polled, moved, confirmed := started, started, 0
@@ -164,7 +172,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 		a.say("                %d on release %s", fleet.Releases[release], release)
 	}
 	a.printAnswers(fleet.Listed, fleet.Unlisted)
-	a.printUnsealed(fleet.Unsealed)
+	a.printUnsealed(fleet)
 }
 
 func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
@@ -210,7 +218,11 @@ func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforceme
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := a.watchFleet(client, control.FleetQuery{Height: status.Height, LockOff: lockOff, Limit: math.MaxInt32}, a.timeout)
+	var fleet control.Fleet
+	since, err := a.firstPoll(client, status.Height)
+	if err == nil {
+		fleet, err = a.watchFleet(client, control.FleetQuery{Since: since, Height: status.Height, LockOff: lockOff, Limit: math.MaxInt32}, a.timeout)
+	}
 	if control.IsFleetBusy(err) {
 		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
 	} else if err != nil {

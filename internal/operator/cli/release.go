@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,8 +27,12 @@ refilled. To stop a stolen key for good, remove it with --stolen --release.`,
 	})
 }
 
-// printUnsealed lists the revocations that a server knows and the log does not have.
-func (a *app) printUnsealed(revocations []control.UnsealedRevocation) {
+// printUnsealed lists the revocations that nodes hold and the log does not have.
+func (a *app) printUnsealed(fleet *control.Fleet) {
+	if fleet.UnnamedHolders > 0 {
+		a.say("\nOf the machines with a denial alarm, %d did not name all their revocations; `meshlock status` there says more.", fleet.UnnamedHolders)
+	}
+	revocations := fleet.Unsealed
 	if len(revocations) == 0 {
 		return
 	}
@@ -38,9 +43,23 @@ func (a *app) printUnsealed(revocations []control.UnsealedRevocation) {
 	}
 	a.say("\nThe log lacks %s:", terminal.Count(len(revocations), "revocation"))
 	for _, r := range revocations[:min(len(revocations), shownMachines)] {
-		a.say("  %s (%.16s), by %s: %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State])
+		a.say("  %s (%.16s), by %s: %s; held by %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State], holdersOf(r))
 	}
 	if more := len(revocations) - shownMachines; more > 0 {
 		a.say("  and %d more; --json lists them all", more)
 	}
+}
+
+// holdersOf names the first few nodes that hold a revocation.
+func holdersOf(r control.UnsealedRevocation) string {
+	const shown = 5
+	var holders []string
+	if r.HeldHere {
+		holders = append(holders, "this server")
+	}
+	holders = append(holders, r.HeldBy[:min(len(r.HeldBy), shown)]...)
+	if more := len(r.HeldBy) - shown; more > 0 {
+		holders = append(holders, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(holders, ", ")
 }

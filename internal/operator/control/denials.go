@@ -25,4 +25,7 @@ type UnsealedRevocation struct {
 	// By has its one signer, or its approvers.
 	By    []string `json:"by"`
 	State string   `json:"state"`
+	// HeldHere says that the asked server holds it. HeldBy names the machines with a denial alarm that say they do.
+	HeldHere bool     `json:"held_here"`
+	HeldBy   []string `json:"reported_held_by,omitempty"`
 }

@@ -12,6 +12,9 @@ var (
 	// height. It returns the stamp for a FleetQuery's Since, once a poll has begun
 	// that is newer than the call. Stamps rise, whatever the clock does. It gives FleetBusy if none can begin soon.
 	PollRoute = Route[uint64, time.Time]{Path: "/v1/fleet/poll"}
+	// HeldRoute asks the machines that have reported a DenialAlarm since a stamp for the revocations behind it.
+	// It returns once they have answered, or after a few seconds. It gives FleetBusy as PollRoute does.
+	HeldRoute = Route[time.Time, None]{Path: "/v1/fleet/held"}
 	// FleetRoute sums up the reports that have come so far.
 	FleetRoute = Route[FleetQuery, Fleet]{Path: "/v1/fleet"}
 	// GenesisRoute returns the encoded genesis checkpoint.
@@ -65,9 +68,14 @@ type Fleet struct {
 	Listed   []MachineReport `json:"listed"`
 	// Unlisted counts the machines left out by the limit.
 	Unlisted int `json:"unlisted"`
-	// Unsealed lists the revocations that the server knows and the log does not have.
+	// Unsealed lists the revocations that the log does not have: the server's own, and those that machines have named.
 	Unsealed []UnsealedRevocation `json:"unsealed_revocations,omitempty"`
+	// UnnamedHolders counts the machines with a DenialAlarm that have not named all the revocations that they hold.
+	UnnamedHolders int `json:"unnamed_holders,omitempty"`
 }
+
+// DenialAlarm is the condition of a machine whose denials need a person.
+const DenialAlarm = "denial alarm"
 
 // Tally counts machines by their answers.
 type Tally struct {

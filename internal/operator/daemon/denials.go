@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/feed"
@@ -37,10 +38,15 @@ func overspentAlarms(f *feed.Feed) (alarms []string) {
 	return alarms
 }
 
-// unsealedRevocations lists for `fleet` the revocations that a server knows and its log does not have.
-func unsealedRevocations(view query.View, set *denial.Set) (revocations []control.UnsealedRevocation) {
+// unsealedRevocations lists for `fleet` the revocations that the log does not have, each with those who hold it.
+func unsealedRevocations(view query.View, own *denial.Set, holdings []census.Holding) (revocations []control.UnsealedRevocation) {
 	states := map[denial.Fate]string{denial.Pending: control.RevocationPending, denial.Unsealed: control.RevocationUnsealed, denial.Overtaken: control.RevocationLapsed}
-	for _, c := range set.Cases() {
+	type key struct {
+		identity  trust.PublicKey
+		by, state string
+	}
+	rows := map[key]int{}
+	rowOf := func(c denial.Case) *control.UnsealedRevocation {
 		r := control.UnsealedRevocation{Name: "a machine that this log lacks", Identity: c.Machine.Identity, State: states[c.Fate]}
 		if k := view.Ledger.Directory().Meant(c.Machine); k != nil {
 			r.Name, r.Identity = k.Name, k.Identity
@@ -48,7 +54,20 @@ func unsealedRevocations(view query.View, set *denial.Set) (revocations []contro
 		for _, id := range c.Signers {
 			r.By = append(r.By, query.SignerName(view.Ledger.State().Authority(), id))
 		}
-		revocations = append(revocations, r)
+		k := key{r.Identity, strings.Join(r.By, ","), r.State}
+		if _, listed := rows[k]; !listed {
+			rows[k], revocations = len(revocations), append(revocations, r)
+		}
+		return &revocations[rows[k]]
+	}
+	for _, c := range own.Cases() {
+		rowOf(c).HeldHere = true
+	}
+	for _, holding := range holdings {
+		for _, c := range holding.Cases(view.Ledger.Directory()) {
+			row := rowOf(c)
+			row.HeldBy = append(row.HeldBy, holding.Holder.Name)
+		}
 	}
 	return revocations
 }

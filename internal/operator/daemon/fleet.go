@@ -24,21 +24,30 @@ const (
 	// pollRetry is the least pause between its tries. A random part is added, so
 	// that nodes which wait for the same turn do not all take it.
 	pollRetry = 100 * time.Millisecond
+	// heldPatience is how long machines have to name their revocations, and heldCheck how often their answers are counted.
+	heldPatience = 3 * time.Second
+	heldCheck    = 20 * time.Millisecond
 )
 
 // fleetRoutes serves the census, which outlives restarts of the role.
 func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	reports := census.New()
-	control.Handle(server, control.PollRoute, (&poller[T]{s: s, reports: reports}).poll)
+	polls := &poller[T]{s: s, reports: reports}
+	control.Handle(server, control.PollRoute, polls.poll)
+	control.Handle(server, control.HeldRoute, polls.askHolders)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var own census.Server
 		var crowded bool
 		var unsealed []control.UnsealedRevocation
+		var holdings []census.Holding
+		if q.Limit > 0 { // a command that only counts asks many times a second
+			holdings, _ = reports.Holdings(q.Since)
+		}
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k)}
-			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials)
+			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})
 		if err != nil {
@@ -83,13 +92,44 @@ type sentPoll struct {
 
 func (p *poller[T]) poll(ctx context.Context, height uint64) (time.Time, error) {
 	wanted := time.Now()
+	return inTurn(ctx, p.s, func(k *keeper[T]) (time.Time, error) { return p.try(k, wanted, height) })
+}
+
+// inTurn repeats an attempt to poll while the fleet is busy, up to pollPatience.
+func inTurn[T, R any](ctx context.Context, s *supervisor[*keeper[T]], attempt func(*keeper[T]) (R, error)) (R, error) {
+	wanted := time.Now()
 	for {
-		asked, err := ask(ctx, p.s, func(k *keeper[T]) (time.Time, error) { return p.try(k, wanted, height) })
+		result, err := ask(ctx, s, attempt)
 		if !control.IsFleetBusy(err) || time.Since(wanted) > pollPatience {
-			return asked, err
+			return result, err
 		}
 		time.Sleep(pollRetry + mathrand.N(2*pollRetry))
 	}
+}
+
+// askHolders serves control.HeldRoute.
+func (p *poller[T]) askHolders(ctx context.Context, since time.Time) (control.None, error) {
+	lastSlot, found := p.reports.LastHolder(since)
+	if !found {
+		return control.None{}, nil
+	}
+	_, err := inTurn(ctx, p.s, func(k *keeper[T]) (control.None, error) {
+		log := k.view().Ledger
+		poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(time.Now())}
+		_, _ = rand.Read(poll.Nonce[:]) // it never fails
+		wire.AskHeld(&poll.Nonce, lastSlot)
+		if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce}, func(answers []wire.Report) { p.reports.TakeHeld(poll, answers, log.Directory()) }) {
+			return control.None{}, control.FleetBusy()
+		}
+		p.reports.SentHeld(poll)
+		return control.None{}, nil
+	})
+	for giveUp := time.Now().Add(heldPatience); err == nil && ctx.Err() == nil && time.Now().Before(giveUp); time.Sleep(heldCheck) {
+		if _, awaited := p.reports.Holdings(since); awaited == 0 {
+			break
+		}
+	}
+	return control.None{}, err
 }
 
 // try never settles for a poll that is older than the request.

@@ -177,6 +177,10 @@ func (c *census) report(to *poll, regardless bool) {
 	if to.finished {
 		return
 	}
+	if lastSlot, asks := to.AsksHeld(); asks {
+		c.reportHeld(to, lastSlot)
+		return
+	}
 	report, ok := c.describe()
 	to.finished = ok && report.Height >= to.Height && report.Denials == c.SyncSummary().Denials
 	if to.finished || ok && regardless {
