@@ -1,0 +1,150 @@
+package e2e
+
+// These tests show faults that docs/known-issues.md lists. Each is an expected failure, and fails with -known-misses.
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+)
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+
+func expectFailure(t *testing.T, failed bool, fault string) {
+	t.Helper()
+	switch {
+	case !failed:
+		t.Log("open, but passed: see docs/known-issues.md")
+	case *knownMisses:
+		t.Error(fault)
+	default:
+		t.Log("expected failure:", fault)
+	}
+}
+
+func TestALateRepeatOfRevokeSparesTheSuccessorOfAMachineThatLeft(t *testing.T) {
+	s := newShop(t)
+	first, _ := s.server("till", "gone")
+	s.run(first, "leave", "--yes")
+	s.revoke("till")
+	s.server("till", "next")
+	signer := s.network.Signers[0]
+	_, _ = signer.Run(harness.Context(t), "", "revoke", "--yes", "till") // a refusal would be right
+	expectFailure(t, strings.Contains(s.run(signer, "show", "till"), "revoked"), "the repeat has revoked the name's next holder")
+}
+
+func TestAForwardByNameKeepsToItsMachineAfterARebootOnADiskThatTookNothing(t *testing.T) {
+	s := newShop(t)
+	s.server("db", "real")
+	s.openKiosk()
+	s.run(s.kiosk, "agent", "configure", "--forward", s.kiosk.At(firstForward)+"=db:80")
+	// Neither the binding's own file nor the reserve can take it.
+	harness.Must(0, os.MkdirAll(s.kiosk.Dir.Path("forward-db.json.new/in the way"), 0o700))(t)
+	harness.Must(0, os.WriteFile(s.kiosk.Dir.Path("forwards-reserve"), nil, 0o600))(t)
+	s.restartKiosk()
+	s.reaches(0, "real")
+	edgetest.Eventually(t, "an alarm warns of it", func() bool { return strings.Contains(strings.Join(s.alarms(), "\n"), "forward") })
+
+	s.revoke("db")
+	s.server("db", "fake")
+	s.kiosk.Kill()
+	harness.Must(0, harness.Reboot(s.kiosk))(t)
+	s.restartKiosk()
+	_, word, _ := s.call(0)
+	expectFailure(t, word == "fake", "the forward leads to the name's next holder")
+}
+
+// pauseAt stands between the commands and a node, and freezes the node just before a route's request reaches it.
+func pauseAt(t *testing.T, node *localnet.Node, route string) {
+	socket, moved := node.Dir.Path("control.sock"), node.Dir.Path("moved.sock")
+	harness.Must(0, os.Rename(socket, moved))(t)
+	listener := harness.Must(net.Listen("unix", socket))(t)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(command net.Conn) {
+		defer command.Close()
+		start := make([]byte, 512)
+		n, _ := command.Read(start)
+		if bytes.Contains(start[:n], []byte(route+" ")) {
+			_ = node.Freeze() // the test fails if the command then succeeds
+		}
+		daemon, err := net.Dial("unix", moved)
+		if err != nil {
+			return
+		}
+		defer daemon.Close()
+		go func() {
+			_, _ = io.Copy(daemon, io.MultiReader(bytes.NewReader(start[:n]), command))
+			daemon.Close()
+		}()
+		_, _ = io.Copy(command, daemon)
+	}
+	go func() {
+		for command, err := listener.Accept(); err == nil; command, err = listener.Accept() {
+			go relay(command)
+		}
+	}()
+}
+
+func TestANodeThatIsPausedBetweenTwoCallsDoesNotActOnACommandThatFailed(t *testing.T) {
+	t.Parallel()
+	// Each case returns its command, and a way to tell whether the node has acted on it.
+	for route, prepare := range map[string]func(*shop, *localnet.Node) ([]string, func() bool){
+		control.DisableRoute.Path: func(s *shop, node *localnet.Node) ([]string, func() bool) {
+			secret := harness.Must(filepath.Glob(filepath.Join(s.network.Secrets(), "*")))(s.t)[0]
+			return []string{"disable", "--secret-file", secret}, func() bool { return harness.Must(node.Client().Status(s.t.Context()))(s.t).LockOff }
+		},
+		control.DiscardRoute.Path: func(s *shop, node *localnet.Node) ([]string, func() bool) {
+			made, _ := localnet.Ask[struct{ ID string }](s.t.Context(), node, "policy", "set", "--yes", "--budget", "3") // it lacks an approval
+			return []string{"proposal", "discard", made.ID}, func() bool { return strings.Contains(s.run(node, "log"), "discard-approval") }
+		},
+	} {
+		t.Run(filepath.Base(route), func(t *testing.T) {
+			t.Parallel()
+			s := &shop{t: t, network: harness.Network(t, 1, 4)}
+			node := s.network.Signers[0]
+			command, acted := prepare(s, node)
+			pauseAt(t, node, route)
+			_, err := node.Run(harness.Context(t), "", append(command, "--yes", "--timeout", "3s")...)
+			harness.Must(0, node.Signal(syscall.SIGCONT))(t)
+			if failure, _ := errors.AsType[*localnet.Failure](err); failure == nil || failure.Code != 5 || !strings.Contains(failure.Stderr, " may ") {
+				t.Fatalf("the command does not say that the node may still act: %v", err)
+			}
+			for giveUp := time.Now().Add(5 * time.Second); !acted() && time.Now().Before(giveUp); {
+				time.Sleep(100 * time.Millisecond)
+			}
+			expectFailure(t, acted(), "the node has acted after the command failed")
+		})
+	}
+}
+
+// The root follows one of the replicas. Each of them is asked in turn, while all the other servers hang.
+func TestARunningRootIsNotCalledSilentWhileItsReplicaAndSparesHang(t *testing.T) {
+	t.Parallel()
+	ctx, n := harness.Context(t), harness.Network(t, 3, 1)
+	harness.Must(harness.Join(ctx, n, n.Signers[0], "root", "leeds"))(t)
+	silent := false
+	for i := 0; i < len(n.Replicas) && !silent; i++ {
+		harness.Must(0, harness.Settle(ctx, n))(t)
+		hung := slices.DeleteFunc(n.Nodes(), func(node *localnet.Node) bool { return node == n.Replicas[i] || node.Role == home.Agent })
+		harness.Must(0, localnet.Each(hung, (*localnet.Node).Freeze))(t)
+		fleet, err := localnet.Ask[control.Fleet](ctx, n.Replicas[i], "fleet", "--local", "--timeout", "1s")
+		harness.Must(0, localnet.Each(hung, func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))(t)
+		silent = harness.Must(fleet, err)(t).Silent > 0
+	}
+	expectFailure(t, silent, "a root that runs is called silent")
+}
