@@ -12,9 +12,9 @@ func TestG3FleetNamesTheRevocationsThatOnlyMachinesHold(t *testing.T) {
 	s.deny("b", 0, "laptop")
 	s.awaitDenials(1, "a", "b")
 	s.kill("a", "b")
-	s.start("replica1", "signer1", "signer2", "signer3")
+	s.start("replica1", "signer1", "signer2", "signer3", "till")
 	s.approve("30s", "signer", "remove", "signer4")
-	s.start("a", "b", "till")
+	s.start("a", "b")
 
 	for _, server := range []string{"signer1", "replica1"} {
 		s.await(server+" names it", func() bool {
