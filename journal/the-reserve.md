@@ -42,6 +42,8 @@ A killed agent kept its ports for as long as one thread was in a write ([8.24](b
 
 The first version let the store hold the journal's `os.File`. A role that restarted within the process dropped it, and the garbage collector closed that descriptor's number in the *process's* table, which broke control connections at random. The end-to-end scripts that join twice found it. The file now never leaves its thread.
 
+The second version closed every descriptor that it did not know to be needed. `go test` logs each opened file to a descriptor of its own, from any thread, and so failed. Now only sockets, devices, pipes and locked files are closed.
+
 The hop to that thread adds 0.07 to 0.12 ms to storing a denial, on a host at load 130 (`BenchmarkPut`). Enforcement does not wait for it.
 
 `daemon/succession.go` stays. A stop still has to get past the control socket's removal, and the next agent must still not write until the last write has landed.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"runtime"
@@ -59,27 +60,37 @@ func (t thread) serve(locked chan<- struct{}) {
 	}
 }
 
-// detachDescriptors gives the calling thread its own table. It keeps the standard streams, directories, and the poller,
-// which Go's runtime may use on any thread. Where the kernel refuses, as in some containers, the table stays shared.
+// detachDescriptors gives the calling thread its own table, without the descriptors that would keep another agent from
+// starting. Where the kernel refuses, as in some containers, the table stays shared.
 func detachDescriptors() {
-	const list = "/proc/thread-self/fd"
 	if _, err := os.ReadFile("/proc/thread-self/comm"); err != nil || unix.Unshare(unix.CLONE_FILES) != nil { // the read makes the poller, if there is none yet
 		return
 	}
-	open, _ := os.ReadDir(list) // what is not listed stays open, which costs only this protection
+	open, _ := os.ReadDir("/proc/thread-self/fd") // what is not listed stays open, which costs only this protection
 	for _, entry := range open {
 		fd, _ := strconv.Atoi(entry.Name())
-		var file unix.Stat_t
-		if fd <= unix.Stderr || isPollers(list+"/"+entry.Name()) || unix.Fstat(fd, &file) != nil || file.Mode&unix.S_IFMT == unix.S_IFDIR {
-			continue
+		if fd > unix.Stderr && isExclusive(fd) {
+			_ = unix.Close(fd) // the process still has it
 		}
-		_ = unix.Close(fd) // the process still has it
 	}
 }
 
-func isPollers(link string) bool {
-	target, _ := os.Readlink(link)
-	return target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
+// isExclusive reports whether a descriptor is a socket, a device, a pipe or a locked file. All others stay
+// open, because Go's runtime and library use some of them on any thread, such as the poller's.
+func isExclusive(fd int) bool {
+	var file unix.Stat_t
+	if unix.Fstat(fd, &file) != nil {
+		return false
+	}
+	switch file.Mode & unix.S_IFMT {
+	case unix.S_IFSOCK, unix.S_IFCHR, unix.S_IFIFO:
+		return true
+	case unix.S_IFREG:
+		info, _ := os.ReadFile("/proc/thread-self/fdinfo/" + strconv.Itoa(fd))
+		return bytes.Contains(info, []byte("\nlock:"))
+	default:
+		return false
+	}
 }
 
 func (t thread) run(call func() error) error {

@@ -38,6 +38,13 @@ func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
 	}
 	held, err := lock()
 	must(t, err)
+	lockFile := func() (*os.File, error) {
+		file, err := os.Create(filepath.Join(dir, "lock"))
+		must(t, err)
+		return file, unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	heldFile, err := lockFile()
+	must(t, err)
 	slow := hanging{disk.Dir(dir), make(chan struct{}), make(chan struct{})}
 	d := disk.Detach(slow)
 	defer d.Close()
@@ -46,10 +53,12 @@ func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
 	go func() { synced <- d.Sync("file") }()
 	<-slow.entered
 
-	must(t, errors.Join(listener.Close(), held.Close())) // as the kernel does for the other threads of a process that is killed
+	must(t, errors.Join(listener.Close(), held.Close(), heldFile.Close())) // as the kernel does for the other threads of a process that is killed
 	again, err := net.Listen("tcp", listener.Addr().String())
 	must(t, err)
 	defer again.Close()
+	nextFile, err := lockFile()
+	must(t, errors.Join(err, nextFile.Close()))
 	next, err := lock()
 	must(t, next.Close())
 	if !errors.Is(err, unix.EWOULDBLOCK) && unix.Unshare(0) == nil { // a container may refuse that call
@@ -96,7 +105,7 @@ func TestADetachedFileThatIsDroppedClosesNoOther(t *testing.T) {
 	must(t, dir.Write("file"))
 	var others []*os.File
 	for range 20 { // the detached threads close these, and use their numbers again
-		file, err := os.Open(filepath.Join(string(dir), "file"))
+		file, err := os.Open(os.DevNull)
 		must(t, err)
 		others = append(others, file)
 	}
