@@ -97,7 +97,7 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 		}
 		for slot := index * PageSlots; slot < min((index+1)*PageSlots, r.slots); slot++ {
 			is, was := shape.cells(page, slot), oldShape.cells(before, slot)
-			if slot >= old.slots || !bytes.Equal(is.base, was.base) || readBinding(is.binding) != readBinding(was.binding) {
+			if slot >= old.slots || !is.equal(was) {
 				changes = append(changes, Change{slot, is.read()})
 			}
 		}
@@ -106,6 +106,14 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 		}
 	}
 	return changes, true
+}
+
+// equal reports whether two slots hold the same entry. It decodes their bindings only if the pages differ in shape.
+func (c cells) equal(other cells) bool {
+	if len(c.binding) == len(other.binding) {
+		return bytes.Equal(c.base, other.base) && bytes.Equal(c.binding, other.binding)
+	}
+	return bytes.Equal(c.base, other.base) && readBinding(c.binding) == readBinding(other.binding)
 }
 
 // Apply sets untrusted changes, all of which must be to slots below limit.
