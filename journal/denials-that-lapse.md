@@ -1,6 +1,6 @@
 # The ways in which a denial still ends unsealed
 
-[The guard](bug-1.2-change-ends-approved-denial.md) closed those that a change opens. Each of the rest is two runs that look the same to a node and need different answers. [The change that is being sealed](bug-1.22-denial-made-during-a-retirement.md), and [KL18, KL21 and KL31](bug-KL18-KL21-KL31-shown-and-open.md), have since been run.
+[The guard](bugs/bug-1.2-change-ends-approved-denial.md) closed those that a change opens. Each of the rest is two runs that look the same to a node and need different answers. [The change that is being sealed](bugs/bug-1.22-denial-made-during-a-retirement.md), and [KL18, KL21 and KL31](bugs/bug-KL18-KL21-KL31-shown-and-open.md), have since been run.
 
 | | One run | The other |
 |---|---|---|
@@ -9,7 +9,7 @@
 | It is hidden behind a thief's proof (KW2) | The one more denial that a node is offered is genuine. | It is the next of an endless flood. A node that takes it has no bound (S5). Those that held it before do list it. |
 | A restored signer looks stolen (KL21) | Cut off, it signs a budget after each of five restores, and cannot know of the earlier ones. | A thief signs the same 80 denials. |
 
-The first three rows hold only after the cut-off. What signers held before that block [is sealed in the stolen signer's place](bug-KS6-denial-from-before-the-theft.md).
+The first three rows hold only after the cut-off. What signers held before that block [is sealed in the stolen signer's place](bugs/bug-KS6-denial-from-before-the-theft.md).
 The last holds only for a signer that is cut off from every node each time: any other gets its earlier denials back, and counts them before it signs more.
 
 A denial that is made after a quorum has prepared the change that ends it cannot hold that block back, or signers would stay locked on it for ever. Those that had it in force approve it again.

@@ -1,435 +1,155 @@
-# The bugs that 0.8.0 worked on
+# The journal
 
-Each entry says who found the bug, how it showed, its cause, the fix and its test. Some were made by an earlier fix in this list.
-The [README](../README.md#known-issues) lists those that are open, and [`cases`](../e2e/outside/cases) has each one's script.
-[Denials that lapse](denials-that-lapse.md) and [restores that cannot be told](restores-that-cannot-be-told.md) argue why some have no fix.
+Each entry records one design decision: the problem, the options and what failed. A decision still stands unless its line says otherwise.
+[Status](status.md) has the targets beside what was measured, and [bugs](bugs/index.md) has an entry for each fault that 0.8.0 worked on.
 
-## 1. A change of authority undid a revocation
+## The log and its rules
 
-| | |
-|---|---|
-| 1.1 | [A weaker removal ended a stolen signer's](bug-1.1-weaker-removal-ends-a-stricter.md) |
-| 1.2 | [An earlier change ended an approved denial](bug-1.2-change-ends-approved-denial.md) |
-| 1.3 | [A corrected cut-off sent no denial](bug-1.3-correction-sends-no-denial.md) |
-| 1.4 | [A lower budget let a revoked machine in](bug-1.4-lower-budget-ends-a-revocation.md) |
-| 1.5 | [Two retirements ended a revocation that both signers had made](bug-1.5-two-retirements-end-a-revocation.md) |
-| 1.6 | [A revocation with all its approvals was never submitted](bug-1.6-spare-approval-never-submitted.md) |
-| 1.7 | [After a recovery, a retirement let in a machine that its signer had revoked](bug-1.7-retirement-after-recovery.md) |
-| 1.8 | [Ending a wait let in a machine that a notice of 0.5.0 blocked](bug-1.8-ending-a-wait-frees-a-notice.md) |
-| 1.9 | [A recovery stranded an approved removal](bug-1.9-removal-is-stranded.md) |
-| 1.10 | [A second proposed removal let both signers vouch](bug-1.10-second-removal-lets-both-vouch.md) |
-| 1.11 | [In an outage, `approve A B` never came to B](bug-1.11-approve-stops-at-the-first.md) |
-| 1.12 | [A signer that was added later counted a discarded approval](bug-1.12-added-signer-counts-a-discarded-approval.md) |
-| 1.13 | [Correcting a cut-off removed the honest successor](bug-1.13-correction-removes-the-successor.md) |
-| 1.14 | [A fixed tolerance barred a stolen signer's removal](bug-1.14-fixed-tolerance-bars-a-removal.md) |
-| 1.15 | [Any change had honest signers revoke a thief's victims](bug-1.15-thief-doubles-its-budget.md) |
-| 1.16 | [A change that a few signers refused stopped all sealing](bug-1.16-a-disputed-change-stalls-the-log.md) |
-| 1.17 | [A thief held up its removal behind one that could never be sealed](bug-1.17-thief-holds-up-its-removal.md) |
-| 1.18 | [Under a leader of 0.7.0, a change that was held back stopped all sealing](bug-1.18-old-leader-stalls-on-a-held-change.md) |
-| 1.19 | [A retirement waited for one absent approver](bug-1.19-retirement-waits-for-an-approver.md) |
-| 1.20 | [Three disputed changes took turns, and nothing was sealed](bug-1.20-disputed-changes-take-turns.md) |
-| 1.21 | [A change could overtake the revocation behind a notice of 0.5.0](bug-1.21-change-overtakes-a-notices-revocation.md) |
-| 1.22 | [A denial that is made while its signer is being retired lapses](bug-1.22-denial-made-during-a-retirement.md) |
-| 1.23 | [A removal that was approved while a recovery waited was dropped](bug-1.23-removal-during-a-recovery.md) |
-| 1.24 | [One command's plan changed another's time of theft](bug-1.24-plans-share-a-time-of-theft.md) |
-| 1.25 | [A proposal from before the upgrade ended a restored notice (partly open)](bug-1.25-open-proposal-ends-a-restored-notice.md) |
-| 1.26 | [A proposal that the heir once discarded let a revoked machine back in](bug-1.26-old-discard-undoes-a-later-revocation.md) |
-| 1.27 | [The heir's choice did not pass through signers of 0.7.0](bug-1.27-late-signer-misses-the-heirs-choice.md) |
+- [What meshlock takes from Tailscale's key authority](tka.md)
+- [Version 3 of the rules](rules-version-3.md)
+- [Switching to version 3, and knowing each node's release](upgrade-and-switch.md)
+- [The order of an upgrade from 0.6.0](upgrade-order.md). Replaced by [upgrade-and-switch](upgrade-and-switch.md).
+- [Addresses and depots are in the sealed roster](roster-addresses.md)
+- [What the roster binds, and fresh mesh addresses](roster-bindings.md)
+- [The roster in memory: shelves and patches](roster-shelves.md)
+- [The ledger writes its derived rows with the blocks](ledger-rows.md)
+- [Only readers get the log](readers.md)
+- [Roles are single-threaded programs behind one interface](single-threaded-roles.md)
 
-## 2. A restore forked the log, or a backup did not restore
+## Sealing, forks and recovery
 
-| | |
-|---|---|
-| 2.1 | [Restored servers sealed over blocks that a survivor was still sending](bug-2.1-slow-survivor.md) |
-| 2.2 | [Signers restored from the first day's backups started a rival log](bug-2.2-first-day-backups.md) |
-| 2.3 | [`backup` and `restore` passed a damaged block](bug-2.3-damaged-block-in-backup.md) |
-| 2.4 | [`backup` and `restore` passed a ruined key file](bug-2.4-ruined-keys-in-backup.md) |
-| 2.5 | [A restart took a backup's snapshot away](bug-2.5-restart-during-backup.md) |
-| 2.6 | [`restore` left damaged keys and settings](bug-2.6-restore-leaves-damaged-files.md) |
-| 2.7 | [A replica's backup went into the signer's directory](bug-2.7-replica-restored-as-signer.md) |
-| 2.8 | [A killed `backup` left a cut file, and a full disk was blamed on the backup](bug-2.8-half-backups.md) |
-| 2.9 | [`recover` was impossible once the first signers had all been replaced](bug-2.9-no-recovery-after-new-signers.md) |
-| 2.10 | [Damage that a command met raised no alarm](bug-2.10-damage-met-by-a-command.md) |
-| 2.11 | [One signer replayed the end of a wait that a cold signer had approved](bug-2.11-one-signer-replays-an-end-of-wait.md) |
-| 2.12 | [`backup` passed a damaged write-ahead log](bug-2.12-backup-passes-damaged-write-ahead-log.md) |
-| 2.13 | [`restore --passphrase-file` replaced sound keys](bug-2.13-restore-brings-back-old-passphrase.md) |
-| 2.14 | [`restore` failed where `data` is a link](bug-2.14-restore-where-data-is-a-link.md) |
-| 2.15 | [`restore` called a backup from a pipe broken](bug-2.15-restore-from-a-pipe.md) |
-| 2.16 | [A signer without its key file took another's backup](bug-2.16-keyless-signer-takes-anothers-backup.md) |
-| 2.17 | [`backup` exits with 0 on a signer whose store is missing](bug-2.17-backup-passes-a-missing-store.md) |
-| 2.18 | [`recover` did not name blocks that the signer knew it had held](bug-2.18-recover-hides-blocks-it-held.md) |
-| 2.19 | [Restored signers did not hear one that knew of lost blocks](bug-2.19-restored-signers-pass-over-one-that-knows.md) |
-| 2.20 | [`restore` did not mend settings with a flipped bit](bug-2.20-restore-refuses-garbled-settings.md) |
-| 2.21 | [`restore` replaced sound keys, and followed a link as root](bug-2.21-restore-goes-by-a-bad-sum-or-link.md) |
-| 2.22 | [`backup` passed a running signer that had lost its log](bug-2.22-backup-passes-a-running-signer.md) |
-| 2.23 | [Directories that 0.7.0 last ran in were not known for copies (partly open)](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
+- [Rounds, statuses and the leader's patience](sealing-rounds.md)
+- [Checking the production sealing code exhaustively](exhaustive-check.md)
+- [What goes into a block, and when](blocks-and-bursts.md)
+- [Raft and old disks](raft-and-old-disks.md)
+- [Raft's writes: around sealing, or beside it](raft-overlap.md)
+- [A replica seals revocations before its directory is loaded](replica-start.md)
+- [A full replica keeps room for signers](room-for-signers.md)
+- [Servers that start together](starting-together.md)
+- [Starting signers hear the machines out](hearing-machines-out.md)
+- [Continuing the log when no server has its blocks](recovery.md). Partly replaced by [roster-bindings](roster-bindings.md).
+- [A head says which branch it is on, and the log supersedes a lost one](branches-and-runs.md)
+- [Runs that look the same to a node](restores-that-cannot-be-told.md). Partly replaced by [branches-and-runs](branches-and-runs.md).
+- [No success from an old head](stale-heads.md)
 
-## 3. A packet came from, or went to, the wrong machine
+## Revocations and signers
 
-| | |
-|---|---|
-| 3.1 | [A stranger's fragment passed the fence](bug-3.1-fragment-passes-fence.md) |
-| 3.2 | [A revocation reset no connection unless the peer was live](bug-3.2-connections-outlive-their-machine.md) |
-| 3.3 | [A forward could follow a reused name or address](bug-3.3-forward-follows-reused-name.md) |
-| 3.4 | [A burst of noise made a machine deaf for good](bug-3.4-noise-ends-the-reader.md) |
-| 3.5 | [Beside IPv4 traffic, datagrams for IPv6 peers went to wrong addresses](bug-3.5-ipv6-datagrams-go-astray.md) |
-| 3.6 | [A forward bound itself to a machine that had already gone](bug-3.6-forward-binds-at-an-old-head.md) |
-| 3.7 | [To 3.10: the fix of 3.2 guessed whom old connections were with, and missed containers](bug-3.7-connections-across-a-restart.md) |
-| 3.11 | [To 3.15, 3.17: connections that the agent did not find reached the address's next holder](bug-3.11-older-connections-reach-the-next-holder.md) |
-| 3.12 | [A restart of the agent broke a container's idle connection](bug-3.12-restart-breaks-container-connection.md) |
-| 3.16 | [A forward's binding that a full disk could not store is lost at a restart](bug-3.16-full-disk-loses-a-binding.md) |
-| 3.18 | [With about 75 container bridges the agent's repair hung for good](bug-3.18-many-bridges-hang-the-repair.md) |
-| 3.19 | [Failed attempts to connect let an old connection through to the next holder](bug-3.19-retries-open-the-way-for-an-old-connection.md) |
-| 3.20 | [What was connected before the upgrade reached the address's next holder](bug-3.20-connections-from-before-the-upgrade.md) |
-| 3.21 | [After a new join, the peers of an earlier run were judged late](bug-3.21-former-peers-are-recalled-late.md) |
-| 3.23 | [A container's connected UDP socket reaches the address's next holder (open)](bug-3.23-container-udp-reaches-the-next-holder.md) |
-| 3.24 | [A LAN behind another namespace passed the fence](bug-3.24-lan-behind-a-container.md) |
-| 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
-| 3.27 | [A departed agent that was restarted left connections open](bug-3.27-leave-then-stop-resets-nothing.md) |
-| 3.29 | [After a second upgrade, a connection reached the next holder of an address](bug-3.29-second-upgrade-lets-a-connection-reach-the-successor.md) |
-| 3.30 | [A name could read as another machine's address](bug-3.30-name-that-reads-as-a-mapped-address.md) |
+- [Notices are counted, not numbered](notices.md). Replaced by [denials](denials.md).
+- [Denials replace notices](denials.md). Partly replaced by [denials-never-lifted](denials-never-lifted.md).
+- [Floods of denials, and denials beside evidence](floods-of-denials.md). Replaced by [denials-never-lifted](denials-never-lifted.md).
+- [The ways in which a denial still ends unsealed](denials-that-lapse.md). Replaced by [denials-never-lifted](denials-never-lifted.md).
+- [A denial is never lifted](denials-never-lifted.md)
+- [`fleet` names what only machines hold](fleet-names-what-machines-hold.md)
+- [A signer keeps no queue on disk](signer-sequences.md)
+- [Stopping a signer before it is retired](retiring-a-signer.md)
+- [A removal that another change voids](voided-removals.md)
+- [Keeping machines by name](keeping-machines.md). Replaced by [commands-that-do-not-guess](commands-that-do-not-guess.md).
+- [A cut-off time rests on the heir's own record](cut-off-times.md). Replaced by [stamps](stamps.md).
+- [Answers by time rest on the signers' stamps](stamps.md)
+- [A proposal proves itself](proposal-files.md)
+- [A discard is a record in the log](discards.md)
 
-## 4. A machine went on talking to a revoked peer
+## Tokens and permits
 
-| | |
-|---|---|
-| 4.1 | [A hung disk froze the agent in its own logging](bug-4.1-hung-log-freezes-agent.md) |
-| 4.2 | [A contact brought no denial](bug-4.2-contact-brings-no-denial.md) |
-| 4.3 | [A contact left a sealed revocation to a parent that was as far behind](bug-4.3-contact-brings-no-blocks.md) |
-| 4.4 | [Joining again left a depot's tree a ring](bug-4.4-tree-without-a-root.md) |
-| 4.5 | [Two roots without an uplink cut their depot off (and KL14)](bug-4.5-roots-without-uplink.md) |
-| 4.6 | [A signer that restarted on a full disk could not revoke](bug-4.6-signer-on-a-full-disk-cannot-revoke.md) |
-| 4.7 | [Making room on a full disk dropped an unsent revocation](bug-4.7-freed-disk-drops-a-denial.md) |
-| 4.8 | [A signer that restarted on a read-only disk could not revoke](bug-4.8-read-only-signer-cannot-revoke.md) |
-| 4.9 | [A machine in a late slot never tried a replica that it could not ping](bug-4.9-late-ranks-never-try-a-replica.md) |
-| 4.10 | [A machine that only a live peer could dial got no revocation from it](bug-4.10-live-peer-brings-no-revocation.md) |
-| 4.11 | [A thief's machine passed on its old key if the source had restarted](bug-4.11-thief-passes-if-source-restarted.md) |
-| 4.12 | [An agent of 0.7.0 gets no denial from a contact once five are open](bug-4.12-old-agent-gets-only-names.md) |
-| 4.13 | [User's file in /dev/shm kept a read-only signer from revoking](bug-4.13-leftover-file-bars-spare-socket.md) |
-| 4.14 | [On btrfs a read-only signer could not revoke, and was said not to run](bug-4.14-spare-socket-unused-on-btrfs.md) |
-| 4.15 | [A stolen signer's marks froze the honest ones](bug-4.15-a-thiefs-marks-froze-signers.md) |
-| 4.16 | [The package's units needed a writable /tmp](bug-4.16-packaged-units-needed-a-writable-tmp.md) |
-| 4.18 | [A disk that kept filling made `revoke` fail with no denial](bug-4.18-revoke-failed-between-two-lives.md) |
-| 4.19 | [Two revoked machines vouch for each other](bug-4.19-two-revoked-vouch-for-each-other.md) |
-| 4.20 | [A machine whose disk was mended forgets a revocation](bug-4.20-mended-disk-forgets-revocation.md) |
-| 4.21 | [A restart judges denials by an older authority than the last run did](bug-4.21-restart-forgets-a-newer-authority.md) |
-| 4.23 | [A withheld denial held a depot for 11 s](bug-4.23-withheld-denial-holds-a-full-line.md) |
-| 4.24 | [A cut-off machine's hail did not always bring it a revocation](bug-4.24-hails-that-bring-nothing.md) |
-| 4.25 | [An agent of 0.7.0 got no denial from a peer that it called](bug-4.25-old-agent-that-calls.md) |
-| 4.26 | [Damage to `heads` makes a start throw its shadow away](bug-4.26-damaged-heads-discard-the-shadow.md) |
-| 4.27 | [A replica that answered pings, and brought nothing, stopped the hail](bug-4.27-answering-replica-stops-the-hail.md) |
-| 4.28 | [A hail brought no revocation on a slow line](bug-4.28-slow-line-ends-the-visit.md) |
-| 4.29 | [A hail brought no revocation where the agent's UDP port is dropped, or at a round trip of 3 s](bug-4.29-hail-needs-datagrams.md) |
-| 4.31 | [One damaged `heads` in a restored fleet revives the dead branch](bug-4.31-damaged-heads-revive-a-dead-branch.md) |
-| 4.32 | [A disk that took no writes since its backup revives the dead branch (partly open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
-| 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
-| 4.34 | [A crash just after a restore revived the dead head](bug-4.34-crash-in-the-shadow-revives-a-dead-head.md) |
-| 4.36 | [A directory that was moved off a read-only disk forgot revocations](bug-4.36-moved-disk-forgets-revocation.md) |
-| 4.37 | [A lost block that is dated ahead keeps a machine from the live log (open)](bug-4.37-later-dated-dead-head-strands-a-machine.md) |
-| 4.38 | [A shadow that was out of date passed for a lost journal](bug-4.38-stale-shadow-passes-for-lost-journal.md) |
-|  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
+- [Tokens for a pipeline with no login](permits.md). Partly replaced by [tokens-and-permits-are-records](tokens-and-permits-are-records.md).
+- [Withdrawing a label after a lost disk](token-labels.md). Replaced by [tokens-and-permits-are-records](tokens-and-permits-are-records.md).
+- [Ending every token for a depot](closing-a-depot.md). Replaced by [revoking-ends-no-token](revoking-ends-no-token.md).
+- [Revoking ends no token](revoking-ends-no-token.md)
+- [Tokens and permits are records in the log](tokens-and-permits-are-records.md)
+- [Repeating a command that makes secrets](repeated-secrets.md)
 
-## 5. A token or a selection let in, or revoked, the wrong machine
+## How changes reach machines
 
-| | |
-|---|---|
-| 5.1 | [A depot that was emptied in steps kept its tokens](bug-5.1-depot-emptied-in-steps.md) |
-| 5.2 | [After a recovery, `revoke NAME` passed over the rebuilt machine](bug-5.2-revoke-by-name-after-a-recovery.md) |
-| 5.3 | [After a recovery, `--keep NAME` kept the thief's machine](bug-5.3-keep-after-a-recovery.md) |
-| 5.4 | [`--keep` of an `unknown` machine crashed the signer](bug-5.4-keep-unknown-machine-kills-signer.md) |
-| 5.5 | [After a recovery, used-up tokens were issued again](bug-5.5-used-tokens-issued-again.md) |
-| 5.6 | [`why`, `audit` and its own identity denied an `unknown` machine](bug-5.6-unknown-machine-is-denied.md) |
-| 5.7 | [A name with a no-break space revoked its namesake](bug-5.7-name-with-a-no-break-space.md) |
-| 5.8 | [Tokens for `'s-Hertogenbosch` were issued for another depot](bug-5.8-depot-with-an-apostrophe.md) |
-| 5.9 | [Withdrawing another network's token succeeded](bug-5.9-another-networks-token.md) |
-| 5.10 | [A token run on another signer overwrote working tokens](bug-5.10-token-run-on-another-signer.md) |
-| 5.11 | [Token runs lost data](bug-5.11-token-runs-lose-data.md) |
-| 5.12 | [A depot's withdrawal took effect twice](bug-5.12-depot-withdrawn-twice.md) |
-| 5.13 | [Two backups of 0.5.0 revoked a pardoned machine](bug-5.13-old-backups-revoke-a-pardoned-machine.md) |
-| 5.14 | [Paging with `log --before` skipped updates](bug-5.14-log-before-skips-updates.md) |
-| 5.15 | [Refused fetches used up a permit's day](bug-5.15-refused-fetches-spend-the-permit.md) |
-| 5.16 | [`revoke` closed a depot that its plan did not mention](bug-5.16-revoke-closes-a-depot-unannounced.md) |
-| 5.17 | [A depot's closure waited for the proposer, and then ended the replacements' tokens](bug-5.17-closure-waits-for-the-proposer.md) |
-| 5.18 | [A repeated token run damaged added cells](bug-5.18-added-column-loses-its-accents.md) |
-| 5.19 | [A restarted signer with a slow clock admitted expired tokens](bug-5.19-slow-signer-on-a-busy-log.md) |
-| 5.20 | [A signer's restart withdrew tokens that no command was to withdraw](bug-5.20-restart-closes-a-kept-depot.md) |
-| 5.21 | [A revocation on a full disk lost its depot's closure](bug-5.21-a-full-disk-forgot-a-closure.md) |
-| 5.22 | [A proposer closed a depot that no plan had named](bug-5.22-a-proposer-closed-a-kept-depot.md) |
-| 5.23 | [Tokens kept a time that was corrected, and permits went by one clock](bug-5.23-corrected-clocks-left-tokens-in-the-future.md) |
-| 5.25 | [To 5.29: a depot's closure went by the first command, and by the signer that took it](bug-5.25-repeated-revoke-leaves-tokens.md) |
-| 5.30 | [A permit that was made on a slow host was born expired](bug-5.30-permit-born-expired.md) |
-| 5.31 | [Half the signers' clocks revived an expired token](bug-5.31-half-the-clocks-revive-a-token.md) |
-| 5.32 | [A recovery that a locked change voided left every token alive](bug-5.32-voided-recovery-leaves-tokens.md) |
-| 5.33 | [A discarded revocation closed a depot that was to be kept](bug-5.33-discarded-revoke-closes-a-kept-depot.md) |
-| 5.34 | [An approver was told of a closure that never came](bug-5.34-approver-is-told-of-a-closure-that-never-comes.md) |
-| 5.35 | [A revocation that signers approved unasked left its depot open](bug-5.35-unasked-revocation-leaves-depot-open.md) |
-| 5.36 | [A repeat without `--keep-tokens` needed its proposer (partly open)](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
-| 5.37 | [An approver of 0.7.0 left a retirement's depot open](bug-5.37-old-approver-leaves-retirements-depot-open.md) |
-| 5.38 | [The program of 0.7.0 made an expired permit](bug-5.38-old-program-makes-an-expired-permit.md) |
-| 5.39 | [`approve --offline` said nothing of a closure](bug-5.39-offline-approver-is-not-told-of-a-closure.md) |
-| 5.40 | [A joint restart forgot an owed recovery](bug-5.40-restart-forgets-an-owed-recovery.md) |
-| 5.41 | [An admission that was waiting outlived its depot's closure (partly open)](bug-5.41-waiting-admission-outlives-a-closure.md) |
-| 5.42 | [An issuer honoured the tokens of a depot that it was closing](bug-5.42-issuer-honours-a-depot-that-it-withdraws.md) |
-| 5.43 | [A restored signer's next discard brought back the approvals that it had taken back (partly open)](bug-5.43-restored-signer-revives-an-approval.md) |
-| 5.44 | [A signer that was paused with its clocks admitted a token that had expired](bug-5.44-paused-issuer-admits-an-expired-token.md) |
-| 5.45 | [One signer's fast clock gave tokens a far longer life than was asked for](bug-5.45-fast-issuer-makes-a-lasting-token.md) |
-| 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
-| 5.47 | [A restarted signer sealed a revocation without its mark](bug-5.47-restarted-signer-seals-without-its-mark.md) |
-| 5.48 | [A machine that has lost `heads` judges secrets by the genesis](bug-5.48-lost-heads-accept-replaced-secret.md) |
-| 5.49 | [A discarded `--keep-tokens` outranked a later revocation](bug-5.49-old-keep-outranks-a-later-revocation.md) |
-| 5.50 | [A restore took back an approval that was given again](bug-5.50-restore-takes-back-a-renewed-approval.md) |
-| 5.51 | [A depot's token admitted a machine after `approve` had reported the depot emptied](bug-5.51-admission-follows-an-approved-revocation.md) |
-| 5.52 | [While blocks were lost, a removal said that it shut out nobody, and shut out good machines](bug-5.52-plan-in-a-gap-shuts-out-nobody.md) |
-| 5.53 | [The identity that `list` gave for an unknown machine meant nothing once it had returned](bug-5.53-listed-unknown-machine-cannot-be-revoked.md) |
-| 5.54 | [`proposal discard FILE` never read the file](bug-5.54-discard-does-not-read-a-file.md) |
-| 5.55 | [`audit --machine` denied a machine that was given by address or key](bug-5.55-audit-denies-a-machine-given-by-identity.md) |
-| 5.56 | [After a recovery, `fleet` called a depot empty and `log` lost a name](bug-5.56-fleet-and-log-after-a-recovery.md) |
-| 5.57 | [A machine that has lost its journal takes a replaced secret](bug-5.57-lost-journal-accepts-replaced-secret.md) |
-| 5.58 | [`revoke` dropped the closure that its operator had agreed to](bug-5.58-confirmed-closure-is-dropped.md) |
-| 5.59 | [A withdrawal that outlived its command closed a depot again](bug-5.59-late-withdrawal-closes-a-depot-again.md) |
-| 5.60 | [A `revoke` that had waited closed a depot again](bug-5.60-waiting-revoke-closes-a-depot-again.md) |
-| 5.61 | [A `revoke` that had waited overruled a later `--keep-tokens`](bug-5.61-waiting-revoke-overrules-a-later-keep-tokens.md) |
-| 5.62 | [A `revoke` that timed out drops its closure if a machine joins (open)](bug-5.62-timed-out-revoke-drops-its-closure.md) |
-| 5.63 | [A `revoke` that waits ends a token that was issued before its seal (open)](bug-5.63-waiting-revoke-ends-a-token-from-before-its-seal.md) |
-| 5.64 | [A thief's denial had signers approve a revocation that nobody had asked them to](bug-5.64-thiefs-denial-seals-a-rejected-proposal.md) |
-| 5.65 | [A restart stopped a restored signer from mending its list](bug-5.65-restarted-signer-leaves-its-list-short.md) |
-| 5.66 | [A removed thief's denial outranked a later `--keep-tokens`](bug-5.66-ended-denial-outranks-a-later-keep.md) |
-| 5.67 | [After a restore, a discard takes back the renewed approval of another proposal (open)](bug-5.67-discard-after-restore-takes-back-another.md) |
-| 5.68 | [A lost signer's `--keep-tokens` ends the tokens that an earlier one kept (open)](bug-5.68-lost-keep-undoes-an-earlier-keep.md) |
-| 5.69 | [A stale discard makes a restored signer take back its renewed approval (open)](bug-5.69-stale-discard-takes-back-a-renewed-approval.md) |
+- [Relays in depots, against every machine following a replica](relays.md)
+- [One overlay of standing links](overlay.md)
+- [A frozen leader held up some machines for 2.5 s](root-ranks.md)
+- [Gossip is a datagram that prompts a link](gossip.md)
+- [Routine blocks reach machines in waves](waves.md)
+- [The head first, the roster behind it](head-first.md). Partly replaced by [denials-never-lifted](denials-never-lifted.md).
+- [A head without its pages is evidence](evidence.md)
+- [A jump carries the re-vouches](revouches.md)
+- [Trouble must not make more work](dial-budget.md)
+- [A fleet that starts empty must not hedge](cold-start.md)
+- [A burst of joins filled the uplink with rosters](bad-day.md)
+- [A full uplink stayed full](full-uplink.md)
+- [A depot on 1 Mbit/s](thin-uplinks.md)
+- [A busy depot's uplink collapsed, twice](wan-collapse.md)
+- [How long word may hold a machine](word-of-a-download.md)
+- [Links: one event queue for each node, and guards beneath TLS](links.md)
+- [Floods from many addresses](many-addresses.md)
 
-## 6. A command or a monitor said what was not so
+## Tunnels and hosts
 
-| | |
-|---|---|
-| 6.1 | [`join` exited with 0 on a machine that was out](bug-6.1-join-succeeds-on-a-machine-that-is-out.md) |
-| 6.2 | [`sign` said "Admitted" of a machine that stayed out](bug-6.2-sign-admits-a-machine-that-stays-out.md) |
-| 6.3 | [A signer with no link said that its denial was spreading](bug-6.3-isolated-signer-says-spreading.md) |
-| 6.4 | [`disable --wait` counted a machine that had stored nothing](bug-6.4-lock-off-is-counted-unstored.md) |
-| 6.5 | [`rotate` and `leave` exited with 0 with the old key still on the disk](bug-6.5-old-key-stays-after-success.md) |
-| 6.6 | [A signer that was behind issued a dead token](bug-6.6-token-born-dead.md) |
-| 6.7 | [`doctor`, `/readyz` and the metrics passed while nothing could be sealed](bug-6.7-monitors-pass-while-nothing-seals.md) |
-| 6.8 | [A signer's clock was never checked, and a slow one admitted expired tokens](bug-6.8-signers-clock-is-never-checked.md) |
-| 6.9 | [A machine whose firewall dropped the whole mesh said `ready`](bug-6.9-firewalled-machine-says-ready.md) |
-| 6.9 | [A machine that nobody could reach said `ready`](bug-6.9-unreachable-machine-says-ready.md) |
-| 6.10 | [`fleet` called a dead machine current after a clock stepped back](bug-6.10-old-answer-counts-after-a-clock-step.md) |
-| 6.11 | [`recover` called running depots behind NAT silent](bug-6.11-recover-calls-nat-silent.md) |
-| 6.11 | [`fleet` and the dashboard called machines silent that nobody had asked](bug-6.11-unasked-machines-are-called-silent.md) |
-| 6.12 | [A spent budget showed as full, and the `forward` alarm had no metric](bug-6.12-spent-budget-and-forward-alarm-unseen.md) |
-| 6.13 | [`doctor` blamed healthy replicas, and commands denied that an agent ran](bug-6.13-doctor-blames-the-wrong-party.md) |
-| 6.13 | [A machine that had missed a refill accused an honest signer](bug-6.13-machine-accuses-an-honest-signer.md) |
-| 6.13 | [A retiring signer blamed the replicas for its missing receipt](bug-6.13-retiring-approver-gets-no-receipt.md) |
-| 6.14 | [A repeated or raced `revoke` failed, or gave no receipt](bug-6.14-repeated-revoke.md) |
-| 6.15 | [Wrong exit codes, and `--json` that printed nothing](bug-6.15-exit-codes-and-json.md) |
-| 6.16 | [`status` never named the reason for a refusal](bug-6.16-status-names-no-refusal.md) |
-| 6.17 | [Written cells became dates or formulas](bug-6.17-cells-that-become-dates.md) |
-| 6.17 | [The dashboard refused its own address on port 80](bug-6.17-dashboard-on-port-80.md) |
-| 6.18 | [`leave` and `rotate` exited with 0 and did nothing while an admission was not stored](bug-6.18-leave-in-mid-join-leaves-nothing.md) |
-| 6.19 | [A change that was sealed in lost blocks was called void](bug-6.19-sealed-change-called-void.md) |
-| 6.20 | [`disable` on a revoked machine exited with 0, and the lock stayed on](bug-6.20-disable-on-a-machine-that-is-out.md) |
-| 6.21 | [The permit port listened on loopback](bug-6.21-permit-port-on-loopback.md) |
-| 6.22 | [One block's date made every rotation late](bug-6.22-one-blocks-date-rotates-the-fleet.md) |
-| 6.23 | [A machine that mostly slept, or ran only briefly, did not rotate weekly](bug-6.23-sleeper-misses-weekly-rotation.md) |
-| 6.24 | [One signer off and one wrong clock passed for an outage](bug-6.24-wrong-clock-passes-for-an-outage.md) |
-| 6.25 | [A signer that was cut off with one replica called the fleet silent](bug-6.25-islanded-signer-calls-fleet-silent.md) |
-| 6.26 | [Each change of leader made a stalled block look healthy](bug-6.26-handover-hides-a-stalled-block.md) |
-| 6.27 | [A machine that is behind called an honest signer stolen](bug-6.27-overtaken-denial-accuses-an-honest-signer.md) |
-| 6.28 | [`doctor` checked replicas that the node did not use](bug-6.28-doctor-checks-the-wrong-replicas.md) |
-| 6.29 | [`fleet` called silent the machines of a replica that was cut off from the others](bug-6.29-replica-apart-hides-its-machines.md) |
-| 6.30 | [`backup` of a node on a read-only disk timed out, and blamed another backup](bug-6.30-backup-blames-another-backup.md) |
-| 6.31 | [`doctor` found no fault in a ruined key file or card](bug-6.31-doctor-passes-ruined-keys.md) |
-| 6.32 | [The gap alarm advised `recover` when no block was lost](bug-6.32-gap-alarm-advises-a-needless-recovery.md) |
-| 6.33 | [A host whose firewall lets in only some peers was called not ready](bug-6.33-allow-list-is-called-damaged.md) |
-| 6.34 | [Just after a gap alarm, `revoke` said that no machine had an address](bug-6.34-address-called-free-after-a-gap-alarm.md) |
-| 6.35 | [`fleet` called machines silent whose parent or replica had just hung](bug-6.35-hung-parent-hides-its-machines.md) |
-| 6.37 | [A `revoke` that waited across a recovery gave no receipt](bug-6.37-revoke-across-a-recovery.md) |
-| 6.38 | [A `leave` that waited across a recovery was told that the machine had gone](bug-6.38-leave-across-a-recovery.md) |
-| 6.39 | [A host whose firewall rejects the whole mesh said ready](bug-6.39-rejecting-firewall-looks-ready.md) |
-| 6.40 | [One dropped call made a host with a list of peers say not ready](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) |
-| 6.41 | [A removal's plan said that it ends denials which were then sealed](bug-6.41-plan-ends-a-denial-that-is-sealed.md) |
-| 6.42 | [A signer whose disk had just been mended was called down](bug-6.42-mended-signer-is-called-down.md) |
-| 6.43 | [`revoke --keep-tokens` listed the depot that it keeps as emptied](bug-6.43-kept-depot-is-listed-as-emptied.md) |
-| 6.44 | [On a disk that takes no writes, a machine judges a secret by its stored head](bug-6.44-unstored-authority-is-not-asked.md) |
-| 6.45 | [A full /run costs an agent its shadow, with no alarm](bug-6.45-full-run-raises-no-alarm.md) |
-| 6.46 | [A machine on a restored disk raises a false `lapsed`](bug-6.46-restored-disk-raises-false-lapse.md) |
-| 6.47 | [A machine whose credential is lost says only that it is catching up](bug-6.47-catching-up-for-ever.md) |
-| 6.48 | [A machine behind NAT said that it was reachable](bug-6.48-shared-nat-looks-reachable.md) |
-| 6.49 | [`token withdraw --depot --json` lost `depots`](bug-6.49-withdrawal-loses-a-json-field.md) |
-| 6.50 | [The changelog lacked two refusals of CSV files](bug-6.50-changelog-lacks-two-refusals.md) |
-| 6.51 | [A cold approver was told that a removal shuts out nobody](bug-6.51-cold-approver-is-told-nobody-is-shut-out.md) |
-| 6.52 | [One packet kept a host whose firewall drops the mesh ready](bug-6.52-one-packet-hides-a-deaf-firewall.md) |
-| 6.53 | [A request that a signer of 0.7.0 could not read was said perhaps to count](bug-6.53-refused-request-is-said-to-count.md) |
-| 6.54 | [A label's withdrawal that waited across a recovery failed as busy](bug-6.54-label-withdrawal-fails-across-a-recovery.md) |
-| 6.55 | [A retirement whose cut-off was lost said "not in the log"](bug-6.55-retirement-with-a-lost-cut-off.md) |
-| 6.56 | [A host with a quiet list of peers says not ready (open)](bug-6.56-quiet-list-of-peers-says-not-ready.md) |
-| 6.57 | [A depot behind the same NAT erased "can only dial out"](bug-6.57-neighbour-depot-hides-dials-out-only.md) |
-| 6.58 | [A proposal that was made again missed some signers for 10 s](bug-6.58-proposal-made-again-goes-missing.md) |
-| 6.59 | [A command outlasted its deadline, and an upgraded agent looked silent](bug-6.59-command-waits-for-the-list-of-locks.md) |
-| 6.60 | [`signer add --votes 2` said "so already" of a signer with one vote](bug-6.60-added-votes-are-called-so-already.md) |
-| 6.61 | [A cut-off in lost blocks was called "not a sealed head"](bug-6.61-lost-cut-off-is-called-unsealed.md) |
-| 6.62 | [After a recovery, a repeated removal was sealed again as a correction](bug-6.62-repeated-removal-is-sealed-again.md) |
-| 6.63 | [`doctor` passed files that stop the next start, and `backup` passed settings that cannot run](bug-6.63-doctor-passes-files-that-stop-a-start.md) |
-| 6.64 | [On a removed replica, `doctor` said that nothing can be sealed](bug-6.64-removed-replica-calls-quorum-lost.md) |
-| 6.65 | [`doctor` told a restored cold signer to start](bug-6.65-restored-cold-signer-told-to-start.md) |
-| 6.66 | [`fleet` calls a machine silent if its parent and its spare both hang (open)](bug-6.66-hung-parent-and-spare-hide-a-machine.md) |
-| 6.67 | [An interrupted second join raises the disk alarm](bug-6.67-interrupted-rejoin-raises-damage-alarm.md) |
-| 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
-| 6.69 | [`backup` refused a replica that runs by its flag](bug-6.69-backup-refuses-a-replica-that-runs-by-its-flag.md) |
-| 6.70 | [`approve` and `proposal wait` failed for a finished revocation](bug-6.70-sealed-proposal-is-called-unsaved.md) |
-| 6.71 | [`revoke` said that tokens were not withdrawn when they were (partly open)](bug-6.71-waiting-revoke-says-that-ended-tokens-stay.md) |
+- [The tunnel: peers on demand, on unchanged wireguard-go](tunnel.md)
+- [Contact is one round trip, and silence starts another](contact.md)
+- [A rush of callers waits in a lobby](rush.md)
+- [Removing a peer without waiting for the uplink](teardown.md)
+- [Narrow paths](narrow-paths.md)
+- [Which address a machine advertises](advertised-address.md)
+- [Relays for machines behind NAT](relays-for-nat.md)
+- [Relays that pass on a cut, and forwards that keep to a machine](relays-and-forwards.md)
+- [The fence and its repair](fence.md)
+- [Sharing a host with other programs](sharing-a-host.md)
+- [Root in a service's directory](root-in-a-services-directory.md)
+- [Packaging, and testing it without a spare machine](packaging.md)
 
-## 7. Sealing stopped although a quorum was there
+## Disks and restarts
 
-| | |
-|---|---|
-| 7.1 | [The leader kept the lead on the strength of a signer that could not vote](bug-7.1-leader-counts-a-signer-that-cannot-vote.md) |
-| 7.2 | [One signer's leftover lock blocked joins and queries](bug-7.2-late-lock-blocks-queries.md) |
-| 7.3 | [A failover or power cut during a large block stopped sealing for minutes](bug-7.3-large-lock-floods-thin-lines.md) |
-| 7.4 | [Empty replicas never got the log over thin lines](bug-7.4-link-closed-in-mid-frame.md) |
-| 7.5 | [200 queries at once took a signer out for half a minute](bug-7.5-queries-swamp-a-signer.md) |
-| 7.6 | [A voided recovery stopped sealing, and nothing said so](bug-7.6-voided-recovery.md) |
-| 7.7 | [A signer that lost its store dialled the first replicas for good](bug-7.7-emptied-signer-dials-first-replicas.md) |
-| 7.8 | [`--coordinator` was ignored for replicas that kept their keys](bug-7.8-moved-replicas-with-old-keys.md) |
-| 7.9 | [The hijack runbook left every signer down](bug-7.9-runbook-without-passphrase.md) |
-| 7.10 | [In mid-upgrade, `recover` could not end the signers' wait](bug-7.10-wait-in-mid-upgrade.md) |
-| 7.11 | [Once the first replicas were replaced, an added signer never got the log](bug-7.11-new-servers-dial-first-replicas.md) |
-| 7.12 | [One dead name server stopped rotations, and after a restart all sealing](bug-7.12-dead-name-server-stops-dials.md) |
-| 7.13 | [A moved replica's old host booted again, and all sealing stopped](bug-7.13-old-host-of-a-moved-replica.md) |
-| 7.14 | [Replicas half a second apart elected no leader after an outage](bug-7.14-far-replicas-elect-nobody.md) |
-| 7.15 | [A large proposal never left a signer on a thin line](bug-7.15-proposal-never-leaves-thin-line.md) |
-| 7.16 | [One replica's clock, 90 s off, made every node stale](bug-7.16-leaders-clock-stops-beacons.md) |
-| 7.17 | [A signer that was off during a recovery waited for the lost blocks](bug-7.17-late-signer-needs-second-recovery.md) |
-| 7.18 | [Upgraded replicas passed for restored until the next block](bug-7.18-upgraded-replicas-pass-for-restored.md) |
-| 7.19 | [A new replica found nobody when the last of the first was dead](bug-7.19-last-first-replica-is-dead.md) |
-| 7.20 | [A leader without a quorum kept the lead if the fit replica was linked only to the other follower](bug-7.20-fit-replica-beyond-the-leader.md) |
-| 7.21 | [A late signer does not vote after a `recover` that only ended a wait](bug-7.21-late-signer-after-an-ended-wait.md) |
-| 7.22 | [A leader of 0.7.0 stalls on a held change while few signers are upgraded](bug-7.22-old-leader-stalls-with-few-upgraded.md) |
-| 7.23 | [A leader kept the lead on the strength of a replica whose disk hung](bug-7.23-leader-counts-a-replica-that-cannot-store.md) |
-| 7.24 | [A signer that dripped frames kept a leader that could not seal](bug-7.24-dripping-signer-keeps-a-useless-leader.md) |
-| 7.25 | [A signer or machine that ran with `--coordinator` was lost when those replicas were replaced](bug-7.25-told-node-misses-later-replicas.md) |
-| 7.26 | [A thief's bare claim of lost blocks stalled a joint start](bug-7.26-bare-claim-stalls-a-joint-start.md) |
-| 7.27 | [A joint start in a large fleet took over a minute](bug-7.27-joint-start-takes-over-a-minute.md) |
-| 7.28 | [With one block lost, `recover` proposed what could not be sealed](bug-7.28-one-lost-block-hides-signers.md) |
-| 7.29 | [A full disk behind NAT held up a restore](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
-| 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
-| 7.31 | [A leader of 0.7.0 offered a lapsed admission, and nothing was sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
-| 7.32 | [A machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it (open)](bug-7.32-lost-answer-to-a-poll-is-not-repeated.md) |
+- [A machine's heads are one file: a snapshot and a journal](machine-store.md)
+- [A machine enforces one view, and its disk follows](one-view.md)
+- [Denials, evidence and exclusions share one preallocated file, and heads stay out of it](one-journal.md). Partly replaced by [the-reserve](the-reserve.md).
+- [The reserve, and the tmpfs copy that wins](the-reserve.md)
+- [A machine that has lost state waits for the signers](waiting-for-the-signers.md)
+- [On a slow disk, writes give way to contacts](slow-disks.md)
+- [Telling a clone from a restored disk, and a week from a wrong clock](clones-and-weekly-rotation.md)
+- [Leaving without a roster, and commands that check first](leaving-without-a-roster.md)
+- [Writes beside the loop in signers and replicas](server-writes.md)
+- [A storage engine that does not exit](storage-failures.md)
+- [The servers' memory rose for 40 minutes, in pebble's memtables](store-memory.md)
+- [Files that pebble takes for its own](stray-files.md)
 
-## 8. A legitimate machine was locked out
+## Commands and reports
 
-| | |
-|---|---|
-| 8.1 | [A machine whose join had not finished could never start again](bug-8.1-unfinished-join-is-a-trap.md) |
-| 8.2 | [From behind NAT, connections hung for good](bug-8.2-connections-hang-behind-nat.md) |
-| 8.3 | [A server with two addresses answered from the wrong one](bug-8.3-answers-from-wrong-address.md) |
-| 8.4 | [A dead or flooded peer held up the others](bug-8.4-dead-neighbours-fill-the-socket.md) |
-| 8.5 | [Traffic for dead addresses kept a machine from healthy ones](bug-8.5-dead-addresses-crowd-out-calls.md) |
-| 8.6 | [A machine had no keepers outside its depot](bug-8.6-no-keepers-outside-the-depot.md) |
-| 8.7 | [An unreadable sector kept the agent down](bug-8.7-bad-sector-keeps-agent-down.md) |
-| 8.8 | [A dial for another depot reset a neighbour's tunnel](bug-8.8-stray-dial-resets-neighbour.md) |
-| 8.9 | [Large UDP was lost out of all proportion](bug-8.9-large-udp.md) |
-| 8.10 | [Userspace connections hung, and slow readers filled the memory](bug-8.10-userspace-tcp.md) |
-| 8.11 | [The host lost its resolver, its containers, a peer or its callers](bug-8.11-host-loses-its-own-network.md) |
-| 8.11 | [A LAN behind two bridges passed the fence](bug-8.11-lan-behind-two-bridges.md) |
-| 8.12 | [After a recovery, new tokens died with their signer's data](bug-8.12-tokens-die-with-data-after-a-recovery.md) |
-| 8.13 | [On a nearly full disk, a machine that had rotated was not found after a move](bug-8.13-nearly-full-disk-hides-a-move.md) |
-| 8.14 | [A slow UDP stream lapsed behind NAT](bug-8.14-slow-stream-lapses.md) |
-| 8.15 | [An upload on a thin line cut a machine off from its other peers](bug-8.15-upload-cuts-off-other-peers.md) |
-| 8.16 | [A machine that was revoked while `unknown` never learnt it](bug-8.16-unknown-machine-never-learns-its-end.md) |
-| 8.17 | [A join that `leave` has abandoned can be admitted later](bug-8.17-abandoned-join-is-admitted-later.md) |
-| 8.18 | [A connection waited for ever on a userspace server that had been killed](bug-8.18-connection-waits-for-a-killed-server.md) |
-| 8.19 | [After an upgrade, the first connection to an address's next holder was aborted](bug-8.19-first-connection-to-a-successor-is-aborted.md) |
-| 8.20 | [Neighbours that died as their ARP entries went cut a machine off for 6 s](bug-8.20-freshly-dead-neighbours-fill-the-socket.md) |
-| 8.21 | [A slow boot parts a pair of legitimate machines](bug-8.21-slow-boot-parts-a-pair.md) |
-| 8.22 | [A restored fleet waits for a height that was lost](bug-8.22-restored-fleet-waits-for-a-lost-height.md) |
-| 8.23 | [The packaged agent does not start on a hung disk](bug-8.23-packaged-agent-on-a-hung-disk.md) |
-| 8.24 | [A restart on a hung disk passes no traffic](bug-8.24-restart-on-hung-disk-passes-nothing.md) |
-| 8.25 | [A copy of an image that was made by the manual did not join](bug-8.25-image-does-not-join-at-boot.md) |
-| 8.26 | [To 8.28: Guessing who had sent a datagram locked members out](bug-8.26-guessing-at-datagrams-locked-members-out.md) |
-| 8.29 | [Repairing an interface that was set down lost the containers' connections](bug-8.29-interface-down-loses-container-connections.md) |
-| 8.30 | [Going back to 0.7.0 and upgrading again reset a sound connection (open)](bug-8.30-second-upgrade-resets-a-connection.md) |
-| 8.31 | [One stalled handshake kept a pair apart for 16 s after a restart](bug-8.31-stalled-handshake-delays-recontact.md) |
-| 8.32 | [A leader's clock that had been set right still expired tokens](bug-8.32-leaders-past-clock-expires-a-token.md) |
-| 8.33 | [A machine that lost its journal stays out for a whole outage if one more revocation was made](bug-8.33-lost-journal-and-new-denial-lock-out.md) |
-| 8.34 | [On a round trip of 2.6 s or more, a working session was replaced again and again](bug-8.34-slow-path-replaces-a-working-session.md) |
-| 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
-| 8.36 | [With `/run` full, a restart of the agent resets sound connections (open)](bug-8.36-full-run-resets-connections.md) |
-| 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
-| 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (partly open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
-| 8.39 | [A signer that had just woken issued short or dead tokens](bug-8.39-woken-signer-issues-a-short-token.md) |
-| 8.40 | [Split clocks held up a join for 10 s](bug-8.40-split-clocks-hold-up-a-join.md) |
-| 8.41 | [After a restore with a damaged tail of `heads`, a member is taken for revoked](bug-8.41-damaged-tail-refuses-a-member.md) |
-| 8.42 | [A machine with a lost journal waits for denials that its shadow has](bug-8.42-second-start-without-journal.md) |
-| 8.43 | [A machine with a whole shadow waited because its note was behind](bug-8.43-note-behind-the-shadow-locks-out.md) |
-| 8.44 | [A machine that is far behind and has just rotated gets no heads from its peers (open)](bug-8.44-rotated-machine-far-behind-is-not-served.md) |
+- [How commands reach a node, and what they may assume](operator-surface.md)
+- [A command succeeds on a receipt, not on a seal](receipts-for-commands.md)
+- [Queries on a full fleet](queries.md)
+- [Reading spreadsheets](csv.md)
+- [Fleet status is a signed poll, and the audit runs in segments](seeing-the-fleet.md)
+- [Commands act only on what is unambiguous](commands-that-do-not-guess.md)
+- [Reports of a host's faults say what was seen](reports-of-what-was-seen.md)
+- [Wrong answers that look like right ones](known-issues-that-look-like-right-runs.md)
 
-## 9. A thin line or a crowd broke the time limits
+## The lab and the simulation
 
-| | |
-|---|---|
-| 9.1 | [To 9.4 A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
-| 9.5 | [A rush of new callers leaves exchanges late (open)](bug-9.5-rush-of-new-callers.md) |
-| 9.7 | [A download's extra streams choked a thin line](bug-9.7-extra-streams-choke-a-thin-line.md) |
-| 9.8 | [One slow replica kept a depot from its heads](bug-9.8-slow-replica-holds-a-depot.md) |
-| 9.9 | [A member that only claimed to fetch denials held up its depot](bug-9.9-claimed-denials-hold-a-depot.md) |
-| 9.10 | [On a long line a download crawled](bug-9.10-long-line-crawls.md) |
-| 9.11 | [A far caller waited up to 20 s while the other's depot downloaded](bug-9.11-far-caller-waits-for-a-download.md) |
-| 9.12 | [Beside replicas of 0.7.0, second sources filled a thin line](bug-9.12-second-source-of-old-release-fills-the-line.md) |
-| 9.13 | [A slow second source kept a head from trying a quick replica](bug-9.13-slow-second-source-hides-a-quick-one.md) |
-| 9.14 | [Pardons queued up for a peer that read nothing](bug-9.14-pardons-queue-for-a-peer-that-reads-nothing.md) |
+- [Simulating the whole system](simulation.md)
+- [Simulating machines that are far behind](simulating-evidence.md)
+- [The wide storms sometimes lacked a crash in mid-fill](wide-storms-lacked-a-crash.md)
+- [How the lab runs a fleet](lab-runner.md)
+- [Making 300,000 real updates quickly](lab-histories.md)
+- [A checker that can fail](lab-checker.md)
+- [Auditing the lab](lab-audit.md)
+- [The lab: bad disks, silent machines and crowded workers](lab-faults.md)
+- [40,000 machines on 32 cores](lab-crowding.md)
+- [Lying and delaying without touching the shipped binary](lab-liar-and-network.md)
+- [Loss, NAT and traffic relays in the lab](lab-loss-and-nat.md)
+- [The lab times enforcement apart from storing](timing-enforcement.md)
+- [What the lab's checker could not see](what-the-checker-could-not-see.md)
 
-## 10. Tests hid a failure, or passed by luck
+## Independent checks
 
-| | |
-|---|---|
-| 10.1 | [Two test networks could draw the same addresses](bug-10.1-test-networks-shared-addresses.md) |
-| 10.4 | [The lab kept every handshake, and failed its own soak](bug-10.4-the-labs-tap-kept-every-handshake.md) |
-| 10.5 | [The record's judge allowed no rolled-back disk its old head](bug-10.5-the-judge-allowed-no-rolled-back-disk.md) |
-| 10.6 | [Tests that delete `heads` no longer made a machine fetch them](bug-10.6-lost-heads-were-no-longer-fetched.md) |
-|  | [Checkers that excused too much, and one that asked too much](bug-10-checkers-that-excused-too-much.md) |
-|  | [Two overlay links kept a part that was no longer theirs](bug-10-overlay-links-kept-an-old-part.md) |
-|  | [Shouts waited twice, and a root's search handed out rosters](bug-10-shouts-and-searches.md) |
-|  | [Tests that failed now and then, or passed by their seed](bug-10-tests-that-failed-now-and-then.md) |
-| | [Tests that had been loosened](bug-10-tests-that-had-been-loosened.md) |
+- [Checking the promises from outside](independent-check.md)
+- [Checking the new promises from outside](checking-from-outside.md)
+- [Putting back the tests that were loosened](loosened-tests.md)
+- [Checking tokens, permits and discards (G1, G2)](check-tokens.md)
+- [A second look at G3, G4 and G10](check-denials.md)
+- [An independent check of G5 and G6](check-branches-and-restarts.md)
+- [A second look at G7](check-addresses-and-names.md)
 
-## Limits that earlier releases had recorded, and others
+## Measurements
 
-| | |
-|---|---|
-| KS1 | [A thief's machine passed on the key before its rotation](bug-KS1-thiefs-machine-passes-on-its-old-key.md) |
-| KS2 | [Servers from snapshots forked the log where they could have known better](bug-KS2-machine-with-the-head-is-never-asked.md) |
-| KS3 | [A restart on a failed disk forgets whom the machine had shut out](bug-KS3-KS5-KS8-a-restart-forgets-whom-it-shut-out.md) |
-| KS4 | [A full disk and a restart forget part of what was enforced](bug-KS4-full-disk-forgets-part.md) |
-| KS6 | [A stolen signer's removal ended denials that were known to be genuine](bug-KS6-denial-from-before-the-theft.md) |
-| KS7 | [A lone revocation reaches an agent of 0.6.0 only once it is sealed](bug-KS7-denial-does-not-reach-0.6.0.md) |
-| KS9 | [Damage to the write-ahead log dropped synced votes and blocks](bug-KS9-damaged-log-drops-votes.md) |
-| KS9 | [Signers that were restored with their memory asked no machine](bug-KS9-restored-with-its-memory.md) |
-| KS10 | [A fork could go without an alarm](bug-KS10-fork-without-alarm.md) |
-| KS11 | [After a recovery, selections missed `unknown` machines](bug-KS11-selections-miss-unknown-machines.md) |
-| KS14 | [A cut-off time could rest on the thief's clock, or the coordinator's](bug-KS14-cut-off-times.md) |
-| KS16 | [One stolen signer could end a wait with an old order](bug-KS16-old-order-replayed.md) |
-| KS18 | [Packets passed for half a second after a suspension](bug-KS18-packets-after-a-suspension.md) |
-| KS19 | [A cold signer could be shown a false name](bug-KS19-cold-signer-shown-a-false-name.md) |
-| KS5 | [A machine whose disk is rolled back forgets a signer's removal](bug-KS5-restored-disk-forgets-a-removal.md) |
-| KL11 | [A void denial could part two machines for 20 minutes after its cure was in reach](bug-KL11-void-denial-outlasts-its-cure.md) |
-| KL12 | [Looked at](bug-KL12-KL19-KL20-KL30-looked-at.md) |
-| KL13 | [A flooding address kept half of a busy node's turns, and false claims spent the servers' allowance](bug-KL13-flood-keeps-half-of-the-turns.md) |
-| KL15 | [A signer found no machine when nearly all were off (and KT6)](bug-KL15-signer-finds-no-machine.md) |
-| KL16 | [A start on a hung disk passes no traffic](bug-KL16-start-on-a-hung-disk.md) |
-| KL18 | [Show on real processes, and are open](bug-KL18-KL21-KL31-shown-and-open.md) |
-| KL26 | [Jumps that waited for a replica's directory held up its other large answers](bug-KL26-waiting-jumps-hold-every-turn.md) |
-| KL27 | [A marker that named no manifest cost the whole store](bug-KL27-marker-without-manifest.md) |
-| KL28 | [Each handshake could make a node hold 256 KiB](bug-KL28-handshakes-hold-memory.md) |
-| KL29 | [A host lost its DHCP server to the mesh, and nothing said so](bug-KL29-dhcp-server-in-the-range.md) |
-| KL31 | [A machine that missed a pardon of 0.5.0 blocks its peer](bug-KL31-missed-pardon-blocks-a-machine.md) |
-| KW3 | [Looked at, and not fixed](bug-KW3-KW9-KW11-not-fixed.md) |
-| KW4 | [`approve` failed although its approval had taken effect](bug-KW4-approve-fails-though-it-counts.md) |
-| KW5 | [`token list` passed for whole on a signer that had lost its records](bug-KW5-token-list-passes-for-whole.md) |
-| KE2 | [`revoke --csv` could revoke a machine that was not meant](bug-KE2-repeat-revokes-the-replacement.md) |
-| KE4 | [The dashboard showed a healthy network, or an enforced revocation, when it was neither](bug-KE4-dashboard-looks-well.md) |
-| KE5 | [The fence's unit could make a cycle, and was not renewed](bug-KE5-fence-at-boot-and-upgrade.md) |
-| KE5 | [No build knew its version](bug-KE5-no-build-knows-its-version.md) |
-| KE7 | [Two tests failed now and then](bug-KE7-held-packets-out-of-order.md) |
-| KT4 | [The record's checks misread two runs in which the product was right](bug-KT4-checks-that-misread-a-right-run.md) |
-|  | [`audit` passed a genesis record with changed bytes](bug-audit-passes-a-changed-genesis.md) |
-|  | [Four wrong answers of the token commands](bug-tokens-four-wrong-answers.md) |
+- [The baseline](baseline.md)
+- [The figures that 0.6.0 is timed against](before-denials.md)
+- [Figures of versions up to 0.5.0](figures-to-0.5.md)
+- [Giving etcd a fair run](comparing-with-etcd.md)
+- [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
+- [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)

@@ -15,7 +15,7 @@ Waiting for every machine is not enough either. Block 11 may be held by no machi
 | Can be told | By |
 |---|---|
 | `restore` was used | its mark, after which every machine must vouch |
-| the directory was copied file by file | [the birth of `held-a-log`](bug-KS2-machine-with-the-head-is-never-asked.md) |
+| the directory was copied file by file | [the birth of `held-a-log`](bugs/bug-KS2-machine-with-the-head-is-never-asked.md) |
 | only `data` was set back or lost | the height in `held-a-log` |
 | any server or machine that is in reach has more | its proof, which comes before its blocks |
 
@@ -37,10 +37,10 @@ A counter that no snapshot takes back, as in a TPM, would tell them apart. Virtu
 - **A.** A signer is paused for a minute, and its links time out.
 - **B.** Its memory and disk are copied. It votes at height 11, and is then replaced by the copy.
 
-Its clock, links and state are alike, so nothing in it can know of the vote. In both it [asks the others and the machines again](bug-KS9-restored-with-its-memory.md). If all were restored and the holder of block 11 is off,
+Its clock, links and state are alike, so nothing in it can know of the vote. In both it [asks the others and the machines again](bugs/bug-KS9-restored-with-its-memory.md). If all were restored and the holder of block 11 is off,
 A should seal and B must not, as above. If its clocks show no leap, B looks like no pause at all. A vote on a block that nobody has sealed is left, and counts against the tolerance.
 
-Damage to pebble's log was listed here too. It [can be told](bug-KS9-damaged-log-drops-votes.md).
+Damage to pebble's log was listed here too. It [can be told](bugs/bug-KS9-damaged-log-drops-votes.md).
 
 ## A machine that was away while its signers were stolen (KS15)
 

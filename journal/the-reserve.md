@@ -1,7 +1,7 @@
 # The reserve, and the tmpfs copy that wins
 
 **Problem.** A machine that could not store a head stored a summary of it: emptied slots, 4-byte tags, cut-offs, and sometimes a jump. A restored machine kept another summary, of the head that it gave up.
-Each summary knew enough to refuse a peer, and too little to show that peer why ([8.38](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md)), or forgot a kind of fact, such as a replaced secret.
+Each summary knew enough to refuse a peer, and too little to show that peer why ([8.38](bugs/bug-8.38-full-disk-remembers-a-rotation-without-its-block.md)), or forgot a kind of fact, such as a replaced secret.
 
 **Rule.** Keep the head itself.
 
@@ -33,7 +33,7 @@ Six scripts that asserted that now run `recover`, or reboot the hosts. They foun
 
 ## A write that hangs
 
-A killed agent kept its ports for as long as one thread was in a write ([8.24](bug-8.24-restart-on-hung-disk-passes-nothing.md)). That entry calls this unfixable, but the ports belong to the table of descriptors, and not to the process.
+A killed agent kept its ports for as long as one thread was in a write ([8.24](bugs/bug-8.24-restart-on-hung-disk-passes-nothing.md)). That entry calls this unfixable, but the ports belong to the table of descriptors, and not to the process.
 
 | Option | Verdict |
 |---|---|

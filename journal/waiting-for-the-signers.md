@@ -3,7 +3,7 @@
 **Problem.** 0.8.0 let a machine that knew it had lost denials pass traffic on a third machine's word, and took a read-only boot for no evidence at all.
 Both let revoked machines back in. On real processes 0.8.0 fails `read-only-restart-forgets-revocation reboot` and `two-revoked-vouch-for-each-other`.
 In the simulation, `TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes` had to assert that the revoked peer *talks* after a read-only boot, for nine of its ten ways of shutting a peer out.
-[8.21](bug-8.21-slow-boot-parts-a-pair.md) and [4.19](bug-4.19-two-revoked-vouch-for-each-other.md) show that no rule can keep both P6 and the revocation here. So P6 gives way, for a machine with evidence.
+[8.21](bugs/bug-8.21-slow-boot-parts-a-pair.md) and [4.19](bugs/bug-4.19-two-revoked-vouch-for-each-other.md) show that no rule can keep both P6 and the revocation here. So P6 gives way, for a machine with evidence.
 
 **What counts as evidence.**
 

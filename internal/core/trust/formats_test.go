@@ -6,11 +6,14 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"maps"
+	"net/netip"
 	"os"
 	"reflect"
 	"testing"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 )
@@ -58,6 +61,53 @@ func samples() map[string]codec.Value {
 	all["block recovery"] = new(n.Commit(n.Recover()).SealedBlock)
 	all["stand-in"] = n.Directory.Slot(0)
 	commit(trust.NewRestoration(n.State.Height(), restored))
+	maps.Copy(all, samplesOfVersion3())
+	return all
+}
+
+// samplesOfVersion3 takes a network through the switch, and through each kind of block that follows it.
+func samplesOfVersion3() map[string]codec.Value {
+	n := trusttest.New(2, 4, trusttest.FirstRules)
+	all := map[string]codec.Value{"3 genesis": &trusttest.New(2, 4).Genesis}
+	commit := func(name string, u trust.Update) { all["3 block "+name] = new(n.Commit(u).SealedBlock) }
+	ms := n.Enrol(0, "oslo", 3)
+	commit("switch", n.Switch())
+	relay, denied := n.Credential(ms[0]), n.Credential(ms[1]).Target()
+	commit("settings", n.Set(func(s *trust.Settings) {
+		s.OldAgentsEnded, s.ExpireAfter = true, 86400
+		s.Reserved = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/24")}
+		s.Relays = []trust.Relay{{Machine: relay.Target(), Addresses: []netip.AddrPort{relay.Address}}}
+		s.Tags = []trust.Tag{{Name: "till", Granters: []trust.SignerID{1}}}
+	}))
+	binding, _ := trust.NextBinding(n.State, n.Directory, 0, trust.MaxItems)
+	commit("bind", *binding)
+	permit, tags := trust.PublicKey{1}, []trust.TagID{0}
+	for _, record := range []trust.Record{
+		&trust.Permit{Key: permit, Label: "tills", Scopes: trust.ScopeTokens, Depots: []string{"oslo"}, MachinesPerDay: 1, RevocationsPerDay: 2, TokenLifetime: 3, Expires: 4, Tags: tags},
+		&trust.TokenBatch{Tokens: []trust.TokenTerms{{Key: trust.PublicKey{2}, Uses: 1, Depot: "oslo", Label: "tills", Expires: 2}}, Issued: 3, Permit: permit, Tags: tags},
+		&trust.Closure{Depot: "oslo", Through: 1},
+		&trust.Adoption{Issuer: 2, Through: 1},
+		trust.NewDiscard([]byte("statement"), n.Signers[1].Signing.Approve([]byte("statement"), 1)),
+		&trust.Note{Machines: []trust.Target{denied}, Reason: "stolen", Actor: "desk", Permit: permit},
+	} {
+		commit(record.Kind().String(), n.Record(1, record))
+	}
+	commit("sealed denial", sealedDenial(n, 1, 2, ms[1]))
+	release := &trust.Release{Signer: 2, Before: 3}
+	approvals := n.Approve(release.Statement(n.ID))
+	commit("release", trust.Update{Kind: trust.KindRelease, Release: release, Approvals: approvals})
+	all["3 denial release"] = trust.NewReleaseDenial(*release, approvals)
+	rival := *n.State
+	rival.Summary.Extension.Lineage.Runs = []lineage.Run{{ID: lineage.ID{1}, First: 1}}
+	n.BeginRun("start")
+	all["3 block run"] = new(n.Blocks[len(n.Blocks)-1])
+	n.Supersede(&rival)
+	all["3 block supersession"] = new(n.Blocks[len(n.Blocks)-1])
+	newcomer := n.NewMachine("oslo")
+	commit("admit", n.Admit(0, newcomer))
+	all["3 credential"], all["3 checkpoint"] = n.Credential(newcomer), &n.State.Checkpoint
+	commit("recovery", n.Recover())
+	all["3 stand-in"] = n.Directory.Slot(1)
 	return all
 }
 

@@ -238,7 +238,7 @@ func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testin
 	const seed = 3070412128
 	switch err := Run(seed, nil).Err; {
 	case err == nil:
-		t.Log("open, but passed: see journal/bug-8.44-rotated-machine-far-behind-is-not-served.md")
+		t.Log("open, but passed: see journal/bugs/bug-8.44-rotated-machine-far-behind-is-not-served.md")
 	case *knownMisses || !strings.Contains(err.Error(), "P2 without a coordinator"):
 		t.Errorf("-replay %d: %v", seed, err)
 	default:

@@ -243,7 +243,7 @@ func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 				report = func(format string, args ...any) { t.Logf("expected failure: "+format, args...) }
 			}
 			if head >= c.head {
-				report("a head took %v, and the limit is %v: see journal/bug-9.1-late-depot-never-catches-up.md", head, c.head)
+				report("a head took %v, and the limit is %v: see journal/bugs/bug-9.1-late-depot-never-catches-up.md", head, c.head)
 			}
 			if call > callLimit {
 				report("the line has stayed full: a call took %v", call)

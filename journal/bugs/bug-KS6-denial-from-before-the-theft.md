@@ -1,6 +1,6 @@
 # KS6: a stolen signer's removal ended denials that were known to be genuine
 
-**Found by** a review of [the argument](denials-that-lapse.md) that no node can tell, by a model.
+**Found by** a review of [the argument](../denials-that-lapse.md) that no node can tell, by a model.
 
 **Showed as** a revoked machine that was let in. Its signer had gone off before it could seal the denial, and was later removed as stolen.
 

@@ -18,4 +18,4 @@
 
 **Rejected.** Setting the store aside loses what can still be read, on every server if their disks all lied about a sync. Abstaining at the next height stops a network that needs this signer.
 
-**Left.** `synced` is not synced, so after a power cut a loss at the very end may raise no alarm; the vote is safe all the same. A signer that is restored with its memory [cannot know](restores-that-cannot-be-told.md).
+**Left.** `synced` is not synced, so after a power cut a loss at the very end may raise no alarm; the vote is safe all the same. A signer that is restored with its memory [cannot know](../restores-that-cannot-be-told.md).

@@ -2,7 +2,7 @@
 
 **Found by** two runs of `e2e/outside/record/load`. **Showed as** seven breaches of P3, each by a machine that had just started on an old copy of its disk.
 
-**Cause.** The judge allowed a member no fall at all. Such a machine starts at its disk's head by design, and goes by it until somebody better answers ([security.md](../docs/security.md#limits)).
+**Cause.** The judge allowed a member no fall at all. Such a machine starts at its disk's head by design, and goes by it until somebody better answers ([security.md](../../docs/security.md#limits)).
 
 **Fix.** One fall at a rollback is counted apart, if it is no lower than what the machine had shown when the copy was made. A new check wants the machine back within 5 s of having a newer head in reach and a working disk.
 

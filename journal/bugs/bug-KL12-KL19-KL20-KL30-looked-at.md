@@ -3,7 +3,7 @@
 **Found by** reading the project's own records, by a model.
 
 **KL30: 7 s of silence from rotations on slow disks. It does not show.** Two real agents ran under `strace`, which added 1.5 s to each `fsync` and `fdatasync`.
-That is more than the 0.9 s that [would explain the old figure](slow-disks.md). Both rotated without a pause for 90 s, 18 times in all, with a datagram every 0.1 s.
+That is more than the 0.9 s that [would explain the old figure](../slow-disks.md). Both rotated without a pause for 90 s, 18 times in all, with a datagram every 0.1 s.
 The longest silence was 0.22 s, in one run on a busy host. The disk's rate was not capped, as it was in the old rig.
 
 **KL12: a head without pages locks out a lagging agent of 0.6.0.** The fault is in that program, and anyone can show it such a head, so no newer node can prevent it. It ends with that agent's upgrade. It was not run again.

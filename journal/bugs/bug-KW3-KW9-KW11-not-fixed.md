@@ -6,7 +6,7 @@
 Signers could refuse a block whose date is far from their own clocks. That would help no log that exists, and sealing would then need clocks.
 
 **KW9: the clone alarm is false after three chained restores, or a rollback with memory.** Each leaves the disk and the log exactly as two copies would, so no rule that reads only those can tell them apart.
-[The earlier entry](clones-and-weekly-rotation.md) has the rules that were tried. The same goes for KS21, copies that swap only twice.
+[The earlier entry](../clones-and-weekly-rotation.md) has the rules that were tried. The same goes for KS21, copies that swap only twice.
 
 A second reading, by a model, found that this proves too little: a machine chooses its keys, and so could make the logs differ. In a chain of restores, the key that displaces a disk was made by that
 disk's own future. Between copies it was made by a disk that had taken the slot back since. A disk could draw a secret each time that it takes its slot back, try keys until some bits of one match that

@@ -27,4 +27,4 @@ That is a documented use, hence the replicas' word. A replica that lies gains on
 
 Keeping the sealed checkpoint in the file, and not just its height, would stop the other servers too. But a head without a roster cannot be recovered from, so it could stop them for good.
 
-What remains is in [restores-that-cannot-be-told.md](restores-that-cannot-be-told.md).
+What remains is in [restores-that-cannot-be-told.md](../restores-that-cannot-be-told.md).

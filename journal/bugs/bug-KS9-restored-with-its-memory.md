@@ -1,6 +1,6 @@
 # KS9: signers that were restored with their memory asked no machine
 
-**Found by** a review of [the argument](restores-that-cannot-be-told.md) that no signer can tell, by a model.
+**Found by** a review of [the argument](../restores-that-cannot-be-told.md) that no signer can tell, by a model.
 
 **Showed as** a rival block and a lost revocation, although the machine with the later head ran and was in reach 3 s later. The servers were frozen, copies of them sealed the revocation, and the frozen ones went on.
 

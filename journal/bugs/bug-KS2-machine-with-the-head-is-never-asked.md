@@ -4,7 +4,7 @@
 
 **Showed as** a rival block and a lost revocation after every server came back from a snapshot.
 
-**Cause.** [The argument](restores-that-cannot-be-told.md) that a snapshot looks like a power cut was taken to cover three cases that it does not.
+**Cause.** [The argument](../restores-that-cannot-be-told.md) that a snapshot looks like a power cut was taken to cover three cases that it does not.
 
 | Case | Fix |
 |---|---|

@@ -109,7 +109,7 @@ Figures are each way, on the largest depot's line. The usual load is from the tr
 | kB/s | `backlog-then-burst` | `full-uplink` |
 |---|--:|--:|
 | The line | 500 | 375 |
-| The usual load | 270 | [170 to 250](full-uplink.md) |
+| The usual load | 270 | [170 to 250](../full-uplink.md) |
 | The transfers of those about to be revoked | 350 machines, 14 packets a second of about 150 bytes, 38% crossing: 285 | 290 to 400 |
 | When | 18 to about 26 s | 25 to about 32 s |
 

@@ -13,7 +13,7 @@ It misses a dead branch that is further on in every sequence which the live one 
 **Tried and undone.** A copy of the disk counted as a restore, by the time of birth of `height`. That mended the script, and brought the worse [4.36](bug-4.36-moved-disk-forgets-revocation.md).
 
 **What is left.** Two runs look the same to the machine itself: its files were copied off a failing disk, and they were restored with the servers'. In the first it must keep the shadow's head, and in the second give it up.
-It keeps it, so it holds a sealed head that the servers lack, as in [KS2](restores-that-cannot-be-told.md). It stops the servers if they hear of it, and lets in a machine that was revoked since. Reboot such a host before its agent starts.
+It keeps it, so it holds a sealed head that the servers lack, as in [KS2](../restores-that-cannot-be-told.md). It stops the servers if they hear of it, and lets in a machine that was revoked since. Reboot such a host before its agent starts.
 
 **Not chosen,** by reasoning and not by trial.
 
