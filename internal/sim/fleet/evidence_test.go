@@ -180,8 +180,15 @@ func TestV4AnOldProofBringsNoRevokedMachineBack(t *testing.T) {
 		f.leapAtRest(func() { ghost, proof = f.passerBy() })
 		if knows == "its own admission" {
 			ghost, proof = *f.machines[2].tunnel.own, f.chronicle.states[0]
-			f.leapAtRest(func() { f.commitRevocation(0, f.machines[2]) })
+			f.leapAtRest(func() {
+				f.commitRevocation(0, f.machines[2])
+				// This one takes the freed slot, whose page the newcomer would otherwise have.
+				extra := f.network.NewMachine("north")
+				f.chronicle.extras[extra.Identity.Public()] = extra
+				f.commit(f.network.Admit(0, extra))
+			})
 			m = f.mustJoin(func(m *machine) { f.lieTo([]*machine{m}, f.nodes(), noWholeHead) })
+			f.require(m.tunnel.own.Slot != ghost.Slot, "the script: %s has the revoked machine's slot", describe(m))
 		} else if f.run(5 * time.Second); m.tunnel.whole < f.newest().height {
 			f.showPages(m, ghost.Slot)
 		}

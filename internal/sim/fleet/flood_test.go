@@ -15,30 +15,33 @@ import (
 
 // The judge of every run counts what each machine passes on.
 func TestG4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
-	direct(t, mostlyOut, func(f *fleet) {
-		victim, honest := f.machines[4], f.machines[5]
-		f.sealNothing()
-		f.deny(f.denial(1, honest.tunnel.own.Target(), 1), f.machines[0])
-		f.floodWith(f.machines, 600, 5*time.Millisecond, []*machine{victim}, 0)
-		f.run(10 * time.Second)
-		f.require(len(f.machines[0].tunnel.libels) > 0, "the script: the flood did not arrive")
-		f.reboot(some(f, f.machines)...)
-		f.run(5 * time.Second)
-		passed := 0
-		f.censor(func(from, _ *sim.Node, message wire.Message) bool {
-			if d := singleSignerDenialIn(message); d != nil && d.Signer == thief && d.Issued < 1<<32-600 && f.machineAt(from) != nil {
-				passed++
-			}
-			return false
-		})
-		f.floodWith(f.machines, 100, 5*time.Millisecond, []*machine{victim}, 0)
-		f.run(3 * time.Second)
-		f.require(passed == 0, "G4: a thief that has filled every machine still makes news, %d times", passed)
-		release := trust.Release{Signer: thief, Before: trust.AllEpochs}
-		f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), f.machines[0])
-		f.mustTalk("G4, after a release", f.machines[:5]...)
-		f.mustRefuse("D6", f.machines[1], honest)
+	t.Run("of machines that are out", func(t *testing.T) { direct(t, mostlyOut, (*fleet).floodTwiceAndRelease) })
+	t.Run("of machines that are in", func(t *testing.T) { direct(t, mostlyOff, (*fleet).floodTwiceAndRelease) })
+}
+
+func (f *fleet) floodTwiceAndRelease() {
+	victim, honest := f.machines[4], f.machines[5]
+	f.sealNothing()
+	f.deny(f.denial(1, honest.tunnel.own.Target(), 1), f.machines[0])
+	f.floodWith(f.machines, 600, 5*time.Millisecond, []*machine{victim}, 0)
+	f.run(10 * time.Second)
+	f.require(len(f.machines[0].tunnel.libels) > 0, "the script: the flood did not arrive")
+	f.reboot(some(f, f.machines)...)
+	f.run(5 * time.Second)
+	passed := 0
+	f.censor(func(from, _ *sim.Node, message wire.Message) bool {
+		if d := singleSignerDenialIn(message); d != nil && d.Signer == thief && d.Issued < 1<<32-600 && f.machineAt(from) != nil {
+			passed++
+		}
+		return false
 	})
+	f.floodWith(f.machines, 100, 5*time.Millisecond, []*machine{victim}, 0)
+	f.run(3 * time.Second)
+	f.require(passed == 0, "G4: a thief that has filled every machine still makes news, %d times", passed)
+	release := trust.Release{Signer: thief, Before: trust.AllEpochs}
+	f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), f.machines[0])
+	f.mustTalk("G4, after a release", f.machines[:5]...)
+	f.mustRefuse("D6", f.machines[1], honest)
 }
 
 // A thief that names machines which are out spends no budget, so each denial could be news for nothing.

@@ -75,7 +75,7 @@ var mutants = []struct {
 	{"a restore raises no alarm", chainOfRestores, "0 alarms", []edit{{"role/agent/clones.go", "!a.keys.cloned {", "a.keys.cloned {"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "if old.NodeKey != r.made {", "if old.NodeKey != r.made { a.keys.yielded = true"}}},
 	{"a read-only boot is trusted", directed("G6AReadOnlyBoot"), "G6: ", []edit{{"role/agent/loss.go", "errors.Is(err, syscall.EROFS)", "errors.Is(err, syscall.EDOM)"}}},
-	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
+	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false && slices.Contains(a.Disablements, d.Secret.Hash())"}}},
 
 	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "v.head.Known.Knows(slot)"}}},
 	{"an older page replaces a newer", directed("V[245]"), "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
