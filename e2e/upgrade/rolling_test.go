@@ -22,6 +22,9 @@ func TestU2ANetworkUpgradesNodeByNodeUnderTraffic(t *testing.T) {
 		f.expectRules(1)
 		f.upgradeServers(server)
 		f.revokeAGuest()
+		if server == f.Replicas[1] || server == f.Signers[1] { // the quorum is of both releases
+			f.everydayChanges()
+		}
 	}
 	f.awaitSwitch(f.servers()...)
 	f.revokeAGuest()

@@ -204,7 +204,6 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	between := fault.begin(m)
 	shutOut(f, m, out)
 	f.world.Run(3 * time.Second)
-	overflowed := m.Status().Denials < m.Denials().InForce() && errors.Is(m.Status().DiskError, syscall.ENOSPC)
 
 	f.replica.PowerOff()
 	f.world.Isolate(m.node, out.node)
@@ -232,7 +231,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	}
 	out.node.PowerOff()
 	f.world.Heal()
-	if reboot && (fault.evident || overflowed) {
+	if reboot && fault.evident {
 		f.mute(m, depot[0])
 		f.replica.Restart()
 	}

@@ -173,7 +173,7 @@ func TestAnOlderFrontBecomesEvidenceAndLocksNobodyOut(t *testing.T) {
 }
 
 func TestJ2AFullDiskKeepsTheFirstDenialOfAMachineThatJoined(t *testing.T) {
-	f := newFleetOf(t, 1, 4, 2, trusttest.FirstRules)
+	f := newFleet(t, 1, 2)
 	m, thief := f.newcomer(f.token(1), "new"), f.machines[0]
 	m.node.Restart()
 	f.awaitHead(m)

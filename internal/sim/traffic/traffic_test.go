@@ -25,6 +25,7 @@ import (
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -155,7 +156,6 @@ func newSite() *site {
 	s := emptySite(1)
 	s.Network.Delay = 10 * time.Millisecond
 	idle, active := s.network.Enrol(0, "idle", depotSize), s.network.Enrol(0, "active", others)
-	s.recordTokens()
 	s.startServers()
 	for _, member := range idle {
 		s.idle[s.startMember(member).Node] = true
@@ -220,10 +220,16 @@ func (s *site) schedule(perDay int, do func()) int {
 	return count
 }
 
+// join issues a token for each machine, since every machine receives its record too.
 func (s *site) join() {
+	s.issuer.Book().IssueTokens([]admit.TokenSpec{{Uses: 1, Lifetime: day}}, func(tokens []*trust.Token, _ ledger.Receipt, err error) {
+		s.After(0, func() { s.joinWith(trusttest.Must(tokens, err)[0]) })
+	})
+}
+
+func (s *site) joinWith(token *trust.Token) {
 	s.joined++
 	d, name := disktest.NewMemory(), fmt.Sprint("joiner-", s.joined)
-	token := s.tokens[len(s.tokens)-1]
 	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: "active"}))
 	m := s.start(name, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(s.joined >> 8), byte(s.joined)}), 7411), d)
 	m.agent.Joined(func(agent.Admission, error) { s.active = append(s.active, m) })

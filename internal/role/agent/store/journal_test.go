@@ -299,7 +299,7 @@ func TestV1TheNewestEpochOutlastsAFullDisk(t *testing.T) {
 	f := newFullDisk(t, 2)
 	f.commit(f.net.Change(func(*trust.Change) {}))
 	f.keep(f.applied)
-	if proved := f.start(f.disk.Clone()).chain.Proved(); proved.Authority().Epoch != 1 {
+	if proved := f.start(f.disk.Clone()).chain.Proved(); proved.Authority().Epoch != 1 || proved.Whole().Head() != f.net.State.Head() {
 		t.Fatalf("it starts in epoch %d", proved.Authority().Epoch)
 	}
 }
