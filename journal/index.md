@@ -144,6 +144,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A second look at G3, G4 and G10](check-denials.md)
 - [An independent check of G5 and G6](check-branches-and-restarts.md)
 - [A second look at G7](check-addresses-and-names.md)
+- [Review of the tests that changed since 0.8.0](review-of-changed-tests.md)
 
 ## Measurements
 

@@ -40,3 +40,11 @@ runs. That code was as in 0.8.0. The tunnel now also drops a handshake message w
 A random schedule (seed 1017) broke P2 when one command revoked three machines. Version 3 seals each denial as an update of its own, here in two blocks,
 and the one receipt names the last. The checker had wanted every machine in the receipt's block. It now lets a command's other machines be in earlier
 blocks, if the receipt is true of one of them and none is below what was acknowledged before the command.
+
+## When relays arrived
+
+The lab's NAT test then broke P1 302 times, with zero keys: handshakes that travel on a link to a relay never pass the tapped socket. The tap now sees those too.
+Of 157 exchanges, 81 still got no reply, though 723 of 762 calls were joined. A delivery wakes the tunnel's reader by a read deadline, through an optional interface that the lab's sockets lacked.
+`SetReadDeadline` is now part of `sockets.PacketConn`, so no wrapper can drop it. In three runs 0, 1 and 1 of 158 exchanges were late, at 5.7 s, while two of three relays had lost power.
+
+`TestTheDelaysOfTwoServersAddUp` failed once beside other runs. By reading, the kernel's search for a socket goes by ports alone, and can find a stream between other loopback addresses. The result is now checked.

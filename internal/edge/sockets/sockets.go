@@ -36,6 +36,7 @@ type Network interface {
 type PacketConn interface {
 	ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, error)
 	WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error)
+	SetReadDeadline(time.Time) error
 	LocalAddr() net.Addr
 	Close() error
 }

@@ -162,7 +162,7 @@ func (b *pathBind) takeDelivered(datagrams [][]byte, sizes []int, from []conn.En
 
 // setReadDeadline is how a delivery wakes the socket's reader. A second reader would cost every machine 8 MiB of buffers.
 func (b *pathBind) setReadDeadline(deadline time.Time) {
-	if socket, can := b.opened().(interface{ SetReadDeadline(time.Time) error }); can {
+	if socket := b.opened(); socket != nil {
 		_ = socket.SetReadDeadline(deadline) // it fails only if closed
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/edge/sockets"
@@ -17,9 +18,10 @@ const largestDatagram = 2 << 10
 
 type packetConn struct {
 	*net.UDPConn
-	network  *network
-	firewall *firewall
-	hidden   *hiddenSocket // nil unless it is behind NAT
+	interrupted atomic.Bool
+	network     *network
+	firewall    *firewall
+	hidden      *hiddenSocket // nil unless it is behind NAT
 
 	reading sync.Mutex
 	flight  []datagram // read from the socket but not yet due, in order
@@ -102,6 +104,15 @@ func (c *packetConn) ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, er
 	return n, from, err
 }
 
+// SetReadDeadline only interrupts the reader, until it is given the zero time. The socket's own deadline belongs to next.
+func (c *packetConn) SetReadDeadline(deadline time.Time) error {
+	c.interrupted.Store(!deadline.IsZero())
+	if deadline.IsZero() {
+		return nil
+	}
+	return c.UDPConn.SetReadDeadline(deadline)
+}
+
 // next holds datagrams back without a goroutine: it reads with a deadline at
 // the time when the oldest is due.
 func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
@@ -119,11 +130,16 @@ func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
 		}
 		if c.timed || !deadline.IsZero() {
 			c.timed = !deadline.IsZero()
-			_ = c.SetReadDeadline(deadline) // a broken socket fails the read
+			_ = c.UDPConn.SetReadDeadline(deadline) // a broken socket fails the read
+		}
+		if c.interrupted.Load() {
+			c.timed = true
+			return 0, netip.AddrPort{}, os.ErrDeadlineExceeded
 		}
 		buffer := c.bufferFor(packet)
 		n, from, err := c.UDPConn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.timed = true
 			continue
 		}
 		if err != nil {

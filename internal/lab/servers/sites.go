@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -49,8 +50,8 @@ func delaysAt(sites map[ID]Site, source netip.Addr) (delays []time.Duration) {
 // dialler finds the signer of this host that holds the other end of a stream.
 // Signers cannot be told apart by address, since they do not choose theirs.
 func (h *Host) dialler(conn net.Conn) (ID, bool) {
-	socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
-	if err != nil {
+	socket := socketOf(conn)
+	if socket == nil {
 		return ID{}, false
 	}
 	h.mu.Lock()
@@ -62,6 +63,23 @@ func (h *Host) dialler(conn net.Conn) (ID, bool) {
 		}
 	}
 	return ID{}, false
+}
+
+// socketOf returns the socket at the other end of a stream, or nil. The kernel's quick search goes by ports alone,
+// so it may find a stream between two other loopback addresses instead.
+func socketOf(conn net.Conn) *netlink.Socket {
+	wanted := func(s *netlink.Socket) bool {
+		source, destination := net.TCPAddr{IP: s.ID.Source, Port: int(s.ID.SourcePort)}, net.TCPAddr{IP: s.ID.Destination, Port: int(s.ID.DestinationPort)}
+		return source.String() == conn.RemoteAddr().String() && destination.String() == conn.LocalAddr().String()
+	}
+	if socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr()); err == nil && wanted(socket) {
+		return socket
+	}
+	all, _ := netlink.SocketDiagTCP(syscall.AF_INET) // an interrupted list may still have it
+	if i := slices.IndexFunc(all, wanted); i >= 0 {
+		return all[i]
+	}
+	return nil
 }
 
 func holds(pid int64, socket uint32) bool {

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
+	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/role/agent"
 )
 
@@ -113,6 +114,32 @@ func (t *tappedTunnel) RemovePeer(address netip.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.current, address)
+}
+
+// SetPaths taps the handshakes that leave on a link to a relay, and so never pass the socket.
+func (t *tappedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
+	paths = slices.Clone(paths)
+	for i, path := range paths {
+		paths[i].Carry = func(datagrams [][]byte) {
+			for _, datagram := range datagrams {
+				if isHandshake(datagram) {
+					t.sent(datagram, standIn)
+				}
+			}
+			path.Carry(datagrams)
+		}
+	}
+	t.Tunnel.SetPaths(standIn, paths)
+}
+
+// Deliver taps the handshakes that come on such a link.
+func (t *tappedTunnel) Deliver(standIn netip.AddrPort, datagrams [][]byte) {
+	for _, datagram := range datagrams {
+		if isHandshake(datagram) {
+			t.received(datagram)
+		}
+	}
+	t.Tunnel.Deliver(standIn, datagrams)
 }
 
 func withKey(keys []givenKey, given givenKey) []givenKey {
