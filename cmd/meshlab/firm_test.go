@@ -21,10 +21,11 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	}
 	expectExit(t, 0, "run", path, "--out", out)
 	// The scenario's shortest path is half of 8 ms and of 2 ms.
+	// Every pair can dial, but a call whose first packet is lost may go through a relay.
 	const shortest = 5
 	r, raw := readReport(t, out)
 	if r.Path.Count != r.Enforced.Count || r.Path.P50 < shortest || r.Excess.Max >= r.Enforced.Max || r.Machine.Syncs == 0 ||
-		r.FirstEnforced.Count == 0 || r.LoneEnforced.Count >= r.Enforced.Count || r.Paths.Direct == 0 || r.Paths.Relayed != 0 {
+		r.FirstEnforced.Count == 0 || r.LoneEnforced.Count >= r.Enforced.Count || r.Paths.Direct <= r.Paths.Relayed {
 		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
 	}
 }
