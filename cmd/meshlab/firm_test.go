@@ -13,6 +13,7 @@ import (
 )
 
 func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
+	skipIfShort(t)
 	firm, err := os.ReadFile("testdata/firm.json")
 	path, out := filepath.Join(t.TempDir(), "public.json"), t.TempDir()
 	public := regexp.MustCompile(`"nat": \{.*?\},`).ReplaceAll(firm, nil)
@@ -32,6 +33,7 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 
 // Every pair must connect. That a relayed call can take over P6's 5 s while relays fail is an expected failure.
 func TestBehindNATEveryPairConnects(t *testing.T) {
+	skipIfShort(t)
 	out := t.TempDir()
 	output, _ := meshlab(t, "run", "testdata/firm.json", "--out", out).CombinedOutput() // the report has the verdict
 	rec, err := record.Read(filepath.Join(out, record.Dir))

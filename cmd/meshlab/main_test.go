@@ -66,6 +66,13 @@ func expectExit(t *testing.T, want int, args ...string) string {
 	return string(output)
 }
 
+// skipIfShort leaves one whole run to -short, since each takes over half a minute of real time.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a further lab run")
+	}
+}
+
 func readReport(t *testing.T, dir string) (r report.Report, raw []byte) {
 	t.Helper()
 	raw, err := os.ReadFile(filepath.Join(dir, "report.json"))
@@ -109,10 +116,12 @@ func TestARunPassesAndItsRecordAloneGivesTheSameReport(t *testing.T) {
 }
 
 func TestAReplicaCanBeRolledBackToAWipedDisk(t *testing.T) {
+	skipIfShort(t)
 	expectExit(t, 0, "run", "testdata/wiped-rollback.json", "--out", t.TempDir())
 }
 
 func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
+	skipIfShort(t)
 	out := t.TempDir()
 	expectExit(t, 0, "run", "testdata/ailing.json", "--out", out)
 	// No seal is made in less than the round trip between two servers.
@@ -123,6 +132,7 @@ func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
 }
 
 func TestARunAcrossHosts(t *testing.T) {
+	skipIfShort(t)
 	// Addresses of this process's own keep it clear of other runs on the host.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+os.Getpid()/256%63, os.Getpid()%256)
 	conductor, dir := net.JoinHostPort(subnet+"100", "1900"), t.TempDir()
