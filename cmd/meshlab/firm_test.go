@@ -26,7 +26,7 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	const shortest = 5
 	r, raw := readReport(t, out)
 	if r.Path.Count != r.Enforced.Count || r.Path.P50 < shortest || r.Excess.Max >= r.Enforced.Max || r.Machine.Syncs == 0 ||
-		r.FirstEnforced.Count == 0 || r.LoneEnforced.Count >= r.Enforced.Count || r.Paths.Direct <= r.Paths.Relayed {
+		r.FirstEnforced.Count == 0 || r.LoneEnforced.Count >= r.Enforced.Count || r.Paths.Direct <= 5*r.Paths.Relayed {
 		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
 	}
 }
@@ -35,10 +35,14 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 func TestBehindNATEveryPairConnects(t *testing.T) {
 	skipIfShort(t)
 	out := t.TempDir()
-	output, _ := meshlab(t, "run", "testdata/firm.json", "--out", out).CombinedOutput() // the report has the verdict
+	run := meshlab(t, "run", "testdata/firm.json", "--out", out)
+	output, _ := run.CombinedOutput()
+	if code := run.ProcessState.ExitCode(); code != 0 && code != exitBroken {
+		t.Fatalf("the run exited with %d:\n%s", code, output)
+	}
 	rec, err := record.Read(filepath.Join(out, record.Dir))
 	if err != nil {
-		t.Fatalf("%v:\n%s", err, output)
+		t.Fatal(err)
 	}
 	for _, e := range rec.Exchanges {
 		if e.Error != "" && e.Purpose != record.Transfer {
@@ -47,7 +51,7 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 	}
 	r, raw := readReport(t, out)
 	for _, name := range report.Promises {
-		if promise := r.Promises[name]; promise.Broken > 0 && name == "P6" {
+		if promise := r.Promises[name]; name == "P6" && promise.Broken > 0 && promise.Broken <= promise.Checked/5 {
 			t.Logf("expected failure: %q", promise.Examples)
 		} else if promise.Broken > 0 {
 			t.Errorf("%s was broken %d times: %q", name, promise.Broken, promise.Examples)
