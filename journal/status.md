@@ -49,6 +49,7 @@ Roster pages are twice as large. No machine skips signatures any more. Half of t
 - `TestV4AnOldProof…` and `TestG4AFlood…` had lost their faults, which two mutants showed. Both are stricter again.
 - The lab's NAT test was an expected failure for every hidden pair. Now every pair must connect, and at most a fifth of the exchanges may be late.
 - The lab's public run required that no exchange be relayed. It failed once relays existed, by 1 of 141, and now requires five direct exchanges for each relayed one.
+- The emulated NAT's tests took a free TCP port for UDP too, and once met another program's socket there. They now check both, outside the ephemeral range.
 
 ## Noticed and left
 

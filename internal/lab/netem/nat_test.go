@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,9 +41,7 @@ func newNATWorld(t *testing.T) *natWorld {
 	}}
 	for depot, kind := range kinds {
 		for n := range 2 {
-			probe := must(net.Listen("tcp", netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(10 + depot), byte(1 + n)}), 0).String()))
-			socket := sockets.AddrPort(probe.Addr())
-			probe.Close()
+			socket := freeSocket(netip.AddrFrom4([4]byte{127, 0, byte(10 + depot), byte(1 + n)}))
 			depots[socket], w.addresses[depot][n] = depot, socket
 			if kind != scenario.NoNAT {
 				w.addresses[depot][n] = InsideAddress(n)
@@ -54,6 +53,26 @@ func newNATWorld(t *testing.T) *natWorld {
 		w.sites = append(w.sites, NewSite(w.config))
 	}
 	return w
+}
+
+var portsTaken atomic.Uint32
+
+// freeSocket returns a port that is free for streams and for datagrams. It lies below the
+// ephemeral range, where another program's socket on all addresses could take it at any time.
+func freeSocket(ip netip.Addr) netip.AddrPort {
+	for {
+		address := netip.AddrPortFrom(ip, uint16(12000+portsTaken.Add(1)%4000))
+		streams, err := net.Listen("tcp", address.String())
+		if err != nil {
+			continue
+		}
+		datagrams, err := net.ListenPacket("udp", address.String())
+		streams.Close()
+		if err == nil {
+			datagrams.Close()
+			return address
+		}
+	}
 }
 
 func (w *natWorld) network(depot int) sockets.Network { return w.sites[depot].Network(depot) }
