@@ -96,7 +96,7 @@ func (f *Feed) learned(last *trust.Sight) {
 		return
 	}
 	for _, p := range f.peers { // they tell again the denials of signers that this node did not know
-		if p.marked {
+		if p.Marked {
 			f.sendAhead(p)
 			f.sendHave(p)
 		}

@@ -32,9 +32,9 @@ type announcement struct {
 // pass is the one way in which a denial gets onto a link.
 func (b *board) pass(p *peer, frames denialFrames) {
 	if frames.announcement == nil || b.isServer() && b.inAuthority(p) {
-		p.link.SendFirst(frames.whole)
+		p.Link.SendFirst(frames.whole)
 	} else {
-		p.link.SendFirst(frames.announcement)
+		p.Link.SendFirst(frames.announcement)
 	}
 }
 
@@ -71,8 +71,8 @@ func (b *board) onAnnouncement(p *peer, m *wire.Announcement) {
 		delete(b.unconfirmed, m.Denial)
 	}
 	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
-		if m.Stage == wire.AnnouncementWanted && d != nil && p.link.Backlog() <= maxUnread {
-			p.link.SendFirst(wire.Encode(&wire.Announced{Decree: wire.Decree{Denial: *d}}))
+		if m.Stage == wire.AnnouncementWanted && d != nil && p.Link.Backlog() <= maxUnread {
+			p.Link.SendFirst(wire.Encode(&wire.Announced{Decree: wire.Decree{Denial: *d}}))
 		}
 		return
 	}
@@ -102,7 +102,7 @@ func (b *board) involve(p *peer, id trust.Hash) *announcement {
 		return nil
 	} else if r != nil && slices.Contains(r.involved, p) {
 		return r
-	} else if p.announcements >= maxAnnouncements || p.announcements >= strangersAnnouncements && !p.standing() && !p.chosen && !b.inAuthority(p) {
+	} else if p.announcements >= maxAnnouncements || p.announcements >= strangersAnnouncements && !p.Standing() && !p.Chosen && !b.inAuthority(p) {
 		return nil
 	} else if r == nil {
 		r = &announcement{id: id, since: now, luck: b.drawLuck()}
@@ -138,14 +138,14 @@ func (b *board) chase(r *announcement) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	r.holders = slices.DeleteFunc(r.holders, func(p *peer) bool { return b.byLink[p.link] != p })
+	r.holders = slices.DeleteFunc(r.holders, func(p *peer) bool { return b.byLink[p.Link] != p })
 	if r.done || len(r.holders)+len(r.asked) == 0 {
 		return
 	}
 	now, next := b.env.Uptime(), comingEvery
 	// A denial cannot be taken back, so the depot is told of each copy that is still arriving.
 	arriving := slices.ContainsFunc(r.asked, func(p *peer) bool {
-		return (p.chosen || b.inAuthority(p)) && b.crosses(p) && b.byLink[p.link] == p && arrives(p.link)
+		return (p.Chosen || b.inAuthority(p)) && b.crosses(p) && b.byLink[p.Link] == p && arrives(p.Link)
 	})
 	if arriving {
 		b.tellToWait(r, nil)
@@ -156,8 +156,8 @@ func (b *board) chase(r *announcement) {
 			next = wait
 		} else {
 			r.asked, r.askedAt, r.holders = append(r.asked, best), now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
-			best.link.SendFirst(wire.Encode(&wire.Announcement{Denial: r.id, Stage: wire.AnnouncementWanted}))
-			if !b.inDepot(best) && (best.chosen || b.inAuthority(best)) {
+			best.Link.SendFirst(wire.Encode(&wire.Announcement{Denial: r.id, Stage: wire.AnnouncementWanted}))
+			if !b.inDepot(best) && (best.Chosen || b.inAuthority(best)) {
 				b.tellToWait(r, nil)
 			}
 		}
@@ -173,7 +173,7 @@ func (b *board) leavesLineTo(r *announcement) bool {
 // givenUpAt is when a full line is free again, if no more word comes. A fetcher goes on telling while its copy stalls.
 // The second root's replica is asked last, since replicas may withhold together.
 func (r *announcement) givenUpAt(holder *peer) time.Duration {
-	if holder.follow != 0 {
+	if holder.Follow != 0 {
 		return r.toldAt + passedOverFor + spread
 	}
 	return r.toldAt + passedOverFor + r.luck
@@ -182,31 +182,31 @@ func (r *announcement) givenUpAt(holder *peer) time.Duration {
 // answers reports whether the last holder to be asked is still waited for.
 func (b *board) answers(r *announcement) bool {
 	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
-	return last >= 0 && (waited < comingLife || progresses(r.asked[last].link) && waited <= announcementLimit<<min(last, 3))
+	return last >= 0 && (waited < comingLife || progresses(r.asked[last].Link) && waited <= announcementLimit<<min(last, 3))
 }
 
 // patience is how long after the first word of an announcement a holder may be asked.
 func (b *board) patience(r *announcement, holder *peer) time.Duration {
 	hasParent := b.hasParent()
 	switch {
-	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
+	case b.isServer(), b.inDepot(holder), holder.Follow != 0 && !hasParent:
 		return 0
 	case r.fetched && b.leavesLineTo(r) && b.env.Uptime() < r.givenUpAt(holder):
 		return r.givenUpAt(holder) - r.since
 	case !r.fetched && !hasParent:
 		return rootFirst
-	case holder.contact || b.passing(holder) && !b.inAuthority(holder) && !holder.chosen: // as much of the depot may have
+	case holder.Contact || b.passing(holder) && !b.inAuthority(holder) && !holder.Chosen: // as much of the depot may have
 		if r.fetched {
 			return r.toldAt - r.since + passedOverFor + b.doubtSpread(float64(r.luck)/float64(spread))
 		}
 		return comingLife + r.luck + b.RankWait()
-	case !r.fetched && holder.follow != 0:
+	case !r.fetched && holder.Follow != 0:
 		return comingLife
 	case !r.fetched:
 		return comingLife + r.luck
 	}
 	usual := max(comingLife+r.luck, r.fetchedAt-r.since+passedOverFor)
-	if holder.follow != 0 {
+	if holder.Follow != 0 {
 		usual = passedOverFor
 	}
 	if !hasParent || r.toldAt == r.fetchedAt {
@@ -218,7 +218,7 @@ func (b *board) patience(r *announcement, holder *peer) time.Duration {
 
 // nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
 func (b *board) nearness(p *peer) (nearness int) {
-	for _, merit := range []bool{b.inDepot(p), p.chosen || b.inAuthority(p), p.follow != 0} {
+	for _, merit := range []bool{b.inDepot(p), p.Chosen || b.inAuthority(p), p.Follow != 0} {
 		if nearness *= 2; merit {
 			nearness++
 		}
@@ -238,7 +238,7 @@ func (b *board) tellToWait(r *announcement, from *peer) {
 	frame := wire.Encode(&wire.Announcement{Denial: r.id, Stage: wire.AnnouncementFetching})
 	for _, p := range b.peers {
 		if p != from && b.inDepot(p) {
-			p.link.SendFirst(frame)
+			p.Link.SendFirst(frame)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (f *Feed) startAttesting() {
 func (f *Feed) AskSigners(question *wire.AskSigners, heard func(*wire.Attestation)) {
 	f.attesting.asking, f.attesting.heard = question, heard
 	for _, p := range f.peers {
-		if p.introduced {
+		if p.Introduced {
 			f.askSigners(p)
 		}
 	}
@@ -30,7 +30,7 @@ func (f *Feed) AskSigners(question *wire.AskSigners, heard func(*wire.Attestatio
 
 func (f *Feed) askSigners(p *peer) {
 	if question := f.attesting.asking; question != nil {
-		node.Send(p.link, question)
+		node.Send(p.Link, question)
 	}
 }
 
@@ -39,9 +39,9 @@ func (f *Feed) askSigners(p *peer) {
 func (f *Feed) towardSigners(from node.Link, flood bool) (links []node.Link) {
 	flood = flood && !f.isServer()
 	for _, p := range f.peers {
-		_, isSigner := f.Sight().Authority().Find(p.link.Peer())
-		if p.link != from && (isSigner || flood && p.standing()) {
-			links = append(links, p.link)
+		_, isSigner := f.Sight().Authority().Find(p.Link.Peer())
+		if p.Link != from && (isSigner || flood && p.Standing()) {
+			links = append(links, p.Link)
 		}
 	}
 	return links

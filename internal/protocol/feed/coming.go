@@ -67,7 +67,7 @@ func (st *station) noteBulk(applied []trust.Applied) bool {
 
 // announceBulk goes before whatever tells a peer of the head.
 func (st *station) announceBulk(p *peer) {
-	if b := &st.bulk; !p.lazy && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
+	if b := &st.bulk; !p.Lazy && max(p.Height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
 		p.toldBulk, p.toldBulkAt = b.Height, st.env.Uptime()
 		st.send(p, wire.Encode(&b.Coming))
 	}
@@ -76,7 +76,7 @@ func (st *station) announceBulk(p *peer) {
 // crossed reports whether a pull from outside the tree left before its sender could know that the answer
 // is large. It gets nothing, unless it is made again.
 func (st *station) crossed(p *peer, m *wire.Pull) bool {
-	if mate, _ := st.mate(p); mate || p.follower != 0 || m.Mode != wire.PullEither || m.After >= p.toldBulk || m.After == p.crossedAfter || st.env.Uptime()-p.toldBulkAt > comingLife {
+	if mate, _ := st.mate(p); mate || p.Follower != 0 || m.Mode != wire.PullEither || m.After >= p.toldBulk || m.After == p.crossedAfter || st.env.Uptime()-p.toldBulkAt > comingLife {
 		return false
 	}
 	p.crossedAfter = m.After
@@ -88,10 +88,10 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 		return
 	}
 	// Outside the tree the wait starts afresh only if the tree has brought something since.
-	if own := pl.State().Height(); p.inTree() || own > p.announcedOver || p.announced == 0 {
+	if own := pl.State().Height(); p.InTree() || own > p.announcedOver || p.announced == 0 {
 		p.announcedAt, p.announcedOver = pl.env.Uptime(), own
 		p.headStart = comingLife
-		if slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 }) { // which may keep the blocks for treeFirst
+		if slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.Follow != 0 }) { // which may keep the blocks for treeFirst
 			p.headStart = node.Jitter(pl.env, treeFirst+hedgeAfter, passedOverFor)
 		}
 	}
@@ -100,7 +100,7 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 	}
 	if m.Bytes == 0 && pl.inDepot(p) {
 		pl.noteWord(p, m.Height)
-	} else if p.follow != 0 {
+	} else if p.Follow != 0 {
 		pl.reportSoon()
 	}
 }
@@ -116,8 +116,8 @@ func (pl *puller) reportDownload() {
 	pl.comingTimer = nil
 	own, now, due := pl.State().Height(), pl.env.Uptime(), false
 	for _, p := range pl.peers {
-		height := max(p.announced, p.height)
-		if _, member := pl.mate(p); height <= own || p.asked && !p.turn || !p.asked && p.follow == 0 || !pl.crosses(p) || !pl.preferred(p) && !member {
+		height := max(p.announced, p.Height)
+		if _, member := pl.mate(p); height <= own || p.asked && !p.turn || !p.asked && p.Follow == 0 || !pl.crosses(p) || !pl.preferred(p) && !member {
 			continue
 		}
 		// The depot is told only of what this machine sees and does, and never of its source's word.
@@ -138,15 +138,15 @@ func progresses(link node.Link) bool { return link.Arriving() && link.Silence() 
 
 // downloads reports whether a source that this node chose is in the middle of sending it something.
 func (pl *puller) downloads(p *peer) bool {
-	return (p.follow != 0 || p.asked && pl.preferred(p)) && pl.flows(p)
+	return (p.Follow != 0 || p.asked && pl.preferred(p)) && pl.flows(p)
 }
 
 // waitsToBeAsked reports whether a source has sent its mark in place of the blocks. Whatever it announces, nothing is on its way.
-func (pl *puller) waitsToBeAsked(p *peer) bool { return p.height > pl.State().Height() && !p.asked }
+func (pl *puller) waitsToBeAsked(p *peer) bool { return p.Height > pl.State().Height() && !p.asked }
 
 func (pl *puller) supplies(p *peer) bool {
 	age := pl.env.Uptime() - p.announcedAt
-	return pl.downloads(p) || pl.reports(p) || p.announced > pl.State().Height() && age < comingLife && p.follow != 0 && !pl.waitsToBeAsked(p)
+	return pl.downloads(p) || pl.reports(p) || p.announced > pl.State().Height() && age < comingLife && p.Follow != 0 && !pl.waitsToBeAsked(p)
 }
 
 // reports reports whether a machine of the depot has lately told of a download.
@@ -168,7 +168,7 @@ func (pl *puller) Downloading() bool { return pl.supply() != supply{} || pl.told
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
 
 func (st *station) deferred(p *peer) bool {
-	return st.env.Uptime() < st.depotUntil && st.inAuthority(p) && (p.follow == 0 || st.State().Height() == 0)
+	return st.env.Uptime() < st.depotUntil && st.inAuthority(p) && (p.Follow == 0 || st.State().Height() == 0)
 }
 
 // A supply sums up a node's links for one pass over them.
@@ -197,7 +197,7 @@ func (pl *puller) held(p *peer, s supply) bool {
 		return true // for its relief
 	}
 	if p.heldSince == 0 || p.heldFor <= own {
-		p.heldSince, p.heldFor, p.luck, p.share = now, p.height, pl.drawLuck(), pl.env.Rand().Float64()
+		p.heldSince, p.heldFor, p.luck, p.share = now, p.Height, pl.drawLuck(), pl.env.Rand().Float64()
 	}
 	waited := now - p.heldSince
 	if s.yielding && pl.crosses(p) && !pl.isTop(p) {
@@ -214,16 +214,16 @@ func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
 	hasParent := pl.hasParent()
-	if p.follow != 0 && (!hasParent || pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) && !s.reported {
+	if p.Follow != 0 && (!hasParent || pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.Height) && !s.reported {
 		return false
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
-	shared := pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
+	shared := pl.inAuthority(p) && !p.Chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
 	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
 	// Many small blocks are as large as a few big ones, and nobody announces them.
-	many, announced := hasParent && p.height > own+waveBlocks/2, p.announced > own && p.announcedBytes > 0
+	many, announced := hasParent && p.Height > own+waveBlocks/2, p.announced > own && p.announcedBytes > 0
 	if waited < wordLimit {
-		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) || p.patient && pl.toldWithin(downloadLimit)
+		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) || p.Patient && pl.toldWithin(downloadLimit)
 	}
 	return pl.isOneOfMany(p) && pl.toldWithin(downloadLimit) && waited < wordLimit+pl.doubtSpread(p.share)
 }
@@ -232,11 +232,11 @@ func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 // and dozens have links from signers. On a thin line even their first parts would crowd the download out.
 func (pl *puller) isOneOfMany(p *peer) bool {
 	own := pl.State().Height()
-	huge := p.announced > own && p.announcedBytes >= hugeBytes || far(own, p.height)
-	if p.chosen { // a rotation's link to a replica also ends when that call does
-		return p.contact || huge && !p.standing() && pl.inAuthority(p) && pl.hasParent()
+	huge := p.announced > own && p.announcedBytes >= hugeBytes || far(own, p.Height)
+	if p.Chosen { // a rotation's link to a replica also ends when that call does
+		return p.Contact || huge && !p.Standing() && pl.inAuthority(p) && pl.hasParent()
 	}
-	return p.contact || p.patient || huge || !p.standing() && !pl.inAuthority(p)
+	return p.Contact || p.Patient || huge || !p.Standing() && !pl.inAuthority(p)
 }
 
 // doubtSpread is how much longer word holds such a source: the longer, the later the machine's rank.

@@ -84,10 +84,10 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	first := b.env.Rand().IntN(max(1, len(b.peers)))
 	for i := range b.peers {
 		p := b.peers[(first+i)%len(b.peers)]
-		if p == from || p == twin || p.patient && !b.voids(d) {
+		if p == from || p == twin || p.Patient && !b.voids(d) {
 			continue
 		}
-		if p.spare {
+		if p.Spare {
 			if spares--; spares < 0 {
 				continue
 			}
@@ -104,8 +104,8 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	}
 	b.keep(d)
 	if from != nil {
-		if from.contact {
-			b.hurry(from.link) // a head that it has may void the denial
+		if from.Contact {
+			b.hurry(from.Link) // a head that it has may void the denial
 		}
 		b.evenOut(from)
 	}
@@ -143,20 +143,20 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 // Greeted marks a link as a contact, which is Patient at both ends.
 func (b *board) Greeted(link node.Link) {
 	p := b.peer(link)
-	p.contact, p.patient = true, true
+	p.Contact, p.Patient = true, true
 	b.evenOut(p)
 }
 
 // Admitted notes that a contact has let the other end in. That holds until Hurry.
 func (b *board) Admitted(link node.Link) {
 	p := b.peer(link)
-	p.admitted, p.patient, p.hurried = true, p.contact, false
+	p.admitted, p.Patient, p.hurried = true, p.Contact, false
 	b.noteMet(p)
 }
 
 // passing reports whether a link is no part of the overlay, nor a server's own.
 func (b *board) passing(p *peer) bool {
-	return !p.standing() && (!b.isServer() || !p.chosen && !b.inAuthority(p))
+	return !p.Standing() && (!b.isServer() || !p.Chosen && !b.inAuthority(p))
 }
 
 // voids reports whether a denial stops a signer's own: a release, or a removal as stolen.
@@ -172,7 +172,7 @@ func (b *board) voids(d *trust.Denial) bool {
 func (b *board) putOff(p *peer, theirs wire.SyncSummary) bool {
 	own := b.State().Height()
 	unsettled := theirs.Height != own || b.env.Uptime()-b.changedAt < 2*denialsSettle
-	if p.told.done || b.denials.Len() <= fewDenials || theirs.Height <= own && !p.contact && (!b.passing(p) || !unsettled) {
+	if p.told.done || b.denials.Len() <= fewDenials || theirs.Height <= own && !p.Contact && (!b.passing(p) || !unsettled) {
 		return false
 	}
 	if !p.toldRemovals {
@@ -193,14 +193,14 @@ func (b *board) putOff(p *peer, theirs wire.SyncSummary) bool {
 // once it has reached our epoch, and once for each difference that lasts. So two nodes that have no
 // room for each other's denials fall silent until one of them changes.
 func (b *board) compareDenials(p *peer, theirs wire.SyncSummary) {
-	if b.byLink[p.link] != p {
+	if b.byLink[p.Link] != p {
 		return
 	}
 	if b.putOff(p, theirs) {
 		return
 	}
 	state, last := b.Sight(), p.told
-	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials, state.Authority().Epoch}
+	now := telling{true, max(theirs.Height, p.Ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials, state.Authority().Epoch}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
 	switch {
 	case now.ours == now.theirs:

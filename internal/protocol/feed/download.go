@@ -78,24 +78,24 @@ func (st *station) crosses(p *peer) bool {
 
 // flows reports whether bytes are arriving from a peer, or would be but for the round trip between two parts.
 func (st *station) flows(p *peer) bool {
-	return progresses(p.link) || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < stalledAfter
+	return progresses(p.Link) || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < stalledAfter
 }
 
 func arrives(link node.Link) bool { return link.Arriving() && link.Silence() < longestStall }
 
 // lives reports whether something is half here from a peer, and has not been given up.
 func (st *station) lives(p *peer) bool {
-	return arrives(p.link) || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < longestStall
+	return arrives(p.Link) || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < longestStall
 }
 
 // startDownload comes before a pull. One that has had to wait is likely to be one of many.
 func (pl *puller) startDownload(p *peer, waited bool) {
-	p.download = download{partSlices: 2 * turnSlices, roomy: true, eager: waited && !p.standing() || p.follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
+	p.download = download{partSlices: 2 * turnSlices, roomy: true, eager: waited && !p.Standing() || p.Follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
 	if pl.contested(p) || len(pl.kept) > 0 && pl.keptAfter == pl.State().Height() {
 		p.partSlices = probeSlices
 	} else if waited {
 		p.partSlices = packetSlices
-	} else if p.follow != 0 && p.announcedBytes < hugeBytes {
+	} else if p.Follow != 0 && p.announcedBytes < hugeBytes {
 		p.partSlices = wire.SlicesIn(largeBytes) // as much as it might push
 	}
 }
@@ -104,7 +104,7 @@ func (pl *puller) startDownload(p *peer, waited bool) {
 func (pl *puller) proceed(p *peer) {
 	now, own, contested := pl.env.Uptime(), pl.State().Height(), pl.contested(p)
 	relieves := p == pl.relief.from
-	if p.yielded = !relieves && (p.yielded || contested); (p.begun() || p.paused && p.jump == nil) && own > p.askedAfter && (p.yielded || p.height <= own) {
+	if p.yielded = !relieves && (p.yielded || contested); (p.begun() || p.paused && p.jump == nil) && own > p.askedAfter && (p.yielded || p.Height <= own) {
 		pl.withdraw(p)
 		return
 	}
@@ -160,7 +160,7 @@ func (pl *puller) sendRequest(p *peer) {
 
 // endAnswer lets the source forget its answer, and send the next whole unless it is told otherwise.
 func (pl *puller) endAnswer(p *peer) {
-	if p.number != 0 && pl.byLink[p.link] == p {
+	if p.number != 0 && pl.byLink[p.Link] == p {
 		pl.send(p, wire.Encode(&wire.Allow{Opens: true}))
 	}
 	p.discard()

@@ -72,7 +72,7 @@ func (b *board) knows(name wire.DenialName) bool {
 
 // listWaits reports whether a contact's list is put off for a head that the peer has. That is likely to settle most of it.
 func (b *board) listWaits(p *peer) bool {
-	return p.height > b.State().Height() && b.yields(p)
+	return p.Height > b.State().Height() && b.yields(p)
 }
 
 func (b *board) offer(p *peer) {
@@ -83,13 +83,13 @@ func (b *board) offer(p *peer) {
 func (b *board) onInventory(p *peer, m *wire.Inventory) {
 	if !m.Wanted {
 		p.lacks, p.listed, p.askedEpoch = slices.Clone(m.Names[:min(len(m.Names), maxLacks)]), true, 0
-		if b.askForLacking(p); len(p.lacks) == 0 && p.contact {
+		if b.askForLacking(p); len(p.lacks) == 0 && p.Contact {
 			b.send(p, wire.Encode(&wire.Inventory{Wanted: true}))
 		}
 		b.evenOut(p)
 		return
 	}
-	if p.unanswered = false; p.link.Backlog() > maxUnread {
+	if p.unanswered = false; p.Link.Backlog() > maxUnread {
 		return
 	}
 	open, sent := b.inventory().open, 0
@@ -124,7 +124,7 @@ func showsMore(mark, than wire.SyncSummary) bool {
 
 // evenOut takes a contact's next step, if any is due.
 func (b *board) evenOut(p *peer) {
-	if !p.contact || !p.marked || !p.introduced {
+	if !p.Contact || !p.Marked || !p.Introduced {
 		return
 	}
 	if !p.offered && deniesMore(p.shown, p.first) && !b.listWaits(p) {
@@ -146,12 +146,12 @@ func (b *board) hasAllOf(p *peer) bool {
 	if len(p.lacks) > 0 {
 		b.askForLacking(p)
 	}
-	return p.height <= b.State().Height() && (!deniesMore(p.first, p.shown) || p.listed && len(p.lacks) == 0)
+	return p.Height <= b.State().Height() && (!deniesMore(p.first, p.shown) || p.listed && len(p.lacks) == 0)
 }
 
 // pressOffer sends the denials themselves to a contact that has passed over their names in silence, on a line that is not full.
 func (b *board) pressOffer(p *peer) {
-	if !p.unanswered || p.listed || p.link.Silence() < stalledAfter || b.Queued(p.link) || b.denials.Len() > maxPressed || *p.denials == b.denials.Digest() {
+	if !p.unanswered || p.listed || p.Link.Silence() < stalledAfter || b.Queued(p.Link) || b.denials.Len() > maxPressed || *p.denials == b.denials.Digest() {
 		return
 	}
 	p.unanswered = false
@@ -164,7 +164,7 @@ func (b *board) pressOffer(p *peer) {
 // One that shows no mark is given up once it falls silent: it may not take this machine for a member.
 func (b *board) Even(link node.Link) bool {
 	p := b.byLink[link]
-	if p == nil || !p.marked {
+	if p == nil || !p.Marked {
 		return link.Silence() >= 2*stalledAfter
 	}
 	b.evenOut(p)

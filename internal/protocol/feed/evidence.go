@@ -57,10 +57,8 @@ type scout struct {
 
 // A lookout is one peer's part in that.
 type lookout struct {
-	// ahead is the height of its newest checkpoint, if it has told of one, and toldAhead that in our last wire.Ahead.
-	ahead, toldAhead uint64
-	// marked is set once it has said what it has.
-	marked bool
+	// toldAhead is the height in our last wire.Ahead.
+	toldAhead uint64
 	// question is unset unless it owes a wire.Front.
 	question *question
 	// putOff says that a proof has been wanted while the line was taken.
@@ -77,9 +75,6 @@ type question struct {
 	height uint64
 	slots  []uint32
 }
-
-// claim is the highest head of which the peer says that it has any page.
-func (p *peer) claim() uint64 { return max(p.height, p.ahead) }
 
 // Sight returns the State with the evidence above it.
 func (st *station) Sight() *trust.Sight {
@@ -100,7 +95,7 @@ func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to >
 // offerFront tells a peer that is far behind where it can get pages at once. Marks tell it of later heads that are whole.
 func (st *station) offerFront(p *peer) {
 	sight := st.Sight()
-	if far(p.height, sight.Height()) && sight.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.evidence != nil && p.toldAhead < sight.Height()) {
+	if far(p.Height, sight.Height()) && sight.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.evidence != nil && p.toldAhead < sight.Height()) {
 		st.sendAhead(p)
 	}
 }
@@ -112,7 +107,7 @@ func (st *station) sendAhead(p *peer) {
 
 func (sc *scout) offerFrontToAll() {
 	for _, p := range sc.peers {
-		if p.marked {
+		if p.Marked {
 			sc.offerFront(p)
 		}
 	}
@@ -139,13 +134,13 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
-	if p.link.Backlog() <= maxUnread {
+	if p.Link.Backlog() <= maxUnread {
 		sc.send(p, wire.Encode(FrontOf(sc.Sight(), m)))
 	}
 }
 
 func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
-	if p.ahead = m.Height; sc.evidence == nil {
+	if p.Ahead = m.Height; sc.evidence == nil {
 		sc.seek() // before the mark that follows starts a jump
 	} else {
 		sc.Seek()
@@ -182,12 +177,12 @@ func (sc *scout) seek() {
 	useful, answering := false, false
 	for _, p := range sc.peers {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
-		if mayHavePages := oldest < sight.Height() && p.claim() > oldest && (!p.contact && !p.patient || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
+		if mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
 		if useful = true; p.question != nil {
 			answering = answering || now-p.question.at < hedgeAfter
-		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
+		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
 	}
@@ -204,7 +199,7 @@ func (sc *scout) seek() {
 
 // leavesLine reports whether a page waits for the depot's download, which will bring it too.
 func (sc *scout) leavesLine(p *peer) bool {
-	return sc.crosses(p) && !far(sc.State().Height(), p.claim()) && sc.yielding()
+	return sc.crosses(p) && !far(sc.State().Height(), p.Claim()) && sc.yielding()
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
@@ -232,12 +227,12 @@ func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
 
 // leads reports whether a peer has a newer checkpoint that this node would not soon reach by replay.
 func (sc *scout) leads(p *peer) bool {
-	return p.ahead > 0 && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
+	return p.Ahead > 0 && p.Claim() > sc.Sight().Height() && sc.leaps(p.Claim())
 }
 
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
 func (sc *scout) worth(p *peer) (worth int) {
-	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.ahead > 0, p.height >= sc.Sight().Height(), p.misses == 0, sc.inDepot(p)} {
+	for _, merit := range []bool{p.Chosen || sc.inAuthority(p), p.Ahead > 0, p.Height >= sc.Sight().Height(), p.misses == 0, sc.inDepot(p)} {
 		if worth *= 2; merit {
 			worth++
 		}
@@ -249,10 +244,10 @@ func (sc *scout) worth(p *peer) (worth int) {
 func (sc *scout) askForNeeds(p *peer) {
 	sight, slots := sc.Sight(), sc.config.Evidence.Needs()
 	wanted := slices.DeleteFunc(slices.Clone(slots), sight.Known.Knows)
-	if p.claim() > sight.Height() {
+	if p.Claim() > sight.Height() {
 		wanted = append(wanted, slots...)
 	}
-	if sc.fillAt == 0 && p.ahead > 0 && sc.leaps(p.claim()) {
+	if sc.fillAt == 0 && p.Ahead > 0 && sc.leaps(p.Claim()) {
 		sc.fillAt = sc.env.Uptime() + fillYieldLimit
 	}
 	sc.askFor(p, wanted)
@@ -260,7 +255,7 @@ func (sc *scout) askForNeeds(p *peer) {
 
 func (sc *scout) askFor(p *peer, slots []uint32) {
 	sight := sc.Sight()
-	p.question = &question{sc.env.Uptime(), sc.round, p.claim(), slots}
+	p.question = &question{sc.env.Uptime(), sc.round, p.Claim(), slots}
 	sc.send(p, wire.Encode(&wire.AskFront{After: sight.Height(), Wants: roster.Wants(slots, sight.Parts()...)}))
 }
 
@@ -270,7 +265,7 @@ func (sc *scout) AskProof(link node.Link, slot uint32) {
 		return
 	} else if !sc.yields(p) {
 		sc.askFor(p, []uint32{slot})
-	} else if p.putOff = true; sc.env.Uptime()-p.sent >= stalledAfter {
+	} else if p.putOff = true; sc.env.Uptime()-p.Sent >= stalledAfter {
 		sc.sendHave(p) // or the other end would hang up, and dial again
 	}
 }
@@ -289,13 +284,13 @@ func (st *station) Asking(link node.Link) bool {
 
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.
 func (st *station) Replays(link node.Link, ours, theirs uint64) bool {
-	return ours <= st.State().Height() && (theirs <= st.Height(link) || !st.peer(link).marked) && max(ours, theirs)-min(ours, theirs) <= pageBlocks && min(ours, theirs) > 0
+	return ours <= st.State().Height() && (theirs <= st.Height(link) || !st.peer(link).Marked) && max(ours, theirs)-min(ours, theirs) <= pageBlocks && min(ours, theirs) > 0
 }
 
 // onFront takes an answer, or the proof that a contact hands over unasked.
 func (sc *scout) onFront(p *peer, m *wire.Front) {
 	asked, now, before := p.question, sc.env.Uptime(), sc.Sight()
-	if sc.config.Evidence == nil || asked == nil && !p.contact {
+	if sc.config.Evidence == nil || asked == nil && !p.Contact {
 		return
 	}
 	evidence := &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof}

@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notices"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -107,6 +108,8 @@ type Feed struct {
 // New returns a feed on a store's head.
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
 	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
+	_, machine := store.(Jumper)
+	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
 	f := &Feed{station: st, server: server{station: st}, witness: witness{station: st}, census: census{station: st}, guide: guide{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
 	f.pusher = pusher{station: st, released: store.State().Head()}
@@ -141,10 +144,10 @@ func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) 
 // Attach starts the feed on a link, which need not be open yet.
 func (f *Feed) Attach(link node.Link, role Role) {
 	p := f.peer(link)
-	p.patient, p.contact = role&Patient != 0, role&Patient != 0
-	p.chosen, p.quick = true, role&Quick != 0
+	p.Patient, p.Contact = role&Patient != 0, role&Patient != 0
+	p.Chosen, p.quick = true, role&Quick != 0
 	if role&Upstream != 0 {
-		p.follow = 1
+		p.Follow = 1
 	}
 	f.sendHave(p)
 }
@@ -152,7 +155,7 @@ func (f *Feed) Attach(link node.Link, role Role) {
 // Follow is Attach as Upstream, with a sign of life every so many seconds.
 func (f *Feed) Follow(link node.Link, seconds uint8) {
 	p := f.peer(link)
-	p.follow, p.chosen = seconds, true
+	p.Follow, p.Chosen = seconds, true
 	f.sendHave(p)
 }
 
@@ -164,8 +167,7 @@ func (f *Feed) Detach(link node.Link) {
 	}
 	delete(f.byLink, link)
 	f.noteVisitor(p, false)
-	last := f.peers[len(f.peers)-1]
-	f.peers[p.index], last.index = last, p.index
+	f.peers[f.table.Remove(&p.Peer)] = f.peers[len(f.peers)-1]
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
 	f.endTransfer(p)
 	f.dropUpload(p)
@@ -278,9 +280,9 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 
 // onSaved makes one replica a source for the block that it has named, in case the tree does not bring that.
 func (f *Feed) onSaved(link node.Link) {
-	if !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.link == link || p.patient && !p.contact }) {
+	if !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.Link == link || p.Patient && !p.Contact }) {
 		p := f.hear(link)
-		p.patient = true
+		p.Patient = true
 		f.sendHave(p)
 	}
 }
@@ -288,22 +290,22 @@ func (f *Feed) onSaved(link node.Link) {
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.SyncSummary()
 	f.noteLead(p, m.Height)
-	p.height, p.denials = max(p.height, m.Height), &m.Denials
+	p.Height, p.denials = max(p.Height, m.Height), &m.Denials
 	if m.Follow != 0 {
 		f.adoptFollower(p, m.Follow)
 	}
 	if (p.serving || p.pinned != nil) && m.Height >= p.leadsTo {
 		f.endTransfer(p)
 	}
-	if !p.marked {
-		p.marked, p.first = true, m.SyncSummary
+	if !p.Marked {
+		p.Marked, p.first = true, m.SyncSummary
 		f.gauge(p)
 	}
-	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
-	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {
+	f.noteVisitor(p, !p.Chosen && !p.Standing() && !f.inAuthority(p))
+	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.Claim() > f.State().Height() {
 		f.seekSoon()
 	}
-	if !p.introduced {
+	if !p.Introduced {
 		f.sendHave(p)
 		if m.Height == own.Height {
 			f.sendBeacon(p)
@@ -315,12 +317,12 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}
-	if p.told.done || p.chosen || p.standing() {
+	if p.told.done || p.Chosen || p.Standing() {
 		f.compareDenials(p, m.SyncSummary)
 	} else {
 		f.env.Post(func() { f.compareDenials(p, m.SyncSummary) }) // by when a spare has said that it is one
 	}
-	if f.evenOut(p); m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
+	if f.evenOut(p); m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {
 		f.pullSoon()

@@ -80,7 +80,7 @@ func (f *freshness) takeBeacon(from *peer, b *trust.Beacon) error {
 	f.noteClock(b.Time)
 	frame := wire.Encode(&wire.Fresh{Beacon: *b})
 	for _, p := range f.peers {
-		if p != from && p.follower != 0 {
+		if p != from && p.Follower != 0 {
 			f.send(p, frame)
 		}
 	}

@@ -19,8 +19,8 @@ func (f *Feed) pushToHosts(applied []trust.Applied) {
 	}
 	if len(depots) > 0 {
 		f.push(func(p *peer) bool {
-			k := directory.ByIdentity(p.link.Peer())
-			return p.follower != 0 && k != nil && depots[k.Depot] && f.mayLeadWave(p)
+			k := directory.ByIdentity(p.Link.Peer())
+			return p.Follower != 0 && k != nil && depots[k.Depot] && f.mayLeadWave(p)
 		})
 	}
 }

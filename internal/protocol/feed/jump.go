@@ -34,7 +34,7 @@ func (pl *puller) Jumping() bool {
 // nothing waits for that, so traffic goes first, and one source that keeps sending is enough.
 func (pl *puller) fillWaits(p *peer) bool {
 	now := pl.env.Uptime()
-	return far(pl.State().Height(), p.height) && (now < pl.fillAt || pl.evidence != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+	return far(pl.State().Height(), p.Height) && (now < pl.fillAt || pl.evidence != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
 		return source.jump != nil && pl.preferred(source) && now-max(source.askedAt, source.partAt) < hedgePagesAfter
 	}))
 }
@@ -47,10 +47,10 @@ func (pl *puller) fillFromDepot() {
 	var best *peer
 	for _, p := range pl.peers {
 		switch {
-		case !pl.inDepot(p) || !far(pl.State().Height(), p.height):
+		case !pl.inDepot(p) || !far(pl.State().Height(), p.Height):
 		case p.asked:
 			return
-		case p.failures == 0 && (best == nil || p.height > best.height):
+		case p.failures == 0 && (best == nil || p.Height > best.Height):
 			best = p
 		}
 	}
@@ -63,7 +63,7 @@ func (pl *puller) fillFromDepot() {
 // behind the messages already read. A short one stands in for a wave whose blocks
 // the source lacks, and a contact's has traffic waiting for it.
 func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
-	if p.follow == 0 || !far(pl.State().Height(), p.height) {
+	if p.Follow == 0 || !far(pl.State().Height(), p.Height) {
 		handle(p)
 	} else if p.asked && p.answersPosted < maxPipelined {
 		p.answersPosted++
@@ -104,7 +104,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		pl.failed(p, err)
 		return
 	}
-	j.trail, p.height = trail, max(p.height, trail.Height())
+	j.trail, p.Height = trail, max(p.Height, trail.Height())
 	if m.More {
 		pl.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
 		return
@@ -207,7 +207,7 @@ func (pl *puller) continueJump(p *peer, rest time.Duration) {
 	case rest > 0:
 		p.askedAt = pl.env.Uptime()
 		pl.env.After(rest, func() {
-			if p.jump == j && pl.byLink[p.link] == p {
+			if p.jump == j && pl.byLink[p.Link] == p {
 				pl.continueJump(p, 0)
 			}
 		})

@@ -26,7 +26,7 @@ type keeping struct {
 // askKept is for a machine that has joined since a removal, jumped over it or lost it. It may be all that one who is behind can reach.
 func (b *board) askKept(p *peer) {
 	now := b.env.Uptime()
-	if p.follow == 0 || now < p.askKeptAt || b.isServer() || b.State().Height() == 0 {
+	if p.Follow == 0 || now < p.askKeptAt || b.isServer() || b.State().Height() == 0 {
 		return
 	}
 	p.askKeptAt = now + askRemovalsEvery

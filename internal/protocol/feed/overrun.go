@@ -15,7 +15,7 @@ func (st *station) outrun(p *peer) bool {
 		return false
 	}
 	left := took * time.Duration(p.Missing()) / time.Duration(max(p.gained, 1))
-	return left > downloadLimit && p.height > p.askedUpTo+smallGap
+	return left > downloadLimit && p.Height > p.askedUpTo+smallGap
 }
 
 // step takes such blocks back, and jumps over them.

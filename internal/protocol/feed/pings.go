@@ -33,7 +33,7 @@ func (st *station) Met() []uint32 { return st.met }
 
 func (st *station) noteMet(p *peer) {
 	if mate, known := st.mate(p); known && !mate {
-		slot, _ := p.link.(memberLink).Member()
+		slot, _ := p.Link.(memberLink).Member()
 		st.met = append(slices.DeleteFunc(st.met, func(other uint32) bool { return other == slot }), slot)
 		st.met = st.met[max(0, len(st.met)-maxMet):]
 	}

@@ -83,7 +83,7 @@ func (c *census) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
 	if n := c.recent(now); n >= pollCeiling || n >= pollBurst && now-c.seen[n-1] < pollGap {
 		return false
 	}
-	c.openPoll(question, deliver, (*peer).inTree)
+	c.openPoll(question, deliver, (*peer).InTree)
 	return true
 }
 
@@ -93,7 +93,7 @@ func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
 // onPoll takes polls only from a source, its twin, a signer or a replica.
 func (c *census) onPoll(from *peer, m *wire.Poll) {
-	if from.follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) {
+	if from.Follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) {
 		return
 	}
 	if open := c.findPoll(m.Nonce); open != nil {
@@ -105,7 +105,7 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 	}
 	opened := c.openPoll(*m, c.reportsTo(from, m.Nonce), func(p *peer) bool {
 		// A server passes it to its sources too: a replica that the asker cannot reach may still have machines.
-		return p != from && (p.follower != 0 || c.isServer() && p.inTree())
+		return p != from && (p.Follower != 0 || c.isServer() && p.InTree())
 	})
 	if !c.isServer() {
 		opened.asker = from
@@ -115,8 +115,8 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 	return func(reports []wire.Report) {
 		for batch := range slices.Chunk(reports, wire.MaxReports) {
-			if c.byLink[asker.link] == asker && asker.link.Backlog() < maxReportBacklog {
-				node.Send(asker.link, &wire.Reports{Nonce: nonce, Reports: batch})
+			if c.byLink[asker.Link] == asker && asker.Link.Backlog() < maxReportBacklog {
+				node.Send(asker.Link, &wire.Reports{Nonce: nonce, Reports: batch})
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 // answerAgain moves a poll to a link that repeats it, if the link that brought it has ended.
 func (c *census) answerAgain(open *poll, from *peer) {
 	asker := open.asker
-	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.link] == asker {
+	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.Link] == asker {
 		return
 	}
 	open.asker, open.deliver, open.repeats = from, c.reportsTo(from, open.Nonce), open.repeats+1
@@ -161,7 +161,7 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 	// A parent that hangs is not given up for some seconds. Its machines then answer its twin.
 	c.env.After(spareWait, func() {
 		for _, p := range c.peers {
-			if p.lazy && !p.inTree() {
+			if p.Lazy && !p.InTree() {
 				c.send(p, frame)
 			}
 		}

@@ -54,9 +54,7 @@ type pull struct {
 	askedAt time.Duration
 	// askedAfter is the height of the pull, and askedUpTo what the peer then claimed.
 	askedAfter, askedUpTo uint64
-	// chosen marks a link that this node attached. turnAt is when a peer that is
-	// ahead will have been passed over for too long.
-	chosen bool
+	// turnAt is when a peer that is ahead will have been passed over for too long.
 	turnAt time.Duration
 	// relievedAt is when it last began a relief.
 	relievedAt time.Duration
@@ -95,16 +93,16 @@ func (pl *puller) leftToTree(p *peer) bool {
 	if pl.spareWaits(p) || pl.fillWaits(p) {
 		return true
 	}
-	if !p.patient && (p.ahead == 0 || p.inTree() || !p.hurried) {
+	if !p.Patient && (p.Ahead == 0 || p.InTree() || !p.hurried) {
 		return false
 	}
 	far := pl.State().Height() + maxReplay
-	treeMayBringIt := p.patient && (!p.quick || p.height > pl.State().Height()+smallGap) && pl.env.Uptime() < p.heldSince+treeFirst+p.luck/2+pl.RankWait()
-	return p.patient && pl.AwaitWave(p.height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
-		if p.height <= far {
-			return treeMayBringIt && source.follow != 0 && source.marked
+	treeMayBringIt := p.Patient && (!p.quick || p.Height > pl.State().Height()+smallGap) && pl.env.Uptime() < p.heldSince+treeFirst+p.luck/2+pl.RankWait()
+	return p.Patient && pl.AwaitWave(p.Height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		if p.Height <= far {
+			return treeMayBringIt && source.Follow != 0 && source.Marked
 		}
-		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
+		return source.Follow != 0 && source.failures == 0 && (source.Height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
 }
 
@@ -115,8 +113,8 @@ func (pl *puller) Hurry(link node.Link) {
 		p.admitted = false
 		pl.sendHave(p)
 	}
-	if p != nil && p.patient {
-		p.patient, p.hurried = false, true
+	if p != nil && p.Patient {
+		p.Patient, p.hurried = false, true
 		pl.pullSoon()
 	}
 }
@@ -143,13 +141,13 @@ func (pl *puller) pull() {
 	for _, p := range pl.peers {
 		if p.asked && p.paused {
 			pl.proceed(p)
-		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.link) {
+		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.Link) {
 			pl.rest(p)
 		} else if pl.outrun(p) {
 			pl.step(p)
 		}
-		if p.height <= height {
-			p.turnAt, p.heldSince, p.untried = 0, 0, p.untried && !p.marked
+		if p.Height <= height {
+			p.turnAt, p.heldSince, p.untried = 0, 0, p.untried && !p.Marked
 			continue
 		}
 		if behind = true; !p.asked && pl.held(p, supply) {
@@ -186,7 +184,7 @@ func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
 	case p.asked, pl.leftToTree(p):
 	case p.turnAt == 0:
 		p.turnAt = now + passedOverFor
-	case now >= max(p.turnAt, p.restUntil) && (pl.preferred(p) || p.spare):
+	case now >= max(p.turnAt, p.restUntil) && (pl.preferred(p) || p.Spare):
 		pl.askForMore(p)
 		return true
 	}
@@ -194,11 +192,11 @@ func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
 }
 
 // preferred reports whether a peer is more than someone who dialled this node.
-func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p) }
+func (pl *puller) preferred(p *peer) bool { return p.Chosen || pl.inAuthority(p) }
 
 func (pl *puller) askForMore(p *peer) {
 	pl.startDownload(p, p.heldSince > 0 && pl.env.Uptime()-p.heldSince >= waveEvery)
-	p.askedAfter, p.askedUpTo, p.turnAt, p.heldSince = pl.State().Height(), p.height, 0, 0
+	p.askedAfter, p.askedUpTo, p.turnAt, p.heldSince = pl.State().Height(), p.Height, 0, 0
 	if p.parted && !pl.isServer() {
 		// The other branch may have opened epochs below this machine's height.
 		p.jump = &jump{trail: pl.State().Back(0)}
@@ -243,7 +241,7 @@ func (pl *puller) rest(p *peer) {
 func (pl *puller) failed(p *peer, err error) {
 	if now := pl.env.Uptime(); now >= pl.warnAt {
 		pl.warnAt = now + time.Second
-		pl.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
+		pl.env.Log().Warn("refused what a source sent", "source", p.Link.Remote(), "error", err)
 	}
 	if errors.Is(err, trust.ErrBrokenChain) || errors.Is(err, trust.ErrWrongEpoch) || errors.Is(err, errRival) {
 		p.parted = true
@@ -287,12 +285,12 @@ func (pl *puller) drain(p *peer) {
 	if len(blocks) == 0 {
 		return
 	}
-	p.inbox, p.height = nil, max(p.height, blocks[len(blocks)-1].Header.Height)
+	p.inbox, p.Height = nil, max(p.Height, blocks[len(blocks)-1].Header.Height)
 	if blocks[0].Header.Height > before+1 || pl.env.Uptime() < p.restUntil {
 		pl.pullSoon()
 	} else if pl.replayFrom(p, blocks) && pl.State().Height() > before {
 		pl.freshness.noteClock(pl.State().Header.Time)
-	} else if !pl.isServer() && pl.waves.nextWave != nil && p.height >= before {
+	} else if !pl.isServer() && pl.waves.nextWave != nil && p.Height >= before {
 		pl.waves.release() // the wave has come, with what this machine had pulled already
 	}
 }
@@ -316,7 +314,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	p.asked, p.jump = false, nil
 	helped := len(blocks) > 0 && blocks[len(blocks)-1].Header.Height > p.askedAfter
 	if helped {
-		p.height = max(p.height, blocks[len(blocks)-1].Header.Height)
+		p.Height = max(p.Height, blocks[len(blocks)-1].Header.Height)
 		helped = pl.replayFrom(p, blocks)
 	} else {
 		pl.rest(p)
@@ -328,7 +326,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 
 // pulled tells a source where its answer left us, and looks for more.
 func (pl *puller) pulled(p *peer) {
-	if pl.endAnswer(p); pl.byLink[p.link] == p {
+	if pl.endAnswer(p); pl.byLink[p.Link] == p {
 		pl.sendHave(p)
 	}
 	pl.pullSoon()

@@ -51,19 +51,19 @@ func (ps *pusher) Released() wire.SyncSummary {
 // announce passes on a new head: at once to those that wait for it, and to the
 // tree with the next wave.
 func (ps *pusher) announce(from *peer, applied []trust.Applied, haste time.Duration, large bool) {
-	if twin := ps.twinOf(from); twin != nil && from.follow != 0 {
-		twin.height = max(twin.height, ps.State().Height())
+	if twin := ps.twinOf(from); twin != nil && from.Follow != 0 {
+		twin.Height = max(twin.Height, ps.State().Height())
 	}
 	machine, wait := !ps.isServer(), ps.quietUntil-ps.env.Uptime()-haste
 	if machine {
 		wait = treeFirst
 	}
-	if haste >= waveEvery || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.standing() {
+	if haste >= waveEvery || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.Standing() {
 		ps.release()
 		return
 	}
 	ps.push(func(p *peer) bool {
-		return !p.standing() && (machine || !p.chosen && !ps.inAuthority(p) && ps.mayLeadWave(p)) || !machine && (ps.inAuthority(p) || p.spare && haste > 0)
+		return !p.Standing() && (machine || !p.Chosen && !ps.inAuthority(p) && ps.mayLeadWave(p)) || !machine && (ps.inAuthority(p) || p.Spare && haste > 0)
 	})
 	if ps.nextWave != nil && haste > 0 && !machine {
 		ps.nextWave.Stop()
@@ -115,27 +115,27 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
 	for _, p := range ps.peers {
-		if p.height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(p) {
+		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(p) {
 			continue
 		}
 		var frame wire.Frame
-		if p.follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.height, height) && p.link.Backlog() < ps.pushBacklog(p) {
+		if p.Follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
 			var built bool
-			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
-				frame = ps.pushFrame(p.height)
-				frames[p.height] = frame
+			if frame, built = frames[p.Height]; !built && len(frames) < smallGap {
+				frame = ps.pushFrame(p.Height)
+				frames[p.Height] = frame
 			}
 		}
 		// One that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
 		leftToPull := len(frame) >= largeBytes && (ps.isServer() || ps.crosses(p))
-		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (leftToPull || p.height < ps.lastWave || ps.isOut(p)) {
+		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (leftToPull || p.Height < ps.lastWave || ps.isOut(p)) {
 			ps.sendHave(p)
 			continue
 		}
 		if ps.isServer() { // a machine's followers are nearly all in its depot
 			ps.announceBulk(p)
 		}
-		p.height = height
+		p.Height = height
 		ps.send(p, frame)
 	}
 }
@@ -156,7 +156,7 @@ func (ps *pusher) pushBacklog(p *peer) int {
 // isOut reports whether a server knows that a peer is no machine of its head.
 func (st *station) isOut(p *peer) bool {
 	directory := st.directory()
-	return directory != nil && directory.ByIdentity(p.link.Peer()) == nil
+	return directory != nil && directory.ByIdentity(p.Link.Peer()) == nil
 }
 
 // pushFrame returns all the blocks after a height, or nil if they are too many.
@@ -169,7 +169,7 @@ func (ps *pusher) pushFrame(after uint64) wire.Frame {
 }
 
 func (ps *pusher) adoptFollower(p *peer, seconds uint8) {
-	p.follower = seconds
+	p.Follower = seconds
 	if ps.keepAlive == nil {
 		ps.keepAlive = ps.env.After(keepAliveTick, ps.keepFollowersAlive)
 	}
@@ -179,12 +179,12 @@ func (ps *pusher) keepFollowersAlive() {
 	ps.keepAlive = nil
 	now, mark := ps.env.Uptime(), ps.Released()
 	for _, p := range ps.peers {
-		if p.follower == 0 {
+		if p.Follower == 0 {
 			continue
 		}
-		ps.adoptFollower(p, p.follower)
-		if now-p.sent > time.Duration(p.follower)*time.Second-keepAliveTick {
-			ps.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.follow}))
+		ps.adoptFollower(p, p.Follower)
+		if now-p.Sent > time.Duration(p.Follower)*time.Second-keepAliveTick {
+			ps.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))
 		}
 	}
 }
@@ -193,11 +193,11 @@ func (ps *pusher) keepFollowersAlive() {
 // the round trip of a pull. It is for a peer that cannot go on without them.
 func (ps *pusher) Bring(link node.Link) {
 	p, height := ps.byLink[link], ps.State().Height()
-	if p == nil || p.height >= height || p.height+smallGap < height || ps.outdated(p) {
+	if p == nil || p.Height >= height || p.Height+smallGap < height || ps.outdated(p) {
 		return
 	}
-	if frame := ps.pushFrame(p.height); frame != nil && (len(frame) < largeBytes/2 || !ps.crosses(p)) {
-		p.height = height
+	if frame := ps.pushFrame(p.Height); frame != nil && (len(frame) < largeBytes/2 || !ps.crosses(p)) {
+		p.Height = height
 		ps.send(p, frame)
 	}
 }

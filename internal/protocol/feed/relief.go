@@ -61,7 +61,7 @@ func (pl *puller) relieve() {
 	r, now, own := &pl.relief, pl.env.Uptime(), pl.State().Height()
 	if p := r.from; p != nil {
 		left, known := pl.reliefLeft()
-		if own >= min(r.upTo, p.height) || pl.byLink[p.link] != p || p.failures > r.failures+1 || now-r.began >= reliefLimit {
+		if own >= min(r.upTo, p.Height) || pl.byLink[p.Link] != p || p.failures > r.failures+1 || now-r.began >= reliefLimit {
 			*r = relief{due: now + downloadLimit}
 		} else if until := pl.futileUntil(left); known && until > now {
 			*r = relief{due: until, full: pl.usual > 0 && pl.queued(p.path), over: own}
@@ -71,8 +71,8 @@ func (pl *puller) relieve() {
 	}
 	if r.from == nil && pl.WantsRelief() {
 		if p := pl.nextRelief(); p != nil && (pl.promises(p) || now >= r.dueAt(own)) {
-			skips := !far(own, p.height) && pl.freshness.Age() >= longestStall
-			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.height, began: now, failures: p.failures, skips: skips}, now, false
+			skips := !far(own, p.Height) && pl.freshness.Age() >= longestStall
+			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.Height, began: now, failures: p.failures, skips: skips}, now, false
 			if p.unreadable = p.unreadable || r.skips; r.skips && p.asked && p.jump == nil {
 				pl.step(p)
 			}
@@ -108,7 +108,7 @@ func (pl *puller) nextRelief() (next *peer) {
 	for _, p := range pl.peers {
 		_, member := pl.mate(p)
 		switch {
-		case p.height <= pl.State().Height() || !pl.crosses(p) || p.asked && !p.paused || pl.env.Uptime() < p.restUntil:
+		case p.Height <= pl.State().Height() || !pl.crosses(p) || p.asked && !p.paused || pl.env.Uptime() < p.restUntil:
 		case !pl.preferred(p) && !member:
 		case next == nil || pl.relievesBefore(p, next):
 			next = p
@@ -119,7 +119,7 @@ func (pl *puller) nextRelief() (next *peer) {
 
 // promises reports whether a link has been dialled for a relief, and its handshake has shown that the line has room.
 func (st *station) promises(p *peer) bool {
-	return p.untried && p.link.RoundTrip() < st.usual+longQueue/2
+	return p.untried && p.Link.RoundTrip() < st.usual+longQueue/2
 }
 
 func (pl *puller) relievesBefore(p, other *peer) bool {

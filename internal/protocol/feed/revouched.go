@@ -62,10 +62,10 @@ func (sv *server) heldRevouched() []trust.Credential {
 // credentialOf returns the peer's own credential, if this node has it.
 func (sv *server) credentialOf(p *peer) *trust.Credential {
 	if directory := sv.directory(); directory != nil {
-		return directory.ByIdentity(p.link.Peer())
+		return directory.ByIdentity(p.Link.Peer())
 	}
 	held := sv.heldRevouched()
-	if i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.link.Peer() }); i >= 0 {
+	if i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.Link.Peer() }); i >= 0 {
 		return &held[i]
 	}
 	return nil
@@ -99,7 +99,7 @@ func (sv *server) revouchedFor(p *peer) wire.Frame {
 }
 
 func (sv *server) onAskOwn(p *peer) {
-	if own := sv.credentialOf(p); own != nil && p.link.Backlog() <= maxUnread {
+	if own := sv.credentialOf(p); own != nil && p.Link.Backlog() <= maxUnread {
 		sv.send(p, wire.Encode(&wire.Revouched{Credentials: []trust.Credential{*own}}))
 	}
 }

@@ -104,7 +104,7 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 	}
 	switch {
 	case !r.isServer() && own.SupersededBy(&trail):
-		p.parted, p.height, p.restUntil = true, max(p.height, trail.Height()), 0
+		p.parted, p.Height, p.restUntil = true, max(p.Height, trail.Height()), 0
 		r.pullAgain()
 		if r.config.Superseded != nil {
 			r.config.Superseded(&trail)
@@ -132,11 +132,11 @@ func (r *rivals) fetch(p *peer, trail trust.Trail) {
 		return
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(f *rivalFetch) bool {
-		return r.byLink[f.source.link] != f.source || now-f.heardAt > fetchSilence && !f.source.link.Arriving() || now-f.began > fetchTurn
+		return r.byLink[f.source.Link] != f.source || now-f.heardAt > fetchSilence && !f.source.Link.Arriving() || now-f.began > fetchTurn
 	})
 	switch {
 	case slices.ContainsFunc(r.Rivals(), func(rival *trust.State) bool { return trail.Precedes(&rival.Trail) }):
-	case slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return f.source.link.Peer() == p.link.Peer() }):
+	case slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return f.source.Link.Peer() == p.Link.Peer() }):
 	case len(r.fetches) >= maxRivals && !r.inAuthority(p):
 	default:
 		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, began: now, heardAt: now})
@@ -192,7 +192,7 @@ func (r *rivals) offer() {
 	for _, rival := range r.held {
 		frame := wire.Encode(BranchOf(rival))
 		for _, p := range r.peers {
-			if r.inAuthority(p) && p.link.Backlog() == 0 {
+			if r.inAuthority(p) && p.Link.Backlog() == 0 {
 				r.send(p, frame)
 			}
 		}
@@ -203,7 +203,7 @@ func (r *rivals) offer() {
 }
 
 func (r *rivals) onAskBranch(p *peer, m *wire.AskBranch) {
-	if !r.inAuthority(p) || p.link.Backlog() > maxUnread {
+	if !r.inAuthority(p) || p.Link.Backlog() > maxUnread {
 		return
 	}
 	if r.served != m.Head {

@@ -79,10 +79,10 @@ type transfer struct {
 }
 
 func (sv *server) onPull(p *peer, m *wire.Pull) {
-	if p.link.Backlog() > maxUnread {
+	if p.Link.Backlog() > maxUnread {
 		return
 	}
-	p.height = m.After
+	p.Height = m.After
 	if m.Mode == wire.PullEither && m.After < sv.State().Height() && sv.outdated(p) {
 		m = &wire.Pull{After: m.After, Mode: wire.PullCheckpoints}
 	}
@@ -153,7 +153,7 @@ func (sv *server) expireTransfers() {
 	sv.transferTimer = nil
 	for _, p := range slices.Clone(sv.transfers) {
 		idle := sv.env.Uptime() - p.activeAt
-		if idle > transferTimeout || idle > crowdedTransferTimeout && len(sv.queue) > 0 && p.link.Backlog() == 0 {
+		if idle > transferTimeout || idle > crowdedTransferTimeout && len(sv.queue) > 0 && p.Link.Backlog() == 0 {
 			// It loses its turn but not its head, so the pages that it has stay good.
 			pinned, leadsTo := p.pinned, p.leadsTo
 			sv.endTransfer(p)
@@ -173,8 +173,8 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 		}
 	}
 	if len(blocks) > 0 {
-		p.height = blocks[len(blocks)-1].Header.Height
-		p.leadsTo = p.height
+		p.Height = blocks[len(blocks)-1].Header.Height
+		p.leadsTo = p.Height
 	}
 	sv.answer(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
 	return true
@@ -231,7 +231,7 @@ func CheckpointsAfter(trail *trust.Trail, after uint64) *wire.Checkpoints {
 }
 
 func (sv *server) servePages(p *peer, r *pageRequest) {
-	if p.link.Backlog() > maxUnread {
+	if p.Link.Backlog() > maxUnread {
 		return
 	}
 	if p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {

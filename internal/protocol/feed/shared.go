@@ -30,7 +30,7 @@ func (b *board) noteShared(from *peer, d *trust.Denial, news bool) {
 		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true
 	} else if from != nil && b.denials.Get(d.ID()) != nil {
-		if _, signer := b.Sight().Authority().Find(from.link.Peer()); signer {
+		if _, signer := b.Sight().Authority().Find(from.Link.Peer()); signer {
 			b.send(from, wire.Encode(&wire.Announcement{Denial: d.ID(), Stage: wire.AnnouncementTaken}))
 		}
 	}

@@ -40,7 +40,7 @@ func (w *witness) furthest() *trust.Trail {
 
 // askProof asks a peer that claims more, and gave a server no blocks, for its checkpoints.
 func (w *witness) askProof(p *peer, after uint64) {
-	if w.isServer() && p.height > w.furthest().Height() {
+	if w.isServer() && p.Height > w.furthest().Height() {
 		w.send(p, wire.Encode(&wire.Pull{After: after, Mode: wire.PullCheckpoints}))
 	}
 }
@@ -71,7 +71,7 @@ func (w *witness) onProof(p *peer, m *wire.Checkpoints) {
 	}
 	if w.shown == nil {
 		w.stuckSince = w.env.Uptime()
-		w.env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", w.State().Height(), "by", p.link.Remote())
+		w.env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", w.State().Height(), "by", p.Link.Remote())
 	}
 	w.shown = &Shown{trail, !w.State().Precedes(&trail)}
 	for _, other := range w.peers {
@@ -97,7 +97,7 @@ func (w *witness) compareEpochs(checkpoints []trust.Checkpoint) {
 
 // passShown tells another server of the shown head. A server follows only servers.
 func (w *witness) passShown(p *peer) {
-	if w.shown == nil || p.follow == 0 && !w.inAuthority(p) {
+	if w.shown == nil || p.Follow == 0 && !w.inAuthority(p) {
 		return
 	}
 	for after := uint64(0); after < w.shown.Height(); {

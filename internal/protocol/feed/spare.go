@@ -20,10 +20,8 @@ const (
 // standby is the state of a link that stands by for the tree, as in Plumtree: it
 // carries every denial, but of the blocks only marks.
 type standby struct {
-	// spare is set at both ends, and kept at the one that was dialled.
-	spare, kept bool
-	// lazy marks one that is a twin to the other end, and far one that may leave the depot.
-	lazy, far bool
+	// kept is set at the end of a spare that was dialled, and far marks a link that may leave the depot.
+	kept, far bool
 	// pinged is set while it owes the answer to a Ping, which is not that to a later pull.
 	pinged bool
 	// pullAt is when the head that it told of is pulled from it, if the tree has not brought it.
@@ -31,26 +29,22 @@ type standby struct {
 }
 
 // Twin names two links that lead up to nodes with other sources. What comes down one is not sent up the other.
-func (st *station) Twin(links [2]node.Link) { st.twins = links }
+func (st *station) Twin(links [2]node.Link) { st.table.SetTwins(links) }
 
 func (st *station) twinOf(p *peer) *peer {
-	if p != nil {
-		if i := slices.Index(st.twins[:], p.link); i >= 0 {
-			return st.byLink[st.twins[1-i]]
-		}
+	if twin := st.table.TwinOf(p.shared()); twin != nil {
+		return st.byLink[twin.Link]
 	}
 	return nil
 }
 
-func (p *peer) standing() bool { return p.spare || p.inTree() }
-
-func (p *peer) standBy(twin bool) { p.spare, p.kept, p.lazy, p.follower = true, true, twin, 0 }
+func (p *peer) standBy(twin bool) { p.Spare, p.kept, p.Lazy, p.Follower = true, true, twin, 0 }
 
 // Spare attaches a link as a spare, or makes one of a link that was followed.
 func (f *Feed) Spare(link node.Link, twin bool) {
 	p := f.peer(link)
-	p.spare, p.follow, p.chosen = true, 0, true
-	if !p.introduced {
+	p.Spare, p.Follow, p.Chosen = true, 0, true
+	if !p.Introduced {
 		f.sendHave(p)
 	}
 	f.send(p, wire.Encode(&wire.Spare{Twin: twin}))
@@ -63,7 +57,7 @@ func (st *station) Far(link node.Link) { st.peer(link).far = true }
 // It reports false if that would disturb a catch-up.
 func (f *Feed) Ping(link node.Link) bool {
 	p, height := f.byLink[link], f.State().Height()
-	if p == nil || p.asked || height == 0 || p.height > height {
+	if p == nil || p.asked || height == 0 || p.Height > height {
 		return false
 	}
 	p.pinged = true
@@ -74,8 +68,8 @@ func (f *Feed) Ping(link node.Link) bool {
 // Dependants returns the links that others keep to this node.
 func (st *station) Dependants() (links []node.Link) {
 	for _, p := range st.peers {
-		if p.follower != 0 || p.kept {
-			links = append(links, p.link)
+		if p.Follower != 0 || p.kept {
+			links = append(links, p.Link)
 		}
 	}
 	return links
@@ -85,11 +79,11 @@ func (st *station) Dependants() (links []node.Link) {
 // a new link, nor on one that has been bringing what the tree does not: that is the better way for now.
 func (pl *puller) noteLead(p *peer, height uint64) {
 	own := pl.State().Height()
-	if !p.spare || p.inTree() || p.height == 0 || p.height > own || height <= own {
+	if !p.Spare || p.InTree() || p.Height == 0 || p.Height > own || height <= own {
 		return
 	}
 	brought := cmp.Or(p.brought[0], p.brought[1])
-	if slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.follow != 0 && source.pushed >= brought }) {
+	if slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.Follow != 0 && source.pushed >= brought }) {
 		p.pullAt = pl.env.Uptime() + max(spareWait, pl.AwaitWave(height))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -37,28 +38,21 @@ type station struct {
 	visitors    int
 	peers       []*peer
 	byLink      map[node.Link]*peer
-	twins       [2]node.Link
+	// table has the same peers, in the same order, as other packages see them.
+	table *neighbour.Table
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
 }
 
 // A peer is the other end of one link.
 type peer struct {
-	link  node.Link
-	index int
-	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
-	follow, follower uint8
+	neighbour.Peer
 	// depot is where it was last proved to be. It is still there when a block ends it.
-	depot roster.Depot
-	// height is the most that it has claimed or been sent.
-	height             uint64
-	since, heard, sent time.Duration
+	depot        roster.Depot
+	since, heard time.Duration
 	// denials is the digest in its latest mark, or nil before the first.
-	denials                 *[8]byte
-	introduced              bool
-	patient, quick, hurried bool
-	// contact marks a link that is for traffic, and passes.
-	contact bool
+	denials        *[8]byte
+	quick, hurried bool
 	// admitted marks one that has let the other end in, and so owes it no more marks.
 	admitted bool
 	// visitor marks one that the other end has dialled, and keeps for no place in the overlay.
@@ -120,10 +114,7 @@ func (st *station) Denials() *denial.Set { return st.denials }
 // node keeps its head and goes on syncing.
 func (st *station) Fork() *trust.Fork { return st.fork }
 
-func (st *station) isServer() bool {
-	_, machine := st.store.(Jumper)
-	return !machine
-}
+func (st *station) isServer() bool { return st.table.Server }
 
 // blocks reads a batch, without the seals that replaying it does not need.
 func (st *station) blocks(after uint64) []trust.SealedBlock {
@@ -148,15 +139,14 @@ func (st *station) storeFailed(err error) {
 }
 
 // inAuthority reports whether a peer is a current signer or replica.
-func (st *station) inAuthority(p *peer) bool { return st.Sight().Authority().Lists(p.link.Peer()) }
-
-func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
+func (st *station) inAuthority(p *peer) bool { return st.Sight().Authority().Lists(p.Link.Peer()) }
 
 func (st *station) peer(link node.Link) *peer {
 	p := st.byLink[link]
 	if p == nil {
-		p = &peer{link: link, index: len(st.peers), since: st.env.Uptime(), heard: st.env.Uptime()}
+		p = &peer{Peer: neighbour.Peer{Link: link}, since: st.env.Uptime(), heard: st.env.Uptime()}
 		st.peers, st.byLink[link] = append(st.peers, p), p
+		st.table.Add(&p.Peer)
 	}
 	return p
 }
@@ -167,19 +157,16 @@ func (st *station) hear(link node.Link) *peer {
 	return p
 }
 
-func (st *station) send(p *peer, frame wire.Frame) {
-	p.sent = st.env.Uptime()
-	p.link.Send(frame)
-}
+func (st *station) send(p *peer, frame wire.Frame) { st.table.Send(&p.Peer, frame) }
 
 func (st *station) sendHave(p *peer) {
 	st.tellUpgraded(p)
 	st.announceBulk(p)
 	st.tellUnsure(p)
 	mark := st.SyncSummary()
-	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.follow}))
-	if !p.introduced {
-		p.introduced, p.shown = true, mark
+	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))
+	if !p.Introduced {
+		p.Introduced, p.shown = true, mark
 		st.introduced(p)
 	}
 }
@@ -187,7 +174,7 @@ func (st *station) sendHave(p *peer) {
 // Height returns the height that the other end of a link has claimed or been sent.
 func (st *station) Height(link node.Link) uint64 {
 	if p := st.byLink[link]; p != nil {
-		return p.height
+		return p.Height
 	}
 	return 0
 }
@@ -195,21 +182,21 @@ func (st *station) Height(link node.Link) uint64 {
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
 	p, own := st.byLink[link], st.SyncSummary()
-	return p != nil && p.denials != nil && p.height > 0 && max(p.height, p.ahead) <= st.Sight().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
+	return p != nil && p.denials != nil && p.Height > 0 && max(p.Height, p.Ahead) <= st.Sight().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.
 func (st *station) Oldest() node.Link {
 	var oldest *peer
 	for _, p := range st.peers {
-		if p.height > 0 && (oldest == nil || p.since < oldest.since) {
+		if p.Height > 0 && (oldest == nil || p.since < oldest.since) {
 			oldest = p
 		}
 	}
 	if oldest == nil {
 		return nil
 	}
-	return oldest.link
+	return oldest.Link
 }
 
 // Activity returns how long no bytes have come on a link, how many new heads
@@ -219,7 +206,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 	if p == nil {
 		return 0, 0, false
 	}
-	return link.Silence(), p.delivered, p.untried && (!p.marked || p.height > st.State().Height()) || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, p.untried && (!p.Marked || p.Height > st.State().Height()) || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
@@ -233,7 +220,7 @@ func (st *station) KeepsUp(source, other node.Link) bool {
 func (st *station) Followers() int {
 	count := 0
 	for _, p := range st.peers {
-		if p.follower != 0 {
+		if p.Follower != 0 {
 			count++
 		}
 	}
@@ -276,7 +263,7 @@ func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }
 
 // mate reports whether a peer is proved to be of this machine's depot, or else is its twin.
 func (st *station) mate(p *peer) (is, known bool) {
-	if link, ok := p.link.(memberLink); ok && st.depot != 0 {
+	if link, ok := p.Link.(memberLink); ok && st.depot != 0 {
 		if slot, proved := link.Member(); proved {
 			if entry := st.Sight().Entry(slot); entry.Occupied() {
 				p.depot = entry.Depot
@@ -284,11 +271,19 @@ func (st *station) mate(p *peer) (is, known bool) {
 			return p.depot == st.depot, true
 		}
 	}
-	return p.spare && !p.far && slices.Contains(st.twins[:], p.link), false
+	return p.Spare && !p.far && st.table.IsTwin(&p.Peer), false
 }
 
 // inDepot reports whether a link is of the tree, and is thought not to cross the depot's uplink.
 func (st *station) inDepot(p *peer) bool {
 	mate, known := st.mate(p)
-	return p.inTree() && (mate || !known && !p.far && !st.inAuthority(p))
+	return p.InTree() && (mate || !known && !p.far && !st.inAuthority(p))
+}
+
+// shared returns what other packages know of a peer. It takes nil, which stands for this node itself.
+func (p *peer) shared() *neighbour.Peer {
+	if p == nil {
+		return nil
+	}
+	return &p.Peer
 }

@@ -135,5 +135,5 @@ func (st *station) SetTop(top bool) { st.top = top }
 
 // hasParent reports whether this node follows a machine of its own depot.
 func (st *station) hasParent() bool {
-	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.follow != 0 && st.inDepot(p) })
+	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && st.inDepot(p) })
 }

@@ -147,7 +147,7 @@ func (pl *puller) gauge(p *peer) {
 	if !pl.crosses(p) {
 		return
 	}
-	if pl.NoteRoundTrip(p.link.RoundTrip()); pl.Queued(p.link) {
+	if pl.NoteRoundTrip(p.Link.RoundTrip()); pl.Queued(p.Link) {
 		pl.queuedUntil = pl.nextTry()
 	}
 }
@@ -175,7 +175,7 @@ func (pl *puller) Yielding() bool { return pl.full() && pl.lineTaken() }
 
 // yields reports whether a contact puts off its proof and its list of denials. The head that is on its way makes most of both needless.
 func (pl *puller) yields(p *peer) bool {
-	return p.contact && pl.env.Uptime()-p.since < downloadLimit && pl.crosses(p) && pl.Queued(p.link) && pl.lineTaken()
+	return p.Contact && pl.env.Uptime()-p.since < downloadLimit && pl.crosses(p) && pl.Queued(p.Link) && pl.lineTaken()
 }
 
 // proofYields is yields for a proof, which traffic waits for. Only a large depot needs so many that they would fill its line.
@@ -184,4 +184,4 @@ func (pl *puller) proofYields(p *peer) bool {
 }
 
 // isTop reports whether a source is one of those that the top of a depot's tree has chosen.
-func (st *station) isTop(p *peer) bool { return p.chosen && p.standing() && !st.hasParent() }
+func (st *station) isTop(p *peer) bool { return p.Chosen && p.Standing() && !st.hasParent() }

@@ -13,7 +13,7 @@ func (st *station) SetUnsure(unsure bool) {
 	if unsure != st.unsure {
 		st.unsure = unsure
 		for _, p := range st.peers {
-			if p.introduced {
+			if p.Introduced {
 				st.tellUnsure(p)
 			}
 		}
@@ -21,7 +21,7 @@ func (st *station) SetUnsure(unsure bool) {
 }
 
 func (st *station) tellUnsure(p *peer) {
-	if p.toldUnsure != st.unsure && !p.chosen { // only a dialler counts answers
+	if p.toldUnsure != st.unsure && !p.Chosen { // only a dialler counts answers
 		p.toldUnsure = st.unsure
 		st.send(p, wire.Encode(&wire.Unsure{Still: st.unsure}))
 	}

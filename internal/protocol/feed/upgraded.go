@@ -31,7 +31,7 @@ func (st *station) onUpgraded(p *peer) {
 // outdated reports whether a peer is an agent of 0.8.0 that can neither replay this node's newest blocks nor pass any on.
 func (st *station) outdated(p *peer) bool {
 	head := st.State()
-	return p.marked && !p.upgraded && head.Authority().HasRecords() && !head.Settings().OldAgentsEnded
+	return p.Marked && !p.upgraded && head.Authority().HasRecords() && !head.Settings().OldAgentsEnded
 }
 
 // Outdated reports whether the other end of a link is such an agent. It is of no use as a parent.

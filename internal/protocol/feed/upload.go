@@ -35,7 +35,7 @@ func (sv *server) onAllow(p *peer, m *wire.Allow) {
 	if m.Opens {
 		sv.dropUpload(p)
 		p.allowed = *m
-	} else if p.outgoing != nil && m.Answer == p.allowed.Answer && p.link.Backlog() <= maxUnread {
+	} else if p.outgoing != nil && m.Answer == p.allowed.Answer && p.Link.Backlog() <= maxUnread {
 		first := m.First
 		if kept := int(m.Kept.Slices) * wire.SliceBytes; kept > 0 && kept < len(p.outgoing) && p.prefixes.Of(p.outgoing[:kept]) == m.Kept {
 			first = m.Kept.Slices
