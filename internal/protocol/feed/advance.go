@@ -74,12 +74,12 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	}
 	f.offerFrontToAll()
 	f.announce(from, applied, haste, f.noteBulk(applied))
-	f.evenOutAll()
+	f.board.EvenOutAll()
 	f.pushToHosts(applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}
-	f.keep(nil)
+	f.board.Settle()
 	for _, changed := range f.watchers {
 		changed()
 	}
@@ -90,7 +90,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 func (f *Feed) learned(last *trust.Sight) {
 	f.denials.Follow(f.evidence, nil)
 	f.config.Evidence.Proved(f.evidence)
-	f.keep(nil)
+	f.board.Settle()
 	f.offerFrontToAll()
 	if f.Sight().Authority().Epoch == last.Authority().Epoch {
 		return

@@ -29,46 +29,34 @@ type announcement struct {
 	done  bool
 }
 
-// pass is the one way in which a denial gets onto a link.
-func (b *board) pass(p *peer, frames denialFrames) {
-	if frames.announcement == nil || b.isServer() && b.inAuthority(p) {
-		p.Link.SendFirst(frames.whole)
-	} else {
-		p.Link.SendFirst(frames.announcement)
-	}
+// An announcer fetches large denials, and serves them.
+type announcer struct {
+	*station
+	announcements map[trust.Hash]*announcement
+	announced     map[trust.Hash]announced
 }
 
-type denialFrames struct{ whole, announcement wire.Frame }
+// offer keeps a large denial for a while, since its block may settle it here before it is asked for.
+func (b *announcer) offer(d *trust.Denial, whole wire.Frame) wire.Frame {
+	if len(whole) <= bulkBytes {
+		return nil
+	}
+	id := d.ID()
+	if earlier, found := b.announced[id]; found {
+		earlier.expiry.Stop()
+	}
+	b.announced[id] = announced{d, b.env.After(downloadLimit, func() { delete(b.announced, id) })}
+	return wire.Encode(&wire.Announcement{Denial: id, Stage: wire.AnnouncementHeld})
+}
 
 type announced struct {
 	denial *trust.Denial
 	expiry node.Timer
 }
 
-func (b *board) framesOf(d *trust.Denial) denialFrames {
-	if d.Kind == trust.DenyApproved {
-		return b.announcementOf(d)
-	}
-	return denialFrames{whole: wire.Encode(wire.Deny(d))}
-}
-
-// announcementOf keeps a large denial for a while, since its block may settle it here before it is asked for.
-func (b *board) announcementOf(d *trust.Denial) denialFrames {
-	frames := denialFrames{whole: wire.Encode(wire.Deny(d))}
-	if len(frames.whole) > bulkBytes {
-		id := d.ID()
-		frames.announcement = wire.Encode(&wire.Announcement{Denial: id, Stage: wire.AnnouncementHeld})
-		if earlier, found := b.announced[id]; found {
-			earlier.expiry.Stop()
-		}
-		b.announced[id] = announced{d, b.env.After(downloadLimit, func() { delete(b.announced, id) })}
-	}
-	return frames
-}
-
-func (b *board) onAnnouncement(p *peer, m *wire.Announcement) {
+func (b *announcer) onAnnouncement(p *peer, m *wire.Announcement) {
 	if m.Stage == wire.AnnouncementTaken {
-		delete(b.unconfirmed, m.Denial)
+		b.board.Confirm(m.Denial)
 	}
 	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
 		if m.Stage == wire.AnnouncementWanted && d != nil && p.Link.Backlog() <= maxUnread {
@@ -77,7 +65,7 @@ func (b *board) onAnnouncement(p *peer, m *wire.Announcement) {
 		return
 	}
 	waits := m.Stage == wire.AnnouncementFetching && b.inDepot(p)
-	if m.Stage != wire.AnnouncementHeld && !waits || p.forger || b.sawSealed(m.Denial) {
+	if m.Stage != wire.AnnouncementHeld && !waits || !b.board.Wants(&p.Peer, m.Denial) {
 		return
 	}
 	r := b.involve(p, m.Denial)
@@ -92,11 +80,8 @@ func (b *board) onAnnouncement(p *peer, m *wire.Announcement) {
 	b.chase(r)
 }
 
-// sawSealed reports whether a head has lately settled an approved denial here. Late depots go on offering it.
-func (b *board) sawSealed(id trust.Hash) bool { return slices.Contains(b.spent, nameOf(id)) }
-
 // involve returns an announcement, unless a link has had its share of them.
-func (b *board) involve(p *peer, id trust.Hash) *announcement {
+func (b *announcer) involve(p *peer, id trust.Hash) *announcement {
 	r, now := b.announcements[id], b.env.Uptime()
 	if r != nil && r.done {
 		return nil
@@ -114,7 +99,7 @@ func (b *board) involve(p *peer, id trust.Hash) *announcement {
 }
 
 // expire forgets an announcement, unless its denial is still crossing a slow line.
-func (b *board) expire(r *announcement) {
+func (b *announcer) expire(r *announcement) {
 	b.env.After(downloadLimit, func() {
 		if now := b.env.Uptime(); !r.done && b.full() && now-r.toldAt < longestStall && now-r.since < longestDownload/2 {
 			b.expire(r)
@@ -134,7 +119,7 @@ func (r *announcement) end() {
 }
 
 // chase asks one more holder, unless the last is answering.
-func (b *board) chase(r *announcement) {
+func (b *announcer) chase(r *announcement) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -166,7 +151,7 @@ func (b *board) chase(r *announcement) {
 }
 
 // leavesLineTo reports whether a full line carries only the copy that is on its way. As with blocks, a head gives that downloadLimit.
-func (b *board) leavesLineTo(r *announcement) bool {
+func (b *announcer) leavesLineTo(r *announcement) bool {
 	return b.full() && (b.rank > 0 || b.env.Uptime()-r.since < downloadLimit)
 }
 
@@ -180,13 +165,13 @@ func (r *announcement) givenUpAt(holder *peer) time.Duration {
 }
 
 // answers reports whether the last holder to be asked is still waited for.
-func (b *board) answers(r *announcement) bool {
+func (b *announcer) answers(r *announcement) bool {
 	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
 	return last >= 0 && (waited < comingLife || progresses(r.asked[last].Link) && waited <= announcementLimit<<min(last, 3))
 }
 
 // patience is how long after the first word of an announcement a holder may be asked.
-func (b *board) patience(r *announcement, holder *peer) time.Duration {
+func (b *announcer) patience(r *announcement, holder *peer) time.Duration {
 	hasParent := b.hasParent()
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.Follow != 0 && !hasParent:
@@ -195,7 +180,7 @@ func (b *board) patience(r *announcement, holder *peer) time.Duration {
 		return r.givenUpAt(holder) - r.since
 	case !r.fetched && !hasParent:
 		return rootFirst
-	case holder.Contact || b.passing(holder) && !b.inAuthority(holder) && !holder.Chosen: // as much of the depot may have
+	case holder.Contact || !holder.Standing() && !b.inAuthority(holder) && !holder.Chosen: // as much of the depot may have
 		if r.fetched {
 			return r.toldAt - r.since + passedOverFor + b.doubtSpread(float64(r.luck)/float64(spread))
 		}
@@ -217,7 +202,7 @@ func (b *board) patience(r *announcement, holder *peer) time.Duration {
 }
 
 // nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
-func (b *board) nearness(p *peer) (nearness int) {
+func (b *announcer) nearness(p *peer) (nearness int) {
 	for _, merit := range []bool{b.inDepot(p), p.Chosen || b.inAuthority(p), p.Follow != 0} {
 		if nearness *= 2; merit {
 			nearness++
@@ -226,7 +211,7 @@ func (b *board) nearness(p *peer) (nearness int) {
 	return nearness
 }
 
-func (b *board) tellToWait(r *announcement, from *peer) {
+func (b *announcer) tellToWait(r *announcement, from *peer) {
 	now := b.env.Uptime()
 	if r.fetched && now < r.toldAt+comingEvery/2 || b.isServer() {
 		return
@@ -244,7 +229,7 @@ func (b *board) tellToWait(r *announcement, from *peer) {
 }
 
 // arrived ends the announcement of a denial, also of one that was no news.
-func (b *board) arrived(d *trust.Denial) {
+func (b *announcer) arrived(d *trust.Denial) {
 	if len(b.announcements) > 0 && d.Kind != trust.DenySingleSigner {
 		if r := b.announcements[d.ID()]; r != nil {
 			r.end()

@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notices"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -91,7 +92,7 @@ type Feed struct {
 	puller
 	pusher
 	server
-	board
+	announcer
 	witness
 	freshness
 	census
@@ -119,7 +120,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
-	f.board = board{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry, yields: f.puller.yields}
+	f.announcer = announcer{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}}
 	f.startAttesting()
 	st.introduced = func(p *peer) {
 		f.passShown(p)
@@ -131,10 +132,8 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	}
 	st.denials = denial.NewSet(st.Sight())
 	st.denials.Restore(notices.Sift(store.Denials(), st.Sight()))
-	for _, d := range st.denials.Open() {
-		f.unconfirmed[d.ID()] = true
-	}
-	f.keep(nil)
+	st.board = broadcast.New(st.table, st.denials, forBoard{f}, store, broadcast.Config{Denied: config.Denied, Learnt: config.Learnt, StoreFailed: st.storeFailed})
+	st.board.Settle()
 	return f
 }
 
@@ -169,6 +168,7 @@ func (f *Feed) Detach(link node.Link) {
 	f.noteVisitor(p, false)
 	f.peers[f.table.Remove(&p.Peer)] = f.peers[len(f.peers)-1]
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
+	f.board.Forget(&p.Peer)
 	f.endTransfer(p)
 	f.dropUpload(p)
 	if p.asked {
@@ -193,16 +193,12 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		for _, answer := range f.onPart(f.hear(link), m) {
 			f.Handle(link, answer)
 		}
-	case *wire.Inventory:
-		f.onInventory(f.hear(link), m)
+	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval:
+		f.board.Handle(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)
 	case *wire.Unsure:
 		f.hear(link).isUnsure = m.Still
-	case *wire.Even:
-		f.hear(link).isEven = true
-	case *wire.Announced:
-		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Announcement:
 		f.onAnnouncement(f.hear(link), m)
 	case *wire.Fetcher:
@@ -235,16 +231,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
 		f.onRevouched(f.hear(link), m)
-	case *wire.AskRemoval:
-		f.onAskRemoval(f.hear(link), m)
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
-	case *wire.Denial:
-		f.onDenial(f.hear(link), &m.Denial)
-	case *wire.Released:
-		f.onDenial(f.hear(link), m.Denial())
-	case *wire.Decree:
-		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Fresh:
 		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:
@@ -290,7 +278,8 @@ func (f *Feed) onSaved(link node.Link) {
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.SyncSummary()
 	f.noteLead(p, m.Height)
-	p.Height, p.denials = max(p.Height, m.Height), &m.Denials
+	p.Height = max(p.Height, m.Height)
+	f.board.Heard(&p.Peer, m.SyncSummary)
 	if m.Follow != 0 {
 		f.adoptFollower(p, m.Follow)
 	}
@@ -298,7 +287,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	if !p.Marked {
-		p.Marked, p.first = true, m.SyncSummary
+		p.Marked = true
 		f.gauge(p)
 	}
 	f.noteVisitor(p, !p.Chosen && !p.Standing() && !f.inAuthority(p))
@@ -311,18 +300,12 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 			f.sendBeacon(p)
 		}
 	}
-	f.tellKept(p, m.Height)
-	f.askKept(p)
 	f.compareSummary(p, m.SyncSummary)
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}
-	if p.told.done || p.Chosen || p.Standing() {
-		f.compareDenials(p, m.SyncSummary)
-	} else {
-		f.env.Post(func() { f.compareDenials(p, m.SyncSummary) }) // by when a spare has said that it is one
-	}
-	if f.evenOut(p); m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
+	f.board.Reconcile(&p.Peer, m.SyncSummary)
+	if m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {
 		f.pullSoon()

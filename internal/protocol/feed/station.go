@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -21,6 +22,7 @@ type station struct {
 	config   Config
 
 	denials *denial.Set
+	board   *broadcast.Board
 	fork    *trust.Fork
 	// evidence is the Sight, or nil if that is only the State. No roster is asked for before fillAt.
 	evidence              *trust.Sight
@@ -48,10 +50,8 @@ type station struct {
 type peer struct {
 	neighbour.Peer
 	// depot is where it was last proved to be. It is still there when a block ends it.
-	depot        roster.Depot
-	since, heard time.Duration
-	// denials is the digest in its latest mark, or nil before the first.
-	denials        *[8]byte
+	depot          roster.Depot
+	since, heard   time.Duration
 	quick, hurried bool
 	// admitted marks one that has let the other end in, and so owes it no more marks.
 	admitted bool
@@ -65,23 +65,16 @@ type peer struct {
 	ledWave time.Duration
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
-	// told and witnessed keep us from repeating ourselves.
-	told                   telling
-	witnessed              uint64
-	toldFork, toldRemovals bool
-	// passed counts the new denials that it has been sent while it was no standing link.
-	passed int
+	// witnessed and toldFork keep us from repeating ourselves.
+	witnessed uint64
+	toldFork  bool
 	// compared is its last head that was checked against our chain.
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
 	doubtedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
-	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
-	forger bool
 
-	keeping
-	evening
 	upload
 	download
 	standby
@@ -166,7 +159,8 @@ func (st *station) sendHave(p *peer) {
 	mark := st.SyncSummary()
 	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))
 	if !p.Introduced {
-		p.Introduced, p.shown = true, mark
+		p.Introduced = true
+		st.board.Introduced(&p.Peer, mark)
 		st.introduced(p)
 	}
 }
@@ -181,8 +175,8 @@ func (st *station) Height(link node.Link) uint64 {
 
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
-	p, own := st.byLink[link], st.SyncSummary()
-	return p != nil && p.denials != nil && p.Height > 0 && max(p.Height, p.Ahead) <= st.Sight().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
+	p := st.byLink[link]
+	return p != nil && p.Height > 0 && max(p.Height, p.Ahead) <= st.Sight().Height() && st.board.HoldsAllOf(&p.Peer)
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.

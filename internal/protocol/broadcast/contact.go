@@ -1,10 +1,11 @@
-package feed
+package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -19,6 +20,9 @@ const maxLacks = 4096
 
 // maxPressed denials cost a link about as much as a proof does.
 const maxPressed = 64
+
+// pressAfter is how long a contact may pass over a list of names in silence.
+const pressAfter = 2 * time.Second
 
 // evening is how far the two ends of a link have got.
 type evening struct {
@@ -46,7 +50,7 @@ type inventory struct {
 
 func nameOf(id trust.Hash) wire.DenialName { return wire.DenialName(id[:]) }
 
-func (b *board) inventory() *inventory {
+func (b *Board) inventory() *inventory {
 	if digest := b.denials.Digest(); digest != b.named.digest || b.named.held == nil {
 		b.named = inventory{digest: digest, open: map[wire.DenialName]*trust.Denial{}, held: map[wire.DenialName]bool{}}
 		for _, d := range b.denials.All() {
@@ -60,36 +64,40 @@ func (b *board) inventory() *inventory {
 	return &b.named
 }
 
-func (b *board) spend(id trust.Hash) {
+func (b *Board) spend(id trust.Hash) {
 	if name := nameOf(id); !slices.Contains(b.spent, name) {
 		b.spent = append(b.spent[max(0, len(b.spent)+1-maxSpent):], name)
 	}
 }
 
-func (b *board) knows(name wire.DenialName) bool {
+func (b *Board) knows(name wire.DenialName) bool {
 	return b.inventory().held[name] || slices.Contains(b.spent, name)
 }
 
 // listWaits reports whether a contact's list is put off for a head that the peer has. That is likely to settle most of it.
-func (b *board) listWaits(p *peer) bool {
-	return p.Height > b.State().Height() && b.yields(p)
+func (b *Board) listWaits(p *neighbour.Peer) bool {
+	return p.Height > b.table.State().Height() && b.feed.Yields(p)
 }
 
-func (b *board) offer(p *peer) {
-	p.offered, p.unanswered = true, !p.offered
-	b.send(p, wire.Encode(&wire.Inventory{Names: b.inventory().names}))
+func (b *Board) offer(p *neighbour.Peer) {
+	l := b.links.Of(p)
+	l.offered, l.unanswered = true, !l.offered
+	b.table.Send(p, wire.Encode(&wire.Inventory{Names: b.inventory().names}))
 }
 
-func (b *board) onInventory(p *peer, m *wire.Inventory) {
+func (b *Board) onInventory(p *neighbour.Peer, m *wire.Inventory) {
+	l := b.links.Of(p)
 	if !m.Wanted {
-		p.lacks, p.listed, p.askedEpoch = slices.Clone(m.Names[:min(len(m.Names), maxLacks)]), true, 0
-		if b.askForLacking(p); len(p.lacks) == 0 && p.Contact {
-			b.send(p, wire.Encode(&wire.Inventory{Wanted: true}))
+		l.lacks, l.listed, l.askedEpoch = slices.Clone(m.Names[:min(len(m.Names), maxLacks)]), true, 0
+		b.askForLacking(p)
+		if len(l.lacks) == 0 && p.Contact {
+			b.table.Send(p, wire.Encode(&wire.Inventory{Wanted: true}))
 		}
-		b.evenOut(p)
+		b.EvenOut(p)
 		return
 	}
-	if p.unanswered = false; p.Link.Backlog() > maxUnread {
+	l.unanswered = false
+	if p.Link.Backlog() > maxUnread {
 		return
 	}
 	open, sent := b.inventory().open, 0
@@ -100,17 +108,19 @@ func (b *board) onInventory(p *peer, m *wire.Inventory) {
 		}
 	}
 	if sent < len(m.Names) { // a newer head has settled it
-		b.sendHave(p)
+		b.feed.ShowSummary(p)
 		b.offer(p)
 	}
 }
 
 // askForLacking asks once in each epoch, since a denial may be signed by one that an earlier epoch did not know.
-func (b *board) askForLacking(p *peer) {
-	epoch := b.Sight().Authority().Epoch
-	if p.lacks = slices.DeleteFunc(p.lacks, b.knows); len(p.lacks) > 0 && p.askedEpoch <= epoch {
-		p.askedEpoch = epoch + 1
-		b.send(p, wire.Encode(&wire.Inventory{Wanted: true, Names: p.lacks}))
+func (b *Board) askForLacking(p *neighbour.Peer) {
+	l := b.links.Of(p)
+	epoch := b.table.Sight().Authority().Epoch
+	l.lacks = slices.DeleteFunc(l.lacks, b.knows)
+	if len(l.lacks) > 0 && l.askedEpoch <= epoch {
+		l.askedEpoch = epoch + 1
+		b.table.Send(p, wire.Encode(&wire.Inventory{Wanted: true, Names: l.lacks}))
 	}
 }
 
@@ -122,52 +132,51 @@ func showsMore(mark, than wire.SyncSummary) bool {
 	return mark.Height > than.Height || deniesMore(mark, than)
 }
 
-// evenOut takes a contact's next step, if any is due.
-func (b *board) evenOut(p *peer) {
+// EvenOut takes a contact's next step, if any is due.
+func (b *Board) EvenOut(p *neighbour.Peer) {
+	l := b.links.Of(p)
 	if !p.Contact || !p.Marked || !p.Introduced {
 		return
 	}
-	if !p.offered && deniesMore(p.shown, p.first) && !b.listWaits(p) {
+	if !l.offered && deniesMore(l.shown, l.first) && !b.listWaits(p) {
 		b.offer(p)
 	}
-	if !p.toldEven && showsMore(p.first, p.shown) && b.hasAllOf(p) {
-		p.toldEven = true
-		b.send(p, wire.Encode(&wire.Even{}))
+	if !l.toldEven && showsMore(l.first, l.shown) && b.hasAllOf(p) {
+		l.toldEven = true
+		b.table.Send(p, wire.Encode(&wire.Even{}))
 	}
 }
 
-func (b *board) evenOutAll() {
-	for _, p := range b.peers {
-		b.evenOut(p)
+func (b *Board) EvenOutAll() {
+	for _, p := range b.table.Peers() {
+		b.EvenOut(p)
 	}
 }
 
-func (b *board) hasAllOf(p *peer) bool {
-	if len(p.lacks) > 0 {
+func (b *Board) hasAllOf(p *neighbour.Peer) bool {
+	l := b.links.Of(p)
+	if len(l.lacks) > 0 {
 		b.askForLacking(p)
 	}
-	return p.Height <= b.State().Height() && (!deniesMore(p.first, p.shown) || p.listed && len(p.lacks) == 0)
+	return p.Height <= b.table.State().Height() && (!deniesMore(l.first, l.shown) || l.listed && len(l.lacks) == 0)
 }
 
 // pressOffer sends the denials themselves to a contact that has passed over their names in silence, on a line that is not full.
-func (b *board) pressOffer(p *peer) {
-	if !p.unanswered || p.listed || p.Link.Silence() < stalledAfter || b.Queued(p.Link) || b.denials.Len() > maxPressed || *p.denials == b.denials.Digest() {
+func (b *Board) pressOffer(p *neighbour.Peer) {
+	l := b.links.Of(p)
+	if !l.unanswered || l.listed || p.Link.Silence() < pressAfter || b.feed.Queued(p.Link) || b.denials.Len() > maxPressed || l.digest == b.denials.Digest() {
 		return
 	}
-	p.unanswered = false
+	l.unanswered = false
 	for _, d := range b.denials.Open() {
 		b.pass(p, b.framesOf(d))
 	}
 }
 
 // Even reports whether neither end of a contact has any more to get from the other.
-// One that shows no mark is given up once it falls silent: it may not take this machine for a member.
-func (b *board) Even(link node.Link) bool {
-	p := b.byLink[link]
-	if p == nil || !p.Marked {
-		return link.Silence() >= 2*stalledAfter
-	}
-	b.evenOut(p)
+func (b *Board) Even(p *neighbour.Peer) bool {
+	l := b.links.Of(p)
+	b.EvenOut(p)
 	b.pressOffer(p)
-	return (p.toldEven || !showsMore(p.first, p.shown)) && (p.isEven || !showsMore(p.shown, p.first))
+	return (l.toldEven || !showsMore(l.first, l.shown)) && (l.isEven || !showsMore(l.shown, l.first))
 }

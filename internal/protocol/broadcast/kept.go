@@ -1,10 +1,11 @@
-package feed
+package broadcast
 
 import (
 	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -24,40 +25,42 @@ type keeping struct {
 }
 
 // askKept is for a machine that has joined since a removal, jumped over it or lost it. It may be all that one who is behind can reach.
-func (b *board) askKept(p *peer) {
-	now := b.env.Uptime()
-	if p.Follow == 0 || now < p.askKeptAt || b.isServer() || b.State().Height() == 0 {
+func (b *Board) askKept(p *neighbour.Peer) {
+	l := b.links.Of(p)
+	now := b.table.Env.Uptime()
+	if p.Follow == 0 || now < l.askKeptAt || b.table.Server || b.table.State().Height() == 0 {
 		return
 	}
-	p.askKeptAt = now + askRemovalsEvery
-	openings := b.State().KeepingRemovals(0)
+	l.askKeptAt = now + askRemovalsEvery
+	openings := b.table.State().KeepingRemovals(0)
 	for _, opening := range openings[max(0, len(openings)-MaxRemovals):] {
 		if epoch := opening.Summary.Authority.Epoch; b.sealedRemoval(&opening) == nil {
-			b.send(p, wire.Encode(&wire.AskRemoval{Epoch: epoch}))
+			b.table.Send(p, wire.Encode(&wire.AskRemoval{Epoch: epoch}))
 		}
 	}
 }
 
-func (b *board) onAskRemoval(p *peer, m *wire.AskRemoval) {
-	for _, opening := range b.State().KeepingRemovals(0) {
-		if opening.Summary.Authority.Epoch != m.Epoch || slices.Contains(p.gaveKept, m.Epoch) {
+func (b *Board) onAskRemoval(p *neighbour.Peer, m *wire.AskRemoval) {
+	l := b.links.Of(p)
+	for _, opening := range b.table.State().KeepingRemovals(0) {
+		if opening.Summary.Authority.Epoch != m.Epoch || slices.Contains(l.gaveKept, m.Epoch) {
 			continue
 		}
 		if d := b.sealedRemoval(&opening); d != nil {
-			p.gaveKept = append(p.gaveKept, m.Epoch)
-			b.send(p, wire.Encode(wire.Deny(d)))
+			l.gaveKept = append(l.gaveKept, m.Epoch)
+			b.table.Send(p, wire.Encode(wire.Deny(d)))
 		}
 	}
 }
 
 // takeSealed takes an answer to that. Peers that are behind are told at their next mark.
-func (b *board) takeSealed(d *trust.Denial) error {
-	news, err := b.denials.AddSealed(b.verifier, d)
+func (b *Board) takeSealed(d *trust.Denial) error {
+	news, err := b.denials.AddSealed(b.table.Verifier, d)
 	if !news {
 		return err
 	}
-	for _, p := range b.peers {
-		p.toldKept = 0
+	for _, p := range b.table.Peers() {
+		b.links.Of(p).toldKept = 0
 	}
 	if b.config.Learnt != nil {
 		b.config.Learnt()
@@ -67,20 +70,21 @@ func (b *board) takeSealed(d *trust.Denial) error {
 
 // tellKept sends a peer the sealed removals above its whole head that kept machines. Without
 // them, the newer pages that it may get would not tell those machines from the thief's.
-func (b *board) tellKept(p *peer, height uint64) {
-	state := b.State()
-	if height == 0 || p.toldKept >= state.Epochs[len(state.Epochs)-1].Header.Height {
+func (b *Board) tellKept(p *neighbour.Peer, height uint64) {
+	l := b.links.Of(p)
+	state := b.table.State()
+	if height == 0 || l.toldKept >= state.Epochs[len(state.Epochs)-1].Header.Height {
 		return
 	}
-	for _, opening := range state.KeepingRemovals(max(height, p.toldKept)) {
+	for _, opening := range state.KeepingRemovals(max(height, l.toldKept)) {
 		if d := b.sealedRemoval(&opening); d != nil {
 			b.pass(p, b.announcementOf(d))
 		}
 	}
-	p.toldKept = state.Height()
+	l.toldKept = state.Height()
 }
 
-func (b *board) sealedRemoval(opening *trust.Checkpoint) *trust.Denial {
+func (b *Board) sealedRemoval(opening *trust.Checkpoint) *trust.Denial {
 	epoch := opening.Summary.Authority.Epoch
 	if b.denials.SealedRemoval(epoch) == nil {
 		// A store that fails is reported where it is written, and one that lacks the block gives none.

@@ -1,37 +1,41 @@
-package feed
+package broadcast
 
 import (
 	"maps"
 	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
 )
 
 // An open link does not show that a denial has arrived. So whoever takes one from a signer says so.
 
 // Shared reports whether another node is known to hold each denial in force that this node's role has made, or started with.
-func (b *board) Shared() bool {
+func (b *Board) Shared() bool {
 	own := b.denials.Digest()
-	if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.denials != nil && *p.denials == own }) {
+	if slices.ContainsFunc(b.table.Peers(), func(p *neighbour.Peer) bool { return p.Marked && b.links.Of(p).digest == own }) {
 		clear(b.unconfirmed)
 	}
 	b.forgetEnded()
 	return len(b.unconfirmed) == 0
 }
 
-func (b *board) forgetEnded() {
+func (b *Board) forgetEnded() {
 	maps.DeleteFunc(b.unconfirmed, func(id trust.Hash, _ bool) bool { return !b.denials.Enforces(id) })
 }
 
 // noteShared follows each denial that has been taken, or was known.
-func (b *board) noteShared(from *peer, d *trust.Denial, news bool) {
+func (b *Board) noteShared(from *neighbour.Peer, d *trust.Denial, news bool) {
 	if from == nil && news {
 		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true
 	} else if from != nil && b.denials.Get(d.ID()) != nil {
-		if _, signer := b.Sight().Authority().Find(from.Link.Peer()); signer {
-			b.send(from, wire.Encode(&wire.Announcement{Denial: d.ID(), Stage: wire.AnnouncementTaken}))
+		if _, signer := b.table.Sight().Authority().Find(from.Link.Peer()); signer {
+			b.table.Send(from, wire.Encode(&wire.Announcement{Denial: d.ID(), Stage: wire.AnnouncementTaken}))
 		}
 	}
 }
+
+// Confirm notes that another node has said that it holds a denial.
+func (b *Board) Confirm(id trust.Hash) { delete(b.unconfirmed, id) }

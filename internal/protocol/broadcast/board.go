@@ -1,0 +1,167 @@
+// Package broadcast spreads denials: revocations, removals and releases that count before the log has sealed them.
+//
+// A node verifies a new denial, has its role enforce it, sends it on its standing links, and only then stores it
+// (forward.go). Flooding loses denials when links break, so every sync summary carries a digest of the open ones.
+// Two nodes whose digests differ send each other what they hold (reconcile.go). A link that was opened for traffic
+// lasts until each end has what the other showed at first (contact.go).
+//
+// Package feed owns the links and the head. It tells the Board of each message, summary and new head.
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/denial"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// maxUnread is the backlog at which a link's requests go unanswered.
+const maxUnread = 2 << 20
+
+// A Store is the part of feed.Store that a Board uses.
+type Store interface {
+	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
+	KeepDenials(news *trust.Denial, forgotten []trust.Hash) error
+}
+
+// A Feed does for a Board what concerns heads and downloads.
+type Feed interface {
+	// ShowSummary sends a peer this node's sync summary.
+	ShowSummary(*neighbour.Peer)
+	// Hurry fetches a link's head without waiting for the tree.
+	Hurry(node.Link)
+	// Announce returns what is flooded in place of a denial whose frame is too large for that, or nil. Nodes fetch such a denial.
+	Announce(d *trust.Denial, whole wire.Frame) wire.Frame
+	// Arrived ends any fetch of a denial.
+	Arrived(*trust.Denial)
+	// Yields reports whether a contact leaves a full uplink to a download.
+	Yields(*neighbour.Peer) bool
+	// Queued reports whether a link's handshake stood in a queue.
+	Queued(node.Link) bool
+}
+
+// Config connects a Board to its node's role. The fields are those of feed.Config, and only StoreFailed is required.
+type Config struct {
+	Denied      func(*trust.Denial)
+	Learnt      func()
+	StoreFailed func(error)
+}
+
+// A Board takes a node's denials and passes them on.
+type Board struct {
+	table   *neighbour.Table
+	feed    Feed
+	store   Store
+	config  Config
+	denials *denial.Set
+	links   neighbour.PerLink[link]
+
+	// changedAt is when a denial last came into force.
+	changedAt time.Duration
+	onNews    []func(*trust.Denial)
+	named     inventory
+	// spent names the latest denials that are no longer open here.
+	spent []wire.DenialName
+	// unconfirmed are the denials that no other node is known to hold.
+	unconfirmed map[trust.Hash]bool
+}
+
+// link is what has passed on one link about denials.
+type link struct {
+	// digest is that of the denials in the peer's latest summary.
+	digest [8]byte
+	told   telling
+	// toldRemovals says that the peer has been sent the denials that void others.
+	toldRemovals bool
+	// passed counts the new denials that it has been sent while the link was not a standing one.
+	passed int
+	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
+	forger bool
+
+	evening
+	keeping
+}
+
+// New returns a Board on the denials that a node starts with.
+func New(table *neighbour.Table, denials *denial.Set, feed Feed, store Store, config Config) *Board {
+	b := &Board{table: table, feed: feed, store: store, config: config, denials: denials, unconfirmed: map[trust.Hash]bool{}}
+	for _, d := range denials.Open() {
+		b.unconfirmed[d.ID()] = true
+	}
+	return b
+}
+
+// Handle takes a message about denials.
+func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Denial:
+		b.Take(p, &m.Denial)
+	case *wire.Decree:
+		b.Take(p, &m.Denial)
+	case *wire.Announced:
+		b.Take(p, &m.Denial)
+	case *wire.Released:
+		b.Take(p, m.Denial())
+	case *wire.Inventory:
+		b.onInventory(p, m)
+	case *wire.Even:
+		b.links.Of(p).isEven = true
+	case *wire.AskRemoval:
+		b.onAskRemoval(p, m)
+	}
+}
+
+// Introduced notes the first summary that was sent to a peer.
+func (b *Board) Introduced(p *neighbour.Peer, ours wire.SyncSummary) { b.links.Of(p).shown = ours }
+
+// Heard notes a peer's summary. It is called before the peer is Marked.
+func (b *Board) Heard(p *neighbour.Peer, theirs wire.SyncSummary) {
+	l := b.links.Of(p)
+	l.digest = theirs.Denials
+	if !p.Marked {
+		l.first = theirs
+	}
+}
+
+// Reconcile answers a peer's summary with the denials that the peer may lack.
+func (b *Board) Reconcile(p *neighbour.Peer, theirs wire.SyncSummary) {
+	b.tellKept(p, theirs.Height)
+	b.askKept(p)
+	if b.links.Of(p).told.done || p.Chosen || p.Standing() {
+		b.compareDenials(p, theirs)
+	} else {
+		b.table.Env.Post(func() { b.compareDenials(p, theirs) }) // by then a spare has said that it is one
+	}
+	b.EvenOut(p)
+}
+
+// HoldsAllOf reports whether a peer's latest summary shows this node's own denials, or none.
+func (b *Board) HoldsAllOf(p *neighbour.Peer) bool {
+	theirs := b.links.Of(p).digest
+	return p.Marked && (theirs == b.denials.Digest() || theirs == [8]byte{})
+}
+
+// Wants reports whether a denial that a peer has announced is worth fetching. Late depots go on offering those that a head has settled here.
+func (b *Board) Wants(p *neighbour.Peer, id trust.Hash) bool {
+	return !b.links.Of(p).forger && b.denials.Get(id) == nil && !slices.Contains(b.spent, nameOf(id))
+}
+
+// Settle follows the start and each new head. The store forgets the denials that the head has ended, and those that it has brought into force are enforced.
+func (b *Board) Settle() { b.keep(nil) }
+
+// Forget drops what is known of a link that has ended.
+func (b *Board) Forget(p *neighbour.Peer) { b.links.Forget(p) }
+
+// WatchDenials calls news with each new denial, once it is on the links.
+func (b *Board) WatchDenials(news func(*trust.Denial)) { b.onNews = append(b.onNews, news) }
+
+// RestoreDenials puts back denials that this node verified and stored earlier.
+func (b *Board) RestoreDenials(denials []*trust.Denial) {
+	b.denials.Restore(denials)
+	b.enforce(nil)
+	b.keep(nil)
+}
