@@ -51,7 +51,8 @@ func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 			remedy = fmt.Sprintf("It lacks %d of this log's machines, which were either ended on it or admitted after the restore. "+
 				"Its machines stay there until you have revoked those: %s", len(undecided), strings.Join(names, ", "))
 		}
-		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
+		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s. "+
+			"The signers withdraw every token and permit from before the fork", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
 	}
 	if height := f.Foreign(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed. It is not superseded, so its machines must join again", height))

@@ -98,7 +98,8 @@ func (se *sealer) repeatAnnex(link node.Link) {
 }
 
 // reviewRivals does what rival branches call for. It approves the revocation of the machines that have gone
-// on one, and votes to supersede the highest of which the log has all. The feed calls it until none is left.
+// on one, withdraws the tokens and permits that one may have ended, and votes to supersede the highest of which
+// the log has all that. The feed calls it until none is left.
 func (s *Signer) reviewRivals() {
 	live := s.state()
 	s.annex.supersedes = nil
@@ -107,9 +108,10 @@ func (s *Signer) reviewRivals() {
 			break
 		}
 		ended := supersede.Ended(live, rival, s.bestCredential)
+		tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
 		if len(ended) > 0 {
 			s.approveRevocation(ended[:min(len(ended), trust.MaxItems)], s.approveUnasked)
-		} else if s.annex.supersedes == nil && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0 {
+		} else if tokensEnded && s.annex.supersedes == nil && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0 {
 			s.annex.supersedes = &trust.Supersession{
 				Stretches: lineage.Unsuperseded(live.Lineage(), rival.Lineage()), NextAddress: rival.Summary.Extension.NextAddress,
 			}

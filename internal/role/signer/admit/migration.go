@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -36,10 +37,19 @@ func (b *Book) oldView() migrate.View {
 	return migrate.View{Head: b.cfg.head(), Directory: b.cfg.Ledger.Directory(), Verifier: b.cfg.Verifier}
 }
 
+func (b *Book) oldEnded(grant *trust.Grant) bool {
+	return b.migration.old.Ended(b.oldView(), grant) || b.hasSuperseded() && b.cfg.head().GrantedBeforeRecords(b.cfg.Verifier, grant)
+}
+
+// isOldPermit reports whether an earlier release of this signer gave a permit. Its record, if it has one, came later.
+func (b *Book) isOldPermit(key trust.PublicKey) bool {
+	return slices.ContainsFunc(b.migration.old.Permits(), func(p migrate.Permit) bool { return p.Key == key })
+}
+
 // checkUnrecorded judges a token that the log has no record of.
 func (b *Book) checkUnrecorded(grant *trust.Grant) error {
 	switch {
-	case b.migration.old.Ended(b.oldView(), grant):
+	case b.oldEnded(grant):
 		return trust.ErrTokenWithdrawn
 	case !b.cfg.head().Authority().HasRecords():
 		return nil
@@ -72,7 +82,7 @@ func (b *Book) oldTerms(grant *trust.Grant) trust.TokenTerms {
 }
 
 func (b *Book) describeOld(t *migrate.Token, now time.Time) TokenInfo {
-	info := b.describe(t.Grant.Issuer, new(termsOf(&t.Grant, t.Label)), b.migration.old.Ended(b.oldView(), &t.Grant), now)
+	info := b.describe(t.Grant.Issuer, new(termsOf(&t.Grant, t.Label)), b.oldEnded(&t.Grant), now)
 	info.Issued = t.Height
 	return info
 }
@@ -143,7 +153,7 @@ func (b *Book) oldPermits() (updates []trust.Update) {
 func (b *Book) unrecordedPermits() (permits []PermitInfo) {
 	id, err := b.cfg.Signer.ID()
 	for _, p := range b.migration.old.Permits() {
-		if err != nil || p.Height < b.cfg.head().Summary.Recovered() || b.cfg.registry().Find(p.Key) != nil || b.cfg.Ledger.Directory().Token(p.Key).Withdrawn {
+		if err != nil || b.hasSuperseded() || p.Height < b.cfg.head().Summary.Recovered() || b.cfg.registry().Find(p.Key) != nil || b.cfg.Ledger.Directory().Token(p.Key).Withdrawn {
 			continue
 		}
 		permits = append(permits, PermitInfo{
