@@ -156,7 +156,7 @@ func (a *Agent) open() error {
 		Evidence:   evidenceKeeper{a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
-	a.floor = max(a.keys.floor, a.keys.pin.Height)
+	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
 	a.startExchange()

@@ -74,6 +74,16 @@ func (a *Agent) caughtUp() bool {
 	return a.head.Height() >= a.keys.floor && a.head.Reaches(a.keys.pin)
 }
 
+// setFloor gives the view the greatest height that the machine knows the log to have reached: by a head that it
+// has lost, by its token's pin, or by its own admission. It follows each change of those.
+func (a *Agent) setFloor() {
+	joined := a.keys.pin.Height
+	if own := a.self.credential; own != nil {
+		joined = max(joined, own.Admitted)
+	}
+	a.floor = max(a.keys.floor, a.kept.journal.Owed().Height, joined)
+}
+
 // behind reports whether the machine knows that its head is an old one, or has lost what would tell.
 func (a *Agent) behind() bool {
 	return a.feed != nil && (!a.caughtUp() || a.loss.active())
@@ -83,7 +93,8 @@ func (a *Agent) behind() bool {
 func (a *Agent) show(credential *trust.Credential) {
 	old, key := a.self.credential, a.keys.holds(credential)
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
-	a.self.since, a.floor = a.head.At(credential.Slot).Height(), max(a.floor, credential.Admitted)
+	a.self.since = a.head.At(credential.Slot).Height()
+	a.setFloor()
 	if old != nil && old.NodeKey != credential.NodeKey {
 		a.rotation.rest.switched(a.env.Uptime(), len(a.peers.live) > 0)
 		// Peers would go on sending to the old key until this head reached them. Even one

@@ -82,8 +82,7 @@ var mutants = []struct {
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contactcheck.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
-		{"role/agent/agent.go", "a.floor = max(a.keys.floor, a.keys.pin.Height)", ""},
-		{"role/agent/self.go", "max(a.floor, credential.Admitted)", "0"},
+		{"role/agent/self.go", "max(a.keys.floor, a.kept.journal.Owed().Height, joined)", "0 * joined"},
 	}},
 	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "After: m.After, Wants: roster.Wants(slots)", "After: m.After, Wants: roster.Wants(append(slots, 0))"}}},
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return why == hearsay && r.budget.TokensAt"}}},
