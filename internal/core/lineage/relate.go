@@ -1,6 +1,10 @@
 package lineage
 
-import "slices"
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
 
 // A Head is a sealed block with the lineage of its state.
 type Head struct {
@@ -25,7 +29,25 @@ const (
 
 // Relate says what a head is to one that is not above it.
 func Relate(lower, higher Head) Relation {
-	return higher.relationTo(span{Stretch{lower.Current(), lower.Height}, ShortHash(lower.Hash[:])})
+	return higher.relationTo(span(lower.Point()))
+}
+
+// A Point names a head by its run, its height and its hash. That is enough for a higher head to tell whether it has that head.
+type Point span
+
+// Code implements codec.Value.
+func (p *Point) Code(c *codec.Coder) {
+	p.Stretch.Code(c)
+	c.Fixed(p.end[:])
+}
+
+// Point returns the name of the head.
+func (h Head) Point() Point { return Point{Stretch{h.Current(), h.Height}, ShortHash(h.Hash[:])} }
+
+// Includes reports whether the head is proved to have all the revocations of another: it is that head, descends from it, or supersedes it.
+func (h Head) Includes(other Point) bool {
+	relation := h.relationTo(span(other))
+	return relation == Descendant || relation == Superseding
 }
 
 // A span is the blocks of one run in one head's history.

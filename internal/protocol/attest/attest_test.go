@@ -43,7 +43,8 @@ func TestOnlyAFreshAndWholeAnswerCounts(t *testing.T) {
 		"for another nonce":  func(m *wire.Attestation) { *m = *answer(n, 0, earlier) },
 		"relabelled":         func(m *wire.Attestation) { *m = *answer(n, 0, earlier); m.Question = q },
 		"without its denial": func(m *wire.Attestation) { m.Denials = nil },
-		"with a lower head":  func(m *wire.Attestation) { m.Height-- },
+		"with a lower head":  func(m *wire.Attestation) { m.Head.Last-- },
+		"on another branch":  func(m *wire.Attestation) { m.Head.Run[0]++ },
 		"by a stranger":      func(m *wire.Attestation) { *m = *attest.Sign(trust.GenerateKey(n.Entropy), q, n.State, nil) },
 	} {
 		m := answer(n, 0, q, denial)
@@ -61,10 +62,10 @@ func TestAnAnswerCountsOnlyAtItsHeightAndWhileItsSignerDoes(t *testing.T) {
 	for signer := range 2 {
 		tally.Add(n.Verifier, &old.Sight, answer(n, signer, tally.NextQuestion(), denial))
 	}
-	if _, enough := tally.Count(&old.Sight, nobody); enough || len(tally.TakeDenials(old.Height())) > 0 {
+	if _, enough := tally.Count(&old.Sight, nobody); enough || len(tally.TakeDenials(&old.Sight)) > 0 {
 		t.Error("answers count below their height")
 	}
-	if _, enough := tally.Count(&n.State.Sight, nobody); !enough || len(tally.TakeDenials(n.State.Height())) != 2 {
+	if _, enough := tally.Count(&n.State.Sight, nobody); !enough || len(tally.TakeDenials(&n.State.Sight)) != 2 {
 		t.Error("answers do not count at their height")
 	}
 	if _, enough := tally.Count(&n.State.Sight, func(id trust.SignerID) bool { return id == 1 }); enough {
@@ -73,6 +74,30 @@ func TestAnAnswerCountsOnlyAtItsHeightAndWhileItsSignerDoes(t *testing.T) {
 	n.Commit(n.Remove(1, 0, 0, true))
 	if _, enough := tally.Count(&n.State.Sight, nobody); enough {
 		t.Error("a removed signer counts")
+	}
+}
+
+func TestAnAnswerFromAnotherBranchGivesWayToOneThatCounts(t *testing.T) {
+	for lostBlocks := range 4 { // the lost head is lower, as high, or higher
+		live, lost := trusttest.New(1, 4), trusttest.New(1, 4)
+		live.BeginRun("restored")
+		live.Commit()
+		lost.BeginRun("lost")
+		for range lostBlocks {
+			lost.Commit()
+		}
+		tally := attest.NewTally(live.Entropy)
+		for _, from := range []*trusttest.Network{lost, live} {
+			for signer := range 2 {
+				tally.Add(live.Verifier, &live.State.Sight, answer(from, signer, tally.NextQuestion()))
+			}
+			if _, enough := tally.Count(&live.State.Sight, nobody); enough != (from == live) {
+				t.Errorf("answers from height %d, on the machine's branch: %t; enough: %t", from.State.Height(), from == live, enough)
+			}
+		}
+		if tally.Add(live.Verifier, &live.State.Sight, answer(lost, 0, tally.NextQuestion())) {
+			t.Error("an answer that counts gives way to one that does not")
+		}
 	}
 }
 
@@ -105,7 +130,7 @@ func TestARouterPassesEachTrueAnswerBackOnceAndLimitsEachAsker(t *testing.T) {
 	router.Asked(asker, &wire.AskSigners{Question: q})
 	router.Asked(other, &wire.AskSigners{Question: q})
 	forged := answer(n, 0, q)
-	forged.Height++
+	forged.Head.Last++
 	for _, m := range []*wire.Attestation{forged, answer(n, 0, q), answer(n, 0, q), answer(n, 1, q), answer(n, 2, tally.NextQuestion())} {
 		router.Answered(m)
 	}

@@ -1,9 +1,9 @@
 // Package attest lets a machine that has lost state learn from the signers what it must enforce.
 //
 // Such a machine cannot take its neighbours' word, since they may be the very machines whose revocation it has
-// forgotten. It draws a nonce, and each signer that has caught up signs that nonce together with the height of its
+// forgotten. It draws a nonce, and each signer that has caught up signs that nonce together with the name of its
 // head and its open denials. Once more signers than may lie have done so, one of them is honest. A machine that has
-// reached their heights and taken their denials therefore knows all that an honest signer knew after the machine started.
+// reached their heads and taken their denials therefore knows all that an honest signer knew after the machine started.
 //
 // Signers open no port, so other nodes carry the question to them and the answers back. None of those is trusted:
 // a node can only drop an answer. A [Router] does the carrying, and a [Tally] counts the answers.
@@ -19,7 +19,7 @@ import (
 
 // Sign makes a signer's answer to a question.
 func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.Denial) *wire.Attestation {
-	answer := &wire.Attestation{Question: q, Key: key.Public(), Height: head.Height()}
+	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: head.Lineage().Point()}
 	for _, d := range denials {
 		answer.Denials = append(answer.Denials, *d)
 	}
@@ -43,11 +43,11 @@ func isNews(v *trust.Verifier, head *trust.Sight, answer *wire.Attestation, hear
 	return current && !slices.Contains(heard, answer.Key) && v.Verify(answer.Key, answer.Statement(head.Network), answer.Signature)
 }
 
-// A Tally holds the answers to one nonce, the first from each signer.
+// A Tally holds the answers to one nonce, one from each signer. It keeps the first while the machine may yet reach its head,
+// so that a busy log is no moving target.
 type Tally struct {
 	nonce    [16]byte
 	attempts uint32
-	heard    []trust.PublicKey
 	answers  []*wire.Attestation
 }
 
@@ -65,30 +65,45 @@ func (t *Tally) NextQuestion() wire.Question {
 
 // Add takes an answer, and reports whether it was news.
 func (t *Tally) Add(v *trust.Verifier, head *trust.Sight, answer *wire.Attestation) bool {
-	if answer.Nonce != t.nonce || !isNews(v, head, answer, t.heard) {
+	at := slices.IndexFunc(t.answers, func(held *wire.Attestation) bool { return held.Key == answer.Key })
+	if answer.Nonce != t.nonce || at >= 0 && !outdates(answer, t.answers[at], head) || !isNews(v, head, answer, nil) {
 		return false
 	}
-	t.heard, t.answers = append(t.heard, answer.Key), append(t.answers, answer)
+	if at >= 0 {
+		t.answers[at] = answer
+	} else {
+		t.answers = append(t.answers, answer)
+	}
 	return true
 }
 
-// TakeDenials hands over, once, the denials of the answers whose height a whole head has reached. A lower head might refuse them.
-func (t *Tally) TakeDenials(height uint64) (denials []trust.Denial) {
+// outdates reports whether a signer's answer should replace its earlier one, because the machine or the signer is on another branch now.
+func outdates(answer, earlier *wire.Attestation, head *trust.Sight) bool {
+	return !reached(head, earlier) && (earlier.Head.Last <= head.Whole().Height() || answer.Head.Last < earlier.Head.Last)
+}
+
+// reached reports whether the whole head has all that the head of an answer has.
+func reached(head *trust.Sight, answer *wire.Attestation) bool {
+	return head.Whole().Lineage().Includes(answer.Head)
+}
+
+// TakeDenials hands over, once, the denials of the answers whose heads the whole head has reached. Another head might refuse them.
+func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.Denial) {
 	for _, answer := range t.answers {
-		if answer.Height <= height {
+		if reached(head, answer) {
 			denials, answer.Denials = append(denials, answer.Denials...), nil
 		}
 	}
 	return denials
 }
 
-// Count returns how many signers have answered with a height that the whole head has reached, and whether those are enough:
+// Count returns how many signers have answered with a head that the whole head has reached, and whether those are enough:
 // they must have more votes than may lie, and be two if there are two. A signer that a denial suspends does not count.
 func (t *Tally) Count(head *trust.Sight, suspended func(trust.SignerID) bool) (signers int, enough bool) {
 	authority, votes := head.Authority(), 0
 	for _, answer := range t.answers {
 		id, current := signerOf(answer, authority)
-		if current && !suspended(id) && answer.Height <= head.Whole().Height() {
+		if current && !suspended(id) && reached(head, answer) {
 			signers, votes = signers+1, votes+authority.Weight(id)
 		}
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 )
 
@@ -44,14 +45,15 @@ func (m *AskSigners) Code(c *codec.Coder) {
 type Attestation struct {
 	Question
 	// Key is the signer's sealing key.
-	Key       trust.PublicKey
-	Height    uint64
+	Key trust.PublicKey
+	// Head names the signer's head with its branch, since a lost branch may have a head of the same height.
+	Head      lineage.Point
 	Denials   []trust.Denial
 	Signature trust.Signature
 }
 
-// Kind implements Message.
-func (*Attestation) Kind() Kind { return 211 }
+// Kind implements Message. Kind 211 was an answer that named no branch, and is not to be used again.
+func (*Attestation) Kind() Kind { return 58 }
 
 // Code implements codec.Value.
 func (m *Attestation) Code(c *codec.Coder) {
@@ -62,7 +64,7 @@ func (m *Attestation) Code(c *codec.Coder) {
 func (m *Attestation) codeSigned(c *codec.Coder) {
 	m.Question.Code(c)
 	m.Key.Code(c)
-	codec.Uint(c, &m.Height)
+	m.Head.Code(c)
 	codec.List(c, &m.Denials, 1<<16)
 }
 

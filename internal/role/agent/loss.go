@@ -72,7 +72,6 @@ func (w *lossWait) reason() error {
 }
 
 func (w *lossWait) start() {
-	w.agent.floor = max(w.agent.floor, w.agent.kept.journal.Owed().Height)
 	if w.active() {
 		w.agent.env.Log().Warn("no traffic passes until signers have confirmed what this machine must enforce", "cause", cmp.Or(w.cause, errEarlierLoss))
 		w.tally = attest.NewTally(w.agent.env.Entropy())
@@ -108,7 +107,7 @@ func (w *lossWait) heard(answer *wire.Attestation) {
 func (w *lossWait) review() {
 	a := w.agent
 	if w.tally != nil {
-		for _, d := range w.tally.TakeDenials(a.State().Height()) {
+		for _, d := range w.tally.TakeDenials(a.head) {
 			_ = a.feed.Deny(&d) // the head may have settled it, or the signer may lie
 		}
 		if _, enough := w.tally.Count(a.head, a.denials.Suspends); enough {
@@ -127,10 +126,7 @@ func (w *lossWait) end() {
 	a := w.agent
 	w.stopAsking()
 	a.kept.journal.Owe(store.Owed{Height: a.State().Height()})
-	a.floor = max(a.keys.floor, a.keys.pin.Height)
-	if own := a.self.credential; own != nil {
-		a.floor = max(a.floor, own.Admitted)
-	}
+	a.setFloor()
 }
 
 // StopWaiting lets a machine that waits for the signers go by what it has. It may then let in a peer whose revocation it has forgotten.

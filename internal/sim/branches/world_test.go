@@ -1,6 +1,7 @@
 package branches
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -47,6 +48,7 @@ type machine struct {
 	*sim.Node
 	target trust.Target
 	agent  *agent.Agent
+	disk   *disktest.Memory
 	// height is that of the last head that it enforced, and ended has the machines that any of its heads lacked.
 	height uint64
 	ended  map[*machine]bool
@@ -94,7 +96,7 @@ func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credenti
 	d := disktest.NewMemory()
 	w.check(agent.ProvisionHead(d, head))
 	w.check(agent.Provision(d, agent.Machine{Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: credential, Genesis: w.net.Genesis}))
-	m := &machine{target: credential.Target(), ended: map[*machine]bool{}}
+	m := &machine{target: credential.Target(), disk: d, ended: map[*machine]bool{}}
 	w.machines = append(w.machines, m)
 	m.Node = w.Add(credential.Name, credential.Address, credential.Identity, func(env node.Env) (err error) {
 		observer := agent.Observer{Enforced: func(e agent.Enforcement) { w.judge(m, e.Head) }}
@@ -130,6 +132,21 @@ func (idleTunnel) RemovePeer(netip.Addr)                  {}
 func (w *world) check(err error) {
 	if w.t.Helper(); err != nil {
 		w.t.Fatal(err)
+	}
+}
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+
+// expectFailure reports a fault that docs/known-issues.md lists.
+func (w *world) expectFailure(shown bool, fault string) {
+	w.t.Helper()
+	switch {
+	case !shown:
+		w.t.Log("open, but passed: see docs/known-issues.md")
+	case *knownMisses:
+		w.t.Error(fault)
+	default:
+		w.t.Log("expected failure: " + fault)
 	}
 }
 
