@@ -83,6 +83,9 @@ func (c *conductor) openHistory(ctx context.Context) (err error) {
 	if spec.Machines, err = c.rosterAddresses(); err != nil {
 		return err
 	}
+	for _, relay := range c.fleet.trafficRelays {
+		spec.Relays = append(spec.Relays, relay.relaying)
+	}
 	for i, replica := range c.layout.Replicas {
 		spec.Replicas[i] = replica.Address.String()
 	}

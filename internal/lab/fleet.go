@@ -22,8 +22,9 @@ type machine struct {
 	// address is the one that it knows as its own. Behind NAT its sockets lie at another, and else at the same.
 	address, socket netip.AddrPort
 	behind          scenario.Behind
-	reserved        bool // will be revoked or cloned
-	troubled        bool // will crash, freeze or be cut off
+	relaying        netip.AddrPort // where a traffic relay is named
+	reserved        bool           // will be revoked or cloned
+	troubled        bool           // will crash, freeze or be cut off
 
 	// Guarded by the fleet's mutex.
 	host    roster.Host
@@ -34,7 +35,7 @@ type machine struct {
 }
 
 func (m *machine) place() worker.Place {
-	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address, Socket: m.socket}
+	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address, Socket: m.socket, Relaying: m.relaying}
 }
 
 // source is the address that replicas see its streams come from. A NAT's outside address cannot leave its host.

@@ -75,6 +75,11 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 // giveAddress places the nth machine of its depot on its worker's host.
 func (c *conductor) giveAddress(m *machine, n int) (err error) {
 	m.socket, err = c.layout.Allocate(c.layout.Workers[m.worker].Host)
+	if err == nil && slices.Contains(c.fleet.trafficRelays, m) {
+		var spare netip.AddrPort
+		spare, err = c.layout.Allocate(c.layout.Workers[m.worker].Host)
+		m.relaying = netip.AddrPortFrom(m.socket.Addr(), spare.Port())
+	}
 	if m.address = m.socket; c.fleet.nats[m.depot] == scenario.NoNAT {
 		return err
 	}

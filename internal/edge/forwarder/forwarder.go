@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/circuit/lane"
 )
@@ -35,6 +36,8 @@ type Host interface {
 // A Forwarder implements exchange.Forwarder. It is safe for concurrent use.
 type Forwarder struct {
 	host Host
+	// Network, if it is set before Open, replaces the system's sockets.
+	Network sockets.Network
 
 	// control is for opening and closing, and never on a datagram's path.
 	control   sync.Mutex
@@ -91,7 +94,7 @@ func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err er
 }
 
 func (f *Forwarder) openUDP(address netip.AddrPort, events lane.Events) error {
-	socket, err := tunnel.OpenBatchSocket(address)
+	socket, err := tunnel.OpenBatchSocket(f.Network, address)
 	if err != nil {
 		return fmt.Errorf("UDP port %d: %w", address.Port(), err)
 	}

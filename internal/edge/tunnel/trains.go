@@ -19,12 +19,15 @@ type BatchSocket struct {
 	from    []conn.Endpoint
 }
 
-// OpenBatchSocket opens a UDP port. As for Config.Listen, any address but a loopback one means all addresses.
-func OpenBatchSocket(address netip.AddrPort) (*BatchSocket, error) {
+// OpenBatchSocket opens a UDP port. The arguments mean what Config.Network and Config.Listen do.
+func OpenBatchSocket(network sockets.Network, address netip.AddrPort) (*BatchSocket, error) {
 	const room = 2048 // for one datagram
 	s := &BatchSocket{bind: &systemBind{pace: pace{buffer: sendBuffer}}}
-	if address.Addr().IsLoopback() {
-		s.bind = &plainBind{network: sockets.OS{}, ip: address.Addr()}
+	if network == nil && address.Addr().IsLoopback() {
+		network = sockets.OS{}
+	}
+	if network != nil {
+		s.bind = &plainBind{network: network, ip: address.Addr()}
 	}
 	receivers, _, err := s.bind.Open(address.Port())
 	if err != nil {

@@ -32,6 +32,8 @@ type Spec struct {
 	Machines []netip.AddrPort
 	Gone     netip.AddrPort
 	Replicas [scenario.Replicas]string
+	// Relays holds the address at which each traffic relay is named. The default is its own.
+	Relays []netip.AddrPort `json:",omitempty"`
 	// CacheDir replaces the directory under the user's cache.
 	CacheDir string `json:"-"`
 }

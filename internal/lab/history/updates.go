@@ -114,11 +114,15 @@ func (g *generator) change(number int) trust.Update {
 	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
 }
 
-// nameRelays names the first lives as relays, each at its address in the roster.
+// nameRelays names the first lives as relays.
 func (g *generator) nameRelays() trust.Update {
 	change := &trust.Change{Authority: g.state.Authority().Next(), Settings: g.state.Settings().Clone()}
 	for who := range g.spec.Fleet.TrafficRelays {
-		change.Settings.Relays = append(change.Settings.Relays, trust.Relay{Machine: g.targets[who], Addresses: []netip.AddrPort{g.address(who)}})
+		address := g.address(who)
+		if who < len(g.spec.Relays) {
+			address = g.spec.Relays[who]
+		}
+		change.Settings.Relays = append(change.Settings.Relays, trust.Relay{Machine: g.targets[who], Addresses: []netip.AddrPort{address}})
 	}
 	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
 }

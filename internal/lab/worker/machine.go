@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/edge/forwarder"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/layout"
@@ -71,6 +72,8 @@ type life struct {
 	env      *crowdedHost
 	endpoint *endpoint
 	agent    *agent.Agent
+	// forwarder is nil unless the machine is a traffic relay.
+	forwarder *forwarder.Forwarder
 
 	observed
 	key    atomic.Pointer[trust.NodeKey]
@@ -134,6 +137,9 @@ func (l *life) end() {
 	l.volatile.blow()
 	_ = l.endpoint.Close()
 	l.host.Stop()
+	if l.forwarder != nil {
+		l.forwarder.Close()
+	}
 	l.fuse.betweenCalls(l.fuse.closeFiles)
 	l.volatile.betweenCalls(l.volatile.closeFiles)
 }
@@ -176,10 +182,15 @@ func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
 	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
-	l.agent, err = agent.Start(l.env, agent.Config{
+	config := agent.Config{
 		Disk: l.fuse, Volatile: l.volatile, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l},
 		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
-	})
+	}
+	if l.Relaying.IsValid() {
+		l.forwarder = forwarder.New(l.host)
+		l.forwarder.Network, config.Forwarder = l.sockets, l.forwarder
+	}
+	l.agent, err = agent.Start(l.env, config)
 	if err != nil {
 		return err
 	}

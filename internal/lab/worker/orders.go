@@ -101,6 +101,8 @@ type Place struct {
 	Depot int
 	// Address is the one that the machine knows as its own. Socket is where it really listens, which differs behind NAT.
 	Address, Socket netip.AddrPort
+	// Relaying is set for a traffic relay, to the address at which the log names it.
+	Relaying netip.AddrPort
 }
 
 // tunnelSeen is where other sites see the machine's WireGuard datagrams come from. Behind NAT the port is not fixed.

@@ -184,6 +184,10 @@ func numbersIn(message []byte) (senders, addressees uint32) {
 }
 
 func addresseeOf(message []byte, candidates []givenKey) (trust.NodeKey, bool) {
+	if lane.TagOf(message) != 0 { // it passes a relay, and the MAC was made without the tag
+		message = slices.Clone(message)
+		lane.Tag(0).Mark(message)
+	}
 	for _, k := range slices.Backward(candidates) {
 		var checker device.CookieChecker
 		if checker.Init(device.NoisePublicKey(k.key)); checker.CheckMAC1(message) {

@@ -122,6 +122,9 @@ func newSite(setup Setup) *netem.Site {
 	var hidden []netem.Hidden
 	for _, place := range setup.Places {
 		depots[place.Socket], depots[layout.Second(place.Socket)] = place.Depot, place.Depot
+		if place.Relaying.IsValid() {
+			depots[place.Relaying] = place.Depot
+		}
 		if place.Address != place.Socket {
 			hidden = append(hidden,
 				netem.Hidden{Depot: place.Depot, Inside: place.Address, Real: place.Socket},
