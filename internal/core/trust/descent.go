@@ -41,6 +41,10 @@ func (t *Trail) SupersededBy(to *Trail) bool {
 // Allows reports whether a machine at this head may move to another. No date or sequence number decides that.
 func (t *Trail) Allows(to *Trail) bool { return t.Precedes(to) || t.SupersededBy(to) }
 
+// YieldsTo reports whether a server at this head must take another for the log's. Unlike a machine it needs
+// no proof of descent, because a server that went on from an ancestor would fork the log.
+func (t *Trail) YieldsTo(to *Trail) bool { return t.SupersededBy(to) || t.Precedes(to) }
+
 // Backing returns the weight that a seal of this trail has in an authority, which may be another branch's.
 func (t *Trail) Backing(sealed *SealedHeader, in *Authority) (votes int) {
 	sealers := t.Epochs[sealed.Header.Epoch].Summary.Authority.Signers

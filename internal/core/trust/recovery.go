@@ -55,9 +55,9 @@ func (t *Trail) CheckOrder(v *Verifier, u *Update) error {
 	return t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
 }
 
-// Leads reports whether a head is above this one, and is one that this head Allows.
+// Leads reports whether a head is above this one, and is one that this head YieldsTo.
 func (t *Trail) Leads(to *Trail) bool {
-	return to.Height() > t.Height() && to.Reaches(t.Pin()) && t.Allows(to)
+	return to.Height() > t.Height() && to.Reaches(t.Pin()) && t.YieldsTo(to)
 }
 
 // recover also voids the admissions that are signed and not sealed, since their tokens end here.

@@ -63,7 +63,7 @@ func (w *witness) onProof(p *peer, m *wire.Checkpoints) {
 	if err != nil {
 		trail, err = base.Branch(w.verifier, m.Checkpoints) // it may supersede this server's branch
 	}
-	if err != nil || !base.Allows(&trail) {
+	if err != nil || !base.YieldsTo(&trail) {
 		p.doubtedUntil = w.env.Uptime() + maxRest
 		w.showBranch(p)
 		w.compareEpochs(m.Checkpoints)
