@@ -17,7 +17,7 @@ var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kin
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{
-		callees: {&wire.Have{}, &wire.Spare{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskSigners{}, &wire.Call{}},
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskSigners{}, &wire.Call{}, &wire.Compare{}},
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.

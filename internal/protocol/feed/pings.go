@@ -34,6 +34,13 @@ func (st *station) Met() []uint32 { return st.met }
 func (st *station) noteMet(p *peer) {
 	if mate, known := st.mate(p); known && !mate {
 		slot, _ := p.Link.(memberLink).Member()
+		st.NoteMet(slot)
+	}
+}
+
+// NoteMet follows a contact with the machine in a slot.
+func (st *station) NoteMet(slot uint32) {
+	if st.depot != 0 && st.Sight().Entry(slot).Depot != st.depot {
 		st.met = append(slices.DeleteFunc(st.met, func(other uint32) bool { return other == slot }), slot)
 		st.met = st.met[max(0, len(st.met)-maxMet):]
 	}

@@ -49,7 +49,7 @@ func (s *broadcasts) onNews(d *trust.Denial) {
 		return
 	}
 	home, wait := s.datagram(d, false), broadcastAfter
-	if len(home) > node.MaxProbe || !s.sent.AllowN(s.clock(), 1) {
+	if len(home) > node.MaxOldProbe || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
 	if s.hearing != nil { // the links have had their time already

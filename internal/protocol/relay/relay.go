@@ -53,7 +53,7 @@ type Config struct {
 	// Hint, if set, gets the datagrams that ask or tell whether a machine has moved.
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
 	// Rung, if set, gets word of a call that waits for this machine at a relay.
-	Rung func(*wire.Ring)
+	Rung func(wire.Ringer)
 	// Heard, if set, follows each message on a link that the relay has dialled.
 	Heard func(node.Link)
 	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
@@ -321,7 +321,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		if from.question != nil {
 			r.lost.directed(m, from)
 		}
-	case *wire.Ring:
+	case wire.Ringer:
 		r.rung(from, m)
 	case *wire.DialledBack:
 		if m.Reached {

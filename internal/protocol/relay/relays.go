@@ -75,7 +75,7 @@ func (s *rings) isNew(ring wire.Ring, now time.Duration) bool {
 }
 
 // rung takes a ring from a link that this machine has dialled.
-func (r *Relay) rung(from *tie, ring *wire.Ring) {
+func (r *Relay) rung(from *tie, ring wire.Ringer) {
 	if from.rings == nil {
 		from.rings = rate.NewLimiter(ringRate, ringBurst)
 	}
@@ -86,14 +86,14 @@ func (r *Relay) rung(from *tie, ring *wire.Ring) {
 
 // Ring takes a ring for this machine, or passes it down the tree: to the callee if that has a link
 // here, and otherwise to the machines that have others below them. So no other leaf hears of it.
-func (r *Relay) Ring(ring *wire.Ring) {
-	head := r.feed.Sight()
-	if _, named := circuit.Named(head, ring.Relay); !named || r.stopped || !r.rings.isNew(*ring, r.env.Uptime()) {
+func (r *Relay) Ring(message wire.Ringer) {
+	head, ring := r.feed.Sight(), message.Route()
+	if _, named := circuit.Named(head, ring.Relay); !named || r.stopped || !r.rings.isNew(ring, r.env.Uptime()) {
 		return
 	}
 	if r.is(ring.Callee) {
 		if r.config.Rung != nil {
-			r.config.Rung(ring)
+			r.config.Rung(message)
 		}
 		return
 	}
@@ -113,7 +113,7 @@ func (r *Relay) Ring(ring *wire.Ring) {
 		direct = between
 	}
 	for _, link := range direct {
-		node.Send(link, ring)
+		node.Send(link, message)
 	}
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"net/netip"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 )
@@ -19,6 +21,8 @@ const (
 	kindDeclined
 	kindSpliced
 	kindCarried
+	kindDatagramRing
+	kindCompare
 )
 
 const (
@@ -31,6 +35,8 @@ const (
 func init() {
 	define[Call](1 << 10)
 	define[Ring](32)
+	define[DatagramRing](1 << 10)
+	define[Compare](8)
 	define[Joined](1 << 10)
 	define[Declined](8)
 	define[Spliced](MaxSpliced + 16)
@@ -64,6 +70,41 @@ func (m *Ring) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Callee)
 	codec.Uint(c, &m.Ticket)
 }
+
+// A Ringer is a message that goes down a depot's tree to one machine.
+type Ringer interface {
+	Message
+	Route() Ring
+}
+
+// Route implements Ringer.
+func (m *Ring) Route() Ring { return *m }
+
+// DatagramRing is a Ring that brings the first datagram of a contact, so that the callee can answer without a link.
+type DatagramRing struct {
+	Ring
+	// Name is the relay's, and From is the address from which the relay saw the call come.
+	Name string
+	From netip.AddrPort
+	Call []byte
+}
+
+// Code implements codec.Value.
+func (m *DatagramRing) Code(c *codec.Coder) {
+	m.Ring.Code(c)
+	c.String(&m.Name, trust.MaxName)
+	c.Address(&m.From)
+	c.Bytes(&m.Call, MaxCarriedSize)
+}
+
+// Compare opens a link between two machines that are peers already, to even out their heads and denials.
+type Compare struct {
+	// Slot is the sender's.
+	Slot uint32
+}
+
+// Code implements codec.Value.
+func (m *Compare) Code(c *codec.Coder) { codec.Uint(c, &m.Slot) }
 
 // Joined tells one end that the other has come, and how to use UDP in place of the link.
 type Joined struct {
@@ -146,6 +187,12 @@ func (*Call) Kind() Kind { return kindCall }
 
 // Kind implements Message.
 func (*Ring) Kind() Kind { return kindRing }
+
+// Kind implements Message.
+func (*DatagramRing) Kind() Kind { return kindDatagramRing }
+
+// Kind implements Message.
+func (*Compare) Kind() Kind { return kindCompare }
 
 // Kind implements Message.
 func (*Joined) Kind() Kind { return kindJoined }

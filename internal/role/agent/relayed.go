@@ -63,6 +63,13 @@ func (a *Agent) startExchange() {
 	})
 }
 
+// rung takes a ring for this machine.
+func (a *Agent) rung(message wire.Ringer) {
+	if ring, is := message.(*wire.Ring); is {
+		a.circuits.Answer(ring)
+	}
+}
+
 // reviewRelaying follows whatever may have changed a gate's answer, or the list of relays.
 func (a *Agent) reviewRelaying() {
 	if a.exchange != nil {
