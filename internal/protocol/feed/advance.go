@@ -1,6 +1,9 @@
 package feed
 
-import "meshlock/internal/core/trust"
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wave"
+)
 
 // Offer verifies, stores and passes on blocks that the node got some other way.
 // Blocks that it already has are passed over.
@@ -22,15 +25,15 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 		known, blocks = &blocks[0], blocks[1:]
 	}
 	if known != nil {
-		f.compare(known) // only one, since each may cost a seal check
+		f.CompareBlock(known) // only one, since each may cost a seal check
 	}
 	if len(blocks) == 0 {
 		return nil
 	}
 	if trust.Conflict(&state.Header, &blocks[0].Header) {
-		f.compare(&blocks[0])
+		f.CompareBlock(&blocks[0])
 		if from != nil {
-			f.sendWitness(from)
+			f.SendWitness(&from.Peer)
 		}
 	}
 	next, applied, err := state.Replay(f.verifier, blocks)
@@ -50,7 +53,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.storeFailed(err)
 		return err
 	}
-	f.freshAt, f.beacon = f.env.Uptime(), nil
+	f.Refresh()
 	if from != nil {
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
@@ -62,20 +65,20 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.env.Log().Info("synced from a checkpoint, and relied on its seal for the updates between", "from", before.Height, "to", next.Height())
 	}
 	f.guess = next.Roster
-	hadEvidence, haste := f.evidence != nil, f.hasteOf(applied)
+	hadEvidence, haste := f.evidence != nil, wave.HasteOf(f.denials, applied)
 	if f.caughtUp(next); hadEvidence {
 		f.denials.Follow(f.Sight(), nil)
 	} else {
 		f.denials.Follow(f.Sight(), applied)
 	}
-	f.gainOnShown()
+	f.GainOnShown()
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
 	}
 	f.offerFrontToAll()
-	f.announce(from, applied, haste, f.noteBulk(applied))
+	f.pacer.Announce(from.shared(), applied, haste, f.noteBulk(applied))
 	f.board.EvenOutAll()
-	f.pushToHosts(applied)
+	f.pacer.PushToHosts(f.directory(), applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}

@@ -219,7 +219,7 @@ func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
 	shared := pl.inAuthority(p) && !p.Chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
-	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
+	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.Due())+p.luck/2)
 	// Many small blocks are as large as a few big ones, and nobody announces them.
 	many, announced := hasParent && p.Height > own+waveBlocks/2, p.announced > own && p.announcedBytes > 0
 	if waited < wordLimit {

@@ -17,8 +17,10 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notices"
 	"meshlock/internal/protocol/broadcast"
+	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -93,8 +95,8 @@ type Feed struct {
 	pusher
 	server
 	announcer
-	witness
-	freshness
+	*monitor.Witness
+	*monitor.Freshness
 	census
 	guide
 	scout
@@ -108,14 +110,19 @@ type Feed struct {
 
 // New returns a feed on a store's head.
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
-	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
+	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}}
 	_, machine := store.(Jumper)
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
-	f := &Feed{station: st, server: server{station: st}, witness: witness{station: st}, census: census{station: st}, guide: guide{station: st}}
+	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
-	f.pusher = pusher{station: st, released: store.State().Head()}
-	f.freshness = freshness{station: st, freshAt: env.Uptime()}
-	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
+	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push)}
+	f.Freshness = monitor.NewFreshness(st.table)
+	f.Witness = monitor.NewWitness(st.table, monitor.WitnessConfig{
+		Fork: config.Fork, Forked: config.Forked, Outrun: config.Outrun, Blocks: store.Blocks, StoreFailed: st.storeFailed,
+		ShowBranch: func(p *neighbour.Peer) { st.showBranch(st.byLink[p.Link]) },
+	})
+	st.forks = f.Witness
+	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout}
 	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon, yielding: f.Yielding, yields: f.proofYields}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
@@ -123,7 +130,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.announcer = announcer{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}}
 	f.startAttesting()
 	st.introduced = func(p *peer) {
-		f.passShown(p)
+		f.PassShown(&p.Peer)
 		f.askSigners(p)
 	}
 	if f.isServer() {
@@ -169,6 +176,8 @@ func (f *Feed) Detach(link node.Link) {
 	f.peers[f.table.Remove(&p.Peer)] = f.peers[len(f.peers)-1]
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
 	f.board.Forget(&p.Peer)
+	f.pacer.Forget(&p.Peer)
+	f.forks.Forget(&p.Peer)
 	f.endTransfer(p)
 	f.dropUpload(p)
 	if p.asked {
@@ -209,7 +218,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
 		if f.isServer() {
-			f.onProof(f.hear(link), m)
+			f.OnCheckpoints(&f.hear(link).Peer, m)
 		} else {
 			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
@@ -234,11 +243,11 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
 	case *wire.Fresh:
-		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
+		_ = f.TakeBeacon(&f.hear(link).Peer, &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:
-		f.onWitness(&m.SealedHeader)
+		f.OnWitness(&m.SealedHeader)
 	case *wire.Forked:
-		f.takeFork(m.Fork)
+		f.TakeFork(m.Fork)
 	case *wire.AskSigners:
 		f.onAskSigners(link, m)
 	case *wire.Attestation:
@@ -297,12 +306,12 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if !p.Introduced {
 		f.sendHave(p)
 		if m.Height == own.Height {
-			f.sendBeacon(p)
+			f.SendBeacon(&p.Peer)
 		}
 	}
-	f.compareSummary(p, m.SyncSummary)
+	f.CompareSummary(&p.Peer, m.SyncSummary)
 	if own.Forked && !m.Forked {
-		f.sendFork(p)
+		f.SendFork(&p.Peer)
 	}
 	f.board.Reconcile(&p.Peer, m.SyncSummary)
 	if m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
@@ -311,3 +320,6 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.pullSoon()
 	}
 }
+
+// StaleAfter is how long a node goes without a new head or beacon before it calls itself stale.
+const StaleAfter = monitor.StaleAfter

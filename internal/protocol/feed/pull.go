@@ -7,7 +7,9 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -21,9 +23,9 @@ type mover interface {
 type puller struct {
 	*station
 	head      mover
-	waves     *pusher
-	freshness *freshness
-	witness   *witness
+	waves     *wave.Pacer
+	freshness *monitor.Freshness
+	witness   *monitor.Witness
 	scout     *scout
 
 	// guess is the State's roster with what an unfinished jump has fetched. It proves nothing.
@@ -83,7 +85,7 @@ func (pl *puller) AwaitWave(height uint64) time.Duration {
 	if own := pl.State().Height(); height <= own || height > own+waveBlocks {
 		return 0
 	}
-	return max(0, pl.waves.quietUntil+waveOverdue-pl.env.Uptime())
+	return max(0, pl.waves.Due()+waveOverdue-pl.env.Uptime())
 }
 
 // leftToTree reports whether a patient link's head can wait: for the standing links,
@@ -289,9 +291,9 @@ func (pl *puller) drain(p *peer) {
 	if blocks[0].Header.Height > before+1 || pl.env.Uptime() < p.restUntil {
 		pl.pullSoon()
 	} else if pl.replayFrom(p, blocks) && pl.State().Height() > before {
-		pl.freshness.noteClock(pl.State().Header.Time)
-	} else if !pl.isServer() && pl.waves.nextWave != nil && p.Height >= before {
-		pl.waves.release() // the wave has come, with what this machine had pulled already
+		pl.freshness.NoteClock(pl.State().Header.Time)
+	} else if p.Height >= before {
+		pl.waves.Arrived()
 	}
 }
 
@@ -320,7 +322,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 		pl.rest(p)
 	}
 	if pl.pulled(p); !helped {
-		pl.witness.askProof(p, 0) // the earlier epochs show where a rival chain parted
+		pl.witness.AskCheckpoints(&p.Peer, 0) // the earlier epochs show where a rival chain parted
 	}
 }
 

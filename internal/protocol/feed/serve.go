@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -213,23 +212,6 @@ func (sv *server) sendCheckpoints(p *peer, after uint64) {
 	sv.answer(p, append(frames, wire.Encode(answer)...))
 }
 
-// CheckpointsAfter returns as many of a trail's checkpoints above a height as one message holds.
-func CheckpointsAfter(trail *trust.Trail, after uint64) *wire.Checkpoints {
-	answer, size := new(wire.Checkpoints), 0
-	for _, checkpoint := range trail.Proof() {
-		if checkpoint.Header.Height <= after {
-			continue
-		}
-		if size > maxBatchBytes || len(answer.Checkpoints) == wire.MaxCheckpoints {
-			answer.More = true
-			break
-		}
-		size += len(codec.Encode(&checkpoint))
-		answer.Checkpoints = append(answer.Checkpoints, checkpoint)
-	}
-	return answer
-}
-
 func (sv *server) servePages(p *peer, r *pageRequest) {
 	if p.Link.Backlog() > maxUnread {
 		return
@@ -278,4 +260,9 @@ func differingPages(table roster.Roster, m *wire.PullPages) *wire.Pages {
 		}
 	}
 	return &wire.Pages{Pages: pages}
+}
+
+// CheckpointsAfter returns as many of a trail's checkpoints above a height as one message holds.
+func CheckpointsAfter(trail *trust.Trail, after uint64) *wire.Checkpoints {
+	return wire.CheckpointsAfter(trail, after)
 }

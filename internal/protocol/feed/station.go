@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/broadcast"
+	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -23,7 +24,7 @@ type station struct {
 
 	denials *denial.Set
 	board   *broadcast.Board
-	fork    *trust.Fork
+	forks   *monitor.Witness
 	// evidence is the Sight, or nil if that is only the State. No roster is asked for before fillAt.
 	evidence              *trust.Sight
 	fillAt, evidenceSince time.Duration
@@ -60,18 +61,8 @@ type peer struct {
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
-	// leads counts the heads that it was to hear of before the wave that is due at ledWave.
-	leads   int
-	ledWave time.Duration
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
-	// witnessed and toldFork keep us from repeating ourselves.
-	witnessed uint64
-	toldFork  bool
-	// compared is its last head that was checked against our chain.
-	compared [8]byte
-	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
-	doubtedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
 
@@ -97,15 +88,11 @@ func (st *station) SyncSummary() wire.SyncSummary {
 // SyncSummaryOf is SyncSummary with another head and another digest of denials.
 func (st *station) SyncSummaryOf(state *trust.Sight, denials [8]byte) wire.SyncSummary {
 	head := state.Head()
-	return wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.fork != nil}
+	return wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.forks.Fork() != nil}
 }
 
 // Denials returns those that the node knows, at its head. The caller only reads them.
 func (st *station) Denials() *denial.Set { return st.denials }
-
-// Fork returns the evidence of two rival seals, or nil. It stops nothing: the
-// node keeps its head and goes on syncing.
-func (st *station) Fork() *trust.Fork { return st.fork }
 
 func (st *station) isServer() bool { return st.table.Server }
 

@@ -1,6 +1,10 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"meshlock/internal/protocol/wave"
+)
 
 // Choosing a source.
 const (
@@ -10,7 +14,7 @@ const (
 	hedgePagesAfter = 2 * time.Second
 	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
 	waveBlocks  = 32
-	waveOverdue = 500 * time.Millisecond
+	waveOverdue = wave.Overdue
 	// passedOverFor is how long a source that we chose, a signer or a replica may
 	// go unasked while it has more. Others that drip answers, or crowd in with
 	// claims, delay a node only that much.

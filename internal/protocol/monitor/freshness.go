@@ -1,9 +1,10 @@
-package feed
+package monitor
 
 import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -14,9 +15,9 @@ const StaleAfter = 30 * time.Second
 // dateLeeway is how far a block's date may be from the signers' time and still be believed.
 const dateLeeway = time.Minute
 
-// freshness knows when the signers were last heard from.
-type freshness struct {
-	*station
+// Freshness knows when the signers were last heard from.
+type Freshness struct {
+	table *neighbour.Table
 	// freshAt is the uptime of the last sign that the signers are at our head.
 	freshAt time.Duration
 	beacon  *trust.Beacon
@@ -25,71 +26,81 @@ type freshness struct {
 	attestedStart time.Time
 }
 
+// NewFreshness counts a node's start as a sign of the signers.
+func NewFreshness(table *neighbour.Table) *Freshness {
+	return &Freshness{table: table, freshAt: table.Env.Uptime()}
+}
+
+// Refresh follows each new head.
+func (f *Freshness) Refresh() { f.freshAt, f.beacon = f.table.Env.Uptime(), nil }
+
 // Age returns the time since the last new head or beacon, or since the start.
-func (f *freshness) Age() time.Duration { return f.env.Uptime() - f.freshAt }
+func (f *Freshness) Age() time.Duration { return f.table.Env.Uptime() - f.freshAt }
 
 // Stale reports whether the node may be missing newer heads.
-func (f *freshness) Stale() bool { return f.Age() > StaleAfter }
+func (f *Freshness) Stale() bool { return f.Age() > StaleAfter }
 
 // Overdue reports whether a head or a beacon should have come by now.
-func (f *freshness) Overdue() bool { return f.Age() > StaleAfter/2 }
+func (f *Freshness) Overdue() bool { return f.Age() > StaleAfter/2 }
 
 // Dated reports whether the last of those is far from the present by this node's clock, as it is if a source drips old heads.
-func (f *freshness) Dated() bool {
-	made := f.State().Header.Time
+func (f *Freshness) Dated() bool {
+	made := f.table.State().Header.Time
 	if f.beacon != nil {
 		made = f.beacon.Time
 	}
-	return f.env.Now().Sub(time.UnixMilli(int64(made))).Abs() > StaleAfter/2
+	return f.table.Env.Now().Sub(time.UnixMilli(int64(made))).Abs() > StaleAfter/2
 }
 
 // Skew returns how far this node's clock was ahead of the network's when it
 // last got a new block or beacon as it was made. It is only for reports.
-func (f *freshness) Skew() time.Duration { return f.skew }
+func (f *Freshness) Skew() time.Duration { return f.skew }
 
 // Attested returns a time that a quorum's clocks have reached: the latest beacon's, plus the
 // uptime since. It is zero until a beacon has come. A block's date is only one replica's word.
-func (f *freshness) Attested() time.Time {
+func (f *Freshness) Attested() time.Time {
 	if f.attestedStart.IsZero() {
 		return time.Time{}
 	}
-	return f.attestedStart.Add(f.env.Uptime())
+	return f.attestedStart.Add(f.table.Env.Uptime())
 }
 
-func (f *freshness) noteClock(unixMilli uint64) {
+// NoteClock takes the date of something that has just been made.
+func (f *Freshness) NoteClock(unixMilli uint64) {
 	date := time.UnixMilli(int64(unixMilli))
 	if attested := f.Attested(); attested.IsZero() || date.Sub(attested).Abs() <= dateLeeway {
-		f.skew = f.env.Now().Sub(date)
+		f.skew = f.table.Env.Now().Sub(date)
 	}
 }
 
 // OfferBeacon verifies a beacon and passes it on. One for another head, or no
 // newer than the last, is passed over.
-func (f *freshness) OfferBeacon(b trust.Beacon) error { return f.takeBeacon(nil, &b) }
+func (f *Freshness) OfferBeacon(b trust.Beacon) error { return f.TakeBeacon(nil, &b) }
 
-func (f *freshness) takeBeacon(from *peer, b *trust.Beacon) error {
-	state := f.State()
+// TakeBeacon is OfferBeacon for a beacon that a peer has sent.
+func (f *Freshness) TakeBeacon(from *neighbour.Peer, b *trust.Beacon) error {
+	state := f.table.State()
 	if b.Head != state.Head() || f.beacon != nil && b.Time <= f.beacon.Time {
 		return nil
 	}
-	if err := state.Authority().CheckQuorum(f.verifier, b.Statement(state.Network), b.Votes); err != nil {
+	if err := state.Authority().CheckQuorum(f.table.Verifier, b.Statement(state.Network), b.Votes); err != nil {
 		return err
 	}
-	f.beacon, f.freshAt = b, f.env.Uptime()
-	f.attestedStart = time.UnixMilli(int64(b.Time)).Add(-f.env.Uptime())
-	f.noteClock(b.Time)
+	f.beacon, f.freshAt = b, f.table.Env.Uptime()
+	f.attestedStart = time.UnixMilli(int64(b.Time)).Add(-f.table.Env.Uptime())
+	f.NoteClock(b.Time)
 	frame := wire.Encode(&wire.Fresh{Beacon: *b})
-	for _, p := range f.peers {
+	for _, p := range f.table.Peers() {
 		if p != from && p.Follower != 0 {
-			f.send(p, frame)
+			f.table.Send(p, frame)
 		}
 	}
 	return nil
 }
 
-// sendBeacon gives a newcomer our beacon while that is recent.
-func (f *freshness) sendBeacon(p *peer) {
+// SendBeacon gives a newcomer our beacon while that is recent.
+func (f *Freshness) SendBeacon(p *neighbour.Peer) {
 	if f.beacon != nil && f.Age() < StaleAfter/2 {
-		f.send(p, wire.Encode(&wire.Fresh{Beacon: *f.beacon}))
+		f.table.Send(p, wire.Encode(&wire.Fresh{Beacon: *f.beacon}))
 	}
 }

@@ -1,0 +1,166 @@
+// Package wave decides when a node passes a new head on, and to which peers.
+//
+// Every head that goes down the tree costs each machine a seal check and a write. So routine blocks are gathered,
+// and released together as a wave. Blocks that change whom machines trust start a wave at once. Between waves, a
+// head goes only to the few peers that wait for it. Package feed does the sending.
+package wave
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/denial"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/node"
+)
+
+const (
+	// Every is the least time from one wave of blocks down the tree to the
+	// next, unless that holds an authority change or a revocation with no denial. Each wave
+	// costs every machine a seal check, and only the machine that joined or
+	// rotated, and its peers, need its block at once. They pull it.
+	Every = time.Second
+	// Machines already enforce a revocation whose denial went ahead. Its wave is only heraldedHaste
+	// early, which still has it sealed on every machine within a second.
+	heraldedHaste = 350 * time.Millisecond
+	// TreeFirst is how long a machine keeps a routine block that it got early
+	// before it passes that on itself.
+	TreeFirst    = Every + Overdue
+	leadsPerWave = 2
+	// Overdue is how long after a wave is due a node still expects it.
+	Overdue = 500 * time.Millisecond
+)
+
+// A Pacer times one node's waves.
+type Pacer struct {
+	table *neighbour.Table
+	// push sends the head to the chosen peers that lack it.
+	push  func(chosen func(*neighbour.Peer) bool)
+	links neighbour.PerLink[lead]
+
+	// released is the head of the last wave, and previous the height of the one before.
+	released trust.Head
+	previous uint64
+	// quietUntil is when routine blocks may start the next wave.
+	quietUntil time.Duration
+	// next is set while the node holds a head back.
+	next node.Timer
+}
+
+// lead counts the heads that a peer was to hear of before the wave that is due at a time.
+type lead struct {
+	heads int
+	wave  time.Duration
+}
+
+// New returns a Pacer that takes the node's head as released.
+func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool)) *Pacer {
+	return &Pacer{table: table, push: push, released: table.State().Head()}
+}
+
+// Released returns the head of the last wave.
+func (w *Pacer) Released() trust.Head { return w.released }
+
+// Previous returns the height of the wave before that.
+func (w *Pacer) Previous() uint64 { return w.previous }
+
+// Due returns the uptime at which the next wave may start.
+func (w *Pacer) Due() time.Duration { return w.quietUntil }
+
+// Forget drops what is known of a link that has ended.
+func (w *Pacer) Forget(p *neighbour.Peer) { w.links.Forget(p) }
+
+// Announce passes on a new head: at once to those that wait for it, and to the tree with the next wave.
+// From is nil if no peer brought the head, and applied is nil after a jump.
+func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste time.Duration, large bool) {
+	if twin := w.table.TwinOf(from); twin != nil && from.Follow != 0 {
+		twin.Height = max(twin.Height, w.table.State().Height())
+	}
+	machine, wait := !w.table.Server, w.quietUntil-w.table.Env.Uptime()-haste
+	if machine {
+		wait = TreeFirst
+	}
+	if haste >= Every || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.Standing() {
+		w.release()
+		return
+	}
+	w.push(func(p *neighbour.Peer) bool {
+		if machine {
+			return !p.Standing()
+		}
+		return w.table.InAuthority(p) || !p.Standing() && !p.Chosen && w.mayLead(p) || p.Spare && haste > 0
+	})
+	if w.next != nil && haste > 0 && !machine {
+		w.next.Stop()
+		w.next = nil
+	}
+	if w.next == nil {
+		w.next = w.table.Env.After(wait, w.release)
+	}
+}
+
+// Arrived notes that a wave has brought a machine only blocks that it had fetched already. They are no longer held back.
+func (w *Pacer) Arrived() {
+	if !w.table.Server && w.next != nil {
+		w.release()
+	}
+}
+
+// release starts a wave.
+func (w *Pacer) release() {
+	if w.next != nil {
+		w.next.Stop()
+	}
+	w.previous = w.released.Height
+	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
+	w.push(func(*neighbour.Peer) bool { return true })
+}
+
+// mayLead limits how often a server tells a machine of a head between waves. In a burst
+// each newcomer would otherwise get a summary, and each root a seal, for every other's block.
+func (w *Pacer) mayLead(p *neighbour.Peer) bool {
+	l := w.links.Of(p)
+	if l.wave != w.quietUntil {
+		*l = lead{wave: w.quietUntil}
+	}
+	l.heads++
+	return l.heads <= leadsPerWave
+}
+
+// HasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
+func HasteOf(denials *denial.Set, applied []trust.Applied) (haste time.Duration) {
+	unheralded := func(t trust.Target) bool { return !denials.Blocks(t) }
+	for _, block := range applied {
+		for _, e := range block.Entries {
+			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRelease || e.Update.Revokes() && slices.ContainsFunc(e.Update.Targets, unheralded) {
+				return Every
+			} else if e.Update.Revokes() {
+				haste = heraldedHaste
+			}
+		}
+	}
+	return haste
+}
+
+// PushToHosts has a server send blocks at once to the depots that they admit machines to, since
+// a machine serves a newcomer only when its own head lists it. Other depots wait for the next wave.
+func (w *Pacer) PushToHosts(directory *trust.Directory, applied []trust.Applied) {
+	if directory == nil {
+		return
+	}
+	depots := map[string]bool{}
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			if effect.Old == nil && effect.New != nil {
+				depots[effect.New.Depot] = true
+			}
+		}
+	}
+	if len(depots) > 0 {
+		w.push(func(p *neighbour.Peer) bool {
+			k := directory.ByIdentity(p.Link.Peer())
+			return p.Follower != 0 && k != nil && depots[k.Depot] && w.mayLead(p)
+		})
+	}
+}
