@@ -24,12 +24,12 @@ var errFleetUsedUp = errors.New("the scenario revokes or clones all but two of t
 
 func (c *conductor) planLoad() error {
 	random := c.random("joiners")
-	for _, at := range c.arrivals("joins", c.scenario.Load.Joins) {
+	for _, at := range c.scenario.Arrivals("joins", c.scenario.Load.Joins) {
 		if err := c.planJoin(at, random); err != nil {
 			return err
 		}
 	}
-	for turn, at := range c.arrivals("revocations", c.scenario.Load.Revocations) {
+	for turn, at := range c.scenario.Arrivals("revocations", c.scenario.Load.Revocations) {
 		victim, err := c.doom(at, transferInterval)
 		if err != nil {
 			return err
@@ -91,7 +91,7 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 // planRotations comes last in the plan, when it is known who stays a member.
 func (c *conductor) planRotations() {
 	random := c.random("rotators")
-	for _, at := range c.arrivals("rotations", c.scenario.Load.Rotations) {
+	for _, at := range c.scenario.Arrivals("rotations", c.scenario.Load.Rotations) {
 		m := c.fleet.rotator(random)
 		c.at(at, func(ctx context.Context, due record.Time) error {
 			order := worker.Rotation{Machine: m.id, Submission: c.nextID(), Due: due}
@@ -135,7 +135,7 @@ func (c *conductor) talk(purpose record.Purpose, from, to *machine, due record.T
 // exchangeLoad starts the load's exchanges until the load stops.
 func (c *conductor) exchangeLoad(ctx context.Context) {
 	pairs := c.random("exchange pairs")
-	for _, at := range c.arrivals("exchanges", c.scenario.Load.Exchanges) {
+	for _, at := range c.scenario.Arrivals("exchanges", c.scenario.Load.Exchanges) {
 		due := c.zero.Add(at)
 		if !c.clock.SleepUntil(ctx, due) {
 			return

@@ -100,33 +100,11 @@ func countNewcomers(s *scenario.Scenario) int {
 	return newcomers
 }
 
-// pickBooted lists in order the machines that run, given the depot of each. They are whole
-// depots, none above a quarter of their number. If no choice found adds up, the last is a part.
-// The data centre and the traffic relays always run.
+// pickBooted lists in order the machines that run, given the depot of each.
 func pickBooted(s *scenario.Scenario, depots []int) (booted []int, err error) {
-	if s.Fleet.Booted() == len(depots) {
-		return indexes(depots), nil
-	}
-	wanted, sizes, running := s.Fleet.Running, s.Fleet.SiteSizes(), s.Fleet.SiteSizes()
-	clear(running[:s.Fleet.Depots])
-	small := slices.DeleteFunc(scenario.Rand(s.Seed, "running depots").Perm(s.Fleet.Depots), func(depot int) bool { return 4*sizes[depot] > wanted })
-	left, spare := s.Fleet.Drawable(), map[int]int{} // a depot of each size that did not fit
-	for _, depot := range small {
-		if sizes[depot] <= left {
-			running[depot], left = sizes[depot], left-sizes[depot]
-		} else {
-			spare[sizes[depot]] = depot
-		}
-	}
-	for _, depot := range small {
-		if larger, found := spare[sizes[depot]+left]; found && running[depot] > 0 && left > 0 {
-			running[depot], running[larger], left = 0, sizes[larger], 0
-		}
-	}
-	if part := slices.IndexFunc(small, func(depot int) bool { return running[depot] == 0 }); left > 0 && part >= 0 {
-		running[small[part]] = left
-	} else if left > 0 {
-		return nil, fmt.Errorf("fleet.running is %d, but the depots of at most a quarter of that hold only %d machines: add depots", wanted, wanted-left)
+	running, err := s.RunningSizes()
+	if err != nil {
+		return nil, err
 	}
 	for index, depot := range depots {
 		if running[depot]--; running[depot] >= 0 {
@@ -159,14 +137,11 @@ func (c *conductor) rosterAddresses() (addresses []netip.AddrPort, err error) {
 
 // serverSites draws each server's delay, alike at every call.
 func (c *conductor) serverSites() map[servers.ID]servers.Site {
-	sites, random := map[servers.ID]servers.Site{}, c.random("servers' round trips")
+	sites, delays := map[servers.ID]servers.Site{}, netem.ServerDelays(c.scenario)
 	for i, id := range append(c.replicaIDs(), c.signerIDs()...) {
-		site := servers.Site{Address: c.hostOf(id).Address}
+		site := servers.Site{Address: c.hostOf(id).Address, Delay: delays[i]}
 		if i < scenario.Replicas {
 			site.Address = c.layout.Replicas[i].Address.Addr()
-		}
-		if c.serversAreApart() {
-			site.Delay = netem.DrawDelay(random, c.scenario.Network.ServersRTT)
 		}
 		sites[id] = site
 	}

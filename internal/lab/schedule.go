@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,17 +46,6 @@ func (c *conductor) random(purpose string) *rand.Rand { return scenario.Rand(c.s
 // randomFor returns a stream of numbers for one machine and purpose.
 func (c *conductor) randomFor(purpose string, m *machine) *rand.Rand {
 	return c.random(fmt.Sprintf("%s %d", purpose, m.id))
-}
-
-// arrivals are the times of a Poisson stream that has its expected length.
-func (c *conductor) arrivals(purpose string, perSecond float64) []time.Duration {
-	random, duration := c.random(purpose), c.scenario.Duration
-	times := make([]time.Duration, int(math.Round(perSecond*float64(duration))))
-	for i := range times {
-		times[i] = (duration * scenario.Seconds(random.Float64())).Duration()
-	}
-	slices.Sort(times)
-	return times
 }
 
 // play starts each step on time, and returns after starting the last.

@@ -2,7 +2,9 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"math"
+	"slices"
 )
 
 // A fleet's machines stand in numbered sites. The depots come first, then the data centre if there
@@ -48,6 +50,36 @@ func (f Fleet) SiteSizes() []int {
 		sizes = append(sizes, 1)
 	}
 	return sizes
+}
+
+// RunningSizes gives the number of members that run in each site. They are whole depots, none above a quarter
+// of their number. If no choice found adds up, the last is a part. The data centre and the traffic relays always run.
+func (s *Scenario) RunningSizes() ([]int, error) {
+	if s.Fleet.Booted() == s.Fleet.Members() {
+		return s.Fleet.SiteSizes(), nil
+	}
+	wanted, sizes, running := s.Fleet.Running, s.Fleet.SiteSizes(), s.Fleet.SiteSizes()
+	clear(running[:s.Fleet.Depots])
+	small := slices.DeleteFunc(Rand(s.Seed, "running depots").Perm(s.Fleet.Depots), func(depot int) bool { return 4*sizes[depot] > wanted })
+	left, spare := s.Fleet.Drawable(), map[int]int{} // a depot of each size that did not fit
+	for _, depot := range small {
+		if sizes[depot] <= left {
+			running[depot], left = sizes[depot], left-sizes[depot]
+		} else {
+			spare[sizes[depot]] = depot
+		}
+	}
+	for _, depot := range small {
+		if larger, found := spare[sizes[depot]+left]; found && running[depot] > 0 && left > 0 {
+			running[depot], running[larger], left = 0, sizes[larger], 0
+		}
+	}
+	if part := slices.IndexFunc(small, func(depot int) bool { return running[depot] == 0 }); left > 0 && part >= 0 {
+		running[small[part]] = left
+	} else if left > 0 {
+		return nil, fmt.Errorf("fleet.running is %d, but the depots of at most a quarter of that hold only %d machines: add depots", wanted, wanted-left)
+	}
+	return running, nil
 }
 
 // OutboundOnlyDepots draws the depots that cannot be dialled from outside.
