@@ -15,28 +15,18 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
 const (
 	// maxShown is how many lines of a long list are shown before a question.
-	maxShown = 20
+	maxShown = service.MaxShown
 	// mailDelay is how long a proposal that was just made may take to reach another signer.
 	mailDelay = 3 * time.Second
 )
 
 func init() { register(groupTrust, (*app).approveCommand, (*app).proposalCommand) }
-
-// outcome is the result of proposing or approving.
-type outcome struct {
-	control.Review
-	// Receipt is set if the proposal had its last approval and was sealed.
-	Receipt *control.Receipt `json:"receipt,omitempty"`
-	// AlreadyGone counts the machines that left or were revoked before the proposal could revoke them.
-	AlreadyGone int `json:"already_gone,omitempty"`
-	// answer is the signer's, which lists them.
-	answer control.Receipt
-}
 
 // propose shows what a draft would do, asks, and proposes it.
 func (a *app) propose(draft control.Draft) error { return a.proposeWith(draft, proposalSteps{}) }
@@ -67,7 +57,7 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 		a.note("This removal was proposed before, with a cut-off at height %d. Only a height moves that later.", *preview.CutOff)
 	}
 	if preview.Done {
-		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
+		return a.print(control.Outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
 	}
 	if steps.vet != nil {
 		if err := steps.vet(preview); err != nil {
@@ -75,7 +65,7 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 		}
 	}
 	if a.dryRun {
-		return a.print(outcome{Review: preview}, func() { describeReview(a.say, preview) })
+		return a.print(control.Outcome{Review: preview}, func() { describeReview(a.say, preview) })
 	}
 	describeReview(a.note, preview)
 	if err := a.confirm("Propose and approve this?"); err != nil {
@@ -93,75 +83,18 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	if err != nil {
 		return mayHaveLeft(err)
 	}
-	result, err := a.settle(client, review)
+	result, err := a.service(client).Settle(a.ctx, review)
 	if err != nil {
 		return err
 	}
 	return cmp.Or(a.print(result, func() { a.printOutcome(result) }), pending(result))
 }
 
-// settle waits for the receipt of a proposal that has all its approvals, or is done.
-func (a *app) settle(client *control.Client, review control.Review) (outcome, error) {
-	switch {
-	case review.Missing > 0 && !review.Done:
-		return outcome{Review: review}, nil
-	case review.Proposal == "": // there was nothing to propose
-		return outcome{Review: review}, a.awaitSaved()
-	}
-	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
-	if control.Is(err, control.Unavailable) {
-		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Denied {
-			err = a.unsealed(client, "proposal "+review.ID+" is approved and spreading as a denial, which machines enforce, but is not sealed yet")
-		} else if now.Done {
-			err = unsaved("proposal " + review.ID)
-		}
-	}
-	review.Done, review.Denied = true, false
-	result := outcome{review, receipt.Sealed(), len(receipt.Refused()), receipt}
-	if err == nil && result.AlreadyGone > 0 {
-		err = a.awaitSaved()
-	}
-	return result, err
-}
-
-// unheard is said of a denial that may not have left its signer.
-const unheard = "no other node has confirmed that it has the denial, so machines may not be enforcing it"
-
-// shared reports whether another node is known to hold the signer's denials.
-func (a *app) shared(client *control.Client) bool {
-	shared, err := call(a, client, control.SharedRoute, control.None{})
-	return shared && err == nil
-}
-
-// unsealed is the error for what is out as a denial. It says that this is spreading only if it is.
-func (a *app) unsealed(client *control.Client, spreading string) error {
-	if !a.shared(client) {
-		return control.Errorf(control.Unavailable, "it is not sealed, and %s", unheard).
-			WithHint("this signer may be cut off, so run the command on another signer too; this one keeps trying")
-	}
-	return control.Errorf(control.Unavailable, "%s", spreading).
-		WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
-}
-
-// noteUnsealed tells an operator who waits for a revocation what happens meanwhile.
-func (a *app) noteUnsealed(client *control.Client) {
-	if a.shared(client) {
-		a.note("Not sealed yet. Its denial has left this signer, and machines enforce that as soon as they hear it.")
-	} else {
-		a.note("Not sealed yet, and %s.", unheard)
-	}
-}
-
-func unsaved(what string) error {
-	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or a withdrawal of tokens that follows it", what).
-		WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
-}
-
-func (a *app) printOutcome(o outcome) {
+func (a *app) printOutcome(o control.Outcome) {
 	switch {
 	case o.Receipt != nil:
 		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
-	case o.AlreadyGone > 0 && o.answer.Sealed() == nil:
+	case o.AlreadyGone > 0:
 		a.say("Proposal %s revoked nothing.", o.ID)
 	case o.Denied:
 		a.say("Proposal %s is approved and spreading as a denial, but is not sealed yet.", o.ID)
@@ -178,13 +111,8 @@ func (a *app) printOutcome(o outcome) {
 }
 
 // pending makes the exit code say that what was asked for is not in force yet.
-func pending(outcomes ...outcome) error {
-	var ids []string
-	for _, o := range outcomes {
-		if !o.Done {
-			ids = append(ids, o.ID)
-		}
-	}
+func pending(outcomes ...control.Outcome) error {
+	ids := control.Pending(outcomes...)
 	if len(ids) == 0 {
 		return nil
 	}
@@ -203,7 +131,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 	}
 	if review.CutOff != nil {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
-		listSome(line, review.ShutOut)
+		service.ListSome(line, review.ShutOut)
 		if review.MayLack != "" {
 			line("That leaves out any blocks that this signer lacks: %s.", review.MayLack)
 			line("If a signer is removed as stolen, every machine that it admitted in those is SHUT OUT too.")
@@ -245,15 +173,6 @@ func listDenied(line func(string, ...any), review control.Review) {
 	if count := len(review.LeftOver); count > 0 {
 		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
 		commands(review.LeftOver)
-	}
-}
-
-func listSome(line func(string, ...any), machines []control.Machine) {
-	for _, m := range machines[:min(len(machines), maxShown)] {
-		line("  %s in %s (%s, vouched for by %s at height %d)", m.Name, m.Depot, m.MeshIP, m.Voucher, m.Vouched)
-	}
-	if len(machines) > maxShown {
-		line("  and %d more; --dry-run --json lists them all", len(machines)-maxShown)
 	}
 }
 
@@ -319,11 +238,11 @@ func (a *app) eachProposal(client *control.Client, args []string, act func(arg s
 		}
 		reviews = append(reviews, review)
 	}
-	var outcomes []outcome
+	var outcomes []control.Outcome
 	for i, review := range reviews {
-		result, err := outcome{Review: review.Review}, error(nil)
+		result, err := control.Outcome{Review: review.Review}, error(nil)
 		if client != nil {
-			result, err = a.settle(client, review.Review)
+			result, err = a.service(client).Settle(a.ctx, review.Review)
 		}
 		if err != nil {
 			if left := len(reviews) - i - 1; left > 0 {
@@ -397,28 +316,28 @@ func (a *app) review(client *control.Client, route control.Route[string, control
 	}
 }
 
-func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome, error) {
+func (a *app) approveOffline(path, genesisFile, passphraseFile string) (control.Outcome, error) {
 	dir := a.dir(home.Signer)
 	if _, err := dir.ConfigOf(home.Signer); err != nil {
-		return outcome{}, err
+		return control.Outcome{}, err
 	}
 	genesis, err := pinGenesis(dir, genesisFile)
 	if err != nil {
-		return outcome{}, err
+		return control.Outcome{}, err
 	}
 	if path == "-" {
-		return outcome{}, invalid("--offline signs a file in place, so it cannot take standard input")
+		return control.Outcome{}, invalid("--offline signs a file in place, so it cannot take standard input")
 	}
 	text, err := a.readArmored(path)
 	if err != nil {
-		return outcome{}, err
+		return control.Outcome{}, err
 	}
 	var p proposal.Proposal
 	if err = p.UnmarshalText(text); err == nil {
 		err = p.Verify(new(trust.Verifier), genesis.Header.Hash())
 	}
 	if err != nil {
-		return outcome{}, invalid("%s: %v", path, err)
+		return control.Outcome{}, invalid("%s: %v", path, err)
 	}
 	names := proposal.ReadNames(text)
 	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
@@ -428,17 +347,17 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which are released. `meshlock proposal show` on a running signer lists them.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
-		return outcome{}, err
+		return control.Outcome{}, err
 	}
 	keys, err := a.signerKeys(dir, passphraseFile)
 	if err != nil {
-		return outcome{}, err
+		return control.Outcome{}, err
 	}
 	if err := p.Approve(keys.Signing); err != nil {
-		return outcome{}, control.Errorf(control.Refused, "%v", err)
+		return control.Outcome{}, control.Errorf(control.Refused, "%v", err)
 	}
 	review = query.Summarize(p.AsProved(new(trust.Verifier), names))
 	review.Proposal = p.File(names)
 	a.note("Carry %s to a running signer, and run `meshlock proposal import` on it.", path)
-	return outcome{Review: review}, home.Replace(path, []byte(review.Proposal))
+	return control.Outcome{Review: review}, home.Replace(path, []byte(review.Proposal))
 }

@@ -136,7 +136,7 @@ func (a *app) removeSigner(name string, flags *removalFlags) error {
 	if err != nil {
 		return err
 	}
-	draft.Edit.Remove[0].Keep = targetsOf(machines)
+	draft.Edit.Remove[0].Keep = control.Targets(machines)
 	return a.propose(draft)
 }
 

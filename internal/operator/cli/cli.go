@@ -37,6 +37,8 @@ type app struct {
 	parsed bool
 	// printed is set once a result has been written.
 	printed bool
+	// bar shows the task that a workflow has under way, if any.
+	bar *terminal.Progress
 }
 
 // The sections of the top-level help.

@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -78,7 +79,7 @@ func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
 		return result, err
 	}
 	if !a.yes {
-		listSome(a.note, result.Machines)
+		service.ListSome(a.note, result.Machines)
 	}
 	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
 		return result, err
@@ -112,7 +113,8 @@ func (a *app) revokePresent(client *control.Client, closed *depotClosure) error 
 	if len(closed.Machines) == 0 {
 		return nil
 	}
-	return a.revokeConfirmed(client, &closed.revocation)
+	closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines)
+	return err
 }
 
 // machinesIn lists the machines of some depots that are in the roster, once each.

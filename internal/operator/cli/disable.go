@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 )
 
 func init() {
@@ -94,7 +95,7 @@ func (a *app) checkSpendable(secret trust.Secret) error {
 	if !control.Is(unlisted, control.Refused) {
 		return unlisted
 	}
-	_, err := call(a, a.client(anyRole...), control.ConfirmRoute, min(briefly, a.timeout*3/4))
+	_, err := call(a, a.client(anyRole...), control.ConfirmRoute, min(service.Briefly, a.timeout*3/4))
 	switch {
 	case err == nil:
 		return a.checkListed(secret, "")

@@ -8,10 +8,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/unicode/norm"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -64,7 +64,7 @@ func (a *app) agent() *control.Client  { return a.client(home.Agent) }
 func (a *app) ledger() *control.Client { return a.servedBy(home.Signer, home.Replica) }
 
 // composed gives a name one spelling, since systems type accents in two ways.
-func composed(name string) string { return norm.NFC.String(name) }
+func composed(name string) string { return selection.Composed(name) }
 
 // readFile reads a small text file, or standard input for "-".
 func (a *app) readFile(path string) ([]byte, error) {

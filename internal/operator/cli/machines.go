@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
 )
@@ -32,7 +33,6 @@ func (a *app) listCommand() *cobra.Command {
 		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) (err error) {
-			q.Name, q.Depot = composed(q.Name), composed(q.Depot)
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
@@ -44,26 +44,16 @@ func (a *app) listCommand() *cobra.Command {
 					return err
 				}
 			}
-			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
+			list, err := a.service(a.ledger()).List(a.ctx, q)
 			if err != nil {
 				return err
 			}
+			machines, incomplete := list.Machines, a.checkComplete(list.Unsure)
 			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
-				status, err := call(a, a.ledger(), control.StatusRoute, control.None{})
-				if err != nil {
-					return err
-				}
-				defer a.noteUnheard(vantageOf(&status))
-			}
-			incomplete := a.checkComplete(q)
-			if incomplete != nil && !control.Is(incomplete, control.Refused) {
-				return incomplete
+				defer a.noteUnheard(list.Vantage)
 			}
 			if asCSV && !a.json {
 				return cmp.Or(printMachinesCSV(a.out, machines), incomplete)
-			}
-			if machines == nil {
-				machines = control.Machines{}
 			}
 			if len(machines) == 0 && !a.json && incomplete == nil {
 				a.note("No machine matches.")
@@ -85,15 +75,11 @@ func (a *app) listCommand() *cobra.Command {
 }
 
 // checkComplete refuses to pass a list for whole, if machines that it lacks may match.
-func (a *app) checkComplete(q control.Query) error {
-	if q.Name+q.Key+q.Signer == "" && len(q.Tokens) == 0 {
+func (a *app) checkComplete(unsure []control.Machine) error {
+	if len(unsure) == 0 {
 		return nil
 	}
-	unsure, err := call(a, a.ledger(), control.UnsureRoute, q)
-	if err != nil || len(unsure) == 0 {
-		return err
-	}
-	listSome(a.note, unsure)
+	service.ListSome(a.note, unsure)
 	return control.Errorf(control.Refused, "the list may be incomplete: blocks were lost, and the log cannot tell whether the %s above should be in it",
 		terminal.Count(len(unsure), "machine")).WithHint("judge those by your own records; `meshlock list --state unknown` lists all that have not been on since")
 }
@@ -162,12 +148,6 @@ func machineRows(machines control.Machines) ([]byte, error) {
 	return text.Bytes(), err
 }
 
-// shownMachine is the result of `show`.
-type shownMachine struct {
-	control.Machine
-	vantage
-}
-
 func (a *app) showCommand() *cobra.Command {
 	return a.withLocal(&cobra.Command{
 		Use:   "show MACHINE",
@@ -177,29 +157,20 @@ func (a *app) showCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			chosen, err := a.readSelection(args, machineFile{})
+			shown, err := a.service(a.ledger()).Show(a.ctx, args[0])
 			if err != nil {
 				return err
 			}
-			// The height is read first, so the machine's state is never older than the height that is printed.
-			status, err := call(a, a.ledger(), control.StatusRoute, control.None{})
-			if err != nil {
-				return err
-			}
-			machines, err := a.find(a.ledger(), chosen)
-			if err != nil {
-				return err
-			}
-			m, from := machines[0], vantageOf(&status)
+			m, from := shown.Machine, shown.Vantage
 			state := strings.TrimSuffix(m.State+": "+m.Reason, ": ")
 			if m.State == control.StateTrusted {
 				state = fmt.Sprintf("%s at height %d", m.State, max(from.Height, m.Vouched))
 				defer a.noteUnheard(from)
 			}
-			if doubt := chosen.meant[chosen.arguments[0]].Doubt; doubt != "" {
-				a.note("Note that %s.", doubt)
+			if shown.Doubt != "" {
+				a.note("Note that %s.", shown.Doubt)
 			}
-			return a.print(shownMachine{m, from}, func() {
+			return a.print(shown, func() {
 				table := a.table()
 				table.Row("name", m.Name)
 				table.Row("depot", m.Depot)
@@ -281,7 +252,7 @@ network, and shows what those two machines enforce at their own heads.`,
 			v := verdict{CanTalk: trusted(ends[0]) && trusted(ends[1]), Height: status.Height, LockOff: status.LockOff, Ends: ends}
 			v.Unknown = !v.CanTalk && mayPass(ends[0]) && mayPass(ends[1])
 			if v.CanTalk {
-				defer a.noteUnheard(vantageOf(&status))
+				defer a.noteUnheard(service.VantageOf(&status))
 			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),

@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
 )
@@ -53,7 +54,7 @@ func (a *app) permitCreate() *cobra.Command {
 			terms.Depot = composed(terms.Depot)
 			if args[0] == "" || terms.PerDay == 0 {
 				return invalid("a permit needs a label, and must allow at least one machine a day")
-			} else if err := checkTokenRequest(control.TokenRequest{Uses: 1, Depot: terms.Depot, Lifetime: terms.TokenLifetime, Label: args[0]}); err != nil {
+			} else if err := service.CheckTokenRequest(control.TokenRequest{Uses: 1, Depot: terms.Depot, Lifetime: terms.TokenLifetime, Label: args[0]}); err != nil {
 				return invalid("%v", err)
 			}
 			port, err := a.permitPort(address)
@@ -62,7 +63,7 @@ func (a *app) permitCreate() *cobra.Command {
 			}
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
 			terms.Key, terms.Label = made.Key.Public(), args[0]
-			if terms, err = callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, control.NewPermit{Permit: terms, Lifetime: time.Duration(lifetime)}); err != nil {
+			if terms, err = a.service(a.signer()).IssuePermit(a.ctx, control.NewPermit{Permit: terms, Lifetime: time.Duration(lifetime)}); err != nil {
 				return err
 			}
 			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })
@@ -158,7 +159,7 @@ func (a *app) findPermit(name string) (control.Permit, error) {
 			return (!p.Own || composed(p.Label) != composed(name)) && !proposal.NamesKey(name, p.Key)
 		}), err
 	}
-	behind := a.catchUpWithin(briefly)
+	behind := a.catchUpWithin(service.Briefly)
 	found, err := named()
 	switch {
 	case err != nil:
@@ -193,7 +194,7 @@ func (a *app) tokenFetch() *cobra.Command {
 		Args:    noSecretArgument,
 		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
-			if err := checkTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
+			if err := service.CheckTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)
 			}
 			text, err := a.readFile(permitFile)

@@ -67,7 +67,7 @@ func (a *app) proposalReader(use, help string, route control.Route[string, contr
 func (a *app) proposalShow() *cobra.Command {
 	return a.proposalReader("show ID|FILE", "Say in plain words what a proposal would do", control.ReviewRoute, func(review control.Review) {
 		describeReview(a.say, review)
-		a.printOutcome(outcome{Review: review})
+		a.printOutcome(control.Outcome{Review: review})
 	})
 }
 

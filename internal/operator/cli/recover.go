@@ -13,7 +13,7 @@ import (
 func init() { register(groupUpkeep, (*app).recoverCommand) }
 
 type recovered struct {
-	outcome
+	control.Outcome
 	Survey control.Survey `json:"survey"`
 }
 
@@ -64,7 +64,7 @@ func (a *app) recover(endTokens bool) error {
 		describeReview(line, review)
 	}
 	if a.dryRun {
-		return a.print(recovered{outcome{Review: review}, survey}, func() { describe(a.say) })
+		return a.print(recovered{control.Outcome{Review: review}, survey}, func() { describe(a.say) })
 	}
 	describe(a.note)
 	if err := a.confirm("Propose and approve this?"); err != nil {
@@ -73,7 +73,7 @@ func (a *app) recover(endTokens bool) error {
 	if review, err = call(a, client, control.ApproveRoute, review.Proposal); err != nil {
 		return err
 	}
-	result, err := a.settle(client, review)
+	result, err := a.service(client).Settle(a.ctx, review)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 )
 
 // defaultRelayPort follows an agent's ports for links and for WireGuard.
@@ -83,11 +84,11 @@ func (a *app) findRelay(text string) (control.Machine, error) {
 	if err != nil {
 		return control.Machine{}, err
 	}
-	machines, err := a.find(a.ledger(), chosen)
+	machines, err := a.service(a.ledger()).Find(a.ctx, chosen)
 	if err != nil {
 		return control.Machine{}, err
 	}
-	return machines[0], a.refuseDoubtful(chosen)
+	return machines[0], a.service(a.ledger()).RefuseDoubtful(chosen, !a.yes)
 }
 
 func (a *app) relayRemove() *cobra.Command {
@@ -131,8 +132,8 @@ func (a *app) relayList() *cobra.Command {
 			}
 			listed := make([]listedRelay, len(authority.Relays))
 			for i, relay := range authority.Relays {
-				chosen := &selection{arguments: []string{relay.Identity.String()}}
-				machines, err := a.find(a.ledger(), chosen)
+				chosen := selection.Of(relay.Identity.String())
+				machines, err := a.service(a.ledger()).Find(a.ctx, chosen)
 				if listed[i].Relay = relay; err == nil {
 					listed[i].Name, listed[i].State = machines[0].Name, machines[0].State
 				} else if !control.Is(err, control.NotFound) {

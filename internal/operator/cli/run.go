@@ -160,20 +160,3 @@ func (a *app) awaitStop(dir home.Dir, pid int) error {
 		return true, err
 	})
 }
-
-// poll waits, within --timeout, until done says so or fails.
-func (a *app) poll(what string, done func() (bool, error)) error {
-	deadline := time.After(a.timeout)
-	for {
-		if finished, err := done(); finished || err != nil {
-			return err
-		}
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-deadline:
-			return control.Errorf(control.Unavailable, "waited %v for %s", a.timeout, what)
-		case <-a.ctx.Done():
-			return control.Errorf(control.Unavailable, "interrupted while waiting for %s", what)
-		}
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -149,11 +150,11 @@ func (a *app) vouchAgain(identities []string, file machineFile) error {
 		}
 		return a.print(control.None{}, func() { a.say("None of them is cut off; there is nothing to do.") })
 	}
-	listSome(a.note, cutOff)
+	service.ListSome(a.note, cutOff)
 	if err := a.confirm("Vouch for %s?", terminal.Count(len(cutOff), "machine")); err != nil {
 		return err
 	}
-	receipt, err := call(a, client, control.RevouchRoute, targetsOf(cutOff))
+	receipt, err := call(a, client, control.RevouchRoute, control.Targets(cutOff))
 	if err != nil {
 		return err
 	}

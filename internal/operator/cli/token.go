@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,9 +11,8 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
-	"meshlock/internal/role/signer"
-	"meshlock/internal/role/signer/admit"
 )
 
 func init() { register(groupMachines, (*app).tokenCommand) }
@@ -68,21 +66,6 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists; every member can read it")
 }
 
-func checkTokenRequest(request control.TokenRequest) error {
-	if request.Uses == 0 || request.Uses > math.MaxInt32 {
-		return errors.New("uses must be a whole number, at least 1")
-	}
-	if request.Lifetime < time.Second || request.Lifetime > admit.MaxLifetime {
-		return errors.New("a token must last between a second and five years")
-	}
-	for _, text := range []string{request.Depot, request.Label} {
-		if err := trust.CheckName(text); text != "" && err != nil {
-			return errors.New(strconv.Quote(text) + ": " + err.Error())
-		}
-	}
-	return nil
-}
-
 func (a *app) tokenCreate() *cobra.Command {
 	var request control.TokenRequest
 	var csvFile, outFile string
@@ -105,7 +88,7 @@ since removed.`,
 		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
 			request.Depot = composed(request.Depot)
-			if err := checkTokenRequest(request); err != nil {
+			if err := service.CheckTokenRequest(request); err != nil {
 				return invalid("%v", err)
 			}
 			if csvFile != "" {
@@ -116,7 +99,7 @@ since removed.`,
 			if a.dryRun {
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
-			tokens, err := callOnceCaughtUp(a, a.signer(), control.TokensRoute, []control.TokenRequest{request})
+			tokens, err := a.service(a.signer()).IssueTokens(a.ctx, []control.TokenRequest{request})
 			if err != nil {
 				return err
 			}
@@ -237,13 +220,4 @@ func (a *app) networkOf(client *control.Client) (trust.Hash, error) {
 		err = noHead(&status)
 	}
 	return status.Network, err
-}
-
-// callOnceCaughtUp asks again, within --timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.
-func callOnceCaughtUp[Q, R any](a *app, client *control.Client, route control.Route[Q, R], request Q) (reply R, err error) {
-	_ = a.poll("the signer to catch up", func() (bool, error) { // its last refusal says more
-		reply, err = call(a, client, route, request)
-		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), signer.ErrBehind.Error()), nil
-	})
-	return reply, err
 }

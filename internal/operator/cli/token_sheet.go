@@ -12,6 +12,8 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
 )
@@ -25,7 +27,7 @@ const (
 	maxTokenRows = 500_000
 )
 
-var labelColumns = slices.Concat(nameColumns, []string{"label"})
+var labelColumns = slices.Concat(selection.NameColumns, []string{"label"})
 
 type sheetResult struct {
 	Wanted []control.TokenRequest `json:"tokens"`
@@ -93,20 +95,20 @@ func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]co
 		return nil, err
 	}
 	var requests []control.TokenRequest
-	var bad problems
+	var bad selection.Problems
 	lines := map[string]int{}
 	labelColumn := table.Has(labelColumns...)[0]
 	for _, row := range table.Rows {
 		request, err := tokenRequestOf(row, labelColumn, defaults)
 		if name := trust.FoldName(request.Label); err != nil {
-			bad.add(row.Line, "%v", err)
+			bad.Add(row.Line, "%v", err)
 		} else if first := lines[name]; first > 0 {
-			bad.add(row.Line, "%q is also on line %d", request.Label, first)
+			bad.Add(row.Line, "%q is also on line %d", request.Label, first)
 		} else {
 			requests, lines[name] = append(requests, request), row.Line
 		}
 	}
-	return requests, bad.in(csvFile)
+	return requests, bad.In(csvFile)
 }
 
 func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequest) (_ control.TokenRequest, err error) {
@@ -127,7 +129,7 @@ func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequ
 			return request, fmt.Errorf("expires is %q: %w", text, err)
 		}
 	}
-	return request, checkTokenRequest(request)
+	return request, service.CheckTokenRequest(request)
 }
 
 // stillMissing returns the requests that have no token yet, or one that ended before
@@ -233,7 +235,7 @@ func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued i
 // issueBatch asks for one record's worth at a time. After a failure it returns the tokens that it did get.
 func (a *app) issueBatch(requests []control.TokenRequest) (tokens []control.Token, err error) {
 	for part := range slices.Chunk(requests, trust.MaxItems) {
-		issued, err := callOnceCaughtUp(a, a.signer(), control.TokensRoute, part)
+		issued, err := a.service(a.signer()).IssueTokens(a.ctx, part)
 		if err != nil {
 			return tokens, err
 		}

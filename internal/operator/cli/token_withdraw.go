@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -65,7 +66,7 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	}
 	var behind error
 	if slices.ContainsFunc(names, func(name string) bool { return wholeID(name) == trust.PublicKey{} }) {
-		behind = a.catchUpWithin(briefly) // a withdrawal is worth starting without a quorum too
+		behind = a.catchUpWithin(service.Briefly) // a withdrawal is worth starting without a quorum too
 	}
 	named := map[trust.PublicKey]bool{}
 	for i, name := range names {
@@ -128,7 +129,7 @@ func (a *app) closingHeight(client *control.Client, w control.Withdrawal) (uint6
 		return 0, err
 	}
 	if behind := a.catchUp(); behind != nil {
-		ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, briefly))
+		ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, service.Briefly))
 		defer cancel()
 		w.Through = status.Height
 		_, _ = control.WithdrawRoute.Call(ctx, client, w) // the signer goes on trying, and the command fails either way

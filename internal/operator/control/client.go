@@ -26,6 +26,8 @@ type Client struct {
 	serving []home.Role
 	// isHeld is replaced only by tests.
 	isHeld func() bool
+	// local is set, in place of all the above, in a client from Server.Local.
+	local *Server
 }
 
 // Dial returns a client for the daemon that runs in dir. It connects at each call.
@@ -43,35 +45,26 @@ func Dial(dir string, serving ...home.Role) *Client {
 		}
 		return conn, err
 	}
-	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving, home.Dir(dir).IsHeld}
+	return &Client{dir: dir, http: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving: serving, isHeld: home.Dir(dir).IsHeld}
 }
 
 // Call makes the call. A failure is always an *Error. After one of class
 // Unavailable, a change may or may not have been made.
 func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, error) {
+	if c.local != nil {
+		return route.callLocal(ctx, c, request)
+	}
 	var reply R
-	body, err := json.Marshal(request)
+	stream, err := c.post(ctx, route.Path, request)
 	if err != nil {
-		return reply, Errorf(Invalid, "bad request: %v", err)
+		return reply, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://meshlock"+route.Path, bytes.NewReader(body))
-	if err != nil {
-		return reply, AsError(err)
-	}
-	response, err := c.http.Do(post)
+	defer stream.Close()
+	body, err := io.ReadAll(io.LimitReader(stream, maxReply))
 	if err != nil {
 		return reply, c.explain(ctx, err)
 	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReply)); err != nil {
-		return reply, c.explain(ctx, err)
-	}
-	if binary, ok := binaryReply(&reply); response.StatusCode != http.StatusOK {
-		failure := new(Error)
-		if err = json.Unmarshal(body, failure); err == nil {
-			return reply, c.blameRelease(failure)
-		}
-	} else if ok {
+	if binary, ok := binaryReply(&reply); ok {
 		err = codec.Decode(body, binary)
 	} else {
 		err = json.Unmarshal(body, &reply)
@@ -80,6 +73,31 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 		return reply, c.explain(ctx, err)
 	}
 	return reply, nil
+}
+
+// post sends a request over the socket, and returns the body of a reply that is no failure.
+func (c *Client) post(ctx context.Context, path string, request any) (io.ReadCloser, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, Errorf(Invalid, "bad request: %v", err)
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://meshlock"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, AsError(err)
+	}
+	response, err := c.http.Do(post)
+	if err != nil {
+		return nil, c.explain(ctx, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	failure := new(Error)
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxReply)).Decode(failure); err != nil {
+		return nil, c.explain(ctx, err)
+	}
+	return nil, c.blameRelease(failure)
 }
 
 // blameRelease tells a daemon that has outlived its program from a bad argument.

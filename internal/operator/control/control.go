@@ -50,6 +50,7 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Hint    string `json:"hint,omitempty"`
+	Effect  Effect `json:"effect,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -51,7 +51,7 @@ func TestCallsWorkInADeepDirectoryAfterACrash(t *testing.T) {
 	if got, err := echo.Call(t.Context(), client, "x"); got != "x" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
-	if _, err := echo.Call(t.Context(), client, "fail"); *AsError(err) != (Error{Refused, "context: no", "ask nicely"}) {
+	if _, err := echo.Call(t.Context(), client, "fail"); *AsError(err) != (Error{Code: Refused, Message: "context: no", Hint: "ask nicely"}) {
 		t.Errorf("the error arrived as %+v", *AsError(err))
 	}
 	if _, err := (Route[int, string]{Path: echo.Path}).Call(t.Context(), client, 1); !Is(err, Invalid) {

@@ -149,6 +149,15 @@ func (m *Machine) Target() trust.Target {
 	return trust.Target{Identity: m.Identity, Slot: m.Slot, Admitted: m.Admitted}
 }
 
+// Targets names the admissions of some machines.
+func Targets(machines []Machine) []trust.Target {
+	targets := make([]trust.Target, len(machines))
+	for i := range machines {
+		targets[i] = machines[i].Target()
+	}
+	return targets
+}
+
 // Gone reports whether the machine has left the roster.
 func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == StateLeft }
 

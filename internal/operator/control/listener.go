@@ -4,6 +4,8 @@ import (
 	"net"
 	"os"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxStrangers caps the open connections of users who are not operators, so
@@ -22,6 +24,7 @@ func isRootOrSelf(uid uint32) bool { return uid == 0 || int(uid) == os.Geteuid()
 
 type callerConn struct {
 	net.Conn
+	socket   *net.UnixConn
 	uid      uint32
 	pid      int32
 	operator bool
@@ -47,7 +50,7 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 	if err != nil {
 		return nil
 	}
-	labelled := &callerConn{Conn: conn, uid: caller.Uid, pid: caller.Pid, release: func() {}}
+	labelled := &callerConn{Conn: conn, socket: conn, uid: caller.Uid, pid: caller.Pid, release: func() {}}
 	if l.spare {
 		labelled.Conn = &spareConn{UnixConn: conn}
 	}
@@ -66,4 +69,18 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 func (c *callerConn) Close() error {
 	c.release()
 	return c.Conn.Close()
+}
+
+// hasHungUp asks the kernel whether the caller has closed its end. The HTTP server finds that out only a moment later.
+func (c *callerConn) hasHungUp() bool {
+	raw, err := c.socket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	state := make([]unix.PollFd, 1)
+	err = raw.Control(func(fd uintptr) {
+		state[0].Fd = int32(fd)
+		_, _ = unix.Poll(state, 0) // a failure reports no event
+	})
+	return err != nil || state[0].Revents&unix.POLLHUP != 0
 }

@@ -29,6 +29,8 @@ type Server struct {
 	spare   *net.UnixListener
 	sparing sync.Mutex
 	refusal *rate.Limiter
+	// handlers holds, by path, the function that was given to Handle.
+	handlers map[string]any
 	// isOperator is replaced only by tests.
 	isOperator func(uid uint32) bool
 }
@@ -40,7 +42,7 @@ type callerKey struct{}
 
 // NewServer makes a server for the named role. It has no routes yet.
 func NewServer(role string, log *slog.Logger) *Server {
-	s := &Server{log: log, role: role, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100), isOperator: isRootOrSelf}
+	s := &Server{log: log, role: role, handlers: map[string]any{}, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100), isOperator: isRootOrSelf}
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		fail(w, Errorf(Invalid, noSuchCommand, role).
 			WithHint("pass --dir with the directory of the role that the command's --help names"))
@@ -61,19 +63,11 @@ func NewServer(role string, log *slog.Logger) *Server {
 
 // Handle serves a route. The context ends when the caller hangs up.
 func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, Q) (R, error)) {
+	s.handlers[route.Path] = serve
 	s.mux.HandleFunc("POST "+route.Path, func(w http.ResponseWriter, r *http.Request) {
-		limit := int64(maxRequest)
-		if route.Public {
-			limit = maxPublicRequest
-		} else if err := s.requireOperator(r); err != nil {
+		request, err := readRequest[Q](s, w, r, route.Public)
+		if err != nil {
 			fail(w, err)
-			return
-		}
-		var request Q
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil {
-			fail(w, Errorf(Invalid, "bad request: %v", err))
 			return
 		}
 		reply, err := serve(r.Context(), request)
@@ -88,6 +82,22 @@ func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, 
 			_ = json.NewEncoder(w).Encode(reply)
 		}
 	})
+}
+
+// readRequest checks who is calling, unless the route is public, and decodes the request.
+func readRequest[Q any](s *Server, w http.ResponseWriter, r *http.Request, public bool) (request Q, _ error) {
+	limit := int64(maxRequest)
+	if public {
+		limit = maxPublicRequest
+	} else if err := s.requireOperator(r); err != nil {
+		return request, err
+	}
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil {
+		return request, Errorf(Invalid, "bad request: %v", err)
+	}
+	return request, nil
 }
 
 // requireOperator logs each refusal. It slows a flood of them instead of

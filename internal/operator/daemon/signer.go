@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/startup"
@@ -68,6 +69,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	}
 	defer stop()
 	return s.serve(ctx, func(server *control.Server) {
+		service.Serve(server)
 		desk.routes(server)
 		ledgerRoutes(server, s)
 		proposalRoutes(server, s)

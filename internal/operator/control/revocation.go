@@ -1,0 +1,65 @@
+package control
+
+import "time"
+
+// RevokeWorkflow has a signer find some machines and revoke them, with no question asked.
+var RevokeWorkflow = Workflow[RevokeRequest, Revocation]{Path: "/v1/workflows/revoke"}
+
+// RevokeRequest gives machines by name, mesh address or key.
+type RevokeRequest struct {
+	Machines []string `json:"machines"`
+	// Timeout bounds each step.
+	Timeout time.Duration `json:"timeout_ns"`
+}
+
+// Revocation is the result of revoking some machines.
+type Revocation struct {
+	// Machines are those that this run acts on, and AlreadyGone those that it need not.
+	Machines    []Machine `json:"machines"`
+	AlreadyGone []Machine `json:"already_gone,omitempty"`
+	// Receipt is of the last update that was sealed, if every one was.
+	Receipt   *Receipt  `json:"receipt,omitempty"`
+	Proposals []Outcome `json:"proposals,omitempty"`
+	// OtherSigners could each revoke the machines alone, by this signer's log. They are named while proposals are pending.
+	OtherSigners []string `json:"signers_with_budget,omitempty"`
+}
+
+// Outcome is the result of proposing or approving.
+type Outcome struct {
+	Review
+	// Receipt is set if the proposal had its last approval and was sealed.
+	Receipt *Receipt `json:"receipt,omitempty"`
+	// AlreadyGone counts the machines that left or were revoked before the proposal could revoke them.
+	AlreadyGone int `json:"already_gone,omitempty"`
+}
+
+// Pending returns the IDs of those proposals that are not in force yet.
+func Pending(outcomes ...Outcome) (ids []string) {
+	for _, o := range outcomes {
+		if !o.Done {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
+// An Effect says how far a revocation had come when it failed. An Error has none if that is unknown.
+type Effect string
+
+// The effects, in the order in which a revocation passes through them.
+const (
+	// EffectNone means that nothing was done.
+	EffectNone Effect = "none"
+	// EffectSigned means that the signer holds the denial, and that no other node is known to.
+	EffectSigned Effect = "signed"
+	// EffectSpreading means that other nodes hold the denial, which machines enforce as they hear it.
+	EffectSpreading Effect = "spreading"
+	// EffectSealed means that the log has the revocation, and that no majority of replicas has confirmed storing it.
+	EffectSealed Effect = "sealed"
+)
+
+// WithEffect says how far the revocation had come.
+func (e *Error) WithEffect(effect Effect) *Error {
+	e.Effect = effect
+	return e
+}

@@ -1,0 +1,135 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
+)
+
+// MaxShown is how many lines of a long list are shown to a person.
+const MaxShown = 20
+
+// ListSome gives the first few machines a line each.
+func ListSome(line func(string, ...any), machines []control.Machine) {
+	for _, m := range machines[:min(len(machines), MaxShown)] {
+		line("  %s in %s (%s, vouched for by %s at height %d)", m.Name, m.Depot, m.MeshIP, m.Voucher, m.Vouched)
+	}
+	if len(machines) > MaxShown {
+		line("  and %d more; --dry-run --json lists them all", len(machines)-MaxShown)
+	}
+}
+
+// Find returns a selection's machines, once each. If any is in doubt it returns none.
+func (s Service) Find(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
+	resolutions, err := s.resolve(ctx, chosen.Texts())
+	chosen.Learn(resolutions)
+	if err != nil {
+		return nil, err
+	}
+	return chosen.Machines()
+}
+
+// findAgain is Find after a revocation. An address or old key that means nothing now keeps its meaning.
+func (s Service) findAgain(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
+	resolutions, err := s.resolve(ctx, chosen.Texts())
+	if err != nil {
+		return nil, err
+	}
+	chosen.Update(resolutions)
+	return chosen.Machines()
+}
+
+func (s Service) resolve(ctx context.Context, texts []string) ([]control.Resolution, error) {
+	return call(ctx, s, control.ResolveRoute, texts)
+}
+
+// RefuseDoubtful keeps a workflow from acting on a text that may have been meant for another machine than it led to.
+// A person who attends, and is about to be asked, is told about replacements instead.
+func (s Service) RefuseDoubtful(chosen *selection.Selection, attended bool) error {
+	warning, err := chosen.Doubts(attended)
+	if warning != "" {
+		s.note("%s", warning)
+	}
+	return err
+}
+
+// A Vantage is where an answer about trust was given from. A signer can revoke alone, and until that is
+// sealed only its denial shows it. So a machine that is trusted here may be refused by those who have heard an absent signer.
+type Vantage struct {
+	Height uint64 `json:"at_height"`
+	// NotHeard names the current signers that this server has not heard lately.
+	NotHeard []string `json:"signers_not_heard"`
+}
+
+// VantageOf reads a node's vantage from its status.
+func VantageOf(status *control.Status) Vantage {
+	v, heard := Vantage{Height: status.Height, NotHeard: []string{}}, slices.Clone(status.Unable)
+	switch {
+	case status.Signer != nil:
+		heard = append(append(heard, status.Signer.Name), status.Signer.Signers...)
+	case status.Replica != nil:
+		heard = append(heard, status.Replica.Signers...)
+	default:
+		return v // a machine does not keep track of the signers
+	}
+	for _, s := range status.Authority.Signers {
+		if s.State == control.SignerCurrent && !slices.Contains(heard, s.Name) {
+			v.NotHeard = append(v.NotHeard, s.Name)
+		}
+	}
+	return v
+}
+
+// vantage is read before the machines, so their states are never older than the height that is given.
+func (s Service) vantage(ctx context.Context) (Vantage, error) {
+	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	return VantageOf(&status), err
+}
+
+// A Listing is the machines that match a query.
+type Listing struct {
+	Machines control.Machines `json:"machines"`
+	// Unsure are left out although they may match, because blocks were lost.
+	Unsure control.Machines `json:"unsure,omitempty"`
+	Vantage
+}
+
+// List answers from the node's own head. Call CatchUp first to answer for the network.
+func (s Service) List(ctx context.Context, q control.Query) (list Listing, err error) {
+	q.Name, q.Depot = selection.Composed(q.Name), selection.Composed(q.Depot)
+	if list.Vantage, err = s.vantage(ctx); err != nil {
+		return list, err
+	}
+	list.Machines, err = call(ctx, s, control.MachinesRoute, q)
+	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0) {
+		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
+	}
+	if list.Machines == nil {
+		list.Machines = control.Machines{}
+	}
+	return list, err
+}
+
+// Shown is one machine, with its chain of trust.
+type Shown struct {
+	control.Machine
+	Vantage
+	// Doubt says why the text may have meant another machine.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// Show finds a machine by name, mesh address or key. Like List, it answers from the node's own head.
+func (s Service) Show(ctx context.Context, text string) (Shown, error) {
+	from, err := s.vantage(ctx)
+	if err != nil {
+		return Shown{}, err
+	}
+	chosen := selection.Of(text)
+	machines, err := s.Find(ctx, chosen)
+	if err != nil {
+		return Shown{}, err
+	}
+	return Shown{machines[0], from, chosen.DoubtAbout(text)}, nil
+}

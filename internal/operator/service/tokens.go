@@ -1,0 +1,50 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
+)
+
+// CheckTokenRequest says why no signer would issue a token, if so.
+func CheckTokenRequest(request control.TokenRequest) error {
+	if request.Uses == 0 || request.Uses > math.MaxInt32 {
+		return errors.New("uses must be a whole number, at least 1")
+	}
+	if request.Lifetime < time.Second || request.Lifetime > admit.MaxLifetime {
+		return errors.New("a token must last between a second and five years")
+	}
+	for _, text := range []string{request.Depot, request.Label} {
+		if err := trust.CheckName(text); text != "" && err != nil {
+			return errors.New(strconv.Quote(text) + ": " + err.Error())
+		}
+	}
+	return nil
+}
+
+// IssueTokens returns the tokens once the log has them.
+func (s Service) IssueTokens(ctx context.Context, requests []control.TokenRequest) ([]control.Token, error) {
+	return callOnceCaughtUp(ctx, s, control.TokensRoute, requests)
+}
+
+// IssuePermit returns the permit once the log has it.
+func (s Service) IssuePermit(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
+	return callOnceCaughtUp(ctx, s, control.PermitAddRoute, wanted)
+}
+
+// callOnceCaughtUp asks again, within the timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.
+func callOnceCaughtUp[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], request Q) (reply R, err error) {
+	_ = s.Poll(ctx, "the signer to catch up", func() (bool, error) { // its last refusal says more
+		reply, err = call(ctx, s, route, request)
+		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), signer.ErrBehind.Error()), nil
+	})
+	return reply, err
+}
