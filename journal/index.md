@@ -99,6 +99,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A machine enforces one view, and its disk follows](one-view.md)
 - [Denials, evidence and exclusions share one preallocated file, and heads stay out of it](one-journal.md). Partly replaced by [the-reserve](the-reserve.md).
 - [The reserve, and the tmpfs copy that wins](the-reserve.md)
+- [A reserve of fixed size, and a summary of what does not fit](summary-of-a-head.md)
 - [A machine that has lost state waits for the signers](waiting-for-the-signers.md)
 - [On a slow disk, writes give way to contacts](slow-disks.md)
 - [Telling a clone from a restored disk, and a week from a wrong clock](clones-and-weekly-rotation.md)

@@ -1,5 +1,4 @@
-// Package agentstore reads what older releases left on a machine's disk: the files of denials of 0.5.0 and 0.6.0,
-// and the lists of shut-out machines that releases up to 0.8.0 kept in place of a head that they could not store.
+// Package agentstore reads what older releases left on a machine's disk: the files of denials and the reserves of 0.5.0 and 0.6.0.
 //
 // The old files never change. They are read at each start until the store has all that they tell and removes them,
 // so neither a power cut nor a full or read-only disk can leave a store half converted.
@@ -14,6 +13,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/record"
@@ -34,7 +34,7 @@ func Names() []string {
 type Files struct {
 	Notices  notices.List
 	Denials  []*trust.Denial
-	Excluded Excluded
+	Excluded exclusion.List
 	// Durable says that the files of denials and notices are.
 	Durable bool
 	// Spare names a reserve that holds nothing that is needed, so that its room can be used on a full disk.
@@ -104,19 +104,19 @@ func (l *Files) readDenials(data []byte, network trust.Hash) (whole bool) {
 // readReserves takes the newer of the two, which were written in turn.
 func (l *Files) readReserves(files map[string][]byte, network trust.Hash) {
 	names, newer := []string{"reserve-0", "reserve-1"}, ""
-	var newest exclusions
+	var newest exclusion.List
 	for _, name := range names {
-		var e exclusions
+		var e exclusion.List
 		var of trust.Hash
 		r := record.Unframe(files[name])
 		if r.Kind == record.Exclusions && codec.Decode(r.Body, codec.Func(func(c *codec.Coder) {
 			of.Code(c)
-			e.codeWhole(c)
-		})) == nil && of == network && e.from >= newest.from && e.to >= newest.to {
+			e.DecodeSingle(c)
+		})) == nil && of == network && e.From() >= newest.From() && e.Height() >= newest.Height() {
 			newest, newer = e, name
 		}
 	}
-	l.Excluded = l.Excluded.With(Excluded{[]exclusions{newest}})
+	l.Excluded = l.Excluded.With(newest)
 	if i := slices.IndexFunc(names, func(name string) bool { return name != newer && len(files[name]) == SpareSize }); i >= 0 {
 		l.Spare = names[i]
 	}

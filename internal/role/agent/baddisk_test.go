@@ -189,7 +189,6 @@ func TestADenialStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
 	f.withholdDenials()
 	m.config.Disk = nil
 	m.powerCycle()
-	must(m.StopWaiting()) // for the head that it knows it has lost
 	if m.flush(); m.Status().Denials != 2 {
 		t.Fatalf("status: %+v", m.Status())
 	}

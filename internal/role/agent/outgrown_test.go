@@ -5,7 +5,6 @@ import (
 	"time"
 )
 
-// This is an expected failure: see docs/known-issues.md. The machine must refuse the revoked one in any case.
 func TestAFullDiskThatTheRosterHasOutgrownTalksToAPeerThatIsBehindAfterAReboot(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, peer, revoked := f.machines[0], f.machines[1], f.machines[2]
@@ -26,13 +25,7 @@ func TestAFullDiskThatTheRosterHasOutgrownTalksToAPeerThatIsBehindAfterAReboot(t
 	peer.node.Restart()
 	revoked.node.Restart()
 	f.mute(m, revoked)
-	for range 300 {
-		if f.send(m, peer) || f.send(peer, m) {
-			t.Fatal("they talk: if the fault is mended, require that, and take it out of the known issues")
-		}
-		f.world.Run(100 * time.Millisecond)
-	}
-	t.Logf("expected failure: no traffic in 30 s: %v", m.Status().NoTraffic)
+	f.talk(m, peer)
 
 	f.replica.Restart()
 	f.await(30*time.Second, "traffic once a node has the head", func() bool { return f.send(m, peer) })

@@ -203,7 +203,6 @@ func TestOldKeyIsKeptWhileTheHeadThatReplacesItIsNotDurable(t *testing.T) {
 	f.world.Isolate(m.node)
 	m.config.Disk = nil
 	m.powerCycle()
-	must(m.StopWaiting()) // for the head that it knows it has lost
 	if !m.is(agent.StandingMember) || m.tunnel.key != old {
 		t.Fatalf("restarted as %+v", m.Status())
 	}

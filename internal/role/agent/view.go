@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"meshlock/internal/core/denial"
+	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/migrate/agentstore"
 )
 
 var errUnproved = fmt.Errorf("%w: %w", ErrNotReady, trust.ErrUnproved)
@@ -22,8 +22,8 @@ type view struct {
 	// floor is the height below which no entry counts, so that an old proof brings nobody back.
 	floor   uint64
 	denials *denial.Set
-	// excluded is whom an older release shut out by a head that it could not store.
-	excluded agentstore.Excluded
+	// excluded is whom an earlier run shut out by a head that it could not store.
+	excluded exclusion.List
 	lockOff  bool
 }
 

@@ -2,11 +2,12 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
+	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
-	"meshlock/internal/migrate/agentstore"
 )
 
 // maxBacklog is the weight of the blocks that may wait for the disk. Beyond it the head is stored as a jump.
@@ -17,15 +18,17 @@ const maxBacklog = 512 << 10
 type Chain struct {
 	*File
 	config ChainConfig
-	// witness syncs HeightFile, soon after a head that may have shut a machine out. Enlarge grows the reserve.
-	witness, enlarge *File
+	// witness syncs HeightFile, soon after a head that may have shut a machine out. SetAside makes the reserve.
+	witness, setAside *File
 
 	verified, stored *trust.State
 	// sight is the verified head with its evidence, and proved the durable one with what is durable of that.
 	sight, proved *trust.Sight
 	durable       bool
-	// inherited is whom an older version shut out by heads or pages that it did not store.
-	inherited agentstore.Excluded
+	// inherited is whom an earlier run shut out by heads or pages that it could not store.
+	inherited exclusion.List
+	// summarised is the last sight of which the journal has taken a summary.
+	summarised *trust.Sight
 	// older is the greatest height in the files of older versions.
 	older  uint64
 	recent window
@@ -57,27 +60,27 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	}
 	c.inherit()
 	j.tmpfsCopy.resume(c)
-	j.checkBeyond(c.verified.Height(), h.reserve.log.last)
+	j.checkBeyond(c.verified.Height(), h.reserve.verified)
 	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.files.Excluded.Height())
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
-	c.enlarge = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.grow(h.snapshotSize) }} })
+	c.setAside = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.setAside() }} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
 
 	c.letGo()
-	outgrown := h.reserve.tooSmallFor(h.snapshotSize)
+	unreserved := h.reserve.missing()
 	if h.noted < c.stored.Height() || c.older > c.stored.Height() || c.sight != c.proved {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}
-	if outgrown {
-		c.enlarge.Save()
+	if unreserved {
+		c.setAside.Save()
 	}
 	j.tmpfsCopy.follow(c)
 	return c
 }
 
-// inherit takes up what versions before 0.9.0 kept in the journal beyond their stored head.
+// inherit takes up what the last run kept in the journal beyond its stored head.
 func (c *Chain) inherit() {
 	j, v := c.config.Journal, c.config.Verifier
 	c.inherited, c.sight = j.found.excluded.With(j.legacy.files.Excluded), j.found.evidence.over(v, c.sight)
@@ -91,8 +94,8 @@ func (c *Chain) inherit() {
 	}
 }
 
-// Excluded returns whom an older release shut out, beyond what its sight shows.
-func (c *Chain) Excluded() agentstore.Excluded { return c.inherited }
+// Excluded returns whom earlier runs shut out, beyond what the sight shows.
+func (c *Chain) Excluded() exclusion.List { return c.inherited }
 
 // TmpfsCopyErr returns why the tmpfs copy is not being kept, or nil.
 func (c *Chain) TmpfsCopyErr() error { return c.config.Journal.tmpfsCopy.Err() }
@@ -184,13 +187,16 @@ type chainWrite struct {
 	// sight is that head with its evidence, and proved what was durable before.
 	sight, proved *trust.Sight
 	revouched     []trust.Credential
+	// summary is set if some of the sight has found no room, unless that is the summarised one.
+	summarised *trust.Sight
+	summary    *summary
 	// first is the writes that must work before the file of heads takes the head.
 	first    []Write
 	firstErr error
 }
 
 func (c *Chain) prepare() Write {
-	w := &chainWrite{heads: c.config.Heads, next: c.verified, sight: c.sight, proved: c.proved}
+	w := &chainWrite{heads: c.config.Heads, next: c.verified, sight: c.sight, proved: c.proved, summarised: c.summarised}
 	if len(c.backlog) > 0 && c.backlog[0].Header.Height == c.stored.Height()+1 {
 		w.applied = slices.Clip(c.backlog)
 	}
@@ -228,7 +234,10 @@ func (w *chainWrite) keepRest(filed bool) error {
 	}
 	if rest.head != nil || rest.evidence != nil {
 		if err := w.heads.putInReserve(rest); err != nil {
-			return unkept(err)
+			if w.sight != w.summarised {
+				w.summary = summarise(w.heads.State(), w.next, w.sight, w.revouched)
+			}
+			return fmt.Errorf("storing head %d in the reserve: %w", w.sight.Height(), err)
 		}
 	}
 	w.proved = w.sight
@@ -247,7 +256,13 @@ func (c *Chain) wrote(w *chainWrite) {
 		c.proved = w.proved
 		c.took(w.next, w.applied)
 	}
-	if height := w.sight.Height(); w.proved != w.sight && height > c.stored.Height() {
+	if w.summary != nil && c.durable {
+		w.summary.excluded = w.summary.excluded.With(c.inherited.Above(w.next.Height()))
+		if c.config.Journal.keepSummary(w.summary, w.next.Height()) {
+			c.summarised = w.sight
+		}
+	}
+	if height := w.sight.Height(); w.proved != w.sight && c.summarised != w.sight && height > c.stored.Height() {
 		c.config.Journal.markBeyond(beyond{height, forever})
 	} else if height > h.state.Height() {
 		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last})
@@ -256,8 +271,8 @@ func (c *Chain) wrote(w *chainWrite) {
 	if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}
-	if h.reserve.tooSmallFor(h.snapshotSize) && !c.enlarge.Unsaved() {
-		c.enlarge.Save()
+	if h.reserve.missing() && !c.setAside.Unsaved() {
+		c.setAside.Save()
 	}
 }
 
@@ -289,5 +304,6 @@ func (c *Chain) letGo() {
 		c.inherited = c.inherited.Above(c.stored.Height())
 		c.config.Journal.settle(c.stored.Height())
 	}
+	c.config.Journal.forSummary = int(c.stored.Roster.Slots()) * exclusion.BytesPerSlot * 3 / 2
 	c.config.Journal.save()
 }

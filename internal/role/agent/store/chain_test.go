@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
-	"meshlock/internal/migrate/agentstore"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 	"meshlock/internal/sim"
@@ -25,7 +25,7 @@ type chained struct {
 	// These are what the start found.
 	damage   error
 	found    []*trust.Denial
-	excluded agentstore.Excluded
+	excluded exclusion.List
 	// stored has the number of blocks that came with each durable head.
 	stored []int
 }

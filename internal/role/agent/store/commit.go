@@ -36,7 +36,7 @@ func (j *Journal) needed() int {
 // wanted is the room that leaves a quarter free.
 func (j *Journal) wanted() int {
 	room := fullRoom
-	for size := j.needed(); size > room/4*3; {
+	for size := j.neededBesidesSummary() + j.forSummary; size > room/4*3; {
 		room *= 2
 	}
 	return room

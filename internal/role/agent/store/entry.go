@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/migrate/agentstore"
 )
 
 // An entry is one thing in the journal or the tmpfs copy, and a record's body is a list of them. Its kind
@@ -20,10 +20,11 @@ type entry struct {
 	overflowing bool
 	beyond      beyond
 
-	// Only older versions put these in the journal.
+	// These are the parts of a summary.
 	evidence evidence
-	excluded agentstore.Excluded
-	jump     *jump
+	excluded exclusion.List
+	// Only older versions put a jump in the journal.
+	jump *jump
 
 	// These are a tmpfs copy's own.
 	revouched []trust.Credential
@@ -58,7 +59,7 @@ type Owed struct {
 // beyond says how far the machine has been ahead of its file of heads, so that a start can tell whether it still has all that.
 type beyond struct {
 	height uint64
-	// record is the number of the reserve's record that holds it all, or forever if the reserve could not take it.
+	// record is the number of the reserve's record that it relies on, or forever if not even a summary had room.
 	record uint64
 }
 

@@ -19,6 +19,8 @@ type fullDisk struct {
 	stored      *trust.State
 	credentials []*trust.Credential
 	applied     []trust.Applied
+	// heads are those that have been sealed since.
+	heads []*trust.State
 }
 
 func newFullDisk(t *testing.T, machines int) *fullDisk {
@@ -32,8 +34,15 @@ func newFullDisk(t *testing.T, machines int) *fullDisk {
 	return f
 }
 
+// loseReserve leaves a disk that can store only summaries.
+func (f *fullDisk) loseReserve() {
+	f.must(store.Remove(f.disk, store.ReserveFile))
+	f.disk.SetCapacity(f.disk.Size())
+}
+
 func (f *fullDisk) commit(updates ...trust.Update) {
 	f.applied = append(f.applied, f.net.Commit(updates...))
+	f.heads = append(f.heads, f.net.State)
 }
 
 func (f *fullDisk) keep(applied []trust.Applied) { f.keepHead(f.net.State, applied) }
@@ -45,11 +54,15 @@ func (f *fullDisk) keepHead(head *trust.State, applied []trust.Applied) {
 	c.world.Run(time.Second)
 }
 
-// denied lists the machines that a start on a disk refuses.
+// denied lists the machines that a start on a disk refuses, whichever of the later heads they bring their page of.
 func (f *fullDisk) denied(d *disktest.Memory) (machines []int) {
 	c := f.start(d.Clone())
 	for i, k := range f.credentials {
-		if head := c.chain.Sight(); head.Current(k) != nil || c.excluded.Denies(head, k) != nil {
+		passes := func(s *trust.Sight) bool { return s.Current(k) == nil && c.excluded.Denies(s.Showing(k), k) == nil }
+		passesBy := func(head *trust.State) bool {
+			return passes(trusttest.Must(c.chain.Sight().Learn(f.net.Verifier, head.Prove(k.Slot, 0))))
+		}
+		if !passes(c.chain.Sight()) && !slices.ContainsFunc(f.heads, passesBy) {
 			machines = append(machines, i)
 		}
 	}
@@ -134,15 +147,21 @@ func TestJ4ALostReserveIsNoticed(t *testing.T) {
 	}
 }
 
-func TestTheReserveGrowsWithTheRoster(t *testing.T) {
+func TestTheReserveHoldsAHeadThatIsLargerThanItself(t *testing.T) {
 	f := newFullDisk(t, 1)
 	f.disk.SetCapacity(-1)
-	f.admit(0, 6000)
+	others := f.admit(0, 6000)
 	f.keep(nil)
-	f.disk.SetCapacity(f.disk.Size())
-	f.leave(f.machines)
-	f.keep(nil)
-	f.wantDenied(f.disk, 0)
+	for i, m := range append(f.machines, others[:2]...) {
+		f.disk.SetCapacity([]int{f.disk.Size(), -1}[i%2]) // the disk is mended once in between
+		f.leave([]*trusttest.Machine{m})
+		f.keep(nil)
+		f.wantDenied(f.disk, []int{0, 1, 2}[:i+1]...)
+		heads, loss := f.open(f.disk.Clone())
+		if size := len(trusttest.Must(f.disk.Read(store.ReserveFile))); loss != nil || heads.State().Head() != f.net.State.Head() || size > 256<<10 {
+			t.Fatalf("it starts at height %d, from a reserve of %d bytes: %v", heads.State().Height(), size, loss)
+		}
+	}
 }
 
 // remounted fails every file that was opened before its last mount.

@@ -39,7 +39,9 @@ const (
 type Heads struct {
 	disk disk.Disk
 	// state is the head in the file. The reserve may have a higher one.
-	state   *trust.State
+	state *trust.State
+	// filed is the same head once it is known to be durable there, and nil before.
+	filed   *trust.State
 	reserve *reserve
 	// front is the head that was loaded, with its evidence.
 	front *trust.Sight
@@ -81,7 +83,7 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	found := record.Scan(data)
 	damage := h.load(v, pool, found.Records)
-	if h.reserve, err = openReserve(d, v, genesis.Network, pool); err != nil {
+	if h.reserve, err = openReserve(d, v, h.state, pool); err != nil {
 		return nil, nil, err
 	}
 	h.front = h.reserve.kept.evidence.over(v, &h.State().Sight)
@@ -98,6 +100,9 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	if damage == nil && !missing {
 		h.unsynced = found.Confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
+		if !h.unsynced {
+			h.filed = h.state
+		}
 	}
 	sound := !h.unsynced && found.Size == len(data)
 	if h.inReserve() {
@@ -189,7 +194,7 @@ func (h *Heads) Revouched() []trust.Credential {
 
 // putInReserve makes some contents durable, which may include a head that the file would not take.
 func (h *Heads) putInReserve(contents reserved) error {
-	if err := h.reserve.put(contents); err != nil {
+	if err := h.reserve.put(contents, h.filed); err != nil {
 		return err
 	}
 	if h.inReserve() {
@@ -235,7 +240,7 @@ func (h *Heads) add(kind record.Kind, next *trust.State, body codec.Value) error
 		h.unsound = true
 		return fmt.Errorf("storing head %d: %w", next.Height(), err)
 	}
-	h.state, h.tailSize = next, h.tailSize+size
+	h.state, h.filed, h.tailSize = next, next, h.tailSize+size
 	return nil
 }
 
@@ -252,17 +257,16 @@ func (h *Heads) rewrite(state *trust.State) error {
 	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)
 	}
-	h.state, h.snapshotSize, h.tailSize, h.unsynced = state, size, 0, false
+	h.state, h.filed, h.snapshotSize, h.tailSize, h.unsynced = state, state, size, 0, false
 	return nil
 }
 
 // WriteHead gives a disk that is not in use a head to start from, and a reserve.
 func WriteHead(d disk.Disk, state *trust.State) error {
-	size, err := writeSnapshot(d, state)
-	if err != nil {
+	if _, err := writeSnapshot(d, state); err != nil {
 		return err
 	}
-	return (&reserve{log: halves{disk: d, name: ReserveFile}}).grow(size)
+	return (&reserve{log: halves{disk: d, name: ReserveFile}}).setAside()
 }
 
 func writeSnapshot(d disk.Disk, state *trust.State) (size int, err error) {

@@ -28,8 +28,8 @@ type Journal struct {
 	byKey map[trust.Hash]*item
 	// items are in the order of their coming. Due ones are yet to be written, and ending ones have an until.
 	items, due, ending []*item
-	// size is that of all that is kept.
-	size int
+	// size is that of all that is kept, and forSummary the room that is kept free for a summary of the whole roster.
+	size, forSummary int
 
 	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
 	found   entry
@@ -247,8 +247,13 @@ func (j *Journal) settle(height uint64) {
 	if j.owed.Height <= height {
 		j.owed.Height = 0
 	}
+	j.forget(func(it *item) bool { return it.until <= height })
+}
+
+// forget drops some of the items that have an end.
+func (j *Journal) forget(needless func(*item) bool) {
 	j.ending = slices.DeleteFunc(j.ending, func(it *item) bool {
-		if j.holds(it) && it.until <= height {
+		if j.holds(it) && needless(it) {
 			delete(j.byKey, it.key)
 			j.size, it.data, it.kept = j.size-len(it.kept), nil, nil
 		}

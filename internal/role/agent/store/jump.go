@@ -12,6 +12,9 @@ import (
 // A jump that changes more than one slot in jumpShare is stored as a new snapshot.
 const jumpShare = 8
 
+// leastChange is less than any changed slot takes in a jump.
+const leastChange = 20
+
 // A jump is the way from one head to a later one, without the blocks between.
 type jump struct {
 	checkpoints []trust.Checkpoint
@@ -39,13 +42,17 @@ func (h *Heads) jumpTo(next *trust.State) *jump {
 	return shortJump(h.state, next)
 }
 
-// shortJump returns nil if there is none with few enough changes, or if next is on a branch that has superseded the last.
 func shortJump(last, next *trust.State) *jump {
+	return jumpBetween(last, next, int(last.Roster.Slots()/jumpShare))
+}
+
+// jumpBetween returns nil if more slots than the limit have changed, or if next is on a branch that has superseded the last.
+func jumpBetween(last, next *trust.State, limit int) *jump {
 	if next.Height() <= last.Height() || !last.Precedes(&next.Trail) || next.Summary.Slots < last.Summary.Slots {
 		return nil
 	}
 	checkpoints := slices.DeleteFunc(next.Proof(), func(k trust.Checkpoint) bool { return k.Header.Height <= last.Height() })
-	changes, few := next.Roster.Since(last.Roster, int(last.Roster.Slots()/jumpShare))
+	changes, few := next.Roster.Since(last.Roster, limit)
 	if !few {
 		return nil
 	}
@@ -59,9 +66,9 @@ func (j *jump) height() uint64 {
 	return j.checkpoints[len(j.checkpoints)-1].Header.Height
 }
 
-// from verifies the head that it leads to.
+// from verifies the head that the jump leads to. It may start from any head on the way.
 func (j *jump) from(v *trust.Verifier, last *trust.State) (*trust.State, error) {
-	trail, err := last.Follow(v, j.checkpoints)
+	trail, err := last.Follow(v, trust.Above(j.checkpoints, last.Height()))
 	if err != nil {
 		return nil, err
 	}

@@ -19,14 +19,16 @@ const ReserveFile = "reserve"
 
 // A reserve is room that is set aside for what the file of heads does not hold: the verified head
 // itself while that file takes no writes, and the evidence above the head. It is written in place, so
-// it works on a full disk. Each half has room for a snapshot, and grows with the roster while it can.
+// it works on a full disk. Its size does not follow the roster's: the journal keeps a summary of what does not fit.
 //
-// A base holds a snapshot, unless the file of heads has the head. A record that is added holds a jump.
+// A base holds the head as a snapshot if that fits, and otherwise as a jump from the file of heads. A record that is added holds a jump.
 // Every record holds all the evidence, so only the last record's evidence counts.
 type reserve struct {
 	log halves
 	// kept is what the last record amounts to.
 	kept reserved
+	// verified is the number of the last record that the start could verify.
+	verified uint64
 }
 
 // reserved is the contents of a reserve.
@@ -89,7 +91,7 @@ func (r *reserveRecord) decode(body []byte) (snapshot []byte, err error) {
 }
 
 // openReserve loads the records that verify. It does not judge damage: HeightFile and the journal tell what the reserve once held.
-func openReserve(d disk.Disk, v *trust.Verifier, network trust.Hash, pool *roster.Pool) (*reserve, error) {
+func openReserve(d disk.Disk, v *trust.Verifier, filed *trust.State, pool *roster.Pool) (*reserve, error) {
 	r := &reserve{log: halves{disk: d, name: ReserveFile}}
 	data, err := readOrLose(d, ReserveFile, HeightFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -97,27 +99,31 @@ func openReserve(d disk.Disk, v *trust.Verifier, network trust.Hash, pool *roste
 	}
 	run, _ := r.log.read(data)
 	for _, stored := range run {
-		if r.replay(v, network, pool, stored.Body) != nil {
+		if r.replay(v, filed, pool, stored.Body) != nil {
 			r.log.sound = false
 			break
 		}
+		r.verified = stored.Height
 	}
 	r.log.unsure = bytes.Clone(r.log.unsure) // so that the rest of the file can be collected
 	return r, nil
 }
 
-func (r *reserve) replay(v *trust.Verifier, network trust.Hash, pool *roster.Pool, body []byte) error {
+func (r *reserve) replay(v *trust.Verifier, filed *trust.State, pool *roster.Pool, body []byte) error {
 	var next reserveRecord
 	snapshot, err := next.decode(body)
 	head := r.kept.head
 	switch {
 	case err != nil:
 	case len(snapshot) > 0:
-		head, err = trust.Restore(v, network, snapshot, pool)
-	case next.jump != nil && head == nil:
-		err = ErrDamaged
-	case next.jump != nil:
+		head, err = trust.Restore(v, filed.Network, snapshot, pool)
+	case next.jump == nil:
+	case head != nil:
 		head, err = next.jump.from(v, head)
+	case next.jump.height() > filed.Height():
+		head, err = next.jump.from(v, filed)
+	case next.jump.height() == filed.Height():
+		head = filed
 	}
 	if err == nil {
 		r.kept = reserved{head, next.revouched, next.evidence}
@@ -134,13 +140,13 @@ func (r *reserve) confirm() error {
 	return r.log.open()
 }
 
-// put durably replaces the contents.
-func (r *reserve) put(next reserved) error {
+// put durably replaces the contents. Filed is the durable head in the file of heads, or nil.
+func (r *reserve) put(next reserved, filed *trust.State) error {
 	defer r.log.release()
 	var err error
-	if added := r.additionFor(next); added != nil {
+	if added := r.additionFor(next, filed); added != nil {
 		err = r.log.put(record.Added, added)
-	} else if base := next.base(); sizeOf(base)+record.HeaderSize <= r.log.room {
+	} else if base := next.base(r.log.room, filed); sizeOf(base)+record.HeaderSize <= r.log.room {
 		err = r.log.put(record.Base, base)
 	} else {
 		err = r.log.create(roomFor(sizeOf(base)), base)
@@ -152,8 +158,8 @@ func (r *reserve) put(next reserved) error {
 }
 
 // additionFor returns the body of a record that leads to some contents, or nil if that takes a base.
-func (r *reserve) additionFor(next reserved) [][]byte {
-	if next.head == nil || r.kept.head == nil {
+func (r *reserve) additionFor(next reserved, filed *trust.State) [][]byte {
+	if next.head == nil || r.kept.head == nil || filed != nil && filed.Height() > r.kept.head.Height() {
 		return nil
 	}
 	added := reserveRecord{revouched: next.revouched, evidence: next.evidence}
@@ -169,32 +175,40 @@ func (r *reserve) additionFor(next reserved) [][]byte {
 	return nil
 }
 
-func (c reserved) base() [][]byte {
+// base returns the body of a record that holds the contents, in some room if that can be done.
+func (c reserved) base(room int, filed *trust.State) [][]byte {
 	base := reserveRecord{revouched: c.revouched, evidence: c.evidence}
 	if c.head == nil {
 		return base.body()
 	}
-	return base.body(c.head.SnapshotPieces()...)
+	whole := base.body(c.head.SnapshotPieces()...)
+	if sizeOf(whole)+record.HeaderSize > room && filed != nil {
+		base.jump = jumpBetween(filed, c.head, room/leastChange)
+	}
+	if base.jump == nil {
+		return whole
+	}
+	return base.body()
 }
 
-// grow replaces the file by a larger one with the same contents, unless it has room for a snapshot of some size.
-func (r *reserve) grow(snapshotSize int) error {
-	if !r.tooSmallFor(snapshotSize) {
+func (r *reserve) missing() bool { return r.log.room == 0 }
+
+// setAside makes the file, with whatever could be read of a damaged one.
+func (r *reserve) setAside() error {
+	if !r.missing() {
 		return nil
 	}
-	base := r.kept.base()
-	if err := r.log.create(roomFor(max(snapshotSize, sizeOf(base))), base); err != nil {
+	base := r.kept.base(fullRoom, nil)
+	if err := r.log.create(roomFor(sizeOf(base)), base); err != nil {
 		return fmt.Errorf("setting room aside for a head: %w", err)
 	}
 	return nil
 }
 
-func (r *reserve) tooSmallFor(snapshotSize int) bool { return r.log.room < roomFor(snapshotSize) }
-
-// roomFor returns the size of a half that holds a snapshot with a quarter to spare, and some evidence.
-func roomFor(snapshotSize int) int {
+// roomFor returns the size of a half that holds a body with a quarter to spare.
+func roomFor(size int) int {
 	room := fullRoom
-	for room < snapshotSize+snapshotSize/4+fullRoom/2 {
+	for room < size+size/4 {
 		room *= 2
 	}
 	return room

@@ -13,8 +13,11 @@ import (
 )
 
 func TestAFullDiskRefusesExactlyTheCredentialsThatItsLastHeadDoes(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(14) {
 		f, random := newFullDisk(t, 10), rand.New(rand.NewPCG(seed, 0))
+		if seed >= 10 {
+			f.loseReserve()
+		}
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Rest = 1 }))
 		members := slices.Clone(f.machines)
 		for range 40 {
@@ -29,6 +32,8 @@ func TestAFullDiskRefusesExactlyTheCredentialsThatItsLastHeadDoes(t *testing.T) 
 				members = append(members, f.admit(0, 1)...)
 			}
 		}
+		f.commit() // so that no credential is new in the last head, whose pages nobody brings
+		f.heads = f.heads[:len(f.heads)-1]
 		var want []int
 		for i, k := range f.credentials {
 			if f.net.State.Current(k) != nil {
@@ -42,12 +47,15 @@ func TestAFullDiskRefusesExactlyTheCredentialsThatItsLastHeadDoes(t *testing.T) 
 
 func TestAHeadThatHasNoRoomAnywhereIsOwed(t *testing.T) {
 	f := newFullDisk(t, 2)
-	f.must(store.Remove(f.disk, store.ReserveFile))
-	f.disk.SetCapacity(f.disk.Size())
+	f.loseReserve()
+	c := f.start(f.disk)
+	for n := 0; c.deny(f.denial(n)); n++ {
+	}
 	f.leave(f.machines[:1])
+	f.admit(0, 200)
 	f.keep(f.applied)
 	for range 2 {
-		if owed := f.start(f.disk).journal.Owed(); owed != (store.Owed{Height: f.net.State.Height()}) {
+		if owed := f.start(f.disk).journal.Owed(); owed.Height != f.net.State.Height() {
 			t.Fatalf("it owes %+v", owed)
 		}
 	}

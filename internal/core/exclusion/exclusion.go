@@ -1,4 +1,9 @@
-package agentstore
+// Package exclusion lists whom a verified head shuts out, for a machine whose disk is too full to store that head.
+//
+// A [List] compares the head with an earlier one that the disk does hold. It names the slots that were emptied, the signers'
+// new cut-offs, and four bytes of each changed credential, so it is about a tenth of the size of the changes themselves.
+// A list only ever refuses. A peer must still pass the gate at a head or a page that the machine has verified.
+package exclusion
 
 import (
 	"errors"
@@ -61,6 +66,9 @@ func (s *slots) Code(c *codec.Coder) {
 		gaps[i], last = gap(slot-last), slot
 	}
 	codec.List(c, &gaps, roster.MaxSlots)
+	if !c.Decoding() {
+		return
+	}
 	*s, last = make(slots, len(gaps)), 0
 	for i, g := range gaps {
 		last += uint32(g)
@@ -143,16 +151,16 @@ func (e *exclusions) denies(k *trust.Credential) error {
 	return nil
 }
 
-// Excluded is whom an older release shut out by heads or pages that it verified and did not store. Its methods never change it.
-type Excluded struct {
+// List is whom a machine has shut out by heads or pages that it verified and could not store. Its methods never change it.
+type List struct {
 	records []exclusions
 }
 
-// Code implements codec.Value, in the format of 0.8.0.
-func (x *Excluded) Code(c *codec.Coder) { codec.List(c, &x.records, 1<<16) }
+// Code implements codec.Value.
+func (x *List) Code(c *codec.Coder) { codec.List(c, &x.records, 1<<16) }
 
 // DecodeUntagged reads the format of 0.7.0.
-func (x *Excluded) DecodeUntagged(c *codec.Coder) {
+func (x *List) DecodeUntagged(c *codec.Coder) {
 	var found []untagged
 	codec.List(c, &found, 1<<16)
 	for _, one := range found {
@@ -160,8 +168,22 @@ func (x *Excluded) DecodeUntagged(c *codec.Coder) {
 	}
 }
 
+// DecodeSingle reads the format of 0.6.0.
+func (x *List) DecodeSingle(c *codec.Coder) {
+	x.records = make([]exclusions, 1)
+	x.records[0].codeWhole(c)
+}
+
+// From returns the height of the highest stored head that the list was compared with.
+func (x List) From() (height uint64) {
+	for i := range x.records {
+		height = max(height, x.records[i].from)
+	}
+	return height
+}
+
 // With joins two, and leaves out the records that tell nothing new.
-func (x Excluded) With(more Excluded) (joined Excluded) {
+func (x List) With(more List) (joined List) {
 	for _, e := range slices.Concat(x.records, more.records) {
 		if !e.empty() && !slices.ContainsFunc(joined.records, e.same) {
 			joined.records = append(joined.records, e)
@@ -171,12 +193,12 @@ func (x Excluded) With(more Excluded) (joined Excluded) {
 }
 
 // Above leaves out what a head of some height makes needless.
-func (x Excluded) Above(height uint64) Excluded {
-	return Excluded{slices.DeleteFunc(slices.Clone(x.records), func(e exclusions) bool { return e.to <= height })}
+func (x List) Above(height uint64) List {
+	return List{slices.DeleteFunc(slices.Clone(x.records), func(e exclusions) bool { return e.to <= height })}
 }
 
 // Height returns that of the highest head that it tells of.
-func (x Excluded) Height() (height uint64) {
+func (x List) Height() (height uint64) {
 	for i := range x.records {
 		height = max(height, x.records[i].to)
 	}
@@ -184,7 +206,7 @@ func (x Excluded) Height() (height uint64) {
 }
 
 // Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.
-func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
+func (x List) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
 			if why := e.denies(k); why != nil {
@@ -198,7 +220,7 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 }
 
 // Allay takes out of the trouble at a head each lapse that is none, since a higher head still shuts those machines out.
-func (x Excluded) Allay(head *trust.Sight, t denial.Trouble) denial.Trouble {
+func (x List) Allay(head *trust.Sight, t denial.Trouble) denial.Trouble {
 	t.Overtaken = slices.DeleteFunc(t.Overtaken, func(machine trust.Target) bool {
 		return slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
 	})
