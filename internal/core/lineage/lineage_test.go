@@ -16,7 +16,7 @@ type block struct {
 }
 
 func (b *block) next(random *rand.Rand, beginsRun bool) *block {
-	child := &block{Head{b.Height + 1, sha256.Sum256(append(b.Hash[:], byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32()))), b.Lineage}, b}
+	child := &block{Head{b.Height + 1, sha256.Sum256(append(b.Hash[:], byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32()))), b.Lineage, false}, b}
 	if beginsRun {
 		child.Lineage = b.Begin(child.Height, b.Hash, []Nonce{Nonce(child.Hash[:])})
 	}
@@ -127,11 +127,32 @@ func TestHeadsOutsideTheList(t *testing.T) {
 	for range MaxRuns {
 		tip = tip.next(random, false).next(random, true)
 	}
-	if len(tip.Runs) != MaxRuns || Relate(first.Head, tip.Head) != Untold || Parted(first.Head, tip.Head) {
+	if len(tip.Runs) != MaxRuns || Relate(first.Head, tip.Head) != Untold || !Parted(first.Head, tip.Head) {
 		t.Errorf("with %d runs, the first is %d", len(tip.Runs), Relate(first.Head, tip.Head))
 	}
 	if size := len(codec.Encode(&tip.Lineage)); size > 1000 {
 		t.Errorf("a full list of runs takes %d bytes", size)
+	}
+}
+
+func TestEarlierCheckpointsExtendTheListOnlyWithTheHeadsOwnRuns(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 4))
+	tip := new(block).next(random, false)
+	stranger := tip.next(random, true)
+	for range 3 * MaxRuns {
+		tip = tip.next(random, true)
+	}
+	head := tip.Extend(&stranger.Lineage)
+	if Relate(stranger.Head, head) != Untold || len(Unsuperseded(stranger.Head, head)) > 0 {
+		t.Fatal("the runs of another branch extend the list, or an old head would supersede what may be its descendant")
+	}
+	for height := int(tip.Height); height > 0; height -= MaxRuns - 1 {
+		head = head.Extend(&tip.at(uint64(height)).Lineage)
+	}
+	for b := tip; b.parent != nil; b = b.parent {
+		if Relate(b.Head, head) != Descendant || Relate(b.parent.next(random, true).Head, head) != Rival {
+			t.Fatalf("height %d is misjudged", b.Height)
+		}
 	}
 }
 

@@ -11,7 +11,24 @@ type Head struct {
 	Height uint64
 	Hash   [32]byte
 	Lineage
+	// complete says that Extend has listed every run of the head's history.
+	complete bool
 }
+
+// Extend adds the older runs that an earlier checkpoint lists. It does nothing unless that checkpoint has the oldest run
+// of the head. A run's ID hashes all the history before it, so the added runs are then the head's own.
+func (h Head) Extend(earlier *Lineage) Head {
+	if !h.truncated() {
+		return h
+	}
+	if at := slices.Index(earlier.Runs, h.Runs[0]); at >= 0 {
+		h.Runs, h.complete = slices.Concat(earlier.Runs[:at], h.Runs), len(earlier.Runs) < MaxRuns
+	}
+	return h
+}
+
+// truncated reports whether the head may have had runs before those that it lists.
+func (h Head) truncated() bool { return len(h.Runs) >= MaxRuns && !h.complete }
 
 // A Relation is what one head is to another, which is not above it.
 type Relation uint8
@@ -24,6 +41,7 @@ const (
 	// Superseding means that the head is on another branch, which has replaced that of the other.
 	Superseding
 	// Untold means that the other head is older than all the runs that this one still lists.
+	// It may be an ancestor or a rival, so it is treated as a rival until it is superseded.
 	Untold
 )
 
@@ -62,7 +80,7 @@ type span struct {
 func (h Head) spans() []span {
 	spans, id := make([]span, 0, len(h.Runs)+1), ID{}
 	for i, run := range h.Runs {
-		if i > 0 || len(h.Runs) < MaxRuns {
+		if i > 0 || !h.truncated() {
 			spans = append(spans, span{Stretch{id, run.First - 1}, run.Parent})
 		}
 		id = run.ID
@@ -81,11 +99,11 @@ func find(spans []span, run ID) (span, bool) {
 func (h Head) relationTo(other span) Relation {
 	own, listed := find(h.spans(), other.Run)
 	switch {
-	case listed && (other.Last < own.Last || other.Last == own.Last && other.end == own.end):
+	case other.Last == 0, listed && (other.Last < own.Last || other.Last == own.Last && other.end == own.end):
 		return Descendant
 	case h.Covers(other.Stretch):
 		return Superseding
-	case len(h.Runs) == MaxRuns && other.Last < h.Runs[0].First:
+	case h.truncated() && other.Last < h.Runs[0].First:
 		return Untold
 	default:
 		return Rival
@@ -100,7 +118,7 @@ func (h Head) SupersedesAt(height uint64) bool {
 	})
 }
 
-// Parted reports whether two heads of any heights are proved to be on different branches.
+// Parted reports whether neither of two heads, of any heights, can be shown to descend from the other.
 // It is false of two rivals within one run, which only signers that lie or have
 // lost votes unawares can seal.
 func Parted(a, b Head) bool {
@@ -110,8 +128,7 @@ func Parted(a, b Head) bool {
 	if a.Current() == b.Current() {
 		return false
 	}
-	relation := Relate(a, b)
-	return relation == Rival || relation == Superseding
+	return Relate(a, b) != Descendant
 }
 
 // Shared returns the greatest height up to which two heads are proved to have the same
@@ -138,9 +155,9 @@ func SharedAtMost(a, b Head) uint64 {
 		return Shared(a, b)
 	}
 	height := min(a.Height, b.Height)
-	for _, pair := range [][2][]Run{{a.Runs, b.Runs}, {b.Runs, a.Runs}} {
-		ours, theirs := pair[0], pair[1]
-		if len(ours) > 0 && (len(theirs) < MaxRuns || theirs[0].First <= ours[0].First) {
+	for _, pair := range [][2]Head{{a, b}, {b, a}} {
+		ours, theirs := pair[0].Runs, pair[1]
+		if len(ours) > 0 && (!theirs.truncated() || theirs.Runs[0].First <= ours[0].First) {
 			height = min(height, ours[0].First-1)
 		}
 	}
@@ -150,10 +167,14 @@ func SharedAtMost(a, b Head) uint64 {
 // Unsuperseded returns the stretches that a live head must supersede, for the machines on
 // a rival head and on all that head's ancestors to move. It is empty if there are none left.
 func Unsuperseded(live, rival Head) (stretches []Stretch) {
-	for _, s := range rival.spans() {
-		if live.relationTo(s) == Rival {
+	if Relate(live, rival) == Untold {
+		return nil // the rival may descend from the live head, and is then for a recovery to continue
+	}
+	for _, s := range newest(rival.spans()) {
+		// Earlier runs that the live head no longer lists are most likely its own, and would crowd the list.
+		if relation := live.relationTo(s); relation == Rival || relation == Untold && s.Run == rival.Current() {
 			stretches = append(stretches, s.Stretch)
 		}
 	}
-	return newest(stretches)
+	return stretches
 }

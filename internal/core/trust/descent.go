@@ -6,13 +6,17 @@ import (
 	"meshlock/internal/core/lineage"
 )
 
-// Lineage returns the head as package lineage compares it.
+// Lineage returns the head as package lineage compares it. The checkpoints that open the epochs supply the older runs.
 func (t *Trail) Lineage() lineage.Head {
-	return lineage.Head{Height: t.Height(), Hash: t.hash, Lineage: t.Summary.Extension.Lineage}
+	head := lineage.Head{Height: t.Height(), Hash: t.hash, Lineage: t.Summary.Extension.Lineage}
+	for i := len(t.Epochs) - 1; i >= 0; i-- {
+		head = head.Extend(&t.Epochs[i].Summary.Extension.Lineage)
+	}
+	return head
 }
 
 // Precedes reports whether another head is this one or descends from it. A head that is older than
-// all the runs which the other lists counts as its ancestor, if their epochs agree.
+// all the runs which the other lists counts as its ancestor, if their epochs agree. That is no proof, so Allows asks for more.
 func (t *Trail) Precedes(to *Trail) bool {
 	if to.Height() < t.Height() || !to.Reaches(t.Pin()) || Conflict(&t.Header, &to.Header) {
 		return false
@@ -39,7 +43,9 @@ func (t *Trail) SupersededBy(to *Trail) bool {
 }
 
 // Allows reports whether a machine at this head may move to another. No date or sequence number decides that.
-func (t *Trail) Allows(to *Trail) bool { return t.Precedes(to) || t.SupersededBy(to) }
+func (t *Trail) Allows(to *Trail) bool {
+	return t.Precedes(to) && to.Lineage().Includes(t.Lineage().Point()) || t.SupersededBy(to)
+}
 
 // YieldsTo reports whether a server at this head must take another for the log's. Unlike a machine it needs
 // no proof of descent, because a server that went on from an ancestor would fork the log.

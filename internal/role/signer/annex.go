@@ -97,9 +97,7 @@ func (se *sealer) repeatAnnex(link node.Link) {
 	}
 }
 
-// reviewRivals does what rival branches call for. It approves the revocation of the machines that have gone
-// on one, withdraws the tokens and permits that one may have ended, and votes to supersede the highest of which
-// the log has all that. The feed calls it until none is left.
+// reviewRivals votes to supersede the highest rival head of which the log has all. The feed calls it until none is left.
 func (s *Signer) reviewRivals() {
 	live := s.state()
 	s.annex.supersedes = nil
@@ -107,17 +105,32 @@ func (s *Signer) reviewRivals() {
 		if !s.sound() || !live.Authority().HasRecords() {
 			break
 		}
-		ended := supersede.Ended(live, rival, s.bestCredential)
-		tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
-		if len(ended) > 0 {
-			s.approveRevocation(ended[:min(len(ended), trust.MaxItems)], s.approveUnasked)
-		} else if tokensEnded && s.annex.supersedes == nil && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0 {
+		repeated := s.isAncestor(rival) || s.repeat(rival)
+		if repeated && s.annex.supersedes == nil {
 			s.annex.supersedes = &trust.Supersession{
 				Stretches: lineage.Unsuperseded(live.Lineage(), rival.Lineage()), NextAddress: rival.Summary.Extension.NextAddress,
 			}
 		}
 	}
 	s.tellAnnex()
+}
+
+// isAncestor reports whether a head is in the signer's own log. Its machines cannot tell that if the trail no longer lists its run.
+func (s *Signer) isAncestor(rival *trust.State) bool {
+	own, err := s.ledger.HeadAt(rival.Height())
+	return err == nil && own == rival.Head()
+}
+
+// repeat approves the revocation of the machines that have gone on a rival branch, and withdraws the tokens and
+// permits which that branch may have ended. It reports whether the log has all that the branch calls for.
+func (s *Signer) repeat(rival *trust.State) bool {
+	live := s.state()
+	tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
+	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {
+		s.approveRevocation(ended[:min(len(ended), trust.MaxItems)], s.approveUnasked)
+		return false
+	}
+	return tokensEnded && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0
 }
 
 // bestCredential returns the last real credential that the signer has had for an occupied slot, or else the stand-in.

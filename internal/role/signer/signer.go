@@ -146,6 +146,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.desk.FlushSoon()
 	s.checkDrains()
 	s.roll.Advanced()
+	s.env.Post(s.keepRuns)
 	s.env.Post(s.renewRecovery)
 }
 

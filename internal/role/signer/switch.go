@@ -74,15 +74,17 @@ func (s *Signer) approveSwitch() {
 	}
 }
 
-// draftSwitch returns nil while the new epoch would void another change, or end a revocation that is not sealed.
+// draftSwitch returns nil while the switch would disturb something.
 func (s *Signer) draftSwitch() *proposal.Proposal {
 	p, err := s.Draft(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}})
-	if err != nil || len(p.Revoked()) > 0 {
-		return nil
-	}
-	digest := digestOf(p)
-	if slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest }) {
+	if err != nil || s.disturbs(p) {
 		return nil
 	}
 	return p
+}
+
+// disturbs reports whether the new epoch of a change would void another change, or end a revocation that is not sealed.
+func (s *Signer) disturbs(p *proposal.Proposal) bool {
+	digest := digestOf(p)
+	return len(p.Revoked()) > 0 || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest })
 }

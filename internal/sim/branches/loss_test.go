@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
 )
 
 // bootReadOnly gives the machine evidence of a loss, so that it waits for the signers.
@@ -38,6 +39,24 @@ func TestG6NoWaitEndsOnALostBranch(t *testing.T) {
 		if !m.ended[c.victims[1]] {
 			w.t.Error("it has ended its wait without the revocation")
 		}
+	})
+}
+
+// This is an expected failure. A machine that has lost its heads knows the height that it had, and not the branch.
+func TestAMachineThatLostItsHeadsTakesNoneOfALostBranch(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		c := w.cast()
+		w.fork(c, func() { w.work(c.holders, c.victims[:1], 6) }, func() { w.revoke(c.victims[1]) })
+		for _, s := range w.servers {
+			s.PowerOff()
+		}
+		switchOff(c.others)
+		m := c.others[0]
+		w.check(m.disk.Remove(store.HeadsFile))
+		m.height, m.ended = 0, map[*machine]bool{} // the test judges this machine below
+		m.Restart()
+		w.Run(patience)
+		w.expectFailure(m.agent.Status().NoTraffic == nil && !m.ended[c.victims[1]], "the machine passes traffic without a revocation that it once enforced")
 	})
 }
 
