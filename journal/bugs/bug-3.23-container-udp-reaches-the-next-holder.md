@@ -1,4 +1,4 @@
-# 3.23, 3.26: A container's connected UDP socket reaches the address's next holder (open)
+# 3.23, 3.26: A container's connected UDP socket reaches the address's next holder
 
 **Found by** a reading of the fix of 3.17, and 3.26 by independent testing of containers and connections, by models. 0.7.0 has it too.
 
@@ -17,6 +17,15 @@ That made [three new bugs](bug-8.26-guessing-at-datagrams-locked-members-out.md)
 | A | The old socket, whose datagrams in between were lost on the host | Be refused |
 | B | A new socket that has drawn that port, and its first number, at random | Pass (P6) |
 
-The agent sees the same bytes in both, and so does connection tracking. It lets the datagram pass, since a lock-out is worse. An exact fix takes a privilege that the service does not have (S15).
+The agent sees the same bytes in both, and so does connection tracking. It lets the datagram pass, since a lock-out is worse.
 
-**Tests.** From outside, `machines/container-udp-reaches-successor` and `connected-udp-slips-through` are expected failures. The test of the refusal went with it.
+**A wrong guess** was that an exact fix takes a privilege. Any user may read `/proc/PID/net`; only the package's own `ProtectProc=invisible` hid it.
+
+**Fix.** A cut lists the sockets of other namespaces that are connected to the address, with their inodes, and stores them beside the flows.
+For a packet to such a socket's destination, connection tracking gives the sender's ends, and `/proc` says whether that inode still holds them. So runs A and B differ.
+The same check covers a TCP segment that fits no record. The record knew a connection by its port outside the NAT, which a newer connection can take.
+
+**Cost.** The agent's service sees other users' processes, as an ordinary user does. Other traffic pays one look-up in an empty map.
+A virtual machine's sockets still cannot be listed, so for those the argument above stands.
+
+**Tests.** From outside, `machines/container-udp-reaches-next-holder`, `container-tcp-reaches-next-holder` and `container-socket-takes-a-parted-port`, which failed before.

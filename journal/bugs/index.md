@@ -82,7 +82,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | 3.19 | [Failed attempts to connect let an old connection through to the next holder](bug-3.19-retries-open-the-way-for-an-old-connection.md) |
 | 3.20 | [What was connected before the upgrade reached the address's next holder](bug-3.20-connections-from-before-the-upgrade.md) |
 | 3.21 | [After a new join, the peers of an earlier run were judged late](bug-3.21-former-peers-are-recalled-late.md) |
-| 3.23 | [A container's connected UDP socket reaches the address's next holder (open)](bug-3.23-container-udp-reaches-the-next-holder.md) |
+| 3.23 | [A container's connected UDP socket reaches the address's next holder](bug-3.23-container-udp-reaches-the-next-holder.md) |
 | 3.24 | [A LAN behind another namespace passed the fence](bug-3.24-lan-behind-a-container.md) |
 | 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
 | 3.27 | [A departed agent that was restarted left connections open](bug-3.27-leave-then-stop-resets-nothing.md) |

@@ -22,6 +22,8 @@ def container(host):
     sh(f"ip -n {host} -batch -", "link add guests up type bridge\naddr add 172.17.0.1/24 dev guests\nlink add g0 master guests up type veth peer name eth0 netns guest")
     sh("ip -n guest -batch -", "addr add 172.17.0.2/24 dev eth0\nlink set eth0 up\nroute add default via 172.17.0.1")
     sh(f"ip netns exec {host} nft -f -", "table ip n { chain p { type nat hook postrouting priority srcnat; ip saddr 172.17.0.0/24 oifname != guests masquerade; }; }")
+    if "unlisted" not in sys.argv:  # without a process its sockets are as hidden from the host as a virtual machine's
+        subprocess.Popen(["nsenter", "--net=/run/netns/guest", "sleep", "600"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def replace(net, token, gone, watcher):

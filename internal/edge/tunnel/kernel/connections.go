@@ -125,7 +125,7 @@ func (d *Device) eachOnMesh(states uint32, visit func(*nl.Conn, socketRequest)) 
 	}
 }
 
-// Cut implements tunnel.Connections. It also disconnects the host's connected UDP sockets. It works before SetAddress.
+// Cut implements tunnel.Connections. It also ends connected UDP sockets. It works before SetAddress.
 func (d *Device) Cut(gone ...netip.Prefix) {
 	d.record.cut(gone...)
 	d.eachOnMesh(unended, func(diag *nl.Conn, socket socketRequest) {
@@ -133,11 +133,15 @@ func (d *Device) Cut(gone ...netip.Prefix) {
 			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil) // not every kernel can
 		}
 	})
+	d.record.cutGuests(gone...)
 }
 
-// Inherited returns the mesh addresses to which the host's TCP connections and connected UDP sockets may yet send. It works before SetAddress.
+// Inherited returns the mesh addresses to which TCP connections and connected UDP sockets, a container's included, may yet send. It works before SetAddress.
 func (d *Device) Inherited() (peers []netip.Addr) {
 	d.eachOnMesh(begun, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
+	for _, socket := range guestSockets() {
+		peers = append(peers, socket.destination().peer.Addr())
+	}
 	return peers
 }
 

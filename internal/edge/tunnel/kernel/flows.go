@@ -49,6 +49,7 @@ type flowTable struct {
 	// inheritedCuts holds the single addresses, or the whole mesh, that an agent of 0.8.0 has cut since the host started. That release
 	// forgot the flows that it ended, and reused addresses soon. So a flow with such an address has ended unless it is on record.
 	inheritedCuts map[netip.Prefix]bool
+	parted        partedSockets
 
 	path    string
 	file    *os.File
@@ -71,7 +72,8 @@ type position struct{ Number, Acknowledged uint32 }
 
 func positionOf(tcp header.TCP) position { return position{tcp.SequenceNumber(), tcp.AckNumber()} }
 
-// A record is a flow if it has a Stage, a range that 0.8.0 cut if it has Bits, and else free.
+// A record is a flow if it has a Stage, a range that 0.8.0 cut if it has Bits, a parted socket if it has a Protocol, and else free.
+// A socket's Last holds its inode and its namespace.
 type record struct {
 	Address        [4]byte
 	Port, PeerPort uint16
@@ -79,19 +81,22 @@ type record struct {
 	Bits           uint8
 	Origin         origin
 	Last           position
-	_              [2]byte
+	Protocol       uint8
+	_              byte
 }
 
 const recordSize = 32
 
 func (t *flowTable) load(path string) {
-	*t = flowTable{path: path, places: map[flow]*list.Element{}, inheritedCuts: map[netip.Prefix]bool{}}
+	*t = flowTable{path: path, places: map[flow]*list.Element{}, inheritedCuts: map[netip.Prefix]bool{}, parted: newPartedSockets()}
 	data, _ := os.ReadFile(path) // there is none before the first flow
 	for encoded := range slices.Chunk(data, recordSize) {
 		var r record
 		_, _ = binary.Decode(encoded, binary.BigEndian, &r) // a short one is free
 		address := netip.AddrFrom4(r.Address)
 		switch f := (flow{r.Port, netip.AddrPortFrom(address, r.PeerPort)}); {
+		case r.Protocol != 0:
+			t.parted.add(r.socket(), t.records)
 		case r.Bits != 0:
 			t.inheritedCuts[netip.PrefixFrom(address, int(r.Bits))] = true
 		case r.Stage != 0 && t.places[f] == nil:
@@ -211,16 +216,19 @@ func (t *flowTable) begin(f flow, from origin, syn header.TCP) {
 // A connection's numbers move by up to firstFlight before it is answered, and by up to anyFlight between two segments.
 const firstFlight, anyFlight = 1 << 16, 1 << 25
 
+func (p position) near(other position) bool {
+	return p.Number-other.Number+anyFlight < 2*anyFlight && p.Acknowledged-other.Acknowledged+anyFlight < 2*anyFlight
+}
+
 // find returns the entry of a segment's connection, or nil. Its numbers are as this end would send them. An older connection may have
 // the same ports as one that is over or was never answered, so for those the numbers must fit too.
 func (t *flowTable) find(f flow, at position) *entry {
-	near := func(a, b uint32) bool { return a-b+anyFlight < 2*anyFlight }
 	switch e := t.entry(f); {
 	case e == nil || e.stage&open != 0:
 		return e
 	case e.stage&wasOpen == 0 && at.Number-e.last.Number < firstFlight:
 		return e
-	case e.stage&wasOpen != 0 && near(at.Number, e.last.Number) && near(at.Acknowledged, e.last.Acknowledged):
+	case e.stage&wasOpen != 0 && at.near(e.last):
 		return e
 	}
 	return nil

@@ -26,14 +26,15 @@ func originOf(from, to netip.AddrPort) origin {
 
 func (o origin) reversed() origin { return origin{o.To, o.From, o.ToPort, o.FromPort} }
 
-func (o origin) encode(e *nl.AttributeEncoder) error {
+func (k socketKey) encode(e *nl.AttributeEncoder) error {
+	o := k.ends
 	e.Nested(ct.CTA_TUPLE_IP, func(e *nl.AttributeEncoder) error {
 		e.Bytes(ct.CTA_IP_V4_SRC, o.From[:])
 		e.Bytes(ct.CTA_IP_V4_DST, o.To[:])
 		return nil
 	})
 	e.Nested(ct.CTA_TUPLE_PROTO, func(e *nl.AttributeEncoder) error {
-		e.Uint8(ct.CTA_PROTO_NUM, unix.IPPROTO_TCP)
+		e.Uint8(ct.CTA_PROTO_NUM, k.protocol)
 		e.Uint16(ct.CTA_PROTO_SRC_PORT, o.FromPort)
 		e.Uint16(ct.CTA_PROTO_DST_PORT, o.ToPort)
 		return nil
@@ -81,25 +82,40 @@ func (t *tracker) close() {
 	}
 }
 
-// origin is zero unless the host has translated the connection that leaves it with these ends.
-func (t *tracker) origin(leaving origin) (o origin) {
+// origin is zero unless the host has translated the TCP connection that a guest has begun, and that leaves it with these ends.
+func (t *tracker) origin(leaving origin) origin {
+	if o := t.sender(unix.IPPROTO_TCP, leaving); o != leaving {
+		return o
+	}
+	return origin{}
+}
+
+// sender returns the ends that a packet had before the host translated it, or zero if the kernel does not track it.
+func (t *tracker) sender(protocol uint8, leaving origin) origin {
 	if t.absent || setting("netfilter/nf_conntrack_count") == 0 { // asking would load the module
-		return o
+		return origin{}
 	}
-	answers, err := t.execute(ctGet, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_REPLY, leaving.reversed().encode) })
-	if t.absent = errors.Is(err, unix.EINVAL); len(answers) == 0 {
-		return o
+	arriving := socketKey{protocol, leaving.reversed()}
+	answers, err := t.execute(ctGet, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_REPLY, arriving.encode) }) // it finds either direction
+	t.absent = errors.Is(err, unix.EINVAL)
+	if len(answers) == 0 {
+		return origin{}
 	}
-	tuple := attribute(answers[0].Data[min(4, len(answers[0].Data)):], ct.CTA_TUPLE_ORIG)
+	tracked := answers[0].Data[min(4, len(answers[0].Data)):]
+	if first := decodeOrigin(attribute(tracked, ct.CTA_TUPLE_ORIG)); first != arriving.ends {
+		return first
+	}
+	return decodeOrigin(attribute(tracked, ct.CTA_TUPLE_REPLY)) // the peer has begun it
+}
+
+func decodeOrigin(tuple []byte) (o origin) {
 	var fields []byte
 	for _, path := range [][]uint16{
 		{ct.CTA_TUPLE_IP, ct.CTA_IP_V4_SRC}, {ct.CTA_TUPLE_IP, ct.CTA_IP_V4_DST}, {ct.CTA_TUPLE_PROTO, ct.CTA_PROTO_SRC_PORT}, {ct.CTA_TUPLE_PROTO, ct.CTA_PROTO_DST_PORT},
 	} {
 		fields = append(fields, attribute(tuple, path...)...)
 	}
-	if _, err := binary.Decode(fields, binary.BigEndian, &o); err != nil || o == leaving || o == leaving.reversed() {
-		return origin{}
-	}
+	_, _ = binary.Decode(fields, binary.BigEndian, &o) // it stays zero if a field is missing
 	return o
 }
 
@@ -114,8 +130,8 @@ func (t *tracker) restore(o, leaving origin, seconds int) (had bool) {
 				return nil
 			})
 		}
-		e.Nested(ct.CTA_TUPLE_ORIG, o.encode)
-		e.Nested(ct.CTA_TUPLE_REPLY, o.reversed().encode)
+		e.Nested(ct.CTA_TUPLE_ORIG, socketKey{unix.IPPROTO_TCP, o}.encode)
+		e.Nested(ct.CTA_TUPLE_REPLY, socketKey{unix.IPPROTO_TCP, o.reversed()}.encode)
 		translate(ctNATSource, leaving.From, leaving.FromPort)
 		if o.To != leaving.To || o.ToPort != leaving.ToPort {
 			translate(ctNATEnd, leaving.To, leaving.ToPort)

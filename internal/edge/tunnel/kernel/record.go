@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // A flowRecord follows the TCP connections that pass the device, since those of containers cannot be reached in any other way.
 // It serves to keep them alive, to put them back after the interface has been down, and to reset them when their machine goes.
-// A connection that it has no record of passes. If that connection's machine has gone, it stalls, since nobody else gets the address.
+// A connection that it has no record of passes, unless it is among the partedSockets.
 type flowRecord struct {
 	mu      sync.Mutex
 	flows   flowTable
@@ -34,6 +35,14 @@ func (h *flowRecord) cut(gone ...netip.Prefix) {
 			h.flows.put(e.flow, e.stage|ended)
 		}
 	}
+}
+
+// cutGuests has the device refuse whatever the containers' sockets that are connected to some ranges send.
+func (h *flowRecord) cutGuests(gone ...netip.Prefix) {
+	existing := guestSockets() // which is too slow to hold up the packets
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.flows.part(existing, gone)
 }
 
 func (h *flowRecord) close() {
@@ -61,6 +70,8 @@ func (h *flowRecord) sift(packets [][]byte) (passed, resets [][]byte) {
 		var reset []byte
 		if tcp, own, peer := tcpOf(packet); tcp != nil {
 			refused, reset = h.siftSegment(tcp, own, peer)
+		} else {
+			refused, reset = h.siftDatagram(packet)
 		}
 		if reset != nil {
 			resets = append(resets, reset)
@@ -71,6 +82,12 @@ func (h *flowRecord) sift(packets [][]byte) (passed, resets [][]byte) {
 
 func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
+	if !flags.Contains(header.TCPFlagRst) && !h.accountsFor(f, tcp) && h.fromParted(unix.IPPROTO_TCP, own, peer) {
+		if !flags.Contains(header.TCPFlagAck) {
+			return true, segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)
+		}
+		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+	}
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
 		if !flags.Contains(header.TCPFlagAck) {
@@ -95,6 +112,13 @@ func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refu
 		h.flows.follow(e, flags, sentFIN)
 	}
 	return false, nil
+}
+
+// accountsFor reports whether the record can judge a segment by itself. Its ports do not say whose it is, since the host's NAT
+// may give them to another connection, and give an old connection new ones.
+func (h *flowRecord) accountsFor(f flow, tcp header.TCP) bool {
+	e := h.flows.entry(f)
+	return e != nil && !tcp.Flags().Contains(header.TCPFlagSyn) && (e.stage&ended != 0 || positionOf(tcp).near(e.last))
 }
 
 // watch learns from what arrives which connections are open.
