@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +17,6 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/edge/edgetest"
-	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
@@ -130,21 +128,4 @@ func TestANodeThatIsPausedBetweenTwoCallsDoesNotActOnACommandThatFailed(t *testi
 			expectFailure(t, acted(), "the node has acted after the command failed")
 		})
 	}
-}
-
-// The root follows one of the replicas. Each of them is asked in turn, while all the other servers hang.
-func TestARunningRootIsNotCalledSilentWhileItsReplicaAndSparesHang(t *testing.T) {
-	t.Parallel()
-	ctx, n := harness.Context(t), harness.Network(t, 3, 1)
-	harness.Must(harness.Join(ctx, n, n.Signers[0], "root", "leeds"))(t)
-	silent := false
-	for i := 0; i < len(n.Replicas) && !silent; i++ {
-		harness.Must(0, harness.Settle(ctx, n))(t)
-		hung := slices.DeleteFunc(n.Nodes(), func(node *localnet.Node) bool { return node == n.Replicas[i] || node.Role == home.Agent })
-		harness.Must(0, localnet.Each(hung, (*localnet.Node).Freeze))(t)
-		fleet, err := localnet.Ask[control.Fleet](ctx, n.Replicas[i], "fleet", "--local", "--timeout", "1s")
-		harness.Must(0, localnet.Each(hung, func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))(t)
-		silent = harness.Must(fleet, err)(t).Silent > 0
-	}
-	expectFailure(t, silent, "a root that runs is called silent")
 }

@@ -32,3 +32,14 @@ Where two depots share private addresses, a peer's address can be the caller's o
 
 Behind a captive portal, `doctor` advised starting or replacing healthy replicas. Sorting TLS errors would miss a portal that speaks plain HTTP or says nothing. So `doctor` also makes a bare connection, and reports that something accepts connections and does not prove the key.
 That may still be a hung replica, so the advice is to run `doctor` there.
+
+## A root whose replica and spares hang
+
+`fleet` called such a root silent, because the rule for `unreached` assumed that a poll always gets to a root.
+
+| Option | Verdict |
+|---|---|
+| Call each missing machine with the same poll | Chosen. It gets the true answer, and tells a stopped agent from a running one. It cannot pass NAT. |
+| A root is `unreached` while any replica has sent nothing since the poll | Chosen too, for the roots that cannot be called. |
+| Dial the replicas to see that they live | Rejected: a replica closes a key's oldest links when it has too many. The standing links say as much. |
+| A new nonce for the calls | Rejected: it would spend each machine's allowance of polls. |

@@ -57,7 +57,7 @@ func TestTheDashboardWhileReplicasAreDown(t *testing.T) {
 	page.shows("Which signers are up is not known")
 	page.shows("The machines cannot be asked")
 	page.lacks("main", "not heard", "silent\n\n0", "\tsilent")
-	if fleet := must(localnet.Ask[control.Fleet](n.ctx, n.signer, "fleet", "--local"))(t); fleet.Unasked != 3 {
+	if fleet := must(localnet.Ask[control.Fleet](n.ctx, n.signer, "fleet", "--local"))(t); fleet.Confirmed != 2 || fleet.ShutOut != 1 { // by direct calls
 		t.Errorf("with no replica, fleet counts %+v", fleet.Tally)
 	}
 

@@ -41,6 +41,7 @@ type answer struct {
 	wire.SyncSummary
 	conditions wire.Condition
 	release    wire.Release
+	call       call
 }
 
 // New returns an empty census.
@@ -124,7 +125,7 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 	old, release := c.latest[author.Identity], report.TakeRelease()
 	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
-		c.latest[author.Identity] = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release}
+		c.latest[author.Identity] = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}
 	}
 }
 
@@ -176,6 +177,8 @@ type Server struct {
 	Denials [8]byte
 	// ReachesFleet says that answers can come back.
 	ReachesFleet bool
+	// ReplicaUnheard says that some replica has given no sign of life since the poll, and may not have passed it on.
+	ReplicaUnheard bool
 }
 
 // Sum answers a query about the machines of a server's head.
@@ -195,11 +198,11 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		}
 		depot := trust.FoldName(k.Depot)
 		report := c.describe(k, q, &s, log)
-		if report.Answer == control.Silent && (!fleet.Polled || k.Admitted > c.sent.Height) {
+		if report.Answer == control.Silent && !report.Reached() && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
 		if trees[depot] == nil {
-			trees[depot] = new(tree)
+			trees[depot] = &tree{replicaUnheard: s.ReplicaUnheard}
 		}
 		trees[depot].place(&report)
 		if q.Denials && report.Refused == control.StateBlocked {
@@ -246,8 +249,11 @@ func (c *Census) forgetDeparted(machines []*trust.Credential) {
 
 func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain) control.MachineReport {
 	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent, Refused: s.Refused(k)}
-	latest, known := c.latest[k.Identity]
-	if !known || latest.asked.Before(q.Since) {
+	latest := c.latest[k.Identity]
+	if latest.asked.IsZero() || latest.asked.Before(q.Since) {
+		if !latest.call.ended.Before(q.Since) {
+			report.Call = callNames[latest.call.result]
+		}
 		return report
 	}
 	report.Answer, report.Height, report.Release = control.Confirmed, latest.Height, latest.release.String()

@@ -119,7 +119,7 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 		if progress.Set(fleet.Enforcing()); fleet.Enforcing() > confirmed {
 			moved, confirmed = time.Now(), fleet.Enforcing()
 		}
-		settled := fleet.Silent == 0 || !askedAgain.IsZero() && time.Since(askedAgain) > quietFleet
+		settled := fleet.Unanswered() == 0 || !askedAgain.IsZero() && time.Since(askedAgain) > quietFleet
 		if fleet.Enforcing() == fleet.Machines || settled && time.Since(moved) > patience || time.Since(started) > a.timeout {
 			progress.Close()
 			break
@@ -155,7 +155,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
 	if fleet.Unreached > 0 {
-		a.say("                %d unreached: their relays did not answer, so the poll may not have got to them", fleet.Unreached)
+		a.say("                %d unreached: the nodes that pass polls to them did not all answer, and no direct call got through", fleet.Unreached)
 	}
 	if fleet.ShutOut > 0 {
 		a.say("                %d shut out: up to date, but the others refuse them", fleet.ShutOut)
@@ -175,6 +175,12 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	a.printUnsealed(fleet)
 }
 
+var callFindings = map[string]string{
+	control.CallAnswered:   "none, though its agent took a call",
+	control.CallRefused:    "none, and no agent listens at its address",
+	control.CallUnanswered: "none, and a call went unanswered",
+}
+
 func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 	if len(machines) == 0 {
 		return
@@ -187,7 +193,7 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 			answer += " (" + m.Refused + ")"
 		}
 		if m.Answer == control.Silent || m.Answer == control.Unreached || m.Answer == control.Unasked {
-			table.Row(m.Name, m.Depot, answer, "-", "-", "")
+			table.Row(m.Name, m.Depot, answer, "-", "-", callFindings[m.Call])
 		} else {
 			table.Row(m.Name, m.Depot, answer, m.Height, m.Release, strings.Join(m.Conditions, ", "))
 		}

@@ -93,6 +93,9 @@ type Tally struct {
 // Enforcing counts the machines that have all that the query asks for.
 func (t Tally) Enforcing() int { return t.Confirmed + t.ShutOut }
 
+// Unanswered counts the machines that were polled and gave no report.
+func (t Tally) Unanswered() int { return t.Silent + t.Unreached }
+
 // DepotTally is the Tally of one depot.
 type DepotTally struct {
 	Depot string `json:"depot"`
@@ -104,13 +107,23 @@ const (
 	Confirmed = "confirmed"
 	Behind    = "behind"
 	Silent    = "silent"
-	// Unreached is a machine that gave no answer, and whose relays gave none either, so the poll may not have got to it.
-	// Its depot also has a machine that is Silent.
+	// Unreached is a machine that gave no answer, that no direct call has reached, and whose
+	// parents or replicas gave no answer either. So the poll may not have got to it.
 	Unreached = "unreached"
 	// ShutOut is a machine that would be confirmed, but that the others refuse.
 	ShutOut = "shut-out"
 	// Unasked is a machine of which nothing is known, since no poll can have reached it.
 	Unasked = "unasked"
+)
+
+// What a direct call to a machine that gave no report has found.
+const (
+	// CallAnswered means that the machine proved its key: its agent runs, and has not reported.
+	CallAnswered = "answered"
+	// CallRefused means that no agent listens at the machine's address. Anyone on the path can claim that.
+	CallRefused = "refused"
+	// CallUnanswered means that the machine did not answer at its address: it is off, hung, or behind NAT or a firewall.
+	CallUnanswered = "unanswered"
 )
 
 // MachineReport is one machine's answer.
@@ -124,4 +137,9 @@ type MachineReport struct {
 	Height     uint64   `json:"reported_height,omitempty"`
 	Conditions []string `json:"reported_conditions,omitempty"`
 	Release    string   `json:"reported_release,omitempty"`
+	// Call is empty if the machine has reported, or no direct call to it has ended since the poll.
+	Call string `json:"direct_call,omitempty"`
 }
+
+// Reached reports whether a direct call got as far as the machine's address.
+func (m *MachineReport) Reached() bool { return m.Call == CallAnswered || m.Call == CallRefused }

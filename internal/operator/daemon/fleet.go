@@ -46,7 +46,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
-				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k)}
+				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})
@@ -55,7 +55,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		}
 		own.Machines = slices.Collect(machines)
 		fleet := reports.Sum(q, own)
-		fleet.Busy, fleet.Unsealed = crowded && fleet.Silent > 0, unsealed
+		fleet.Busy, fleet.Unsealed = crowded && fleet.Unanswered() > 0, unsealed
 		return fleet, nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
@@ -83,6 +83,20 @@ type poller[T any] struct {
 	s       *supervisor[*keeper[T]]
 	reports *census.Census
 	last    atomic.Pointer[sentPoll]
+	// caller is that of the role's present run, and is used only on its loop.
+	caller *census.Caller
+}
+
+// age is the time since the poll with a stamp, or since the latest if the stamp is zero.
+func (p *poller[T]) age(stamp time.Time) time.Duration {
+	last := p.last.Load()
+	switch {
+	case last == nil:
+		return 0
+	case stamp.IsZero():
+		return time.Since(last.at)
+	}
+	return time.Since(last.at) + last.stamp.Sub(stamp)
 }
 
 type sentPoll struct {
@@ -141,13 +155,21 @@ func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Tim
 	poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(now), Height: log.State().Height()}
 	_, _ = rand.Read(poll.Nonce[:]) // it never fails
 	wire.AskReleases(&poll.Nonce)
-	take := func(answers []wire.Report) { p.reports.Take(poll, answers, log.Directory()) }
+	if p.caller == nil || p.caller.Env != k.env {
+		p.caller = &census.Caller{Census: p.reports, Env: k.env}
+	}
+	p.caller.Machines, p.caller.Call = log.Credentials, k.feed().PollDirectly
+	take := func(answers []wire.Report) {
+		p.caller.Reported()
+		p.reports.Take(poll, answers, log.Directory())
+	}
 	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
 		return time.Time{}, control.FleetBusy()
 	}
 	if reachesFleet(p.s, k) {
 		p.reports.Sent(poll)
 	}
+	p.caller.Polled(poll)
 	p.last.Store(&sentPoll{now, poll.Asked, height})
 	return poll.Asked, nil
 }

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/stampbook"
 )
 
@@ -27,6 +28,9 @@ type keeper[T any] struct {
 	feed func() *feed.Feed
 	// storage is how far the role's writes have reached db.
 	storage func() *ledger.Live
+	env     node.Env
+	// linkKey is the key that the node's links prove.
+	linkKey trust.PublicKey
 }
 
 // stored delays a successful answer until what the role has written is on its disk.

@@ -28,7 +28,7 @@ func RunReplica(ctx context.Context, o Options) error {
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
 			}
-			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Denials()) }, r.Feed, r.Storage}, err
+			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Denials()) }, r.Feed, r.Storage, h, key.Public()}, err
 		})
 		if err != nil {
 			return nil, err

@@ -56,7 +56,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
 				return v
 			}
-			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, nil
+			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage, h, keys.Sealing.Public()}, nil
 		})
 		if err == nil {
 			l.release = past.keepUntil(l.release)

@@ -45,7 +45,7 @@ func (p *polls) fill(ctx context.Context, client *control.Client, o *overview) (
 	if o.Spread, err = spread(ctx, client, o); err != nil {
 		return err
 	}
-	o.Asking = o.Fleet.Busy || o.Fleet.Silent > 0 && time.Since(p.opened) < answerTime
+	o.Asking = o.Fleet.Busy || o.Fleet.Unanswered() > 0 && time.Since(p.opened) < answerTime
 	// The next poll follows the sums, so that a machine which it is the first to ask has until the next refresh.
 	if time.Since(p.polled) > p.pause(o) {
 		if err = p.poll(ctx, client, o); control.IsFleetBusy(err) {
@@ -59,7 +59,7 @@ func (p *polls) pause(o *overview) time.Duration {
 	switch {
 	case o.Revocation != nil && o.Revocation.Height > p.height, !slices.Equal(o.Denied, p.denied):
 		return pollSoon
-	case o.Fleet.Silent > 0: // after an outage, machines take a moment to link again
+	case o.Fleet.Unanswered() > 0: // after an outage, machines take a moment to link again
 		return min(max(p.polled.Sub(p.opened), pollSoon), pollEvery)
 	}
 	return pollEvery

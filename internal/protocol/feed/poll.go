@@ -122,10 +122,10 @@ func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 	}
 }
 
-// answerAgain moves a poll to a link that repeats it, if the link that brought it has ended.
+// answerAgain moves a poll to a link that repeats it, if the link that brought it has ended, or if a server has called because it got no answer.
 func (c *census) answerAgain(open *poll, from *peer) {
-	asker := open.asker
-	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.Link] == asker {
+	asker, called := open.asker, !from.Chosen && c.inAuthority(from)
+	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.Link] == asker && !called {
 		return
 	}
 	open.asker, open.deliver, open.repeats = from, c.reportsTo(from, open.Nonce), open.repeats+1
