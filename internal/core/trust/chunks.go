@@ -17,9 +17,21 @@ func ObjectHash(data []byte) Hash {
 	if len(data) <= ChunkSize {
 		return sha256.Sum256(data)
 	}
-	list := label(nil, "chunks")
+	var hashes []Hash
 	for chunk := range slices.Chunk(data, ChunkSize) {
-		list = codec.Append(list, new(Hash(sha256.Sum256(chunk))))
+		hashes = append(hashes, sha256.Sum256(chunk))
+	}
+	return HashOfChunks(hashes)
+}
+
+// HashOfChunks returns the ObjectHash of the bytes whose chunks have some SHA-256 hashes.
+func HashOfChunks(hashes []Hash) Hash {
+	if len(hashes) == 1 {
+		return hashes[0]
+	}
+	list := label(nil, "chunks")
+	for i := range hashes {
+		list = codec.Append(list, &hashes[i])
 	}
 	// Another hash function keeps the list itself from passing for an object of one chunk.
 	return sha512.Sum512_256(list)
