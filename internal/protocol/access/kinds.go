@@ -22,10 +22,11 @@ var audiences = func() (table [256]audience) {
 		everyone: {
 			// Requests for what the other end has offered.
 			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{}, &wire.Allow{},
+			&wire.PullManifest{}, &wire.Get{},
 			// Sealed headers and authorities, and word of what is large.
 			&wire.Genesis{}, &wire.Upgraded{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Fresh{},
-			// Only a reader is told the name by which this is asked for.
-			&wire.Announced{},
+			// Only a reader is told the name by which these are asked for.
+			&wire.Announced{}, &wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
 			&wire.JoinReply{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
 		},
@@ -41,7 +42,7 @@ var audiences = func() (table [256]audience) {
 // back in any case, but holding the request spares the work, and gets an answer from a later head.
 func isRequest(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.AskOwn, *wire.AskSources, *wire.Spare, *wire.DialBack,
+	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.PullManifest, *wire.AskOwn, *wire.AskSources, *wire.Spare, *wire.DialBack,
 		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskBranch, *wire.AskSigners:
 		return true
 	}

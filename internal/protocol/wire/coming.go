@@ -53,6 +53,8 @@ const (
 	AnnouncementFetching
 	// AnnouncementTaken tells a signer that a denial of any size has come from it.
 	AnnouncementTaken
+	// AnnouncementListWanted asks for the denial's Manifest.
+	AnnouncementListWanted
 )
 
 // Kind implements Message.

@@ -73,6 +73,8 @@ const (
 	PullEither PullMode = iota
 	PullBlocks
 	PullCheckpoints
+	// PullChunks is PullEither, but large blocks are answered with their Manifest. Agents of 0.8.0 do not know it.
+	PullChunks
 )
 
 // Pull asks for what follows a height. The answer is Blocks or Checkpoints,
