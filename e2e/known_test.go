@@ -35,17 +35,6 @@ func expectFailure(t *testing.T, failed bool, fault string) {
 	}
 }
 
-func TestALateRepeatOfRevokeSparesTheSuccessorOfAMachineThatLeft(t *testing.T) {
-	s := newShop(t)
-	first, _ := s.server("till", "gone")
-	s.run(first, "leave", "--yes")
-	s.revoke("till")
-	s.server("till", "next")
-	signer := s.network.Signers[0]
-	_, _ = signer.Run(harness.Context(t), "", "revoke", "--yes", "till") // a refusal would be right
-	expectFailure(t, strings.Contains(s.run(signer, "show", "till"), "revoked"), "the repeat has revoked the name's next holder")
-}
-
 func TestAForwardByNameKeepsToItsMachineAfterARebootOnADiskThatTookNothing(t *testing.T) {
 	s := newShop(t)
 	s.server("db", "real")

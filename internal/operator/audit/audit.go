@@ -57,6 +57,9 @@ type Result struct {
 	Earlier map[uint32]*trust.Credential
 	// Endings are those of the Point's machines up to that head, in the log's order.
 	Endings []Ending
+	// Notes has the whole log's notes by identity, and PermitLabels its permits' labels by key, if the Point asks about machines.
+	Notes        map[trust.PublicKey][]*trust.Logged
+	PermitLabels map[trust.PublicKey]string
 	// Restored gives the identity of the machine whose credential took each stand-in's place.
 	Restored map[trust.PublicKey]trust.PublicKey
 }
@@ -121,7 +124,7 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
 		stamped: newStampedHeads(stamps), stoodIn: map[trust.PublicKey]*trust.Credential{}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
-		Restored: map[trust.PublicKey]trust.PublicKey{}}
+		Restored: map[trust.PublicKey]trust.PublicKey{}, Notes: map[trust.PublicKey][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
 	p.stamped.reach(state.Head())
 
 	replays, ctx := errgroup.WithContext(ctx)
@@ -208,6 +211,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if err := p.checkItem(authority, u, item); err != nil {
 				return err
 			}
+			p.keepRecord(effects[0].Logged)
 			p.noteEffect(effects[0], block.Header.Height, u)
 			p.directory.Record(effects[:1])
 			effects = effects[1:]

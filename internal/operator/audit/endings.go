@@ -39,3 +39,18 @@ func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Update) {
 	}
 	delete(p.earlier, e.Old.Slot)
 }
+
+// keepRecord keeps what explains revocations. It goes on past the Point, since a note is sealed after its revocation.
+func (p *pass) keepRecord(logged *trust.Logged) {
+	if logged == nil || p.point.Machine == nil {
+		return
+	}
+	switch record := logged.Record.(type) {
+	case *trust.Permit:
+		p.PermitLabels[record.Key] = record.Label
+	case *trust.Note:
+		for _, m := range record.Machines {
+			p.Notes[m.Identity] = append(p.Notes[m.Identity], logged)
+		}
+	}
+}

@@ -140,6 +140,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
 		}
 	}
+	describeNote(line, review.Note)
 	describeEnds(line, review.Ends)
 	listDenied(line, review)
 	if review.Problem != "" {

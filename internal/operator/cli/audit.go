@@ -22,6 +22,7 @@ import (
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/operator/terminal"
+	"meshlock/internal/protocol/ledger"
 )
 
 func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
@@ -208,9 +209,14 @@ func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
 		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", e.Height)
 	default:
 		m.Reason = query.Revokers(authority, e.Cause, e.Height)
+		note := query.Note(authority, ledger.NoteOn(e.Cause, r.Notes[e.Machine.Identity]), func(key trust.PublicKey) string { return r.PermitLabels[key] })
+		m.Revoked = &control.Revoked{Height: e.Height, By: query.Deciders(authority, e.Cause), Note: note}
 	}
 	if by, known := r.Stamps.TimeOf(e.Height); known {
 		m.Reason += fmt.Sprintf(", by %s on the signers' clocks", by.Add(time.Second-time.Millisecond).Format(time.RFC3339))
+		if m.Revoked != nil {
+			m.Revoked.Time = by
+		}
 	}
 	return m
 }
@@ -284,5 +290,8 @@ func (a *app) printAudit(r *auditReport) {
 	}
 	for _, m := range r.At.Gone {
 		a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)
+		if m.Revoked != nil {
+			describeNote(a.say, m.Revoked.Note)
+		}
 	}
 }

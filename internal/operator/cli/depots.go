@@ -32,6 +32,7 @@ func (a *app) depotCommand() *cobra.Command {
 
 func (a *app) depotClose() *cobra.Command {
 	var wait bool
+	var motive control.Motive
 	cmd := &cobra.Command{
 		Use:   "close DEPOT...",
 		Short: "End a depot's tokens, and then revoke its machines",
@@ -47,7 +48,7 @@ issued afterwards work. An interrupted run is finished by running it again.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.run(func(depots []string) error {
-			result, err := a.closeAndRevoke(depots)
+			result, err := a.closeAndRevoke(depots, motive)
 			if err == nil && wait && !a.dryRun && pending(result.Proposals...) == nil {
 				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
 			}
@@ -61,14 +62,15 @@ issued afterwards work. An interrupted run is finished by running it again.`,
 			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
 		}),
 	}
+	motiveFlags(cmd, &motive)
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
 // closeAndRevoke ends the tokens first, so that no machine can join with one and escape the revocation.
-func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
+func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosure, error) {
 	client, result := a.signer(), depotClosure{Depots: depots}
-	err := checkDepotNames(depots)
+	err := cmp.Or(checkDepotNames(depots), service.CheckMotive(motive))
 	if err == nil {
 		err = a.catchUp()
 	}
@@ -89,7 +91,7 @@ func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
 		return result, fmt.Errorf("nothing was revoked: %w", err)
 	}
 	result.Closure = &receipt
-	if err := a.revokePresent(client, &result); err != nil {
+	if err := a.revokePresent(client, &result, motive); err != nil {
 		return result, fmt.Errorf("the tokens for %s were withdrawn at height %d, but the revocation is not finished: %w", depotNames(depots), receipt.Height, err)
 	}
 	result.LiveTokens = a.tokensThatReadmit(result.Machines)
@@ -97,7 +99,7 @@ func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
 }
 
 // revokePresent revokes the machines that some depots had when they were closed.
-func (a *app) revokePresent(client *control.Client, closed *depotClosure) error {
+func (a *app) revokePresent(client *control.Client, closed *depotClosure, motive control.Motive) error {
 	machines, err := a.machinesIn(client, closed.Depots)
 	if err != nil {
 		return err
@@ -113,7 +115,7 @@ func (a *app) revokePresent(client *control.Client, closed *depotClosure) error 
 	if len(closed.Machines) == 0 {
 		return nil
 	}
-	closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines)
+	closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines, motive)
 	return err
 }
 

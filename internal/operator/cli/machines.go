@@ -129,7 +129,8 @@ func (a *app) printMachines(machines []control.Machine) {
 func printMachinesCSV(out io.Writer, machines control.Machines) error {
 	texts, err := encodeInParts(machines, machineRows)
 	if err == nil {
-		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address"}})
+		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
+			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason"}})
 	}
 	if err != nil {
 		return err
@@ -140,8 +141,9 @@ func printMachinesCSV(out io.Writer, machines control.Machines) error {
 func machineRows(machines control.Machines) ([]byte, error) {
 	var rows [][]string
 	for _, m := range machines {
-		rows = append(rows, []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
-			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()})
+		row := []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
+			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()}
+		rows = append(rows, append(row, revokedCells(m.Revoked)...))
 	}
 	var text bytes.Buffer
 	err := sheet.Write(&text, rows)
@@ -185,6 +187,7 @@ func (a *app) showCommand() *cobra.Command {
 					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
 					table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
 				}
+				revokedRows(table, m.Revoked)
 				table.Flush()
 				a.printChain(&m)
 			})

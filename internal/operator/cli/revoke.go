@@ -25,6 +25,7 @@ type revocation struct {
 func (a *app) revokeCommand() *cobra.Command {
 	var file machineFile
 	var wait bool
+	var motive control.Motive
 	cmd := &cobra.Command{
 		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
@@ -45,9 +46,9 @@ and "meshlock depot close" ends a depot's tokens and machines together.
 
 ` + machinesCSVHelp + ` Machines that have
 already gone are passed over, so an interrupted run is safe to repeat.`,
-		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv lost-tills.csv --dry-run",
+		Example: "  meshlock revoke laptop-17 --reason INC-42 --actor jsmith\n  meshlock revoke --csv lost-tills.csv --dry-run",
 		RunE: a.run(func(args []string) error {
-			done, err := a.revoke(args, file)
+			done, err := a.revoke(args, file, motive)
 			result := revocation{Revocation: done}
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
 				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
@@ -67,25 +68,26 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 		}),
 	}
 	file.bind(cmd, "csv", "read the machines from this `file`")
+	motiveFlags(cmd, &motive)
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
 // revoke leaves the whole workflow to the signer if it needs no person and no file, so that one call precedes the denial.
-func (a *app) revoke(names []string, file machineFile) (control.Revocation, error) {
+func (a *app) revoke(names []string, file machineFile, motive control.Motive) (control.Revocation, error) {
 	client := a.signer()
 	chosen, err := a.readSelection(names, file)
 	if err != nil {
 		return control.Revocation{}, err
 	}
 	if a.yes && !a.dryRun && !file.given() {
-		request := control.RevokeRequest{Machines: names, Timeout: a.timeout}
+		request := control.RevokeRequest{Machines: names, Motive: motive, Timeout: a.timeout}
 		result, err := control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
 		if !control.IsOtherRelease(err) { // a signer that is yet to be restarted after an upgrade still takes the steps one by one
 			return result, err
 		}
 	}
-	order := service.Order{Machines: chosen, DryRun: a.dryRun}
+	order := service.Order{Machines: chosen, Motive: motive, DryRun: a.dryRun}
 	if !a.yes {
 		order.Confirm = a.confirmRevocation
 	}

@@ -87,6 +87,8 @@ type Machine struct {
 	Admitted   uint64          `json:"admitted"`
 	Voucher    string          `json:"voucher"`
 	Vouched    uint64          `json:"vouched"`
+	// Revoked is set for a machine whose revocation the log has.
+	Revoked *Revoked `json:"revoked,omitempty"`
 	// Chain is the signatures from the node key to a current signer. Lists leave it out.
 	Chain []string `json:"chain,omitempty"`
 }
@@ -106,15 +108,20 @@ func (list *Machines) Code(c *codec.Coder) {
 	for i := range *list {
 		(*list)[i].code(c)
 	}
+	// The revocations come last and only if there are any, so that other lists keep the form that 0.8.0 has.
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil }) {
+		return
+	}
+	for i := range *list {
+		codec.Optional(c, &(*list)[i].Revoked)
+	}
 }
 
 // maxListed is about as many machines as fit in one reply.
 const maxListed = maxReply / 128
 
 func (m *Machine) code(c *codec.Coder) {
-	for _, text := range [...]*string{&m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher} {
-		c.String(text, maxReply)
-	}
+	codeTexts(c, &m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher)
 	c.Address(&m.Address)
 	m.Identity.Code(c)
 	m.NodeKey.Code(c)
@@ -168,6 +175,7 @@ type Resolution struct {
 	// Doubt says why the text may mean a machine that is in, though it led to none or to one that has gone.
 	Doubt string `json:"doubt,omitempty"`
 	// Predecessor is the last revoked machine that had the name or mesh address before Machine did.
+	// One that had already left when it was to be revoked counts too.
 	Predecessor *Machine `json:"predecessor,omitempty"`
 	// Early says that the text is a mesh address, and that the node lacks the roster of a head that it knows to be sealed.
 	Early bool `json:"early,omitempty"`

@@ -8,6 +8,7 @@ var RevokeWorkflow = Workflow[RevokeRequest, Revocation]{Path: "/v1/workflows/re
 // RevokeRequest gives machines by name, mesh address or key.
 type RevokeRequest struct {
 	Machines []string `json:"machines"`
+	Motive
 	// Timeout bounds each step.
 	Timeout time.Duration `json:"timeout_ns"`
 }

@@ -79,6 +79,7 @@ func (r *Receipt) Sealed() *Receipt {
 // Draft asks for a proposal: to revoke, to release, or else to change the authority.
 type Draft struct {
 	Revoke []trust.Target `json:"revoke,omitempty"`
+	Motive Motive         `json:"motive,omitzero"`
 	// Release names a signer whose unsealed revocations are to end.
 	Release string `json:"release,omitempty"`
 	Edit    Edit   `json:"edit,omitzero"`
@@ -94,6 +95,8 @@ type Review struct {
 	Does     []string `json:"does"`
 	Approved []string `json:"approved_by"`
 	Missing  int      `json:"approvals_missing"`
+	// Note is what an approver has logged about the first machine of a revocation.
+	Note *Note `json:"note,omitempty"`
 	// Retracted are the signers that approved it and then discarded it.
 	Retracted []string `json:"retracted_by,omitempty"`
 	// Problem says why a proposal that has its approvals is not sealed.

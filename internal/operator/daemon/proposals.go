@@ -161,6 +161,7 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		review.Problem = r.Problem.Error()
 	}
 	view := k.view()
+	review.Note = view.NoteOnProposal(r.Proposal)
 	describe := func(credentials []*trust.Credential) (machines []control.Machine) {
 		for _, credential := range credentials {
 			machines = append(machines, view.Describe(ledger.Machine{Credential: credential}))

@@ -77,13 +77,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			k.role.Revouch(targets, receipting(k, done))
 		})
-		handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
-			if len(targets) > trust.MaxBudget {
-				done(control.Receipt{}, trust.ErrBudgetSpent)
-				return
-			}
-			k.role.Revoke(targets, receipting(k, done))
-		})
+		revokeRoutes(server, s)
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})

@@ -86,7 +86,9 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	if u.Kind == trust.KindChange {
 		entry.Items = proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change)
 	}
-	if u.Kind.IsRecord() {
+	if u.Kind == trust.KindNote {
+		entry.Items = v.noteItems(u)
+	} else if u.Kind.IsRecord() {
 		entry.Items = describeRecord(authority, u.Record)
 		for i := 0; e.Outcomes[0].Refusal != 0 && i < len(entry.Items); i++ {
 			entry.Items[i] += " (refused: " + e.Outcomes[0].Refusal.Error() + ")"
@@ -112,10 +114,20 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		item := describeItem(u, i, v.named(outcome.Old))
 		if outcome.Refusal != 0 {
 			item += " (refused: " + outcome.Refusal.Error() + ")"
+		} else if u.Revokes() {
+			item += v.why(u, outcome.Old)
 		}
 		entry.Items = append(entry.Items, item)
 	}
 	return entry
+}
+
+// why is the end of a revocation's item. Its note has an entry of its own too, so a failure to read that is passed over.
+func (v View) why(u *trust.Update, revoked *trust.Credential) string {
+	if note, _ := v.noteOn(u, revoked.Identity); note != nil {
+		return " (" + note.String() + ")"
+	}
+	return ""
 }
 
 // named gives a stand-in the name that the ledger has for its machine.

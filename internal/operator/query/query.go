@@ -28,12 +28,13 @@ type View struct {
 	Shown   uint64
 	head    *trust.State
 	records []*trust.Logged
+	labels  PermitLabels
 	denials *denial.Set
 }
 
 // NewView returns the view of a ledger as it stands.
 func NewView(l *ledger.Ledger, denials *denial.Set) View {
-	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), denials: denials.Clone()}
+	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), labels: labelsIn(l.Records()), denials: denials.Clone()}
 }
 
 // An Answer is the slow part of a question, which any goroutine may work out.
@@ -112,7 +113,8 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil && m.End.Kind == ledger.EndLost:
 		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d", m.End.Height)
 	case m.End != nil:
-		out.State, out.Reason = control.StateRevoked, v.whoRevoked(m)
+		out.State = control.StateRevoked
+		out.Reason, out.Revoked = v.describeRevoked(m)
 	case out.State == control.StateTrusted, m.StandsIn() && v.denials.Blocks(m.Target()):
 		if err := v.denials.Refuses(m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()

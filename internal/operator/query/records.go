@@ -42,8 +42,6 @@ func describeRecord(authority *trust.Authority, record trust.Record) (items []st
 		items = append(items, fmt.Sprintf("the tokens that %s issued up to height %d", SignerName(authority, r.Issuer), r.Through))
 	case *trust.Discard:
 		items = append(items, fmt.Sprintf("its approval of statement %.16s", r.Statement))
-	case *trust.Note:
-		items = append(items, fmt.Sprintf("reason %q and actor %q for the revocation of %d", r.Reason, r.Actor, len(r.Machines)))
 	}
 	return items
 }

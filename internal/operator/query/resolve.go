@@ -207,7 +207,7 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	concerned := func(m ledger.Machine) []*search {
-		if m.End == nil || m.End.Kind == trust.KindLeave {
+		if m.End == nil {
 			return nil
 		}
 		return slices.Concat(byName[m.NameHash()], byHost[m.Host()])
@@ -216,6 +216,13 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 	return func() error {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
+			if m.End.Kind == trust.KindLeave {
+				if meant, err := v.Ledger.NotedSinceLeaving(m); err != nil {
+					return err
+				} else if !meant {
+					continue
+				}
+			}
 			for _, s := range concerned(m) {
 				s.predecessor = &m
 			}

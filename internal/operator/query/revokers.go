@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/ledger"
 )
 
 // approvers names those who approved an update. If its proposer is known, that one
@@ -27,15 +26,11 @@ func (v View) approvers(u *trust.Update) (names []string, proposer string) {
 	return slices.Concat(names[i:i+1], names[:i], names[i+1:]), names[i]
 }
 
-func (v View) whoRevoked(m ledger.Machine) string {
-	u, err := v.Ledger.Ending(m)
-	if err != nil {
-		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err)
-	}
+func (v View) whoRevoked(u *trust.Update, height uint64) string {
 	if names, proposer := v.approvers(u); proposer != "" {
-		return fmt.Sprintf("it was revoked at height %d, proposed by %s and approved by %s", m.End.Height, proposer, strings.Join(names, ", "))
+		return fmt.Sprintf("it was revoked at height %d, proposed by %s and approved by %s", height, proposer, strings.Join(names, ", "))
 	}
-	return Revokers(v.head.Authority(), u, m.End.Height)
+	return Revokers(v.head.Authority(), u, height)
 }
 
 // Revokers says whose word an update revoked a machine on, as far as the log itself shows.
@@ -43,9 +38,5 @@ func Revokers(a *trust.Authority, u *trust.Update, height uint64) string {
 	if len(u.Approvals) == 0 {
 		return fmt.Sprintf("%s revoked it at height %d", SignerName(a, u.Signer), height)
 	}
-	var names []string
-	for _, approval := range u.Approvals {
-		names = append(names, SignerName(a, approval.Signer))
-	}
-	return fmt.Sprintf("it was revoked at height %d, approved by %s", height, strings.Join(names, ", "))
+	return fmt.Sprintf("it was revoked at height %d, approved by %s", height, strings.Join(Deciders(a, u), ", "))
 }

@@ -20,17 +20,26 @@ const slowSeal = 4 * time.Second
 // An Order asks for the revocation of some machines.
 type Order struct {
 	Machines *selection.Selection
+	Motive   control.Motive
 	// Confirm asks a person, who is first told of names that earlier machines had. If it is nil, such names are refused.
 	Confirm func([]control.Machine) error
 	// DryRun returns the plan, and changes nothing.
 	DryRun bool
 }
 
+// CheckMotive refuses a motive that the log could not hold.
+func CheckMotive(motive control.Motive) error {
+	if err := motive.Check(); err != nil {
+		return control.Errorf(control.Invalid, "%v", err)
+	}
+	return nil
+}
+
 // Serve adds to a signer's control socket the workflows that run in its process.
 func Serve(server *control.Server) {
 	control.HandleWorkflow(server, control.RevokeWorkflow, func(ctx context.Context, request control.RevokeRequest, tell func(control.Progress)) (control.Revocation, error) {
 		s := Service{Node: server.Local(), Timeout: request.Timeout, Tell: tell}
-		return s.Revoke(ctx, Order{Machines: selection.Of(request.Machines...)})
+		return s.Revoke(ctx, Order{Machines: selection.Of(request.Machines...), Motive: request.Motive})
 	})
 }
 
@@ -67,12 +76,15 @@ func (s Service) Revoke(ctx context.Context, order Order) (control.Revocation, e
 	if err == nil && len(gone) > 0 {
 		err = r.findEarlierReceipt(ctx, gone)
 	}
+	if err == nil {
+		err = r.noteGone(ctx)
+	}
 	return r.Revocation, err
 }
 
 // RevokeFound is Revoke for machines that the caller has already found and confirmed.
-func (s Service) RevokeFound(ctx context.Context, machines []control.Machine) (control.Revocation, error) {
-	r := &revocation{service: s, Revocation: control.Revocation{Machines: machines}}
+func (s Service) RevokeFound(ctx context.Context, machines []control.Machine, motive control.Motive) (control.Revocation, error) {
+	r := &revocation{service: s, order: Order{Motive: motive}, Revocation: control.Revocation{Machines: machines}}
 	err := r.carryOut(ctx)
 	return r.Revocation, err
 }
@@ -82,6 +94,9 @@ func (r *revocation) pending() bool { return len(control.Pending(r.Proposals...)
 // prepare decides which machines are meant, and changes nothing. It asks a quorum only if it finds nothing to do.
 func (r *revocation) prepare(ctx context.Context) error {
 	s := r.service
+	if err := CheckMotive(r.order.Motive); err != nil {
+		return err
+	}
 	err := r.planOnceKnown(ctx)
 	if control.Is(err, control.NotFound) || control.Is(err, control.Invalid) {
 		if behind := s.CatchUp(ctx, Briefly); behind != nil {
@@ -148,7 +163,7 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 	s, targets := r.service, control.Targets(r.Machines)
 	var noted sync.Once
 	slow := time.AfterFunc(slowSeal, func() { noted.Do(func() { s.noteUnsealed(ctx) }) })
-	receipt, err := call(ctx, s, control.RevokeRoute, targets)
+	receipt, err := s.revokeFor(ctx, control.Motivated{Machines: targets, Motive: r.order.Motive})
 	slow.Stop()
 	noted.Do(func() {}) // waits for a note that is under way
 	r.take(receipt, targets)
@@ -162,6 +177,14 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 		return unsaved("the revocation")
 	}
 	return err
+}
+
+// revokeFor uses the route that every release has, unless there is a motive.
+func (s Service) revokeFor(ctx context.Context, request control.Motivated) (control.Receipt, error) {
+	if request.Motive == (control.Motive{}) {
+		return call(ctx, s, control.RevokeRoute, request.Machines)
+	}
+	return call(ctx, s, control.RevokeForRoute, request)
 }
 
 // stateOf returns a machine's state now, or "" if the node does not say.
@@ -188,7 +211,7 @@ func (r *revocation) revokeTogether(ctx context.Context) error {
 	// All are approved before any is waited for, or an outage would keep the later ones from going out as denials.
 	batches, reviews, done := slices.Collect(slices.Chunk(targets, trust.MaxItems)), []control.Review{}, 0
 	for _, batch := range batches {
-		review, err := call(ctx, s, control.ProposeRoute, control.Draft{Revoke: batch})
+		review, err := call(ctx, s, control.ProposeRoute, control.Draft{Revoke: batch, Motive: r.order.Motive})
 		if err != nil {
 			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
 		}
@@ -303,4 +326,21 @@ func (r *revocation) findEarlierReceipt(ctx context.Context, gone []control.Mach
 	}
 	r.Receipt = receipt.Sealed()
 	return nil
+}
+
+// noteGone has the log record the request for those machines that had left, and the motive of an interrupted run for the others.
+func (r *revocation) noteGone(ctx context.Context) error {
+	s, motive := r.service, r.order.Motive
+	gone := slices.DeleteFunc(slices.Clone(r.AlreadyGone), func(m control.Machine) bool { return m.State != control.StateLeft && motive == control.Motive{} })
+	if len(gone) == 0 {
+		return nil
+	}
+	if r.pending() {
+		s.Timeout = min(s.Timeout, Briefly)
+	}
+	_, err := call(ctx, s, control.NoteGoneRoute, control.Motivated{Machines: control.Targets(gone), Motive: motive})
+	if err == nil || control.IsOtherRelease(err) || r.pending() { // proposals are of use without a quorum, and the signer keeps trying
+		return nil
+	}
+	return fmt.Errorf("the machines have gone, but the log has yet to note this request: %w", err)
 }

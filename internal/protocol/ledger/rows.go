@@ -31,6 +31,9 @@ const (
 	recordCountRow table = 'R' // how many record rows there are, or missing for none
 	recordRows     table = 'r' // by number: a record, with its place in the log
 
+	noteRows  table = 'w' // by identity, height and signer: a logged note, without its machines
+	askedRows table = 'W' // by permit, signer, height and identity: the identity, of a machine in a note that names the permit
+
 	denialRows     table = 'D' // by ID: a denial
 	arrivalRows    table = 'q' // by the same: its number in the order of arrival
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
@@ -74,6 +77,8 @@ func damaged(format string, args ...any) error {
 type writer struct {
 	batch   kv.Batch
 	scratch []byte
+	// leavers holds, by identity, the machines whose departures are in the batch.
+	leavers map[trust.PublicKey]*trust.Credential
 }
 
 func (w *writer) put(key []byte, value codec.Value) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -21,6 +22,11 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 				w.putPast(effects[0], &entry.Update, height, stored)
 				effects = effects[1:]
 			}
+		}
+	}
+	for _, e := range block.Effects {
+		if e.Kind == trust.KindNote {
+			w.putNote(e.Logged, stored)
 		}
 	}
 }
@@ -52,6 +58,12 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
 		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
 		w.putVacated(e.Old, e.Kind)
+	}
+	if e.Kind == trust.KindLeave {
+		if w.leavers == nil {
+			w.leavers = map[trust.PublicKey]*trust.Credential{}
+		}
+		w.leavers[e.Old.Identity] = e.Old
 	}
 }
 

@@ -86,6 +86,8 @@ func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {
 	}
 }
 
+func (a admitter) AwaitSaved(height uint64, done func(error)) { a.s.AwaitSaved(height, done) }
+
 func (a admitter) Unsealed() []*trust.Update {
 	jobs := a.s.sequences[trust.SequenceVouch].jobs
 	updates := make([]*trust.Update, len(jobs))

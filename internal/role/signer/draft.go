@@ -16,6 +16,7 @@ var ErrNothingToDo = errors.New("there is nothing to change")
 // A Draft asks for a proposal: to revoke, to release, or else to change the authority.
 type Draft struct {
 	Revoke []trust.Target
+	Motive Motive
 	// Release names a signer whose unsealed revocations are to end.
 	Release string
 	// Edit's removals make this signer the successor.
@@ -189,6 +190,10 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 // retirement, Propose waits for the vouches that were under way, and moves the
 // cut-off past them if there were any.
 func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
+	if len(d.Revoke) > 0 {
+		done(s.proposeRevocation(d))
+		return
+	}
 	first, err := s.propose(d)
 	if err != nil {
 		done(nil, err)

@@ -31,6 +31,7 @@ import (
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/notes"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -73,6 +74,7 @@ type Signer struct {
 
 	book       *admit.Book
 	desk       *admit.Desk
+	notes      *notes.Book
 	recovering recovering
 	drains     []*drain
 	// revocations are the commands that wait for this signer's own denials to be sealed.
@@ -109,7 +111,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
 		if err := start(); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/notes"
+)
+
+var (
+	// RevokeForRoute is RevokeRoute with a motive, and also waits until the log has that.
+	RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
+	// NoteGoneRoute logs the request to revoke machines that have already gone, where the log lacks it.
+	NoteGoneRoute = Route[Motivated, None]{Path: "/v1/revoke/gone"}
+)
+
+// A Motive says why machines are revoked, for whom, and at which permit's request.
+type Motive = notes.Motive
+
+// Motivated is some machines, and why they are to be revoked.
+type Motivated struct {
+	Machines []trust.Target `json:"machines"`
+	Motive
+}
+
+// A Note is a motive as the log has it, signed by a signer.
+type Note struct {
+	Motive
+	PermitLabel string `json:"permit_label,omitempty"`
+	Signer      string `json:"signer"`
+	// Height is that of the note, which is sealed apart from its revocation.
+	Height uint64 `json:"height"`
+}
+
+// String quotes the texts, since they are a caller's own words.
+func (n *Note) String() string {
+	var parts []string
+	if n.Permit != (trust.PublicKey{}) {
+		parts = append(parts, fmt.Sprintf("permit %q (%.16s)", n.PermitLabel, n.Permit))
+	}
+	if n.Actor != "" {
+		parts = append(parts, fmt.Sprintf("actor %q", n.Actor))
+	}
+	if n.Reason != "" {
+		parts = append(parts, fmt.Sprintf("reason %q", n.Reason))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Code implements codec.Value.
+func (n *Note) Code(c *codec.Coder) {
+	codeTexts(c, &n.Reason, &n.Actor, &n.PermitLabel, &n.Signer)
+	n.Permit.Code(c)
+	codec.Uint(c, &n.Height)
+}
+
+// Revoked says when a machine was revoked, by whom and why.
+type Revoked struct {
+	Height uint64 `json:"height"`
+	// Time is the coordinator's date of that block. In an audit it comes from the signers' stamps, and is zero if those do not tell.
+	Time time.Time `json:"time,omitzero"`
+	// By names the one signer that revoked it, or all who approved.
+	By   []string `json:"by"`
+	Note *Note    `json:"note,omitempty"`
+}
+
+// Code implements codec.Value.
+func (r *Revoked) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Height)
+	codeTime(c, &r.Time)
+	codeNames(c, &r.By)
+	codec.Optional(c, &r.Note)
+}
+
+func codeTexts(c *codec.Coder, texts ...*string) {
+	for _, text := range texts {
+		c.String(text, maxReply)
+	}
+}
+
+func codeNames(c *codec.Coder, names *[]string) {
+	codec.ListOf(c, names, maxListed, func(c *codec.Coder, name *string) { codeTexts(c, name) })
+}
+
+// codeTime keeps milliseconds, as a block's date does.
+func codeTime(c *codec.Coder, t *time.Time) {
+	milliseconds := uint64(t.UnixMilli())
+	codec.Uint(c, &milliseconds)
+	if c.Decoding() {
+		*t = time.UnixMilli(int64(milliseconds)).UTC()
+	}
+}

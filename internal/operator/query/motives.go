@@ -1,0 +1,107 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/notes"
+)
+
+// PermitLabels gives the label of a permit, or "" for a key that is none.
+type PermitLabels func(key trust.PublicKey) string
+
+// labelsIn reads the records only if a label is asked for.
+func labelsIn(records []*trust.Logged) PermitLabels {
+	labels := sync.OnceValue(func() map[trust.PublicKey]string {
+		labels := map[trust.PublicKey]string{}
+		for _, logged := range records {
+			if permit, isPermit := logged.Record.(*trust.Permit); isPermit {
+				labels[permit.Key] = permit.Label
+			}
+		}
+		return labels
+	})
+	return func(key trust.PublicKey) string { return labels()[key] }
+}
+
+// Note describes a logged note. It returns nil if there is none, or if the note says nothing.
+func Note(a *trust.Authority, logged *trust.Logged, label PermitLabels) *control.Note {
+	if logged == nil {
+		return nil
+	}
+	note := &control.Note{Motive: notes.MotiveOf(logged.Record.(*trust.Note)), Signer: SignerName(a, logged.Signer), Height: logged.Height}
+	if note.Motive == (control.Motive{}) {
+		return nil
+	}
+	if note.Permit != (trust.PublicKey{}) {
+		note.PermitLabel = label(note.Permit)
+	}
+	return note
+}
+
+// Deciders names the signers on whose word an update revoked its machines.
+func Deciders(a *trust.Authority, u *trust.Update) (names []string) {
+	if len(u.Approvals) == 0 {
+		return []string{SignerName(a, u.Signer)}
+	}
+	for _, approval := range u.Approvals {
+		names = append(names, SignerName(a, approval.Signer))
+	}
+	return names
+}
+
+// noteOn returns the note that explains why an update revoked a machine, or nil.
+func (v View) noteOn(revocation *trust.Update, identity trust.PublicKey) (*control.Note, error) {
+	all, err := v.Ledger.Notes(identity)
+	return Note(v.head.Authority(), ledger.NoteOn(revocation, all), v.labels), err
+}
+
+// NoteOnProposal returns what one of its approvers has logged about the first machine of a proposed revocation, or nil.
+func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
+	if p.Kind != proposal.KindRevoke || len(p.Machines) == 0 || len(p.Approvals) == 0 {
+		return nil
+	}
+	var approved trust.Update
+	for _, approval := range p.Approvals {
+		approved.Approvals = append(approved.Approvals, trust.Vote{Signer: approval.Signer})
+	}
+	note, _ := v.noteOn(&approved, p.Machines[0].Identity) // a proposal can be judged without it
+	return note
+}
+
+// describeRevoked says in words and in fields when a machine was revoked, by whom and why.
+func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
+	block, blockErr := v.Ledger.Decoded(m.End.Height)
+	u, err := v.Ledger.Ending(m)
+	var note *control.Note
+	err = cmp.Or(blockErr, err)
+	if err == nil {
+		note, err = v.noteOn(u, m.Identity)
+	}
+	if err != nil {
+		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err), nil
+	}
+	revoked := &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(v.head.Authority(), u), Note: note}
+	return v.whoRevoked(u, m.End.Height), revoked
+}
+
+// noteItems are the items of a note in the log: one for each machine.
+func (v View) noteItems(u *trust.Update) (items []string) {
+	text := "no reason was given"
+	if note := Note(v.head.Authority(), &trust.Logged{Record: u.Record}, v.labels); note != nil {
+		text = note.String()
+	}
+	machines := u.Record.(*trust.Note).Machines
+	if len(machines) == 0 {
+		return []string{"on no machine: " + text}
+	}
+	for _, m := range machines {
+		items = append(items, fmt.Sprintf("on revoking identity %.16s: %s", m.Identity, text))
+	}
+	return items
+}
