@@ -122,16 +122,27 @@ func roleRows(table terminal.Table, s *control.Status) {
 func (a *app) logCommand() *cobra.Command {
 	var limit int
 	var before uint64
-	cmd := &cobra.Command{
+	var events control.EventQuery
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:   "log",
-		Short: "List sealed updates, newest first (on a signer or replica)",
-		Args:  cobra.NoArgs,
+		Short: "List sealed updates, newest first, or follow them as events (on a signer or replica)",
+		Long: `List sealed updates, newest first. Run it on a signer or a replica.
+
+With --after, --follow or a filter it lists events instead: oldest first, one line
+for each machine that an update changed. Every server gives an event the same ID,
+and --after with that ID resumes with no gap and no repeat.`,
+		Example: "  meshlock log -n 10\n  meshlock log --follow --after 1200 --json",
+		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			if limit < 1 {
 				return invalid("--limit must be at least 1")
 			}
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
+			}
+			if slices.ContainsFunc(eventFlags, cmd.Flags().Changed) {
+				return a.streamEvents(cmd, events)
 			}
 			log, err := a.readLog(before, limit)
 			if err != nil {
@@ -142,6 +153,7 @@ func (a *app) logCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "how many updates to list; the last block is always listed whole")
 	cmd.Flags().Uint64Var(&before, "before", 0, "list only updates below this `height`")
+	bindEventFlags(cmd, &events)
 	return a.withLocal(cmd)
 }
 

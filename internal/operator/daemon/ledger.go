@@ -126,6 +126,7 @@ type logServer interface {
 func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
 	gapRoute(server, s)
+	eventsRoute(server, s)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.None, error)) {
 		k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
 	})

@@ -37,6 +37,9 @@ func NewView(l *ledger.Ledger, denials *denial.Set) View {
 	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), labels: labelsIn(l.Records()), denials: denials.Clone()}
 }
 
+// Height is that of the view's head.
+func (v View) Height() uint64 { return v.head.Height() }
+
 // An Answer is the slow part of a question, which any goroutine may work out.
 // So a search of a large fleet does not hold up the node's votes.
 type Answer[T any] func() (T, error)

@@ -113,7 +113,7 @@ func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten 
 		return err
 	}
 	l.gaps.Store(&gaps)
-	l.state.Store(next)
+	l.moveHead(next)
 	l.directory, l.missed = nil, nil
 	l.SetDirectory(loaded)
 	return nil

@@ -51,10 +51,28 @@ type Ledger struct {
 	recordRows uint64
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
+	// grown is the channel that Grown has given out for this head, if any.
+	grown chan struct{}
 }
 
 // State returns the head.
 func (l *Ledger) State() *trust.State { return l.state.Load() }
+
+// Grown returns a channel that is closed when the head next moves. Any goroutine may wait on it.
+func (l *Ledger) Grown() <-chan struct{} {
+	if l.grown == nil {
+		l.grown = make(chan struct{})
+	}
+	return l.grown
+}
+
+func (l *Ledger) moveHead(next *trust.State) {
+	l.state.Store(next)
+	if l.grown != nil {
+		close(l.grown)
+		l.grown = nil
+	}
+}
 
 // Append stores any number of verified blocks that lead from the head to next.
 func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
@@ -116,7 +134,7 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store block %d: %w", next.Height(), err)
 	}
-	l.state.Store(next)
+	l.moveHead(next)
 	return nil
 }
 

@@ -1,0 +1,59 @@
+package query
+
+import (
+	"reflect"
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/control"
+)
+
+func (f *fleet) events(q control.EventQuery) []control.Event {
+	return trusttest.Must(f.view().Events(q, func(identities []trust.PublicKey) (found []*trust.Credential, _ error) {
+		for _, identity := range identities {
+			found = append(found, trusttest.Must(f.Ledger.Identified(identity)).Credential)
+		}
+		return found, nil
+	})).List
+}
+
+func TestEventsResumeAfterAnyEventWithNoGapOrRepeat(t *testing.T) {
+	f := newFleet()
+	machines := []*trusttest.Machine{f.NewMachine("leeds"), f.NewMachine("york"), f.NewMachine("leeds")}
+	f.commit(t, f.Admit(0, machines...))
+	stolen := f.Credential(machines[1])
+	targets := []trust.Target{f.Credential(machines[0]).Target(), stolen.Target()}
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: targets}))
+	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "stolen"})))
+
+	all := f.events(control.EventQuery{})
+	if len(all) != 7 {
+		t.Fatalf("the events are %+v", all)
+	}
+	for i, e := range all {
+		if rest := f.events(control.EventQuery{After: e.ID}); !reflect.DeepEqual(rest, all[i+1:]) {
+			t.Errorf("after %v come %+v", e.ID, rest)
+		}
+	}
+	want := []control.Event{all[1], all[4], all[6]}
+	for _, q := range []control.EventQuery{{Depots: []string{"York"}}, {Machine: stolen.Name}, {Machine: stolen.MeshAddress().String()}, {Machine: stolen.Identity.String()}} {
+		if got := f.events(q); !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v gives %+v", q, got)
+		}
+	}
+	if got := f.events(control.EventQuery{After: control.EndOf(1), Kinds: []string{"note"}}); !reflect.DeepEqual(got, all[5:]) || got[0].Note.Reason != "stolen" {
+		t.Errorf("the notes are %+v", got)
+	}
+}
+
+func TestOnlyTheSignerThatRevokedAMachineSaysWhy(t *testing.T) {
+	f := newFleet()
+	targets := []trust.Target{f.Credential(f.admit(t, "till")).Target()}
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: targets}))
+	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "true"})))
+	f.commit(t, f.Sign(2, trust.NewRecord(&trust.Note{Machines: targets, Reason: "a thief's"})))
+	if note := trusttest.Must(f.Machines(control.Query{Name: "till"}))[0].Revoked.Note; note.Reason != "true" || note.Signer != "signer-1" {
+		t.Errorf("the note is %+v", note)
+	}
+}

@@ -1,0 +1,36 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"meshlock/internal/operator/control"
+)
+
+// heldCall is more than a node holds a call for events while it waits for a block.
+const heldCall = time.Second
+
+// Events gives emit the events after the query's place, a page at a time, up to the node's head. A page may be empty.
+//
+// If the query has Wait set it follows the log until ctx ends, and calls emit about twice a second while nothing happens.
+// It then fails if the node loses touch with the signers, so that a follower does not take an outage for a quiet day.
+func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]control.Event) error) error {
+	s.Timeout += heldCall
+	for {
+		page, err := call(ctx, s, control.EventsRoute, q)
+		if err == nil {
+			err = emit(page.List)
+		}
+		switch atHead := page.Through >= page.Head; {
+		case err != nil:
+			return err
+		case atHead && !q.Wait:
+			return nil
+		case atHead && page.Stale:
+			return control.Errorf(control.Unavailable, "this node has heard from no quorum of late, so it may lack events above height %d", page.Head).
+				WithHint("resume after the last event, here or on another server")
+		case page.Through >= q.After.Height:
+			q.After = control.EndOf(page.Through)
+		}
+	}
+}
