@@ -9,6 +9,7 @@ require (
 	github.com/chromedp/chromedp v0.25.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/creack/pty v1.1.24
+	github.com/flynn/noise v1.1.0
 	github.com/google/btree v1.1.2
 	github.com/google/nftables v0.3.0
 	github.com/google/renameio/v2 v2.0.2

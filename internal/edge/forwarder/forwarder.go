@@ -22,7 +22,7 @@ import (
 
 const (
 	// maxOutgoing bounds the batches that Send lets wait for the socket.
-	maxOutgoing = 256
+	maxOutgoing = 1024
 	// readPause follows a failure to read.
 	readPause = 10 * time.Millisecond
 )
@@ -186,7 +186,12 @@ func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events la
 		switch run := datagrams[:n]; {
 		case known && lane.IsKnock(first):
 			events.Knocked(origin, first)
-		case !known || !lane.IsWireGuard(first) || origin.From != route.From:
+		case lane.TypeOf(first) == lane.Request:
+			events.Requested(origin, first)
+		case !known || origin.From != route.From:
+		case lane.IsSealed(first):
+			events.Stranded(tag, run)
+		case !lane.IsWireGuard(first):
 		case route.To.From.IsValid():
 			route.Tag.Mark(run...)
 			send(route.To, run)

@@ -53,7 +53,7 @@ func FuzzAStrangerGetsNothingForwarded(f *testing.F) {
 	f.Add([]byte{}, lane.Knock{Tag: 1}.Seal(new([32]byte)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		routed().forward([][]byte{first, second}, []lane.Origin{stranger, stranger},
-			lane.Events{Knocked: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
+			lane.Events{Knocked: func(lane.Origin, []byte) {}, Requested: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
 			func(lane.Origin, [][]byte) { t.Error("forwarded") })
 	})
 }

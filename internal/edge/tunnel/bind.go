@@ -84,7 +84,7 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 		// If the session began while WireGuard was still taking the held packets, two of its goroutines would send them, in any order.
 		if b.tunnel.sentOpening(addressOf(to), datagrams[0]) && datagrams[0][0] == device.MessageInitiationType {
 			initiation := slices.Clone(datagrams[0])
-			b.outbox.afterPopped(func() { b.sendFirst(initiation, to) })
+			b.outbox.afterPopped(func() { b.tunnel.afterDatagrams(func() { b.sendFirst(initiation, to) }) })
 			return nil
 		}
 	}

@@ -15,45 +15,52 @@ import (
 )
 
 // WireGuard knows a relayed peer by a stand-in address. A pathBind, just above the socket, turns that
-// into a relay's address and a tag or into frames on a link, and back. Nothing above it knows of relays.
+// into a relay's address and a tag, frames on a link, or a direct address, and back. Nothing above it knows of relays.
 
 // maxDelivered bounds the batches from links that wait for WireGuard.
 const maxDelivered = 256
 
-// A pathTable holds the relayed peers' paths.
+// A pathTable holds the paths of the peers that have stand-ins.
 type pathTable struct {
 	mu        sync.RWMutex
 	byStandIn map[netip.AddrPort][]lane.Path
-	byTag     map[relayTag]arrival
+	byWay     map[way]arrival
 }
 
-type relayTag struct {
-	relay netip.AddrPort
-	tag   lane.Tag
+// A way is where datagrams come from, and their tag if that is a relay.
+type way struct {
+	address netip.AddrPort
+	tag     lane.Tag
 }
 
-// An arrival is what becomes of the datagrams that come with one tag.
+// An arrival is what becomes of the datagrams that come by one way.
 type arrival struct {
 	from   *endpoint
 	echoed func([]byte)
 }
 
 // SetPaths says how the peer at a stand-in address is reached. It is sent to by the last path, and heard on all.
-// Paths let nothing in: the peer must be added too.
+// Paths let nothing in: the peer must be added too. No peer can take over a way that is another's.
 func (t *Tunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	table := &t.paths
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	if table.byTag == nil {
-		table.byStandIn, table.byTag = map[netip.AddrPort][]lane.Path{}, map[relayTag]arrival{}
+	if table.byWay == nil {
+		table.byStandIn, table.byWay = map[netip.AddrPort][]lane.Path{}, map[way]arrival{}
 	}
 	for _, old := range table.byStandIn[standIn] {
-		delete(table.byTag, relayTag{old.Relay, old.Tag})
+		if known, found := table.byWay[way{old.To, old.Tag}]; found && known.from.to == standIn {
+			delete(table.byWay, way{old.To, old.Tag})
+		}
 	}
 	delete(table.byStandIn, standIn)
 	for _, path := range paths {
 		table.byStandIn[standIn] = paths
-		table.byTag[relayTag{path.Relay, path.Tag}] = arrival{&endpoint{to: standIn}, path.Echoed}
+		if _, taken := table.byWay[way{path.To, path.Tag}]; !taken && !path.Unproved && (path.Tag != 0 || t.addedAt[path.To] == nil) {
+			table.byWay[way{path.To, path.Tag}] = arrival{&endpoint{to: standIn}, path.Echoed}
+		}
 	}
 }
 
@@ -87,6 +94,7 @@ func (t *Tunnel) Knock(relay netip.AddrPort, datagram []byte) {
 
 type pathBind struct {
 	transport
+	tunnel    *Tunnel
 	table     *pathTable
 	delivered chan delivery
 	// unread belongs to the socket's one reader.
@@ -99,7 +107,7 @@ type delivery struct {
 }
 
 func (t *Tunnel) withPaths(under transport) *pathBind {
-	return &pathBind{transport: under, table: &t.paths, delivered: make(chan delivery, maxDelivered)}
+	return &pathBind{transport: under, tunnel: t, table: &t.paths, delivered: make(chan delivery, maxDelivered)}
 }
 
 func (b *pathBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
@@ -118,10 +126,10 @@ func (b *pathBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 				return 0, nil
 			}
 			for j := range n {
-				if datagram := datagrams[j][:sizes[j]]; lane.TagOf(datagram) != 0 {
-					sizes[j], from[j] = b.table.untag(datagram, from[j])
-				} else if lane.IsStandIn(addressOf(from[j])) {
+				if datagram := datagrams[j][:sizes[j]]; len(datagram) == 0 || datagram[0] != device.MessageTransportType && b.tunnel.takeContact(datagram, from[j]) {
 					sizes[j] = 0
+				} else {
+					sizes[j], from[j] = b.table.identify(datagram, from[j])
 				}
 			}
 			return n, err
@@ -130,16 +138,19 @@ func (b *pathBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	return receivers, port, nil
 }
 
-// untag returns the size and the sender that WireGuard is to see of a datagram with a tag. The size is zero if it must not see it.
-func (table *pathTable) untag(datagram []byte, from conn.Endpoint) (int, conn.Endpoint) {
+// identify takes off a datagram's tag, and returns the size and the sender that WireGuard is to see. The size is zero if it must not see it.
+func (table *pathTable) identify(datagram []byte, from conn.Endpoint) (int, conn.Endpoint) {
+	by := way{addressOf(from), lane.TagOf(datagram)}
 	table.mu.RLock()
-	known, found := table.byTag[relayTag{addressOf(from), lane.TagOf(datagram)}]
+	known, found := table.byWay[by]
 	table.mu.RUnlock()
 	switch {
+	case !found && by.tag == 0 && !lane.IsStandIn(by.address):
+		return len(datagram), from
 	case found && lane.IsWireGuard(datagram):
 		lane.Tag(0).Mark(datagram)
 		return len(datagram), known.from
-	case found && lane.IsKnock(datagram):
+	case known.echoed != nil && lane.IsKnock(datagram):
 		known.echoed(datagram)
 	}
 	return 0, from
@@ -177,7 +188,16 @@ func (b *pathBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) er
 	if len(paths) == 0 {
 		return nil
 	}
-	path := paths[len(paths)-1]
+	last := len(paths) - 1
+	for _, path := range paths[:last] {
+		if path.Trial && datagrams[0][0] != device.MessageTransportType {
+			_ = b.sendOn(path, datagrams, nil) // the path may well not work
+		}
+	}
+	return b.sendOn(paths[last], datagrams, within)
+}
+
+func (b *pathBind) sendOn(path lane.Path, datagrams [][]byte, within *ration) error {
 	if !path.Bound {
 		path.Carry(datagrams)
 		return nil
@@ -186,5 +206,5 @@ func (b *pathBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) er
 		datagrams = [][]byte{slices.Clone(datagrams[0])}
 	}
 	path.Tag.Mark(datagrams...)
-	return b.transport.send(datagrams, &endpoint{to: path.Relay}, within)
+	return b.transport.send(datagrams, &endpoint{to: path.To, source: path.At}, within)
 }

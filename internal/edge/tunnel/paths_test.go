@@ -14,13 +14,17 @@ func FuzzOnlyAPathsRelayAndTagReachWireGuard(f *testing.F) {
 	f.Add(lane.Knock{Echo: true, Tag: 7}.Seal(new([32]byte)), true)
 	f.Fuzz(func(t *testing.T, datagram []byte, fromRelay bool) {
 		var tunnel Tunnel
-		tunnel.SetPaths(lane.StandIn(3), []lane.Path{{Relay: relay, Tag: 7, Echoed: func([]byte) {}}})
+		tunnel.SetPaths(lane.StandIn(3), []lane.Path{{To: relay, Tag: 7, Echoed: func([]byte) {}}})
 		from, wanted := other, fromRelay && lane.TagOf(datagram) == 7 && lane.IsWireGuard(datagram)
 		if fromRelay {
 			from = relay
 		}
-		size, sender := tunnel.paths.untag(datagram, &endpoint{to: from})
-		if passed := size > 0; passed != wanted || passed && (addressOf(sender) != lane.StandIn(3) || lane.TagOf(datagram) != 0) {
+		bare := lane.TagOf(datagram) == 0
+		size, sender := tunnel.paths.identify(datagram, &endpoint{to: from})
+		if bare && size == len(datagram) && addressOf(sender) == from {
+			return // it is direct traffic, and has not been touched
+		}
+		if passed := size > 0; bare || passed != wanted || passed && (addressOf(sender) != lane.StandIn(3) || lane.TagOf(datagram) != 0) {
 			t.Errorf("%x from %v came out as %d bytes from %v", datagram, from, size, addressOf(sender))
 		}
 	})

@@ -28,6 +28,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
+	"meshlock/internal/protocol/circuit/lane"
 )
 
 // MTU is the largest packet that a Device should send, on any path.
@@ -79,6 +80,8 @@ type Events struct {
 	Hailed func(address netip.Addr)
 	// Told brings what a peer has given to Tell.
 	Told func(address netip.Addr, word uint64)
+	// Datagram brings a datagram of a contact, which it may keep. Done must be called once that has been dealt with.
+	Datagram func(from lane.Origin, datagram []byte, done func())
 }
 
 // A Peer is a machine that has passed the gate.
@@ -148,6 +151,11 @@ type Tunnel struct {
 	paths              pathTable
 	anyOpening         atomic.Bool
 	responses, records backlog
+
+	// These are for the datagrams of contacts. Unsent counts those that wait in sends.
+	intake atomic.Pointer[intake]
+	sends  backlog
+	unsent atomic.Int64
 }
 
 // New reserves the UDP port and starts the device. No packet passes before
@@ -186,6 +194,7 @@ func New(config Config) (*Tunnel, error) {
 	t.began = time.Now()
 	t.beganByWall = t.began.Round(0)
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
+	t.sends.maxWorkers = 1
 	port, err := t.reservePort()
 	if err != nil {
 		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
@@ -206,6 +215,7 @@ func (t *Tunnel) SetEvents(events Events) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.events = events
+	t.intake.Store(&intake{tell: events.Datagram})
 }
 
 // SetIdentity sets this machine's node key and mesh address. A change removes

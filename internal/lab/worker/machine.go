@@ -22,6 +22,7 @@ import (
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
+	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/role/agent"
 )
 
@@ -225,6 +226,10 @@ func (t watchedTunnel) SetEvents(events tunnel.Events) {
 		return func(address netip.Addr) { t.life.env.postLight(func() { tell(address) }) }
 	}
 	events.Need, events.Silent, events.Idle = light(events.Need), light(events.Silent), light(events.Idle)
+	take := events.Datagram // like a link's frame or a probe, it waits for no turn
+	events.Datagram = func(from lane.Origin, datagram []byte, done func()) {
+		t.life.env.postLight(func() { take(from, datagram, done) })
+	}
 	t.Tunnel.SetEvents(events)
 }
 

@@ -152,9 +152,12 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 // Shun puts last the relay through which a peer has gone silent.
 func (s *Ends) Shun(slot uint32) {
 	if e := s.current(slot); e != nil {
-		e.record.shunnedUntil = s.Uptime() + shunFor
+		s.ShunRelay(e.relay.Machine.Slot)
 	}
 }
+
+// ShunRelay puts last the relay in a slot.
+func (s *Ends) ShunRelay(relay uint32) { s.recordOf(relay).shunnedUntil = s.Uptime() + shunFor }
 
 func (s *Ends) current(slot uint32) *end {
 	if ends := s.paths[slot]; len(ends) > 0 {

@@ -249,7 +249,7 @@ func (e *end) close(cause error) {
 func (e *end) path() lane.Path {
 	s := e.ends
 	return lane.Path{
-		Relay: e.knocks.to, Tag: e.knocks.tag, Bound: e.knocks.bound,
+		To: e.knocks.to, Tag: e.knocks.tag, Bound: e.knocks.bound,
 		Carry: func(datagrams [][]byte) {
 			s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
 				if e.used {

@@ -8,8 +8,11 @@ import (
 	"meshlock/internal/protocol/node"
 )
 
-// Knocks are firstKnockGap apart at first. The gap doubles up to lastKnockGap, which keeps a NAT's mapping alive.
-const firstKnockGap, lastKnockGap = 250 * time.Millisecond, 15 * time.Second
+// KeepAlive is how often a path carries something, so that a NAT keeps its mapping.
+const KeepAlive = 15 * time.Second
+
+// Knocks are firstKnockGap apart at first. The gap doubles up to KeepAlive.
+const firstKnockGap = 250 * time.Millisecond
 
 // knocks moves an end's datagrams from its link to UDP, once that has been shown to work both ways.
 // Nothing moves them back: if UDP stops working, the peer goes silent and is called on a new circuit.
@@ -42,7 +45,7 @@ func (k *knocks) send() {
 	s.cfg.Tunnel.Knock(k.to, k.last.Seal(&k.key))
 	k.stop()
 	k.timer = s.After(k.gap, k.send)
-	k.gap = min(2*k.gap, lastKnockGap)
+	k.gap = min(2*k.gap, KeepAlive)
 }
 
 func (k *knocks) echoed(datagram []byte) {
@@ -56,7 +59,7 @@ func (k *knocks) echoed(datagram []byte) {
 		k.last.Cookie = echo.Cookie
 		k.send()
 	} else if !k.bound {
-		k.bound, k.gap = true, lastKnockGap
+		k.bound, k.gap = true, KeepAlive
 		e.ends.setPaths(e.peer, e.ends.paths[e.peer])
 	}
 }

@@ -28,16 +28,21 @@ func (l *line) deliver(datagrams [][]byte) {
 }
 
 func (x *Exchange) events() lane.Events {
-	knocks := new(circuit.Queue) // of their own, so that forged ones crowd out no traffic
+	knocks, requests := new(circuit.Queue), new(circuit.Queue) // of their own, so that forged ones crowd out no traffic
 	return lane.Events{
 		Knocked: func(origin lane.Origin, datagram []byte) {
 			knocks.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.knocked(origin, copies[0]) })
+		},
+		Requested: func(origin lane.Origin, datagram []byte) {
+			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(origin, copies[0]) })
 		},
 		Stranded: func(tag lane.Tag, datagrams [][]byte) {
 			x.queue.Post(x.env, datagrams, func(copies [][]byte) {
 				if l := x.byTag[tag]; l != nil {
 					lane.Tag(0).Mark(copies...)
 					l.other.deliver(copies)
+				} else if b := x.bridgeByTag[tag]; b != nil {
+					b.pass(tag, copies)
 				}
 			})
 		},

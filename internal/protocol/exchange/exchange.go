@@ -6,6 +6,7 @@
 // between two ends that have UDP never reach it: it only gives the Forwarder their routes.
 //
 //	line.go       one end's link, from its Call to its close
+//	bridge.go     a circuit that was set up by datagrams, and has no links
 //	datagrams.go  routes, knocks, and ends without UDP
 //	roots.go      where to ring
 package exchange
@@ -23,6 +24,7 @@ import (
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -52,12 +54,14 @@ type Config struct {
 	// Forwarder may be nil. The relay is then reached only at the machine's own port, and only by TLS.
 	Forwarder Forwarder
 	Feed      *feed.Feed
+	Identity  trust.PrivateKey
+	Verifier  *trust.Verifier
 	// Own returns the machine's credential, or nil while its gate cannot be relied on.
 	Own func() *trust.Credential
 	// Gate returns a function that judges a credential at the view of the moment.
 	Gate func(*trust.Credential) func() error
 	// Rung gets the rings for the machine's own depot.
-	Rung func(*wire.Ring)
+	Rung func(wire.Ringer)
 }
 
 // An Exchange does nothing until a head names its machine.
@@ -81,6 +85,13 @@ type Exchange struct {
 	callers  map[uint32]*caller // by slot
 	unjudged map[netip.Addr]int
 	roots    rootIndex
+
+	// These are for calls in datagrams, and are unset until the machine is a relay.
+	party       *greeting.Party
+	opener      *greeting.Opener
+	requests    requests
+	bridges     map[uint64]*bridge // by ticket
+	bridgeByTag map[lane.Tag]*bridge
 }
 
 // A caller is one machine's allowance. It is kept, so that hanging up does not renew it.
@@ -105,7 +116,7 @@ type Status struct {
 
 // Status returns the relay's state.
 func (x *Exchange) Status() Status {
-	return Status{Relaying: len(x.ports) > 0, Circuits: len(x.byTag) / 2, Trouble: x.trouble}
+	return Status{Relaying: len(x.ports) > 0, Circuits: (len(x.byTag) + len(x.bridgeByTag)) / 2, Trouble: x.trouble}
 }
 
 // Review starts or stops relaying, ends the circuits of machines that the gate now refuses, and lets waiting calls go on.
@@ -114,7 +125,14 @@ func (x *Exchange) Review() {
 		x.closeAll()
 		x.ports = ports
 		_, _ = io.ReadFull(x.env.Entropy(), x.secret[:]) // it never fails
+		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Verifier: x.cfg.Verifier, Entropy: x.env.Entropy()}
+		x.opener, x.bridges, x.bridgeByTag = x.party.Opener(), map[uint64]*bridge{}, map[lane.Tag]*bridge{}
 		x.open()
+	}
+	for _, b := range x.bridges { // in any order, since closing one sends nothing
+		if b.refused() {
+			b.close()
+		}
 	}
 	var due []*line
 	for _, l := range x.lines {
@@ -148,6 +166,9 @@ func (x *Exchange) namedPorts() (ports []uint16) {
 }
 
 func (x *Exchange) closeAll() {
+	for _, b := range x.bridges {
+		b.close()
+	}
 	for _, number := range slices.Sorted(maps.Keys(x.lines)) {
 		if l := x.lines[number]; l != nil {
 			l.decline(wire.NotRelaying)
@@ -171,6 +192,12 @@ func (x *Exchange) open() {
 		x.env.Log().Warn("cannot open a port for relaying; retrying", "error", x.trouble)
 	}
 	x.reopen = x.env.After(reopenAfter, x.open)
+}
+
+// allow takes one call from the allowance of the machine in a slot, if any is left.
+func (x *Exchange) allow(slot uint32) bool {
+	c := x.callerIn(slot)
+	return c.circuits < maxCircuits && c.calls.AllowN(time.Time{}.Add(time.Hour+x.env.Uptime()), 1)
 }
 
 func (x *Exchange) callerIn(slot uint32) *caller {

@@ -115,7 +115,7 @@ func (l *line) judge() {
 func (l *line) begin() {
 	x := l.exchange
 	caller := x.callerIn(l.call.Credential.Slot)
-	if caller.circuits >= maxCircuits || !caller.calls.AllowN(time.Time{}.Add(time.Hour+x.env.Uptime()), 1) {
+	if !x.allow(l.call.Credential.Slot) {
 		l.decline(wire.TooManyCalls)
 		return
 	}
@@ -135,8 +135,16 @@ func (x *Exchange) draw() uint64 {
 	return binary.BigEndian.Uint64(number[:])
 }
 
+// drawTag returns a tag that is free.
+func (x *Exchange) drawTag() (tag lane.Tag) {
+	for tag == 0 || x.byTag[tag] != nil || x.bridgeByTag[tag] != nil {
+		tag = lane.Tag(x.draw()) & lane.MaxTag
+	}
+	return tag
+}
+
 func (l *line) ring() {
-	if !l.exchange.ring(l.call.Callee, l.ticket) {
+	if own := l.exchange.cfg.Own(); own == nil || !l.exchange.ring(&wire.Ring{Relay: own.Slot, Callee: l.call.Callee, Ticket: l.ticket}) {
 		l.decline(wire.NoWayToCallee)
 	}
 }
@@ -163,9 +171,7 @@ func (x *Exchange) join(caller, callee *line) {
 	caller.other, callee.other = callee, caller
 	for _, l := range []*line{caller, callee} {
 		l.become(joined)
-		for l.tag == 0 || x.byTag[l.tag] != nil {
-			l.tag = lane.Tag(x.draw()) & lane.MaxTag
-		}
+		l.tag = x.drawTag()
 		x.byTag[l.tag] = l
 		_, _ = io.ReadFull(x.env.Entropy(), l.key[:]) // it never fails
 		node.Send(l.link, &wire.Joined{Relay: *own, Port: x.udp, Tag: uint32(l.tag), Key: l.key})

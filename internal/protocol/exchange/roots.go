@@ -38,8 +38,9 @@ func (x *Exchange) rootsOf(depot roster.Depot) []root {
 }
 
 // ring tells a callee of a call, and reports whether there was any way to.
-func (x *Exchange) ring(callee uint32, ticket uint64) (sent bool) {
+func (x *Exchange) ring(ring wire.Ringer) (sent bool) {
 	head, own, denials := x.cfg.Feed.Sight(), x.cfg.Own(), x.cfg.Feed.Denials()
+	callee := ring.Route().Callee
 	entry := head.Entry(callee)
 	if own == nil || denials.BlocksSlot(callee) {
 		return false
@@ -47,7 +48,6 @@ func (x *Exchange) ring(callee uint32, ticket uint64) (sent bool) {
 	if !entry.Occupied() {
 		return true // it may be newer than the head, so the next ring tries again
 	}
-	ring := &wire.Ring{Relay: own.Slot, Callee: callee, Ticket: ticket}
 	if head.Entry(own.Slot).Depot == entry.Depot {
 		x.cfg.Rung(ring)
 		sent = true

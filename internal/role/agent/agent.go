@@ -25,6 +25,7 @@ import (
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/exchange"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/role/agent/store"
@@ -39,6 +40,7 @@ type Agent struct {
 	override client.Override
 	guard    *access.Guard
 	circuits *circuit.Ends
+	meetings *meet.Meetings
 
 	// The view's head, feed, relay and chain are unset until the genesis is known.
 	view
@@ -52,6 +54,8 @@ type Agent struct {
 	wants    []*want
 	refusals refusals
 	wake     wakeWatch
+	// comparing has the slots of the peers to which the machine has dialled a comparison.
+	comparing map[uint32]bool
 
 	joining      *joining
 	rotation     rotation
@@ -99,10 +103,11 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	}
 	a := &Agent{env: env, cfg: cfg, identity: trust.NewKey(*keys.identity), view: view{verifier: new(trust.Verifier)}}
 	a.override.Replicas = cfg.Coordinators
+	a.env = a.wrapMeetings()
 	a.env = a.wrapCircuits()
 	env = a.guardLinks()
 	a.env = env
-	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer, circuits: a.circuits}
+	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer, circuits: a.circuits, meetings: a.meetings}
 	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent = a, a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
@@ -116,6 +121,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	env.Accept(inbound{a})
 	cfg.Tunnel.SetEvents(tunnel.Events{
 		Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told,
+		Datagram: a.takeDatagram,
 	})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {

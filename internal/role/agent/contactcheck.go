@@ -9,13 +9,15 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// ready returns why this machine is not yet in a state to judge the other, or nil.
-func (c *contact) ready() error {
-	a := c.agent
+func (c *contact) ready() error { return c.agent.readyToJudge(c.link.Peer()) }
+
+// readyToJudge returns why this machine is not yet in a state to judge the holder of an identity key, or nil.
+func (a *Agent) readyToJudge(other trust.PublicKey) error {
 	if err := a.ready(); err != nil {
 		return err
 	}
-	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
+	a.wake.look()
+	if !a.relay.Surveyed(other) {
 		return errSurveying
 	}
 	return nil

@@ -22,6 +22,8 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		a.answer(link, m)
 	case *wire.Call:
 		a.exchange.Take(link, m)
+	case *wire.Compare:
+		a.takeComparison(link, m.Slot)
 	case *wire.WhereIs:
 		a.tellWhere(link, m.Slot)
 	case *wire.AskCredential:

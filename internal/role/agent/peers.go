@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -40,6 +41,7 @@ type peerSet struct {
 	tunnel   Tunnel
 	observer *Observer
 	circuits *circuit.Ends
+	meetings *meet.Meetings
 	live     []*livePeer // by slot
 	byHost   map[roster.Host]*livePeer
 	// former and shutOut serve Observer.Parted.
@@ -55,6 +57,8 @@ type livePeer struct {
 	contacted, roundTrip time.Duration
 	// circuit names the one on which a relayed peer passed the gate.
 	circuit netip.AddrPort
+	// session is set if it passed the gate in datagrams.
+	session *meet.Session
 }
 
 func (s *peerSet) search(slot uint32) (int, bool) {
@@ -126,6 +130,7 @@ func (s *peerSet) remove(slot uint32, cause error) {
 	peer := s.live[i].Peer
 	s.tunnel.RemovePeer(peer.Address())
 	s.circuits.Release(slot)
+	s.meetings.Release(slot)
 	s.live = slices.Delete(s.live, i, i+1)
 	delete(s.byHost, peer.Credential.Host())
 	if tell := s.observer.PeerRemoved; tell != nil {

@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 )
 
@@ -57,6 +58,8 @@ type want struct {
 	beganVacant     bool
 	search          search
 	detour          detour
+	// call is its contact in datagrams, once it has begun one.
+	call *meet.Call
 	// shown is its credential, once a denial has refused that, and doubt is set while a denial parts the two.
 	shown *trust.Credential
 	doubt *doubt
@@ -223,6 +226,10 @@ func (w *want) plan() {
 // pursue looks for the machine, and returns the time until it is to go on.
 func (w *want) pursue() time.Duration {
 	a, now := w.agent, w.agent.env.Uptime()
+	w.callFirst()
+	if lead := w.call.Lead(); lead > 0 {
+		return lead
+	}
 	if w.dialAt > 0 && !w.answered() && !w.busy {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
@@ -260,13 +267,8 @@ func (w *want) dial() bool {
 		a.noteWaiting()
 		a.feed.Seek()
 	}
-	known := a.places.of(&a.view, w.slot)
-	addresses := []netip.AddrPort{known.worked, entry.Address}
-	if known.hint != nil {
-		addresses = append(addresses, known.hint.Address)
-	}
-	for _, address := range addresses {
-		if address.IsValid() && w.contacts[address] == nil && a.env.Uptime() >= w.detour.directAt {
+	for _, address := range w.addresses() {
+		if w.contacts[address] == nil && a.env.Uptime() >= w.detour.directAt {
 			if !w.mayDial() {
 				return false
 			}
@@ -391,6 +393,7 @@ func (w *want) tell(peer Peer, err error) {
 
 func (w *want) finish(peer Peer) {
 	w.over = true
+	w.call.Cancel()
 	stop(&w.timer)
 	w.agent.dropWant(w)
 	w.tell(peer, nil)

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/exchange"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -28,15 +29,25 @@ const (
 // wrapCircuits returns an Env that also dials and accepts through relays. It must lie beneath the guard.
 func (a *Agent) wrapCircuits() node.Env {
 	tunnel, _ := a.cfg.Tunnel.(circuit.Tunnel)
+	if _, meets := a.cfg.Tunnel.(meet.Tunnel); meets {
+		tunnel = a.meetings.ForCircuits()
+	}
 	a.circuits = circuit.New(a.env, circuit.Config{
 		Guarded: func() node.Env { return a.guard },
 		Feed:    func() *feed.Feed { return a.feed },
 		Head:    a.Head,
 		Own:     a.credentialIfIn,
 		Tunnel:  tunnel,
-		Lost:    func(slot uint32, cause error) { a.peers.remove(slot, cause) }, // its next packet calls again
+		Lost:    a.lostCircuit,
 	})
 	return a.circuits
+}
+
+// lostCircuit removes a peer that has no other path. Its next packet calls again.
+func (a *Agent) lostCircuit(slot uint32, cause error) {
+	if !a.meetings.Has(slot) {
+		a.peers.remove(slot, cause)
+	}
 }
 
 // credentialIfIn returns nil if the machine is out, or knows that its view lacks something that it once had.
@@ -51,6 +62,8 @@ func (a *Agent) startExchange() {
 	a.exchange = exchange.New(a.env, exchange.Config{
 		Forwarder: a.cfg.Forwarder,
 		Feed:      a.feed,
+		Identity:  a.identity,
+		Verifier:  a.verifier,
 		Own:       a.credentialIfIn,
 		Gate: func(k *trust.Credential) func() error {
 			var last pass
@@ -59,14 +72,17 @@ func (a *Agent) startExchange() {
 				return err
 			}
 		},
-		Rung: func(ring *wire.Ring) { a.relay.Ring(ring) },
+		Rung: func(ring wire.Ringer) { a.relay.Ring(ring) },
 	})
 }
 
 // rung takes a ring for this machine.
 func (a *Agent) rung(message wire.Ringer) {
-	if ring, is := message.(*wire.Ring); is {
+	switch ring := message.(type) {
+	case *wire.Ring:
 		a.circuits.Answer(ring)
+	case *wire.DatagramRing:
+		a.meetings.Rung(ring)
 	}
 }
 
@@ -75,6 +91,7 @@ func (a *Agent) reviewRelaying() {
 	if a.exchange != nil {
 		a.exchange.Review()
 		a.circuits.Review()
+		a.meetings.Review()
 	}
 }
 
@@ -88,10 +105,14 @@ func (a *Agent) Relaying() exchange.Status {
 
 // Via returns the relay through which the peer at a mesh address is reached. It reports false for a direct peer.
 func (a *Agent) Via(address netip.Addr) (via circuit.Via, relayed bool) {
-	if peer, live := a.PeerAt(address); live {
-		return a.circuits.Via(peer.Credential.Slot)
+	peer, live := a.PeerAt(address)
+	if !live {
+		return circuit.Via{}, false
 	}
-	return circuit.Via{}, false
+	if via, relayed := a.circuits.Via(peer.Credential.Slot); relayed {
+		return via, true
+	}
+	return a.meetings.Via(peer.Credential.Slot)
 }
 
 // arriveBy gives a peer its endpoint on a link through a relay.
@@ -101,8 +122,13 @@ func (p *livePeer) arriveBy(link node.Link) {
 	}
 }
 
-// route gives the tunnel a relayed peer's path, or takes a direct peer's old paths away.
+// route replaces a peer's old paths with those of its new contact.
 func (s *peerSet) route(p *livePeer) error {
+	if p.session != nil {
+		s.meetings.Use(p.session)
+	} else {
+		s.meetings.Release(p.Credential.Slot)
+	}
 	if p.circuit.IsValid() {
 		return s.circuits.Use(p.Credential.Slot, p.circuit)
 	}
@@ -127,16 +153,20 @@ func (w *want) planDetour() {
 		return
 	}
 	d.planned, d.soonAt, d.dueAt = true, now+directLead, now+nextRelayAfter
-	p := a.peers.at(w.slot)
-	if p == nil {
-		return
-	}
-	// A contact is over TCP, so it can succeed again and again on a path that drops UDP.
-	tunnel, can := a.cfg.Tunnel.(hearer)
-	if unheard := can && !tunnel.HeardWithin(p.Address(), now-p.contacted); unheard || p.circuit.IsValid() {
+	if w.lacksDirectUDP() {
 		a.circuits.Shun(w.slot)
 		d.soonAt, d.dueAt, d.directAt = now, now, now+relayLead
 	}
+}
+
+// lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.
+func (w *want) lacksDirectUDP() bool {
+	a, p := w.agent, w.agent.peers.at(w.slot)
+	if p == nil { // an agent of 0.8.0 answers no call in datagrams, and takes no relayed one
+		return w.call.Unheard() && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+	}
+	tunnel, can := a.cfg.Tunnel.(hearer)
+	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.contacted) || lane.IsStandIn(p.Endpoint)
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

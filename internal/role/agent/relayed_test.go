@@ -129,7 +129,7 @@ func (t *pathTunnel) sendTo(to *pathTunnel) {
 		}
 	} else if path := paths[len(paths)-1]; path.Bound {
 		path.Tag.Mark(datagram)
-		t.Knock(path.Relay, datagram)
+		t.Knock(path.To, datagram)
 	} else {
 		path.Carry([][]byte{datagram})
 	}

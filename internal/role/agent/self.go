@@ -111,6 +111,7 @@ func (a *Agent) show(credential *trust.Credential) {
 			tell(credential)
 		}
 	}
+	a.meetings.Show(credential)
 	for _, c := range a.contacts.list() {
 		c.startOver()
 	}

@@ -104,16 +104,26 @@ func StandIn(number uint64) netip.AddrPort {
 // IsStandIn reports whether StandIn could have made an address.
 func IsStandIn(address netip.AddrPort) bool { return standIns.Contains(address.Addr()) }
 
-// A Path is one circuit to a peer, as the machine's tunnel sees it.
+// NumberOf returns the number that a stand-in stands for.
+func NumberOf(standIn netip.AddrPort) uint64 {
+	ip := standIn.Addr().As16()
+	return binary.BigEndian.Uint64(ip[8:])
+}
+
+// A Path is one way to a peer, as the machine's tunnel sees it.
 // Its functions are called on the tunnel's goroutines, keep nothing and do not block.
 type Path struct {
-	// Relay is the relay's UDP address, if it has one.
-	Relay netip.AddrPort
-	Tag   Tag
+	// To is the relay's UDP address, if it has one. On a path without a Tag it is the peer's own.
+	To  netip.AddrPort
+	Tag Tag
+	// At, if set, is the address of this host's that the other end calls.
+	At netip.Addr
+	// Trial gives the path a copy of each handshake message. Unproved says that what comes from To need not be the peer's.
+	Trial, Unproved bool
 	// Bound says that UDP works both ways. Until then, datagrams leave by Carry.
 	Bound bool
 	Carry func(datagrams [][]byte)
-	// Echoed gets what the relay sends in answer to a knock.
+	// Echoed, if set, gets what the relay sends in answer to a knock.
 	Echoed func(datagram []byte)
 }
 
@@ -136,6 +146,8 @@ type Route struct {
 type Events struct {
 	// Knocked gets each knock whose tag has a route.
 	Knocked func(origin Origin, datagram []byte)
-	// Stranded gets a tag's datagrams while the other end has no UDP.
+	// Requested gets each datagram that has the type of a Request, from anyone.
+	Requested func(origin Origin, datagram []byte)
+	// Stranded gets a tag's datagrams while its route has no To, and always gets those that the ends have sealed for each other.
 	Stranded func(tag Tag, datagrams [][]byte)
 }

@@ -1,0 +1,207 @@
+package meet
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// An answer waits for its Confirm for answerLife at least, and for twice that at most.
+	answerLife = longestLead
+	// maxAnswers bounds the answers that are made in one answerLife, and maxRings the rings that one Call is answered for.
+	maxAnswers, maxRings = 1 << 14, 2 * circuit.PerDepot
+	// Callers must leave the machine's other work one part of time for every restShare that they take.
+	// They are told that it is busy while they owe more than maxRestOwed, so no denial waits long behind them.
+	restShare, maxRestOwed = 16, 4 * time.Millisecond
+)
+
+// An answer is a Call that has been answered, and not yet confirmed.
+type answer struct {
+	caller   uint32
+	datagram []byte
+	channel  *greeting.Channel
+	// shown is the fingerprint of the credential in the datagram.
+	shown [16]byte
+	at    time.Duration
+	rings []ring
+}
+
+// A ring is one relay's word that it has brought a Call, and from which address.
+type ring struct {
+	relay trust.Relay
+	name  string
+	from  netip.AddrPort
+}
+
+// answers are kept in two generations, so that one timer forgets them all.
+type answers struct {
+	recent, older map[greeting.ID]*answer
+	// restUntil is when callers will have left the machine as much time as they owe it.
+	restUntil time.Duration
+}
+
+func (s *answers) find(id greeting.ID) *answer {
+	if a := s.recent[id]; a != nil {
+		return a
+	}
+	return s.older[id]
+}
+
+func (m *Meetings) keep(a *answer) {
+	s := &m.answers
+	if s.recent == nil {
+		if s.older == nil {
+			m.After(answerLife, m.forgetAnswers)
+		}
+		s.recent = map[greeting.ID]*answer{}
+	}
+	s.recent[a.channel.ID] = a
+}
+
+func (m *Meetings) forgetAnswers() {
+	s := &m.answers
+	s.older, s.recent = s.recent, nil
+	if s.older != nil {
+		m.After(answerLife, m.forgetAnswers)
+	}
+}
+
+// charge follows work for a caller that began at an uptime.
+func (m *Meetings) charge(began time.Duration) {
+	took := m.Uptime() - began
+	m.answers.restUntil = max(m.answers.restUntil, began) + took + took/restShare
+}
+
+// called answers a Call that came to the machine's roster address.
+func (m *Meetings) called(from netip.AddrPort, call []byte) {
+	defer m.charge(m.Uptime())
+	response, a := m.respond(call)
+	if a != nil {
+		m.cfg.Tunnel.Listen()
+	}
+	if response != nil {
+		m.SendProbe(from, response)
+	}
+}
+
+// Rung answers a Call that came down the tree. It sends to the relay first, as a caller does.
+func (m *Meetings) Rung(r *wire.DatagramRing) {
+	defer m.charge(m.Uptime())
+	relay, named := circuit.Named(m.cfg.Head(), r.Relay)
+	if !named || r.Ticket == 0 || !usable(r.From) {
+		return
+	}
+	response, a := m.respond(r.Call)
+	if response == nil || a != nil && len(a.rings) >= maxRings {
+		return
+	}
+	m.request(relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
+	if a != nil {
+		a.rings = append(a.rings, ring{relay, r.Name, r.From})
+		m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))
+	}
+}
+
+// respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
+func (m *Meetings) respond(call []byte) ([]byte, *answer) {
+	if m.cfg.Tunnel == nil || m.own == nil {
+		return nil, nil
+	}
+	in := m.party.ReadCall(call, m.fingerprint)
+	if in == nil {
+		return m.declineOutdated(call), nil
+	}
+	if a := m.answers.find(in.ID); a != nil {
+		return a.datagram, a
+	}
+	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) {
+		return nil, nil
+	}
+	if m.answers.restUntil-m.Uptime() > maxRestOwed || len(m.answers.recent) >= maxAnswers {
+		return in.Decline(greeting.Busy), nil
+	}
+	own := m.cfg.Gate.Greeting()
+	if own == nil || !m.cfg.Gate.Expects(in.Caller) {
+		return in.Decline(greeting.UseLink), nil
+	}
+	a := &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
+	a.datagram, a.channel = in.Answer(own)
+	if a.channel == nil {
+		return nil, nil
+	}
+	m.keep(a)
+	return a.datagram, a
+}
+
+// confirming reports whether this machine's own Confirm is on its way to a slot. A Call from there has crossed it.
+func (m *Meetings) confirming(slot uint32) bool {
+	c := m.calling[slot]
+	return c != nil && c.session != nil && c.Lead() > 0
+}
+
+// supersedes reports whether a session stands against the Confirm of an answer. It does if it is the later contact.
+// If two calls have crossed and both have been confirmed, both ends keep that of the lower slot.
+func (s *Session) supersedes(a *answer) bool {
+	if s.Caller {
+		return s.began >= a.at && s.m.own.Slot < a.caller
+	}
+	return s.began > a.at
+}
+
+// declineOutdated spares a caller its wait, if its roster is from before this machine's last rotation.
+func (m *Meetings) declineOutdated(call []byte) []byte {
+	if m.previous == [16]byte{} {
+		return nil
+	}
+	if in := m.party.ReadCall(call, m.previous); in != nil {
+		return in.Decline(greeting.UseLink)
+	}
+	return nil
+}
+
+// confirmed lets a caller in if it passes the gate. An answer is spent by its first genuine Confirm.
+func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
+	defer m.charge(m.Uptime())
+	a := m.answers.find(greeting.IDOf(confirm))
+	if a == nil || a.datagram == nil {
+		return
+	}
+	tag := lane.TagOf(confirm)
+	if _, rang := ringFrom(a.rings, from.From); tag != 0 && !rang {
+		return
+	}
+	theirs := a.channel.ReadConfirm(confirm)
+	if theirs == nil || theirs.Credential.Slot != a.caller || !theirs.Relayed && tag != 0 {
+		return
+	}
+	a.datagram = nil
+	old := m.bySlot[a.caller]
+	if old != nil && old.supersedes(a) {
+		return
+	}
+	s := m.newSession(theirs, a.channel, m.Uptime()-a.at)
+	s.Keep, s.began, s.rings = theirs.Keep, a.at, a.rings
+	if !theirs.Relayed {
+		s.Endpoint = from.From
+	} else if len(a.rings) > 0 {
+		s.candidate.From = a.rings[0].from
+	}
+	if old != nil {
+		s.record.failures = old.failed().failures
+	}
+	s.learn(from, tag)
+	admit := m.cfg.Gate.Judge(&theirs.Credential)
+	if admit != nil && a.shown == m.fingerprint && admit(s) == nil {
+		s.acknowledge(from, tag)
+		return
+	}
+	refusal := a.channel.Note(greeting.Note{Kind: greeting.Refused})
+	tag.Mark(refusal)
+	m.cfg.Tunnel.SendDatagram(from, refusal)
+}

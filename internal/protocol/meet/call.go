@@ -1,0 +1,274 @@
+package meet
+
+import (
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+)
+
+const (
+	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Links are due after two such waits.
+	resendAfter = 200 * time.Millisecond
+	// longestLead is the most that datagrams hold links back, however slow the path or busy the callee.
+	longestLead = 2 * time.Second
+)
+
+var errRefused = errors.New("the peer did not let this machine in")
+
+// A Callee says whom to call, and how.
+type Callee struct {
+	Slot uint32
+	// Addresses are where it may take links.
+	Addresses []netip.AddrPort
+	// Keep says that it is a peer on a circuit, for which a better path is wanted.
+	Keep bool
+	// Superseded, if set, reports whether a contact on a link has got so far that an answer would only undo its work.
+	Superseded func() bool
+	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
+	Done func(*Session)
+}
+
+// A Call is an attempt to make a peer with datagrams. It is calling until an answer has passed the gate, and has a
+// session from then on. It is in Meetings.calls until the callee acknowledges or refuses that, or its owner cancels it.
+type Call struct {
+	m        *Meetings
+	callee   Callee
+	outgoing *greeting.Outgoing
+	record   record
+
+	// untried are the relays of this round that have not been asked.
+	untried []trust.Relay
+	asked   []asked
+
+	session *Session
+	confirm []byte
+
+	// sends counts those of the present datagram, the first of which was at sentAt.
+	sends                  int
+	began, sentAt, linksAt time.Duration
+	heard                  bool
+	timer                  node.Timer
+}
+
+type asked struct {
+	relay trust.Relay
+	key   [32]byte
+}
+
+// Call begins a contact. It returns nil if only a link can make one.
+func (m *Meetings) Call(callee Callee) *Call {
+	entry := m.cfg.Head().Entry(callee.Slot)
+	if m.cfg.Tunnel == nil || m.own == nil || !entry.Occupied() || m.cfg.Gate.Greeting() == nil {
+		return nil
+	}
+	m.calling[callee.Slot].Cancel()
+	now := m.Uptime()
+	c := &Call{m: m, callee: callee, began: now, sentAt: now, linksAt: now}
+	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint}, entry.Fingerprint)
+	if old := m.bySlot[callee.Slot]; old != nil { // it has gone silent
+		c.record = old.failed()
+		if old.relay.tag != 0 { // even if the path seemed direct, for a relay can pose as that
+			m.cfg.Shun(old.relay.Relay.Slot)
+		}
+	}
+	if !m.mute {
+		c.linksAt += 2 * c.pause()
+	}
+	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
+	c.send()
+	return c
+}
+
+// Lead returns how much longer links should wait for the Call. A nil Call has none.
+func (c *Call) Lead() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return max(0, min(c.linksAt, c.began+longestLead)-c.m.Uptime())
+}
+
+// Unheard reports whether the Call was made, and not one datagram has come back.
+func (c *Call) Unheard() bool { return c != nil && !c.heard }
+
+// Overtaken says that a link has made the contact. If the Call is unheard, this machine may have no UDP, and its next Call has no lead.
+func (c *Call) Overtaken() {
+	if c.Unheard() {
+		c.m.mute = true
+	}
+}
+
+// Cancel ends the Call, and leaves any peer that it has made. It does nothing to a Call that is nil or over.
+func (c *Call) Cancel() {
+	if c != nil && c.m.calling[c.callee.Slot] == c {
+		c.timer.Stop()
+		c.linksAt = 0
+		delete(c.m.calls, greeting.IDOf(c.outgoing.Call))
+		delete(c.m.calling, c.callee.Slot)
+	}
+}
+
+// giveUp tells the owner in a later callback, since the cause may be the owner's own removal of the peer.
+func (c *Call) giveUp() {
+	if c.m.calling[c.callee.Slot] == c {
+		c.Cancel()
+		c.m.After(0, func() { c.callee.Done(nil) })
+	}
+}
+
+func (c *Call) pause() time.Duration { return max(resendAfter, c.m.roundTrip*5/4) }
+
+// send sends the Call or the Confirm, once for each of the relays that a depot uses.
+func (c *Call) send() {
+	if c.session != nil {
+		c.session.sendEverywhere(c.confirm)
+	} else {
+		c.sendCall()
+	}
+	c.sends++
+	if c.sends < circuit.PerDepot {
+		c.timer = c.m.After(c.pause(), c.send)
+	}
+}
+
+// sendCall sends to the relay first. Linux's NAT may otherwise give the two destinations different ports.
+func (c *Call) sendCall() {
+	m := c.m
+	if len(c.untried) == 0 {
+		c.untried = m.cfg.Toward(c.callee.Slot)
+	}
+	onlyRelays := len(c.untried) > 0 && (c.callee.Keep || c.record.holds(m.Uptime()))
+	if len(c.untried) > 0 && (onlyRelays || c.sends > 0 || !c.looksDirect()) {
+		next := asked{relay: c.untried[0]}
+		_, _ = io.ReadFull(m.Entropy(), next.key[:]) // it never fails
+		c.untried, c.asked = c.untried[1:], append(c.asked, next)
+		m.request(next.relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: c.outgoing.Call})
+	}
+	for _, address := range c.callee.Addresses {
+		if !onlyRelays {
+			m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, c.outgoing.Call)
+		}
+	}
+}
+
+// looksDirect reports whether the callee is in this depot or has a public address, so that a relay would probably work for nothing.
+func (c *Call) looksDirect() bool {
+	head := c.m.cfg.Head()
+	entry := head.Entry(c.callee.Slot)
+	ip := entry.Address.Addr()
+	return entry.Depot == head.Entry(c.m.own.Slot).Depot || ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && !trust.MeshPrefix.Contains(ip)
+}
+
+func (c *Call) take(from lane.Origin, datagram []byte) {
+	switch kind := lane.TypeOf(datagram); {
+	case kind == lane.Reply:
+		c.takeReply(from, datagram)
+	case c.session != nil:
+	case kind == lane.Decline:
+		c.declined(c.outgoing.ReadDecline(datagram))
+	case kind == lane.Answer && slices.Contains(c.callee.Addresses, from.From):
+		c.answered(datagram, func(s *Session) {
+			s.Endpoint, s.called = netip.AddrPortFrom(from.From.Addr(), s.Theirs.TunnelPort), from.From
+		})
+	case kind == lane.Punch && len(c.asked) > 0 && !c.record.holds(c.m.Uptime()):
+		c.answered(datagram, func(s *Session) { s.candidate = candidate{Origin: from, heard: true, trial: true} })
+	}
+}
+
+func (c *Call) takeReply(from lane.Origin, datagram []byte) {
+	for _, a := range c.asked {
+		if !slices.Contains(a.relay.Addresses, from.From) {
+			continue
+		}
+		if reply := greeting.OpenReply(datagram, &a.key); reply != nil {
+			c.replied(relayPath{c.m.describe(a.relay, reply.Name, from.From), reply.Tag}, reply)
+			return
+		}
+	}
+}
+
+func (c *Call) replied(path relayPath, reply *greeting.Reply) {
+	switch s := c.session; {
+	case s == nil && len(reply.Datagram) == 0: // another relay may yet do better
+		c.hear()
+		c.linksAt = 0
+	case s == nil && path.tag == 0:
+		c.declined(c.outgoing.ReadDecline(reply.Datagram))
+	case s == nil:
+		c.answered(reply.Datagram, func(s *Session) {
+			s.relay = path
+			if usable(reply.Callee) {
+				s.candidate = candidate{Origin: lane.Origin{From: reply.Callee}, trial: !s.held()}
+			}
+		})
+	case s.relayed() && s.relay.tag == 0 && path.tag != 0: // the Punch came first, and that path may yet fail
+		s.relay = path
+		c.m.publish(s.slot())
+		s.sendByRelay(c.confirm)
+	}
+}
+
+func (c *Call) hear() { c.heard, c.m.mute = true, false }
+
+func (c *Call) declined(reason greeting.Reason) {
+	switch now := c.m.Uptime(); {
+	case reason == greeting.Busy && now-c.began < longestLead:
+		c.hear()
+		wait := node.Jitter(c.m, resendAfter/2, resendAfter+now-c.began)
+		c.sends, c.sentAt, c.linksAt = 0, now+wait, now+wait+2*c.pause()
+		c.timer.Stop()
+		c.timer = c.m.After(wait, c.send)
+	case reason != 0:
+		c.hear()
+		c.giveUp()
+	}
+}
+
+// answered lets the callee in if it passes the gate. Route gives the new session the path on which the answer came.
+func (c *Call) answered(answer []byte, route func(*Session)) {
+	m := c.m
+	theirs, channel := c.outgoing.ReadAnswer(answer)
+	if channel == nil || theirs.Credential.Slot != c.callee.Slot {
+		return
+	}
+	c.hear()
+	now := m.Uptime()
+	took := max(0, now-c.sentAt)
+	m.roundTrip = (m.roundTrip + took) / 2
+	own, admit := m.cfg.Gate.Greeting(), m.cfg.Gate.Judge(&theirs.Credential)
+	if own == nil || admit == nil || c.callee.Superseded != nil && c.callee.Superseded() {
+		c.giveUp()
+		return
+	}
+	s := m.newSession(theirs, channel, took)
+	s.Caller, s.Keep, s.record = true, c.callee.Keep, c.record
+	route(s)
+	own.Relayed, own.Keep = s.relayed(), s.Keep
+	c.session, c.confirm = s, channel.Confirm(own)
+	c.sends, c.linksAt = 0, now+2*max(took, c.pause())
+	c.timer.Stop()
+	c.send()
+	if admit(s) != nil {
+		c.giveUp()
+	}
+}
+
+// settle takes the callee's verdict.
+func (c *Call) settle(accepted bool) {
+	switch {
+	case accepted:
+		c.Cancel()
+		c.callee.Done(c.session)
+	case c.callee.Keep:
+		c.m.Release(c.callee.Slot)
+	default:
+		c.m.cfg.Gate.Lost(c.callee.Slot, errRefused)
+	}
+}

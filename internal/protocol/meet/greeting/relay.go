@@ -1,0 +1,119 @@
+package greeting
+
+import (
+	"io"
+	"net/netip"
+	"slices"
+
+	"github.com/flynn/noise"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit/lane"
+)
+
+// A Request asks a relay to pass on a Call, or what answers one. It is signed, so that the relay can run its gate,
+// and sealed to the relay's identity key with Noise's pattern N, so that nobody else learns who calls whom.
+type Request struct {
+	Credential trust.Credential
+	// Callee is the slot that is wanted. The callee itself gives the Ticket of its ring, and a caller gives zero.
+	Callee uint32
+	Ticket uint64
+	// ReplyKey is the caller's, for the Reply.
+	ReplyKey [keySize]byte
+	Datagram []byte
+}
+
+// Code implements codec.Value.
+func (r *Request) Code(c *codec.Coder) {
+	r.Credential.Code(c)
+	codec.Uint(c, &r.Callee)
+	codec.Uint(c, &r.Ticket)
+	c.Fixed(r.ReplyKey[:])
+	c.Bytes(&r.Datagram, CallSize)
+}
+
+// SealRequest returns the datagram for the relay that has an identity key, or nil if that key is a weak one.
+func (p *Party) SealRequest(r *Request, relay trust.PublicKey) []byte {
+	static, valid := x25519.EdPublicKeyToX25519(relay[:])
+	if !valid {
+		return nil
+	}
+	own := p.newEphemeral()
+	state := p.begin(&own, noise.Config{Pattern: noise.HandshakeN, Initiator: true, PeerStatic: static})
+	datagram, _, _, _ := state.WriteMessage(header(lane.Request, 2*CallSize), p.sign("relay request", slices.Concat(relay[:], own.Public), r))
+	return datagram
+}
+
+// An Opener reads the requests for one relay.
+type Opener struct {
+	party  *Party
+	static noise.DHKey
+}
+
+// Opener returns the party's own.
+func (p *Party) Opener() *Opener {
+	seed, identity := p.Identity.Seed(), p.Identity.Public()
+	public, _ := x25519.EdPublicKeyToX25519(identity[:]) // a key that comes from a seed is valid
+	return &Opener{p, noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), Public: public}}
+}
+
+// Open returns nil unless the holder of the Request's identity key made the datagram for this relay. It may be a replay.
+func (o *Opener) Open(datagram []byte) *Request {
+	if lane.TypeOf(datagram) != lane.Request {
+		return nil
+	}
+	state := o.party.begin(new(ephemeral), noise.Config{Pattern: noise.HandshakeN, StaticKeypair: o.static})
+	signed, _, _, err := state.ReadMessage(nil, datagram[headerSize:])
+	r, relay := new(Request), o.party.Identity.Public()
+	if err != nil || !o.party.verify("relay request", slices.Concat(relay[:], state.PeerEphemeral()), signed, r, &r.Credential.Identity) {
+		return nil
+	}
+	return r
+}
+
+// A Reply brings the caller what the callee has sent. One without a Datagram says that the relay can do nothing without a link.
+type Reply struct {
+	// Name is the relay's, and Tag marks the caller's datagrams there.
+	Name string
+	Tag  lane.Tag
+	// Callee is the address from which the relay saw the answer come.
+	Callee   netip.AddrPort
+	Datagram []byte
+}
+
+// Code implements codec.Value.
+func (r *Reply) Code(c *codec.Coder) {
+	c.String(&r.Name, trust.MaxName)
+	codec.Uint(c, &r.Tag)
+	c.Address(&r.Callee)
+	c.Bytes(&r.Datagram, CallSize)
+}
+
+const replyStart = headerSize + idSize + chacha20poly1305.NonceSizeX
+
+// SealReply draws a nonce, since a replayed Request brings its key again.
+func (p *Party) SealReply(r *Reply, id ID, key *[keySize]byte) []byte {
+	datagram := append(header(lane.Reply, 2*CallSize), id[:]...)[:replyStart]
+	nonce := datagram[headerSize+idSize:]
+	_, _ = io.ReadFull(p.Entropy, nonce)     // it never fails
+	aead, _ := chacha20poly1305.NewX(key[:]) // the key has the right length
+	return aead.Seal(datagram, nonce, codec.Encode(r), nil)
+}
+
+// OpenReply returns nil unless a datagram was sealed with the key.
+func OpenReply(datagram []byte, key *[keySize]byte) *Reply {
+	if len(datagram) < replyStart {
+		return nil
+	}
+	aead, _ := chacha20poly1305.NewX(key[:]) // the key has the right length
+	plain, err := aead.Open(nil, datagram[headerSize+idSize:replyStart], datagram[replyStart:], nil)
+	r := new(Reply)
+	if err != nil || codec.Decode(plain, r) != nil || r.Tag > lane.MaxTag {
+		return nil
+	}
+	return r
+}

@@ -1,0 +1,233 @@
+// Package meet makes two machines peers with three datagrams, and then keeps the best path between them.
+//
+// A Call leaves from WireGuard's socket. It goes to the callee's roster address, and also to a relay, which rings
+// the callee through its depot's tree. A callee that was rung answers to the relay and then straight to the
+// caller, which opens its NAT. The caller's Confirm takes both ways back, with WireGuard's handshake right behind it.
+//
+// Datagrams settle only the case in which both gates pass. For any other, and for an end without UDP, a Call
+// tells its owner when to dial a link instead. Package greeting has the formats, and package exchange the relay's side.
+//
+//	call.go     the caller, until it knows that it has been let in
+//	answer.go   the callee, until the Confirm
+//	session.go  the paths to a peer
+package meet
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A Tunnel lends WireGuard's socket to contacts. A *tunnel.Tunnel is one.
+type Tunnel interface {
+	circuit.Tunnel
+	// Listen opens the socket for a few seconds, as SendDatagram does too.
+	Listen()
+	// SendDatagram keeps the order of its datagrams, and sends each before the handshake of any peer that is added later.
+	SendDatagram(to lane.Origin, datagram []byte)
+}
+
+// A Gate is the machine's judgement of others. Meetings let nobody in by themselves.
+type Gate interface {
+	// Greeting returns what the machine says of itself, or nil while it can have no peer.
+	Greeting() *greeting.Greeting
+	// Expects reports whether a caller is likely to pass, if it is who it claims to be.
+	Expects(greeting.Caller) bool
+	// Judge runs the gate on a machine that has proved its identity key. It returns nil if the machine
+	// fails. Otherwise admit, which must be called at once, makes it a peer and calls Use.
+	Judge(theirs *trust.Credential) (admit func(*Session) error)
+	// LinkWanted says that the callee of a session has asked for a link.
+	LinkWanted(*Session)
+	// Lost says that the peer in a slot has no path left.
+	Lost(slot uint32, cause error)
+}
+
+// Config is what Meetings know of their machine.
+type Config struct {
+	Identity trust.PrivateKey
+	Verifier *trust.Verifier
+	Head     func() *trust.Sight
+	Gate     Gate
+	// Tunnel is nil if the machine's tunnel cannot carry contacts. It then makes and takes no call.
+	Tunnel Tunnel
+	// Toward returns the relays through which to call a machine, best first. Shun puts the relay in a slot last.
+	Toward func(callee uint32) []trust.Relay
+	Shun   func(relay uint32)
+}
+
+// Meetings holds a machine's contacts in datagrams. It is an Env that takes the Calls out of its probes.
+type Meetings struct {
+	node.Env
+	cfg   Config
+	party greeting.Party
+
+	// own is the machine's credential. A caller whose roster is a little old knows only its previous fingerprint.
+	own                   *trust.Credential
+	fingerprint, previous [16]byte
+
+	calls   map[greeting.ID]*Call
+	calling map[uint32]*Call // the same, by the callee's slot
+	// roundTrip is how long recent answers took. Mute says that the last call had none, although a link got through.
+	roundTrip time.Duration
+	mute      bool
+
+	answers answers
+
+	sessions map[greeting.ID]*Session
+	bySlot   map[uint32]*Session
+	// linked holds the paths of package circuit, by stand-in.
+	linked map[netip.AddrPort][]lane.Path
+}
+
+// New wraps an Env. The machine must call Review after each head.
+func New(env node.Env, cfg Config) *Meetings {
+	return &Meetings{
+		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
+		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
+		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, linked: map[netip.AddrPort][]lane.Path{},
+	}
+}
+
+// AcceptProbes implements node.Env. A Call comes as a probe, because the roster has no other port of the callee's.
+func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
+	m.Env.AcceptProbes(func(from netip.AddrPort, probe []byte) {
+		if len(probe) == greeting.CallSize && lane.TypeOf(probe) == lane.Call && lane.TagOf(probe) == 0 {
+			m.called(from, probe)
+		} else {
+			other(from, probe)
+		}
+	})
+}
+
+// Take handles a contact's datagram that came on WireGuard's socket.
+func (m *Meetings) Take(from lane.Origin, datagram []byte) {
+	kind := lane.TypeOf(datagram)
+	if kind == 0 {
+		return
+	}
+	id := greeting.IDOf(datagram)
+	switch call, session := m.calls[id], m.sessions[id]; {
+	case kind == lane.Confirm && session == nil:
+		m.confirmed(from, datagram)
+	case kind == lane.Confirm && session.channel.IsConfirm(datagram):
+		session.acknowledge(from, lane.TagOf(datagram))
+	case kind == lane.Note && session != nil:
+		session.takeNote(from, datagram)
+	case call != nil:
+		call.take(from, datagram)
+	}
+}
+
+// Show takes up the machine's credential.
+func (m *Meetings) Show(own *trust.Credential) {
+	m.own, m.party.Network = own, m.cfg.Head().Network
+	m.fingerprint, m.previous = own.Fingerprint(), m.fingerprint
+}
+
+// Review ends the paths through relays that are no longer named.
+func (m *Meetings) Review() {
+	lost := map[uint32]bool{}
+	for slot, s := range m.bySlot {
+		if via, relayed := s.via(); relayed {
+			if relay, _ := circuit.Named(m.cfg.Head(), via.Relay.Slot); relay.Machine != via.Relay {
+				lost[slot] = true
+			}
+		}
+	}
+	for _, slot := range slices.Sorted(maps.Keys(lost)) {
+		m.cfg.Gate.Lost(slot, &wire.Declined{Reason: wire.NotRelaying})
+	}
+}
+
+// Use makes a session's paths those of its peer.
+func (m *Meetings) Use(s *Session) {
+	m.Release(s.slot())
+	m.sessions[s.channel.ID], m.bySlot[s.slot()] = s, s
+	s.start()
+}
+
+// Release ends the session with the peer in a slot, if there is one.
+func (m *Meetings) Release(slot uint32) {
+	s := m.bySlot[slot]
+	if s == nil {
+		return
+	}
+	delete(m.sessions, s.channel.ID)
+	delete(m.bySlot, slot)
+	if s.relayed() {
+		s.timer.Stop()
+		m.publish(slot)
+	}
+	if c := m.calls[s.channel.ID]; c != nil {
+		c.giveUp()
+	}
+}
+
+// Has reports whether the peer in a slot has a session.
+func (m *Meetings) Has(slot uint32) bool { return m.bySlot[slot] != nil }
+
+// Via returns the path to the peer in a slot, if its session sends through a relay.
+func (m *Meetings) Via(slot uint32) (via circuit.Via, relayed bool) {
+	if s := m.bySlot[slot]; s != nil {
+		return s.via()
+	}
+	return circuit.Via{}, false
+}
+
+// ForCircuits returns the Tunnel that package circuit must use, since a peer may have paths of both kinds.
+func (m *Meetings) ForCircuits() circuit.Tunnel { return sharedTunnel{m.cfg.Tunnel, m} }
+
+type sharedTunnel struct {
+	circuit.Tunnel
+	meetings *Meetings
+}
+
+func (t sharedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
+	t.meetings.linked[standIn] = paths
+	if len(paths) == 0 {
+		delete(t.meetings.linked, standIn)
+	}
+	t.meetings.publish(uint32(lane.NumberOf(standIn)))
+}
+
+// publish gives the tunnel a peer's paths. A circuit carries the traffic for as long as it is kept.
+func (m *Meetings) publish(slot uint32) {
+	var paths []lane.Path
+	if s := m.bySlot[slot]; s != nil {
+		paths = s.paths()
+	}
+	standIn := lane.StandIn(uint64(slot))
+	m.cfg.Tunnel.SetPaths(standIn, append(paths, m.linked[standIn]...))
+}
+
+// request sends a relay a Request at each of its addresses that takes datagrams.
+func (m *Meetings) request(relay trust.Relay, r *greeting.Request) {
+	r.Credential = *m.own
+	datagram := m.party.SealRequest(r, relay.Machine.Identity)
+	for _, address := range relay.Addresses {
+		if datagram != nil && address.Port() == relay.Addresses[0].Port() {
+			m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, datagram)
+		}
+	}
+}
+
+// describe returns a path through a relay. It has the relay's word for its name only if the roster bears that out.
+func (m *Meetings) describe(relay trust.Relay, name string, address netip.AddrPort) circuit.Via {
+	if m.cfg.Head().Entry(relay.Machine.Slot).Binding.Name != trust.NameHashOf(name) {
+		name = ""
+	}
+	return circuit.Via{Relay: relay.Machine, Name: name, Address: address, UDP: true}
+}
+
+// usable reports whether datagrams may be sent to an address that another machine has named.
+func usable(address netip.AddrPort) bool {
+	return trust.CheckAddress(address) == nil && !lane.IsStandIn(address)
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"errors"
+	"net/netip"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+)
+
+// This file joins the agent to contacts in datagrams. A want tries one first, and dials a link if that settles nothing.
+
+var errNotOnCircuit = errors.New("the two are not peers through a relay")
+
+// wrapMeetings returns an Env that also answers calls in datagrams.
+func (a *Agent) wrapMeetings() node.Env {
+	tunnel, _ := a.cfg.Tunnel.(meet.Tunnel)
+	a.meetings = meet.New(a.env, meet.Config{
+		Identity: a.identity, Verifier: a.verifier, Head: a.Head, Gate: meetingGate{a}, Tunnel: tunnel,
+		Toward: func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
+		Shun:   func(relay uint32) { a.circuits.ShunRelay(relay) },
+	})
+	return a.meetings
+}
+
+// takeDatagram is called on the tunnel's goroutines.
+func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
+	a.env.Post(func() {
+		a.meetings.Take(from, datagram)
+		done()
+	})
+}
+
+// callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.
+func (w *want) callFirst() {
+	a := w.agent
+	if w.call != nil || len(w.contacts) > 0 || !a.head.Known.Knows(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+		return
+	}
+	a.circuits.Shun(w.slot)
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Superseded: w.greetedOnLink, Done: w.called})
+}
+
+func (w *want) greetedOnLink() bool {
+	for _, c := range w.contacts {
+		if c.greeted {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *want) called(s *meet.Session) {
+	if s != nil {
+		w.agent.met(s)
+	} else {
+		w.plan()
+	}
+}
+
+// leaveCircuit follows a contact on a link through a relay. A call in datagrams then gives
+// the pair paths that can become direct. The circuit stays if that call comes to nothing.
+func (a *Agent) leaveCircuit(slot uint32) {
+	call := a.meetings.Call(meet.Callee{Slot: slot, Keep: true, Done: func(s *meet.Session) {
+		if s != nil {
+			a.circuits.Release(slot)
+		}
+	}})
+	if call != nil {
+		a.env.After(contactPatience, call.Cancel)
+	}
+}
+
+// met follows a contact in datagrams, once this machine knows that both gates have passed.
+func (a *Agent) met(s *meet.Session) {
+	slot := s.Theirs.Credential.Slot
+	a.places.note(&a.view, slot, s.Theirs.Address)
+	a.feed.NoteMet(slot)
+	a.compare(s)
+	a.reached(a.peers.at(slot).Peer)
+}
+
+// meetingGate implements meet.Gate.
+type meetingGate struct{ agent *Agent }
+
+func (g meetingGate) Greeting() *greeting.Greeting {
+	a := g.agent
+	if a.ready() != nil || a.denied() != nil {
+		return nil
+	}
+	return &greeting.Greeting{
+		Credential: *a.self.credential, Summary: a.feed.SyncSummary(), Denials: uint32(a.denials.Len()),
+		Address: a.moving.address(), TunnelPort: a.cfg.Tunnel.Port(),
+	}
+}
+
+func (g meetingGate) Expects(caller greeting.Caller) bool {
+	a := g.agent
+	return a.head.Known.Knows(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
+		a.head.Entry(caller.Slot).Occupied() && !a.denials.BlocksSlot(caller.Slot) && a.readyToJudge(trust.PublicKey{}) == nil
+}
+
+// Judge is contact.check without its ways of waiting or asking. Whatever needs those is left to a link.
+func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
+	a := g.agent
+	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.head.Known.Knows(theirs.Slot) || theirs.Slot == a.ownSlot() {
+		return nil
+	}
+	given, err := a.verdict(theirs, pass{})
+	if err != nil {
+		return nil
+	}
+	return func(s *meet.Session) error { return a.admit(s, given) }
+}
+
+func (a *Agent) admit(s *meet.Session, given pass) error {
+	theirs, now := &s.Theirs.Credential, a.env.Uptime()
+	if s.Keep {
+		if p := a.peers.at(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint || a.meetings.Has(theirs.Slot) && s.Caller {
+			return errNotOnCircuit
+		}
+		a.meetings.Use(s)
+		return nil
+	}
+	peer := &livePeer{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, pass: given, contacted: now, roundTrip: min(s.RoundTrip, longestRecontactRest), session: s}
+	if err := a.peers.add(peer, a.head); err != nil {
+		return err
+	}
+	if s.Caller {
+		a.rotation.rest.dialled(now, 2*s.RoundTrip)
+	} else {
+		a.rotation.rest.used(now)
+		a.met(s)
+	}
+	return nil
+}
+
+func (g meetingGate) LinkWanted(s *meet.Session) { g.agent.linkToCompare(s) }
+
+func (g meetingGate) Lost(slot uint32, cause error) { g.agent.peers.remove(slot, cause) }
+
+// addresses lists where the wanted machine may take links.
+func (w *want) addresses() (addresses []netip.AddrPort) {
+	a := w.agent
+	known := a.places.of(&a.view, w.slot)
+	candidates := []netip.AddrPort{known.worked, a.head.Entry(w.slot).Address}
+	if known.hint != nil {
+		candidates = append(candidates, known.hint.Address)
+	}
+	for _, address := range candidates {
+		if address.IsValid() {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
