@@ -91,6 +91,11 @@ func (w *want) askKeepers() {
 		w.visitHolder()
 	case now >= s.again:
 		*s = search{asked: keepers(a.older, w.slot), askedAt: now, again: now + max(wantLimit, now-w.began)}
+		for _, keeper := range secondKeepers(a.State().Roster, w.slot) {
+			if !slices.Contains(s.asked, keeper) {
+				s.asked = append(s.asked, keeper)
+			}
+		}
 		s.again = min(s.again, now+announceInterval)
 		for _, keeper := range s.asked {
 			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))

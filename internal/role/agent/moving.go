@@ -26,6 +26,7 @@ type moving struct {
 	lost, better netip.Addr
 	probe        *client.Call
 	announcing   node.Timer
+	deliveries   map[delivery]*deliveryState
 }
 
 // address is where the machine is now, as far as it knows.
@@ -73,7 +74,9 @@ func (m *moving) check() {
 	if a.ready() != nil {
 		return
 	}
-	if m.lookForBetter(); m.address() == a.self.credential.Address {
+	m.leaveSecondAddress()
+	m.lookForBetter()
+	if m.address() == a.self.credential.Address {
 		return
 	}
 	if m.announcing == nil {
@@ -126,10 +129,12 @@ func (m *moving) announce() {
 	}
 	later(a.env, &m.announcing, announceInterval, m.announce)
 	for _, keeper := range keepers(a.older, own.Slot) {
-		a.runErrand(keeper, func(link node.Link) wire.Message {
-			hint := &wire.Whereabouts{Credential: *own, Address: m.addressOn(link)}
-			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))
-			return hint
-		}, func(wire.Message) {})
+		a.runErrand(keeper, func(link node.Link) wire.Message { return m.signHint(own, m.addressOn(link)) }, func(wire.Message) {})
 	}
+}
+
+func (m *moving) signHint(own *trust.Credential, address netip.AddrPort) *wire.Whereabouts {
+	hint := &wire.Whereabouts{Credential: *own, Address: address}
+	hint.Signature = m.agent.identity.Sign(hint.Statement(m.agent.keys.network))
+	return hint
 }
