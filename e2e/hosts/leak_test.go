@@ -94,7 +94,7 @@ func TestALANInTheMeshsRangeIsNamedAndWorksOnceExcluded(t *testing.T) {
 	inside := p.add("inside", 5)
 	p.core.run("ip address add 100.90.0.1/20 dev eth0; echo 1 >/proc/sys/net/ipv4/ip_forward")
 	p.b.run("ip route add default via %s", p.core.address)
-	inside.run("ip address flush dev eth0; ip address add 100.90.0.2/20 dev eth0; ip route add default via 100.90.0.1")
+	inside.run("ip address flush dev eth0; ip address add 100.90.0.2/20 dev eth0; ip route add 10.0.0.0/24 via 100.90.0.1") // it is no uplink
 	p.prepare(inside)
 
 	const clash = "100.90.0.0/20 on eth0 lies in the mesh's range, 100.64.0.0/10"
@@ -102,7 +102,7 @@ func TestALANInTheMeshsRangeIsNamedAndWorksOnceExcluded(t *testing.T) {
 	contains(t, inside.refuse("meshlock doctor"), clash)
 	inside.run("test -z \"$(nft list ruleset)\"; meshlock join --exclude 100.90.0.0/20 <token")
 
-	p.b.await("meshlock doctor | grep 'at 100.90.0.2:7411: an address in the mesh.s range'")
+	p.b.await("(meshlock ping inside 2>&1 || true) | grep '100.90.0.2:7411: .*which the mesh uses too'")
 	p.b.run("meshlock agent configure --exclude 100.90.0.0/20; systemctl restart meshlock-agent")
 	inside.await("curl -sS --max-time 2 http://%s/", p.b.meshAddress())
 	p.b.run("meshlock ping --count 1 inside")

@@ -2,6 +2,7 @@ package underlay
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -18,11 +19,21 @@ const ipv4Patience = 2500 * time.Millisecond
 // Network is the operating system's, for an agent. A machine advertises the
 // address from which it reaches a replica, so it dials a name of both IP
 // versions by the one in which most machines can call it back.
-type Network struct{ sockets.OS }
+type Network struct {
+	sockets.OS
+	// OnMesh, if set, reports whether the host routes an address into the tunnel. Such an address is never dialled.
+	OnMesh func(netip.Addr) bool
+}
+
+// ErrInMeshRange is the failure to dial a machine whose own network has addresses of the mesh's range, as behind a carrier's NAT.
+var ErrInMeshRange = errors.New("the address is in the range of a carrier's NAT, which the mesh uses too")
 
 // Dial implements sockets.Network.
 func (n Network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	name, port, _ := net.SplitHostPort(address)
+	if ip, err := netip.ParseAddr(name); err == nil && n.OnMesh != nil && n.OnMesh(ip) {
+		return nil, ErrInMeshRange
+	}
 	found, err := sockets.Resolve(ctx, name)
 	if err != nil {
 		return nil, err

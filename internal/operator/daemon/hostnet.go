@@ -73,15 +73,11 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 	}
 	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
 	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), uint32(state.Summary.LastHost()))...)
-	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, m.mesh.dhcpServers.list(hostDHCPServers)...))...)
+	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, beyond(health.Gateways, m.mesh.dhcpServers.list(hostDHCPServers))...))...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
 			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),
 			Next:   "give the host an address that they can reach, or name one with `meshlock agent configure --advertise`"})
-	} else if m.plan.takes(own.Address.Addr()) {
-		troubles = append(troubles, control.Trouble{Check: checkRange,
-			Detail: fmt.Sprintf("this machine's address %s lies in the mesh's range, %s, so its callers must exclude it", own.Address, trust.MeshPrefix),
-			Next:   "pass --exclude with its network, here and on those machines"})
 	}
 	return troubles
 }
@@ -112,13 +108,16 @@ func (p *meshPlan) takes(ip netip.Addr) bool {
 	return trust.MeshPrefix.Contains(ip) && !slices.ContainsFunc(p.exclude, func(e netip.Prefix) bool { return e.Contains(ip) })
 }
 
+// tunnels is takes for a machine that may have no TUN device.
+func (p *meshPlan) tunnels(ip netip.Addr) bool { return p.tun != "" && p.takes(ip) }
+
 // clashesAhead lists the host's networks that a TUN device would cut off.
 func (p *meshPlan) clashesAhead() []control.Trouble {
 	if p.tun == "" {
 		return nil
 	}
-	clashes, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
-	return slices.Concat(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots), p.dhcpClashes(hostDHCPServers()))
+	clashes, gateways, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
+	return slices.Concat(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots), p.dhcpClashes(beyond(gateways, hostDHCPServers())))
 }
 
 // replicaClashes lists the replicas whose addresses a TUN device takes for mesh addresses.

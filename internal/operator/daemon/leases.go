@@ -37,6 +37,11 @@ func dhcpServersIn(text string) (found []netip.Addr) {
 	return found
 }
 
+// beyond returns the DHCP servers that are not gateways of the host. Renewals pass the fence, but only a gateway keeps its route.
+func beyond(gateways, servers []netip.Addr) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(servers), func(ip netip.Addr) bool { return slices.Contains(gateways, ip) })
+}
+
 // dhcpClashes lists the DHCP servers that a TUN device cuts off.
 func (p *meshPlan) dhcpClashes(servers []netip.Addr) (troubles []control.Trouble) {
 	for _, ip := range slices.Compact(slices.SortedFunc(slices.Values(servers), netip.Addr.Compare)) {

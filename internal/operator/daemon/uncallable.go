@@ -20,9 +20,8 @@ const advertiseAdvice = "on those machines, `meshlock agent configure --advertis
 var (
 	peerExcluded   = &obstacle{"the mesh address is excluded here, so packets for it leave in clear", "narrow --exclude"}
 	peerOnLoopback = &obstacle{"a loopback address is advertised", advertiseAdvice}
-	peerOnIPv4     = &obstacle{"an IPv4 address is advertised, and this host has none", "give this host IPv4; or, " + advertiseAdvice}
-	peerOnIPv6     = &obstacle{"an IPv6 address is advertised, and this host has none", "give this host IPv6; or, " + advertiseAdvice}
-	peerInMesh     = &obstacle{"an address in the mesh's range, " + trust.MeshPrefix.String() + ", is advertised", "pass --exclude with their network"}
+	peerOnIPv4     = &obstacle{"an IPv4 address is advertised, and this host has none", "give this host IPv4, or the relays an address of each version; or, " + advertiseAdvice}
+	peerOnIPv6     = &obstacle{"an IPv6 address is advertised, and this host has none", "give this host IPv6, or the relays an address of each version; or, " + advertiseAdvice}
 )
 
 // peerTroubles counts the machines in the roster that this host cannot call.
@@ -33,10 +32,15 @@ func (m *machine) peerTroubles() []control.Trouble {
 	}
 	host, known := underlay.Survey()
 	four, six := host.Versions(own.MeshAddress())
-	return caller{&m.plan, own.Slot, four || !known, six || !known}.troubles(state.Roster)
+	either := !known || slices.ContainsFunc(state.Settings().Relays, hasBothVersions)
+	return caller{&m.plan, own.Slot, four || either, six || either}.troubles(state.Roster)
 }
 
-// A caller is this machine, with the IP versions that its host has.
+func hasBothVersions(relay trust.Relay) bool {
+	return slices.ContainsFunc(relay.Addresses, func(at netip.AddrPort) bool { return at.Addr().Is4() != relay.Addresses[0].Addr().Is4() })
+}
+
+// A caller is this machine, with the IP versions in which it can call, by itself or through a relay.
 type caller struct {
 	plan      *meshPlan
 	slot      uint32
@@ -44,8 +48,8 @@ type caller struct {
 }
 
 func (c caller) obstacleTo(mesh, ip netip.Addr) *obstacle {
-	switch tun := c.plan.tun != ""; {
-	case tun && !c.plan.takes(mesh):
+	switch {
+	case c.plan.tun != "" && !c.plan.takes(mesh):
 		return peerExcluded
 	case ip.IsLoopback():
 		return peerOnLoopback
@@ -53,8 +57,6 @@ func (c caller) obstacleTo(mesh, ip netip.Addr) *obstacle {
 		return peerOnIPv4
 	case ip.Is6() && !c.six:
 		return peerOnIPv6
-	case tun && c.plan.takes(ip):
-		return peerInMesh
 	}
 	return nil
 }

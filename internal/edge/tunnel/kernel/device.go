@@ -40,6 +40,8 @@ type Health struct {
 	// Damage is what could not be repaired.
 	Damage  error
 	Clashes []Clash
+	// Gateways are the host's that lie in the mesh's range.
+	Gateways []netip.Addr
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
 	// Refused lists, in order, the peers that have lately tried TCP while the firewall let in nothing of theirs.
@@ -80,6 +82,7 @@ type Device struct {
 	// These are what the last repairs of the fence, and of the interface and its routes, came to.
 	fenceFailure, routeFailure error
 	clashes                    []Clash
+	gateways                   []netip.Addr
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
@@ -181,7 +184,7 @@ func (d *Device) reconcile() error {
 		d.routeFailure = err
 	}
 	if unread == nil {
-		d.clashes = d.config.clashes(routes)
+		d.clashes, d.gateways = d.config.clashes(routes), gatewaysOf(routes)
 		d.links.Store(new(linksOf(routes, d.index)))
 	}
 	d.publishHealth()
@@ -202,7 +205,7 @@ func (d *Device) keepFence() (fenced bool) {
 }
 
 func (d *Device) publishHealth() {
-	d.health.Store(&Health{Damage: cmp.Or(d.fenceFailure, d.routeFailure), Clashes: d.clashes, GuestsShutOut: d.ports.failure})
+	d.health.Store(&Health{Damage: cmp.Or(d.fenceFailure, d.routeFailure), Clashes: d.clashes, Gateways: d.gateways, GuestsShutOut: d.ports.failure})
 }
 
 func (d *Device) keepInterface(inService bool) error {

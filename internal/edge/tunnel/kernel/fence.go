@@ -89,6 +89,8 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		}
 		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
 	}
+	// A carrier's gateway renews the host's lease. No answer to the host's mesh address has got this far.
+	in, out = append(in, betweenUDPPorts(dhcpServerPort, dhcpClientPort)), append(out, betweenUDPPorts(dhcpClientPort, dhcpServerPort))
 	for _, excluded := range c.exclude {
 		in = append(in, inRange(source, excluded, expr.VerdictAccept))
 		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
@@ -126,6 +128,15 @@ func (c config) routersErrors() (rules [][]expr.Any) {
 		rules = append(rules, append(rule, decide(expr.VerdictAccept)...))
 	}
 	return rules
+}
+
+const dhcpServerPort, dhcpClientPort = 67, 68
+
+func betweenUDPPorts(from, to byte) []expr.Any {
+	return slices.Concat(isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP), []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 4},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{0, from, 0, to}},
+	}, decide(expr.VerdictAccept))
 }
 
 func isProtocol(comparison expr.CmpOp, protocol byte) []expr.Any {

@@ -30,11 +30,11 @@ func (d *Device) notingRenewals(send func(packets [][]byte)) func(packets [][]by
 
 // renewalIn returns nil for any other packet.
 func renewalIn(ip header.IPv4) *renewal {
-	const clientPort, serverPort, leased = 68, 67, header.UDPMinimumSize + 12
+	const leased = header.UDPMinimumSize + 12
 	if !ip.IsValid(len(ip)) || ip.TransportProtocol() != header.UDPProtocolNumber || ip.FragmentOffset() != 0 || len(ip.Payload()) < leased+4 {
 		return nil
 	}
-	if udp := header.UDP(ip.Payload()); udp.SourcePort() != clientPort || udp.DestinationPort() != serverPort {
+	if udp := header.UDP(ip.Payload()); udp.SourcePort() != dhcpClientPort || udp.DestinationPort() != dhcpServerPort {
 		return nil
 	}
 	if address := ipOf(ip.Payload()[leased:][:4]); address.IsUnspecified() || address == ipOf(ip.SourceAddressSlice()) || !isHeld(address) {

@@ -45,6 +45,10 @@ func (r route) netlink() *netlink.Route {
 	return &netlink.Route{Dst: ipNet(r.to), Table: r.table, Type: r.kind, LinkIndex: r.link, Priority: r.metric, Protocol: r.protocol}
 }
 
+func (r route) isDefault() bool {
+	return r.to.Bits() == 0 && r.table == unix.RT_TABLE_MAIN && r.kind == unix.RTN_UNICAST
+}
+
 func ipNet(p netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
 }
@@ -89,14 +93,14 @@ func routeIn(message []byte) (r route) {
 	return r
 }
 
-// meshRoutes lists the routes of every table that lead into the mesh's range, or by a gateway in it.
+// meshRoutes lists the routes of every table that lead into the mesh's range, or by a gateway in it, and the default routes.
 // With netlink.ErrDumpInterrupted it returns those that it has seen.
 func meshRoutes() (routes []route, err error) {
 	request := rtnl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
 	request.AddData(&rtnl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET}})
 	err = request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(message []byte) bool {
 		found := routeIn(message)
-		if (InMesh(found.to) || trust.MeshPrefix.Contains(found.via)) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
+		if (InMesh(found.to) || trust.MeshPrefix.Contains(found.via) || found.isDefault()) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
 			routes = append(routes, found)
 		}
 		return true
@@ -172,7 +176,7 @@ func (c config) keepRouted(found []route, whole bool, link int, own netip.Addr) 
 			return fmt.Errorf("cannot set the local route for %s: %w", own, err)
 		}
 	}
-	gateways, unread := gatewayRules(found)
+	gateways, unread := gatewayRules(found, link)
 	earlier, err := keepRules(whole && unread == nil, append(gateways, meshRule)...)
 	if err != nil {
 		return err
@@ -186,16 +190,33 @@ type Clash struct {
 	Device  string
 }
 
-// Clashes leaves out a network of which some part is excluded: the operator has seen to that one.
-func Clashes(name string, exclude ...netip.Prefix) ([]Clash, error) {
+// Clashes leaves out a network of which some part is excluded, since the operator has seen to that one. It also leaves out
+// the network of an uplink, such as a carrier's, where the host needs only its gateway. It returns the gateways in the mesh's range too.
+func Clashes(name string, exclude ...netip.Prefix) (_ []Clash, gateways []netip.Addr, _ error) {
 	routes, err := meshRoutes()
-	return config{name: name, exclude: exclude}.clashes(routes), err
+	return config{name: name, exclude: exclude}.clashes(routes), gatewaysOf(routes), err
+}
+
+func gatewaysOf(routes []route) (gateways []netip.Addr) {
+	for _, r := range routes {
+		if trust.MeshPrefix.Contains(r.via) && !slices.Contains(gateways, r.via) {
+			gateways = append(gateways, r.via)
+		}
+	}
+	return gateways
+}
+
+// isUplink reports whether a route is to the network by which a default route leaves the host.
+func (r route) isUplink(routes []route) bool {
+	return !r.via.IsValid() && slices.ContainsFunc(routes, func(out route) bool {
+		return out.isDefault() && out.link == r.link && (!out.via.IsValid() || r.to.Contains(out.via))
+	})
 }
 
 func (c config) clashes(routes []route) (clashes []Clash) {
 	const enough = 4 // another VPN may have a route for each of thousands of peers
 	for _, r := range routes {
-		if len(clashes) == enough || r.kind != unix.RTN_UNICAST || !InMesh(r.to) || slices.ContainsFunc(c.exclude, r.to.Overlaps) {
+		if len(clashes) == enough || r.kind != unix.RTN_UNICAST || !InMesh(r.to) || slices.ContainsFunc(c.exclude, r.to.Overlaps) || r.isUplink(routes) {
 			continue
 		}
 		clash := Clash{r.to, "several interfaces"}

@@ -42,18 +42,15 @@ func prefixOf(network *net.IPNet) netip.Prefix {
 
 // gatewayRules keep a gateway in the mesh's range out of the tunnel, but only as seen from the host's addresses on its
 // link. A strict rp_filter would otherwise ignore its ARP requests. Programs still reach the peer that has its address.
-func gatewayRules(routes []route) (rules []rule, unread error) {
+func gatewayRules(routes []route, meshLink int) (rules []rule, unread error) {
 	for _, r := range routes {
-		if !trust.MeshPrefix.Contains(r.via) {
+		if !trust.MeshPrefix.Contains(r.via) || r.link == meshLink {
 			continue
 		}
 		held, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4)
 		unread = cmp.Or(unread, err)
 		for _, address := range held {
 			wanted := rule{gatewayPriority, unix.RT_TABLE_MAIN, netip.PrefixFrom(ipOf(address.IP), 32), netip.PrefixFrom(r.via, 32)}
-			if address.Flags&unix.IFA_F_NOPREFIXROUTE != 0 && prefixOf(address.IPNet).Masked() == trust.MeshPrefix {
-				continue // the mesh's own interface
-			}
 			if !slices.Contains(rules, wanted) {
 				rules = append(rules, wanted)
 			}
