@@ -91,7 +91,7 @@ func (d *directory) refresh(host string, e *entry) {
 }
 
 // dialAny returns the first stream that opens. Each address is tried when the one before has failed, or had its head start.
-func dialAny(ctx context.Context, addresses []netip.Addr, dial func(context.Context, netip.Addr) (net.Conn, error)) (net.Conn, error) {
+func dialAny[Address any](ctx context.Context, addresses []Address, dial func(context.Context, Address) (net.Conn, error)) (net.Conn, error) {
 	type result struct {
 		conn net.Conn
 		err  error
@@ -104,7 +104,7 @@ func dialAny(ctx context.Context, addresses []netip.Addr, dial func(context.Cont
 	for started := 0; len(failures) < len(addresses); {
 		var next <-chan time.Time
 		if started < len(addresses) {
-			go func(address netip.Addr) {
+			go func(address Address) {
 				conn, err := dial(ctx, address)
 				select {
 				case results <- result{conn, err}:

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/forwarder"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
@@ -136,7 +137,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if barred {
 		go d.awaitPredecessor(living)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); m.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
@@ -23,7 +24,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	}
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
-		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, o.openReplicasStore, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
+		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Network: sockets.WithProxy(sockets.OS{}), Server: true}, o.openReplicasStore, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true, Release: release()})
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })

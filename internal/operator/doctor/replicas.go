@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -81,7 +82,7 @@ func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 var errUnproved = errors.New("something accepts connections there, and did not prove the replica's key")
 
 func reach(ctx context.Context, replica trust.Coordinator) error {
-	h, err := host.New(host.Config{Key: trust.GenerateKey(rand.Reader)})
+	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: trust.GenerateKey(rand.Reader)})
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func Parse(text []byte) (Permit, error) {
 
 // Fetch asks the permit's signer for a token.
 func (p Permit) Fetch(ctx context.Context, wanted wire.TokenWanted) (*trust.Token, error) {
-	h, err := host.New(host.Config{Key: p.Key})
+	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: p.Key})
 	if err != nil {
 		return nil, err
 	}
