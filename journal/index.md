@@ -155,4 +155,5 @@ Each entry records one design decision: the problem, the options and what failed
 - [Figures of versions up to 0.5.0](figures-to-0.5.md)
 - [Giving etcd a fair run](comparing-with-etcd.md)
 - [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
+- [The roofline of a revocation, and the measured floor](roofline.md)
 - [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)
