@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
@@ -50,11 +51,20 @@ func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
 
 // decline keeps a contact from waiting for this node to take what it has no use or no room for.
 func (b *Board) decline(from *neighbour.Peer, d *trust.Denial, err error) {
-	declined := err == nil || errors.Is(err, denial.ErrNoRoom) || errors.Is(err, trust.ErrSignerSuspended)
-	if declined && from != nil && len(b.links.Of(from).lacks) > 0 {
-		b.spend(d.ID())
-		b.EvenOut(from)
+	if from == nil || len(b.links.Of(from).lacks) == 0 {
+		return
 	}
+	switch l := b.links.Of(from); {
+	case err == nil:
+		b.spend(d.ID())
+	case errors.Is(err, denial.ErrNoRoom), errors.Is(err, trust.ErrSignerSuspended):
+		// The node may be able to take it later, so it asks again when the denial is next offered.
+		declined := nameOf(d.ID())
+		l.lacks = slices.DeleteFunc(l.lacks, func(name wire.DenialName) bool { return name == declined })
+	default:
+		return
+	}
+	b.EvenOut(from)
 }
 
 // forward floods a new denial.
