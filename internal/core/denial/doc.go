@@ -12,8 +12,9 @@
 //  2. Approvers release it. A release is itself a denial, so it needs no coordinator.
 //  3. A sealed head shows that its signer has since spent its whole budget on other machines.
 //
-// No date, change of authority or proof of theft lifts it. If its signer is removed, it becomes a leftover: the
-// node still enforces it, no longer passes it on, and reports it until a person revokes or releases the machine.
+// No date, change of authority or proof of theft lifts it. If its signer is removed, or its machine is named as a
+// relay, it becomes a leftover: the node still enforces it, no longer passes it on, and reports it until a person
+// revokes or releases the machine.
 //
 // # A stolen key blocks one budget
 //

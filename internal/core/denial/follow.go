@@ -127,9 +127,9 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 	}
 	removed := handOver(set.head.Authority(), e.Signer) != nil
 	switch {
-	case e.state == waiting && removed:
-		// The node has not taken it yet, and takes nothing from a removed key. Otherwise a key that was removed
-		// long ago could block machines for good on every node that is catching up.
+	case e.state == waiting && (removed || set.namesRelay(e.Denial)):
+		// The node has not taken it yet, and takes nothing from a removed key or against a relay. No leader can seal
+		// such a denial, so it would block its machine for good on every node that was catching up.
 		return 0, false
 	case e.state == waiting && e.Targets[0].Since() > set.head.Height():
 		// A signer cannot have denied a machine that joined after its budget was spent.
@@ -147,10 +147,15 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 // stateInForce is the state of a single signer's denial that the node has taken. A retiring signer's denials go on
 // spreading, so that they can be sealed before the retirement is.
 func (set *Set) stateInForce(e *entry) state {
-	if e.OnlyStored() || set.head.Authority().Active(e.Signer) == nil || set.suspendsAsStolen(e.Signer) {
+	if e.OnlyStored() || set.head.Authority().Active(e.Signer) == nil || set.suspendsAsStolen(e.Signer) || set.namesRelay(e.Denial) {
 		return leftover
 	}
 	return open
+}
+
+// namesRelay reports whether a single signer's denial is of a machine that only approvers can revoke.
+func (set *Set) namesRelay(d *trust.Denial) bool {
+	return d.Kind == trust.DenySingleSigner && set.head.Settings().IsRelay(d.Targets[0])
 }
 
 // settled reports whether the log has all that a denial asks for. A secret is settled when the newest authority stops listing it.

@@ -50,7 +50,7 @@ func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Has
 		return false, trust.ErrNotSigner
 	case set.Suspends(d.Signer):
 		return false, trust.ErrSignerSuspended
-	case set.head.Settings().IsRelay(d.Targets[0]):
+	case set.namesRelay(d):
 		return false, trust.ErrRelay
 	case set.released(d):
 		return false, ErrNoRoom
