@@ -204,8 +204,13 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 }
 
 // names lets a revocation go by a roster entry, under the rules that a recovery brings.
+// A sealed denial revokes whichever machine nodes block for it, even one that the log knows only by its stand-in.
+// If the log refused such denials, a thief could fill the leader's room with them and never spend its budget.
 func (r *run) names(u *Update, item int, k *Credential) bool {
-	byEntry := u.Kind == KindDenial || u.Kind == KindRevoke && r.summary.Recovered() > 0
+	if u.Kind == KindDenial {
+		return u.target(item).MayName(k.Target())
+	}
+	byEntry := u.Kind == KindRevoke && r.summary.Recovered() > 0
 	return u.target(item) == k.Target() || byEntry && u.target(item).Names(k.Target())
 }
 

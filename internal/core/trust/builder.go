@@ -99,9 +99,6 @@ func (b *Builder) authorizeItems(u *Update) error {
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
 	}
-	if u.Kind == KindDenial && b.directory.Holder(u.Targets[0]) == nil && b.directory.Meant(u.Targets[0]) != nil {
-		return ErrCredentialUnknown // the denial may well be true, so it must not be charged for nothing
-	}
 	if u.Kind == KindChange {
 		if b.restsOnDiscard(u) {
 			return ErrDiscarded
@@ -149,8 +146,10 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	case KindAdmit:
 		o = b.place()
 		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]), o.Refusal)
-	case KindRevoke, KindDenial:
+	case KindRevoke:
 		o.Old = b.directory.Holder(u.target(item))
+	case KindDenial:
+		o.Old = b.directory.Meant(u.target(item))
 	default:
 		o.Old = b.directory.Target(u.target(item))
 		if u.Kind == KindRotate && o.Old != nil && o.Old.Generation+1 == u.Claim.Generation && b.directory.ByNodeKey(u.Claim.NodeKey) != nil {
