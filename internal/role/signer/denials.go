@@ -7,8 +7,8 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// The leader seals single signers' denials. A signer numbers a revocation of its own only where the log cannot take
-// its denial as it is. It also seals anyone's approved revocations. It works from the denials that its feed
+// The leader seals single signers' denials. A signer numbers a revocation of its own only before version 3 of
+// the rules. It also seals anyone's approved revocations. It works from the denials that its feed
 // holds, so it does the same for those that come back after a crash or a lost disk.
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
@@ -65,8 +65,7 @@ func (s *Signer) sealOwnSoon() {
 	}
 }
 
-// sealOwn numbers a revocation for those of the signer's denials that the leader cannot seal: all of them before
-// version 3 of the rules, and after a recovery those whose machines the log knows only by their stand-ins.
+// sealOwn numbers a revocation for the signer's denials while the leader cannot seal them, which is before version 3 of the rules.
 func (s *Signer) sealOwn() {
 	s.sealingOwn = false
 	id, err := s.id()
@@ -74,11 +73,10 @@ func (s *Signer) sealOwn() {
 		return
 	}
 	s.dropNeedless(id)
-	pending := s.singleSignerJobs()
+	pending, leaderSeals := s.singleSignerJobs(), s.state().Authority().HasRecords()
 	var targets []trust.Target
 	for _, target := range s.affordable(id) {
 		logged := s.asLogged(target)
-		leaderSeals := s.state().Authority().HasRecords() && s.ledger.Directory().Holder(target) != nil
 		if !leaderSeals && pending[logged] == nil && s.ledger.Directory().Target(logged) != nil {
 			targets = append(targets, logged)
 		}
