@@ -150,7 +150,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
 	}
 	if len(review.Retracted) > 0 {
-		line("Approved and then DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
+		line("DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
 	}
 }
 

@@ -120,9 +120,9 @@ func (a *app) proposalDiscard() *cobra.Command {
 	return &cobra.Command{
 		Use:   "discard ID|FILE",
 		Short: "Drop a proposal from this signer, and take back this signer's approval",
-		Long: `Drop a proposal from this signer's list. If this signer has approved it, that one
-approval is withdrawn for good, in the log, so this needs a quorum. Approving
-again makes a new approval.`,
+		Long: `Drop a proposal from this signer's list. Any approval that this signer has given is
+withdrawn for good, in the log, even one that its disk has forgotten. So this needs
+a quorum. Approving again makes a new approval.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			result, err := a.discard(args[0])
@@ -161,7 +161,7 @@ func (a *app) printDiscarded(d control.Discarded) {
 	case d.TooLate:
 		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
 	case d.Retracted:
-		a.say("Discarded, in the log. Each signer stops counting this approval, in files too, as soon as it has that block.")
+		a.say("Discarded, in the log. Each signer stops counting any approval of this signer's, in files too, as soon as it has that block.")
 	default:
 		a.say("Discarded on this signer only. The others can still approve it.")
 	}

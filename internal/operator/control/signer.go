@@ -97,7 +97,7 @@ type Review struct {
 	Missing  int      `json:"approvals_missing"`
 	// Note is what an approver has logged about the first machine of a revocation.
 	Note *Note `json:"note,omitempty"`
-	// Retracted are the signers that approved it and then discarded it.
+	// Retracted are the signers that have discarded it, with any approval that they had given.
 	Retracted []string `json:"retracted_by,omitempty"`
 	// Problem says why a proposal that has its approvals is not sealed.
 	Problem string `json:"problem,omitempty"`

@@ -220,16 +220,17 @@ func (s *Signer) discardsCaughtUp() {
 	s.logDiscards()
 }
 
-// PlanDiscard returns the records that take this signer's approval of a proposal back, and changes nothing. There are none if the
-// signer is not known ever to have approved it, or if it has all its approvals. Only a plan that was made on a confirmed head is sure to name the last approval.
+// PlanDiscard returns the records that take this signer's approval of a proposal back, and changes nothing. There are none if
+// the proposal has all its approvals. An old disk may have forgotten an approval, so once the log has records the plan does not
+// depend on what the signer remembers. Only a plan that was made on a confirmed head is sure to name the last approval.
 func (s *Signer) PlanDiscard(p *proposal.Proposal) (plan []trust.Discard, err error) {
 	merged, h, err := s.verify(p)
 	if err != nil {
 		return nil, err
 	}
 	own, err := s.id()
-	approved := merged.approvedBy(own) || slices.Contains(s.retractors(merged), own)
-	if err != nil || !approved || s.settled(merged) || h != nil && h.Missing() == 0 {
+	mayHaveApproved := s.state().Authority().HasRecords() || merged.approvedBy(own) || slices.Contains(s.retractors(merged), own)
+	if err != nil || !mayHaveApproved || s.settled(merged) || h != nil && h.Missing() == 0 {
 		return nil, nil //nolint:nilerr // a removed signer has no approval that counts
 	}
 	for _, statement := range merged.Statements() {
