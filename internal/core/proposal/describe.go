@@ -40,7 +40,8 @@ func DescribeRelease(a *trust.Authority, r *trust.Release) string {
 	if r.Before == trust.AllEpochs {
 		return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, for good.", name)
 	}
-	return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, and let it revoke nothing alone before epoch %d.", name, r.Before)
+	return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, and let it revoke nothing alone before epoch %d. "+
+		"That ends none that a thief has dated ahead: to end those, remove the signer with --release.", name, r.Before)
 }
 
 const stopWaiting = "Stop waiting for machines. A higher head that one of them holds would become a fork."
