@@ -27,6 +27,8 @@ type siege struct {
 	replica *localnet.Node
 	targets map[string]trust.Target
 	ips     map[string]string
+	// flags are those with which start runs a node.
+	flags map[string][]string
 }
 
 func newSiege(t *testing.T, machines ...string) *siege {
@@ -69,7 +71,7 @@ func (s *siege) kill(names ...string) {
 
 func (s *siege) start(names ...string) {
 	for _, name := range names {
-		harness.Must(0, s.Find(name).Start())(s.t)
+		harness.Must(0, s.Find(name).Start(s.flags[name]...))(s.t)
 		harness.Must(0, s.Find(name).AwaitUp(s.ctx))(s.t)
 	}
 }

@@ -2,7 +2,7 @@
 
 The new rules for denials were checked by someone who had not written them. The networks were real processes on loopback: one replica, four
 signers and a budget of 2. A test program held one signer's key. Some networks were founded by 0.8.0 and upgraded. `e2e/denials_test.go` keeps five of the cases.
-No lying coordinator, cut link or wrong clock was tried on real processes, and the lab was not run.
+The lab was not run. A [later check](#with-a-lying-coordinator) added a lying coordinator, a recovery and wrong clocks.
 
 ## What held
 
@@ -34,7 +34,6 @@ That is what would have happened if the denial had come a moment later. The alte
 
 - An agent of 0.8.0 ignores a release. It blocked the released machine for the 40 s that the test waited, and stopped once it was upgraded. `fleet` shows only that it is old.
 - A machine whose head is below a removal still takes that key's denials of machines that it knows, and keeps them. G3 demands that. A release of the removed key ends them all.
-- From the code, and not run: after a recovery the leader cannot seal a denial of a machine that the log knows only by a stand-in. If its signer is dead, `fleet` calls it pending until the machine returns or is revoked again.
 
 ## The tests that changed with the rules
 
@@ -43,3 +42,28 @@ The diffs of the simulation's judge, the lab's checker, the signers' and the age
 - `TestG3NoReplayEndsAnHonestDenial` had stopped sending the honest denial after the replays to machines that are behind. That order is back as a variant of its own, which requires the denial in force within a second of catching up.
   The manual said that this takes several refills. One is enough, since one budget of old denials fills a machine.
 - The variant "signer retired first" is rightly gone, because no node takes a denial from a removed key. `core/denial` tests that.
+
+## With a lying coordinator
+
+The thief was joined by a test program with the replica's key and address, which chose what the real replica and its callers saw (`e2e/falsefront_test.go`).
+`e2e/lies_denials_test.go` keeps every run but that with wrong clocks. Links were cut by holding their messages back or by stopping nodes, and never by dropping packets.
+
+| Tried | Result |
+|---|---|
+| The coordinator seals everything but denials. The thief blocks a budget, and an honest signer one machine. | A release lets the thief's victims talk with no seal, and leaves the honest denial. |
+| It then proposes the released denials, and hides the release | Signers refuse the block. Once the release is let through, only the honest signer's machine is revoked. |
+| An honest denial stays unsealed through a refill and a cut in the budget. That signer's earlier denials, its earlier release and every submission are replayed. | The machine stays blocked and `fleet` lists it. The released machine still talks. |
+| The clocks of the replica, a signer and a machine step a year forwards or back while denials are unsealed | None ends, and a release works. |
+
+| Fault | Cause | Cure |
+|---|---|---|
+| After a recovery a thief's denial stayed in force on a machine while sealing was up, against G4. | The log refused a denial of a machine that has only a stand-in. One budget of those filled the leader, so the thief's budget was never spent. | A sealed denial revokes the stand-in that nodes block for it. |
+| A machine that had been away blocked two relays, and `fleet` said nothing. | It took the denials before it learnt that the machines were relays. No server takes those, and the machine called them pending. | A waiting denial of a relay is dropped. One that was taken is a leftover, which `fleet` lists and a release ends. |
+| A denial that was offered by name when there was no room was never asked for again. This was shown in the feed's simulation, by `TestG3ADenialThatFoundNoRoomIsAskedForAtTheNextOffer`. | Its name was kept with those of the settled denials. | It is struck only from that link's list. |
+| `signer release` said that it released every machine, and the thief's victims stayed blocked. | The denials were dated ahead, which only a removal's release covers. The manual said so. | The plan says so too. |
+
+The first cure has a cost in a network that still supports agents of 0.8.0, whose stand-ins have no bindings. A replayed denial of a slot's earlier machine matches its successor's stand-in
+1 time in 65,536, and would revoke it. A signer ran much the same risk when it signed its own denial again for the stand-in, and it no longer has to do that.
+
+Read, and not run: a node at an old head takes approved revocations on that head's approvals, and keeps them as leftovers. If one founder could approve alone then, its stolen key
+can block more than a budget on such a node. The same key could show that node a false history, which `docs/security.md` lists as a limit.

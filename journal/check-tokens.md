@@ -15,7 +15,7 @@ One network was new, and two were upgraded from 0.8.0 server by server. Each fig
 | A permit from 0.8.0, withdrawn on another signer, with its issuer then restored with `--with-permits` | It keeps its daily count across the switch, and stays withdrawn. |
 | A stolen signer's records, with control characters, invalid UTF-8, zero keys and the largest numbers | `token list`, `permit list`, `log`, `audit`, `revoke` and its removal all work, and print no control character. |
 
-Recoveries, superseded branches, wrong clocks and a lying coordinator were not tried on real processes here.
+A [later check](#with-a-lying-coordinator) added a lying coordinator, a recovery and wrong clocks.
 
 ## What did not
 
@@ -42,3 +42,25 @@ Withdrawals by key are still charged by the update, as in 0.8.0, so a thief can 
 The scripts for `--keep`, CSV columns and repeated revocations are at least as strict for the new rules. So are the tests of discards and of `audit` by time.
 The tests of cut-offs had lost four faults: a successor that restarts repeatedly, clocks that step back at several moments before the theft, a crash on a quiet log,
 and a removal by time that is sealed and then checked at the gate. `stamps_faults_test.go` has them again, with the old timings, and they pass.
+
+## With a lying coordinator
+
+A test program took the only replica's key and address, and ran the real replica behind it (`e2e/falsefront_test.go`). It held messages back, sent them in reverse, repeated them and
+invented receipts. `e2e/lies_tokens_test.go` keeps every run but that with wrong clocks.
+
+| Tried | Result |
+|---|---|
+| Every submission is dropped and acknowledged, with the true proof of an earlier block | `token create`, `token withdraw`, `depot close`, `proposal discard` and `revoke` all exit with 5. |
+| An issuer is put back on a disk from before a withdrawal, and is shown no later head | `token list` and a closure exit with 5. A join waits, and is refused once the signer has caught up. |
+| A signed admission, a permit's fetch and a closure wait while another signer ends the token and the permit. All submissions then arrive in reverse, and again. | The join and the fetch are refused. The late closure spares a token that was issued after it was signed. |
+| A discard is hidden from the signer that gives the last approval, and the change is repeated | The log refuses the change. |
+| An admission is held back across a recovery | Its number is used, and the machine is told that its token was withdrawn. |
+| The issuer's and the replica's clocks step a year forwards or back | An expired token stays ended, and a closure works. The fast issuer calls a live token expired, and admits on it again once its clock is right. |
+
+**One fault: a discard did not stand.** A signer approved a change, went back to a disk from before that, and was kept from the mail that would have reminded it. `proposal discard`
+saw no approval of its own, logged nothing and exited with 0. Another signer then completed the change with the forgotten approval (`TestG2ADiscardEndsAnApprovalThatAnOldDiskHasForgotten`).
+
+The command had guessed from the disk what only the log may say. It now always logs the discard, which it can, because a signer can compute its one approval that may count.
+The cost is that dropping a proposal which was never approved needs a quorum too. Discarding the approval when its mail returns was rejected, since the coordinator carries that mail.
+
+Not tried: superseded branches, upgraded networks under a liar, and a liar that writes invalid blocks of its own.
