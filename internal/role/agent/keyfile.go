@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -14,6 +16,8 @@ type keyFile struct {
 	file    *store.File
 	// reached is the height of the durable head, which the next write makes the floor.
 	reached uint64
+	// lasting is the pin that is written, once the one in memory has been released.
+	lasting trust.Pin
 }
 
 // newKeyFile takes a keyring that was loaded. Unless that is synced, a run that
@@ -37,6 +41,7 @@ func (k *keyFile) copy() keyring {
 func (k *keyFile) prepare() store.Write {
 	k.floor = max(k.floor, k.reached)
 	written := k.copy()
+	written.pin = cmp.Or(k.pin, k.lasting)
 	return store.Write{Do: store.Replacement(keysFile, &written, written.mark), Done: func(err error) {
 		if err == nil {
 			k.durable = written

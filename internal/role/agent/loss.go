@@ -110,7 +110,8 @@ func (w *lossWait) review() {
 		for _, d := range w.tally.TakeDenials(a.head) {
 			_ = a.feed.Deny(&d) // the head may have settled it, or the signer may lie
 		}
-		if _, enough := w.tally.Count(a.head, a.denials.Suspends); enough {
+		// Below its pin the machine does not know who the signers are, or how many may lie.
+		if _, enough := w.tally.Count(a.head, a.denials.Suspends); enough && a.head.Reaches(a.keys.pin) {
 			a.env.Log().Info("signers have confirmed what this machine must enforce")
 			w.end()
 		} else if !w.active() {

@@ -17,7 +17,7 @@ const (
 	cacheDelay = time.Second
 )
 
-var errOffPin = errors.New("the head does not descend from the one that the join token pins")
+var errOffPin = errors.New("the head does not descend from the one that this machine has pinned")
 
 // feedStore is the feed's view of what the machine holds. It never waits for the disk.
 type feedStore struct {
@@ -28,7 +28,8 @@ type feedStore struct {
 
 // Append implements feed.Store.
 func (s feedStore) Append(next *trust.State, applied []trust.Applied) error {
-	if !s.keys.onPinnedPath(&next.Trail) {
+	s.keys.releasePin(s.State())
+	if !s.keys.admits(s.State(), next) {
 		return errOffPin
 	}
 	s.Advance(next, applied)
@@ -92,6 +93,7 @@ func (a *Agent) load() error {
 		Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
+	a.keys.releasePin(a.chain.State())
 	a.loadDenials(journal)
 	return nil
 }
@@ -107,6 +109,7 @@ func (a *Agent) beforeHead() []*store.File {
 
 func (a *Agent) headStored(head *trust.Sight, applied []trust.Applied) {
 	a.keys.reached = head.Height()
+	a.keys.movePin(a.chain.StoredWhole())
 	if tell := a.cfg.Observer.Head; tell != nil && head.Height() >= a.keys.floor {
 		tell(head, applied)
 	}
