@@ -12,7 +12,8 @@ import (
 const (
 	// routeLife is how long a node remembers where a question came from.
 	routeLife = 15 * time.Second
-	// Within that time a node takes maxRoutes questions. It takes maxPerMachine from any one machine, and floods maxFloods.
+	// Within that time a node takes maxRoutes questions from machines, and as many from each server.
+	// It takes maxPerMachine from any one machine, and floods maxFloods.
 	maxRoutes, maxPerMachine, maxFloods = 1024, 32, 64
 	// maxBacklog is where an answer is dropped rather than delay the feed.
 	maxBacklog = 1 << 20
@@ -38,8 +39,9 @@ type Router struct {
 // A route leads back to the node from which a question first came.
 type route struct {
 	wire.AskSigners
-	from   node.Link
-	opened time.Duration
+	from     node.Link
+	byServer bool
+	opened   time.Duration
 	// passed lists the signers whose answers have gone back.
 	passed []trust.PublicKey
 }
@@ -51,10 +53,11 @@ func NewRouter(env node.Env, cfg Config) *Router { return &Router{env: env, cfg:
 func (r *Router) Asked(from node.Link, m *wire.AskSigners) {
 	r.routes = slices.DeleteFunc(r.routes, func(old *route) bool { return r.env.Uptime()-old.opened >= routeLife })
 	isSigner := r.cfg.Answer != nil
-	if !isSigner && r.find(m.Question) != nil || !r.hasRoom(from, m.Flood && !isSigner) {
+	next := &route{AskSigners: *m, from: from, byServer: r.cfg.Head().Authority().Lists(from.Peer()), opened: r.env.Uptime()}
+	if !isSigner && r.find(m.Question) != nil || !r.hasRoom(next, m.Flood && !isSigner) {
 		return
 	}
-	r.routes = append(r.routes, &route{AskSigners: *m, from: from, opened: r.env.Uptime()})
+	r.routes = append(r.routes, next)
 	if !isSigner {
 		frame := wire.Encode(m)
 		for _, link := range r.cfg.Onward(from, m.Flood) {
@@ -81,19 +84,25 @@ func (r *Router) find(q wire.Question) *route {
 	return nil
 }
 
-// hasRoom applies the limits. A replica asks on behalf of many machines, so only the total limits it.
-func (r *Router) hasRoom(from node.Link, floods bool) bool {
-	asked, flooded := 0, 0
+// hasRoom applies the limits. A replica asks on behalf of many machines, so it has as much room as all machines together.
+// That room is its own, or a lying replica could keep a signer from answering anybody else.
+func (r *Router) hasRoom(next *route, floods bool) bool {
+	asked, byMachines, flooded := 0, 0, 0
 	for _, known := range r.routes {
-		if known.from.Peer() == from.Peer() {
+		if known.from.Peer() == next.from.Peer() {
 			asked++
 		}
-		if known.Flood {
+		if !known.byServer {
+			byMachines++
+		}
+		if !known.byServer && known.Flood {
 			flooded++
 		}
 	}
-	isServer := r.cfg.Head().Authority().Lists(from.Peer())
-	return len(r.routes) < maxRoutes && (isServer || asked < maxPerMachine) && (!floods || flooded < maxFloods)
+	if next.byServer {
+		return asked < maxRoutes
+	}
+	return byMachines < maxRoutes && asked < maxPerMachine && (!floods || flooded < maxFloods)
 }
 
 func sendAnswer(link node.Link, answer *wire.Attestation) {
