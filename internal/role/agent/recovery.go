@@ -63,12 +63,14 @@ func (a *Agent) reclaim() {
 		return
 	}
 	a.rotation.displaced(own)
-	if !slices.ContainsFunc(a.keys.nodeKeys, func(key nodeKey) bool { return key.claim.Generation >= own.Generation+trust.ReclaimLeap }) {
+	// The disk cannot tell how often it has been restored. Each recovery begins an epoch, so the epoch gives a generation that no earlier reclaim has used.
+	generation := a.head.Authority().Epoch * trust.ReclaimLeap
+	if !slices.ContainsFunc(a.keys.nodeKeys, func(key nodeKey) bool { return key.claim.Generation == generation }) {
 		secret, address := randomSecret(a.env.Entropy()), a.moving.address()
 		if trust.CheckAddress(address) != nil {
 			address = own.Address
 		}
-		claim := trust.NewRotation(a.keys.network, a.identity, own.Target(), own.Generation+trust.ReclaimLeap, PublicNodeKey(secret), address).Claim
+		claim := trust.NewRotation(a.keys.network, a.identity, own.Target(), generation, PublicNodeKey(secret), address).Claim
 		a.keys.nodeKeys = append(a.keys.nodeKeys[max(0, len(a.keys.nodeKeys)+1-maxNodeKeys):], nodeKey{secret, claim})
 	}
 	key := a.keys.nodeKeys[len(a.keys.nodeKeys)-1]
