@@ -54,8 +54,9 @@ func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s. "+
 			"The signers withdraw every token and permit from before the fork", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
 	}
-	if height := f.Foreign(); height > 0 {
-		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed. It is not superseded, so its machines must join again", height))
+	if height, sealers := f.Foreign(); height > 0 {
+		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed: %s. It is not superseded. "+
+			"If the servers were restored, its machines must join again. Otherwise remove those signers as stolen", height, strings.Join(sealers, ", ")))
 	}
 	return alarms
 }

@@ -55,8 +55,8 @@ type rivals struct {
 	held     []*trust.State
 	fetches  []*rivalFetch
 	offering bool
-	// foreign is the height of a rival head that too few current signers have sealed, or 0.
-	foreign uint64
+	// foreign is a rival head that too few current signers have sealed, or nil.
+	foreign *trust.Trail
 
 	// snapshot is that of the head named served, while others are fetching it.
 	served   trust.Hash
@@ -72,7 +72,16 @@ func (r *rivals) Rivals() []*trust.State {
 
 // Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
 // signers vouch for that head, so a thief may have made it up, to have machines revoked.
-func (r *rivals) Foreign() uint64 { return r.foreign }
+// It also names the signers that sealed the head, and reports nothing once they have all been removed as stolen.
+func (r *rivals) Foreign() (height uint64, sealers []string) {
+	if r.foreign != nil {
+		sealers = supersede.Sealers(&r.State().Trail, r.foreign)
+	}
+	if len(sealers) == 0 {
+		return 0, nil
+	}
+	return r.foreign.Height(), sealers
+}
 
 func awaitsSupersession(own, rival *trust.Trail) bool {
 	return lineage.Parted(own.Lineage(), rival.Lineage()) && len(lineage.Unsuperseded(own.Lineage(), rival.Lineage())) > 0 && !own.SupersededBy(rival)
@@ -128,7 +137,9 @@ func (r *rivals) has(p *peer, head trust.Hash) bool {
 func (r *rivals) fetch(p *peer, trail trust.Trail) {
 	now := r.env.Uptime()
 	if !supersede.Credible(&r.State().Trail, &trail) {
-		r.foreign = trail.Height()
+		if len(supersede.Sealers(&r.State().Trail, &trail)) > 0 {
+			r.foreign = &trail
+		}
 		return
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(f *rivalFetch) bool {

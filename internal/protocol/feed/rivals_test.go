@@ -113,8 +113,9 @@ func TestABranchThatOnlyFormerSignersSealedIsNotFetched(t *testing.T) {
 		return true
 	}
 	live.add(forged.State).Link(server, feed.Upstream)
-	if live.Run(10 * time.Second); asked || server.Feed.Foreign() != forged.State.Height() {
-		t.Errorf("the server asked for the roster: %t; it reports a foreign head at height %d", asked, server.Feed.Foreign())
+	live.Run(10 * time.Second)
+	if height, _ := server.Feed.Foreign(); asked || height != forged.State.Height() {
+		t.Errorf("the server asked for the roster: %t; it reports a foreign head at height %d", asked, height)
 	}
 }
 
