@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,3 +95,64 @@ func (s branchShower) Received(link node.Link, message wire.Message) {
 }
 
 func (branchShower) Closed(node.Link, error) {}
+
+func TestG5TheAlarmThatOneKeyRaisesNamesItAndEndsWithItsRemoval(t *testing.T) {
+	t.Parallel()
+	s := newFirm(t, 1)
+	founder, replica := s.Signers[0], s.Replicas[0]
+	others := growToFourSigners(t, s.ctx, s.Network)
+	harness.Must(s.till.Run(s.ctx, "", "rotate"))(t)
+	s.settle()
+	founder.Kill()
+	key := harness.Must(founder.Dir.SignerKeys(""))(t).Sealing
+	shower := branchShower{forgeBranch(t, founder.Dir, key)}
+	thief := harness.Must(host.New(host.Config{Key: key}))(t)
+	defer thief.Stop()
+	thief.Post(func() {
+		node.Every(thief, 200*time.Millisecond, 300*time.Millisecond, func() { thief.Dial(replica.Listen(), trust.PublicKey{}, shower) })
+	})
+	alarms := func(st control.Status) string { return strings.Join(st.Alarms, "\n") }
+	s.must(replica.Await(s.ctx, "naming the key", func(st control.Status) bool { return strings.Contains(alarms(st), "have sealed: signer1.") }))
+
+	before := s.status(replica).Height
+	proposed, _ := others[0].Run(s.ctx, "", "signer", "remove", "signer1", "--stolen", "--cut-off", fmt.Sprint(before), "--yes") // an open proposal is no success
+	id := regexp.MustCompile(`Proposal (\w+)`).FindSubmatch(proposed)
+	if id == nil {
+		t.Fatalf("no proposal: %s", proposed)
+	}
+	harness.Must(others[1].Run(s.ctx, "", "approve", "--yes", string(id[1])))(t)
+	s.must(replica.AwaitHeight(s.ctx, before+1))
+	time.Sleep(time.Second) // the thief shows the branch again meanwhile
+	if left := alarms(s.status(replica)); strings.Contains(left, "branch:") {
+		t.Errorf("after the removal: %s", left)
+	}
+}
+
+func TestG5AFalseClaimOfDescentMovesNoMachine(t *testing.T) {
+	t.Parallel()
+	s := newFirm(t, 1)
+	key, early, latest, _ := s.outgrowFounder()
+	runs := latest.Summary.Extension.Lineage
+	rival := early.Summary.Extension.Lineage.Begin(early.Height()+1, early.Head().Hash, []lineage.Nonce{{1}})
+	for claim, claimed := range map[string]lineage.Lineage{
+		"descends from": runs,
+		"supersedes":    rival.Supersede([]lineage.Stretch{{Run: runs.Current(), Last: latest.Height()}}),
+	} {
+		early.Summary.Extension.Lineage = claimed
+		forged := sealAlone(*early, latest.Height()+5, key)
+		var asked atomic.Int32
+		liar := impersonate(t, s.Replicas[0], forged, func(link node.Link, m wire.Message) bool {
+			if _, pulls := m.(*wire.Pull); pulls {
+				node.Send(link, feed.BranchOf(forged))
+				asked.Add(1)
+			}
+			return false
+		})
+		s.rebootTillWithout() // so that it dials the replica at once
+		s.awaitCount("asking for the forged head", &asked, 2)
+		if got := s.status(s.till); got.Head != latest.Head().Hash || got.Agent.Standing != "member" {
+			t.Errorf("shown a head that %s its own, the till is %s at height %d", claim, got.Agent.Standing, got.Height)
+		}
+		liar.Stop()
+	}
+}

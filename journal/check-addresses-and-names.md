@@ -1,7 +1,7 @@
 # A second look at G7
 
 Fresh addresses, reused slots, and names and identities through recoveries were checked by someone who had not written them. The code was read for
-whatever is keyed by slot alone, and the networks were real processes on loopback or in namespaces. No stolen signer, lying coordinator or wrong clock was tried.
+whatever is keyed by slot alone, and the networks were real processes on loopback or in namespaces. No wrong clock was tried. The last section adds a stolen signer and a lying coordinator.
 
 ## What held
 
@@ -37,4 +37,18 @@ Revoking every stand-in that the rival lacks would have been simpler than the fi
 ## Left
 
 - A signer tells by slot which revocations a held change makes itself. If such a slot is refilled and its new machine has an approved denial, the signer does not say that the change waits. Replicas and voters check by target.
-- A machine that reclaims its slot twice from the same old disk uses the same generation twice, so a rotation that it signed in between would be valid again. This was read, and not run.
+
+## A second check, with a stolen signer and a lying coordinator
+
+Mocks held one signer's keys and the replica's, among real processes on loopback (`e2e/claims_test.go`).
+
+| Tried | Result |
+|---|---|
+| The thief admits a taken name, in other case or with a space, one name twice in a batch, and the logged applications of a live and a revoked machine. | Only the first of the two newcomers got in, at the next address. |
+| The thief names machines after another's address and the start of its identity. No test was kept. | `show` and `revoke` refuse those as ambiguous, and print both identities. The whole identity resolves, and `ping` of the address reaches its owner. |
+| The coordinator proposes the thief's admission with a taken name, slot or address, a revoked machine's address, or one out of turn. | The signer that was asked refused each block, and voted for the right one. |
+| The coordinator answers a name with another machine, a credential that the thief has renamed, or another address. | The caller reached the right machine through its peers. |
+
+**One fault.** A machine that reclaimed its slot twice from the same old disk got generation 65,536 both times, on real processes. A rotation from in between is public in the log,
+and could then be sealed again, which brings back a replaced key (`TestASecondReclaimFromTheSameDisk...`). The disk cannot count its own restores, but each recovery begins an epoch.
+So the generation is now 65,536 times the epoch, and the same run gives 65,536 and then 131,072. The log's rules are unchanged.

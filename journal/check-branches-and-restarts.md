@@ -27,9 +27,40 @@ This was settled by reading: `Trail.Branch` verifies every vote, and `Backing` c
 
 - Signers that were paused for about 40 s while no replica runs give no answer, as if they had restarted. The machine then waits for a replica, or for `agent stop-waiting`.
 - An answer names a height and no branch. While a fork is not yet superseded, a waiting machine can reach that height on the lost branch. This was found by reading, and has no test.
-- Beyond that replay, no lying coordinator was run as a real process against G5, and no stolen signer against G6.
 
 ## The changed tests
 
 The diffs of the signers' start-up tests, the agent's tests of forgetting, the fleet's judge and five of the changed scripts were read. The agent store's deleted tests were not.
 One check had become weaker than the new rule allows: `restored-fleet-with-damaged-heads-stops late` no longer looked at the fork alarm. It now requires the alarm to end.
+
+## A second check, with a stolen signer and a lying coordinator
+
+A mock took a killed replica's key and address on loopback, and held one signer's keys (`e2e/impostor_test.go`). All other nodes were real processes.
+
+### What did not hold
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| One stolen key of four let a revoked machine back in. | One signer founds the network, a till joins, and three signers are added. The till loses its heads, and so starts from the genesis, where the founder is all the signers. The founder's answer alone ended its wait, on an old head or a forged one, and it answered the revoked laptop. With only `heads` lost it became a member on the forged head too. `TestG6AStolenFounderCannotMislead...` | The pin in `keys` stayed the token's for good. It now follows the durable head's epoch, at one write for each change of authority, and no answers end a wait below it. |
+| A coordinator could keep a machine waiting. | It asked each signer about 700 questions a second. A signer took 1,024 in 15 s from all askers together, so the till had no answer after 30 s. `TestG6ALyingCoordinatorCannotProlongTheWait` | Each server has that room to itself, and the machines share as much. The whole test now takes 3 s. |
+| One key could raise the branch alarm until each server was restarted, and again after its removal. | The alarm told the operator to join machines again, and named no key. `TestG5TheAlarmThatOneKeyRaises...` | Such a seal is evidence of a restore or a theft, so the alarm stays, and names the sealers. It ends once they are removed as stolen. A timer would have let the thief raise it again. |
+
+A pin that binds at all times would keep a machine from a superseding head that lacks the pinned epoch. So the pin binds only while the head is below it.
+The price is that a machine which loses its heads, when the servers have also been restored to before its epoch, must join again. That case was read, and not run.
+Counting answers only above the floor in `keys` would not have done: the floor can date from the founder's epoch, and a forged head has any height.
+
+The first version of the founder's test showed no traffic, because the till's journal still held the denial. The first run against the coordinator passed after 17 s,
+probably because a question came just as the signers forgot the oldest ones. The test now fails on that too.
+
+### What held
+
+- A forged head from the founder's epoch that lists the machine's own runs, or claims to supersede them, moves no machine.
+- One stolen key counts once, however many attempts it answers and with whichever of its keys. Honest answers that the coordinator had recorded count for nothing, as they are or with the new nonce.
+
+### What remains
+
+- A lying machine can fill the 64 places of the flood, as a test of the package shows. By reading, it can also guess a waiting machine's next attempt, flood that first and drop the answers. Either matters only while no honest replica runs.
+- By reading: a thief and one honest signer that is kept behind are two answers of four. G6 asks for no more, and [the design](waiting-for-the-signers.md) accepts that.
+- No wrong clock, and no network upgraded from 0.8.0, was tried with these mocks.
+- A first version of the pin also wrote `keys` in the first epoch, for nothing. That write changed the simulation's draws, and seed 9 of `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` then ran out of time,
+  as [that test rarely does](bugs/bug-10-tests-that-failed-now-and-then.md). Without the needless write, seed 255 alone fails of 300, as it does before these fixes.
