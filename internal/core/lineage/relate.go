@@ -68,6 +68,12 @@ func (h Head) Includes(other Point) bool {
 	return relation == Descendant || relation == Superseding
 }
 
+// Continues is Includes for a head of which only the run and the height are known.
+func (h Head) Continues(other Stretch) bool {
+	own, listed := find(h.spans(), other.Run)
+	return listed && other.Last <= own.Last || h.Covers(other)
+}
+
 // A span is the blocks of one run in one head's history.
 type span struct {
 	Stretch

@@ -246,6 +246,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforceHead(applied []trust.Applied) {
 	last := a.head
 	a.head = a.feed.Sight()
+	a.loss.checkBranch(last)
 	a.override.Follow(a.head.Authority().Coordinators)
 	a.carryOver(applied)
 	a.enforce()

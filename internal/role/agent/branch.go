@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/store"
 )
 
 // branchReportLasts leaves the servers time to fetch the roster, and to supersede the branch.
@@ -57,6 +58,21 @@ func (a *Agent) superseded(by *trust.Trail) {
 	a.depart()
 	a.reconsider()
 	a.settle()
+}
+
+// checkBranch follows a change of head, before that is enforced. A machine that has lost a head, and is back at its
+// height on another branch, may still lack a revocation that it once enforced. So it goes on to wait for the signers.
+func (w *lossWait) checkBranch(last *trust.Sight) {
+	a, journal := w.agent, w.agent.kept.journal
+	lost := journal.Branch()
+	isBack := last.Height() < lost.Last && lost.Last <= min(a.floor, a.head.Height())
+	if !isBack || a.head.Lineage().Continues(lost) {
+		return
+	}
+	journal.Owe(store.Owed{Unknown: true, Height: journal.Owed().Height})
+	if w.tally == nil {
+		a.env.Post(w.start)
+	}
 }
 
 // undone reports whether a credential that is older than the machine's own is its current one again,

@@ -42,22 +42,45 @@ func TestG6NoWaitEndsOnALostBranch(t *testing.T) {
 	})
 }
 
-// This is an expected failure. A machine that has lost its heads knows the height that it had, and not the branch.
-func TestAMachineThatLostItsHeadsTakesNoneOfALostBranch(t *testing.T) {
-	eachSeed(t, 1, func(w *world) {
-		c := w.cast()
-		w.fork(c, func() { w.work(c.holders, c.victims[:1], 6) }, func() { w.revoke(c.victims[1]) })
-		for _, s := range w.servers {
-			s.PowerOff()
-		}
-		switchOff(c.others)
-		m := c.others[0]
-		w.check(m.disk.Remove(store.HeadsFile))
-		m.height, m.ended = 0, map[*machine]bool{} // the test judges this machine below
-		m.Restart()
-		w.Run(patience)
-		w.expectFailure(m.agent.Status().NoTraffic == nil && !m.ended[c.victims[1]], "the machine passes traffic without a revocation that it once enforced")
-	})
+// The servers are off, so a machine that has lost its heads gets one as high only from the machines of one branch.
+func TestG6OnlyItsOwnBranchMakesUpForALostHead(t *testing.T) {
+	for name, own := range map[string]bool{"its own": true, "the other": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, *seeds/10, func(w *world) {
+				c := w.cast()
+				w.fork(c, func() { w.work(c.holders, c.victims[:1], 6) }, func() { w.revoke(c.victims[1]) })
+				for _, s := range w.servers {
+					s.PowerOff()
+				}
+				if own {
+					switchOff(c.holders)
+				} else {
+					switchOff(c.others)
+				}
+				m := c.others[0]
+				m.PowerOff()
+				w.check(m.disk.Remove(store.HeadsFile))
+				m.height, m.ended = 0, map[*machine]bool{} // it starts again from the genesis
+				for range 2 {
+					m.Restart()
+					w.Run(patience)
+					if talks := m.agent.Status().NoTraffic == nil; talks != own {
+						w.t.Fatalf("the machine has the revocation that it once enforced: %t; it passes traffic: %t", m.ended[c.victims[1]], talks)
+					}
+					m.PowerOff()
+				}
+				m.Restart()
+				for _, s := range w.servers {
+					s.Restart()
+				}
+				w.awaitSealing()
+				w.await(func() error { return m.agent.Status().NoTraffic })
+				if !m.ended[c.victims[1]] {
+					w.t.Error("it has ended its wait without the revocation")
+				}
+			})
+		})
+	}
 }
 
 // Without a replica, signers cannot tell a restart from a restore. They must not answer after a restore, so the

@@ -61,6 +61,10 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	c.inherit()
 	j.tmpfsCopy.resume(c)
 	j.checkBeyond(c.verified.Height(), h.reserve.verified)
+	if h.noted > c.verified.Height() {
+		j.markBranch(h.notedRun, h.noted)
+		j.save()
+	}
 	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.files.Excluded.Height())
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
 	c.setAside = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.setAside() }} })
@@ -262,10 +266,11 @@ func (c *Chain) wrote(w *chainWrite) {
 			c.summarised = w.sight
 		}
 	}
+	run := w.sight.Summary.Extension.Lineage.Current()
 	if height := w.sight.Height(); w.proved != w.sight && c.summarised != w.sight && height > c.stored.Height() {
-		c.config.Journal.markBeyond(beyond{height, forever})
+		c.config.Journal.markBeyond(beyond{height, forever}, run)
 	} else if height > h.state.Height() {
-		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last})
+		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last}, run)
 	}
 	c.letGo()
 	if h.NeedsCompacting() {

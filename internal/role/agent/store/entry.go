@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/exclusion"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 )
 
@@ -19,6 +20,7 @@ type entry struct {
 	// overflowing says that a denial had no room.
 	overflowing bool
 	beyond      beyond
+	branch      lineage.Stretch
 
 	// These are the parts of a summary.
 	evidence evidence
@@ -46,13 +48,14 @@ const (
 	entryGivenUp
 	entryBeyond
 	entryRecord
+	entryBranch
 )
 
 // Owed is what a machine knows that it has lost. It passes no traffic until that is made good.
 type Owed struct {
 	// Unknown says that the machine cannot tell what it has lost, so only the signers can make it good.
 	Unknown bool
-	// Height is that of a head or of evidence which it has enforced. A head as high makes that good, from any node.
+	// Height is that of a head or of evidence which it has enforced. A head as high makes that good, from any node, if it is of the same Branch.
 	Height uint64
 }
 
@@ -97,6 +100,8 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryBeyond:
 		codec.Uint(c, &e.beyond.height)
 		codec.Uint(c, &e.beyond.record)
+	case entryBranch:
+		e.branch.Code(c)
 	case entryRecord:
 		codec.Uint(c, &e.record)
 	default:

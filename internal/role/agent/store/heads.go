@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
@@ -60,6 +61,8 @@ type Heads struct {
 	unsynced bool
 	// noted is the height in HeightFile. Version 0.6.0 also noted there the legacyHeight of a head without a roster.
 	noted, legacyHeight uint64
+	// notedRun is the run that HeightFile named at the start.
+	notedRun lineage.ID
 }
 
 // A Loss says that the file of heads held less than it once did.
@@ -75,7 +78,7 @@ type Loss struct {
 // worst that is the genesis, and the loss says why. It fails only if readOrLose does.
 func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roster.Pool, random *rand.Rand) (*Heads, *Loss, error) {
 	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
-	h.noted = notedHeight(d, genesis.Network)
+	h.noted, h.notedRun = notedHeight(d, genesis.Network)
 	data, err := readOrLose(d, HeadsFile, HeightFile)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !missing {

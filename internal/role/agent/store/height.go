@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/record"
 )
 
-// HeightFile names a height that the file of heads or the reserve has held durably. That tells
+// HeightFile names a height that the file of heads or the reserve has held durably, and its run. That tells
 // a damaged or shortened end from an unfinished write. It is written only after
 // that head's sync, so whenever it reaches the disk it is true, and nothing waits for its own.
 const HeightFile = "height"
@@ -21,7 +23,11 @@ func (h *Heads) NoteHeight() error {
 	if h.unsynced || h.unsound && !h.inReserve() || height <= h.noted {
 		return nil
 	}
-	pieces, _ := record.Frame(record.Height, height, h.state.Network[:])
+	body := h.state.Network[:]
+	if run := h.State().Summary.Extension.Lineage.Current(); run != (lineage.ID{}) {
+		body = slices.Concat(body, run[:])
+	}
+	pieces, _ := record.Frame(record.Height, height, body)
 	if err := h.disk.Overwrite(HeightFile, pieces...); err != nil {
 		return fmt.Errorf("noting head %d: %w", height, err)
 	}
@@ -33,11 +39,12 @@ func (h *Heads) NoteHeight() error {
 func syncHeight(d disk.Disk) error { return errors.Join(d.Sync(HeightFile), d.SyncDir()) }
 
 // notedHeight returns 0 for a note that is missing, unreadable or torn, which
-// must stall nobody. So it does for another network's.
-func notedHeight(d disk.Disk, network trust.Hash) uint64 {
+// must stall nobody. So it does for another network's. The run is zero if the note names none.
+func notedHeight(d disk.Disk, network trust.Hash) (height uint64, run lineage.ID) {
 	data, err := d.Read(HeightFile)
-	if r := record.Unframe(data); err == nil && r.Kind == record.Height && bytes.Equal(r.Body, network[:]) {
-		return r.Height
+	if r := record.Unframe(data); err == nil && r.Kind == record.Height && bytes.HasPrefix(r.Body, network[:]) {
+		height = r.Height
+		copy(run[:], r.Body[len(network):])
 	}
-	return 0
+	return height, run
 }

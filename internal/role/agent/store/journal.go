@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
@@ -35,6 +36,7 @@ type Journal struct {
 	found   entry
 	denials []*trust.Denial
 	owed    Owed
+	branch  lineage.Stretch
 	noted   note
 	legacy  *Legacy
 
@@ -163,6 +165,9 @@ func (j *Journal) take(e *entry, kept bool) {
 	case entryBeyond:
 		j.found.beyond = e.beyond
 		j.setEnd(it, e.beyond.height)
+	case entryBranch:
+		j.branch = e.branch
+		j.setEnd(it, e.branch.Last)
 	case entryEvidence:
 		j.found.evidence = e.evidence
 		j.setEnd(it, e.evidence.height())

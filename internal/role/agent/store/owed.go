@@ -1,5 +1,7 @@
 package store
 
+import "meshlock/internal/core/lineage"
+
 // Owed returns what the machine has lost.
 func (j *Journal) Owed() Owed { return j.owed }
 
@@ -26,7 +28,22 @@ func (j *Journal) markOverflow() {
 }
 
 // markBeyond tells the next start how far the machine has been ahead of its file of heads.
-func (j *Journal) markBeyond(b beyond) { j.keep(&entry{kind: entryBeyond, beyond: b}, b.height, nil) }
+func (j *Journal) markBeyond(b beyond, run lineage.ID) {
+	j.keep(&entry{kind: entryBeyond, beyond: b}, b.height, nil)
+	j.markBranch(run, b.height)
+}
+
+// Branch returns the run and the height of the highest head that the machine has enforced and that its file of heads
+// may lack, or zero. A head of another branch does not make up for that one, however high it is.
+func (j *Journal) Branch() lineage.Stretch { return j.branch }
+
+// markBranch keeps that until the file of heads is as high. A head from before the first run has no branch to keep.
+func (j *Journal) markBranch(run lineage.ID, height uint64) {
+	if run != (lineage.ID{}) && height > j.branch.Last {
+		j.branch = lineage.Stretch{Run: run, Last: height}
+		j.keep(&entry{kind: entryBranch, branch: j.branch}, height, nil)
+	}
+}
 
 // checkBeyond follows a start at a whole head, whose reserve ends with some record. If the last run
 // had enforced more than those hold, the machine owes that height.
