@@ -29,6 +29,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Starting signers hear the machines out](hearing-machines-out.md)
 - [Continuing the log when no server has its blocks](recovery.md). Partly replaced by [roster-bindings](roster-bindings.md).
 - [A head says which branch it is on, and the log supersedes a lost one](branches-and-runs.md)
+- [Four ways in which a lost branch still gave wrong answers](what-a-lost-branch-knew.md)
 - [Runs that look the same to a node](restores-that-cannot-be-told.md). Partly replaced by [branches-and-runs](branches-and-runs.md).
 - [No success from an old head](stale-heads.md)
 
