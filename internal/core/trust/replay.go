@@ -18,7 +18,7 @@ func (s *State) Replay(v *Verifier, blocks []SealedBlock) (*State, []Applied, er
 	applied := make([]Applied, 0, len(blocks))
 	for len(applied) < len(blocks) {
 		var err error
-		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied); err != nil {
+		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied, v.all); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -31,8 +31,8 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 	return s.Replay(&Verifier{credulous: true}, blocks)
 }
 
-// replayEpoch replays blocks until they or the epoch end.
-func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied) (*State, []Applied, error) {
+// replayEpoch replays blocks until they or the epoch end. It hands check the signatures of their updates and of the last seal.
+func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied, check func([]signed) bool) (*State, []Applied, error) {
 	if err := s.screen(v, blocks); err != nil {
 		return nil, nil, err
 	}
@@ -52,7 +52,7 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects, nil})
 	}
 	applied[len(applied)-1].Seal = last.Seal
-	next, err := s.conclude(v, r, SealedHeader{last.Header, last.Seal}, parent)
+	next, err := s.conclude(check, r, SealedHeader{last.Header, last.Seal}, parent)
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 	}
@@ -88,13 +88,13 @@ func (s *State) screen(v *Verifier, blocks []SealedBlock) error {
 }
 
 // conclude checks a run's signatures and its result against a sealed header.
-func (s *State) conclude(v *Verifier, r *run, sealed SealedHeader, hash Hash) (*State, error) {
+func (s *State) conclude(check func([]signed) bool, r *run, sealed SealedHeader, hash Hash) (*State, error) {
 	commit := CommitStatement(s.Network, Head{r.height, hash}, sealed.Seal.Round)
 	signatures, err := s.Authority().quorum(r.pending, commit, sealed.Seal.Votes)
 	if err != nil {
 		return nil, err
 	}
-	if !v.all(signatures) {
+	if !check(signatures) {
 		return nil, ErrBadSignature
 	}
 	stateHash, table := r.finish()
