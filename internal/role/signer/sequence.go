@@ -102,13 +102,12 @@ func (o *outbox) number(stream trust.Sequence, id trust.SignerID) {
 	}
 }
 
-// settleSequences ends the jobs that new blocks hold, and renumbers the others.
-func (s *Signer) settleSequences(applied []trust.Applied) {
-	if len(s.sequences[trust.SequenceVouch].jobs)+len(s.sequences[trust.SequenceControl].jobs) == 0 {
+// settleSequences reports the outcomes that takeSealed gave, and renumbers the other jobs.
+func (s *Signer) settleSequences(outcomes []func()) {
+	if len(outcomes)+len(s.sequences[trust.SequenceVouch].jobs)+len(s.sequences[trust.SequenceControl].jobs) == 0 {
 		return
 	}
 	// Waiters may add jobs, so they are told once the sequences are in order.
-	outcomes := s.takeSealed(applied)
 	id, err := s.id()
 	if err == nil {
 		s.dropNeedless(id)

@@ -130,6 +130,8 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	if len(applied) > 0 {
 		s.noteDate(next.Header.Time, len(applied) == 1 && s.voter.Ready())
 	}
+	// The signer may become ready in this turn and number its updates. Those that these blocks hold must be out by then.
+	sealed := s.takeSealed(applied)
 	s.settleAnnex(applied)
 	s.advanceVoter(next)
 	s.stamps.Advanced()
@@ -137,7 +139,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.storeHead()
 	s.followReplicas()
 	s.afterBlocks(applied)
-	s.settleSequences(applied)
+	s.settleSequences(sealed)
 	s.settleRevocations()
 	s.followDiscards(applied)
 	s.settleProposals()
