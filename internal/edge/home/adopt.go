@@ -76,7 +76,7 @@ var hostForm = regexp.MustCompile(`^[\w.:%-]*$`)
 
 // CheckBindings fails for a setting that no host could listen on.
 func (c Config) CheckBindings() error {
-	return cmp.Or(checkBinding("listen", c.Listen), checkBinding("metrics", c.Metrics))
+	return cmp.Or(checkBinding("listen", c.Listen), checkBinding("metrics", c.Metrics), checkBinding("api", c.API))
 }
 
 func checkBinding(setting, address string) error {

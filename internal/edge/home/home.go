@@ -73,6 +73,10 @@ type Config struct {
 	// Listen is the host:port that a replica or agent binds. A signer that has
 	// one serves the holders of permits there.
 	Listen string `json:"listen,omitempty"`
+	// API is the host:port at which a signer serves the HTTP API, if any. APICertificate names a file
+	// with the certificate chain and the key that it uses in place of its own.
+	API            string `json:"api,omitempty"`
+	APICertificate string `json:"api_certificate,omitempty"`
 	// Metrics is the host:port that serves /metrics, /healthz and /readyz, if any.
 	Metrics string `json:"metrics,omitempty"`
 	// Coordinators are the replicas to use when all of those in the log are gone.

@@ -50,7 +50,7 @@ issued afterwards work. An interrupted run is finished by running it again.`,
 		RunE: a.run(func(depots []string) error {
 			result, err := a.closeAndRevoke(depots, motive)
 			if err == nil && wait && !a.dryRun && pending(result.Proposals...) == nil {
-				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
+				result.Enforcement, err = a.service(a.signer()).AwaitRefusal(a.ctx, result.Machines)
 			}
 			if err != nil {
 				return err
@@ -59,7 +59,7 @@ issued afterwards work. An interrupted run is finished by running it again.`,
 				return err
 			}
 			a.noteLiveTokens(result.LiveTokens)
-			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
+			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
 		}),
 	}
 	motiveFlags(cmd, &motive)

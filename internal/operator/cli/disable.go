@@ -109,7 +109,7 @@ func (a *app) checkSpendable(secret trust.Secret) error {
 func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 	result := secretResult{Hash: secret.Hash()}
 	if wait {
-		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); control.IsFleetBusy(err) {
+		if result.Enforcement, err = a.service(a.ledger()).AwaitLockOff(a.ctx); control.IsFleetBusy(err) {
 			return err
 		} else if err != nil {
 			return control.Errorf(control.Unavailable, "the lock is off on this node, but the others could not be asked: %v", err)
@@ -121,7 +121,7 @@ func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 		}
 		a.printEnforcement(result.Enforcement)
 	})
-	return cmp.Or(err, result.Enforcement.incomplete())
+	return cmp.Or(err, incomplete(result.Enforcement))
 }
 
 func (a *app) disablementCommand() *cobra.Command {
@@ -130,9 +130,9 @@ func (a *app) disablementCommand() *cobra.Command {
 }
 
 type secretResult struct {
-	Hash        trust.Hash   `json:"hash"`
-	File        string       `json:"file,omitempty"`
-	Enforcement *enforcement `json:"enforcement,omitempty"`
+	Hash        trust.Hash           `json:"hash"`
+	File        string               `json:"file,omitempty"`
+	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
 }
 
 func (a *app) disablementGenerate() *cobra.Command {

@@ -36,7 +36,6 @@ func (a *app) streamEvents(cmd *cobra.Command, q control.EventQuery) error {
 		return err
 	}
 	client := a.ledger()
-	q.Machine = composed(q.Machine)
 	if q.Wait && !cmd.Flags().Changed("after") {
 		status, err := call(a, client, control.StatusRoute, control.None{})
 		if err != nil {

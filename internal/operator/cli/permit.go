@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,67 +28,122 @@ func init() { register(groupMachines, (*app).permitCommand) }
 func (a *app) permitCommand() *cobra.Command {
 	return a.family(&cobra.Command{
 		Use:   "permit",
-		Short: "Let a provisioning pipeline fetch tokens, with no login on a signer",
-		Long: `A permit lets its holder fetch join tokens from one signer, within limits, and do
-nothing else.
+		Short: "Let a program fetch tokens, read or revoke, with no login on a signer",
+		Long: `A permit lets its holder use one signer, within limits. By default it only fetches
+join tokens. Over the HTTP API it may also read and revoke. It never approves.
 
   on the signer:    meshlock signer run --permit-listen signer1.example.com:7413
                     meshlock permit create imaging --depot leeds --per-day 200 > imaging.permit
-  in the pipeline:  meshlock token fetch --permit imaging.permit`,
+  in the pipeline:  meshlock token fetch --permit imaging.permit
+
+  on the signer:    meshlock signer run --api signer1.example.com:7414
+                    meshlock permit create mdm --may read,revoke > mdm.permit
+  anywhere:         grep ^Authorization mdm.permit > mdm.header
+                    curl --cacert mdm.permit -H @mdm.header https://signer1.example.com:7414/v1/machines`,
 	}, (*app).permitCreate, (*app).permitList, (*app).permitWithdraw)
 }
 
 type createdPermit struct {
 	control.Permit
+	// Secret is the text of the permit's file.
 	Secret string `json:"permit"`
+	// API and Bearer are set if the signer serves the HTTP API.
+	API    *control.API `json:"api,omitempty"`
+	Bearer string       `json:"bearer,omitempty"`
 }
 
 func (a *app) permitCreate() *cobra.Command {
 	var address string
-	terms, lifetime := control.Permit{TokenLifetime: 24 * time.Hour}, duration(90*24*time.Hour)
+	terms := control.NewPermit{Permit: control.Permit{TokenLifetime: 24 * time.Hour}, Lifetime: 90 * 24 * time.Hour}
 	cmd := &cobra.Command{
-		Use:     "create LABEL",
-		Short:   "Make a permit and print it; it is a secret",
-		Args:    cobra.ExactArgs(1),
-		PreRunE: refuseEmptyDepot,
-		RunE: a.run(func(args []string) error {
-			terms.Depot = composed(terms.Depot)
-			if args[0] == "" || terms.PerDay == 0 {
-				return invalid("a permit needs a label, and must allow at least one machine a day")
-			} else if err := service.CheckTokenRequest(control.TokenRequest{Uses: 1, Depot: terms.Depot, Lifetime: terms.TokenLifetime, Label: args[0]}); err != nil {
-				return invalid("%v", err)
-			}
-			port, err := a.permitPort(address)
-			if err != nil {
-				return err
-			}
-			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
-			terms.Key, terms.Label = made.Key.Public(), args[0]
-			if terms, err = a.service(a.signer()).IssuePermit(a.ctx, control.NewPermit{Permit: terms, Lifetime: time.Duration(lifetime)}); err != nil {
-				return err
-			}
-			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })
-		}),
+		Use:   "create LABEL",
+		Short: "Make a permit and print it; it is a secret",
+		Args:  cobra.ExactArgs(1),
 	}
+	cmd.RunE = a.run(func(args []string) error {
+		terms.Label = args[0]
+		if err := checkPermitTerms(cmd, &terms.Permit); err != nil {
+			return err
+		}
+		made, err := a.createPermit(terms, address)
+		if err != nil {
+			return err
+		}
+		return a.print(made, func() { a.say("%s", made.Secret) })
+	})
 	flags := cmd.Flags()
-	flags.StringVar(&terms.Depot, "depot", "", "the only depot that its tokens may be for")
+	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read and revoke")
+	flags.StringArrayVar(&terms.Depots, "depot", nil, "a `depot` to which it is limited (repeatable)")
 	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")
+	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke in one day")
 	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
-	flags.Var(&lifetime, "expires", "how long the permit lasts")
-	flags.StringVar(&address, "address", "", "the `host:port` at which the pipeline reaches this signer (default: its --permit-listen)")
+	flags.Var((*duration)(&terms.Lifetime), "expires", "how long the permit lasts")
+	flags.StringVar(&address, "address", "", "the `host:port` at which token fetch reaches this signer (default: its --permit-listen)")
 	return cmd
 }
 
-func (a *app) permitPort(address string) (trust.Coordinator, error) {
-	held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
-	if err != nil {
-		return trust.Coordinator{}, err
+// checkPermitTerms also composes the depots' names, and clears the daily counts of the scopes that the permit lacks.
+func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
+	scopes, err := control.ParseScopes(terms.Scopes)
+	switch {
+	case err != nil:
+		return err
+	case scopes == 0:
+		return invalid("--may is empty")
+	case slices.Contains(terms.Depots, ""):
+		return invalid("--depot is empty")
+	case terms.Label == "" || terms.PerDay == 0 || terms.RevocationsPerDay == 0:
+		return invalid("a permit needs a label, and must allow at least one machine a day")
+	case scopes&trust.ScopeRevoke == 0 && cmd.Flags().Changed("revocations-per-day"):
+		return invalid("--revocations-per-day goes with --may revoke")
+	case scopes&trust.ScopeTokens == 0 && cmd.Flags().Changed("per-day"):
+		return invalid("--per-day goes with --may tokens").WithHint("--revocations-per-day limits revocations")
 	}
-	if held.Listen == "" {
-		return trust.Coordinator{}, invalid("this signer has no permit port").
+	terms.Scopes = control.ScopeNames(scopes)
+	if scopes&trust.ScopeRevoke == 0 {
+		terms.RevocationsPerDay = 0
+	}
+	if scopes&trust.ScopeTokens == 0 {
+		terms.PerDay = 0
+	}
+	if err := service.CheckTokenRequest(control.TokenRequest{Uses: 1, Lifetime: terms.TokenLifetime, Label: terms.Label}); err != nil {
+		return invalid("%v", err)
+	}
+	return checkDepotNames(terms.Depots)
+}
+
+// createPermit writes a file with a part for each port that the signer has. The API's part has
+// the header that a caller sends and the certificate that it pins, in forms that curl reads as they are.
+func (a *app) createPermit(terms control.NewPermit, address string) (made createdPermit, _ error) {
+	ports, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+	switch {
+	case err != nil:
+		return made, err
+	case ports.API == nil && !slices.Equal(terms.Scopes, []string{control.ScopeTokens}):
+		return made, invalid("this signer serves no API, which those scopes need").
+			WithHint(`restart it with --api HOST:PORT, or with "api" set in its config.json`)
+	case ports.Listen == "" && (ports.API == nil || address != ""):
+		return made, invalid("this signer has no permit port").
 			WithHint(`restart it with --permit-listen HOST:PORT, or with "listen" set in its config.json`)
 	}
-	address = cmp.Or(address, held.Listen)
+	key := trust.GenerateKey(rand.Reader)
+	if ports.Listen != "" {
+		port, err := a.permitPort(cmp.Or(address, ports.Listen))
+		if err != nil {
+			return made, err
+		}
+		made.Secret = permit.Permit{Signer: port, Key: key}.Reveal()
+	}
+	if ports.API != nil {
+		made.API, made.Bearer = ports.API, permit.Bearer(key)
+		made.Secret += fmt.Sprintf("URL: %s\nAuthorization: Bearer %s\n%s", made.API.URL, made.Bearer, made.API.Certificate)
+	}
+	terms.Key = key.Public()
+	made.Permit, err = a.service(a.signer()).IssuePermit(a.ctx, terms)
+	return made, err
+}
+
+func (a *app) permitPort(address string) (trust.Coordinator, error) {
 	if err := checkAddress("--address", address); err != nil {
 		return trust.Coordinator{}, err
 	}
@@ -109,18 +165,26 @@ func (a *app) permitList() *cobra.Command {
 				return err
 			}
 			return a.print(held, func() {
-				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES", "SIGNER", "KEY")
+				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES", "SIGNER", "KEY", "MAY")
 				for _, p := range held.Permits {
 					ends := p.Expires.Format(time.RFC3339)
 					if p.Withdrawn {
 						ends = "withdrawn, but not yet in the log"
 					}
-					table.Row(p.Label, p.Depot, admit.Spending{Day: p.Day, Spent: p.Spent}.On(time.Now()).Spent, p.PerDay, ends, p.Issuer, short(p.Key))
+					table.Row(p.Label, cmp.Or(strings.Join(p.Depots, ", "), p.Depot), admit.Spending{Day: p.Day, Spent: p.Spent}.On(time.Now()).Spent, p.PerDay, ends, p.Issuer, short(p.Key), scopesText(p))
 				}
 				table.Flush()
 			})
 		}),
 	})
+}
+
+func scopesText(p control.Permit) string {
+	text := strings.Join(p.Scopes, ", ")
+	if p.RevocationsPerDay > 0 {
+		text += fmt.Sprintf(" (%d a day)", p.RevocationsPerDay)
+	}
+	return text
 }
 
 func (a *app) permitWithdraw() *cobra.Command {

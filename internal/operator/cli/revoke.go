@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
@@ -18,8 +19,8 @@ func init() { register(groupMachines, (*app).revokeCommand) }
 type revocation struct {
 	control.Revocation
 	// LiveTokens are those with which the machines could join again. Revoking ends no token.
-	LiveTokens  control.SomeTokens `json:"live_tokens,omitzero"`
-	Enforcement *enforcement       `json:"enforcement,omitempty"`
+	LiveTokens  control.SomeTokens   `json:"live_tokens,omitzero"`
+	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
 }
 
 func (a *app) revokeCommand() *cobra.Command {
@@ -48,10 +49,17 @@ and "meshlock depot close" ends a depot's tokens and machines together.
 already gone are passed over, so an interrupted run is safe to repeat.`,
 		Example: "  meshlock revoke laptop-17 --reason INC-42 --actor jsmith\n  meshlock revoke --csv lost-tills.csv --dry-run",
 		RunE: a.run(func(args []string) error {
-			done, err := a.revoke(args, file, motive)
+			chosen, err := a.readSelection(args, file)
+			if err != nil {
+				return err
+			}
+			done, err := a.revoke(args, chosen, motive)
+			if wait && isInForce(err) {
+				return a.awaitUnsaved(chosen, control.AsError(err))
+			}
 			result := revocation{Revocation: done}
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
-				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
+				result.Enforcement, err = a.service(a.signer()).AwaitRefusal(a.ctx, result.Machines)
 			}
 			if err != nil {
 				return err
@@ -64,7 +72,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 				return err
 			}
 			a.noteLiveTokens(result.LiveTokens)
-			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
+			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
 		}),
 	}
 	file.bind(cmd, "csv", "read the machines from this `file`")
@@ -74,13 +82,9 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 }
 
 // revoke leaves the whole workflow to the signer if it needs no person and no file, so that one call precedes the denial.
-func (a *app) revoke(names []string, file machineFile, motive control.Motive) (control.Revocation, error) {
+func (a *app) revoke(names []string, chosen *selection.Selection, motive control.Motive) (control.Revocation, error) {
 	client := a.signer()
-	chosen, err := a.readSelection(names, file)
-	if err != nil {
-		return control.Revocation{}, err
-	}
-	if a.yes && !a.dryRun && !file.given() {
+	if a.yes && !a.dryRun && len(names) > 0 {
 		request := control.RevokeRequest{Machines: names, Motive: motive, Timeout: a.timeout}
 		result, err := control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
 		if !control.IsOtherRelease(err) { // a signer that is yet to be restarted after an upgrade still takes the steps one by one
@@ -92,6 +96,33 @@ func (a *app) revoke(names []string, file machineFile, motive control.Motive) (c
 		order.Confirm = a.confirmRevocation
 	}
 	return a.service(client).Revoke(a.ctx, order)
+}
+
+// isInForce reports whether machines enforce a revocation that has failed.
+func isInForce(err error) bool {
+	return err != nil && slices.Contains([]control.Effect{control.EffectSpreading, control.EffectSealed}, control.AsError(err).Effect)
+}
+
+// awaitUnsaved is --wait for a revocation that no quorum has sealed or saved. The command
+// still fails, because only the log makes a revocation final, but it says which machines enforce it.
+func (a *app) awaitUnsaved(chosen *selection.Selection, unsaved *control.Error) error {
+	var result revocation
+	var err error
+	signer := a.service(a.signer())
+	result.Machines, err = signer.Find(a.ctx, chosen)
+	if err == nil {
+		result.Enforcement, err = signer.AwaitRefusal(a.ctx, result.Machines)
+	}
+	switch {
+	case err != nil:
+		a.note("The machines could not be asked whether they enforce it: %v.", err)
+	case a.json:
+		a.printed = true
+		_ = a.printJSON(envelope{Version: jsonVersion, Result: result, Error: unsaved}) // the command fails either way
+	default:
+		a.printEnforcement(result.Enforcement)
+	}
+	return unsaved
 }
 
 func (a *app) confirmRevocation(machines []control.Machine) error {

@@ -108,7 +108,7 @@ func (a *app) readCards(paths []string, role home.Role) ([]home.Card, error) {
 
 func (a *app) signerRun() *cobra.Command {
 	var flags runFlags
-	var passphraseFile, provision string
+	var passphraseFile, provision, api, certificate string
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run a signer until it is stopped",
@@ -123,6 +123,7 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 				return err
 			}
 			options.Config.Listen = cmp.Or(provision, options.Config.Listen)
+			options.Config.API, options.Config.APICertificate = cmp.Or(api, options.Config.API), cmp.Or(certificate, options.Config.APICertificate)
 			keys, err := a.serviceKeys(options.Dir, passphraseFile, systemCredentials)
 			if err != nil {
 				return err
@@ -133,6 +134,8 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 	flags.bind(cmd, home.Signer)
 	passphraseFlag(cmd, &passphraseFile)
 	cmd.Flags().StringVar(&provision, "permit-listen", "", "issue tokens to the holders of permits, on this `host:port`")
+	cmd.Flags().StringVar(&api, "api", "", "serve the HTTP API to the holders of permits, at this `host:port` (default: \"api\" in config.json, if set)")
+	cmd.Flags().StringVar(&certificate, "api-certificate", "", "a PEM `file` with the API's certificate chain and key (default: a certificate of the signer's own)")
 	return cmd
 }
 

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -10,25 +12,85 @@ import (
 var (
 	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
 	PermitAddRoute  = Route[NewPermit, Permit]{Path: "/v1/permits/add"}
+	// PermitCheckRoute finds a live permit of the signer's own, with no quorum asked.
+	PermitCheckRoute = Route[trust.PublicKey, Permit]{Path: "/v1/permits/check"}
+	// FetchRoute issues a token on a permit.
+	FetchRoute = Route[TokenFetch, Token]{Path: "/v1/permits/fetch"}
 )
 
 // Permits are those that the log has not ended.
 type Permits struct {
 	// Listen is where this signer serves its own. Without it, it serves none.
-	Listen  string   `json:"listen,omitempty"`
+	Listen string `json:"listen,omitempty"`
+	// API is set if this signer serves the HTTP API.
+	API     *API     `json:"api,omitempty"`
 	Permits []Permit `json:"permits"`
 }
 
-// A Permit lets the holder of a key fetch tokens from one signer.
+// API says how a signer's HTTP API is reached.
+type API struct {
+	URL string `json:"url"`
+	// Certificate is the signer's own, in PEM. It is empty if the operator has supplied another.
+	Certificate string `json:"certificate,omitempty"`
+}
+
+// The scopes of a Permit.
+const (
+	ScopeTokens = "tokens"
+	ScopeRead   = "read"
+	ScopeRevoke = "revoke"
+)
+
+// scopeNames are in the order of the bits of a trust.Scope.
+var scopeNames = []string{ScopeTokens, ScopeRead, ScopeRevoke}
+
+// ScopeNames spells out a set of scopes.
+func ScopeNames(scopes trust.Scope) (names []string) {
+	for bit, name := range scopeNames {
+		if scopes&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// ParseScopes is the reverse of ScopeNames.
+func ParseScopes(names []string) (scopes trust.Scope, _ error) {
+	for _, name := range names {
+		bit := slices.Index(scopeNames, strings.ToLower(strings.TrimSpace(name)))
+		if bit < 0 {
+			return 0, Errorf(Invalid, "%q is not a scope; those are %s", name, strings.Join(scopeNames, ", "))
+		}
+		scopes |= 1 << bit
+	}
+	return scopes, nil
+}
+
+// A TokenFetch is a permit's request for a token.
+type TokenFetch struct {
+	Permit trust.PublicKey `json:"permit"`
+	// Idempotency is a key of the caller's choice. Requests with the same one get the same token.
+	Idempotency string `json:"idempotency,omitempty"`
+	Depot       string `json:"depot,omitempty"`
+	Uses        uint32 `json:"uses"`
+	// Seconds is the token's lifetime, or zero for the longest that the permit allows.
+	Seconds uint32 `json:"seconds,omitempty"`
+}
+
+// A Permit lets the holder of a key use one signer, within limits.
 type Permit struct {
 	Key trust.PublicKey `json:"key"`
 	// Issuer names the signer that serves it, and Own says that this is the signer that was asked.
 	Issuer string `json:"issuer,omitempty"`
 	Own    bool   `json:"own,omitempty"`
 	// Label names the permit, and every token that it fetches.
-	Label string `json:"label"`
-	// Depot is the only depot allowed, unless it is empty.
-	Depot string `json:"depot,omitempty"`
+	Label  string   `json:"label"`
+	Scopes []string `json:"scopes,omitempty"`
+	// Depots are the only depots allowed, unless there are none. Depot repeats the first, for readers that know of only one.
+	Depots []string `json:"depots,omitempty"`
+	Depot  string   `json:"depot,omitempty"`
+	// RevocationsPerDay caps the machines that it may ask to revoke in one UTC day.
+	RevocationsPerDay uint32 `json:"revocations_per_day,omitempty"`
 	// PerDay caps the machines that one UTC day's tokens may admit.
 	PerDay        uint32        `json:"per_day"`
 	TokenLifetime time.Duration `json:"token_lifetime_ns"`

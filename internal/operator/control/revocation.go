@@ -1,9 +1,16 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+)
 
 // RevokeWorkflow has a signer find some machines and revoke them, with no question asked.
 var RevokeWorkflow = Workflow[RevokeRequest, Revocation]{Path: "/v1/workflows/revoke"}
+
+// ProposedRoute lists the waiting proposals that would revoke the machine with an identity, without saying what else they do.
+var ProposedRoute = Route[trust.PublicKey, []Review]{Path: "/v1/proposals/revoking"}
 
 // RevokeRequest gives machines by name, mesh address or key.
 type RevokeRequest struct {
@@ -42,6 +49,18 @@ func Pending(outcomes ...Outcome) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// Enforcement is how far a change has spread, on the machines' own word.
+type Enforcement struct {
+	// Complete says that every machine has confirmed, or seems to be off.
+	Complete  bool `json:"complete"`
+	Machines  int  `json:"machines"`
+	Confirmed int  `json:"confirmed"`
+	// Off are the machines that seem to be off or hung. Unconfirmed are the others that have not confirmed, which run or may run.
+	Off         []MachineReport `json:"off"`
+	Unconfirmed []MachineReport `json:"unconfirmed"`
+	Seconds     float64         `json:"seconds"`
 }
 
 // An Effect says how far a revocation had come when it failed. An Error has none if that is unknown.

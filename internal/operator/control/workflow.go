@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -81,8 +83,12 @@ func (workflow Workflow[Q, R]) Run(ctx context.Context, c *Client, request Q, pa
 	patience = max(patience, leastPatience)
 	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	body, err := c.post(ctx, workflow.Path, request)
-	if err != nil {
+	if err != nil && !connected.Load() {
+		return none, AsError(err).WithEffect(EffectNone)
+	} else if err != nil {
 		return none, err
 	}
 	defer body.Close()

@@ -101,6 +101,8 @@ var classes = []struct {
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{admit.ErrNoPermit, control.NotFound, "`meshlock permit list` shows them"},
+	{admit.ErrNotPermitted, control.Forbidden, ""},
+	{admit.ErrOtherTerms, control.Refused, "use a new idempotency key for each new token"},
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
 	{ledger.ErrNotFound, control.NotFound, ""},
 	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},

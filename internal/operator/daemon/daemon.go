@@ -57,6 +57,8 @@ type supervisor[T any] struct {
 	report func(role T, status *control.Status)
 	// close, if set, is how the role ends itself when it is to stop.
 	close func(*life[T])
+	// beside, if set, starts a server that reaches the role through the control routes.
+	beside func(local *control.Client) (stop func())
 	// mayWrite is set for a role whose process may start while a write of the last hangs. It reports whether that one has gone.
 	mayWrite func() bool
 	started  time.Time
@@ -113,6 +115,10 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 		time.AfterFunc(50*time.Millisecond, stop) // lets the reply out
 		return control.None{}, nil
 	})
+	if s.beside != nil {
+		stopBeside := s.beside(server.Local())
+		defer stopBeside()
+	}
 	var listening sync.WaitGroup
 	defer listening.Wait()
 	listening.Go(func() { s.listen(ctx, server) })

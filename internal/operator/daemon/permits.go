@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -29,6 +30,8 @@ const (
 // flood on its port never delays a vote.
 type permitDesk struct {
 	signer *supervisor[signerRole]
+	// api is where their holders reach the HTTP API, or nil.
+	api *control.API
 }
 
 // openPermitDesk listens if the signer's settings say where.
@@ -59,27 +62,47 @@ func permitListener(address string, lookUp func(string) ([]net.IP, error)) strin
 
 func (d *permitDesk) routes(server *control.Server) {
 	handle(server, d.signer, control.PermitListRoute, func(k signerRole, _ control.None) (control.Permits, error) {
-		list := control.Permits{Listen: d.signer.Config.Listen, Permits: []control.Permit{}}
+		list := control.Permits{Listen: d.signer.Config.Listen, API: d.api, Permits: []control.Permit{}}
 		for _, p := range k.role.Book().Permits() {
 			list.Permits = append(list.Permits, describePermit(k, p))
 		}
 		return list, nil
 	})
 	control.Handle(server, control.PermitAddRoute, d.add)
+	control.Handle(server, control.FetchRoute, d.fetch)
+	handle(server, d.signer, control.PermitCheckRoute, func(k signerRole, key trust.PublicKey) (control.Permit, error) {
+		p, err := k.role.Book().Permit(key)
+		return describePermit(k, p), err
+	})
 }
 
 func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
-	return control.Permit{
-		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depot: p.Depot,
+	described := control.Permit{
+		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depots: p.Depots,
+		Scopes: control.ScopeNames(cmp.Or(p.Scopes, trust.ScopeTokens)), RevocationsPerDay: p.RevocationsPerDay,
 		PerDay: p.PerDay, TokenLifetime: p.TokenLifetime, Expires: p.Expires, Height: p.Height, Day: p.Day, Spent: p.Spent, Withdrawn: p.Withdrawn,
 	}
+	if len(p.Depots) > 0 {
+		described.Depot = p.Depots[0]
+	}
+	return described
 }
 
 func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
 	if wanted.Lifetime < time.Second {
 		return control.Permit{}, control.Errorf(control.Invalid, "a permit must last a second or more")
 	}
-	spec := admit.PermitSpec{Key: wanted.Key, Label: wanted.Label, Depot: wanted.Depot, PerDay: wanted.PerDay, TokenLifetime: wanted.TokenLifetime}
+	scopes, err := control.ParseScopes(wanted.Scopes)
+	if err != nil {
+		return control.Permit{}, err
+	}
+	if len(wanted.Depots) == 0 && wanted.Depot != "" {
+		wanted.Depots = []string{wanted.Depot}
+	}
+	spec := admit.PermitSpec{
+		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots,
+		PerDay: wanted.PerDay, RevocationsPerDay: wanted.RevocationsPerDay, TokenLifetime: wanted.TokenLifetime,
+	}
 	return await(ctx, d.signer, func(k signerRole, done func(control.Permit, error)) {
 		k.role.Book().IssuePermit(spec, wanted.Lifetime, func(p admit.PermitInfo, receipt ledger.Receipt, err error) {
 			onceSaved(k, describePermit(k, p), receipt, err, done)
@@ -110,14 +133,23 @@ func (d *permitDesk) Received(link node.Link, message wire.Message) {
 func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), issuePatience)
 	defer cancel()
-	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
-		k.role.Book().Fetch(holder, wanted, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
-	})
+	token, err := d.fetch(ctx, control.TokenFetch{Permit: holder, Depot: wanted.Depot, Uses: wanted.Uses, Seconds: wanted.Seconds})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = classify(signer.ErrBusy)
 	}
+	return token, err
+}
+
+// fetch serves both the permit port and the API.
+func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
+	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds}
+	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
+		k.role.Book().Fetch(asked.Permit, wanted, asked.Idempotency, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
+	})
 	if err != nil {
 		return control.Token{}, err
 	}
-	return query.NewToken(fetched.Token, fetched.Label), nil
+	token := query.NewToken(fetched.Token, fetched.Label)
+	token.Used, token.State = fetched.Since.Used, tokenStates[fetched.Since.Refusal]
+	return token, nil
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"meshlock/internal/core/proposal"
@@ -41,6 +42,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	})
 	handle(server, s, control.PlanDiscardRoute, planDiscard)
 	handleLater(server, s, control.DiscardRoute, discard)
+	handle(server, s, control.ProposedRoute, proposedRevocations)
 	handle(server, s, control.ProposalsRoute, func(k signerRole, _ control.None) ([]control.Review, error) {
 		reviews := []control.Review{}
 		for _, review := range k.role.Proposals() {
@@ -48,6 +50,16 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		}
 		return reviews, nil
 	})
+}
+
+func proposedRevocations(k signerRole, identity trust.PublicKey) (reviews []control.Review, _ error) {
+	for _, r := range k.role.Proposals() {
+		if slices.ContainsFunc(r.Proposal.Revoked(), func(m trust.Credential) bool { return m.Identity == identity }) {
+			whole := describeReview(k, r)
+			reviews = append(reviews, control.Review{ID: whole.ID, Approved: whole.Approved, Missing: whole.Missing, Problem: whole.Problem})
+		}
+	}
+	return reviews, nil
 }
 
 func planDiscard(k signerRole, text string) (control.DiscardPlan, error) {

@@ -68,6 +68,12 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		return err
 	}
 	defer stop()
+	served, closeAPI, err := openAPI(s, keys.Sealing)
+	if err != nil {
+		return err
+	}
+	defer closeAPI()
+	desk.api = served
 	return s.serve(ctx, func(server *control.Server) {
 		service.Serve(server)
 		desk.routes(server)

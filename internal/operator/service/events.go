@@ -2,9 +2,11 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 )
 
 // heldCall is more than a node holds a call for events while it waits for a block.
@@ -16,6 +18,16 @@ const heldCall = time.Second
 // It then fails if the node loses touch with the signers, so that a follower does not take an outage for a quiet day.
 func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]control.Event) error) error {
 	s.Timeout += heldCall
+	q.Machine, q.Depots = selection.Composed(q.Machine), slices.Clone(q.Depots)
+	for i := range q.Depots {
+		q.Depots[i] = selection.Composed(q.Depots[i])
+		if err := s.requireDepot(q.Depots[i]); err != nil {
+			return err
+		}
+	}
+	if len(q.Depots) == 0 {
+		q.Depots = s.Depots
+	}
 	for {
 		page, err := call(ctx, s, control.EventsRoute, q)
 		if err == nil {

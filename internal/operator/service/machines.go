@@ -42,7 +42,11 @@ func (s Service) findAgain(ctx context.Context, chosen *selection.Selection) ([]
 }
 
 func (s Service) resolve(ctx context.Context, texts []string) ([]control.Resolution, error) {
-	return call(ctx, s, control.ResolveRoute, texts)
+	resolutions, err := call(ctx, s, control.ResolveRoute, texts)
+	for i := range resolutions {
+		s.confine(texts[i], &resolutions[i])
+	}
+	return resolutions, err
 }
 
 // RefuseDoubtful keeps a workflow from acting on a text that may have been meant for another machine than it led to.
@@ -99,6 +103,9 @@ type Listing struct {
 // List answers from the node's own head. Call CatchUp first to answer for the network.
 func (s Service) List(ctx context.Context, q control.Query) (list Listing, err error) {
 	q.Name, q.Depot = selection.Composed(q.Name), selection.Composed(q.Depot)
+	if err := s.requireDepot(q.Depot); err != nil {
+		return list, err
+	}
 	if list.Vantage, err = s.vantage(ctx); err != nil {
 		return list, err
 	}
@@ -106,6 +113,7 @@ func (s Service) List(ctx context.Context, q control.Query) (list Listing, err e
 	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0) {
 		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
 	}
+	list.Machines, list.Unsure = s.seenOf(list.Machines), s.seenOf(list.Unsure)
 	if list.Machines == nil {
 		list.Machines = control.Machines{}
 	}

@@ -167,6 +167,9 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 	slow.Stop()
 	noted.Do(func() {}) // waits for a note that is under way
 	r.take(receipt, targets)
+	if control.Is(err, control.Forbidden) { // the signer judges a permit before it signs anything
+		return control.AsError(err).WithEffect(control.EffectNone)
+	}
 	if !control.Is(err, control.Unavailable) {
 		return err
 	}

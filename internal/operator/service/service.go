@@ -31,6 +31,8 @@ type Service struct {
 	Node *control.Client
 	// Timeout bounds the wait for each answer.
 	Timeout time.Duration
+	// Depots, unless there are none, are the only depots whose machines the caller may see or name.
+	Depots []string
 	// Tell hears of progress, unless it is nil. It is not called after a workflow has returned.
 	Tell func(control.Progress)
 }

@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
 )
@@ -33,6 +34,15 @@ func CheckTokenRequest(request control.TokenRequest) error {
 // IssueTokens returns the tokens once the log has them.
 func (s Service) IssueTokens(ctx context.Context, requests []control.TokenRequest) ([]control.Token, error) {
 	return callOnceCaughtUp(ctx, s, control.TokensRoute, requests)
+}
+
+// FetchToken issues a token on a permit.
+func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (control.Token, error) {
+	wanted.Depot = selection.Composed(wanted.Depot)
+	if err := CheckTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: time.Duration(max(wanted.Seconds, 1)) * time.Second}); err != nil {
+		return control.Token{}, control.Errorf(control.Invalid, "%v", err)
+	}
+	return callOnceCaughtUp(ctx, s, control.FetchRoute, wanted)
 }
 
 // IssuePermit returns the permit once the log has it.

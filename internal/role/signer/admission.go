@@ -2,10 +2,13 @@ package signer
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
@@ -74,10 +77,23 @@ func (a admitter) Vouch(admission *trust.Admission) trust.Signature {
 	return a.s.cfg.Signing.Sign(admission.VouchStatement(a.s.state().Network))
 }
 
-func (a admitter) Grant(terms trust.Grant) *trust.Token {
-	token := a.s.state().NewToken(a.s.cfg.Signing, trust.GenerateKey(a.s.env.Entropy()).Seed(), terms)
+func (a admitter) Grant(terms trust.Grant, origin []byte) *trust.Token {
+	token := a.s.state().NewToken(a.s.cfg.Signing, a.tokenSeed(origin), terms)
 	token.Coordinators = a.s.coordinators()
 	return token
+}
+
+func (a admitter) tokenSeed(origin []byte) [32]byte {
+	if origin == nil {
+		return trust.GenerateKey(a.s.env.Entropy()).Seed()
+	}
+	secret, recovered := a.s.cfg.Signing.Seed(), a.s.state().Summary.Recovered()
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write(trust.NewStatement("token seed", a.s.state().Network, codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &recovered)
+		c.Fixed(origin)
+	})))
+	return [32]byte(mac.Sum(nil))
 }
 
 func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {

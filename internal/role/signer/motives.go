@@ -19,21 +19,24 @@ func (s *Signer) openNotes() (err error) {
 	return err
 }
 
-func (s *Signer) checkMotive(motive Motive) error {
+func (s *Signer) checkMotive(motive Motive, targets []trust.Target) error {
 	if motive == (Motive{}) {
 		return nil
 	}
 	if err := motive.Check(); err != nil {
 		return err
 	}
-	return s.RequireRecords()
+	if err := s.RequireRecords(); err != nil || motive.Permit == (trust.PublicKey{}) {
+		return err
+	}
+	return s.checkPermit(motive.Permit, targets)
 }
 
 // RevokeFor is Revoke with a motive. The denials leave first, and done also waits until the log has the motive.
 func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledger.Receipt, error)) {
 	id, _ := s.id()
 	denied := s.ownDenied(id)
-	err := s.checkMotive(motive)
+	err := s.checkMotive(motive, s.present(targets))
 	if err == nil {
 		err = s.deny(targets)
 	}
@@ -56,8 +59,7 @@ func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledg
 // noteRequest logs a motive for those of some machines that are still in. A request without one blanks the note
 // of an earlier request that came to nothing, and leaves that of a request which is still open.
 func (s *Signer) noteRequest(targets []trust.Target, motive Motive, open func(trust.Target) bool) error {
-	present := slices.DeleteFunc(slices.Clone(targets), func(t trust.Target) bool { return !s.stillIn(t) })
-	news, err := s.notes.Unsaid(present, motive)
+	news, err := s.notes.Unsaid(s.present(targets), motive)
 	if s.fatal(err) != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func (h *held) revokes(target trust.Target) bool {
 
 // proposeRevocation is propose for a draft that revokes. Its note is logged at once, so approvers can read it.
 func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
-	if err := s.checkMotive(d.Motive); err != nil {
+	if err := s.checkMotive(d.Motive, s.present(d.Revoke)); err != nil {
 		return nil, err
 	}
 	id, _ := s.id()
@@ -104,7 +106,7 @@ func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
 func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error)) {
 	wanting, err := s.unnoted(targets, motive)
 	if err == nil && len(wanting) > 0 {
-		err = s.checkMotive(motive)
+		err = s.checkMotive(motive, wanting)
 	}
 	if err == nil {
 		err = s.notes.Write(wanting, motive)

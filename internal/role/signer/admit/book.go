@@ -99,7 +99,7 @@ func (b *Book) IssueTokens(specs []TokenSpec, done func([]*trust.Token, ledger.R
 			return
 		}
 	}
-	b.whenTimeIsKnown(fail, func() { b.issue(specs, trust.PublicKey{}, done) })
+	b.whenTimeIsKnown(fail, func() { b.issue(specs, trust.PublicKey{}, nil, done) })
 }
 
 // whenTimeIsKnown comes before a token or a permit is dated. A signer that may not issue says why at once.
@@ -121,8 +121,8 @@ func (b *Book) mayIssue() error {
 	return cmp.Or(b.cfg.Signer.MayIssue(), b.cfg.Signer.RequireRecords())
 }
 
-// issue logs one batch. Permit is the key of the permit that asked for it, or zero.
-func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, done func([]*trust.Token, ledger.Receipt, error)) {
+// issue logs one batch. Permit is the key of the permit that asked for it, or zero. Only a batch of one token may have an origin.
+func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, done func([]*trust.Token, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
 	batch, tokens := &trust.TokenBatch{Permit: permit}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
@@ -131,7 +131,7 @@ func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, done func([]*tru
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
-		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))})
+		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, origin)
 		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
 	}
 	b.cfg.submitAll([]trust.Update{trust.NewRecord(batch)}, func(receipt ledger.Receipt, err error) {

@@ -43,8 +43,8 @@ type Signer interface {
 type Keys interface {
 	// Vouch signs for a machine that is to be admitted.
 	Vouch(a *trust.Admission) trust.Signature
-	// Grant makes a token with a new key.
-	Grant(terms trust.Grant) *trust.Token
+	// Grant makes a token with a new key, unless it is given an origin. The same origin gives the same key until the log is recovered.
+	Grant(terms trust.Grant, origin []byte) *trust.Token
 }
 
 // Outbox numbers, signs and submits updates until the ledger holds them.

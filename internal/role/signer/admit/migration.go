@@ -156,8 +156,12 @@ func (b *Book) unrecordedPermits() (permits []PermitInfo) {
 		if err != nil || b.hasSuperseded() || p.Height < b.cfg.head().Summary.Recovered() || b.cfg.registry().Find(p.Key) != nil || b.cfg.Ledger.Directory().Token(p.Key).Withdrawn {
 			continue
 		}
+		var depots []string
+		if p.Depot != "" {
+			depots = []string{p.Depot}
+		}
 		permits = append(permits, PermitInfo{
-			PermitSpec: PermitSpec{Key: p.Key, Label: p.Label, Depot: p.Depot, PerDay: p.PerDay, TokenLifetime: p.TokenLifetime},
+			PermitSpec: PermitSpec{Key: p.Key, Label: p.Label, Depots: depots, PerDay: p.PerDay, TokenLifetime: p.TokenLifetime},
 			Issuer:     id, Expires: p.Expires, Height: p.Height, Spending: Spending{p.Day, p.Spent}, Withdrawn: p.Withdrawn || b.withdrawn(p.Key),
 		})
 	}

@@ -24,7 +24,7 @@ func (c *Config) checkDepot(depot string) error {
 		return nil
 	}
 	for k := range c.Ledger.Credentials() {
-		if sameDepot(k.Depot, depot) {
+		if SameDepot(k.Depot, depot) {
 			return nil
 		}
 	}
@@ -64,6 +64,7 @@ func shortName(depot string) string { return trust.UnknownDepot(trust.DepotOf(de
 
 func isShortName(depot string) bool { return strings.HasPrefix(depot, "unknown-") }
 
-func sameDepot(a, b string) bool {
+// SameDepot compares two names of depots, either of which may be a short one.
+func SameDepot(a, b string) bool {
 	return trust.FoldName(a) == trust.FoldName(b) || isShortName(a) && a == shortName(b) || isShortName(b) && b == shortName(a)
 }

@@ -28,8 +28,12 @@ type PermitSpec struct {
 	Key trust.PublicKey
 	// Label names the permit, and every token that it fetches.
 	Label string
-	// Depot is the only depot allowed, unless it is empty.
-	Depot string
+	// Scopes are what it may do. Zero stands for fetching tokens alone.
+	Scopes trust.Scope
+	// Depots are the only depots allowed, unless there are none.
+	Depots []string
+	// RevocationsPerDay caps the machines that it may ask to revoke in one UTC day.
+	RevocationsPerDay uint32
 	// PerDay caps the machines that one UTC day's tokens may admit.
 	PerDay        uint32
 	TokenLifetime time.Duration
@@ -48,14 +52,10 @@ type PermitInfo struct {
 }
 
 func (p *PermitInfo) record() *trust.Permit {
-	record := &trust.Permit{
-		Key: p.Key, Label: p.Label, Scopes: trust.ScopeTokens, MachinesPerDay: p.PerDay,
+	return &trust.Permit{
+		Key: p.Key, Label: p.Label, Scopes: p.scopes(), Depots: p.Depots, MachinesPerDay: p.PerDay, RevocationsPerDay: p.RevocationsPerDay,
 		TokenLifetime: uint64(min(p.TokenLifetime, MaxLifetime) / time.Second), Expires: seconds(p.Expires),
 	}
-	if p.Depot != "" {
-		record.Depots = []string{p.Depot}
-	}
-	return record
 }
 
 // Spending counts the machines that the tokens of a permit's latest day may admit.
@@ -123,12 +123,9 @@ func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) 
 		return PermitInfo{}, false
 	}
 	p := PermitInfo{Issuer: logged.Signer, Expires: timeOf(record.Expires), Height: logged.Height, Withdrawn: b.withdrawn(record.Key)}
-	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, PerDay: record.MachinesPerDay}
+	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, Scopes: record.Scopes, Depots: record.Depots, PerDay: record.MachinesPerDay, RevocationsPerDay: record.RevocationsPerDay}
 	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
 	p.Spending = b.indexPermits().spending[record.Key]
-	if len(record.Depots) > 0 {
-		p.Depot = record.Depots[0]
-	}
 	return p, true
 }
 
@@ -169,11 +166,13 @@ func (b *Book) checkNewPermit(p *PermitInfo, lifetime time.Duration) error {
 		}
 	}
 	switch {
-	case trust.CheckName(p.Label) != nil || p.Depot != "" && trust.CheckName(p.Depot) != nil:
+	case trust.CheckName(p.Label) != nil || slices.ContainsFunc(p.Depots, func(depot string) bool { return trust.CheckName(depot) != nil }):
 		return trust.ErrBadName
+	case len(p.Depots) > trust.MaxPermitDepots:
+		return fmt.Errorf("a permit names at most %d depots", trust.MaxPermitDepots)
 	case p.Key.Weak():
 		return errors.New("the permit has no usable key")
-	case p.PerDay == 0 || p.TokenLifetime < time.Second || lifetime < time.Second:
+	case p.scopes()&trust.ScopeTokens != 0 && p.PerDay == 0, p.scopes()&trust.ScopeRevoke != 0 && p.RevocationsPerDay == 0, p.TokenLifetime < time.Second || lifetime < time.Second:
 		return errors.New("a permit must allow at least one machine a day, and it and its tokens must last a second")
 	case len(labels) >= maxPermits:
 		return fmt.Errorf("a signer holds at most %d permits", maxPermits)
@@ -188,11 +187,14 @@ type Fetched struct {
 	Token   *trust.Token
 	Label   string
 	Receipt ledger.Receipt
+	// Since says what has become of the token, if the request was a repeat.
+	Since TokenInfo
 }
 
 // Fetch issues a token to the holder of one of this signer's permits. A quorum confirms the head first, so the daily
 // limit counts every earlier token, and a fetch that cannot be sealed spends nothing.
-func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, done func(Fetched, error)) {
+// Requests with the same idempotency key get the same token, unless that key is empty.
+func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, idempotency string, done func(Fetched, error)) {
 	fail := func(err error) { done(Fetched{}, err) }
 	// Only this signer makes its permits, so one confirmation shows all that are unknown, and strangers cause no more.
 	if _, err := b.ownPermit(holder); errors.Is(err, ErrNoPermit) && (b.confirmed || b.withdrawn(holder)) {
@@ -208,7 +210,7 @@ func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, done func(
 			fail(err)
 			return
 		}
-		b.whenTimeIsKnown(fail, func() { b.spend(holder, wanted, done) })
+		b.whenTimeIsKnown(fail, func() { b.spend(holder, wanted, originOf(holder, idempotency), done) })
 	})
 }
 
@@ -236,8 +238,12 @@ func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
 	return p, nil
 }
 
-func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, done func(Fetched, error)) {
+func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []byte, done func(Fetched, error)) {
 	p, err := b.ownPermit(holder)
+	repeated := err == nil && b.repeat(&p, wanted, origin, done)
+	if repeated {
+		return
+	}
 	judging, unsure := b.cfg.Signer.JudgingTime()
 	issuing, tooFast := b.cfg.Signer.IssuingTime(MaxLifetime) // the token's own lifetime is checked when it is issued
 	spec, refused := p.allow(wanted, judging, issuing)
@@ -245,12 +251,16 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, done func(
 		done(Fetched{}, err)
 		return
 	}
-	b.issue([]TokenSpec{spec}, holder, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
-		if err != nil {
-			done(Fetched{}, err)
+	b.issue([]TokenSpec{spec}, holder, origin, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
+		if err == nil {
+			done(Fetched{Token: tokens[0], Label: p.Label, Receipt: receipt}, nil)
 			return
 		}
-		done(Fetched{tokens[0], p.Label, receipt}, nil)
+		// The record that the signer sent before a crash may have been sealed first.
+		repeated := errors.Is(err, trust.ErrRecorded) && b.repeat(&p, wanted, origin, done)
+		if !repeated {
+			done(Fetched{}, err)
+		}
 	})
 }
 
@@ -258,17 +268,18 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, done func(
 // The two differ on a fast clock.
 func (p *PermitInfo) allow(wanted wire.TokenWanted, judging, issuing time.Time) (TokenSpec, error) {
 	lifetime, spent := cmp.Or(time.Duration(wanted.Seconds)*time.Second, p.TokenLifetime), p.On(issuing).Spent
+	depot, badDepot := p.tokenDepot(wanted.Depot)
 	switch {
+	case p.scopes()&trust.ScopeTokens == 0:
+		return TokenSpec{}, NotPermitted("the permit may not fetch tokens")
 	case !judging.Before(p.Expires):
-		return TokenSpec{}, errors.New("the permit has expired")
-	case wanted.Depot != "" && trust.CheckName(wanted.Depot) != nil:
-		return TokenSpec{}, trust.ErrBadName
-	case p.Depot != "" && wanted.Depot != "" && trust.FoldName(wanted.Depot) != trust.FoldName(p.Depot):
-		return TokenSpec{}, fmt.Errorf("the permit is only for depot %q", p.Depot)
+		return TokenSpec{}, errExpired
+	case badDepot != nil:
+		return TokenSpec{}, badDepot
 	case lifetime > p.TokenLifetime:
-		return TokenSpec{}, fmt.Errorf("the permit's tokens last at most %v", p.TokenLifetime)
+		return TokenSpec{}, NotPermitted("the permit's tokens last at most %v", p.TokenLifetime)
 	case wanted.Uses == 0 || uint64(spent)+uint64(wanted.Uses) > uint64(p.PerDay):
-		return TokenSpec{}, fmt.Errorf("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
+		return TokenSpec{}, NotPermitted("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
 	}
-	return TokenSpec{Uses: wanted.Uses, Depot: cmp.Or(p.Depot, wanted.Depot), Lifetime: lifetime, Label: p.Label}, nil
+	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label}, nil
 }

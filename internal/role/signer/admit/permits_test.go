@@ -20,7 +20,7 @@ func fetchAt(p *PermitInfo, wanted wire.TokenWanted, judging, issuing time.Time)
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
 func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
-	p := PermitInfo{PermitSpec: PermitSpec{Label: "ci", Depot: "leeds", PerDay: 3, TokenLifetime: time.Hour}, Expires: noon.Add(3 * day)}
+	p := PermitInfo{PermitSpec: PermitSpec{Label: "ci", Depots: []string{"leeds"}, PerDay: 3, TokenLifetime: time.Hour}, Expires: noon.Add(3 * day)}
 	for _, step := range []struct {
 		why     string
 		hours   time.Duration

@@ -64,6 +64,8 @@ type Book struct {
 	// unsaved are the notes on their way to the replicas' disks, oldest first. Latest has the newest of them about each machine.
 	unsaved []*trust.Note
 	latest  map[trust.PublicKey]*writing
+	// dayBegan is a height below which no note counts against a daily limit, or 0 until that is first asked.
+	dayBegan uint64
 }
 
 // A writing is one unsaved note, and the requests that wait for it.

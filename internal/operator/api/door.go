@@ -1,0 +1,138 @@
+package api
+
+import (
+	"maps"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A stranger gets one request on each connection, so bounding its connections bounds its work.
+// Each connection takes a unit from its source's allowance, and gives it back when it shows a permit.
+// Sources that have never shown one also share an allowance, so a flood from many does not lock out those that have.
+var (
+	perSource    = limit{burst: 128, perSecond: 5}
+	allStrangers = limit{burst: 256, perSecond: 50}
+)
+
+const (
+	// maxConnections leaves the signer its file descriptors. Strangers alone cannot reach it, since theirs time out.
+	maxConnections = 2048
+	// maxSources is the size at which the table of sources is pruned.
+	maxSources = 4096
+	// knownFor is how long a source is sure to be remembered after it has shown a permit.
+	knownFor = 7 * 24 * time.Hour
+)
+
+type limit struct{ burst, perSecond float64 }
+
+// An allowance is how much of a limit is in use. The zero value has all of it left.
+type allowance struct {
+	used float64
+	at   time.Time
+}
+
+func (a *allowance) hasRoom(l limit, now time.Time) bool {
+	a.used, a.at = max(0, a.used-now.Sub(a.at).Seconds()*l.perSecond), now
+	return a.used+1 <= l.burst
+}
+
+// A source is an IPv4 address, or an IPv6 network of 64 bits.
+type source struct {
+	allowance
+	// welcomed is when it last showed a permit, or zero.
+	welcomed time.Time
+}
+
+// A door is a listener that closes connections over the limits, before any TLS handshake.
+type door struct {
+	net.Listener
+
+	mu        sync.Mutex
+	open      int
+	strangers allowance
+	sources   map[netip.Prefix]*source
+}
+
+func newDoor(listener net.Listener) *door {
+	return &door{Listener: listener, sources: map[netip.Prefix]*source{}}
+}
+
+// A visitor is a connection that the door has let in.
+type visitor struct {
+	net.Conn
+	// welcome follows each request that has shown a permit.
+	welcome, leave func()
+}
+
+func (v *visitor) Close() error {
+	v.leave()
+	return v.Conn.Close()
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	for {
+		conn, err := d.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if v := d.admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), time.Now()); v != nil {
+			v.Conn = conn
+			return v, nil
+		}
+		conn.Close()
+	}
+}
+
+// admit returns nil for a connection that is over a limit.
+func (d *door) admit(address netip.Addr, now time.Time) *visitor {
+	network, _ := address.Prefix(min(64, address.BitLen())) // the length fits the address
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	from, listed := d.sources[network]
+	if !listed {
+		from = new(source)
+	}
+	stranger := from.welcomed.IsZero()
+	if d.open >= maxConnections || !from.hasRoom(perSource, now) || stranger && !d.strangers.hasRoom(allStrangers, now) {
+		return nil
+	}
+	if !listed {
+		d.prune(now)
+		d.sources[network] = from
+	}
+	d.open++
+	from.used++
+	if stranger {
+		d.strangers.used++
+	}
+	return &visitor{
+		leave: d.once(func() { d.open-- }),
+		welcome: d.once(func() {
+			from.used, from.welcomed = from.used-1, now
+			if stranger {
+				d.strangers.used--
+			}
+		}),
+	}
+}
+
+// once returns a function that makes a change under the lock, the first time that it is called.
+func (d *door) once(change func()) func() {
+	return sync.OnceFunc(func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		change()
+	})
+}
+
+// prune forgets the sources that have all their allowance, and have shown no permit of late.
+func (d *door) prune(now time.Time) {
+	if len(d.sources) < maxSources {
+		return
+	}
+	maps.DeleteFunc(d.sources, func(_ netip.Prefix, s *source) bool {
+		return now.Sub(s.at).Seconds()*perSource.perSecond >= s.used && now.Sub(s.welcomed) > knownFor
+	})
+}

@@ -1,0 +1,397 @@
+openapi: 3.1.0
+info:
+  title: meshlock signer API
+  version: "1"
+  description: |
+    Lets the holder of a permit issue join tokens, revoke machines, and read the log. No operation approves a proposal.
+    Every request is safe to repeat. Within version 1, answers may gain fields and events may gain kinds.
+servers:
+  - url: https://{signer}
+    variables:
+      signer: {default: "signer1.example.com:7414"}
+security:
+  - permit: []
+
+paths:
+  /v1/openapi.yaml:
+    get:
+      operationId: getSpecification
+      summary: Read this document.
+      responses:
+        "200":
+          description: The document.
+          content: {application/yaml: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/permit:
+    get:
+      operationId: showPermit
+      summary: Show the caller's own permit.
+      responses:
+        "200":
+          description: The permit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Permit"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      summary: Issue a join token. This needs a quorum of signers.
+      security: [{permit: [tokens]}]
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: A request with the same key gets the same token, and spends no more of the daily count.
+          schema: {type: string, minLength: 1, maxLength: 200}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                depot: {type: string, description: "The only depot that it admits to. A permit for several depots must name one."}
+                uses: {type: integer, minimum: 1, default: 1}
+                lifetime_seconds: {type: integer, minimum: 0, description: "The default is the longest that the permit allows."}
+      responses:
+        "200":
+          description: The token, which the log has.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/machines:
+    get:
+      operationId: listMachines
+      summary: List machines, in the order of their identities.
+      security: [{permit: [read]}]
+      parameters:
+        - {name: name, in: query, description: "It may hold the wildcards * and ?.", schema: {type: string}}
+        - {name: depot, in: query, schema: {type: string}}
+        - name: state
+          in: query
+          description: By default, machines that have gone are listed only for a whole name.
+          schema: {type: string, enum: [trusted, cut-off, blocked, unknown, revoked, left, any]}
+        - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Vantage"}]
+                required: [machines]
+                properties:
+                  machines: {$ref: "#/components/schemas/Machines"}
+                  unsure: {$ref: "#/components/schemas/Machines", description: "Those that may match too, because blocks were lost."}
+                  next: {$ref: "#/components/schemas/Key"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/machines/{machine}:
+    get:
+      operationId: showMachine
+      summary: Show one machine.
+      security: [{permit: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/machine"
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The machine.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Machine"}, {$ref: "#/components/schemas/Vantage"}]
+                properties:
+                  doubt: {type: string, description: "Why the name may mean another machine."}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: Revoke machines. Within the signer's budget the denial leaves at once, with no quorum asked.
+      security: [{permit: [revoke]}]
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [machines]
+              properties:
+                machines:
+                  description: Identities, names or mesh addresses. A name or address that an earlier revoked machine had is refused.
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: {type: string}
+                reason: {type: string, description: "At most 200 bytes. Every member can read it in the log."}
+                actor: {type: string, description: "For whom, in at most 100 bytes. The signer does not verify it."}
+      responses:
+        "200":
+          description: Every machine has gone, and the log has saved that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        "202":
+          description: The signer may not do this alone. The machines are still in until other signers approve the proposals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/revocations/{machine}:
+    get:
+      operationId: showProgress
+      summary: Say how far a machine's revocation has come. If it is in force, poll the fleet and wait for the machines to confirm.
+      security: [{permit: [revoke]}, {permit: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/machine"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The progress, whether or not every machine confirmed in time.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state, machine]
+                properties:
+                  state: {type: string, enum: [none, proposed, blocked, revoked, left], description: "Blocked means enforced and not yet sealed."}
+                  machine: {$ref: "#/components/schemas/Machine"}
+                  proposals: {$ref: "#/components/schemas/Proposals"}
+                  enforcement: {$ref: "#/components/schemas/Enforcement"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/proposals:
+    get:
+      operationId: listProposals
+      summary: List the proposals that this signer holds. A permit that is limited to depots may not.
+      security: [{permit: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Those that wait for approvals.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [proposals]
+                properties:
+                  proposals: {$ref: "#/components/schemas/Proposals"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Read sealed changes, oldest first.
+      security: [{permit: [read]}]
+      parameters:
+        - {name: after, in: query, description: "A height, or the ID of the last event that was read.", schema: {type: string, default: "0"}}
+        - {name: follow, in: query, description: "Go on sending events as they are sealed.", schema: {type: boolean}}
+        - {name: kind, in: query, description: "Kinds, with commas between.", schema: {type: string}}
+        - {name: depot, in: query, schema: {type: string}}
+        - {name: machine, in: query, description: "A name, mesh address or whole identity.", schema: {type: string}}
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One event on each line. Empty lines keep a quiet stream open. A stream that fails sends a Failure, and is broken off.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+components:
+  securitySchemes:
+    permit: {type: http, scheme: bearer, description: "The secret that `meshlock permit create` prints."}
+
+  parameters:
+    machine: {name: machine, in: path, required: true, description: "An identity, name or mesh address.", schema: {type: string}}
+    local: {name: local, in: query, description: "Answer from the signer's own head, which may be old, without asking a quorum.", schema: {type: boolean}}
+    timeout: {name: timeout, in: query, description: "The seconds that each wait may take.", schema: {type: integer, minimum: 1, maximum: 300, default: 10}}
+
+  responses:
+    Failure:
+      description: 400 invalid, 401 unauthenticated, 403 forbidden, 404 not_found, 409 refused or needs_approvals, 500 failed, or 503 unavailable. Repeat after a 503.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
+
+  schemas:
+    Key: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Time: {type: string, format: date-time}
+    Texts: {type: array, items: {type: string}}
+    Machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+
+    Failure:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string, enum: [invalid, unauthenticated, forbidden, not_found, refused, needs_approvals, failed, unavailable]}
+            message: {type: string}
+            hint: {type: string}
+            effect:
+              description: |
+                How far a revocation had come, if that is known. None: this request did nothing. Signed: no other node is known to have the denial.
+                Spreading: machines enforce it as they hear it. Sealed: no majority of replicas has confirmed storing it.
+              type: string
+              enum: [none, signed, spreading, sealed]
+
+    Permit:
+      type: object
+      required: [key, label, scopes, expires]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        label: {type: string}
+        issuer: {type: string}
+        own: {type: boolean}
+        height: {type: integer}
+        expires: {$ref: "#/components/schemas/Time"}
+        scopes: {type: array, items: {type: string, enum: [tokens, read, revoke]}}
+        depots: {$ref: "#/components/schemas/Texts"}
+        depot: {type: string, description: "The first of its depots."}
+        revocations_per_day: {type: integer}
+        per_day: {type: integer, description: "The most machines that one UTC day's tokens may admit."}
+        spent: {type: integer, description: "How many those of `day` admit."}
+        day: {$ref: "#/components/schemas/Time"}
+        token_lifetime_ns: {type: integer}
+
+    Token:
+      type: object
+      required: [id, token, uses, used, expires, state]
+      properties:
+        id: {$ref: "#/components/schemas/Key"}
+        token: {type: string, description: "The secret that `meshlock join` takes."}
+        label: {type: string}
+        depot: {type: string}
+        uses: {type: integer}
+        used: {type: integer}
+        expires: {$ref: "#/components/schemas/Time"}
+        state: {type: string, enum: [valid, used-up, expired, withdrawn]}
+
+    Vantage:
+      type: object
+      required: [at_height, signers_not_heard]
+      properties:
+        at_height: {type: integer}
+        signers_not_heard: {$ref: "#/components/schemas/Texts", description: "Their unsealed revocations may be unknown here."}
+
+    Machine:
+      type: object
+      required: [name, depot, state, mesh_ip, identity]
+      properties:
+        name: {type: string}
+        depot: {type: string}
+        state: {type: string, enum: [trusted, cut-off, blocked, unknown, revoked, left]}
+        reason: {type: string, description: "A sentence that explains the state. The caller's reason is in `revoked`."}
+        mesh_ip: {type: string}
+        address: {type: string}
+        identity: {$ref: "#/components/schemas/Key"}
+        node_key: {$ref: "#/components/schemas/Key"}
+        generation: {type: integer}
+        slot: {type: integer}
+        admitted: {type: integer, description: "A height."}
+        voucher: {type: string}
+        vouched: {type: integer, description: "A height."}
+        chain: {$ref: "#/components/schemas/Texts"}
+        revoked:
+          type: object
+          required: [height, time, by]
+          properties:
+            height: {type: integer}
+            time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
+            by: {$ref: "#/components/schemas/Texts"}
+            note: {$ref: "#/components/schemas/Note"}
+
+    Note:
+      type: object
+      required: [signer, height]
+      properties:
+        reason: {type: string}
+        actor: {type: string}
+        permit: {$ref: "#/components/schemas/Key"}
+        permit_label: {type: string}
+        signer: {type: string}
+        height: {type: integer}
+
+    Revocation:
+      type: object
+      required: [state, machines]
+      properties:
+        state: {type: string, enum: [revoked, proposed]}
+        machines: {$ref: "#/components/schemas/Machines", description: "Those that this request acted on."}
+        already_gone: {$ref: "#/components/schemas/Machines"}
+        receipt:
+          type: object
+          required: [update, height, head]
+          properties:
+            update: {$ref: "#/components/schemas/Key"}
+            height: {type: integer}
+            head: {$ref: "#/components/schemas/Key"}
+        proposals: {$ref: "#/components/schemas/Proposals"}
+        signers_with_budget: {$ref: "#/components/schemas/Texts", description: "Other signers that could revoke the machines at once."}
+
+    Proposals:
+      type: array
+      items:
+        type: object
+        required: [id, approvals_missing]
+        properties:
+          id: {type: string, description: "What `meshlock approve` takes."}
+          does: {$ref: "#/components/schemas/Texts"}
+          approved_by: {$ref: "#/components/schemas/Texts"}
+          approvals_missing: {type: integer}
+          note: {$ref: "#/components/schemas/Note"}
+          problem: {type: string}
+
+    Enforcement:
+      type: object
+      description: The counts and `complete` cover the whole fleet. The lists have only machines in the permit's depots.
+      required: [complete, machines, confirmed, "off", unconfirmed, seconds]
+      properties:
+        complete: {type: boolean, description: "Every machine has confirmed, or seems to be off."}
+        machines: {type: integer}
+        confirmed: {type: integer}
+        "off": {$ref: "#/components/schemas/Reports"}
+        unconfirmed: {$ref: "#/components/schemas/Reports"}
+        seconds: {type: number}
+
+    Reports:
+      type: array
+      items:
+        type: object
+        required: [name, depot, identity, answer]
+        properties:
+          name: {type: string}
+          depot: {type: string}
+          identity: {$ref: "#/components/schemas/Key"}
+          answer: {type: string, enum: [behind, silent, unreached, unasked]}
+          direct_call: {type: string, enum: [answered, refused, unanswered]}
+          refused: {type: string, enum: [cut-off, blocked]}
+          reported_height: {type: integer}
+          reported_conditions: {$ref: "#/components/schemas/Texts"}
+          reported_release: {type: string}
+
+    Event:
+      type: object
+      required: [id, height, time, kind]
+      properties:
+        id: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: "The same on every server."}
+        height: {type: integer}
+        time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
+        kind: {type: string, examples: [admit, rotate, revoke, note, leave, re-vouch, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
+        by: {$ref: "#/components/schemas/Texts"}
+        name: {type: string}
+        identity: {$ref: "#/components/schemas/Key"}
+        mesh_ip: {type: string}
+        depot: {type: string}
+        token: {$ref: "#/components/schemas/Key", description: "The ID of the token that admitted the machine."}
+        note: {$ref: "#/components/schemas/Note"}
+        detail: {type: string, description: "What happened, if it concerns no single machine."}

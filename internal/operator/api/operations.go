@@ -1,0 +1,193 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"net/http"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
+	"meshlock/internal/operator/service"
+)
+
+// Specification is the API's OpenAPI document.
+//
+//go:embed openapi.yaml
+var Specification []byte
+
+// An operation is one method and path.
+type operation struct {
+	pattern string
+	// scopes are those of which a permit needs one. If there are none, any permit will do.
+	scopes     []string
+	parameters []string
+	serve      func(*call) error
+}
+
+var (
+	reads   = []string{control.ScopeRead}
+	revokes = []string{control.ScopeRevoke}
+
+	operations = []operation{
+		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
+		{"GET /v1/permit", nil, nil, (*call).showPermit},
+		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
+		{"GET /v1/machines", reads, []string{"name", "depot", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
+		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
+		{"POST /v1/revocations", revokes, []string{"timeout"}, (*call).revoke},
+		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, (*call).showProgress},
+		{"GET /v1/proposals", reads, []string{"timeout"}, (*call).listProposals},
+		{"GET /v1/events", reads, []string{"after", "follow", "kind", "depot", "machine", "local", "timeout"}, (*call).streamEvents},
+	}
+)
+
+const (
+	defaultPage, maxPage = 1000, 100_000
+	maxIdempotencyKey    = 200
+)
+
+func (c *call) specification() error {
+	c.w.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.w.Write(Specification) // it fails only if the caller has gone
+	return nil
+}
+
+func (c *call) showPermit() error { return c.answer(http.StatusOK, c.permit, nil) }
+
+func (c *call) issueToken() error {
+	body := struct {
+		Depot   string `json:"depot"`
+		Uses    uint32 `json:"uses"`
+		Seconds uint32 `json:"lifetime_seconds"`
+	}{Uses: 1}
+	if err := c.readBody(&body); err != nil {
+		return err
+	}
+	key := c.r.Header.Get("Idempotency-Key")
+	if key == "" || len(key) > maxIdempotencyKey {
+		return invalid("send an Idempotency-Key header of at most %d bytes: a new one for each token, and the same one for each retry", maxIdempotencyKey)
+	}
+	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
+	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
+	return c.answer(http.StatusOK, token, err)
+}
+
+// machinePage is part of a listing, in the order of identities.
+type machinePage struct {
+	service.Listing
+	// Next is the parameter `after` of the next page, if there is one.
+	Next trust.PublicKey `json:"next,omitzero"`
+}
+
+func (c *call) listMachines() error {
+	var after trust.PublicKey
+	limit, err := c.number("limit", defaultPage, maxPage)
+	if err := cmp.Or(err, c.text("after", &after)); err != nil {
+		return err
+	}
+	if err := c.requireCurrent(); err != nil {
+		return err
+	}
+	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state")})
+	return c.answer(http.StatusOK, pageOf(list, after, limit), err)
+}
+
+func pageOf(list service.Listing, after trust.PublicKey, limit int) machinePage {
+	var later []*control.Machine
+	for i := range list.Machines {
+		if m := &list.Machines[i]; bytes.Compare(m.Identity[:], after[:]) > 0 {
+			later = append(later, m)
+		}
+	}
+	slices.SortFunc(later, func(a, b *control.Machine) int { return bytes.Compare(a.Identity[:], b.Identity[:]) })
+	page := machinePage{Listing: list}
+	if len(later) > limit {
+		later, page.Next = later[:limit], later[limit-1].Identity
+	}
+	page.Machines = make(control.Machines, len(later))
+	for i, m := range later {
+		page.Machines[i] = *m
+	}
+	return page
+}
+
+func (c *call) showMachine() error {
+	if err := c.requireCurrent(); err != nil {
+		return err
+	}
+	shown, err := c.service.Show(c.r.Context(), c.r.PathValue("machine"))
+	return c.answer(http.StatusOK, shown, err)
+}
+
+// A proposal is what a permit may know of one. It lacks the proposal's file, which holds signers' approvals.
+type proposal struct {
+	ID       string        `json:"id"`
+	Does     []string      `json:"does,omitempty"`
+	Approved []string      `json:"approved_by,omitempty"`
+	Missing  int           `json:"approvals_missing"`
+	Note     *control.Note `json:"note,omitempty"`
+	Problem  string        `json:"problem,omitempty"`
+}
+
+func proposalsOf(reviews []control.Review) []proposal {
+	proposals := make([]proposal, len(reviews))
+	for i, r := range reviews {
+		proposals[i] = proposal{r.ID, r.Does, r.Approved, r.Missing, r.Note, r.Problem}
+	}
+	return proposals
+}
+
+func (c *call) listProposals() error {
+	if len(c.permit.Depots) > 0 {
+		return control.Errorf(control.Forbidden, "a permit that is limited to depots cannot list proposals").
+			WithHint("GET /v1/revocations/MACHINE gives those for one of its machines")
+	}
+	reviews, err := c.service.Proposals(c.r.Context())
+	return c.answer(http.StatusOK, map[string][]proposal{"proposals": proposalsOf(reviews)}, err)
+}
+
+// revocation is the answer to a request to revoke. Its Proposals hide those of the command's result.
+type revocation struct {
+	State service.Stage `json:"state"`
+	control.Revocation
+	Proposals []proposal `json:"proposals,omitempty"`
+}
+
+func (c *call) revoke() error {
+	var body struct {
+		Machines []string `json:"machines"`
+		Reason   string   `json:"reason"`
+		Actor    string   `json:"actor"`
+	}
+	if err := c.readBody(&body); err != nil {
+		return err
+	}
+	if len(body.Machines) == 0 || len(body.Machines) > trust.MaxItems {
+		return invalid("give between 1 and %d machines", trust.MaxItems)
+	}
+	motive := control.Motive{Reason: body.Reason, Actor: body.Actor, Permit: c.permit.Key}
+	result, err := c.service.Revoke(c.r.Context(), service.Order{Machines: selection.Of(body.Machines...), Motive: motive})
+	var pending []control.Review
+	for _, outcome := range result.Proposals {
+		if !outcome.Done {
+			pending = append(pending, outcome.Review)
+		}
+	}
+	c.record("a permit asked for a revocation", err, "machines", body.Machines[:min(len(body.Machines), service.MaxShown)], "count", len(body.Machines),
+		"reason", body.Reason, "actor", body.Actor, "proposals", len(pending))
+	if len(pending) > 0 {
+		return c.answer(http.StatusAccepted, revocation{service.StageProposed, result, proposalsOf(pending)}, err)
+	}
+	return c.answer(http.StatusOK, revocation{State: service.StageRevoked, Revocation: result}, err)
+}
+
+func (c *call) showProgress() error {
+	found, err := c.service.Progress(c.r.Context(), c.r.PathValue("machine"))
+	return c.answer(http.StatusOK, struct {
+		service.Progress
+		Proposals []proposal `json:"proposals,omitempty"`
+	}{found, proposalsOf(found.Proposals)}, err)
+}

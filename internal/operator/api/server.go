@@ -1,0 +1,168 @@
+// Package api is a signer's HTTP API: versioned JSON over TLS, for the holders of permits. openapi.yaml defines it.
+//
+// The package only translates. It finds the permit behind a request's secret, checks that the permit has the
+// operation's scope, and runs a workflow of package service, as a command would. The signer itself holds every
+// change to the permit's depots and daily counts, in the same turn in which it acts.
+// No operation approves anything, so a permit can never do more than its one signer can do alone.
+//
+// The API stores nothing. What makes a retry safe is in the log: a machine is revoked once, and a token's key
+// follows from the request's idempotency key.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/permit"
+)
+
+const (
+	maxHeaderBytes = 8 << 10
+	maxBodyBytes   = 128 << 10
+	// readPatience bounds the TLS handshake, and then the reading of each request.
+	readPatience = 5 * time.Second
+	// writePatience bounds each write to a caller that does not read, and idlePatience the pause between two requests.
+	writePatience = 30 * time.Second
+	idlePatience  = 2 * time.Minute
+)
+
+// unauthenticated is the class of a request whose secret is no permit's. The control socket has no such failure.
+const unauthenticated control.Code = "unauthenticated"
+
+var statusOf = map[control.Code]int{
+	control.Invalid:        http.StatusBadRequest,
+	unauthenticated:        http.StatusUnauthorized,
+	control.Forbidden:      http.StatusForbidden,
+	control.NotFound:       http.StatusNotFound,
+	control.Refused:        http.StatusConflict,
+	control.NeedsApprovals: http.StatusConflict,
+	control.Failed:         http.StatusInternalServerError,
+	control.Unavailable:    http.StatusServiceUnavailable,
+}
+
+type server struct {
+	signer *control.Client
+	log    *slog.Logger
+}
+
+type connKey struct{}
+
+// Serve answers on a TCP listener until stop is called. Signer should be a local client of the signer's control server.
+func Serve(listener net.Listener, certificate tls.Certificate, signer *control.Client, log *slog.Logger) (stop func()) {
+	s, mux := &server{signer, log}, http.NewServeMux()
+	for _, op := range operations {
+		mux.Handle(op.pattern, s.handler(op))
+	}
+	unknown := s.handler(operation{serve: func(c *call) error {
+		return control.Errorf(control.NotFound, "the API has no such method and path").WithHint("GET /v1/openapi.yaml lists them")
+	}})
+	h := &http.Server{
+		// The mux would answer some requests by itself, with no permit asked for.
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Connection", "close") // until a permit has been shown
+			if _, pattern := mux.Handler(r); pattern == "" {
+				unknown.ServeHTTP(w, r)
+				return
+			}
+			mux.ServeHTTP(w, r)
+		}),
+		DisableGeneralOptionsHandler: true,
+		ReadTimeout:                  readPatience,
+		WriteTimeout:                 readPatience,
+		IdleTimeout:                  idlePatience,
+		MaxHeaderBytes:               maxHeaderBytes,
+		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelDebug), // strangers cause these
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
+		},
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	go func() {
+		if err := h.Serve(tls.NewListener(newDoor(listener), config)); !errors.Is(err, http.ErrServerClosed) {
+			log.Error("the API's listener failed", "error", err)
+		}
+	}()
+	return func() { h.Close() }
+}
+
+func (s *server) handler(op operation) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := s.serve(op, w, r); err != nil {
+			failure := control.AsError(err)
+			if failure.Code == unauthenticated {
+				w.Header().Set("WWW-Authenticate", "Bearer")
+			}
+			writeJSON(w, statusOf[failure.Code], failureBody{failure})
+		}
+	})
+}
+
+// serve reads nothing of a stranger's request beyond its headers.
+func (s *server) serve(op operation, w http.ResponseWriter, r *http.Request) error {
+	held, err := s.authenticate(r)
+	if err != nil {
+		return err
+	}
+	r.Context().Value(connKey{}).(*visitor).welcome()
+	w.Header().Del("Connection")
+	if len(op.scopes) > 0 && !slices.ContainsFunc(op.scopes, func(scope string) bool { return slices.Contains(held.Scopes, scope) }) {
+		return control.Errorf(control.Forbidden, "the permit lacks the scope %q", op.scopes[0]).WithHint("`meshlock permit create --may` gives scopes")
+	}
+	c, err := s.newCall(op, held, w, r)
+	if err != nil {
+		return err
+	}
+	return op.serve(c)
+}
+
+// authenticate asks the signer each time, so a withdrawal takes effect at the next request.
+func (s *server) authenticate(r *http.Request) (control.Permit, error) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	key, err := permit.ParseBearer(secret)
+	if err != nil || !strings.EqualFold(scheme, "Bearer") {
+		return control.Permit{}, control.Errorf(unauthenticated, "the request shows no permit").WithHint("send the Authorization line of the permit's file as a header")
+	}
+	return s.checkPermit(r.Context(), key.Public())
+}
+
+// checkPermit tells a stranger nothing about the signer's state.
+func (s *server) checkPermit(ctx context.Context, key trust.PublicKey) (control.Permit, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	held, err := control.PermitCheckRoute.Call(ctx, s.signer, key)
+	switch {
+	case control.Is(err, control.Unavailable):
+		return held, control.Errorf(control.Unavailable, "the signer cannot check permits until it has started and caught up with the log").WithEffect(control.EffectNone)
+	case err != nil:
+		return held, control.Errorf(unauthenticated, "no such permit: it has expired, was withdrawn, or is another signer's")
+	}
+	return held, nil
+}
+
+type failureBody struct {
+	Error *control.Error `json:"error"`
+}
+
+// allowWrite gives the next write its own deadline, since a call may have waited long for its answer.
+func allowWrite(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience)) // it fails only if the caller has gone
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	allowWrite(w)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // it fails only if the caller has gone
+}

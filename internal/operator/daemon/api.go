@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"encoding/pem"
+	"fmt"
+	"net"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/api"
+	"meshlock/internal/operator/control"
+)
+
+// openAPI listens if the signer's settings say where, and has the supervisor serve the API once it has its routes.
+// It returns what callers must be told, which is nil without an API.
+func openAPI(s *supervisor[signerRole], sealing trust.PrivateKey) (_ *control.API, release func(), _ error) {
+	if s.Config.API == "" {
+		return nil, func() {}, nil
+	}
+	certificate, pinned, err := apiCertificate(s.Config, sealing)
+	if err != nil {
+		return nil, nil, control.Errorf(control.Invalid, "the API's certificate: %v", err)
+	}
+	listener, err := net.Listen("tcp", permitListener(s.Config.API, net.LookupIP))
+	if err != nil {
+		return nil, nil, fmt.Errorf("the API: %w", err)
+	}
+	s.beside = func(local *control.Client) (stop func()) {
+		s.Log.Info("serving the API", "address", listener.Addr().String())
+		return api.Serve(listener, certificate, local, s.Log)
+	}
+	return &control.API{URL: "https://" + s.Config.API + "/v1", Certificate: pinned}, func() { listener.Close() }, nil
+}
+
+// apiCertificate also returns the text that callers pin, unless the operator has supplied the certificate.
+func apiCertificate(config home.Config, sealing trust.PrivateKey) (_ tls.Certificate, pinned string, _ error) {
+	if file := config.APICertificate; file != "" {
+		certificate, err := tls.LoadX509KeyPair(file, file)
+		return certificate, "", err
+	}
+	host, _, err := net.SplitHostPort(config.API)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return tls.Certificate{}, "", fmt.Errorf("%q does not say at which host and port callers reach this signer; give those, or --api-certificate", config.API)
+	}
+	certificate, err := api.SelfSigned(sealing, host)
+	if err != nil {
+		return certificate, "", err
+	}
+	return certificate, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})), nil
+}
