@@ -152,10 +152,14 @@ var nowhere = netip.MustParseAddrPort("127.199.0.9:7411")
 
 // grownNetwork starts from a generated log of 7.5 updates a machine.
 func grownNetwork(b *testing.B, machines int) (*localnet.Network, *history.History) {
+	return grownNetworkOf(b, machines, machines*15/2)
+}
+
+func grownNetworkOf(b *testing.B, machines, updates int) (*localnet.Network, *history.History) {
 	n := localnet.New(localnet.Config{Binary: harness.Binary, Dir: b.TempDir()})
 	b.Cleanup(n.Stop)
 	spec := history.Spec{
-		Seed: 1, Fleet: scenario.Fleet{Machines: machines, Depots: max(2, machines/200), Signers: 12, SignerSkew: 1.1, History: machines * 15 / 2},
+		Seed: 1, Fleet: scenario.Fleet{Machines: machines, Depots: max(2, machines/200), Signers: 12, SignerSkew: 1.1, History: updates},
 		Machines: slices.Repeat([]netip.AddrPort{nowhere}, machines), Gone: nowhere,
 		Replicas: [...]string{"127.199.0.1:7410", "127.199.0.2:7410", "127.199.0.3:7410"},
 	}
