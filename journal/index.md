@@ -88,6 +88,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Narrow paths](narrow-paths.md)
 - [Which address a machine advertises](advertised-address.md)
 - [Relays for machines behind NAT](relays-for-nat.md)
+- [Naming the cause of a failed call](naming-the-cause-of-a-failed-call.md)
 - [Sites that let little out](sites-that-let-little-out.md)
 - [Relays that pass on a cut, and forwards that keep to a machine](relays-and-forwards.md)
 - [The fence and its repair](fence.md)

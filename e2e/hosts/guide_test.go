@@ -65,4 +65,9 @@ func TestTheDeploymentGuide(t *testing.T) {
 		t.Log(step.name)
 		step.run()
 	}
+	for i, name := range []string{"hub1", "hub2"} {
+		s.add(name, 30+i).run("dpkg -i meshlock_*.deb")
+	}
+	s.follow("Name the relays")
+	s.hosts["alice"].await("meshlock doctor | grep '2 of 2 have reported'")
 }

@@ -193,8 +193,10 @@ func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events la
 			events.Stranded(tag, run)
 		case !lane.IsWireGuard(first):
 		case route.To.From.IsValid():
-			route.Tag.Mark(run...)
-			send(route.To, run)
+			if route.Meter.Allow(time.Now, run) {
+				route.Tag.Mark(run...)
+				send(route.To, run)
+			}
 		default:
 			events.Stranded(tag, run)
 		}

@@ -137,6 +137,7 @@ var conditionNames = []struct {
 	{wire.DiskFailing, "disk failing"}, {wire.NoTraffic, "passes no traffic"}, {wire.ClockSkewed, "clock skewed"}, {wire.RotationLate, "rotation late"},
 	{wire.BadAddress, "address unusable"}, {wire.RangeClash, "network in the mesh's range"}, {wire.InterfaceDamaged, "interface damaged"},
 	{wire.DenialAlarm, control.DenialAlarm}, {wire.LockUnstored, "lock off is not stored"}, {wire.ForwardAlarm, "forward alarm"},
+	{wire.ShortOfRelays, control.ShortOfRelays},
 }
 
 // A chain is a server's log, as far as reports have named its heights.
@@ -219,10 +220,14 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if slices.Contains(report.Conditions, control.DenialAlarm) && !c.held.of(k.Identity, q.Since).has(math.MaxInt) {
 			fleet.UnnamedHolders++
 		}
+		if slices.Contains(report.Conditions, control.ShortOfRelays) {
+			fleet.Depots[depots[depot]].ShortOfRelays = true
+		}
 		if report.Release != "" {
 			fleet.Releases[report.Release]++
 		}
 		switch {
+		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
 		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
 		case len(fleet.Listed) < q.Limit:
 			fleet.Listed = append(fleet.Listed, report)

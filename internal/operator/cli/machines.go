@@ -217,10 +217,15 @@ type verdict struct {
 	Height  uint64               `json:"height"`
 	LockOff bool                 `json:"lock_off"`
 	Ends    []control.Resolution `json:"machines"`
+	// Obstacles is what a poll found that may keep them from talking. Polled says that there was one.
+	Polled    bool     `json:"polled,omitempty"`
+	Obstacles []string `json:"obstacles,omitempty"`
 }
 
 func (a *app) whyCommand() *cobra.Command {
-	return a.withLocal(&cobra.Command{
+	var poll bool
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:   "why MACHINE MACHINE",
 		Short: "Say whether two machines may talk, with the signatures or the reason",
 		Long: `Say whether two machines may talk, with each one's chain of signatures or the
@@ -228,8 +233,9 @@ reason for its refusal. Run it on a signer or replica. It exits with code 3 if
 they may not, and with 5 if no quorum confirms that this node's head is current,
 or if the log has lacked a machine's credential since a recovery.
 
-If they may and still cannot, run ` + "`meshlock ping`" + ` on one of them: that tries the
-network, and shows what those two machines enforce at their own heads.`,
+If they may, it polls the fleet, and names what else stands in the way, such as a
+machine that is off, or NAT without relays. To see more, run ` + "`meshlock ping`" + ` on one
+of them: that tries the network, and shows what those two enforce at their own heads.`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.run(func(args []string) error {
 			client := a.ledger()
@@ -257,9 +263,14 @@ network, and shows what those two machines enforce at their own heads.`,
 			if v.CanTalk {
 				defer a.noteUnheard(service.VantageOf(&status))
 			}
+			if v.CanTalk && poll && (!a.json || cmd.Flags().Changed("poll")) {
+				v.Polled, v.Obstacles = true, a.findObstacles(client, &status, ends)
+			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
-	})
+	}
+	cmd.Flags().BoolVar(&poll, "poll", true, "ask the machines too; with --json, only if this flag is given")
+	return a.withLocal(cmd)
 }
 
 func (v verdict) refusal(names []string) error {
@@ -290,7 +301,13 @@ func (a *app) printVerdict(v verdict, names []string) {
 			a.say("Note that %s.", end.Doubt)
 		}
 	}
-	if v.CanTalk {
+	for _, obstacle := range v.Obstacles {
+		a.say("\nBut %s.", obstacle)
+	}
+	if v.Polled && len(v.Obstacles) == 0 {
+		a.say("\nBoth report that they are well.")
+	}
+	if v.CanTalk && len(v.Obstacles) == 0 {
 		a.note("\nIf they still cannot talk, run `meshlock ping` on one of them.")
 	}
 	if v.LockOff {

@@ -48,6 +48,8 @@ type FleetQuery struct {
 	// that are not confirmed, have something to report or run an OldRelease.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
+	// Only, unless it is empty, holds the identities of the machines that may be listed. All are counted.
+	Only []trust.PublicKey `json:"only,omitempty"`
 }
 
 // Fleet is who belongs, which this node has verified, and how each machine is,
@@ -100,6 +102,8 @@ func (t Tally) Unanswered() int { return t.Silent + t.Unreached }
 type DepotTally struct {
 	Depot string `json:"depot"`
 	Tally
+	// ShortOfRelays is set if one of its roots reports that condition.
+	ShortOfRelays bool `json:"short_of_relays,omitempty"`
 }
 
 // The answers of a machine.
@@ -139,6 +143,11 @@ type MachineReport struct {
 	Release    string   `json:"reported_release,omitempty"`
 	// Call is empty if the machine has reported, or no direct call to it has ended since the poll.
 	Call string `json:"direct_call,omitempty"`
+}
+
+// Reported reports whether the machine has answered the poll.
+func (m *MachineReport) Reported() bool {
+	return m.Answer != Silent && m.Answer != Unreached && m.Answer != Unasked
 }
 
 // Reached reports whether a direct call got as far as the machine's address.

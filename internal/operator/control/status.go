@@ -140,6 +140,11 @@ type AgentStatus struct {
 	KeyMade time.Time `json:"key_made,omitzero"`
 	// Refusals are the latest contacts that either end refused, oldest first.
 	Refusals []Refusal `json:"refusals,omitempty"`
+	// RelayLinks counts a root's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
+	RelayLinks    int  `json:"relay_links,omitempty"`
+	ShortOfRelays bool `json:"short_of_relays,omitempty"`
+	// Relaying is nil unless the log names this machine as a relay.
+	Relaying *Relaying `json:"relaying,omitempty"`
 	// Source is the address that it follows, and Spares counts its other standing links.
 	Source string `json:"source,omitempty"`
 	Spares int    `json:"spares"`
@@ -211,6 +216,15 @@ type Authority struct {
 	Relays []Relay `json:"relays,omitempty"`
 	// Moved gives each address that a current replica has left, with its key.
 	Moved map[string]trust.PublicKey `json:"replicas_moved,omitempty"`
+}
+
+// Relaying is a relay's work. All but Circuits count since its start.
+type Relaying struct {
+	Circuits       int    `json:"circuits"`
+	Calls          uint64 `json:"calls"`
+	CallsOverLimit uint64 `json:"calls_over_limit"`
+	Bytes          uint64 `json:"passed_bytes"`
+	BytesOverLimit uint64 `json:"bytes_over_limit"`
 }
 
 // Relay is a machine that the log names as a relay.

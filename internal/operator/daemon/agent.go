@@ -140,8 +140,9 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); m.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
+			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, OnMesh: plan.tunnels, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(), Forwarder: m.forwarder,
+			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8,
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
@@ -189,6 +190,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Ready = member && !refused
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
 	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach
+	status.Agent.RelayLinks, status.Agent.ShortOfRelays = own.Relay.Relays, own.Relay.ShortOfRelays
 	status.Agent.Refused, status.Agent.KeyMade, status.Agent.Behind = own.Refused, own.KeyMade, own.Behind
 	for _, refusal := range own.Refusals {
 		told := control.Refusal{Address: refusal.From.Addr().String(), Reason: refusal.Cause.Error()}
@@ -266,19 +268,16 @@ func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, e
 }
 
 func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, error) {
-	address, err := d.resolve(ctx, name)
+	c, err := d.reachOrExplain(ctx, name)
 	if err != nil {
 		return control.Pong{}, err
 	}
-	c, err := d.reach(ctx, address)
-	if err != nil {
-		return control.Pong{}, err
-	}
+	address := c.peer.MeshIP
 	patience, cancel := context.WithTimeout(ctx, pingLimit)
 	defer cancel()
 	roundTrip, err := c.mesh.Ping(patience, address)
 	if err != nil {
-		if _, err := d.reach(ctx, address); err != nil { // the silence has prompted a new contact
+		if _, err := d.reachOrExplain(ctx, address.String()); err != nil { // the silence has prompted a new contact
 			return control.Pong{}, err
 		}
 		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).

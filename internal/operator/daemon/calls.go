@@ -109,7 +109,7 @@ var classes = []struct {
 	{agent.ErrNameUnanswered, control.Unavailable, "give its mesh address, which needs no replica"},
 	{agent.ErrOwnAddress, control.Invalid, ""},
 	{agent.ErrAstray, control.Unavailable, "two networks may use that address; have the peer call this machine, or give the peer --advertise with an address that leads to it from here"},
-	{agent.ErrUnreachable, control.Unavailable, "its agent is down, or TCP to that address is blocked; `meshlock fleet` on a signer tells which"},
+	{agent.ErrUnreachable, control.Unavailable, "its agent is down, or the way to it is blocked; `meshlock ping` tries each way"},
 	{agent.ErrLocalName, control.Invalid, "pass --name, or give the host a name"},
 	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
 	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},

@@ -17,7 +17,11 @@ func (m *machine) close() {
 }
 
 func (m *machine) reportRelaying(status *control.Status) {
-	if trouble := m.agent.Relaying().Trouble; trouble != nil {
+	work := m.agent.Relaying()
+	if work.Relaying {
+		status.Agent.Relaying = &control.Relaying{Circuits: work.Circuits, Calls: work.Calls, CallsOverLimit: work.CallsOverLimit, Bytes: work.Bytes, BytesOverLimit: work.BytesOverLimit}
+	}
+	if trouble := work.Trouble; trouble != nil {
 		status.Agent.Troubles = append(status.Agent.Troubles, control.Trouble{Check: "relay", Detail: "this machine is a relay, but cannot open " + trouble.Error(),
 			Next: "free the port, or name another with `meshlock relay add --address`; a port below 1024 needs CAP_NET_BIND_SERVICE"})
 	}

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
@@ -39,7 +40,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
 		lostWrites, recalled := o.lostWrites(), past.recall()
-		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true, Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true, Network: sockets.WithProxy(sockets.OS{}), Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,

@@ -86,6 +86,7 @@ func (d *demo) steps(ctx context.Context) (err error) {
 		{"turning an intruder away", d.intrude},
 		{"rotating a key", d.rotate},
 		{"revoking a machine", d.revoke},
+		{"calling through a relay", d.relay},
 	} {
 		if err := step.run(ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)

@@ -46,8 +46,8 @@ func (e *exam) found(level Level, check, next, format string, args ...any) {
 	e.findings = append(e.findings, Finding{check, level, fmt.Sprintf(format, args...), next})
 }
 
-// Examine checks the node in a directory, whether or not it is running. The disk, the process and the
-// replicas each get a share of the time, so that one which hangs is not blamed on the next.
+// Examine checks the node in a directory, whether or not it is running. The disk, the process, the
+// replicas and the relays each get a share of the time, so that one which hangs is not blamed on the next.
 func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Finding, error) {
 	config, err := dir.Config()
 	if err != nil {
@@ -57,8 +57,8 @@ func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Findin
 	e.checkPermissions()
 	e.checkFiles()
 	e.checkKeys()
-	for _, check := range []func(context.Context){e.checkDisk, e.checkProcess, e.checkReplicas} {
-		ctx, cancel := context.WithTimeout(ctx, timeout/3)
+	for _, check := range []func(context.Context){e.checkDisk, e.checkProcess, e.checkReplicas, e.checkRelays} {
+		ctx, cancel := context.WithTimeout(ctx, timeout/4)
 		check(ctx)
 		cancel()
 	}

@@ -42,6 +42,9 @@ func (e *exam) checkStatus(s *control.Status) {
 		if s.Agent.Reach == relay.DialsOutOnly && (s.Authority == nil || len(s.Authority.Relays) == 0) {
 			e.found(Warning, "reach", "if others are to dial it, name a relay with `meshlock relay add`, or forward its ports and give it --advertise",
 				"this machine can only dial out: it hears every revocation, but must open each tunnel to another depot itself")
+		} else if s.Agent.ShortOfRelays {
+			e.found(Warning, "relays", "run this on a signer, which names the relays that are down; and let this site out to their ports",
+				"this root can only dial out, and has links to %d of the %d relays; its depot should have two", s.Agent.RelayLinks, len(s.Authority.Relays))
 		}
 	}
 	if s.Authority == nil {

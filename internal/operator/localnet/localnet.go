@@ -110,6 +110,14 @@ func (n *Network) Genesis() string { return filepath.Join(n.Dir, "genesis") }
 // Secrets is the directory that holds the disablement secrets.
 func (n *Network) Secrets() string { return filepath.Join(n.Dir, "secrets") }
 
+// SpareAddress returns a loopback address that no node gets.
+func (n *Network) SpareAddress() netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.address = n.address.Next()
+	return n.address
+}
+
 // NewNode gives a node its directory and address. It does not start it.
 func (n *Network) NewNode(role home.Role, name string) *Node {
 	n.mu.Lock()

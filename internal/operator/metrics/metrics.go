@@ -113,6 +113,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if agent := s.Agent; agent != nil {
 		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
 		e.counter("peers_refused_total", "Peers that the gate turned away.", float64(agent.Refused))
+		e.flag("short_of_relays", "Whether this is a root behind NAT with links to fewer than two relays.", agent.ShortOfRelays)
+		if agent.Relaying != nil {
+			e.relaying(agent.Relaying)
+		}
 		if !agent.KeyMade.IsZero() {
 			e.gauge("node_key_created_timestamp_seconds", "When the node key came into use.", float64(agent.KeyMade.Unix()))
 		}
@@ -149,6 +153,14 @@ func (e emitter) node(s *control.Status) {
 	e.gauge("links", "Open links.", float64(s.Links.Open))
 	e.counter("sent_bytes_total", "Bytes sent on links.", float64(s.Links.SentBytes))
 	e.counter("received_bytes_total", "Bytes received on links.", float64(s.Links.ReceivedBytes))
+}
+
+func (e emitter) relaying(r *control.Relaying) {
+	e.gauge("relay_circuits", "Circuits that this relay holds.", float64(r.Circuits))
+	e.counter("relay_calls_total", "Calls that this relay has taken from members.", float64(r.Calls))
+	e.counter("relay_over_limit_calls_total", "Calls refused because their caller was over its limit.", float64(r.CallsOverLimit))
+	e.counter("relay_passed_bytes_total", "Bytes of datagrams that this relay has passed on.", float64(r.Bytes))
+	e.counter("relay_over_limit_bytes_total", "Bytes dropped because their sender was over its limit.", float64(r.BytesOverLimit))
 }
 
 func (e emitter) quorum(s *control.Status, votes, waiting int) {

@@ -33,6 +33,7 @@ type bridge struct {
 
 type bridgeEnd struct {
 	gate   func() error
+	meter  *lane.Meter
 	origin lane.Origin
 	tag    lane.Tag
 	// proved says that the end has sent its tag back. The tag was sent only to origin, so that address is not forged.
@@ -113,6 +114,7 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 		return
 	}
 	b.ends[1], b.until = callee, x.env.Uptime()+bridgeLife
+	b.ends[0].meter, b.ends[1].meter = b.caller.meter, x.callerIn(b.request.Callee).meter
 	for i := range b.ends {
 		end := &b.ends[i]
 		end.tag = x.drawTag()
@@ -129,10 +131,13 @@ func (b *bridge) pass(tag lane.Tag, datagrams [][]byte) {
 		from, to = to, from
 	}
 	if !from.proved && to.proved {
-		x.cfg.Forwarder.SetRoute(from.tag, lane.Route{From: from.origin.From, To: to.origin, Tag: to.tag})
-		x.cfg.Forwarder.SetRoute(to.tag, lane.Route{From: to.origin.From, To: from.origin, Tag: from.tag})
+		x.cfg.Forwarder.SetRoute(from.tag, lane.Route{From: from.origin.From, To: to.origin, Tag: to.tag, Meter: from.meter})
+		x.cfg.Forwarder.SetRoute(to.tag, lane.Route{From: to.origin.From, To: from.origin, Tag: from.tag, Meter: to.meter})
 	}
 	from.proved, b.until = true, x.env.Uptime()+bridgeLife
+	if !from.meter.Allow(x.env.Now, datagrams) {
+		return
+	}
 	if !to.proved {
 		datagrams = datagrams[:min(len(datagrams), maxUnproved-to.unproved)]
 		to.unproved += len(datagrams)

@@ -11,8 +11,17 @@ import (
 // route gives the forwarder both directions of a joined line's circuit.
 func (l *line) route() {
 	if forwarder := l.exchange.cfg.Forwarder; forwarder != nil {
-		forwarder.SetRoute(l.tag, lane.Route{From: l.origin.From, To: l.other.origin, Tag: l.other.tag})
-		forwarder.SetRoute(l.other.tag, lane.Route{From: l.other.origin.From, To: l.origin, Tag: l.tag})
+		forwarder.SetRoute(l.tag, lane.Route{From: l.origin.From, To: l.other.origin, Tag: l.other.tag, Meter: l.meter()})
+		forwarder.SetRoute(l.other.tag, lane.Route{From: l.other.origin.From, To: l.origin, Tag: l.tag, Meter: l.other.meter()})
+	}
+}
+
+func (l *line) meter() *lane.Meter { return l.exchange.callerIn(l.call.Credential.Slot).meter }
+
+// pass sends on what a joined line's end has sent, within that machine's limit.
+func (l *line) pass(datagrams [][]byte) {
+	if l.meter().Allow(l.exchange.env.Now, datagrams) {
+		l.other.deliver(datagrams)
 	}
 }
 
@@ -40,7 +49,7 @@ func (x *Exchange) events() lane.Events {
 			x.queue.Post(x.env, datagrams, func(copies [][]byte) {
 				if l := x.byTag[tag]; l != nil {
 					lane.Tag(0).Mark(copies...)
-					l.other.deliver(copies)
+					l.pass(copies)
 				} else if b := x.bridgeByTag[tag]; b != nil {
 					b.pass(tag, copies)
 				}

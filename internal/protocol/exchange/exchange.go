@@ -53,9 +53,11 @@ type Forwarder interface {
 type Config struct {
 	// Forwarder may be nil. The relay is then reached only at the machine's own port, and only by TLS.
 	Forwarder Forwarder
-	Feed      *feed.Feed
-	Identity  trust.PrivateKey
-	Verifier  *trust.Verifier
+	// Limit is the bytes a second that any one machine may send through the relay, or zero for no limit.
+	Limit    int64
+	Feed     *feed.Feed
+	Identity trust.PrivateKey
+	Verifier *trust.Verifier
 	// Own returns the machine's credential, or nil while its gate cannot be relied on.
 	Own func() *trust.Credential
 	// Gate returns a function that judges a credential at the view of the moment.
@@ -78,13 +80,15 @@ type Exchange struct {
 	// secret makes the cookies.
 	secret [32]byte
 
-	made     uint64
-	lines    map[uint64]*line // by number
-	ringing  map[uint64]*line // by ticket
-	byTag    map[lane.Tag]*line
-	callers  map[uint32]*caller // by slot
-	unjudged map[netip.Addr]int
-	roots    rootIndex
+	made                  uint64
+	lines                 map[uint64]*line // by number
+	ringing               map[uint64]*line // by ticket
+	byTag                 map[lane.Tag]*line
+	callers               map[uint32]*caller // by slot
+	unjudged              map[netip.Addr]int
+	roots                 rootIndex
+	totals                lane.Totals
+	calls, callsOverLimit uint64
 
 	// These are for calls in datagrams, and are unset until the machine is a relay.
 	party       *greeting.Party
@@ -98,6 +102,7 @@ type Exchange struct {
 type caller struct {
 	calls    *rate.Limiter
 	circuits int
+	meter    *lane.Meter
 }
 
 // New returns an Exchange. The machine must call Review after each head and each denial.
@@ -110,13 +115,16 @@ func New(env node.Env, cfg Config) *Exchange {
 type Status struct {
 	Relaying bool
 	Circuits int
+	// These count since the start. The bytes are those of datagrams.
+	Calls, CallsOverLimit, Bytes, BytesOverLimit uint64
 	// Trouble is why a port is not open.
 	Trouble error
 }
 
 // Status returns the relay's state.
 func (x *Exchange) Status() Status {
-	return Status{Relaying: len(x.ports) > 0, Circuits: (len(x.byTag) + len(x.bridgeByTag)) / 2, Trouble: x.trouble}
+	return Status{Relaying: len(x.ports) > 0, Circuits: (len(x.byTag) + len(x.bridgeByTag)) / 2, Trouble: x.trouble,
+		Calls: x.calls, CallsOverLimit: x.callsOverLimit, Bytes: x.totals.Passed.Load(), BytesOverLimit: x.totals.OverLimit.Load()}
 }
 
 // Review starts or stops relaying, ends the circuits of machines that the gate now refuses, and lets waiting calls go on.
@@ -197,12 +205,17 @@ func (x *Exchange) open() {
 // allow takes one call from the allowance of the machine in a slot, if any is left.
 func (x *Exchange) allow(slot uint32) bool {
 	c := x.callerIn(slot)
-	return c.circuits < maxCircuits && c.calls.AllowN(time.Time{}.Add(time.Hour+x.env.Uptime()), 1)
+	if c.circuits >= maxCircuits || !c.calls.AllowN(time.Time{}.Add(time.Hour+x.env.Uptime()), 1) {
+		x.callsOverLimit++
+		return false
+	}
+	x.calls++
+	return true
 }
 
 func (x *Exchange) callerIn(slot uint32) *caller {
 	if x.callers[slot] == nil {
-		x.callers[slot] = &caller{calls: rate.NewLimiter(callRate, callBurst)}
+		x.callers[slot] = &caller{calls: rate.NewLimiter(callRate, callBurst), meter: lane.NewMeter(&x.totals, x.cfg.Limit)}
 	}
 	return x.callers[slot]
 }

@@ -196,7 +196,7 @@ func (l *line) Received(link node.Link, message wire.Message) {
 			node.Send(l.other.link, m)
 		}
 	case *wire.Carried:
-		l.other.deliver(m.Datagrams)
+		l.pass(m.Datagrams)
 	}
 }
 

@@ -136,6 +136,9 @@ type Status struct {
 	// Spares counts its other standing links that are alive, and Followers those that follow it.
 	Spares, Followers int
 	Reach             Reach
+	// Relays counts its live links to the relays that the log names. ShortOfRelays is set if its depot needs two of those, and it has fewer.
+	Relays        int
+	ShortOfRelays bool
 }
 
 // Status returns the machine's place in the overlay.
@@ -146,6 +149,8 @@ func (r *Relay) Status() Status {
 		status.Reach = r.replicaSaid
 	}
 	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
+	status.Relays = r.count(func(t *tie) bool { return t.relays && t.wanted && t.live() })
+	status.ShortOfRelays = r.head && status.Reach == DialsOutOnly && status.Relays < 2
 	if source != nil {
 		status.Source, status.FromReplica = source.address, source.replica()
 	}

@@ -51,6 +51,8 @@ const (
 	ForwardAlarm
 	// KnowsMore says that the machine has verified a later head than the one that it reports.
 	KnowsMore
+	// ShortOfRelays is from a depot's root that nobody can dial, and that has links to fewer than two relays.
+	ShortOfRelays
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

@@ -30,6 +30,10 @@ type Config struct {
 	Coordinators []trust.Coordinator
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool
+	// OnMesh, if set, reports whether the host routes an IP address into the tunnel. No machine is called at such an address.
+	OnMesh func(netip.Addr) bool
+	// RelayLimit is the bytes a second that this machine relays for any one other, or zero for no limit.
+	RelayLimit int64
 	// Forwarder, if set, has the sockets on which the machine relays, should the log name it.
 	Forwarder exchange.Forwarder
 	// Release is the program's, for the answer to a poll.

@@ -151,7 +151,7 @@ func (w *want) addresses() (addresses []netip.AddrPort) {
 		candidates = append(candidates, known.hint.Address)
 	}
 	for _, address := range candidates {
-		if address.IsValid() {
+		if address.IsValid() && (a.cfg.OnMesh == nil || !a.cfg.OnMesh(address.Addr())) {
 			addresses = append(addresses, address)
 		}
 	}

@@ -61,6 +61,7 @@ func (a *Agent) credentialIfIn() *trust.Credential {
 func (a *Agent) startExchange() {
 	a.exchange = exchange.New(a.env, exchange.Config{
 		Forwarder: a.cfg.Forwarder,
+		Limit:     a.cfg.RelayLimit,
 		Feed:      a.feed,
 		Identity:  a.identity,
 		Verifier:  a.verifier,

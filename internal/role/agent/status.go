@@ -166,17 +166,18 @@ func (a *Agent) report() (wire.Report, bool) {
 		conditions = a.cfg.Conditions()
 	}
 	for condition, holds := range map[wire.Condition]bool{
-		wire.LockOff:      a.lockOff,
-		wire.LockUnstored: a.lockOff && !a.kept.lockOff,
-		wire.Stale:        a.feed.Stale(),
-		wire.CloneAlarm:   a.keys.cloned,
-		wire.ForkAlarm:    a.feed.Forked(),
-		wire.DenialAlarm:  a.trouble().Any(),
-		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil || a.chain.TmpfsCopyErr() != nil,
-		wire.NoTraffic:    a.ready() != nil,
-		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
-		wire.RotationLate: a.rotation.late(),
-		wire.KnowsMore:    a.feed.Sight().Height() > stored.Height(),
+		wire.LockOff:       a.lockOff,
+		wire.LockUnstored:  a.lockOff && !a.kept.lockOff,
+		wire.Stale:         a.feed.Stale(),
+		wire.CloneAlarm:    a.keys.cloned,
+		wire.ForkAlarm:     a.feed.Forked(),
+		wire.DenialAlarm:   a.trouble().Any(),
+		wire.DiskFailing:   a.writer.Err() != nil || a.damageReport() != nil || a.chain.TmpfsCopyErr() != nil,
+		wire.NoTraffic:     a.ready() != nil,
+		wire.ClockSkewed:   a.feed.Skew().Abs() > notableSkew,
+		wire.RotationLate:  a.rotation.late(),
+		wire.ShortOfRelays: a.relay != nil && a.relay.Status().ShortOfRelays,
+		wire.KnowsMore:     a.feed.Sight().Height() > stored.Height(),
 	} {
 		if holds {
 			conditions |= condition

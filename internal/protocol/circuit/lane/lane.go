@@ -140,6 +140,8 @@ type Route struct {
 	// To is the other end, and Tag is that end's. If To is unset, they go to Events.Stranded.
 	To  Origin
 	Tag Tag
+	// Meter is the sender's. It is for the datagrams that go straight to To.
+	Meter *Meter
 }
 
 // Events are what a forwarder hands to its relay. They are called on the forwarder's goroutines, keep nothing and do not block.
