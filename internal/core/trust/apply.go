@@ -21,6 +21,8 @@ type run struct {
 	pending []signed
 	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
 	voidDenial bool
+	// enoughApprovals says that the revocation which was opened last has the approvals of enough current signers.
+	enoughApprovals bool
 }
 
 func (s *State) run() *run {
@@ -144,6 +146,9 @@ func (r *run) open(u *Update) {
 	if u.Kind == KindDenial {
 		r.chargeDenial(u.Denial)
 	}
+	if u.Kind == KindRevoke {
+		_, r.enoughApprovals = r.summary.Authority.approved(nil, nil, u.Approvals)
+	}
 	if u.Kind != KindChange {
 		return
 	}
@@ -264,7 +269,7 @@ func (r *run) rotate(old *Credential, claim Claim) Refusal {
 
 func (r *run) revoke(u *Update, old *Credential) Refusal {
 	if u.Kind == KindRevoke && len(u.Approvals) > 0 {
-		if _, enough := r.summary.Authority.approved(nil, nil, u.Approvals); !enough {
+		if !r.enoughApprovals {
 			return ErrTooFewApprovals
 		}
 	} else if r.summary.Extension.Settings.IsRelay(old.Target()) {

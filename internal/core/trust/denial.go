@@ -229,3 +229,15 @@ func (d *Denial) Verify(v *Verifier, network Hash, a *Authority) error {
 	}
 	return ErrBadSignature
 }
+
+// VerifyDenials reports whether Verify would pass all of some single signers' denials. It checks them as one batch.
+func VerifyDenials(v *Verifier, network Hash, a *Authority, denials []*Denial) bool {
+	signatures := make([]signed, len(denials))
+	for i, d := range denials {
+		if d.Kind != DenySingleSigner || d.CheckSigners(a) != nil {
+			return false
+		}
+		signatures[i] = bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)
+	}
+	return v.all(signatures)
+}
