@@ -18,12 +18,58 @@ const waitingBudgets = 2
 // Add verifies a denial and reports whether it was news. A denial that is known, settled, or of a kind that only
 // a node's own disk holds is no error. Those and all but one of the refused denials cost no signature check.
 func (set *Set) Add(v *trust.Verifier, d *trust.Denial) (news bool, err error) {
-	id := d.ID()
+	return set.add(v, d, d.ID(), false)
+}
+
+// An Outcome is what Add would have returned for one of the denials of AddAll.
+type Outcome struct {
+	ID   trust.Hash
+	News bool
+	Err  error
+}
+
+// AddAll is Add for each of some denials in turn, but checks the signatures of single signers as one batch.
+// If that has a bad one, each is checked again by itself.
+func (set *Set) AddAll(v *trust.Verifier, denials []*trust.Denial) []Outcome {
+	outcomes := make([]Outcome, len(denials))
+	var batch []*trust.Denial
+	for i, d := range denials {
+		id := d.ID()
+		outcomes[i].ID = id
+		repeated := slices.ContainsFunc(outcomes[:i], func(o Outcome) bool { return o.ID == id })
+		if len(denials) > 1 && !repeated && set.wants(d, id) {
+			batch = append(batch, d)
+		}
+	}
+	if len(batch) < 2 || !trust.VerifyDenials(v, set.head.Network, set.head.Authority(), batch) {
+		batch = nil
+	}
+	for i, d := range denials {
+		outcomes[i].News, outcomes[i].Err = set.add(v, d, outcomes[i].ID, slices.Contains(batch, d))
+	}
+	return outcomes
+}
+
+// wants reports whether a denial is a single signer's that needs only a good signature to be taken.
+func (set *Set) wants(d *trust.Denial, id trust.Hash) bool {
+	if d.Kind != trust.DenySingleSigner || set.settled(d) {
+		return false
+	}
+	fresh, _ := set.isFresh(d, id)
+	if !fresh {
+		return false
+	}
+	_, room := set.roomFor(d)
+	return room
+}
+
+// add is Add. Verified says that the signature of a single signer's denial is known to be good.
+func (set *Set) add(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified bool) (news bool, err error) {
 	switch {
 	case d.OnlyStored(), d.Kind != trust.DenyDisable && set.settled(d):
 		return false, nil
 	case d.Kind == trust.DenySingleSigner:
-		return set.addSingleSigner(v, d, id)
+		return set.addSingleSigner(v, d, id, verified)
 	}
 	signers, err := set.signersOf(d, set.whole)
 	if err != nil || set.byID[id] != nil {
@@ -41,12 +87,12 @@ func (set *Set) Add(v *trust.Verifier, d *trust.Denial) (news bool, err error) {
 	return true, nil
 }
 
-func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Hash) (news bool, err error) {
-	signers := set.head.Authority()
+// isFresh reports whether a single signer's denial says something new that may count.
+func (set *Set) isFresh(d *trust.Denial, id trust.Hash) (bool, error) {
 	switch {
 	case set.byID[id] != nil:
 		return false, nil
-	case signers.Active(d.Signer) == nil:
+	case set.head.Authority().Active(d.Signer) == nil:
 		return false, trust.ErrNotSigner
 	case set.Suspends(d.Signer):
 		return false, trust.ErrSignerSuspended
@@ -57,15 +103,29 @@ func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Has
 	case set.hasTwin(d):
 		return false, nil
 	}
-	next, room := open, set.hasRoom(d)
+	return true, nil
+}
+
+// roomFor returns the state in which a single signer's denial would be held, and whether there is room for it.
+func (set *Set) roomFor(d *trust.Denial) (next state, room bool) {
 	if d.Targets[0].Since() > set.head.Height() {
-		next, room = waiting, set.mayWait(d)
+		return waiting, set.mayWait(d)
 	}
+	return open, set.hasRoom(d)
+}
+
+func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified bool) (news bool, err error) {
+	if fresh, err := set.isFresh(d, id); !fresh {
+		return false, err
+	}
+	next, room := set.roomFor(d)
 	if !room && (next == waiting || set.excess[d.Signer] != nil || !set.showsExcess(d)) {
 		return false, ErrNoRoom
 	}
-	if err := d.Verify(v, set.head.Network, signers); err != nil {
-		return false, err
+	if !verified {
+		if err := d.Verify(v, set.head.Network, set.head.Authority()); err != nil {
+			return false, err
+		}
 	}
 	if !room {
 		set.excess[d.Signer] = d
