@@ -251,8 +251,13 @@ func (set *Set) promote() {
 				continue
 			}
 			set.weigh(e, -1)
-			if set.settled(e.Denial) || !e.restored && !set.hasRoom(e.Denial) {
+			if set.settled(e.Denial) {
 				set.forget(e)
+				continue
+			}
+			if !e.restored && !set.hasRoom(e.Denial) {
+				set.forget(e)
+				set.crowdedOut = append(set.crowdedOut, e.id)
 				continue
 			}
 			e.state = set.stateInForce(e)

@@ -64,9 +64,9 @@ type Set struct {
 	excess map[trust.SignerID]*trust.Denial
 	sealed map[uint32]*trust.Denial
 
-	// These are handed to the node by Forgotten, Promoted and Stranded.
-	forgotten          []trust.Hash
-	promoted, stranded []*trust.Denial
+	// These are handed to the node by Forgotten, CrowdedOut, Promoted and Stranded.
+	forgotten, crowdedOut []trust.Hash
+	promoted, stranded    []*trust.Denial
 }
 
 // An index is derived from the entries. Its lists are in the order of arrival.
@@ -237,6 +237,13 @@ func (set *Set) Digest() (digest [8]byte) {
 // Forgotten returns the IDs that have left the set since the last call, for a store to delete.
 func (set *Set) Forgotten() (ids []trust.Hash) {
 	ids, set.forgotten = set.forgotten, nil
+	return ids
+}
+
+// CrowdedOut returns, of the IDs that have left the set since the last call, those of waiting denials that found no room.
+// The node may have room for them later.
+func (set *Set) CrowdedOut() (ids []trust.Hash) {
+	ids, set.crowdedOut = set.crowdedOut, nil
 	return ids
 }
 

@@ -131,9 +131,11 @@ func (b *Board) enforce(news *trust.Denial) {
 
 // keep stores the news, if any, and has the store forget what the set has. It also takes up the denials that a head has brought into force.
 func (b *Board) keep(news *trust.Denial) {
-	forgotten := b.denials.Forgotten()
+	forgotten, crowdedOut := b.denials.Forgotten(), b.denials.CrowdedOut()
 	for _, id := range forgotten {
-		b.spend(id)
+		if !slices.Contains(crowdedOut, id) {
+			b.spend(id)
+		}
 	}
 	if err := b.store.KeepDenials(news, forgotten); err != nil {
 		b.config.StoreFailed(err)
