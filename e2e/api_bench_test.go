@@ -190,7 +190,7 @@ func (a *apiBench) timeFollower(b *testing.B) {
 	reportTimes(b, "event", took)
 }
 
-// timeBurst has eight callers for each signer revoke one machine after another, each with a reason of its own.
+// timeBurst has eight callers for each signer revoke one machine after another by name, each with a reason of its own.
 func (a *apiBench) timeBurst(b *testing.B) {
 	var callers errgroup.Group
 	total, began := min(3000, len(a.victims)), time.Now()
@@ -199,7 +199,7 @@ func (a *apiBench) timeBurst(b *testing.B) {
 		share := min(left, total*256/3000)
 		queues[i], left = make(chan string, share), left-share
 		for range share {
-			queues[i] <- a.victim().Identity.String()
+			queues[i] <- a.victim().Name
 		}
 		close(queues[i])
 	}

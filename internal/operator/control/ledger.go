@@ -20,7 +20,9 @@ var (
 	LostAdmissionsRoute = Route[uint64, LostAdmissions]{Path: "/v1/machines/lost"}
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
-	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
+	// LookUpRoute is ResolveRoute without the work that a revocation does not need.
+	LookUpRoute = Route[LookUp, []Resolution]{Path: "/v1/look-up"}
+	LogRoute    = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
 	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
 	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
@@ -167,6 +169,13 @@ func Targets(machines []Machine) []trust.Target {
 
 // Gone reports whether the machine has left the roster.
 func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == StateLeft }
+
+// A LookUp asks for the machines that some texts name, without their chains of signatures.
+type LookUp struct {
+	Texts []string `json:"texts"`
+	// Current spares the pass over all machines that finds the last holder of a name or mesh address which no machine has now.
+	Current bool `json:"current,omitempty"`
+}
 
 // Resolution is a machine, or why a text names none.
 type Resolution struct {

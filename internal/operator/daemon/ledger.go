@@ -141,6 +141,7 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	handleQuery(server, s, control.UnsureRoute, query.View.Unsure)
 	handleQuery(server, s, control.LostAdmissionsRoute, query.View.LostAdmissions)
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
+	handleQuery(server, s, control.LookUpRoute, query.View.LookUp)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {

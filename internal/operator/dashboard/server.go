@@ -22,6 +22,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -33,7 +34,12 @@ var assets embed.FS
 // longKey captures the start of a key. `meshlock approve` shows the whole.
 var longKey = regexp.MustCompile(`(key [0-9a-f]{16})[0-9a-f]{48}\b`)
 
-var pages = template.Must(template.New("").Funcs(template.FuncMap{
+// pages are parsed at their first use, since every command, `revoke` too, would otherwise wait for that.
+var pages = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(pageFuncs).ParseFS(assets, "page.html"))
+})
+
+var pageFuncs = template.FuncMap{
 	"join":      strings.Join,
 	"contains":  slices.Contains[[]string],
 	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1") },
@@ -41,7 +47,7 @@ var pages = template.Must(template.New("").Funcs(template.FuncMap{
 	"shorten":   shorten,
 	"add":       func(a, b int) int { return a + b },
 	"sub":       func(a, b int) int { return a - b },
-}).ParseFS(assets, "page.html"))
+}
 
 // joinItems puts commas between names, and only spaces between sentences.
 func joinItems(items []string) string {
@@ -155,7 +161,7 @@ func (s *Server) view(ctx context.Context, q question) view {
 
 func render(w http.ResponseWriter, v view) {
 	var page bytes.Buffer
-	if err := pages.ExecuteTemplate(&page, "page.html", v); err != nil {
+	if err := pages().ExecuteTemplate(&page, "page.html", v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}

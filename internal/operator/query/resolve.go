@@ -36,13 +36,26 @@ func (s *search) add(m ledger.Machine) {
 // identity or node key. A name or address that has passed from one machine to another
 // stands for the latest. A text that could mean two machines means neither.
 func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
-	searches := make([]search, len(texts))
+	describe := v.Describe
+	if len(texts) <= control.MaxExplained {
+		describe = v.explain
+	}
+	return v.resolve(control.LookUp{Texts: texts}, describe)
+}
+
+// LookUp is Resolve for a revocation, which must not wait for signatures to be verified again.
+func (v View) LookUp(q control.LookUp) (Answer[[]control.Resolution], error) {
+	return v.resolve(q, v.Describe)
+}
+
+func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Machine) (Answer[[]control.Resolution], error) {
+	searches := make([]search, len(q.Texts))
 	var open, current []*search
-	for i, text := range texts {
+	for i, text := range q.Texts {
 		searches[i].text = text
 		if settled, err := v.lookUp(&searches[i]); err != nil {
 			return nil, err
-		} else if !settled {
+		} else if !settled && (!q.Current || isKeyPrefix(text)) {
 			open = append(open, &searches[i])
 		}
 		if found := searches[i].found; len(found) == 1 && found[0].End == nil {
@@ -60,15 +73,11 @@ func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 			return nil, err
 		}
 		nameless, err := findNameless()
-		return v.resolutions(searches, nameless, lastLost), err
+		return v.resolutions(searches, nameless, lastLost, describe), err
 	}, nil
 }
 
-func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost uint64) []control.Resolution {
-	describe := v.Describe
-	if len(searches) <= control.MaxExplained {
-		describe = v.explain
-	}
+func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost uint64, describe func(ledger.Machine) control.Machine) []control.Resolution {
 	resolutions := make([]control.Resolution, len(searches))
 	for i, s := range searches {
 		switch len(s.found) {

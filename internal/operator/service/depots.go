@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/role/signer/admit"
 )
 
@@ -28,11 +29,19 @@ func (s Service) seenOf(machines control.Machines) control.Machines {
 	return slices.DeleteFunc(machines, func(m control.Machine) bool { return !s.sees(m.Depot) })
 }
 
+func (s Service) confined(chosen *selection.Selection, resolutions []control.Resolution) []control.Resolution {
+	if len(s.Depots) > 0 {
+		texts := chosen.Texts()
+		for i := range resolutions {
+			s.confine(texts[i], &resolutions[i])
+		}
+	}
+	return resolutions
+}
+
 // confine leaves in the meaning of a text nothing about other depots, except that an earlier machine had the name.
 func (s Service) confine(text string, r *control.Resolution) {
 	switch {
-	case len(s.Depots) == 0:
-		return
 	case r.Machine == nil || !s.sees(r.Machine.Depot):
 		*r = control.Resolution{Problem: fmt.Sprintf("%q does not name one machine in the permit's depots", text), Early: r.Early}
 	case r.Predecessor != nil && !s.sees(r.Predecessor.Depot):

@@ -23,30 +23,41 @@ func ListSome(line func(string, ...any), machines []control.Machine) {
 
 // Find returns a selection's machines, once each. If any is in doubt it returns none.
 func (s Service) Find(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
-	resolutions, err := s.resolve(ctx, chosen.Texts())
-	chosen.Learn(resolutions)
-	if err != nil {
-		return nil, err
-	}
-	return chosen.Machines()
+	resolutions, err := call(ctx, s, control.ResolveRoute, chosen.Texts())
+	return s.learn(chosen, resolutions, err)
 }
 
-// findAgain is Find after a revocation. An address or old key that means nothing now keeps its meaning.
+// findQuickly is Find without the machines' chains of signatures.
+func (s Service) findQuickly(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
+	resolutions, err := s.lookUp(ctx, control.LookUp{Texts: chosen.Texts()})
+	return s.learn(chosen, resolutions, err)
+}
+
+// findAgain is findQuickly after a revocation. A text that means no current machine keeps its meaning.
 func (s Service) findAgain(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
-	resolutions, err := s.resolve(ctx, chosen.Texts())
+	resolutions, err := s.lookUp(ctx, control.LookUp{Texts: chosen.Texts(), Current: true})
 	if err != nil {
 		return nil, err
 	}
-	chosen.Update(resolutions)
+	chosen.Update(s.confined(chosen, resolutions))
 	return chosen.Machines()
 }
 
-func (s Service) resolve(ctx context.Context, texts []string) ([]control.Resolution, error) {
-	resolutions, err := call(ctx, s, control.ResolveRoute, texts)
-	for i := range resolutions {
-		s.confine(texts[i], &resolutions[i])
+func (s Service) lookUp(ctx context.Context, q control.LookUp) ([]control.Resolution, error) {
+	resolutions, err := call(ctx, s, control.LookUpRoute, q)
+	if control.IsOtherRelease(err) {
+		return call(ctx, s, control.ResolveRoute, q.Texts)
 	}
 	return resolutions, err
+}
+
+// learn gives a selection the node's answer, and returns its machines.
+func (s Service) learn(chosen *selection.Selection, resolutions []control.Resolution, failure error) ([]control.Machine, error) {
+	chosen.Learn(s.confined(chosen, resolutions))
+	if failure != nil {
+		return nil, failure
+	}
+	return chosen.Machines()
 }
 
 // RefuseDoubtful keeps a workflow from acting on a text that may have been meant for another machine than it led to.

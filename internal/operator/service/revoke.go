@@ -129,7 +129,7 @@ func (r *revocation) planOnceKnown(ctx context.Context) (err error) {
 
 func (r *revocation) plan(ctx context.Context) error {
 	r.Revocation = control.Revocation{Machines: []control.Machine{}}
-	machines, err := r.service.Find(ctx, r.order.Machines)
+	machines, err := r.service.findQuickly(ctx, r.order.Machines)
 	for _, m := range machines {
 		if m.Gone() {
 			r.AlreadyGone = append(r.AlreadyGone, m)
