@@ -78,6 +78,7 @@ func (c *checker) clockStart(u *update) record.Time {
 // log, where the receipt says, and nothing overtook an update already saved.
 func (c *checker) checkReceipts() {
 	acks := newSamples()
+	revocations, rotations, joins := newSamples(), newSamples(), newSamples()
 	var answered []*record.Receipt
 	for _, u := range c.updates {
 		if u.isSaved() {
@@ -96,7 +97,17 @@ func (c *checker) checkReceipts() {
 			continue
 		}
 		r := *u.receipt
-		acks.add(c.submitterStruck(u).excuse(u.Due, r.At), r.At)
+		due := c.submitterStruck(u).excuse(u.Due, r.At)
+		acks.add(due, r.At)
+		switch u.Kind {
+		case record.Revoke:
+			revocations.add(due, r.At)
+		case record.Rotate:
+			rotations.add(due, r.At)
+		case record.Join:
+			joins.add(due, r.At)
+		default:
+		}
 		if _, removed := c.log.membership(u.Identity); u.Kind == record.Revoke && commands[commandOf(u)] && 0 < removed && removed < r.Height {
 			r = record.Receipt{Height: removed}
 		}
@@ -106,6 +117,7 @@ func (c *checker) checkReceipts() {
 		c.saved.expectf(r.Height >= floor || u.MayFail, "%s %d is at height %d, though height %d was acknowledged before it was submitted", u.Kind, u.ID, r.Height, floor)
 	}
 	c.report.Ack, c.report.SharedRotations = acks.summary(), c.sharedRotations()
+	c.report.RevocationAck, c.report.RotationAck, c.report.JoinAck = revocations.summary(), rotations.summary(), joins.summary()
 }
 
 // A command is one request to a signer, for one machine or several. All its submissions have one receipt.

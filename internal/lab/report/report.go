@@ -49,6 +49,11 @@ type Report struct {
 	Recovery                Latency `json:"recovery_ms"`
 	RosterComplete          Latency `json:"roster_complete_ms"`
 
+	// These divide Ack by the kind of update. A join ends once the machine has verified and stored its admission.
+	RevocationAck Latency `json:"revocation_ack_ms"`
+	RotationAck   Latency `json:"rotation_ack_ms"`
+	JoinAck       Latency `json:"join_ack_ms"`
+
 	// ReplayedShare is of the updates that connected machines passed. They jumped over the rest.
 	ReplayedShare float64 `json:"replayed_share"`
 
@@ -162,7 +167,8 @@ func (r *Report) latencies() []namedLatency {
 		{"revocation enforced", r.Enforced.Latency}, {"the network's part of that", r.Path}, {"the excess over the network", r.Excess},
 		{"enforced, one at a time", r.LoneEnforced}, {"enforced, the run's first", r.FirstEnforced}, {"revocation sealed and stored", r.Revocation},
 		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
-		{"update", r.Update}, {"receipt", r.Ack}, {"first exchange", r.FirstExchange},
+		{"update", r.Update}, {"receipt", r.Ack}, {"receipt of a revocation", r.RevocationAck},
+		{"receipt of a rotation", r.RotationAck}, {"receipt of a join", r.JoinAck}, {"first exchange", r.FirstExchange},
 		{"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
 	}
 }
