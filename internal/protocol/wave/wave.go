@@ -2,7 +2,8 @@
 //
 // Every head that goes down the tree costs each machine a seal check and a write. So routine blocks are gathered,
 // and released together as a wave. Blocks that change whom machines trust start a wave at once. Between waves, a
-// head goes only to the few peers that wait for it. Package feed does the sending.
+// head goes only to the few peers that wait for it. The leaves of a large depot take several waves
+// at a time, each in its own turn. Package feed does the sending.
 package wave
 
 import (
@@ -46,6 +47,18 @@ type Pacer struct {
 	quietUntil time.Duration
 	// next is set while the node holds a head back.
 	next node.Timer
+
+	// leaves are the peers that take turns, and enrolled counts all that ever have.
+	leaves   map[*neighbour.Peer]*leaf
+	enrolled int
+	// turn is the last that was served. nextTurn is set while a leaf is owed a head.
+	turn     int
+	nextTurn node.Timer
+
+	// isLeaf is about this machine, and saidLeaf is what it has told each peer. inTurns is its parents' last word.
+	isLeaf, inTurns bool
+	saidLeaf        map[*neighbour.Peer]bool
+	catchUpDue      time.Duration
 }
 
 // lead counts the heads that a peer was to hear of before the wave that is due at a time.
@@ -56,7 +69,7 @@ type lead struct {
 
 // New returns a Pacer that takes the node's head as released.
 func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool)) *Pacer {
-	return &Pacer{table: table, push: push, released: table.State().Head()}
+	return &Pacer{table: table, push: push, released: table.State().Head(), leaves: map[*neighbour.Peer]*leaf{}, saidLeaf: map[*neighbour.Peer]bool{}}
 }
 
 // Released returns the head of the last wave.
@@ -65,11 +78,18 @@ func (w *Pacer) Released() trust.Head { return w.released }
 // Previous returns the height of the wave before that.
 func (w *Pacer) Previous() uint64 { return w.previous }
 
+// Missed reports whether a peer lacks a wave that it should have been sent before the last.
+func (w *Pacer) Missed(p *neighbour.Peer) bool { return p.Height < w.previous && w.leaves[p] == nil }
+
 // Due returns the uptime at which the next wave may start.
 func (w *Pacer) Due() time.Duration { return w.quietUntil }
 
 // Forget drops what is known of a link that has ended.
-func (w *Pacer) Forget(p *neighbour.Peer) { w.links.Forget(p) }
+func (w *Pacer) Forget(p *neighbour.Peer) {
+	w.links.Forget(p)
+	delete(w.leaves, p)
+	delete(w.saidLeaf, p)
+}
 
 // Announce passes on a new head: at once to those that wait for it, and to the tree with the next wave.
 // From is nil if no peer brought the head, and applied is nil after a jump.
@@ -82,7 +102,7 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 		wait = TreeFirst
 	}
 	if haste >= Every || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.Standing() {
-		w.release()
+		w.release(haste >= Every || applied == nil)
 		return
 	}
 	w.push(func(p *neighbour.Peer) bool {
@@ -96,25 +116,27 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 		w.next = nil
 	}
 	if w.next == nil {
-		w.next = w.table.Env.After(wait, w.release)
+		w.next = w.table.Env.After(wait, func() { w.release(false) })
 	}
 }
 
 // Arrived notes that a wave has brought a machine only blocks that it had fetched already. They are no longer held back.
 func (w *Pacer) Arrived() {
 	if !w.table.Server && w.next != nil {
-		w.release()
+		w.release(false)
 	}
 }
 
-// release starts a wave.
-func (w *Pacer) release() {
+// release starts a wave. An urgent one waits for no leaf's turn.
+func (w *Pacer) release(urgent bool) {
 	if w.next != nil {
 		w.next.Stop()
 	}
 	w.previous = w.released.Height
 	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
-	w.push(func(*neighbour.Peer) bool { return true })
+	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil })
+	w.releaseToLeaves(urgent)
+	w.Review()
 }
 
 // mayLead limits how often a server tells a machine of a head between waves. In a burst

@@ -1,0 +1,172 @@
+package wave
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/wire"
+)
+
+// Nearly every machine is a leaf: no other machine depends on it for blocks. A parent with many leaves gives each
+// of them one turn in a Round, and sends it then all the waves since its last turn. So a leaf checks one seal and
+// syncs once for many updates, and only a small share of the fleet is doing that at any moment.
+//
+// The parents stay at the pace of the waves. A leaf that needs a newer head is therefore one round trip
+// inside its depot away from it: see CatchUp.
+
+const (
+	// Round is the time from one turn of a leaf to its next.
+	Round = 4 * Every
+	// turnsPerRound is the number of groups into which a parent divides its leaves.
+	turnsPerRound = 16
+	// A parent of up to fewLeaves sends them each wave at once.
+	fewLeaves = 8
+	// blocksPerWave is the most that a node expects one wave to bring. A node that lacks more has missed some.
+	blocksPerWave = 32
+)
+
+// A leaf is what a parent, or the parent's twin, keeps for a peer that has said that it is one.
+type leaf struct {
+	turn int
+	// owed says that a wave has been released since the peer was last served.
+	owed bool
+	// toldOfTurns is the last InTurns that the peer was sent.
+	toldOfTurns bool
+	// entry is the peer's own in the roster, as of the last wave.
+	entry roster.Entry
+}
+
+// Review tells the machine's parents whether it is a leaf, if that has changed. It follows a change of parents, and each wave.
+func (w *Pacer) Review() { w.tellParents(false) }
+
+// CatchUp has a leaf's parents pass on at once what they are holding for its turn.
+func (w *Pacer) CatchUp() {
+	if now := w.table.Env.Uptime(); w.WaitsForTurns() && now >= w.catchUpDue {
+		w.catchUpDue = now + Every/turnsPerRound
+		w.tellParents(true)
+	}
+}
+
+// WaitsForTurns reports whether the machine is a leaf, and so may be a Round behind its parents.
+func (w *Pacer) WaitsForTurns() bool { return w.isLeaf && w.inTurns }
+
+func (w *Pacer) tellParents(again bool) {
+	peers := w.table.Peers()
+	depends := func(p *neighbour.Peer) bool { return p.Follower != 0 || p.Lazy }
+	w.isLeaf = slices.ContainsFunc(peers, w.table.IsTwin) && !slices.ContainsFunc(peers, depends)
+	for _, p := range peers {
+		is := w.isLeaf && w.table.IsTwin(p)
+		if is == w.saidLeaf[p] && !(again && is) {
+			continue
+		}
+		w.saidLeaf[p] = is
+		w.table.Send(p, wire.Encode(&wire.Leaf{Is: is}))
+	}
+}
+
+// Await returns how long the tree may yet take to bring a height of which the node has just heard.
+// It is zero if the next wave is overdue, or if the height is not a little ahead.
+func (w *Pacer) Await(height uint64) time.Duration {
+	wait, most := w.quietUntil+Overdue-w.table.Env.Uptime(), uint64(blocksPerWave)
+	if w.WaitsForTurns() {
+		wait, most = Round+TreeFirst, most*uint64(Round/Every+1)
+	}
+	if own := w.table.State().Height(); height <= own || height > own+most {
+		return 0
+	}
+	return max(0, wait)
+}
+
+// Handle takes a Leaf or an InTurns.
+func (w *Pacer) Handle(from *neighbour.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.InTurns:
+		if w.table.IsTwin(from) {
+			w.inTurns = m.Are
+		}
+	case *wire.Leaf:
+		if !w.table.Server {
+			w.onLeaf(from, m.Is)
+		}
+	}
+}
+
+func (w *Pacer) onLeaf(from *neighbour.Peer, is bool) {
+	known := w.leaves[from]
+	if known != nil && known.owed {
+		w.serve(func(l *leaf) bool { return l == known })
+	}
+	switch {
+	case !is:
+		delete(w.leaves, from)
+	case known == nil:
+		w.leaves[from] = &leaf{turn: w.enrolled % turnsPerRound, entry: w.entryOf(from)}
+		w.enrolled++
+		w.tellLeaves(len(w.leaves) > fewLeaves)
+	}
+}
+
+func (w *Pacer) entryOf(p *neighbour.Peer) roster.Entry {
+	if link, can := p.Link.(interface{ Member() (uint32, bool) }); can {
+		if slot, proved := link.Member(); proved {
+			return w.table.State().Roster.Entry(slot)
+		}
+	}
+	return roster.Entry{}
+}
+
+func (w *Pacer) tellLeaves(inTurns bool) {
+	for _, p := range w.table.Peers() {
+		if l := w.leaves[p]; l != nil && l.toldOfTurns != inTurns {
+			l.toldOfTurns = inTurns
+			w.table.Send(p, wire.Encode(&wire.InTurns{Are: inTurns}))
+		}
+	}
+}
+
+// releaseToLeaves passes a wave to the leaves: at once if it is urgent or changes the leaf's own entry, and otherwise in turns.
+func (w *Pacer) releaseToLeaves(urgent bool) {
+	if len(w.leaves) == 0 {
+		return
+	}
+	many, concerned := len(w.leaves) > fewLeaves, map[*leaf]bool{}
+	for p, l := range w.leaves {
+		l.owed = true
+		if entry := w.entryOf(p); entry != l.entry {
+			l.entry, concerned[l] = entry, true
+		}
+	}
+	// A leaf whose parent is frozen must know that it need not wait a Round before it asks the twin.
+	w.tellLeaves(many && !urgent)
+	w.serve(func(l *leaf) bool { return urgent || !many || concerned[l] })
+	w.tellLeaves(many)
+	w.planTurn()
+}
+
+// serve passes the head to the chosen leaves that are owed it.
+func (w *Pacer) serve(chosen func(*leaf) bool) {
+	w.push(func(p *neighbour.Peer) bool {
+		l := w.leaves[p]
+		return l != nil && l.owed && chosen(l)
+	})
+	for _, l := range w.leaves {
+		l.owed = l.owed && !chosen(l)
+	}
+}
+
+// planTurn keeps the turns going while any leaf is owed a head.
+func (w *Pacer) planTurn() {
+	for _, l := range w.leaves {
+		if l.owed && w.nextTurn == nil {
+			w.nextTurn = w.table.Env.After(Round/turnsPerRound, w.takeTurn)
+		}
+	}
+}
+
+func (w *Pacer) takeTurn() {
+	w.nextTurn, w.turn = nil, (w.turn+1)%turnsPerRound
+	w.serve(func(l *leaf) bool { return l.turn == w.turn })
+	w.planTurn()
+}
