@@ -55,7 +55,7 @@ type Config struct {
 	// Rung, if set, gets word of a call that waits for this machine at a relay.
 	Rung func(wire.Ringer)
 	// Heard, if set, follows each message on a link that the relay has dialled.
-	Heard func(node.Link)
+	Heard func()
 	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
 	CutOff func(bool)
 }
@@ -344,7 +344,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		r.repairIn(0)
 	}
 	if r.config.Heard != nil {
-		r.config.Heard(from.link)
+		r.config.Heard()
 	}
 	if r.startSurvey(); r.survey != nil && r.collect() {
 		r.survey.retry()

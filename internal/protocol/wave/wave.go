@@ -136,7 +136,6 @@ func (w *Pacer) release(urgent bool) {
 	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
 	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil })
 	w.releaseToLeaves(urgent)
-	w.Review()
 }
 
 // mayLead limits how often a server tells a machine of a head between waves. In a burst

@@ -165,6 +165,7 @@ func (a *Agent) open() error {
 	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
+	a.feed.WatchDenials(func(*trust.Denial) { a.wake.noteRunning() })
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)
@@ -200,7 +201,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung,
+		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Heard: a.wake.noteRunning,
 	})
 }
 
@@ -320,6 +321,9 @@ func (a *Agent) Stored() *trust.Sight {
 }
 
 func (a *Agent) noteWaiting() {
+	if a.feed != nil {
+		a.feed.Waves().CatchUp()
+	}
 	if tell := a.cfg.Observer.Waiting; tell != nil {
 		tell()
 	}

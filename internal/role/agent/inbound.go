@@ -17,6 +17,7 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		link.Close()
 		return
 	}
+	a.wake.noteRunning()
 	switch m := message.(type) {
 	case *wire.Hello:
 		a.answer(link, m)
