@@ -176,7 +176,9 @@ func (s *site) expectAsBefore(node *localnet.Node, p *past) {
 		if is.Reason = was.Reason; is.Name == "blocked" {
 			is.State = was.State
 		}
-		return reflect.DeepEqual(is, was)
+		explained := (is.Revoked != nil) == (was.State == control.StateRevoked)
+		is.Revoked = was.Revoked // which older releases do not report
+		return explained && reflect.DeepEqual(is, was)
 	}) {
 		s.t.Fatalf("%s lists %d machines, which are not the %d that there were", node.Name, len(listed), len(p.machines))
 	}
