@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// An answer waits for its Confirm for answerLife at least, and for twice that at most.
-	answerLife = longestLead
-	// maxAnswers bounds the answers that are made in one answerLife, and maxRings the rings that one Call is answered for.
+	// An answer waits for its Confirm for answerLife at least, and for twice that at most. A full line can hold a datagram for many seconds.
+	answerLife = 2 * circuit.KeepAlive
+	// maxAnswers bounds the unconfirmed answers of one answerLife, and maxRings the rings that one Call is answered for.
 	maxAnswers, maxRings = 1 << 14, 2 * circuit.PerDepot
 	// Callers must leave the machine's other work one part of time for every restShare that they take.
-	// They are told that it is busy while they owe more than maxRestOwed, so no denial waits long behind them.
-	restShare, maxRestOwed = 16, 4 * time.Millisecond
+	// While they owe more than maxRestOwed, Confirms wait and Calls are declined. So no denial waits long behind them.
+	restShare, maxRestOwed = 16, 2 * time.Millisecond
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -44,6 +44,8 @@ type answers struct {
 	recent, older map[greeting.ID]*answer
 	// restUntil is when callers will have left the machine as much time as they owe it.
 	restUntil time.Duration
+	// waiting are the Confirms that wait for that, in order.
+	waiting []func()
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -76,6 +78,28 @@ func (m *Meetings) forgetAnswers() {
 func (m *Meetings) charge(began time.Duration) {
 	took := m.Uptime() - began
 	m.answers.restUntil = max(m.answers.restUntil, began) + took + took/restShare
+}
+
+func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
+
+// inTurn does a caller's work now, or after the machine has had its rest.
+func (m *Meetings) inTurn(work func()) {
+	m.answers.waiting = append(m.answers.waiting, work)
+	if len(m.answers.waiting) == 1 {
+		m.serveWaiting()
+	}
+}
+
+func (m *Meetings) serveWaiting() {
+	s := &m.answers
+	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
+		if m.owesRest() {
+			m.After(maxRestOwed, m.serveWaiting)
+			return
+		}
+		s.waiting[0]()
+	}
+	s.waiting = nil
 }
 
 // called answers a Call that came to the machine's roster address.
@@ -123,7 +147,7 @@ func (m *Meetings) respond(call []byte) ([]byte, *answer) {
 	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) {
 		return nil, nil
 	}
-	if m.answers.restUntil-m.Uptime() > maxRestOwed || len(m.answers.recent) >= maxAnswers {
+	if m.owesRest() || len(m.answers.waiting) > 0 || len(m.answers.recent) >= maxAnswers {
 		return in.Decline(greeting.Busy), nil
 	}
 	own := m.cfg.Gate.Greeting()
@@ -169,7 +193,7 @@ func (m *Meetings) declineOutdated(call []byte) []byte {
 func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 	defer m.charge(m.Uptime())
 	a := m.answers.find(greeting.IDOf(confirm))
-	if a == nil || a.datagram == nil {
+	if a == nil {
 		return
 	}
 	tag := lane.TagOf(confirm)
@@ -180,7 +204,8 @@ func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 	if theirs == nil || theirs.Credential.Slot != a.caller || !theirs.Relayed && tag != 0 {
 		return
 	}
-	a.datagram = nil
+	delete(m.answers.recent, a.channel.ID)
+	delete(m.answers.older, a.channel.ID)
 	old := m.bySlot[a.caller]
 	if old != nil && old.supersedes(a) {
 		return

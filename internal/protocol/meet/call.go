@@ -17,8 +17,11 @@ import (
 const (
 	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Links are due after two such waits.
 	resendAfter = 200 * time.Millisecond
-	// longestLead is the most that datagrams hold links back, however slow the path or busy the callee.
+	// longestLead is the most that an unanswered Call holds links back, however slow the path or busy the callee.
 	longestLead = 2 * time.Second
+	// maxResent is how many more Calls a machine may send again than it gets answers. Datagrams have
+	// no congestion control, and on a full line the copies would only queue behind their originals.
+	maxResent = 2 * circuit.PerDepot
 )
 
 var errRefused = errors.New("the peer did not let this machine in")
@@ -30,8 +33,8 @@ type Callee struct {
 	Addresses []netip.AddrPort
 	// Keep says that it is a peer on a circuit, for which a better path is wanted.
 	Keep bool
-	// Superseded, if set, reports whether a contact on a link has got so far that an answer would only undo its work.
-	Superseded func() bool
+	// Claim, if set, is called when an answer has passed the gate. It reports false if a contact on a link has got so far that this one would only undo its work.
+	Claim func() bool
 	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
 	Done func(*Session)
 }
@@ -80,7 +83,7 @@ func (m *Meetings) Call(callee Callee) *Call {
 		}
 	}
 	if !m.mute {
-		c.linksAt += 2 * c.pause()
+		c.linksAt += min(2*c.pause(), longestLead)
 	}
 	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
 	c.send()
@@ -92,7 +95,7 @@ func (c *Call) Lead() time.Duration {
 	if c == nil {
 		return 0
 	}
-	return max(0, min(c.linksAt, c.began+longestLead)-c.m.Uptime())
+	return max(0, c.linksAt-c.m.Uptime())
 }
 
 // Unheard reports whether the Call was made, and not one datagram has come back.
@@ -104,6 +107,9 @@ func (c *Call) Overtaken() {
 		c.m.mute = true
 	}
 }
+
+// Mute reports whether no datagram has come back since a Call was overtaken.
+func (m *Meetings) Mute() bool { return m.mute }
 
 // Cancel ends the Call, and leaves any peer that it has made. It does nothing to a Call that is nil or over.
 func (c *Call) Cancel() {
@@ -123,7 +129,12 @@ func (c *Call) giveUp() {
 	}
 }
 
-func (c *Call) pause() time.Duration { return max(resendAfter, c.m.roundTrip*5/4) }
+func (c *Call) pause() time.Duration {
+	if c.session != nil {
+		return max(resendAfter, c.session.RoundTrip*5/4)
+	}
+	return max(resendAfter, c.m.roundTrip*5/4)
+}
 
 // send sends the Call or the Confirm, once for each of the relays that a depot uses.
 func (c *Call) send() {
@@ -134,7 +145,16 @@ func (c *Call) send() {
 	}
 	c.sends++
 	if c.sends < circuit.PerDepot {
-		c.timer = c.m.After(c.pause(), c.send)
+		c.timer = c.m.After(c.pause(), c.resend)
+	}
+}
+
+func (c *Call) resend() {
+	if c.session != nil {
+		c.send()
+	} else if c.m.resent < maxResent {
+		c.m.resent++
+		c.send()
 	}
 }
 
@@ -203,6 +223,7 @@ func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 		c.declined(c.outgoing.ReadDecline(reply.Datagram))
 	case s == nil:
 		c.answered(reply.Datagram, func(s *Session) {
+			c.shunSlower(path.Relay.Slot)
 			s.relay = path
 			if usable(reply.Callee) {
 				s.candidate = candidate{Origin: lane.Origin{From: reply.Callee}, trial: !s.held()}
@@ -215,14 +236,24 @@ func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 	}
 }
 
-func (c *Call) hear() { c.heard, c.m.mute = true, false }
+// shunSlower puts last the relays that were asked before the one that has answered.
+func (c *Call) shunSlower(answerer uint32) {
+	for _, a := range c.asked {
+		if a.relay.Machine.Slot == answerer {
+			return
+		}
+		c.m.cfg.Shun(a.relay.Machine.Slot)
+	}
+}
+
+func (c *Call) hear() { c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1) }
 
 func (c *Call) declined(reason greeting.Reason) {
 	switch now := c.m.Uptime(); {
 	case reason == greeting.Busy && now-c.began < longestLead:
 		c.hear()
 		wait := node.Jitter(c.m, resendAfter/2, resendAfter+now-c.began)
-		c.sends, c.sentAt, c.linksAt = 0, now+wait, now+wait+2*c.pause()
+		c.sends, c.sentAt, c.linksAt = 0, now+wait, min(now+wait+2*c.pause(), c.began+longestLead)
 		c.timer.Stop()
 		c.timer = c.m.After(wait, c.send)
 	case reason != 0:
@@ -243,7 +274,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	took := max(0, now-c.sentAt)
 	m.roundTrip = (m.roundTrip + took) / 2
 	own, admit := m.cfg.Gate.Greeting(), m.cfg.Gate.Judge(&theirs.Credential)
-	if own == nil || admit == nil || c.callee.Superseded != nil && c.callee.Superseded() {
+	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim() {
 		c.giveUp()
 		return
 	}
@@ -252,7 +283,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	route(s)
 	own.Relayed, own.Keep = s.relayed(), s.Keep
 	c.session, c.confirm = s, channel.Confirm(own)
-	c.sends, c.linksAt = 0, now+2*max(took, c.pause())
+	c.sends, c.linksAt = 0, now+2*c.pause()
 	c.timer.Stop()
 	c.send()
 	if admit(s) != nil {

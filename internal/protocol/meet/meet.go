@@ -78,6 +78,7 @@ type Meetings struct {
 	// roundTrip is how long recent answers took. Mute says that the last call had none, although a link got through.
 	roundTrip time.Duration
 	mute      bool
+	resent    int
 
 	answers answers
 
@@ -107,8 +108,20 @@ func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 	})
 }
 
-// Take handles a contact's datagram that came on WireGuard's socket.
-func (m *Meetings) Take(from lane.Origin, datagram []byte) {
+// Take handles a contact's datagram that came on WireGuard's socket, and calls done. The tunnel bounds how many are not done.
+func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
+	take := func() {
+		m.take(from, datagram)
+		done()
+	}
+	if lane.TypeOf(datagram) == lane.Confirm {
+		m.inTurn(take)
+	} else {
+		take()
+	}
+}
+
+func (m *Meetings) take(from lane.Origin, datagram []byte) {
 	kind := lane.TypeOf(datagram)
 	if kind == 0 {
 		return

@@ -220,7 +220,7 @@ func (s *Session) learn(from lane.Origin, tag lane.Tag) {
 	case !s.relayed():
 	case tag != 0 && rang && s.relay.tag == 0:
 		s.relay = relayPath{s.m.describe(r.relay, r.name, from.From), tag}
-	case tag == 0 && !s.candidate.heard && !s.direct.From.IsValid() && s.m.Uptime()-s.began < 2*answerLife:
+	case tag == 0 && !s.candidate.heard && !s.direct.From.IsValid() && s.m.Uptime()-s.began < s.RoundTrip+longestLead:
 		s.candidate = candidate{Origin: from, heard: true, trial: true, firstProbe: s.channel.Next()}
 	}
 }

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit/lane"
@@ -13,7 +15,10 @@ import (
 
 // This file joins the agent to contacts in datagrams. A want tries one first, and dials a link if that settles nothing.
 
-var errNotOnCircuit = errors.New("the two are not peers through a relay")
+var (
+	errNotOnCircuit = errors.New("the two are not peers through a relay")
+	errUnconfirmed  = errors.New("it answers, but nothing gets through to its WireGuard port")
+)
 
 // wrapMeetings returns an Env that also answers calls in datagrams.
 func (a *Agent) wrapMeetings() node.Env {
@@ -28,10 +33,7 @@ func (a *Agent) wrapMeetings() node.Env {
 
 // takeDatagram is called on the tunnel's goroutines.
 func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
-	a.env.Post(func() {
-		a.meetings.Take(from, datagram)
-		done()
-	})
+	a.env.Post(func() { a.meetings.Take(from, datagram, done) })
 }
 
 // callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.
@@ -40,17 +42,23 @@ func (w *want) callFirst() {
 	if w.call != nil || len(w.contacts) > 0 || !a.head.Known.Knows(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
 		return
 	}
+	if a.env.Uptime() < a.rotation.rest.latest { // the callee will need the head that has this machine's new key
+		return
+	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Superseded: w.greetedOnLink, Done: w.called})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.hangUpDials, Done: w.called})
 }
 
-func (w *want) greetedOnLink() bool {
-	for _, c := range w.contacts {
-		if c.greeted {
-			return true
-		}
+// hangUpDials leaves the want to its call, and reports true, unless it has already sent a greeting on a link.
+func (w *want) hangUpDials() bool {
+	addresses := slices.SortedFunc(maps.Keys(w.contacts), netip.AddrPort.Compare)
+	if slices.ContainsFunc(addresses, func(address netip.AddrPort) bool { return w.contacts[address].greeted }) {
+		return false
 	}
-	return false
+	for _, address := range addresses {
+		w.contacts[address].close(errUnconfirmed)
+	}
+	return true
 }
 
 func (w *want) called(s *meet.Session) {
@@ -125,7 +133,13 @@ func (a *Agent) admit(s *meet.Session, given pass) error {
 		a.meetings.Use(s)
 		return nil
 	}
+	if p := a.peers.at(theirs.Slot); !s.Caller && p != nil && p.session == nil && now-p.contacted < s.RoundTrip {
+		return errReplaced // by a contact on a link, which overtook this one
+	}
 	peer := &livePeer{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, pass: given, contacted: now, roundTrip: min(s.RoundTrip, longestRecontactRest), session: s}
+	if !s.Caller { // the Confirm may have been slow only for a lost datagram
+		peer.roundTrip = min(peer.roundTrip, longestRecontactRest/recontactTrips)
+	}
 	if err := a.peers.add(peer, a.head); err != nil {
 		return err
 	}

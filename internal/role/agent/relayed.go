@@ -164,7 +164,7 @@ func (w *want) planDetour() {
 func (w *want) lacksDirectUDP() bool {
 	a, p := w.agent, w.agent.peers.at(w.slot)
 	if p == nil { // an agent of 0.8.0 answers no call in datagrams, and takes no relayed one
-		return w.call.Unheard() && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 	}
 	tunnel, can := a.cfg.Tunnel.(hearer)
 	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.contacted) || lane.IsStandIn(p.Endpoint)
