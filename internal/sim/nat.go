@@ -11,6 +11,13 @@ const flowLife = 30 * time.Second
 // A NAT hides a site. Its nodes have private addresses, which other sites may use too.
 // They can dial out, and get datagrams from outside only from those that they have sent one to.
 type NAT struct {
+	// RandomPorts gives a Socket another outside port for each destination, and NoSockets drops the datagrams of all Sockets.
+	RandomPorts, NoSockets bool
+
+	mappings map[mappingKey]*mapping
+	byPort   map[uint16]*mapping
+	mapped   uint16
+
 	public netip.Addr
 	inside map[netip.AddrPort]*Node
 	flows  map[route]time.Duration
@@ -18,7 +25,9 @@ type NAT struct {
 
 // NewNAT returns one whose nodes are seen from outside at an address.
 func NewNAT(public netip.Addr) *NAT {
-	return &NAT{public: public, inside: map[netip.AddrPort]*Node{}, flows: map[route]time.Duration{}}
+	nat := &NAT{public: public, inside: map[netip.AddrPort]*Node{}, flows: map[route]time.Duration{}}
+	nat.Forget()
+	return nat
 }
 
 // Hide puts the node behind a NAT, for good.

@@ -198,17 +198,10 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 	probe = slices.Clone(probe)
 	w.After(p.lead()+w.latency(), func() {
 		to, _ := p.node.nodeAt(address)
-		if to == nil || !w.admits(p.node, to) || to.process == nil || to.process.probes == nil || !w.Reaches(p.node, to) {
-			return
-		}
-		w.record(to, probe)
-		w.Meter(p.node, to, Probe, len(probe))
-		receiver := to.process
-		arrive := func() { receiver.call(func() { receiver.probes(p.node.seenBy(to.nat), probe) }) }
-		if p.node.Uplink == to.Uplink {
-			arrive()
-		} else if !w.overflows(p.node, to) {
-			w.After(w.cross(p.node, to, len(probe))-w.now, arrive)
+		if to == nil {
+			w.toSocket(p.node, p.node.seenAt(address), address, probe)
+		} else if receiver := to.process; w.admits(p.node, to) && receiver != nil && receiver.probes != nil {
+			w.deliver(p.node, receiver, probe, func() { receiver.probes(p.node.seenBy(to.nat), probe) })
 		}
 	})
 }

@@ -56,6 +56,7 @@ type World struct {
 	queue     eventQueue
 	scheduled uint64
 	trace     hash.Hash64
+	sockets   []*Socket
 	byAddress map[netip.AddrPort]*Node
 	private   map[netip.AddrPort]bool // addresses behind a NAT
 	byName    map[string]*Node

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -26,6 +27,8 @@ import (
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/child"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
@@ -34,6 +37,7 @@ import (
 var (
 	rushCalls  = flag.Int("calls", 2000, "calls a second in BenchmarkRush")
 	rushRedial = flag.Bool("redial", true, "whether a caller in BenchmarkRush dials again, as an agent does")
+	rushLinks  = flag.Bool("links", false, "whether BenchmarkRush makes its contacts on links, and not in datagrams")
 	rushTarget = flag.String("rush-target", "", "makes the process BenchmarkRush's callers of this address")
 )
 
@@ -51,7 +55,7 @@ type rushReport struct {
 	Median, Recovery      time.Duration
 }
 
-// BenchmarkRush has another process call one real agent: a link, a contact, WireGuard's handshake
+// BenchmarkRush has another process call one real agent: a contact, WireGuard's handshake
 // and a ping, each from another machine. Run it with -benchtime 1x -cpu 4 -calls 4000.
 func BenchmarkRush(b *testing.B) {
 	if *rushTarget != "" {
@@ -62,7 +66,7 @@ func BenchmarkRush(b *testing.B) {
 	network := trusttest.New(1, 12)
 	machines := network.Enrol(0, "north", rushFleet)
 	if *rushTarget != "" {
-		must(json.NewEncoder(os.Stderr).Encode(rush(network, machines[1:])))
+		must(json.NewEncoder(os.Stderr).Encode(rush(network, machines[0], machines[1:])))
 		return
 	}
 	h := startCallee(b, network, machines[0])
@@ -71,7 +75,7 @@ func BenchmarkRush(b *testing.B) {
 	// WireGuard starts workers for each processor, which would make the callers dearer than their calls.
 	callers := trusttest.Must(child.Start(child.Spec{Path: os.Args[0], Log: fmt.Sprint("/dev/fd/", input.Fd()), OneCPU: true, Args: []string{
 		"-test.run=^$", "-test.bench=Rush$", "-test.benchtime=1x", fmt.Sprint("-test.cpu=", runtime.NumCPU()),
-		fmt.Sprint("-calls=", *rushCalls), fmt.Sprint("-redial=", *rushRedial), "-rush-target=" + h.Address().String(),
+		fmt.Sprint("-calls=", *rushCalls), fmt.Sprint("-redial=", *rushRedial), fmt.Sprint("-links=", *rushLinks), "-rush-target=" + h.Address().String(),
 	}}))
 	input.Close()
 	defer callers.Kill()
@@ -133,7 +137,12 @@ func (n answerOnly) ListenPacket(address netip.AddrPort) (_ sockets.PacketConn, 
 	return n, err
 }
 
-func (answerOnly) WriteToUDPAddrPort(p []byte, _ netip.AddrPort) (int, error) { return len(p), nil }
+func (n answerOnly) WriteToUDPAddrPort(p []byte, to netip.AddrPort) (int, error) {
+	if lane.TypeOf(p) == 0 || !to.Addr().IsLoopback() {
+		return len(p), nil
+	}
+	return n.PacketConn.WriteToUDPAddrPort(p, to)
+}
 
 func tunnelAt(ip netip.Addr) *tunnel.Tunnel {
 	return trusttest.Must(tunnel.New(tunnel.Config{
@@ -154,9 +163,15 @@ func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine)
 }
 
 // rush makes the calls.
-func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rushReport) {
+func rush(network *trusttest.Network, callee *trusttest.Machine, machines []*trusttest.Machine) (report rushReport) {
 	must(call(machines[0], network.Credential(machines[0]), network.State.Height(), func() {})) // an agent that has just started waits for a while
 	must(json.NewEncoder(os.Stderr).Encode(report))
+	contact := func(m *trusttest.Machine, k *trust.Credential, dialling func()) error {
+		if *rushLinks {
+			return call(m, k, network.State.Height(), dialling)
+		}
+		return callInDatagrams(network.ID, m, k, network.Credential(callee), dialling)
+	}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	var times []time.Duration
@@ -171,7 +186,7 @@ func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rus
 		time.Sleep(due - time.Since(began))
 		m := machines[i%len(machines)]
 		calls.Go(func() {
-			err := call(m, network.Credential(m), network.State.Height(), func() {
+			err := contact(m, network.Credential(m), func() {
 				mu.Lock()
 				defer mu.Unlock()
 				if measured() {
@@ -224,6 +239,40 @@ func call(m *trusttest.Machine, k *trust.Credential, height uint64, dialling fun
 		must(errors.Join(c.tunnel.SetIdentity(m.NodeSecret, k.MeshAddress()), c.tunnel.AddPeer(callee)))
 		_, err := c.tunnel.Ping(ctx, callee.Address)
 		return err
+	}
+}
+
+// callInDatagrams calls until it is answered, as an agent does while the callee says that it is busy.
+func callInDatagrams(network trust.Hash, m *trusttest.Machine, k, callee *trust.Credential, dialling func()) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callPatience)
+	defer cancel()
+	t, target := tunnelAt(netip.AddrFrom4([4]byte{127, 200, byte(k.Slot >> 8), byte(k.Slot)})), netip.MustParseAddrPort(*rushTarget)
+	defer t.Close()
+	answers := make(chan []byte, 1)
+	t.SetEvents(tunnel.Events{Datagram: func(_ lane.Origin, datagram []byte, done func()) {
+		if lane.TypeOf(datagram) == lane.Answer && len(answers) == 0 {
+			answers <- datagram
+		}
+		done()
+	}})
+	must(t.SetIdentity(m.NodeSecret, k.MeshAddress()))
+	party := &greeting.Party{Network: network, Identity: m.Identity, Verifier: new(trust.Verifier), Entropy: rand.Reader}
+	outgoing := party.Call(greeting.Caller{Slot: k.Slot, Fingerprint: k.Fingerprint()}, callee.Fingerprint())
+	for pause := 200 * time.Millisecond; ; pause *= 2 {
+		dialling()
+		t.SendDatagram(lane.Origin{From: target}, outgoing.Call)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause):
+		case answer := <-answers:
+			theirs, channel := outgoing.ReadAnswer(answer)
+			peer := tunnel.Peer{Key: callee.NodeKey, Address: callee.MeshAddress(), Endpoint: netip.AddrPortFrom(target.Addr(), theirs.TunnelPort)}
+			t.SendDatagram(lane.Origin{From: peer.Endpoint}, channel.Confirm(&greeting.Greeting{Credential: *k, Summary: theirs.Summary}))
+			must(t.AddPeer(peer))
+			_, err := t.Ping(ctx, peer.Address)
+			return err
+		}
 	}
 }
 

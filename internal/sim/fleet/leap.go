@@ -67,7 +67,9 @@ func (f *fleet) leap(write func()) {
 func (f *fleet) commitRotations() *trust.State {
 	var rotations []trust.Update
 	for _, extra := range f.chronicle.beside {
-		rotations = append(rotations, f.network.Rotate(extra))
+		if f.network.Credential(extra) != nil { // a thief's flood may have revoked it
+			rotations = append(rotations, f.network.Rotate(extra))
+		}
 	}
 	return f.commit(rotations...)
 }

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
@@ -96,6 +97,9 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	}
 	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}, known: m.kept.clone(), libels: map[trust.Hash]bool{}}
 	m.tunnel = t
+	t.socket = m.OpenSocket(t.Port(), func(from netip.AddrPort, datagram []byte) {
+		t.events.Datagram(lane.Origin{From: from}, datagram, func() {})
+	})
 	t.known.merge(m.recalled)
 	observer := agent.Observer{
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
@@ -128,6 +132,7 @@ type fakeTunnel struct {
 	m      *machine
 	env    node.Env
 	events tunnel.Events
+	socket *sim.Socket
 	key    trust.NodeKey
 	made   []trust.NodeKey // the keys that this run has stored
 	own    *trust.Credential
@@ -154,6 +159,19 @@ func (t *fakeTunnel) alive() bool { return t.m.Env() == t.env && !t.f.failed() }
 
 func (t *fakeTunnel) Port() uint16                   { return 7411 }
 func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
+
+func (t *fakeTunnel) SendDatagram(to lane.Origin, datagram []byte) {
+	if lane.TypeOf(datagram) == lane.Confirm {
+		t.f.result.Counts["contact in datagrams"]++
+	}
+	t.socket.Send(to.From, datagram)
+}
+
+// The socket is always open, and these fleets name no relay.
+func (*fakeTunnel) Listen()                              {}
+func (*fakeTunnel) SetPaths(netip.AddrPort, []lane.Path) {}
+func (*fakeTunnel) Deliver(netip.AddrPort, [][]byte)     {}
+func (*fakeTunnel) Knock(netip.AddrPort, []byte)         {}
 
 func (t *fakeTunnel) SetIdentity(private [32]byte, _ netip.Addr) error {
 	if key := agent.PublicNodeKey(private); key != t.key {
