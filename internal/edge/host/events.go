@@ -52,6 +52,7 @@ func (h *Host) doAtOnce(f func()) bool {
 		}
 	}()
 	f()
+	h.writeHeld()
 	return true
 }
 
@@ -77,11 +78,13 @@ func (h *Host) run() {
 func (h *Host) handle(e *event, until time.Duration) bool {
 	if e.call != nil && (e.last || !h.ended.Load()) {
 		e.call()
+		h.writeHeld()
 	}
 	for len(e.messages) > 0 && e.link.handler != nil && !h.ended.Load() {
 		h.asker = e.link
 		e.link.handler.Received(e.link, e.messages[0])
 		h.asker = nil
+		h.writeHeld()
 		if e.messages = e.messages[1:]; len(e.messages) > 0 && h.Uptime() > until {
 			return false
 		}

@@ -70,6 +70,7 @@ type Host struct {
 	onProbe  func(netip.AddrPort, []byte)
 	waiting  waitingRooms
 	lent     map[*byte]bool // the large frames that this round has sent to strangers
+	held     []*link        // whose frames leave when the running callback returns
 	asker    *link          // whose message is being handled
 
 	probesIn, probesOut atomic.Int32 // waiting to be handled or sent
@@ -130,6 +131,9 @@ func New(config Config) (*Host, error) {
 	}
 	return h, nil
 }
+
+// quick reports whether the node's callbacks never wait, so that they can do its reading and writing in passing. A server's wait for its store.
+func (h *Host) quick() bool { return !h.config.Server }
 
 // Address is where the Host listens. It is unset if it only dials.
 func (h *Host) Address() netip.AddrPort { return h.address }

@@ -14,8 +14,8 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A link has one goroutine that reads, and borrows one to write while it has
-// something queued.
+// A link has one goroutine that reads, and borrows one to write what a callback
+// cannot write without waiting.
 type link struct {
 	host     *Host
 	accepted bool
@@ -37,6 +37,8 @@ type link struct {
 	// Until newUntil, or while any are there, its left-over events wait in early. See waitingRooms.
 	newUntil time.Duration
 	early    []event
+	// held says that the running callback is the writer. See holdLocked.
+	held bool
 
 	// waiting is this link's part of intake.waiting, and handled is signalled when that falls. They are under host.mu.
 	waiting int
@@ -124,11 +126,14 @@ func (l *link) send(frame wire.Frame, urgent bool) {
 		}
 		*queue = append(*queue, parcel{frame, l.borrowLocked(frame, answer)})
 		l.backlog += len(frame)
+		l.holdLocked()
 		l.startWritingLocked()
 	}
 	l.mu.Unlock()
 	if overflow {
 		l.abort(ErrBacklog)
+	} else if urgent {
+		l.writeHeld()
 	}
 	l.host.collectDebts()
 }

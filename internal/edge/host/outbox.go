@@ -52,6 +52,7 @@ func (o *outbox) ready() bool {
 
 // next takes what may be written, or everything. It returns how many of those bytes are frames', and their debt.
 func (o *outbox) next(now time.Duration, everything bool) (parts [][]byte, size int, settled debt) {
+	parts = make([][]byte, 0, 4)
 	if o.taken > 0 {
 		parts, o.taken = append(parts, chunkHead(chunkTaken, o.taken)), 0
 	}

@@ -12,16 +12,29 @@ import (
 )
 
 // SendProbe implements node.Env.
-func (h *Host) SendProbe(to netip.AddrPort, probe []byte) {
+func (h *Host) SendProbe(to netip.AddrPort, probe []byte) { h.SendProbes([]netip.AddrPort{to}, probe) }
+
+// SendProbes implements node.Env. What a full socket does not take at once is left to another goroutine.
+func (h *Host) SendProbes(to []netip.AddrPort, probe []byte) {
 	socket := h.probeSocket()
-	if socket == nil || len(probe) > node.MaxProbe || h.probesOut.Load() >= maxProbes {
+	if socket == nil || len(probe) > node.MaxProbe {
+		return
+	}
+	if h.probesOut.Load() == 0 {
+		done := sockets.TrySend(socket, probe, to)
+		h.sent.Add(uint64(done * len(probe)))
+		to = to[done:]
+	}
+	if len(to) == 0 || h.probesOut.Load() >= maxProbes {
 		return
 	}
 	h.probesOut.Add(1)
-	probe = slices.Clone(probe)
-	spawn(func() { // a full socket buffer must not hold up the node
-		n, _ := socket.WriteToUDPAddrPort(probe, to) // a probe may be lost
-		h.sent.Add(uint64(max(n, 0)))
+	rest, datagram := slices.Clone(to), slices.Clone(probe)
+	spawn(func() {
+		for _, address := range rest {
+			n, _ := socket.WriteToUDPAddrPort(datagram, address) // a probe may be lost
+			h.sent.Add(uint64(max(n, 0)))
+		}
 		h.probesOut.Add(-1)
 	})
 }

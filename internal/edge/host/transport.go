@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/node"
 )
 
@@ -28,9 +29,12 @@ type transport struct {
 	spokeAt time.Time
 	// shaken is the bytes that the handshake has read from the socket.
 	shaken int
-	// toGather is how many records are about to be written. They go to the socket together.
-	toGather atomic.Int32
-	gathered *bytes.Buffer
+
+	// Once the link is open, TLS writes its records to sealed, and so never waits. The link's writer moves them to unsent, and on to the socket.
+	mu             sync.Mutex
+	sealed, unsent *bytes.Buffer
+	// sealing is set while that writer is in TLS.
+	sealing atomic.Bool
 }
 
 // maxHandshake is several times what ours takes. TLS itself would hold 256 KiB for each link.
@@ -76,28 +80,67 @@ const maxGathered = 8
 
 var gatherings = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// maxUnasked bounds what TLS says of its own accord, such as answers to changes of key, until the link next writes.
+const maxUnasked = 1 << 10
+
 // Write takes one record. TLS makes one call at a time.
 func (t *transport) Write(record []byte) (int, error) {
-	if t.toGather.Load() == 0 {
+	if t.reader == nil {
 		return t.send(record)
 	}
-	if t.gathered == nil {
-		t.gathered = gatherings.Get().(*bytes.Buffer)
-		t.gathered.Reset()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch asked := t.sealing.Load(); {
+	case t.sealed == nil && asked:
+		t.sealed = gatherings.Get().(*bytes.Buffer)
+	case t.sealed == nil:
+		t.sealed = new(bytes.Buffer)
+	case !asked && t.sealed.Len() > maxUnasked:
+		return 0, ErrBacklog
 	}
-	if t.gathered.Write(record); t.toGather.Add(-1) > 0 {
-		return len(record), nil
+	return t.sealed.Write(record)
+}
+
+// gather takes the sealed records for one write. The last must have been flushed.
+func (t *transport) gather() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unsent, t.sealed = t.sealed, nil
+	t.sealing.Store(false)
+}
+
+// tryFlush writes what the socket takes at once, and reports whether that was all.
+func (t *transport) tryFlush() bool {
+	if t.unsent != nil {
+		n := sockets.TryWrite(t.Conn, t.unsent.Bytes())
+		t.host.sent.Add(uint64(n))
+		t.dropSent(n)
 	}
-	n, err := t.send(t.gathered.Bytes())
-	for errors.Is(err, os.ErrDeadlineExceeded) && n >= recordSize { // a slow link has not stalled
-		t.gathered.Next(n)
-		if err = t.SetWriteDeadline(time.Now().Add(t.host.config.Limits.Stall)); err == nil {
-			n, err = t.send(t.gathered.Bytes())
+	return t.unsent == nil
+}
+
+// flush waits for the socket. A slow one that takes a record's worth in the time has not stalled.
+func (t *transport) flush() error {
+	for t.unsent != nil {
+		if err := t.SetWriteDeadline(time.Now().Add(t.host.config.Limits.Stall)); err != nil {
+			return err
 		}
+		n, err := t.send(t.unsent.Bytes())
+		if err != nil && (n < recordSize || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		t.dropSent(n)
 	}
-	gatherings.Put(t.gathered)
-	t.gathered = nil
-	return len(record), err
+	return nil
+}
+
+func (t *transport) dropSent(n int) {
+	t.unsent.Next(n)
+	if t.unsent.Len() == 0 {
+		t.unsent.Reset()
+		gatherings.Put(t.unsent)
+		t.unsent = nil
+	}
 }
 
 func (t *transport) send(p []byte) (int, error) {

@@ -29,15 +29,16 @@ func (c *slowConn) Write(p []byte) (int, error) {
 func TestGatheredRecordsShareAWriteAndStallOnlyAsOneRecordWould(t *testing.T) {
 	for takes, writes := range map[int]int{1 << 20: 1, recordSize: maxGathered, recordSize - 1: 1} {
 		conn := &slowConn{takes: takes}
-		under := &transport{Conn: conn, host: new(Host)}
-		under.toGather.Store(maxGathered)
+		under := &transport{Conn: conn, host: new(Host), reader: new(reader)}
+		under.sealing.Store(true)
 		var sent []byte
-		var err error
 		for i := range byte(maxGathered) {
 			record := bytes.Repeat([]byte{i}, recordSize)
 			sent = append(sent, record...)
-			_, err = under.Write(record)
+			_, _ = under.Write(record)
 		}
+		under.gather()
+		err := under.flush()
 		if stalls := takes < recordSize; conn.writes != writes || errors.Is(err, os.ErrDeadlineExceeded) != stalls || !stalls && !bytes.Equal(conn.got, sent) {
 			t.Errorf("taking %d bytes at a time: %d writes of %d bytes in all, and %v", takes, conn.writes, len(conn.got), err)
 		}

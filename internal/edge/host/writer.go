@@ -45,11 +45,63 @@ const recordSize = 16 << 10
 
 var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
 
-// write sends what the outbox lets out, until that is nothing.
-func (l *link) write() {
-	var parts [][]byte
-	var size int
-	for settled := (debt{}); ; {
+// maxHeld is how many links' frames one callback writes itself. More are worth other processors.
+const maxHeld = 128
+
+// holdLocked makes the running callback the link's writer, if the link has none and little is queued.
+// The frames then leave together when the callback returns, with no hand-over to another goroutine.
+func (l *link) holdLocked() {
+	h := l.host
+	if h.quick() && !l.writing && l.stream != nil && l.backlog <= recordSize && len(h.held) < maxHeld {
+		l.writing, l.held, h.held = true, true, append(h.held, l)
+	}
+}
+
+// writeHeld follows each callback.
+func (h *Host) writeHeld() {
+	for _, l := range h.held {
+		l.writeHeld()
+	}
+	clear(h.held)
+	h.held = h.held[:0]
+}
+
+// writeHeld never waits. It borrows a writer for all that the socket does not take at once.
+func (l *link) writeHeld() {
+	if !l.held {
+		return
+	}
+	l.held = false
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.backlog <= recordSize && l.out.ready() {
+		parts, size, settled := l.out.next(l.host.Uptime(), false)
+		if _, err := l.seal(parts); err != nil {
+			l.windDownLocked(err)
+			return
+		}
+		if !l.transport().tryFlush() {
+			spawn(func() { l.writeFrom(nil, size, settled) })
+			return
+		}
+		l.repayLocked(settled)
+		l.backlog -= size
+	}
+	l.writing = false
+	l.startWritingLocked()
+}
+
+func (l *link) transport() *transport { return l.stream.NetConn().(*transport) }
+
+func (l *link) write() { l.writeFrom(nil, 0, debt{}) }
+
+// writeFrom finishes what has been taken from the outbox, and then sends what that lets out, until it is nothing.
+func (l *link) writeFrom(parts [][]byte, size int, settled debt) {
+	for {
+		if err := l.writeParts(parts); err != nil {
+			l.writeFailed(err)
+			return
+		}
 		l.mu.Lock()
 		l.repayLocked(settled)
 		l.backlog = max(l.backlog-size, 0)
@@ -58,47 +110,47 @@ func (l *link) write() {
 			l.writing = closing // a closed link never writes again
 			l.startWritingLocked()
 			l.mu.Unlock()
-			if closing {
-				_ = l.stream.CloseWrite() // the grace period covers a failure
+			if closing && l.stream.CloseWrite() == nil {
+				l.transport().gather()
+				_ = l.transport().flush() // the grace period covers a failure
 			}
 			return
 		}
 		parts, size, settled = l.out.next(l.host.Uptime(), closing)
 		l.mu.Unlock()
-		if err := l.writeParts(parts); err != nil {
-			l.writeFailed(err)
-			return
+	}
+}
+
+// writeParts sends the records that are left over, and then some parts, in as few writes as it can.
+func (l *link) writeParts(parts [][]byte) (err error) {
+	for {
+		if err := l.transport().flush(); err != nil || len(parts) == 0 {
+			return err
+		}
+		if parts, err = l.seal(parts); err != nil {
+			return err
 		}
 	}
 }
 
-// writeParts packs parts into as few records, and those into as few writes, as it can.
-func (l *link) writeParts(parts [][]byte) error {
+// seal packs parts into the records of one write, and returns the rest.
+func (l *link) seal(parts [][]byte) (rest [][]byte, err error) {
 	buffer := records.Get().(*[recordSize]byte)
 	defer records.Put(buffer)
-	used, left := 0, 0
-	for _, part := range parts {
-		left += len(part)
-	}
-	for _, part := range parts {
-		for len(part) > 0 {
-			n := copy(buffer[used:], part)
-			if part, used = part[n:], used+n; used < min(left, recordSize) {
-				continue
+	l.transport().sealing.Store(true)
+	defer l.transport().gather()
+	for count := 0; count < maxGathered && len(parts) > 0 && err == nil; count++ {
+		used := 0
+		for len(parts) > 0 && used < recordSize {
+			n := copy(buffer[used:], parts[0])
+			parts[0], used = parts[0][n:], used+n
+			if len(parts[0]) == 0 {
+				parts = parts[1:]
 			}
-			if left > recordSize {
-				l.stream.NetConn().(*transport).toGather.CompareAndSwap(0, int32(min(1+(left-1)/recordSize, maxGathered)))
-			}
-			if err := l.stream.SetWriteDeadline(time.Now().Add(l.host.config.Limits.Stall)); err != nil {
-				return err
-			}
-			if _, err := l.stream.Write(buffer[:used]); err != nil {
-				return err
-			}
-			used, left = 0, left-used
 		}
+		_, err = l.stream.Write(buffer[:used])
 	}
-	return nil
+	return parts, err
 }
 
 // writeFailed leaves the reader a moment to deliver the other end's last words.

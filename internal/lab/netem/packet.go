@@ -81,19 +81,27 @@ func (c *packetConn) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, 
 	if !c.network.crosses(actual) {
 		return c.UDPConn.WriteToUDPAddrPort(packet, actual)
 	}
+	if err := c.sendFar(data, len(packet), to, actual, now); err != nil {
+		return 0, err
+	}
+	return len(packet), nil
+}
+
+// sendFar sends a datagram out of the depot. Its size is that before translation.
+func (c *packetConn) sendFar(data []byte, size int, to, actual netip.AddrPort, now time.Time) error {
 	c.firewall.sent(to, now)
-	due, arrives := c.network.up.transit(len(packet))
+	due, arrives := c.network.up.transit(size)
 	switch wait := time.Until(due); {
 	case !arrives || lost(c.network.site.loss):
 	case wait <= 0:
 		if _, err := c.UDPConn.WriteToUDPAddrPort(data, actual); err != nil {
-			return 0, err
+			return err
 		}
 	default:
 		held := bytes.Clone(data)
 		time.AfterFunc(wait, func() { _, _ = c.UDPConn.WriteToUDPAddrPort(held, actual) }) // a datagram may be lost
 	}
-	return len(packet), nil
+	return nil
 }
 
 func (c *packetConn) ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, error) {

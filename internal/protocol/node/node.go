@@ -63,6 +63,8 @@ type Env interface {
 	// SendProbe sends one datagram of at most MaxProbe bytes, which may be
 	// lost. Probes are not authenticated, so they only prompt a link.
 	SendProbe(to netip.AddrPort, probe []byte)
+	// SendProbes sends the same datagram to many addresses, in few system calls. It keeps neither slice.
+	SendProbes(to []netip.AddrPort, probe []byte)
 	// AcceptProbes hands f each datagram, with the source that it claims. f must not keep the slice.
 	AcceptProbes(f func(from netip.AddrPort, probe []byte))
 

@@ -1,0 +1,54 @@
+package sockets
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/net/ipv4"
+)
+
+// TryWrite writes as much to a stream as it takes without waiting, and returns that count. The caller
+// leaves the rest, and the finding of any error, to Write. A wrapper passes the call on by having this method.
+func TryWrite(conn net.Conn, data []byte) (written int) {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { written, _ = syscall.Write(int(fd), data) }) // the descriptor never blocks
+		}
+	case interface{ TryWrite([]byte) int }:
+		written = conn.TryWrite(data)
+	}
+	return max(written, 0)
+}
+
+// TrySend sends one datagram to many addresses in few system calls, until the socket is full. It returns how many it is done with,
+// which includes those that cannot be reached. No other write may be under way. A wrapper passes the call on by having this method.
+func TrySend(conn PacketConn, datagram []byte, to []netip.AddrPort) (done int) {
+	switch conn := conn.(type) {
+	case *net.UDPConn:
+		return sendBatch(conn, datagram, to)
+	case interface {
+		TrySend([]byte, []netip.AddrPort) int
+	}:
+		return conn.TrySend(datagram, to)
+	}
+	return 0
+}
+
+func sendBatch(conn *net.UDPConn, datagram []byte, to []netip.AddrPort) (done int) {
+	messages, buffers := make([]ipv4.Message, len(to)), [][]byte{datagram}
+	for i, address := range to {
+		messages[i] = ipv4.Message{Buffers: buffers, Addr: net.UDPAddrFromAddrPort(address)}
+	}
+	batches := ipv4.NewPacketConn(conn) // its batches serve either version of IP
+	for done < len(messages) {
+		sent, err := batches.WriteBatch(messages[done:], syscall.MSG_DONTWAIT)
+		if errors.Is(err, syscall.EAGAIN) {
+			break
+		}
+		done += max(sent, 1)
+	}
+	return done
+}
