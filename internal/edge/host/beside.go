@@ -33,6 +33,10 @@ func (h *Host) runChores(lane *[]chore) {
 		next.work()
 		h.mu.Lock()
 		(*lane)[0], *lane = chore{}, (*lane)[1:]
+		if len(*lane) == 0 && h.err == nil { // the lane is free, so more work gets a goroutine of its own
+			h.runHereLocked(event{call: next.done})
+			return
+		}
 		h.enqueueLocked(event{call: next.done})
 	}
 	*lane = nil

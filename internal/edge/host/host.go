@@ -1,7 +1,8 @@
 // Package host is the real node.Env: TLS links, UDP probes and timers.
 //
 // Whatever happens to a node becomes an event in its Host's queue, and one
-// goroutine at a time runs that queue. An idle Host has no goroutine of its
+// goroutine at a time runs that queue: on a machine, usually the one that has
+// just read the message or datagram. An idle Host has no goroutine of its
 // own but those that wait on its sockets, so a process can hold tens of
 // thousands of Hosts.
 //
@@ -78,9 +79,11 @@ type Host struct {
 	owed                atomic.Int64 // to all strangers
 	ended               atomic.Bool
 
-	mu      sync.Mutex
-	err     error
-	queue   []event
+	mu           sync.Mutex
+	err          error
+	queue, spare []event
+	// arrived are the datagrams that wait for the node. Each has an event in the queue, but may be handled sooner.
+	arrived []datagram
 	running bool
 	closed  bool // it has ended, and its sockets are closed
 	probes  sockets.PacketConn

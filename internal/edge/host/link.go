@@ -43,6 +43,8 @@ type link struct {
 	// waiting is this link's part of intake.waiting, and handled is signalled when that falls. They are under host.mu.
 	waiting int
 	handled sync.Cond
+	// listed says that the link is in its host's table, and is under host.mu too.
+	listed bool
 	// favoured and onTrial are set under host.mu, before the link opens. See Favour.
 	favoured, onTrial bool
 

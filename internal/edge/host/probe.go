@@ -80,11 +80,29 @@ func (h *Host) readProbes() {
 		if n > node.MaxProbe || h.probesIn.Load() >= maxProbes {
 			continue
 		}
+		h.mu.Lock()
+		h.arrived = append(h.arrived, datagram{sockets.Unmap(from), slices.Clone(buffer[:n])})
 		h.probesIn.Add(1)
-		probe := slices.Clone(buffer[:n])
-		h.Post(func() {
-			h.probesIn.Add(-1)
-			h.onProbe(sockets.Unmap(from), probe)
-		})
+		h.runHereLocked(event{})
+		h.mu.Unlock()
 	}
+}
+
+type datagram struct {
+	from netip.AddrPort
+	data []byte
+}
+
+// handleProbe handles the oldest datagram that waits, if any. One for each other event lets a flood starve nothing.
+func (h *Host) handleProbe() {
+	if h.probesIn.Load() == 0 || h.ended.Load() {
+		return
+	}
+	h.mu.Lock()
+	next := h.arrived[0]
+	h.arrived[0], h.arrived = datagram{}, h.arrived[1:]
+	h.probesIn.Add(-1)
+	h.mu.Unlock()
+	h.onProbe(next.from, next.data)
+	h.writeHeld()
 }

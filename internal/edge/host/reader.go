@@ -104,7 +104,12 @@ func (r *reader) beforeWaiting() {
 	}
 	l.arriving.Store(r.consumed > 0 || r.waits > 0)
 	h.mu.Lock()
+	borrowed := len(r.batch) > 0 && r.batchCost <= recordSize && partial == 0 && h.borrowLoopLocked()
 	r.handOverLocked()
+	if borrowed {
+		h.intake.setPartial(l, 0, 0)
+		h.runBorrowedLocked()
+	}
 	h.intake.setPartial(l, partial, h.Uptime())
 	victim := h.intake.overdrawn(limits.Intake)
 	h.mu.Unlock()

@@ -25,7 +25,7 @@ func (t *linkTable) add(l *link) {
 	if t.all == nil {
 		t.all, t.bySource, t.owed = map[*link]struct{}{}, map[netip.Addr]int{}, map[netip.Addr]*atomic.Int64{}
 	}
-	t.all[l] = struct{}{}
+	t.all[l], l.listed = struct{}{}, true
 	t.peak = max(t.peak, len(t.all))
 	if l.accepted {
 		t.accepted++
@@ -38,8 +38,7 @@ func (t *linkTable) add(l *link) {
 }
 
 func (t *linkTable) has(l *link) bool {
-	_, ok := t.all[l]
-	return ok
+	return l.listed
 }
 
 func (t *linkTable) remove(l *link) {
@@ -47,6 +46,7 @@ func (t *linkTable) remove(l *link) {
 		return
 	}
 	delete(t.all, l)
+	l.listed = false
 	t.endTrial(l)
 	if l.accepted {
 		t.accepted--
