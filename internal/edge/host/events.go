@@ -4,14 +4,14 @@ import (
 	"math"
 	"time"
 
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// An event is a call to make, or a link's messages to deliver. A link's events keep their order.
+// An event is a call to make, a timer that is due, or a link's messages to deliver. A link's events keep their order.
 type event struct {
-	call func()
-	last bool // the one call that is made after the node has ended
+	call  func()
+	timer *timer
+	last  bool // the one call that is made after the node has ended
 
 	link     *link
 	messages []wire.Message
@@ -131,6 +131,9 @@ func (h *Host) handle(e *event, until time.Duration) bool {
 	if e.call != nil && (e.last || !h.ended.Load()) {
 		e.call()
 	}
+	if e.timer != nil && e.timer.call != nil && !h.ended.Load() {
+		e.timer.call()
+	}
 	for len(e.messages) > 0 && e.link.handler != nil && !h.ended.Load() {
 		h.asker = e.link
 		e.link.handler.Received(e.link, e.messages[0])
@@ -149,44 +152,5 @@ func (h *Host) usherLocked() {
 	h.lobby.ahead = len(h.waiting.newcomers)
 	if h.lobby.ahead < before && !h.lobby.empty() {
 		spawn(h.usher)
-	}
-}
-
-type timer struct {
-	host    *Host
-	pending *time.Timer
-	call    func() // nil once stopped; belongs to callbacks
-}
-
-// After implements node.Env.
-func (h *Host) After(d time.Duration, f func()) node.Timer {
-	t := &timer{host: h, call: f}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.err == nil {
-		t.pending = time.AfterFunc(d, t.expire)
-		h.timers[t] = struct{}{}
-	}
-	return t
-}
-
-func (t *timer) expire() {
-	t.host.mu.Lock()
-	defer t.host.mu.Unlock()
-	delete(t.host.timers, t)
-	t.host.enqueueLocked(event{call: func() {
-		if t.call != nil {
-			t.call()
-		}
-	}})
-}
-
-func (t *timer) Stop() {
-	t.call = nil
-	t.host.mu.Lock()
-	defer t.host.mu.Unlock()
-	if _, ok := t.host.timers[t]; ok {
-		t.pending.Stop()
-		delete(t.host.timers, t)
 	}
 }

@@ -87,7 +87,7 @@ type Host struct {
 	running bool
 	closed  bool // it has ended, and its sockets are closed
 	probes  sockets.PacketConn
-	timers  map[*timer]struct{}
+	timers  timers
 	links   linkTable
 	lobby   lobby
 	shedBy  recent
@@ -124,7 +124,6 @@ func New(config Config) (*Host, error) {
 		lobby:    newLobby(config.Limits),
 		greeters: make(chan struct{}, maxGreeters),
 		dialling: make(chan struct{}, config.Limits.Dials),
-		timers:   map[*timer]struct{}{},
 	}
 	h.intake.room.L, h.pace = &h.mu, pace{}
 	if config.Listen != "" {
@@ -192,10 +191,8 @@ func (h *Host) Fail(err error) {
 	}
 	h.err = err
 	h.ended.Store(true)
-	for t := range h.timers {
-		t.pending.Stop()
-	}
-	h.timers, h.queue = nil, nil
+	h.timers.clear()
+	h.queue = nil
 	h.intake.room.Broadcast()
 	links, probes := h.links.list(), h.probes
 	h.mu.Unlock()
