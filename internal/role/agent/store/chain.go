@@ -10,9 +10,6 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// maxBacklog is the weight of the blocks that may wait for the disk. Beyond it the head is stored as a jump.
-const maxBacklog = 512 << 10
-
 // A Chain is a machine's verified head with the blocks just before it, and how far
 // the disk has followed. Its methods belong to callbacks. Save has the head written.
 type Chain struct {
@@ -30,11 +27,9 @@ type Chain struct {
 	// summarised is the last sight of which the journal has taken a summary.
 	summarised *trust.Sight
 	// older is the greatest height in the files of older versions.
-	older  uint64
-	recent window
-	// backlog is the last of the blocks above the stored head.
-	backlog []trust.Applied
-	weight  int
+	older   uint64
+	recent  window
+	backlog backlog
 }
 
 // ChainConfig connects a Chain to its machine.
@@ -156,12 +151,9 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	blocks := trust.SealedBlocks(applied)
 	c.recent.add(blocks)
 	c.recent.trim(len(blocks))
-	if applied == nil || c.weight > maxBacklog {
-		c.backlog, c.weight = nil, 0
-	}
-	c.sight = c.sight.Over(next)
-	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
-	c.config.Journal.tmpfsCopy.save()
+	c.backlog.add(applied)
+	c.verified, c.sight = next, c.sight.Over(next)
+	c.config.Journal.tmpfsCopy.addBlocks(applied)
 }
 
 // RevouchedIn returns the re-vouches of some blocks, and those machines' rotations.
@@ -174,13 +166,6 @@ func RevouchedIn(applied []trust.Applied) (changed []trust.Credential) {
 		}
 	}
 	return changed
-}
-
-func weightOf(applied []trust.Applied) (sum int) {
-	for i := range applied {
-		sum += weight(&applied[i].SealedBlock)
-	}
-	return sum
 }
 
 // A chainWrite is one attempt to store a head with its evidence. It runs beside the loop.
@@ -201,9 +186,7 @@ type chainWrite struct {
 
 func (c *Chain) prepare() Write {
 	w := &chainWrite{heads: c.config.Heads, next: c.verified, sight: c.sight, proved: c.proved, summarised: c.summarised}
-	if len(c.backlog) > 0 && c.backlog[0].Header.Height == c.stored.Height()+1 {
-		w.applied = slices.Clip(c.backlog)
-	}
+	w.applied = c.backlog.after(c.stored.Height())
 	if c.verified.Authority().Epoch != w.heads.state.Authority().Epoch && c.config.Revouched != nil {
 		w.revouched = slices.Clone(c.config.Revouched())
 	}
@@ -291,13 +274,7 @@ func shutsOut(last, next *trust.State, applied []trust.Applied) bool {
 func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 	news := head.Height() > c.stored.Height() || !c.durable
 	c.stored, c.proved, c.durable = head, c.proved.Over(head), true
-	waiting := slices.IndexFunc(c.backlog, func(b trust.Applied) bool { return b.Header.Height > head.Height() })
-	if waiting < 0 {
-		c.backlog = nil
-	} else {
-		c.backlog = slices.Clone(c.backlog[waiting:])
-	}
-	c.weight = weightOf(c.backlog)
+	c.backlog.dropTo(head.Height())
 	if news {
 		c.config.Stored(&head.Sight, applied)
 	}

@@ -223,6 +223,9 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 	if it == nil {
 		it = &item{key: key, until: forever}
 		j.byKey[key], j.items = it, append(j.items, it)
+		if e.kind == entryDenial {
+			j.tmpfsCopy.addDenial(data)
+		}
 	}
 	j.setEnd(it, until)
 	if it.data == nil || e.kind != entryDenial && !bytes.Equal(data, it.data) {
@@ -245,7 +248,7 @@ func (j *Journal) setEnd(it *item, until uint64) {
 	it.until = until
 }
 
-func (j *Journal) holds(it *item) bool { return j.byKey[it.key] == it }
+func (j *Journal) holds(it *item) bool { return it.data != nil }
 
 // settle forgets what a stored head makes needless. The next base leaves it out.
 func (j *Journal) settle(height uint64) {

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -15,7 +17,7 @@ import (
 
 const (
 	tmpfsCopyFile = "shadow"
-	// tmpfsCopyAfter lets a burst share one write.
+	// tmpfsCopyAfter lets a burst of denials share one write.
 	tmpfsCopyAfter = 20 * time.Millisecond
 )
 
@@ -31,6 +33,22 @@ type TmpfsCopy struct {
 	// found is what the start read besides, or nil, and last is those of its entries that the journal does not take.
 	found []entry
 	last  entry
+
+	// blocks and denials have come since the last write began. The denials are encoded entries.
+	blocks  backlog
+	denials [][]byte
+	// held is what the copy has once that write is done.
+	held copied
+}
+
+// copied describes a tmpfs copy. Its file is a base, and the records that were added since.
+type copied struct {
+	sight     *trust.Sight
+	revouched []trust.Credential
+	record    uint64
+	owed      Owed
+	// size is that of the file, and baseSize is 0 unless the file may be added to.
+	size, baseSize int
 }
 
 // OpenTmpfsCopy passes over one that is damaged or another machine's. Without a place it returns nil.
@@ -47,8 +65,15 @@ func OpenTmpfsCopy(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Ver
 	w := NewWriter(env, place, func() {})
 	w.quiet, w.usual.beside, s.file = true, env.Apart, w.Add(s.prepare)
 	data, _ := place.Read(tmpfsCopyFile)
-	r := record.Unframe(data)
-	if entries, _ := entriesOf(r.Body); loss == nil && r.Kind == record.Base && len(entries) > 0 && entries[0].network == owner {
+	var entries []entry
+	for _, r := range record.Scan(data).Records {
+		more, err := entriesOf(r.Body)
+		if err != nil {
+			return s
+		}
+		entries = append(entries, more...)
+	}
+	if loss == nil && len(entries) > 0 && entries[0].network == owner {
 		s.found = entries[1:]
 	}
 	return s
@@ -68,6 +93,7 @@ func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 		return Owed{}
 	}
 	j.recalled, j.remembered = true, true
+	overflowing := false
 	for i := range s.found {
 		switch e := &s.found[i]; e.kind {
 		case entryDenial:
@@ -75,9 +101,9 @@ func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 		case entryExcluded:
 			s.last.excluded = s.last.excluded.With(e.excluded)
 		case entryOwed:
-			owed = Owed{owed.Unknown || e.owed.Unknown, e.owed.Height}
+			owed = e.owed
 		case entryOverflowing: // as versions before 0.9.0 said that they could not tell what was lost
-			owed.Unknown = owed.Unknown || e.overflowing
+			overflowing = e.overflowing
 		case entryRecord:
 			j.remembered = e.record >= j.noted.record // or a run without this copy has added to the journal since
 		case entryEvidence:
@@ -87,7 +113,7 @@ func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 		}
 	}
 	s.found = nil
-	return owed
+	return Owed{owed.Unknown || overflowing, owed.Height}
 }
 
 // resume brings a chain that has read its disk up to the last run. A disk that was restored from a backup
@@ -118,10 +144,31 @@ func (s *TmpfsCopy) follow(c *Chain) {
 	}
 }
 
+// addDenial takes the entry of a denial that is new to the journal.
+func (s *TmpfsCopy) addDenial(encoded []byte) {
+	if s != nil {
+		s.denials = append(s.denials, encoded)
+	}
+}
+
+// addBlocks follows a new head. Applied is the blocks since the last, or nil after a jump.
+func (s *TmpfsCopy) addBlocks(applied []trust.Applied) {
+	if s != nil {
+		s.blocks.add(applied)
+		s.save()
+	}
+}
+
+// save has the copy written soon, if it lacks anything.
 func (s *TmpfsCopy) save() {
-	if s != nil && s.chain != nil && s.file.timer == nil {
+	if s != nil && s.chain != nil && s.file.timer == nil && (s.held.sight != s.chain.sight || s.behindJournal()) {
 		s.file.timer = s.file.lane.env.After(tmpfsCopyAfter, s.file.Save)
 	}
+}
+
+func (s *TmpfsCopy) behindJournal() bool {
+	j := s.chain.config.Journal
+	return len(s.denials) > 0 || s.held.owed != j.owed || s.held.record != max(j.last, j.noted.record)
 }
 
 func (s *TmpfsCopy) flush(done func()) {
@@ -133,33 +180,79 @@ func (s *TmpfsCopy) flush(done func()) {
 	s.file.Then(func(error) { done() })
 }
 
+// prepare appends the new blocks to one file, and the new denials to the other.
 func (s *TmpfsCopy) prepare() Write {
-	c, j := s.chain, s.chain.config.Journal
-	own := entry{kind: entryTmpfsCopy, excluded: c.inherited}
+	verified, applied := s.chain.verified, s.blocks.after(s.heads.state.Height())
+	writeRest := s.prepareRest()
+	s.blocks, s.denials = backlog{}, nil
+	return Write{Do: func(d disk.Disk) error {
+		// The head goes first, since a base leaves out the denials that the head has settled.
+		err := s.heads.bringTo(verified, applied)
+		if err == nil {
+			err = writeRest(d)
+		}
+		if err != nil {
+			s.heads.unsound = s.heads.unsound || errors.Is(err, fs.ErrNotExist) // somebody has emptied the folder
+			return errors.Join(err, Remove(d, tmpfsCopyFile))                   // an old one would pass for all there is
+		}
+		return nil
+	}, Done: func(err error) {
+		if err != nil {
+			s.held.baseSize = 0
+		}
+	}}
+}
+
+// prepareRest returns the write of all but the head.
+func (s *TmpfsCopy) prepareRest() func(disk.Disk) error {
+	c, j, before, behind := s.chain, s.chain.config.Journal, s.held, s.behindJournal()
+	s.held.sight, s.held.owed, s.held.record = c.sight, j.owed, max(j.last, j.noted.record)
 	if c.config.Revouched != nil {
-		own.revouched = c.config.Revouched()
+		s.held.revouched = slices.Clone(c.config.Revouched())
 	}
-	var entries [][]byte
-	for _, e := range []entry{{kind: entryNetwork, network: s.owner}, {kind: entryRecord, record: max(j.last, j.noted.record)}, {kind: entryOwed, owed: j.owed}, own} {
-		entries = append(entries, codec.Encode(&e))
+	newEvidence := c.sight != before.sight && !c.sight.Known.Whole()
+	if before.baseSize == 0 || before.size > 2*before.baseSize+slack || newEvidence || !slices.Equal(before.revouched, s.held.revouched) {
+		return s.prepareBase()
 	}
+	if !behind {
+		return nothing.Do
+	}
+	pieces, size := record.Frame(record.Added, 0, bodyOf(append(s.held.entries(), s.denials...)...)...)
+	s.held.size += size
+	return func(d disk.Disk) error {
+		file, err := d.Open(tmpfsCopyFile)
+		if err != nil {
+			return err
+		}
+		return errors.Join(disk.Put(file, before.size, slices.Concat(pieces...)), file.Close())
+	}
+}
+
+func (c *copied) entries() [][]byte {
+	return [][]byte{codec.Encode(&entry{kind: entryRecord, record: c.record}), codec.Encode(&entry{kind: entryOwed, owed: c.owed})}
+}
+
+func (s *TmpfsCopy) prepareBase() func(disk.Disk) error {
+	c, j := s.chain, s.chain.config.Journal
+	entries := append([][]byte{
+		codec.Encode(&entry{kind: entryNetwork, network: s.owner}),
+		codec.Encode(&entry{kind: entryTmpfsCopy, excluded: c.inherited, revouched: s.held.revouched}),
+	}, s.held.entries()...)
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
 		}
 	}
 	verified, sight := c.verified, c.sight
-	return Write{Do: func(d disk.Disk) error {
-		// The head goes first, since the other file leaves out the denials that the head has settled.
-		err := s.heads.bringTo(verified, nil)
-		if err == nil {
+	s.held.size, s.held.baseSize = record.HeaderSize+sizeOf(bodyOf(entries...)), 0
+	if sight.Known.Whole() {
+		s.held.baseSize = s.held.size
+	}
+	return func(d disk.Disk) error {
+		if !sight.Known.Whole() {
 			entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: sight.EvidenceBeyond(&verified.Sight)}))
-			pieces, _ := record.Frame(record.Base, 0, bodyOf(entries...)...)
-			err = disk.Replace(d, tmpfsCopyFile, pieces...)
 		}
-		if err != nil {
-			return errors.Join(err, Remove(d, tmpfsCopyFile)) // an old one would pass for all there is
-		}
-		return nil
-	}}
+		pieces, _ := record.Frame(record.Base, 0, bodyOf(entries...)...)
+		return disk.Replace(d, tmpfsCopyFile, pieces...)
+	}
 }
