@@ -168,11 +168,17 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 // headless is a disk on which only heads cannot be written, to their own file or to the reserve.
 type headless struct{ *disktest.Memory }
 
-func (d headless) Append(name string, pieces ...[]byte) error {
-	if name == "heads" {
+// stunted is a file that cannot grow.
+type stunted struct {
+	disk.File
+	size int
+}
+
+func (f stunted) WriteAt(offset int, pieces ...[]byte) error {
+	if offset >= f.size {
 		return syscall.EIO
 	}
-	return d.Memory.Append(name, pieces...)
+	return f.File.WriteAt(offset, pieces...)
 }
 
 func (d headless) Rename(from, to string) error {
@@ -186,7 +192,11 @@ func (d headless) Open(name string) (disk.File, error) {
 	if name == store.ReserveFile {
 		return nil, syscall.EIO
 	}
-	return d.Memory.Open(name)
+	file, err := d.Memory.Open(name)
+	if name == "heads" && err == nil {
+		file = stunted{file, len(trusttest.Must(d.Read(name)))}
+	}
+	return file, err
 }
 
 func TestOldKeyIsKeptWhileTheHeadThatReplacesItIsNotDurable(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 type Chain struct {
 	*File
 	config ChainConfig
-	// witness syncs HeightFile, soon after a head that may have shut a machine out. SetAside makes the reserve.
+	// witness syncs HeightFile, soon after a head that alone shuts a machine out. SetAside makes the reserve.
 	witness, setAside *File
 
 	verified, stored *trust.State
@@ -61,7 +61,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 		j.save()
 	}
 	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.files.Excluded.Height())
-	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
+	c.witness = w.Add(func() Write { return Write{Do: h.syncHeight} })
 	c.setAside = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.setAside() }} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
 
@@ -237,7 +237,7 @@ func (c *Chain) wrote(w *chainWrite) {
 		write.Done(w.firstErr)
 	}
 	if h.State() == w.next && h.Durable() {
-		if w.next.Height() > c.stored.Height() && shutsOut(c.stored, w.next, w.applied) {
+		if w.next.Height() > c.stored.Height() && c.aloneShutsOut(w.next, w.applied) {
 			c.witness.SaveIn(noteAfter)
 		}
 		c.proved = w.proved
@@ -264,11 +264,30 @@ func (c *Chain) wrote(w *chainWrite) {
 	}
 }
 
-// shutsOut reports whether a head may refuse a machine that the last one passed.
-func shutsOut(last, next *trust.State, applied []trust.Applied) bool {
-	return applied == nil || next.Authority().Epoch != last.Authority().Epoch || slices.ContainsFunc(applied, func(b trust.Applied) bool {
-		return slices.ContainsFunc(b.Effects, func(e trust.Effect) bool { return e.New == nil })
-	})
+// aloneShutsOut reports whether a head may refuse a machine that the stored one passes, and that the journal has no denial of.
+func (c *Chain) aloneShutsOut(next *trust.State, applied []trust.Applied) bool {
+	newRun := next.Summary.Extension.Lineage.Current() != c.stored.Summary.Extension.Lineage.Current()
+	if applied == nil || newRun || next.Authority().Epoch != c.stored.Authority().Epoch {
+		return true
+	}
+	ended := map[trust.Target]bool{}
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			if effect.New == nil && effect.Old == nil {
+				return true
+			} else if effect.New == nil {
+				ended[effect.Old.Target()] = true
+			}
+		}
+	}
+	for _, it := range c.config.Journal.ending {
+		for _, target := range it.targets {
+			if it.kept != nil && !it.due {
+				delete(ended, target)
+			}
+		}
+	}
+	return len(ended) > 0
 }
 
 func (c *Chain) took(head *trust.State, applied []trust.Applied) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/record"
 )
@@ -99,7 +100,8 @@ func unkept(err error) error {
 	return nil
 }
 
-// base lists all that the disk has, as it is after a batch.
+// base lists all that the disk has, as it is after a batch. In place of the denials that the stored head has
+// settled, it names that head's height as owed, so a start that has lost the head cannot forget both.
 func (j *Journal) base(batch []version) (entries [][]byte) {
 	newer := make(map[*item][]byte, len(batch))
 	for _, v := range batch {
@@ -111,6 +113,9 @@ func (j *Journal) base(batch []version) (entries [][]byte) {
 		} else if it.kept != nil {
 			entries = append(entries, it.kept)
 		}
+	}
+	if j.settled > j.owed.Height {
+		entries = append(entries, codec.Encode(&entry{kind: entryOwed, owed: Owed{j.owed.Unknown, j.settled}}))
 	}
 	return entries
 }

@@ -39,6 +39,8 @@ const (
 // Heads is the file of heads, and the reserve that stands in for it. Its writes are durable when they return.
 type Heads struct {
 	disk disk.Disk
+	// file is held open from one append to the next.
+	file disk.File
 	// state is the head in the file. The reserve may have a higher one.
 	state *trust.State
 	// filed is the same head once it is known to be durable there, and nil before.
@@ -63,6 +65,8 @@ type Heads struct {
 	noted, legacyHeight uint64
 	// notedRun is the run that HeightFile named at the start.
 	notedRun lineage.ID
+	// heightNamed says that HeightFile's name is durable.
+	heightNamed bool
 }
 
 // A Loss says that the file of heads held less than it once did.
@@ -130,7 +134,7 @@ func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record.Reco
 	if err != nil {
 		return err
 	}
-	h.state, h.snapshotSize = state, len(records[0].Body)
+	h.state, h.snapshotSize = state, records[0].Size
 	var blocks []trust.SealedBlock
 	for _, r := range records[1:] {
 		body := slices.Clone(r.Body) // so that the rest of the file can be collected
@@ -235,16 +239,32 @@ func (h *Heads) add(kind record.Kind, next *trust.State, body codec.Value) error
 	defer encodings.Put(encoding)
 	*encoding = codec.Append((*encoding)[:0], body)
 	pieces, size := record.Frame(kind, next.Height(), *encoding)
-	err := h.disk.Append(HeadsFile, pieces...)
-	if err == nil {
-		err = h.disk.Sync(HeadsFile)
-	}
-	if err != nil {
+	if err := h.extend(pieces); err != nil {
+		h.release()
 		h.unsound = true
 		return fmt.Errorf("storing head %d: %w", next.Height(), err)
 	}
 	h.state, h.filed, h.tailSize = next, next, h.tailSize+size
 	return nil
+}
+
+// extend durably adds to the file, with one write and one sync.
+func (h *Heads) extend(pieces [][]byte) error {
+	if h.file == nil {
+		file, err := h.disk.Open(HeadsFile)
+		if err != nil {
+			return err
+		}
+		h.file = file
+	}
+	return disk.Put(h.file, h.snapshotSize+h.tailSize, pieces...)
+}
+
+func (h *Heads) release() {
+	if h.file != nil {
+		_ = h.file.Close() // all that counts was synced
+		h.file = nil
+	}
 }
 
 // NeedsCompacting reports whether the tail is too long or the file unsound.
@@ -256,6 +276,7 @@ func (h *Heads) NeedsCompacting() bool {
 func (h *Heads) Compact() error { return h.rewrite(h.state) }
 
 func (h *Heads) rewrite(state *trust.State) error {
+	h.release()
 	size, err := writeSnapshot(h.disk, state)
 	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)

@@ -104,13 +104,15 @@ func TestAnotherNetworksHeadIsNotLoaded(t *testing.T) {
 
 func TestEachHeadCostsOneAppendAndOneSyncAndTheFileStaysFlat(t *testing.T) {
 	l := newLog(t, 1, 10)
+	opens := 1
 	for range 1000 {
-		calls := l.disk.Calls()
+		calls := l.disk.Calls() + opens
 		if l.advance(); l.disk.Calls() != calls+2 || len(trusttest.Must(l.disk.Read(store.HeadsFile))) > 110<<10 {
 			t.Fatalf("%d calls, and %d bytes", l.disk.Calls()-calls, l.disk.Size())
 		}
-		if l.heads.NeedsCompacting() {
+		if opens = 0; l.heads.NeedsCompacting() {
 			l.must(l.heads.Compact())
+			opens = 1
 		}
 	}
 	if heads, loss := l.open(l.disk.Clone()); loss != nil || heads.State().Head() != l.net.State.Head() {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -36,7 +35,14 @@ func (h *Heads) NoteHeight() error {
 }
 
 // syncHeight makes HeightFile durable. The power cut that would lose it may also ruin the end of the heads.
-func syncHeight(d disk.Disk) error { return errors.Join(d.Sync(HeightFile), d.SyncDir()) }
+func (h *Heads) syncHeight(d disk.Disk) error {
+	err := d.Sync(HeightFile)
+	if err == nil && !h.heightNamed {
+		err = d.SyncDir()
+	}
+	h.heightNamed = err == nil
+	return err
+}
 
 // notedHeight returns 0 for a note that is missing, unreadable or torn, which
 // must stall nobody. So it does for another network's. The run is zero if the note names none.

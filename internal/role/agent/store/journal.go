@@ -25,6 +25,8 @@ type Journal struct {
 	// room and last are the log's, as of its last write.
 	room int
 	last uint64
+	// settled is the height of the stored head.
+	settled uint64
 
 	byKey map[trust.Hash]*item
 	// items are in the order of their coming. Due ones are yet to be written, and ending ones have an until.
@@ -52,6 +54,8 @@ type item struct {
 	key trust.Hash
 	// data is the encoded entry, and kept the version of it that the disk has.
 	data, kept []byte
+	// targets are the machines that a denial is against.
+	targets []trust.Target
 	// until is the height of the stored head that makes it needless.
 	until  uint64
 	stored func()
@@ -224,6 +228,7 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 		it = &item{key: key, until: forever}
 		j.byKey[key], j.items = it, append(j.items, it)
 		if e.kind == entryDenial {
+			it.targets = e.denial.Targets
 			j.tmpfsCopy.addDenial(data)
 		}
 	}
@@ -252,6 +257,7 @@ func (j *Journal) holds(it *item) bool { return it.data != nil }
 
 // settle forgets what a stored head makes needless. The next base leaves it out.
 func (j *Journal) settle(height uint64) {
+	j.settled = height
 	if j.owed.Height <= height {
 		j.owed.Height = 0
 	}

@@ -46,8 +46,6 @@ type lane struct {
 	turn   int // the file that is looked at first
 
 	busy, hung bool
-	began      time.Duration
-	watchdog   node.Timer
 }
 
 // A File is one of the things that a Writer keeps on disk.
@@ -161,19 +159,17 @@ func (l *lane) proceed() {
 		if l.turn = (l.turn + 1) % len(l.files); !f.due {
 			continue
 		}
-		l.busy, l.began = true, l.env.Uptime()
+		l.busy = true
 		var err error
-		write := f.begin()
+		write, watchdog := f.begin(), l.env.After(hungAfter, l.hang)
 		l.beside(func() { err = write.Do(l.disk) }, func() {
+			watchdog.Stop()
 			l.hung = false
 			write.Done(err)
 			l.report()
 			l.busy = false
 			l.proceed()
 		})
-		if l.watchdog == nil {
-			l.watch()
-		}
 	}
 }
 
@@ -211,19 +207,14 @@ func tell(waiting *[]func(error), err error) {
 	}
 }
 
-// watch finds a write that hangs, with one timer for a whole run of quick ones.
-func (l *lane) watch() {
-	l.watchdog = nil
-	if left := l.began + hungAfter - l.env.Uptime(); l.busy && left > 0 {
-		l.watchdog = l.env.After(left, l.watch)
-	} else if l.busy {
-		l.hung = true
-		for _, f := range l.files {
-			tell(&f.current, ErrHung)
-			tell(&f.next, ErrHung)
-		}
-		l.report()
+// hang follows the finding that a write does not return.
+func (l *lane) hang() {
+	l.hung = true
+	for _, f := range l.files {
+		tell(&f.current, ErrHung)
+		tell(&f.next, ErrHung)
 	}
+	l.report()
 }
 
 func (w *Writer) report() {

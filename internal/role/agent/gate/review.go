@@ -1,0 +1,101 @@
+package gate
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// A Scope is the peers that a change of the view may affect. The zero value is all of them.
+type Scope struct {
+	// slots counts only if the last review was at the head from.
+	from  *trust.Sight
+	slots []uint32
+}
+
+// OfDenial returns the scope of a new denial at some head. A nil denial stands for any number.
+func OfDenial(d *trust.Denial, head *trust.Sight) Scope {
+	if d == nil || len(d.Targets) == 0 {
+		return Scope{}
+	}
+	scope := Scope{from: head}
+	for _, target := range d.Targets {
+		scope.slots = append(scope.slots, target.Slot)
+	}
+	return scope
+}
+
+// OfBlocks returns the scope of the blocks that led from a head to the view's. Applied is nil if they are not known.
+// A change of authority or a signer's removal affects machines that it does not name, and so may any update that names none.
+func OfBlocks(applied []trust.Applied, from *trust.Sight, v View) Scope {
+	if len(applied) == 0 || applied[0].Header.Height != from.Height()+1 || !from.Known.Whole() || !v.Head.Known.Whole() ||
+		from.Authority().Epoch != v.Head.Authority().Epoch || len(v.Denials.Removals()) > 0 {
+		return Scope{}
+	}
+	scope := Scope{from: from}
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			switch {
+			case effect.Old != nil:
+				scope.slots = append(scope.slots, effect.Old.Slot)
+			case effect.New != nil:
+				scope.slots = append(scope.slots, effect.New.Slot)
+			default:
+				return Scope{}
+			}
+		}
+	}
+	return scope
+}
+
+// Review brings the peers, live and former, into line with a changed view. It returns the live ones that a denial cut off.
+// Own is the machine's credential, or nil until it has joined.
+func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*trust.Credential) {
+	narrow := scope.from != nil && scope.from == g.reviewed.Head && v.Floor == g.reviewed.Floor && !v.LockOff && !g.reviewed.LockOff
+	g.reviewed = v
+	rejudge := func(p *Live) {
+		var err error
+		p.Pass, err = v.Rejudge(p.Credential, p.Pass)
+		if err == nil {
+			p.Listed = p.Pass.ground == listed
+			return
+		}
+		g.Remove(p.Credential.Slot, err)
+		if ByDenial(err) {
+			denied = append(denied, p.Credential)
+		}
+	}
+	if !narrow {
+		for _, p := range slices.Backward(g.live) {
+			rejudge(p)
+		}
+		g.former.review(v, g.former.slots(), own)
+		return denied
+	}
+	for _, slot := range scope.slots {
+		if p := g.At(slot); p != nil {
+			rejudge(p)
+		}
+	}
+	g.former.review(v, scope.slots, own)
+	return denied
+}
+
+// CarryOver keeps the sessions of the peers that a new head has vouched for again. It comes before that head's Review.
+func (g *Gate) CarryOver(v View, revouched []trust.Credential) {
+	for i := range revouched {
+		k := &revouched[i]
+		old := g.At(k.Slot)
+		if old == nil || old.Credential.Vouched >= k.Vouched || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
+			continue
+		}
+		if given, err := v.Judge(k); err == nil {
+			next := *old
+			next.Credential, next.Pass = new(*k), given
+			if tell := g.config.Removed; tell != nil {
+				tell(old.Peer, errRevouched)
+			}
+			_ = g.put(v, &next, nil) // a failure removes the peer
+		}
+	}
+}
