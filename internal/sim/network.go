@@ -190,12 +190,6 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 	}
 }
 
-func (p *process) SendProbes(to []netip.AddrPort, probe []byte) {
-	for _, address := range to {
-		p.SendProbe(address, probe)
-	}
-}
-
 func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 	w := p.world
 	if !p.alive() || len(probe) > node.MaxProbe || w.chance(w.Network.Loss) {
