@@ -55,12 +55,14 @@ func (k *kept) isProdDue(now time.Time) bool {
 	return true
 }
 
-// keep runs until the Tunnel is closed.
+// keep runs until the Tunnel is closed. Linux walks all its sockets to list the connections, which takes milliseconds.
+// So a Tunnel without connections or routes rests until it is stirred, since no connection opens without a packet.
 func (t *Tunnel) keep() {
 	ticks := time.NewTicker(keepEvery)
 	defer ticks.Stop()
 	var open []netip.Addr
 	var due time.Time
+	var resting bool
 	for {
 		var removal bool
 		select {
@@ -68,16 +70,43 @@ func (t *Tunnel) keep() {
 			return
 		case <-t.removed:
 			removal = true
+		case <-t.stirred:
+			if resting {
+				ticks.Reset(keepEvery)
+			}
+			resting = false
+			continue
 		case <-ticks.C:
 		}
 		if began := time.Now(); removal || !began.Before(due) {
 			open = t.connections.Connected()
 			due = began.Add(askEvery)
 			t.prod(t.pingQuiet(open, removal))
+			if idle := t.isIdle(); idle && !resting {
+				resting = true
+				ticks.Reset(longestKeepPause)
+			} else if !idle && resting {
+				resting = false
+				ticks.Reset(keepEvery)
+			}
 			time.Sleep(min(time.Since(began)*askShare, askEvery))
 		} else {
 			t.prod(t.pingQuiet(open, false))
 		}
+	}
+}
+
+func (t *Tunnel) isIdle() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.routes)+len(t.kept) == 0
+}
+
+// stir ends the rest of keep.
+func (t *Tunnel) stir() {
+	select {
+	case t.stirred <- struct{}{}:
+	default:
 	}
 }
 

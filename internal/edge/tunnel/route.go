@@ -121,6 +121,7 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 func (t *Tunnel) newRoute(address netip.Addr) *route {
 	r := &route{address: address}
 	t.routes[address] = r
+	t.stir()
 	return r
 }
 

@@ -147,6 +147,8 @@ type Tunnel struct {
 	parting               []netip.Prefix
 	parted                chan struct{} // closed once parting is empty
 	removed, closedDevice chan struct{}
+	// stirred gets a signal with each new route or identity.
+	stirred chan struct{}
 
 	paths              pathTable
 	anyOpening         atomic.Bool
@@ -188,6 +190,7 @@ func New(config Config) (*Tunnel, error) {
 		addedAt:   map[netip.AddrPort]*route{},
 
 		streams:      map[netip.Addr]time.Time{},
+		stirred:      make(chan struct{}, 1),
 		removed:      make(chan struct{}, 1),
 		closedDevice: make(chan struct{}),
 	}
@@ -247,6 +250,7 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	}
 	t.mu.Lock()
 	t.private, t.public, t.address = private, trust.NodeKey(public), address
+	t.stir()
 	t.mu.Unlock()
 	t.rekey = t.engine != nil
 	return t.resume(Peer{})

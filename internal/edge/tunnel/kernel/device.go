@@ -244,16 +244,19 @@ func (d *Device) isInService(routes []route) bool {
 // create makes the interface, in place of any that was deleted, renamed or moved away.
 func (d *Device) create() error {
 	name := d.config.name
-	created, err := tun.CreateTUN(name, tunnel.MTU)
+	created, err := createTUN(name)
 	if errors.Is(err, os.ErrPermission) {
 		return fmt.Errorf("cannot create the interface %q without root or CAP_NET_ADMIN: %w", name, err)
 	} else if err != nil {
 		return fmt.Errorf("cannot create the interface %q: %w", name, err)
 	}
 	link, err := netlink.LinkByName(name)
+	if err == nil {
+		err = netlink.LinkSetMTU(link, tunnel.MTU)
+	}
 	if err != nil {
 		created.Close()
-		return fmt.Errorf("cannot find the new interface %q: %w", name, err)
+		return fmt.Errorf("cannot set up the new interface %q: %w", name, err)
 	}
 	d.index = link.Attrs().Index
 	if old := d.tun.Swap(new(tunnel.FromTUN(created))); old != nil {
@@ -263,6 +266,25 @@ func (d *Device) create() error {
 		d.current().Start(d.send)
 	}
 	return nil
+}
+
+// createTUN does without wireguard-go's watch on the interface, which wakes the process every second. The Device has its own.
+func createTUN(name string) (tun.Device, error) {
+	const clones = "/dev/net/tun"
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	fd, err := unix.Open(clones, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: clones, Err: err}
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	device, _, err := tun.CreateUnmonitoredTUNFromFD(fd)
+	return device, err
 }
 
 // keepAddress leaves the interface one IPv4 address, so that every packet is sent from it.
