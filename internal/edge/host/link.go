@@ -24,6 +24,8 @@ type link struct {
 	// stirred is the uptime at the last bytes, or else at the dial. arriving is set while they are part of a frame.
 	stirred  atomic.Int64
 	arriving atomic.Bool
+	// unread is set while the reader runs the loop, and so cannot tell whether bytes arrive.
+	unread atomic.Bool
 	// owed is the unsent answers of all accepted links from the source.
 	owed *atomic.Int64
 	// owingSince is the uptime since which a stranger has had something to read, or zero.
@@ -67,8 +69,14 @@ func (l *link) Remote() netip.AddrPort { return l.remote }
 
 func (l *link) RoundTrip() time.Duration { return l.roundTrip }
 func (l *link) Arriving() bool           { return l.arriving.Load() }
-func (l *link) Silence() time.Duration   { return l.host.Uptime() - time.Duration(l.stirred.Load()) }
 func (l *link) stir()                    { l.stirred.Store(int64(l.host.Uptime())) }
+
+func (l *link) Silence() time.Duration {
+	if l.unread.Load() {
+		return 0
+	}
+	return l.host.Uptime() - time.Duration(l.stirred.Load())
+}
 
 // stranger reports whether a link is neither dialled nor a favourite's.
 func (l *link) stranger() bool { return l.accepted && !l.favoured }

@@ -108,7 +108,10 @@ func (r *reader) beforeWaiting() {
 	r.handOverLocked()
 	if borrowed {
 		h.intake.setPartial(l, 0, 0)
+		l.unread.Store(true)
 		h.runBorrowedLocked()
+		l.stir()
+		l.unread.Store(false)
 	}
 	h.intake.setPartial(l, partial, h.Uptime())
 	victim := h.intake.overdrawn(limits.Intake)
