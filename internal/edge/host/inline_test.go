@@ -95,6 +95,25 @@ func TestADatagramPassesQueuedWorkButAFloodStarvesNone(t *testing.T) {
 	}
 }
 
+func TestPostedWorkCoversTheDatagramsThatHadArrived(t *testing.T) {
+	server, client := newServer(t, Limits{}), newClient(t)
+	client.do(func() { client.SendProbes(slices.Repeat([]netip.AddrPort{server.Address()}, 20), []byte{1}) })
+	client.dial(server, nil)
+	edgetest.Next(t, server.received) // by when loopback has delivered them
+	seen, counts := 0, make(chan int, 1)
+	server.do(func() {
+		server.AcceptProbes(func(netip.AddrPort, []byte) {
+			seen++
+			if seen == 1 {
+				server.Post(func() { counts <- seen })
+			}
+		})
+	})
+	if got := edgetest.Next(t, counts); got != 20 {
+		t.Fatalf("the posted work ran after %d of 20 datagrams", got)
+	}
+}
+
 func TestALinkIsNotSilentWhileItsReaderRunsALongCallback(t *testing.T) {
 	const long = 500 * time.Millisecond
 	server, client, silences := newServer(t, Limits{}), newClient(t), make(chan time.Duration, 1)

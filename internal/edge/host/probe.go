@@ -76,15 +76,34 @@ func (h *Host) readProbes() {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		h.received.Add(uint64(n))
-		if n > node.MaxProbe || h.probesIn.Load() >= maxProbes {
-			continue
+		h.takeProbes(buffer, n, from)
+	}
+}
+
+// takeProbes queues one datagram and those that wait behind it, and only then runs the loop. So work that the first posts covers them all.
+func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
+	const mostAtOnce = 64
+	var room [4]datagram
+	burst := room[:0]
+	for read, more := 1, true; more; read++ {
+		h.received.Add(uint64(size))
+		if size <= node.MaxProbe && int(h.probesIn.Load())+len(burst) < maxProbes {
+			burst = append(burst, datagram{sockets.Unmap(from), slices.Clone(buffer[:size])})
 		}
-		h.mu.Lock()
-		h.arrived = append(h.arrived, datagram{sockets.Unmap(from), slices.Clone(buffer[:n])})
-		h.probesIn.Add(1)
-		h.runHereLocked(event{})
-		h.mu.Unlock()
+		if read == mostAtOnce {
+			break
+		}
+		size, from, more = sockets.TryReceive(h.probes, buffer)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.borrowLoopLocked() {
+		defer h.runBorrowedLocked()
+	}
+	h.arrived = append(h.arrived, burst...)
+	h.probesIn.Add(int32(len(burst)))
+	for range burst {
+		h.enqueueLocked(event{})
 	}
 }
 

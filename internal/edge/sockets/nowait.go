@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/net/ipv4"
@@ -51,4 +52,30 @@ func sendBatch(conn *net.UDPConn, datagram []byte, to []netip.AddrPort) (done in
 		done += max(sent, 1)
 	}
 	return done
+}
+
+// TryReceive returns a datagram that has already arrived, if there is one. A wrapper passes the call on by having this method.
+func TryReceive(conn PacketConn, buffer []byte) (size int, from netip.AddrPort, ok bool) {
+	switch conn := conn.(type) {
+	case *net.UDPConn:
+		var source syscall.Sockaddr
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { size, source, _ = syscall.Recvfrom(int(fd), buffer, 0) }) // the next read finds any error
+		}
+		switch source := source.(type) {
+		case *syscall.SockaddrInet4:
+			return size, netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), true
+		case *syscall.SockaddrInet6:
+			ip := netip.AddrFrom16(source.Addr)
+			if source.ZoneId != 0 {
+				ip = ip.WithZone(strconv.Itoa(int(source.ZoneId)))
+			}
+			return size, netip.AddrPortFrom(ip, uint16(source.Port)), true
+		}
+	case interface {
+		TryReceive([]byte) (int, netip.AddrPort, bool)
+	}:
+		return conn.TryReceive(buffer)
+	}
+	return 0, netip.AddrPort{}, false
 }

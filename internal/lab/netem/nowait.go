@@ -2,12 +2,13 @@ package netem
 
 import (
 	"net/netip"
+	"syscall"
 	"time"
 
 	"meshlock/internal/edge/sockets"
 )
 
-// These pass on the writes that never wait. A stream that is delayed takes none, and neither does a frozen machine.
+// These pass on the calls that never wait. A stream that is delayed takes none, and neither does a frozen machine.
 
 func (c countedConn) TryWrite(p []byte) int    { return sockets.TryWrite(c.Conn, p) }
 func (c translatedConn) TryWrite(p []byte) int { return sockets.TryWrite(c.Conn, p) }
@@ -43,4 +44,22 @@ func (c *packetConn) TrySend(packet []byte, to []netip.AddrPort) int {
 	}
 	sockets.TrySend(c.UDPConn, packet, near)
 	return len(to)
+}
+
+func (c mortalPackets) TryReceive(packet []byte) (int, netip.AddrPort, bool) {
+	if !c.life.runsNow() {
+		return 0, netip.AddrPort{}, false
+	}
+	return sockets.TryReceive(c.PacketConn, packet)
+}
+
+func (c *packetConn) TryReceive(packet []byte) (int, netip.AddrPort, bool) {
+	n, from, err := c.receive(packet, func(buffer []byte) (int, netip.AddrPort, error) {
+		n, from, ok := sockets.TryReceive(c.UDPConn, buffer)
+		if !ok {
+			return 0, from, syscall.EAGAIN
+		}
+		return n, from, nil
+	})
+	return n, from, err == nil
 }

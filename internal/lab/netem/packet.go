@@ -105,9 +105,16 @@ func (c *packetConn) sendFar(data []byte, size int, to, actual netip.AddrPort, n
 }
 
 func (c *packetConn) ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, error) {
+	return c.receive(packet, c.UDPConn.ReadFromUDPAddrPort)
+}
+
+// A socketRead takes one datagram from the real socket.
+type socketRead func(buffer []byte) (int, netip.AddrPort, error)
+
+func (c *packetConn) receive(packet []byte, read socketRead) (int, netip.AddrPort, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	n, from, err := c.next(packet)
+	n, from, err := c.next(packet, read)
 	c.network.received.Add(uint64(max(n, 0)))
 	return n, from, err
 }
@@ -123,7 +130,7 @@ func (c *packetConn) SetReadDeadline(deadline time.Time) error {
 
 // next holds datagrams back without a goroutine: it reads with a deadline at
 // the time when the oldest is due.
-func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
+func (c *packetConn) next(packet []byte, read socketRead) (int, netip.AddrPort, error) {
 	for {
 		var deadline time.Time
 		if len(c.flight) > 0 {
@@ -145,7 +152,7 @@ func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
 			return 0, netip.AddrPort{}, os.ErrDeadlineExceeded
 		}
 		buffer := c.bufferFor(packet)
-		n, from, err := c.UDPConn.ReadFromUDPAddrPort(buffer)
+		n, from, err := read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.timed = true
 			continue

@@ -78,7 +78,7 @@ type Env interface {
 var ErrBusy = errors.New("the other end has too many callers")
 
 // MaxProbe is the largest probe, in bytes, and MaxOldProbe the largest that an agent of 0.8.0 takes.
-const MaxProbe, MaxOldProbe = 640, 320
+const MaxProbe, MaxOldProbe = 1200, 320
 
 // MaxUrgent holds the largest denial.
 const MaxUrgent = 64 << 10

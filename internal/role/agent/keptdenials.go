@@ -39,9 +39,7 @@ func (k *keptDenials) Denials() []*trust.Denial {
 // resume follows the view's having all that the disk had.
 func (k *keptDenials) resume() {
 	k.journal.End(k.agent.denials.Forgotten(), k.agent.head.Height())
-	for _, d := range k.agent.denials.All() {
-		k.add(d)
-	}
+	k.add(k.agent.denials.All()...)
 	k.found, k.resumed = nil, true
 	k.note()
 	k.agent.finishUpgrade()
@@ -56,11 +54,9 @@ func (k *keptDenials) KeepDenials(news *trust.Denial, forgotten []trust.Hash) er
 	return nil
 }
 
-func (k *keptDenials) add(d *trust.Denial) {
-	k.journal.Deny(d, func() {
-		k.agent.tellDenied(true, d)
-		k.note()
-	})
+// add stores a burst with one sync. The agent calls note after each write.
+func (k *keptDenials) add(denials ...*trust.Denial) {
+	k.journal.DenyAll(denials, func(d *trust.Denial) { k.agent.tellDenied(true, d) })
 }
 
 // note takes the set for what is durable, if it is.

@@ -196,6 +196,14 @@ func (j *Journal) Deny(d *trust.Denial, stored func()) {
 	j.save()
 }
 
+// DenyAll is Deny for a burst, which shares one write and one sync.
+func (j *Journal) DenyAll(denials []*trust.Denial, stored func(*trust.Denial)) {
+	for _, d := range denials {
+		j.keep(&entry{kind: entryDenial, denial: *d}, forever, func() { stored(d) })
+	}
+	j.save()
+}
+
 // End lets denials go once the stored head is at some height. That costs no write.
 func (j *Journal) End(ids []trust.Hash, height uint64) {
 	for _, id := range ids {
