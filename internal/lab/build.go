@@ -168,6 +168,9 @@ func (c *conductor) specOf(id servers.ID) servers.Spec {
 	if id.Role == home.Signer {
 		keys := c.history.Signers[id.Index]
 		spec.Name, spec.Key, spec.SealingKey = c.signers.all[id.Index].name, keys.Signing.Seed(), keys.Sealing.Seed()
+		if c.serversAreApart() {
+			spec.Source = c.serverSites()[id].Address
+		}
 		return spec
 	}
 	spec.Key, spec.Address = c.history.Replicas[id.Index].Seed(), c.layout.Replicas[id.Index].Address
@@ -265,6 +268,11 @@ func (c *conductor) workerSetup() worker.Setup {
 	for _, id := range c.replicaIDs() {
 		address := c.layout.Replicas[id.Index].Address
 		setup.Replicas, setup.ReplicaDelays[address] = append(setup.Replicas, address), sites[id].Delay
+	}
+	setup.SignerDelays = map[netip.Addr]time.Duration{}
+	for _, id := range c.signerIDs() {
+		site := sites[id] // signers that share an address all get the longest delay, so that no sample is too good
+		setup.SignerDelays[site.Address] = max(setup.SignerDelays[site.Address], site.Delay)
 	}
 	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
 		for _, m := range c.fleet.machines {

@@ -20,7 +20,7 @@ const maxLieOvertime = 8 * time.Second
 func (c *conductor) planLie(o occasion) {
 	lie := servers.Lie{Event: o.index, Mode: o.Mode, Signers: []netip.Addr{localhost}}
 	for _, id := range c.signerIDs() {
-		lie.Signers = append(lie.Signers, c.hostOf(id).Address)
+		lie.Signers = append(lie.Signers, c.serverSites()[id].Address)
 	}
 	var victims []*machine
 	victims, lie.Victims = c.pickDupes(o)

@@ -142,6 +142,8 @@ func (c *conductor) serverSites() map[servers.ID]servers.Site {
 		site := servers.Site{Address: c.hostOf(id).Address, Delay: delays[i]}
 		if i < scenario.Replicas {
 			site.Address = c.layout.Replicas[i].Address.Addr()
+		} else if site.Address.IsLoopback() && c.serversAreApart() {
+			site.Address = netem.SignerAddress(id.Index)
 		}
 		sites[id] = site
 	}

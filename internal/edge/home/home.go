@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,6 +74,8 @@ type Config struct {
 	// Listen is the host:port that a replica or agent binds. A signer that has
 	// one serves the holders of permits there.
 	Listen string `json:"listen,omitempty"`
+	// Source is the IP address from which a signer dials and sends, if the system is not to choose.
+	Source netip.Addr `json:"source,omitzero"`
 	// API is the host:port at which a signer serves the HTTP API, if any. APICertificate names a file
 	// with the certificate chain and the key that it uses in place of its own.
 	API            string `json:"api,omitempty"`

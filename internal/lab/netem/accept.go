@@ -85,13 +85,14 @@ func (n *network) sort(c *acceptedConn) net.Conn {
 	if first[0] == neighbour {
 		return socket
 	}
-	way := path{n.site.loss, 2 * n.up.delay}
+	beyond := n.site.signerDelay(sockets.AddrPort(socket.RemoteAddr()))
+	way := path{n.site.loss, 2 * (n.up.delay + beyond)}
 	if first[0] == farMachine {
-		size, way = 0, path{} // the dialler acts out the losses
+		size, way, beyond = 0, path{}, 0 // the dialler acts out the losses
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down, way)
+	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down, way, beyond)
 	if c.closed {
 		c.shaped.Close()
 	}

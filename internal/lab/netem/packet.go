@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,7 +172,7 @@ func (c *packetConn) next(packet []byte, read socketRead) (int, netip.AddrPort, 
 			continue
 		}
 		if due, arrives := c.network.down.transit(n); arrives {
-			c.flight = append(c.flight, datagram{bytes.Clone(buffer[:n]), due, actual})
+			c.hold(datagram{bytes.Clone(buffer[:n]), due.Add(site.signerDelay(actual)), actual})
 		}
 	}
 }
@@ -185,4 +186,13 @@ func (c *packetConn) bufferFor(packet []byte) []byte {
 		c.spare = make([]byte, len(packet)+portsBytes)
 	}
 	return c.spare
+}
+
+// hold keeps the flight in the order of arrival, since a near signer's datagram may overtake a far one's.
+func (c *packetConn) hold(d datagram) {
+	at := len(c.flight)
+	for at > 0 && c.flight[at-1].due.After(d.due) {
+		at--
+	}
+	c.flight = slices.Insert(c.flight, at, d)
 }

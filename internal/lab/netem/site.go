@@ -38,6 +38,8 @@ type Config struct {
 	Servers []netip.AddrPort
 	// ServerDelays holds what a server's own site adds each way. Its Front acts that out.
 	ServerDelays map[netip.AddrPort]time.Duration
+	// SignerDelays holds the same for the signers, by their IP addresses. They have no Front, so machines act it out.
+	SignerDelays map[netip.Addr]time.Duration
 	// DepotOf gives the depot of a machine's listener or datagram socket by its real address, or -1.
 	DepotOf func(netip.AddrPort) int
 	// Share gives the part of a depot's machines that this process runs, and so

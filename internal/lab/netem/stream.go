@@ -24,9 +24,10 @@ type shapedConn struct {
 func (c shapedConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c shapedConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-func shape(socket net.Conn, out, in *lane, way path) net.Conn {
+// shape puts a stream on a depot's lanes. Beyond is a further delay each way, which the other end does not act out.
+func shape(socket net.Conn, out, in *lane, way path, beyond time.Duration) net.Conn {
 	near, far := net.Pipe()
-	splice(far, socket, out, in, way, func() {})
+	splice(far, socket, out, in, way, beyond, func() {})
 	return shapedConn{near, socket}
 }
 
@@ -39,11 +40,11 @@ type chunk struct {
 
 // splice carries a's bytes to b over one lane and b's to a over the other.
 // The end of a stream travels as its bytes do. It calls done once a is closed.
-func splice(a, b net.Conn, forth, back *lane, way path, done func()) {
+func splice(a, b net.Conn, forth, back *lane, way path, beyond time.Duration, done func()) {
 	aEnded, bEnded := make(chan struct{}), make(chan struct{})
 	toB, toA := make(chan chunk, window), make(chan chunk, window)
-	go forth.load(a, toB, aEnded, newSender(way))
-	go back.load(b, toA, bEnded, newSender(way))
+	go forth.load(a, toB, aEnded, newSender(way), forth.delay+beyond)
+	go back.load(b, toA, bEnded, newSender(way), back.delay+beyond)
 	go forth.unload(toB, b, bEnded)
 	go func() {
 		back.unload(toA, a, aEnded)
@@ -53,7 +54,7 @@ func splice(a, b net.Conn, forth, back *lane, way path, done func()) {
 
 // load books one chunk at a time, so streams share the lane fairly and a long
 // transfer does not build a queue in front of a short message.
-func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, tcp *sender) {
+func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, tcp *sender, delay time.Duration) {
 	defer close(flight)
 	buffer := make([]byte, smallChunk)
 	var last chunk
@@ -65,9 +66,9 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, t
 			time.Sleep(time.Until(leaves))
 			left := l.book(n)
 			if last.overtaken != nil {
-				last.overtaken <- left.Add(l.delay + lastCost.prompt)
+				last.overtaken <- left.Add(delay + lastCost.prompt)
 			}
-			last, lastCost = chunk{data: bytes.Clone(buffer[:n]), due: left.Add(l.delay + cost.timed)}, cost
+			last, lastCost = chunk{data: bytes.Clone(buffer[:n]), due: left.Add(delay + cost.timed)}, cost
 			if cost.timed > cost.prompt {
 				last.overtaken = make(chan time.Time, 1)
 			}
@@ -77,7 +78,7 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, t
 		}
 		if err != nil {
 			close(ended)
-			flight <- chunk{due: time.Now().Add(l.delay)}
+			flight <- chunk{due: time.Now().Add(delay)}
 			return
 		}
 		if n == smallChunk && len(buffer) == smallChunk {

@@ -62,6 +62,8 @@ type Spec struct {
 	Key, SealingKey [32]byte
 	// Address is where others dial a replica.
 	Address netip.AddrPort
+	// Source, if set, is the address from which a signer dials and sends.
+	Source netip.Addr
 	// Fronted puts the lab between a replica and those who dial it.
 	Fronted bool
 	// Braked lets a Slow delay its syncs.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -29,7 +28,6 @@ type server struct {
 	control *control.Client
 	front   *netem.Front // nil unless the spec asks for one
 	brake   *brake.Brake // likewise
-	pid     atomic.Int64 // of its latest process
 
 	mu      sync.Mutex
 	process *child.Process // nil while killed
@@ -56,7 +54,7 @@ func install(h *Host, spec Spec) error {
 		return err
 	}
 	h.mu.Lock()
-	h.servers[spec.ID] = s // before its first dial, which a front traces back to it
+	h.servers[spec.ID] = s
 	h.mu.Unlock()
 	if spec.Fronted {
 		config := netem.FrontConfig{Public: spec.Address.String(), Hidden: spec.listen().String(), Peers: spec.Replicas, Client: s.placeClient, Loss: spec.Loss}
@@ -78,7 +76,10 @@ func (s *server) makeHome() error {
 	if s.spec.ID.Role == home.Replica {
 		return home.CreateReplica(string(s.dir), key, s.genesis, home.Config{Listen: s.spec.listen().String()})
 	}
-	return home.CreateSigner(string(s.dir), s.spec.Name, home.SignerKeys{Signing: key, Sealing: trust.NewKey(s.spec.SealingKey)}, s.genesis)
+	if err := home.CreateSigner(string(s.dir), s.spec.Name, home.SignerKeys{Signing: key, Sealing: trust.NewKey(s.spec.SealingKey)}, s.genesis); err != nil {
+		return err
+	}
+	return s.dir.SaveConfig(home.Config{Role: home.Signer, Source: s.spec.Source})
 }
 
 // listen is the address that a replica binds.
@@ -105,7 +106,6 @@ func (s *server) conform() (err error) {
 		if s.process, err = s.host.spawn(s.spec.ID.String(), spec, s.wasKilled); err != nil {
 			return err
 		}
-		s.pid.Store(int64(s.process.ID()))
 	}
 	if s.paused > 0 {
 		s.process.Freeze()

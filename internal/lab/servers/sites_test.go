@@ -3,7 +3,6 @@ package servers
 import (
 	"net"
 	"net/netip"
-	"os"
 	"testing"
 	"time"
 
@@ -15,15 +14,13 @@ func TestTheDelaysOfTwoServersAddUp(t *testing.T) {
 	ip := func(last byte) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, last}) }
 	replica, peer := ID{home.Replica, 0}, ID{home.Replica, 1}
 	near, far := ID{home.Signer, 0}, ID{home.Signer, 1}
-	h := &Host{servers: map[ID]*server{near: {}, far: {}}}
-	h.servers[far].pid.Store(int64(os.Getpid()))
-	s := &server{host: h, spec: Spec{ID: replica, Sites: map[ID]Site{replica: {ip(2), 1}, peer: {ip(3), 10}, near: {ip(1), 100}, far: {ip(1), 1000}}}}
+	s := &server{spec: Spec{ID: replica, Sites: map[ID]Site{replica: {ip(2), 1}, peer: {ip(3), 10}, near: {ip(5), 100}, far: {ip(1), 1000}}}}
 	listener, err := net.Listen("tcp", "127.0.0.2:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	for source, want := range map[netip.Addr]time.Duration{ip(3): 11, ip(1): 1001, ip(4): 1} {
+	for source, want := range map[netip.Addr]time.Duration{ip(3): 11, ip(5): 101, ip(1): 1001, ip(4): 1} {
 		client, err := sockets.OS{}.Dial(t.Context(), source, listener.Addr().String())
 		if err != nil {
 			t.Fatal(err)

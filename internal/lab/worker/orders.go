@@ -89,6 +89,8 @@ type Setup struct {
 	// ReplicaDelays holds what each replica's own site adds to a path, and NATs is indexed by depot.
 	ReplicaDelays map[netip.AddrPort]time.Duration
 	NATs          []scenario.NAT
+	// SignerDelays holds the same for the signers, by the addresses from which they send.
+	SignerDelays map[netip.Addr]time.Duration
 	// Shares holds this worker's part of each depot that it shares with another.
 	Shares map[int]float64
 	// Places lists every machine of the run, if depots can be slow, cut off, outbound only or behind NAT.

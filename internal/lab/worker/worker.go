@@ -133,7 +133,7 @@ func newSite(setup Setup) *netem.Site {
 	}
 	return netem.NewSite(netem.Config{
 		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
-		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays,
+		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays, SignerDelays: setup.SignerDelays,
 		DepotOf: func(address netip.AddrPort) int {
 			if depot, found := depots[address]; found {
 				return depot

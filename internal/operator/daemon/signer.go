@@ -40,7 +40,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
 		lostWrites, recalled := o.lostWrites(), past.recall()
-		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true, Network: sockets.WithProxy(sockets.OS{}), Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		l, err := keep(&o, host.Config{Key: keys.Sealing, Source: o.Config.Source, Server: true, Network: sockets.WithProxy(sockets.OS{}), Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
