@@ -34,7 +34,7 @@ func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
 	for seed := seeds[0]; seed < seeds[1]; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &race{refused: map[*machine]bool{}}
+			r := &race{refused: map[*machine]bool{}, approved: map[*machine]bool{}, deniers: map[*machine][]trust.SignerID{}}
 			if err := stage(seed, log, func(f *fleet) { r.build(f, seed) }, func(*fleet) { r.play() }).Err; err != nil {
 				t.Errorf("-replay %d: %v", seed, err)
 			}
@@ -52,6 +52,9 @@ type race struct {
 	issuers []*server
 	victims []*machine
 	refused map[*machine]bool
+	// The witness has held denials of a machine by its deniers, and perhaps one that was approved.
+	deniers  map[*machine][]trust.SignerID
+	approved map[*machine]bool
 	// drafted are proposals that have yet to get their other approvals.
 	drafted []*proposal.Proposal
 }
@@ -136,9 +139,31 @@ func (r *race) check() {
 	for _, m := range r.victims {
 		refuses := witness.Denials().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) ||
 			witness.Head().Authority().Honours(m.tunnel.own) != nil && !r.kept(m)
-		r.require(refuses || !r.refused[m], "D6: %s is back in at height %d", m.Name, witness.Head().Height())
+		r.noteGrounds(m)
+		r.require(refuses || !r.refused[m] || r.overtaken(m), "D6: %s is back in at height %d", m.Name, witness.Head().Height())
 		r.refused[m] = refuses
 	}
+}
+
+func (r *race) noteGrounds(m *machine) {
+	for _, d := range r.machines[0].agent.Denials().All() {
+		switch names := slices.Contains(d.Targets, m.tunnel.own.Target()); {
+		case names && d.Kind == trust.DenySingleSigner:
+			if !slices.Contains(r.deniers[m], d.Signer) {
+				r.deniers[m] = append(r.deniers[m], d.Signer)
+			}
+		case names, d.Removes(m.tunnel.own.Voucher) != nil && d.Removes(m.tunnel.own.Voucher).CutOff.Height < m.tunnel.own.Vouched:
+			r.approved[m] = true
+		}
+	}
+}
+
+// overtaken is G3's third way: only single signers have denied the machine, and the log shows that
+// each has spent its whole budget on others. That takes a cut of the budget which was approved before those denials.
+func (r *race) overtaken(m *machine) bool {
+	head := r.machines[0].agent.Head()
+	hasBudget := func(id trust.SignerID) bool { return head.Summary.Tallies[id].Spent < head.Authority().Policy.Budget }
+	return head.Authority().Policy.Budget < raceBudget && !r.approved[m] && len(r.deniers[m]) > 0 && !slices.ContainsFunc(r.deniers[m], hasBudget)
 }
 
 // kept is true of a machine that has a new vouch, even if it has yet to hear so.
