@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -79,7 +80,7 @@ type petition struct {
 	drafted []string
 }
 
-// attempt drafts a proposal at one signer, takes it round the running ones
+// attempt drafts a proposal at one signer, takes it to the running ones
 // until it has its approvals, and waits for the seal.
 func (p *petition) attempt(ctx context.Context, proposer *signer, draft control.Draft) (control.Receipt, error) {
 	c := p.conductor
@@ -93,15 +94,34 @@ func (p *petition) attempt(ctx context.Context, proposer *signer, draft control.
 	if !slices.Contains(p.drafted, review.Proposal) {
 		p.drafted = append(p.drafted, review.Proposal)
 	}
-	for _, s := range slices.DeleteFunc(c.signers.running(), func(s *signer) bool { return s == proposer }) {
-		if review.Missing == 0 || review.Done {
-			break
-		}
-		if review, err = ask(ctx, c, s.id(), control.ApproveRoute, review.Proposal); err != nil {
+	others := slices.DeleteFunc(c.signers.running(), func(s *signer) bool { return s == proposer })
+	for len(others) > 0 && review.Missing > 0 && !review.Done {
+		asked := others[:min(len(others), review.Missing)]
+		others = others[len(asked):]
+		if review, err = p.gather(ctx, proposer, asked, review); err != nil {
 			return control.Receipt{}, err
 		}
 	}
 	return ask(ctx, c, proposer.id(), control.SubmitRoute, review.Proposal)
+}
+
+// gather has some signers approve a proposal at the same time, and brings each approval back to the proposer.
+func (p *petition) gather(ctx context.Context, proposer *signer, asked []*signer, review control.Review) (control.Review, error) {
+	var mu sync.Mutex
+	furthest := review
+	err := each(asked, func(s *signer) error {
+		approved, err := ask(ctx, p.conductor, s.id(), control.ApproveRoute, review.Proposal)
+		if err == nil && approved.Missing > 0 && !approved.Done {
+			approved, err = ask(ctx, p.conductor, proposer.id(), control.ImportRoute, approved.Proposal)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && (approved.Done || approved.Missing < furthest.Missing) {
+			furthest = approved
+		}
+		return err
+	})
+	return furthest, err
 }
 
 func (p *petition) earlierReceipt(ctx context.Context, s *signer) (receipt control.Receipt, err error) {
