@@ -29,3 +29,20 @@ func TestABatchHasTheOutcomesOfItsDenialsOneByOne(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeRevocationBlocksAndEndsAsSmallOnesDo(t *testing.T) {
+	eachSeed(t, func(b *board) {
+		machines := b.Perm(len(b.machines))[:12]
+		large, small := b.set(b.approved(machines, 0, 1, 2)), b.set(b.approved(machines[:6], 0, 1, 2), b.approved(machines[6:], 0, 1, 2))
+		for sealed, i := range b.Perm(len(machines)) {
+			b.want("the large one", large, b.refused(small)...)
+			if got := len(b.refused(large)); got != len(machines)-sealed || large.Len() != 1 {
+				b.t.Fatalf("with %d sealed, %d denials block %d machines", sealed, large.Len(), got)
+			}
+			b.seal(trust.SignerID(sealed/denialBudget), machines[i])
+		}
+		if large.Len() != 0 || large.InForce() != 0 || large.Digest() != [8]byte{} || len(large.Forgotten()) != 1 {
+			b.t.Fatal("the revocation has outlived its machines")
+		}
+	})
+}

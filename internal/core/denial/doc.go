@@ -33,6 +33,7 @@
 //
 // # Cost
 //
-// Taking a revocation, judging a machine and following a block cost the same however many denials are held.
+// Taking a revocation, judging a machine and following a block cost the same however many denials are held,
+// but for one search of each large approved revocation (large.go).
 // A jump, a change of authority, a removal, a release and a spent budget look at each denial again.
 package denial

@@ -35,6 +35,7 @@ func (set *Set) Follow(next *trust.Sight, applied []trust.Applied) {
 	for i := range applied {
 		set.settleBlock(&applied[i])
 	}
+	set.settleLarge()
 	set.promote()
 	set.dropExcess()
 }

@@ -67,7 +67,7 @@ func (set *Set) CheckChange(change *trust.Change, roll Roll) error {
 // ones whose approvals it would end, and the ones that were approved in place of the denials of a signer that it removes.
 func (set *Set) Awaited(change *trust.Change) []trust.Target {
 	replacesDenial := func(t trust.Target) bool {
-		return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool {
+		return slices.ContainsFunc(set.namings(t.Slot), func(n naming) bool {
 			return n.by.Kind == trust.DenySingleSigner && n.Target == t && change.Authority.Active(n.by.Signer) == nil
 		})
 	}

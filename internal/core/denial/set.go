@@ -74,6 +74,8 @@ type index struct {
 	// bySlot has the revocations in force, and unseen has those of their machines that joined above the whole head, by height.
 	bySlot map[uint32][]naming
 	unseen map[uint64][]naming
+	// large has the revocations in force that are too large for those two.
+	large []*large
 	// taken has each signer's own revocations in force, and queued has those that wait.
 	taken, queued map[trust.SignerID][]*entry
 	// removals and releases are those in force, and anyRemovals includes the ended ones.
@@ -138,6 +140,8 @@ func (set *Set) place(e *entry) {
 		set.queued[e.Signer] = append(set.queued[e.Signer], e)
 	case e.state == ended:
 		set.overtaken = append(set.overtaken, e)
+	case e.Kind == trust.DenyApproved && len(e.Targets) >= manyTargets:
+		set.large = append(set.large, newLarge(e))
 	default:
 		set.placeRevocation(e)
 	}

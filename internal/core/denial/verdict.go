@@ -28,12 +28,12 @@ func (set *Set) Blocks(t trust.Target) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.MayName(t) })
+	return slices.ContainsFunc(set.namings(t.Slot), func(n naming) bool { return n.MayName(t) })
 }
 
 // BlocksSlot reports whether one is in force for the machine that a slot seems to hold. It is for choosing links, and no verdict.
 func (set *Set) BlocksSlot(slot uint32) bool {
-	return slices.ContainsFunc(set.bySlot[slot], func(n naming) bool { return !set.head.Gone(n.Target) })
+	return slices.ContainsFunc(set.namings(slot), func(n naming) bool { return !set.head.Gone(n.Target) })
 }
 
 // Enforces reports whether a denial is in force.
@@ -103,6 +103,6 @@ func compareTargets(a, b trust.Target) int {
 func (set *Set) ReleasedBy(r *trust.Release) []trust.Target {
 	ends := func(e *entry) bool { return bySingleSigner(e.Denial) && r.Ends(e.Denial) }
 	return slices.DeleteFunc(set.machines(func(e *entry) bool { return e.inForce() && ends(e) }), func(t trust.Target) bool {
-		return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.MayName(t) && !ends(n.by) })
+		return slices.ContainsFunc(set.namings(t.Slot), func(n naming) bool { return n.MayName(t) && !ends(n.by) })
 	})
 }
