@@ -53,13 +53,16 @@ func (h *Host) probeSocket() sockets.PacketConn {
 			return nil
 		}
 		h.probes = socket
+		if h.onProbe != nil {
+			go h.readProbes()
+		}
 	}
 	return h.probes
 }
 
 // AcceptProbes implements node.Env.
 func (h *Host) AcceptProbes(f func(from netip.AddrPort, probe []byte)) {
-	if h.onProbe == nil && h.listener != nil {
+	if h.onProbe == nil && h.probes != nil {
 		go h.readProbes()
 	}
 	h.onProbe = f

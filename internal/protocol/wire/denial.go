@@ -8,6 +8,7 @@ import (
 func init() {
 	define[Denial](160)
 	define[Decree](2 << 20)
+	define[NoDatagrams](0)
 	define[Released](8 << 10)
 }
 
@@ -62,3 +63,12 @@ func (m *Decree) Code(c *codec.Coder) {
 	}
 	m.Denial.Code(c)
 }
+
+// NoDatagrams says that forged datagrams have made the sender stop reading them. It is to get each denial on this link at once.
+type NoDatagrams struct{}
+
+// Kind implements Message.
+func (*NoDatagrams) Kind() Kind { return 205 }
+
+// Code implements codec.Value.
+func (*NoDatagrams) Code(*codec.Coder) {}
