@@ -109,3 +109,11 @@ func TestANoteThatWasSealedWhileItsSignerWasDownIsNotSealedAgain(t *testing.T) {
 		}
 	}
 }
+
+// On a busy log, word of a block often comes just before the block.
+func TestAPermitRevokesWhileItsSignerIsABlockBehind(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, mdm := c.enrol(1, 1), Motive{Permit: c.mdmPermit()}
+	c.signers[0].voter.Outrun(c.head().Height() + 1)
+	c.revokeFor(mdm, targets...).must()
+}

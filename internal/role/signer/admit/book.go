@@ -28,6 +28,8 @@ type Book struct {
 	endings   endings
 	permits   permitIndex
 	migration migration
+	// caughtUp is set once the signer has first caught up, and stays set while it is behind again.
+	caughtUp bool
 	// confirmed is set once a quorum has confirmed the head since the signer last caught up.
 	confirmed bool
 }
@@ -40,7 +42,7 @@ func Open(cfg Config, old *migrate.Issued) (*Book, error) {
 
 // CaughtUp starts the work that must not be done from an old head.
 func (b *Book) CaughtUp() {
-	b.confirmed = false
+	b.caughtUp, b.confirmed = true, false
 	b.resumeEndings()
 	b.resumeOldWithdrawals()
 	b.Advanced()

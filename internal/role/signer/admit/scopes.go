@@ -30,7 +30,7 @@ const errExpired = notPermitted("the permit has expired")
 // The signer must have caught up once since it started, or an old disk would revive a withdrawn permit.
 func (b *Book) Permit(holder trust.PublicKey) (PermitInfo, error) {
 	now, unsure := b.cfg.Signer.JudgingTime()
-	if unsure != nil || !b.cfg.Signer.Ready() {
+	if unsure != nil || !b.caughtUp {
 		return PermitInfo{}, retry.ErrBehind
 	}
 	p, err := b.ownPermit(holder)
