@@ -21,6 +21,8 @@ type revocation struct {
 	// LiveTokens are those with which the machines could join again. Revoking ends no token.
 	LiveTokens  control.SomeTokens   `json:"live_tokens,omitzero"`
 	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
+	// Effect is set if the revocation is enforced, but is not sealed or not saved.
+	Effect control.Effect `json:"effect,omitempty"`
 }
 
 func (a *app) revokeCommand() *cobra.Command {
@@ -106,23 +108,18 @@ func isInForce(err error) bool {
 // awaitUnsaved is --wait for a revocation that no quorum has sealed or saved. The command
 // still fails, because only the log makes a revocation final, but it says which machines enforce it.
 func (a *app) awaitUnsaved(chosen *selection.Selection, unsaved *control.Error) error {
-	var result revocation
+	result := revocation{Effect: unsaved.Effect}
 	var err error
 	signer := a.service(a.signer())
 	result.Machines, err = signer.Find(a.ctx, chosen)
 	if err == nil {
 		result.Enforcement, err = signer.AwaitRefusal(a.ctx, result.Machines)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		a.note("The machines could not be asked whether they enforce it: %v.", err)
-	case a.json:
-		a.printed = true
-		_ = a.printJSON(envelope{Version: jsonVersion, Result: result, Error: unsaved}) // the command fails either way
-	default:
-		a.printEnforcement(result.Enforcement)
+		return unsaved
 	}
-	return unsaved
+	return cmp.Or(a.print(result, func() { a.printEnforcement(result.Enforcement) }), error(unsaved))
 }
 
 func (a *app) confirmRevocation(machines []control.Machine) error {
