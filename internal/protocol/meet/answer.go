@@ -82,6 +82,10 @@ func (m *Meetings) charge(began time.Duration) {
 
 func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
 
+func (m *Meetings) busy() bool {
+	return m.owesRest() || len(m.answers.waiting) > 0 || len(m.answers.recent) >= maxAnswers
+}
+
 // inTurn does a caller's work now, or after the machine has had its rest.
 func (m *Meetings) inTurn(work func()) {
 	m.answers.waiting = append(m.answers.waiting, work)
@@ -134,8 +138,12 @@ func (m *Meetings) Rung(r *wire.DatagramRing) {
 
 // respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
 func (m *Meetings) respond(call []byte) ([]byte, *answer) {
-	if m.cfg.Tunnel == nil || m.own == nil {
+	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
 		return nil, nil
+	}
+	// A busy machine does not open the Call. Opening all the copies of a rush could leave it no time to serve any.
+	if id := greeting.IDOf(call); m.busy() && m.answers.find(id) == nil {
+		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
 	}
 	in := m.party.ReadCall(call, m.fingerprint)
 	if in == nil {
@@ -146,9 +154,6 @@ func (m *Meetings) respond(call []byte) ([]byte, *answer) {
 	}
 	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) {
 		return nil, nil
-	}
-	if m.owesRest() || len(m.answers.waiting) > 0 || len(m.answers.recent) >= maxAnswers {
-		return in.Decline(greeting.Busy), nil
 	}
 	own := m.cfg.Gate.Greeting()
 	if own == nil || !m.cfg.Gate.Expects(in.Caller) {

@@ -41,7 +41,8 @@ func (p *Party) keyFor(purpose string, callee [16]byte) *[keySize]byte {
 	}))))
 }
 
-func (p *Party) decline(callee [16]byte, id ID, reason Reason) []byte {
+// Decline returns the datagram with which the holder of a fingerprint declines a Call, which need not have been opened.
+func (p *Party) Decline(callee [16]byte, id ID, reason Reason) []byte {
 	datagram := append(append(header(lane.Decline, declineSize), id[:]...), byte(reason))
 	return append(datagram, lane.Sum(p.keyFor("decline key", callee), datagram)[:macSize]...)
 }
@@ -96,7 +97,7 @@ func (o *Outgoing) ReadDecline(datagram []byte) Reason {
 		return 0
 	}
 	reason := Reason(datagram[headerSize+idSize])
-	if !hmac.Equal(datagram, o.party.decline(o.callee, IDOf(o.Call), reason)) {
+	if !hmac.Equal(datagram, o.party.Decline(o.callee, IDOf(o.Call), reason)) {
 		return 0
 	}
 	return reason
@@ -129,7 +130,7 @@ func (p *Party) ReadCall(datagram []byte, own [16]byte) *Incoming {
 }
 
 // Decline returns the datagram that declines the Call.
-func (in *Incoming) Decline(reason Reason) []byte { return in.party.decline(in.callee, in.ID, reason) }
+func (in *Incoming) Decline(reason Reason) []byte { return in.party.Decline(in.callee, in.ID, reason) }
 
 // Answer may be called once. The channel is nil if the caller's ephemeral key is a weak one.
 func (in *Incoming) Answer(own *Greeting) ([]byte, *Channel) {

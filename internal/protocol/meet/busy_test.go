@@ -1,0 +1,80 @@
+package meet_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/sim"
+)
+
+// A slowCallee lets everyone in, and takes a millisecond of simulated time for each.
+type slowCallee struct {
+	meet.Gate
+	meet.Tunnel
+	node     *sim.Node
+	own      *trust.Credential
+	admitted int
+}
+
+func (*slowCallee) Listen()                          {}
+func (*slowCallee) SendDatagram(lane.Origin, []byte) {}
+func (*slowCallee) Expects(greeting.Caller) bool     { return true }
+func (c *slowCallee) Greeting() *greeting.Greeting   { return &greeting.Greeting{Credential: *c.own} }
+
+func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
+	c.node.Block(time.Millisecond)
+	c.admitted++
+	return func(*meet.Session) error { return nil }
+}
+
+func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) {
+	const calls, fit = 3000, 1000
+	w, network := sim.NewWorld(1), trusttest.New(1, 4)
+	defer w.Close()
+	w.Network = sim.Network{Delay: 5 * time.Millisecond}
+	machines := network.Enrol(0, "north", 2)
+	idle := func(node.Env) error { return nil }
+	callee := &slowCallee{own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
+	meetings := meet.New(callee.node.Env(), meet.Config{
+		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
+	})
+	meetings.Show(callee.own)
+	meetings.AcceptProbes(nil)
+	callee.node.OpenSocket(2, func(from netip.AddrPort, datagram []byte) {
+		meetings.Take(lane.Origin{From: from}, datagram, func() {})
+	})
+
+	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
+	own, outgoing, busy := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, 0
+	var socket *sim.Socket
+	socket = w.Add("callers", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, datagram []byte) {
+		call := outgoing[greeting.IDOf(datagram)]
+		if call.ReadDecline(datagram) == greeting.Busy {
+			busy++
+			return
+		}
+		_, channel := call.ReadAnswer(datagram)
+		socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own}))
+	})
+	var ownWait time.Duration
+	for range calls {
+		call, posted := party.Call(greeting.Caller{Slot: own.Slot}, callee.own.Fingerprint()), w.Elapsed()
+		outgoing[greeting.IDOf(call.Call)] = call
+		socket.Send(callee.node.Address(), call.Call)
+		meetings.Post(func() { ownWait = max(ownWait, w.Elapsed()-posted) })
+		w.Run(time.Second / calls)
+	}
+	served := callee.admitted
+	w.Run(time.Second)
+	if served < fit*3/4 || callee.admitted+busy != calls || ownWait > 50*time.Millisecond {
+		t.Errorf("%d were served in time, %d in all and %d declined, and the machine's own work waited %v", served, callee.admitted, busy, ownWait)
+	}
+	t.Logf("it served %d of the %d that fit", served, fit)
+}
