@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
@@ -18,9 +19,19 @@ import (
 
 // FromTUN makes a Device of one of wireguard-go's, whose MTU is at most MTU.
 // Giving it its address is left to the caller.
-func FromTUN(device tun.Device) Device { return tunDevice{device} }
+func FromTUN(device tun.Device) Device {
+	d := tunDevice{Device: device}
+	if native, is := device.(*tun.NativeTun); is && native.BatchSize() > 1 { // it has batches only with offloads
+		d.offloaded, _ = native.File().SyscallConn() // it fails only for a nil file
+	}
+	return d
+}
 
-type tunDevice struct{ tun.Device }
+type tunDevice struct {
+	tun.Device
+	// offloaded is nil unless the kernel takes joined segments from the device.
+	offloaded syscall.RawConn
+}
 
 func (d tunDevice) SetAddress(netip.Addr) error { return nil }
 
@@ -59,8 +70,25 @@ func (d tunDevice) read(send func(packets [][]byte)) {
 	}
 }
 
-// Write keeps to the length of train that every kernel takes from a TUN device.
+// Write joins runs of TCP segments, and leaves the packets between them to wireguard-go.
 func (d tunDevice) Write(buffers [][]byte, offset int) (written int, err error) {
+	count := func(n int, failed error) { written, err = written+n, cmp.Or(err, failed) }
+	unwritten := 0
+	for at := 0; at < len(buffers) && d.offloaded != nil; {
+		end := at + joinable(buffers[at:], offset)
+		if end > at+1 {
+			count(d.writeTrains(buffers[unwritten:at], offset))
+			count(writeParts(d.offloaded, joinSegments(buffers[at:end], offset)))
+			unwritten = end
+		}
+		at = end
+	}
+	count(d.writeTrains(buffers[unwritten:], offset))
+	return written, err
+}
+
+// writeTrains keeps to the length of train that every kernel takes from a TUN device.
+func (d tunDevice) writeTrains(buffers [][]byte, offset int) (written int, err error) {
 	for train := range slices.Chunk(buffers, trainLength) {
 		n, failed := d.Device.Write(train, offset)
 		written, err = written+n, cmp.Or(err, failed)
