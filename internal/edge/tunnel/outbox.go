@@ -2,13 +2,17 @@ package tunnel
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"os"
 	"sync"
+	"time"
 )
 
 const (
 	outboxRoom  = 256 << 10 // above this a device waits
 	outboxLimit = 4 << 20   // above this packets are dropped
+	// longestPause is for a processor that is taken away, or packets that WireGuard has dropped without a word.
+	longestPause = 20 * time.Millisecond
 )
 
 // An outbox queues packets for WireGuard's one reader. Each is stored after
@@ -18,6 +22,10 @@ type outbox struct {
 	filled, popped  sync.Cond
 	filling         []byte
 	closed, hurried bool
+	// While pausedFor is set, devices wait until that peer has at most resumeAt packets in WireGuard.
+	pausedFor  netip.Addr
+	resumeAt   int
+	pauseLimit *time.Timer
 	// next is what to do once the reader has come to the end of its buffer.
 	next    []func()
 	reading bool
@@ -43,8 +51,30 @@ func (o *outbox) push(packets [][]byte, last uint32) {
 func (o *outbox) awaitRoom() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.filling) > outboxRoom && !o.closed && !o.hurried {
+	for (len(o.filling) > outboxRoom || o.pausedFor.IsValid()) && !o.closed && !o.hurried {
 		o.popped.Wait()
+	}
+}
+
+// pause leaves any earlier pause as it is.
+func (o *outbox) pause(peer netip.Addr, resumeAt int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.pausedFor.IsValid() {
+		return
+	}
+	o.pausedFor, o.resumeAt = peer, resumeAt
+	o.pauseLimit = time.AfterFunc(longestPause, func() { o.drained(peer, 0) })
+}
+
+// drained takes the number of packets that a peer still has in WireGuard.
+func (o *outbox) drained(peer netip.Addr, queued int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.pausedFor == peer && queued <= o.resumeAt {
+		o.pausedFor = netip.Addr{}
+		o.pauseLimit.Stop()
+		o.popped.Broadcast()
 	}
 }
 

@@ -3,7 +3,9 @@ package tunnel
 import (
 	"time"
 
+	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // All peers share WireGuard's one reader and one socket. These limits keep a peer that is flooded, or dead, from filling either.
@@ -40,6 +42,19 @@ func (t *Tunnel) push(r *route, packets [][]byte) {
 	} else if time.Since(r.probed) >= probeAfter {
 		t.probe(r)
 	}
+	t.pauseIfNearlyFull(r, limit, packets)
+}
+
+// pauseIfNearlyFull has the device wait for WireGuard, rather than have a TCP stream's next batch dropped. The stream's window
+// bounds what then waits in the kernel. It never waits for the uplink, since one peer's upload would hold up all the others.
+func (t *Tunnel) pauseIfNearlyFull(r *route, limit int, packets [][]byte) {
+	resumeAt := limit - conn.IdealBatchSize
+	if resumeAt < minQueued || r.share.queued() <= resumeAt || len(packets) == 0 || bodyOf(packets[0], header.TCPProtocolNumber) == nil {
+		return
+	}
+	if fullness(t.engine.bind.opened()) < backedUp {
+		t.engine.outbox.pause(r.address, resumeAt)
+	}
 }
 
 // emptyShare follows the dropping of all that WireGuard had for a peer.
@@ -64,5 +79,8 @@ func (t *Tunnel) enqueue(r *route, packets ...[]byte) {
 func (t *Tunnel) cameOut(r *route, number uint32) {
 	if int(number-r.share.left) <= r.share.queued() {
 		t.setShare(r, share{r.share.entered, number})
+		if t.engine != nil {
+			t.engine.outbox.drained(r.address, r.share.queued())
+		}
 	}
 }
