@@ -25,6 +25,9 @@ The agent sees the same bytes in both, and so does connection tracking. It lets 
 For a packet to such a socket's destination, connection tracking gives the sender's ends, and `/proc` says whether that inode still holds them. So runs A and B differ.
 The same check covers a TCP segment that fits no record. The record knew a connection by its port outside the NAT, which a newer connection can take.
 
+The first form of the fix passed a packet whose socket no longer existed, and its test failed on a busy host: a retransmission had queued up behind the segment whose reset ended the socket.
+Now only a SYN frees a TCP socket's ends, and the datagrams of a socket that has just been found closed are dropped for a second, with no error. Both tests pause the agent to force that order.
+
 **Cost.** The agent's service sees other users' processes, as an ordinary user does. Other traffic pays one look-up in an empty map.
 A virtual machine's sockets still cannot be listed, so for those the argument above stands.
 

@@ -114,17 +114,30 @@ func (t *flowTable) forgetSocket(socket *partedSocket) {
 	t.free = append(t.free, socket.record)
 }
 
-// fromParted reports whether a parted socket has sent a packet that leaves the host with these ends.
-func (h *flowRecord) fromParted(protocol uint8, own, peer netip.AddrPort) bool {
+// partedAt returns the parted socket whose ends a packet had before it came to leave the host with these, or nil.
+func (h *flowRecord) partedAt(protocol uint8, own, peer netip.AddrPort) *partedSocket {
 	if h.flows.parted.destinations[destinationKey{protocol, peer}] == 0 {
+		return nil
+	}
+	return h.flows.parted.sockets[socketKey{protocol, h.tracker.sender(protocol, originOf(own, peer))}]
+}
+
+// refusesSegment reports whether a parted socket has sent a segment. Segments can wait in the device's queue for longer than their socket
+// lasts, or than the kernel tracks it. So only a SYN can show that another socket has its ends, and the refusal goes on record for the flow.
+func (h *flowRecord) refusesSegment(tcp header.TCP, own, peer netip.AddrPort) bool {
+	socket := h.partedAt(unix.IPPROTO_TCP, own, peer)
+	if socket == nil {
 		return false
 	}
-	socket := h.flows.parted.sockets[socketKey{protocol, h.tracker.sender(protocol, originOf(own, peer))}]
-	if socket != nil && !socket.exists() {
+	if tcp.Flags().Contains(header.TCPFlagSyn) && !socket.exists() {
 		h.flows.forgetSocket(socket)
 		return false
 	}
-	return socket != nil
+	f := flow{own.Port(), peer}
+	if e := h.flows.entry(f); e == nil || e.stage&open == 0 {
+		h.flows.put(f, known|open|wasOpen|ended)
+	}
+	return true
 }
 
 // siftDatagram takes any packet without a TCP header. It answers with an error only when it has just seen that the parted socket exists.
@@ -150,14 +163,17 @@ func (h *flowRecord) siftDatagram(ip header.IPv4) (refused bool, answer []byte) 
 	}
 	refused, judged := p.verdicts[f]
 	if !judged {
-		refused = h.fromParted(unix.IPPROTO_UDP, netip.AddrPortFrom(ipOf(ip.SourceAddressSlice()), f.port), f.peer)
-		p.verdicts[f] = refused
+		socket := h.partedAt(unix.IPPROTO_UDP, netip.AddrPortFrom(ipOf(ip.SourceAddressSlice()), f.port), f.peer)
+		refused, p.verdicts[f] = socket != nil, socket != nil
+		if refused && socket.exists() {
+			answer = portUnreachable(ip)
+		} else if refused { // the datagram may be the last that it sent
+			h.flows.forgetSocket(socket)
+			p.emptied = time.Now()
+		}
 	}
 	if refused && ip.More() {
 		p.fragmented = id
-	}
-	if refused && !judged {
-		answer = portUnreachable(ip)
 	}
 	return refused, answer
 }

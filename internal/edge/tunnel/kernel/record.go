@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -82,7 +81,8 @@ func (h *flowRecord) sift(packets [][]byte) (passed, resets [][]byte) {
 
 func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
-	if !flags.Contains(header.TCPFlagRst) && !h.accountsFor(f, tcp) && h.fromParted(unix.IPPROTO_TCP, own, peer) {
+	refused = !flags.Contains(header.TCPFlagRst) && !h.accountsFor(f, tcp) && h.refusesSegment(tcp, own, peer)
+	if refused {
 		if !flags.Contains(header.TCPFlagAck) {
 			return true, segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)
 		}
