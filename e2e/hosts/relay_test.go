@@ -22,7 +22,7 @@ func TestRelaysCarryTrafficBetweenNATsUntilARevocation(t *testing.T) {
 	contains(t, leeds[0].run("meshlock ping %s", server.meshAddress()), ", direct")
 
 	// The site now lets out only port 443, and the replica's. The transfer goes on.
-	client.run("curl -sS http://%s/endless >stream 2>&1 &", server.meshAddress())
+	client.run("curl -sSN http://%s/endless >stream 2>curl.log &", server.meshAddress())
 	grows := func() {
 		client.await("was=$(stat -c %%s stream); sleep 0.2; [ $(stat -c %%s stream) -gt $((was + 50000)) ]")
 	}
