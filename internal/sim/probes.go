@@ -7,3 +7,6 @@ func (p *process) SendProbes(to []netip.AddrPort, probe []byte) {
 		p.SendProbe(address, probe)
 	}
 }
+
+// AfterProbes needs no priority here, where work takes no time.
+func (p *process) AfterProbes(f func()) { p.Post(f) }

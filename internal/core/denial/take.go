@@ -21,9 +21,11 @@ func (set *Set) Add(v *trust.Verifier, d *trust.Denial) (news bool, err error) {
 	return set.add(v, d, d.ID(), false)
 }
 
+// Lacks reports whether a denial is neither known nor settled. It checks no signature.
+func (set *Set) Lacks(d *trust.Denial) bool { return set.byID[d.ID()] == nil && !set.settled(d) }
+
 // An Outcome is what Add would have returned for one of the denials of AddAll.
 type Outcome struct {
-	ID   trust.Hash
 	News bool
 	Err  error
 }
@@ -31,13 +33,11 @@ type Outcome struct {
 // AddAll is Add for each of some denials in turn, but checks the signatures of single signers as one batch.
 // If that has a bad one, each is checked again by itself.
 func (set *Set) AddAll(v *trust.Verifier, denials []*trust.Denial) []Outcome {
-	outcomes := make([]Outcome, len(denials))
+	outcomes, ids := make([]Outcome, len(denials)), make([]trust.Hash, len(denials))
 	var batch []*trust.Denial
 	for i, d := range denials {
-		id := d.ID()
-		outcomes[i].ID = id
-		repeated := slices.ContainsFunc(outcomes[:i], func(o Outcome) bool { return o.ID == id })
-		if len(denials) > 1 && !repeated && set.wants(d, id) {
+		ids[i] = d.ID()
+		if len(denials) > 1 && !slices.Contains(ids[:i], ids[i]) && set.wants(d, ids[i]) {
 			batch = append(batch, d)
 		}
 	}
@@ -45,7 +45,7 @@ func (set *Set) AddAll(v *trust.Verifier, denials []*trust.Denial) []Outcome {
 		batch = nil
 	}
 	for i, d := range denials {
-		outcomes[i].News, outcomes[i].Err = set.add(v, d, outcomes[i].ID, slices.Contains(batch, d))
+		outcomes[i].News, outcomes[i].Err = set.add(v, d, ids[i], slices.Contains(batch, d))
 	}
 	return outcomes
 }

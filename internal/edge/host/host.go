@@ -86,6 +86,8 @@ type Host struct {
 	arrived []datagram
 	running bool
 	closed  bool // it has ended, and its sockets are closed
+	// afterProbes belongs to callbacks.
+	afterProbes []afterProbes
 	probes  sockets.PacketConn
 	timers  timers
 	links   linkTable

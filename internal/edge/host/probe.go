@@ -126,5 +126,24 @@ func (h *Host) handleProbe() {
 	h.probesIn.Add(-1)
 	h.mu.Unlock()
 	h.onProbe(next.from, next.data)
+	for i := range h.afterProbes {
+		h.afterProbes[i].ahead--
+	}
+	for len(h.afterProbes) > 0 && h.afterProbes[0].ahead <= 0 && !h.ended.Load() {
+		call := h.afterProbes[0].call
+		h.afterProbes = slices.Delete(h.afterProbes, 0, 1)
+		call()
+	}
 	h.writeHeld()
+}
+
+// An afterProbes is a call that waits for so many datagrams to be handled.
+type afterProbes struct {
+	ahead int32
+	call  func()
+}
+
+// AfterProbes implements node.Env.
+func (h *Host) AfterProbes(f func()) {
+	h.afterProbes = append(h.afterProbes, afterProbes{1 + h.probesIn.Load(), f})
 }

@@ -1,7 +1,13 @@
 // Package broadcast spreads denials: revocations, removals and releases that count before the log has sealed them.
 //
-// A node verifies a new denial, has its role enforce it, sends it on its standing links, and only then stores it
-// (forward.go). Flooding loses denials when links break, so every sync summary carries a digest of the open ones.
+// A node verifies a new denial, passes it on, has its role enforce it, and only then stores it (take.go).
+//
+// A small revocation travels as a datagram, which no lost packet before it can hold up. Its signer sends it to two
+// machines of each depot (depots.go). Each machine sends it to those of its depot that keep links to it, and each of
+// those has two such parents (datagram.go). Links carry it at once wherever a datagram cannot go, as from a relay to a
+// root behind NAT, and elsewhere a little later, as repair. Every other denial goes on all links at once (forward.go).
+//
+// Flooding loses denials when links break, so every sync summary carries a digest of the open ones.
 // Two nodes whose digests differ send each other what they hold (reconcile.go). A link that was opened for traffic
 // lasts until each end has what the other showed at first (contact.go).
 //
@@ -12,7 +18,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/core/denial"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
@@ -26,6 +35,11 @@ const maxUnread = 2 << 20
 type Store interface {
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	KeepDenials(news *trust.Denial, forgotten []trust.Hash) error
+}
+
+// A BurstStore is a Store that can keep many new denials with one sync.
+type BurstStore interface {
+	KeepBurst(news []*trust.Denial)
 }
 
 // A Feed does for a Board what concerns heads and downloads.
@@ -68,6 +82,14 @@ type Board struct {
 	spent []wire.DenialName
 	// unconfirmed are the denials that no other node is known to hold.
 	unconfirmed map[trust.Hash]bool
+
+	// depot is a machine's own, and depots is where a signer sends its own denials.
+	depot  roster.Depot
+	depots *depots
+	inbox  inbox
+	outbox outbox
+	// repairDue says that some link is owed a denial, and the timer for that is set.
+	repairDue bool
 }
 
 // link is what has passed on one link about denials.
@@ -81,6 +103,10 @@ type link struct {
 	passed int
 	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
+	// owed are the denials that it gets at the next repair.
+	owed []*trust.Denial
+	// noDatagrams says that wire.NoDatagrams has been received.
+	noDatagrams bool
 
 	evening
 	keeping
@@ -89,6 +115,7 @@ type link struct {
 // New returns a Board on the denials that a node starts with.
 func New(table *neighbour.Table, denials *denial.Set, feed Feed, store Store, config Config) *Board {
 	b := &Board{table: table, feed: feed, store: store, config: config, denials: denials, unconfirmed: map[trust.Hash]bool{}}
+	b.inbox.forgeries = rate.NewLimiter(forgeriesPerSecond, forgeriesPerSecond)
 	for _, d := range denials.Open() {
 		b.unconfirmed[d.ID()] = true
 	}
@@ -108,6 +135,8 @@ func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
 		b.Take(p, m.Denial())
 	case *wire.Inventory:
 		b.onInventory(p, m)
+	case *wire.NoDatagrams:
+		b.onNoDatagrams(p)
 	case *wire.Even:
 		b.links.Of(p).isEven = true
 	case *wire.AskRemoval:

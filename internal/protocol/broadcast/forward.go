@@ -1,84 +1,36 @@
 package broadcast
 
 import (
-	"errors"
-	"slices"
+	"net/netip"
+	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// Deny takes a denial from this node's own role. One that is already known or settled is no error.
-func (b *Board) Deny(d *trust.Denial) error { return b.takeDenial(nil, d) }
+// A link that only repairs gets a denial after one or two repairAfter, when the first copies have had the processors and the uplinks.
+// Nothing is acknowledged or sent again, so a slow host is sent no more than a quick one.
+const repairAfter = 250 * time.Millisecond
 
-// Take takes a denial that a peer has sent.
-func (b *Board) Take(from *neighbour.Peer, d *trust.Denial) {
-	l := b.links.Of(from)
-	if l.forger {
-		return
-	}
-	// Any other refusal may be down to the heads, or to what this node already holds.
-	l.forger = errors.Is(errors.Join(b.takeDenial(from, d), b.takeSealed(d)), trust.ErrBadSignature)
-}
+// SetDepot tells a machine's Board where it is.
+func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
-// takeDenial verifies a denial, has it enforced, puts it on the links, and only then stores it.
-func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
-	news, err := b.denials.Add(b.table.Verifier, d)
-	if err == nil {
-		b.feed.Arrived(d)
-		b.noteShared(from, d, news)
-	}
-	if !news {
-		b.decline(from, d, err)
-		return err
-	}
-	b.enforce(d)
-	b.forward(from, d)
-	for _, watch := range b.onNews {
-		watch(d)
-	}
-	b.keep(d)
-	if from != nil {
-		if from.Contact {
-			b.feed.Hurry(from.Link) // a head that it has may void the denial
-		}
-		b.EvenOut(from)
-	}
-	return nil
-}
-
-// decline keeps a contact from waiting for this node to take what it has no use or no room for.
-func (b *Board) decline(from *neighbour.Peer, d *trust.Denial, err error) {
-	if from == nil || len(b.links.Of(from).lacks) == 0 {
-		return
-	}
-	switch l := b.links.Of(from); {
-	case err == nil:
-		b.spend(d.ID())
-	case errors.Is(err, denial.ErrNoRoom), errors.Is(err, trust.ErrSignerSuspended):
-		// The node may be able to take it later, so it asks again when the denial is next offered.
-		declined := nameOf(d.ID())
-		l.lacks = slices.DeleteFunc(l.lacks, func(name wire.DenialName) bool { return name == declined })
-	default:
-		return
-	}
-	b.EvenOut(from)
-}
-
-// forward floods a new denial.
-func (b *Board) forward(from *neighbour.Peer, d *trust.Denial) {
-	frames, peers, twin := b.framesOf(d), b.table.Peers(), b.table.TwinOf(from)
+// forward puts a new denial on the links, or notes that they are owed it.
+func (b *Board) forward(a arrival) {
+	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), b.usesDatagrams() && fitsDatagram(a.Denial)
 	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
 	spares := len(peers)
-	if from != nil && b.table.Server {
+	if a.from != nil && b.table.Server {
 		spares = 1
 	}
+	var frames denialFrames
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
 	for i := range peers {
 		p := peers[(first+i)%len(peers)]
-		if p == from || p == twin || p.Patient && !b.voids(d) {
+		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !b.voids(a.Denial) {
 			continue
 		}
 		if p.Spare {
@@ -94,7 +46,80 @@ func (b *Board) forward(from *neighbour.Peer, d *trust.Denial) {
 				continue // it has links of its own
 			}
 		}
-		b.pass(p, frames)
+		hasDatagram := quick && b.datagramAddress(p).IsValid()
+		switch {
+		case hasDatagram && p.Lazy: // its parent sees to the repair
+		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
+			b.owe(p, a.Denial)
+		default:
+			if frames.whole == nil {
+				frames = b.framesOf(a.Denial)
+			}
+			b.pass(p, frames)
+		}
+	}
+}
+
+// cameDown reports whether a denial came from a node on which this one depends. Other such nodes are likely to have it too.
+func (a arrival) cameDown() bool {
+	return a.byDatagram || a.from != nil && a.from.Chosen && a.from.Standing()
+}
+
+// leadsOut reports whether a link is one that this machine keeps to a replica, a relay or another depot.
+func (b *Board) leadsOut(p *neighbour.Peer) bool {
+	if !p.Chosen || !p.Standing() {
+		return false
+	}
+	entry := b.entryOf(p)
+	return entry.Occupied() && entry.Depot != b.depot || b.table.InAuthority(p)
+}
+
+// entryOf is empty unless the peer is proved to be a machine of the roster.
+func (b *Board) entryOf(p *neighbour.Peer) roster.Entry {
+	if link, guarded := p.Link.(interface{ Member() (uint32, bool) }); guarded {
+		if slot, proved := link.Member(); proved {
+			return b.table.Sight().Entry(slot)
+		}
+	}
+	return roster.Entry{}
+}
+
+// datagramAddress is valid for a machine of this depot that keeps a link to this one, and that datagrams should reach.
+// If the link comes from another address than the roster has, a NAT may lie between.
+func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
+	if p.Chosen || !p.Standing() || b.links.Of(p).noDatagrams {
+		return netip.AddrPort{}
+	}
+	entry := b.entryOf(p)
+	if entry.Depot != b.depot || entry.Address.Addr().Unmap() != p.Link.Remote().Addr().Unmap().WithZone("") {
+		return netip.AddrPort{}
+	}
+	return entry.Address
+}
+
+// owe has a denial sent on a link at the next repair. One timer serves all links and all denials.
+func (b *Board) owe(p *neighbour.Peer, d *trust.Denial) {
+	l := b.links.Of(p)
+	l.owed = append(l.owed, d)
+	if !b.repairDue {
+		b.repairDue = true
+		b.table.Env.After(node.Jitter(b.table.Env, repairAfter, 2*repairAfter), b.repair)
+	}
+}
+
+// repair sends what is owed, even if it has been sealed meanwhile: its block may wait for a wave.
+func (b *Board) repair() {
+	b.repairDue = false
+	frames := map[*trust.Denial]denialFrames{}
+	for _, p := range b.table.Peers() {
+		l := b.links.Of(p)
+		for _, d := range l.owed {
+			if frames[d].whole == nil {
+				frames[d] = b.framesOf(d)
+			}
+			b.pass(p, frames[d])
+		}
+		l.owed = nil
 	}
 }
 
@@ -119,29 +144,5 @@ func (b *Board) pass(p *neighbour.Peer, frames denialFrames) {
 		p.Link.SendFirst(frames.whole)
 	} else {
 		p.Link.SendFirst(frames.announcement)
-	}
-}
-
-func (b *Board) enforce(news *trust.Denial) {
-	b.changedAt = b.table.Env.Uptime()
-	if b.config.Denied != nil {
-		b.config.Denied(news)
-	}
-}
-
-// keep stores the news, if any, and has the store forget what the set has. It also takes up the denials that a head has brought into force.
-func (b *Board) keep(news *trust.Denial) {
-	forgotten, crowdedOut := b.denials.Forgotten(), b.denials.CrowdedOut()
-	for _, id := range forgotten {
-		if !slices.Contains(crowdedOut, id) {
-			b.spend(id)
-		}
-	}
-	if err := b.store.KeepDenials(news, forgotten); err != nil {
-		b.config.StoreFailed(err)
-	}
-	for _, d := range b.denials.Promoted() {
-		b.enforce(d)
-		b.keep(d)
 	}
 }

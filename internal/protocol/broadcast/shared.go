@@ -30,8 +30,8 @@ func (b *Board) noteShared(from *neighbour.Peer, d *trust.Denial, news bool) {
 	if from == nil && news {
 		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true
-	} else if from != nil && b.denials.Get(d.ID()) != nil {
-		if _, signer := b.table.Sight().Authority().Find(from.Link.Peer()); signer {
+	} else if from != nil {
+		if _, signer := b.table.Sight().Authority().Find(from.Link.Peer()); signer && b.denials.Get(d.ID()) != nil {
 			b.table.Send(from, wire.Encode(&wire.Announcement{Denial: d.ID(), Stage: wire.AnnouncementTaken}))
 		}
 	}

@@ -28,6 +28,7 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 	s := signer{l}
 	l.owner, l.urgent = s, s.unheard
 	l.repairIn(0)
+	f.Board().SendToDepots(f.Furthest)
 	restart := func() { // with news and nobody to tell, it searches as it does at first
 		if len(l.far(true)) == 0 {
 			l.searchBegan = env.Uptime()

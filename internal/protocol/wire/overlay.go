@@ -42,14 +42,33 @@ func (*DialledBack) Kind() Kind { return 126 }
 // Code implements codec.Value.
 func (m *DialledBack) Code(c *codec.Coder) { c.Bool(&m.Reached) }
 
-// A Broadcast is a denial as a datagram.
+// A Route says how a Broadcast has come.
+type Route uint8
+
+const (
+	// ShoutAtHome is a late copy from the receiver's own depot, for machines whose links may be dead.
+	ShoutAtHome Route = iota
+	// ShoutAbroad is such a copy from another depot, so the receiver's may not have heard.
+	ShoutAbroad
+	// FromSigner is a first copy, on its way into a depot.
+	FromSigner
+	// FromParent is a first copy, on its way down a depot's tree.
+	FromParent
+)
+
+// MaxBroadcast is the most denials in one Broadcast.
+const MaxBroadcast = 16
+
+// A Broadcast is denials as a datagram. A shout has exactly one, and is all that an agent of 0.8.0 reads.
 type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte
-	// Abroad says that it comes from another depot, so the receiver's may not have heard.
-	Abroad bool
-	Denial trust.Denial
+	Route   Route
+	Denials []*trust.Denial
 }
+
+// IsShout reports whether m is a late copy.
+func (m *Broadcast) IsShout() bool { return m.Route <= ShoutAbroad }
 
 // BroadcastTag returns a Broadcast's Network.
 func BroadcastTag(network trust.Hash) [4]byte { return [4]byte(network[8:]) }
@@ -57,6 +76,22 @@ func BroadcastTag(network trust.Hash) [4]byte { return [4]byte(network[8:]) }
 // Code implements codec.Value.
 func (m *Broadcast) Code(c *codec.Coder) {
 	c.Fixed(m.Network[:])
-	c.Bool(&m.Abroad)
-	m.Denial.Code(c)
+	codec.Uint(c, &m.Route)
+	if m.Route > FromParent {
+		c.Reject("unknown route %d", m.Route)
+	}
+	code := func(c *codec.Coder, d **trust.Denial) {
+		if c.Decoding() {
+			*d = new(trust.Denial)
+		}
+		(*d).Code(c)
+	}
+	if !m.IsShout() {
+		codec.ListOf(c, &m.Denials, MaxBroadcast, code)
+		return
+	}
+	if c.Decoding() {
+		m.Denials = make([]*trust.Denial, 1)
+	}
+	code(c, &m.Denials[0])
 }

@@ -54,6 +54,9 @@ func (k *keptDenials) KeepDenials(news *trust.Denial, forgotten []trust.Hash) er
 	return nil
 }
 
+// KeepBurst implements broadcast.BurstStore.
+func (k *keptDenials) KeepBurst(news []*trust.Denial) { k.add(news...) }
+
 // add stores a burst with one sync. The agent calls note after each write.
 func (k *keptDenials) add(denials ...*trust.Denial) {
 	k.journal.DenyAll(denials, func(d *trust.Denial) { k.agent.tellDenied(true, d) })

@@ -1,0 +1,45 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"meshlock/internal/edge/edgetest"
+)
+
+func TestAfterProbesWaitsForTheDatagramsButNotForQueuedWork(t *testing.T) {
+	server, client, order := newServer(t, Limits{}), newClient(t), make(chan byte, 8)
+	server.do(func() {
+		first := true
+		server.AcceptProbes(func(netip.AddrPort, []byte) {
+			order <- 'd'
+			if first {
+				first = false
+				server.AfterProbes(func() { order <- 'a' })
+			}
+		})
+		for range 4 {
+			server.Post(func() { order <- 'w' })
+		}
+		client.do(func() { client.SendProbes(slices.Repeat([]netip.AddrPort{server.Address()}, 2), []byte{1}) })
+		edgetest.Eventually(t, "the datagrams wait", func() bool { return server.probesIn.Load() == 2 })
+	})
+	for _, want := range []byte("dwdawww") {
+		if got := edgetest.Next(t, order); got != want {
+			t.Fatalf("%c came in place of %c", got, want)
+		}
+	}
+}
+
+func TestANodeWithoutAListenerHearsTheAnswerToItsProbe(t *testing.T) {
+	server, client, answers := newServer(t, Limits{}), newClient(t), make(chan byte, 1)
+	server.do(func() { server.AcceptProbes(func(from netip.AddrPort, _ []byte) { server.SendProbe(from, []byte{2}) }) })
+	client.do(func() {
+		client.AcceptProbes(func(_ netip.AddrPort, answer []byte) { answers <- answer[0] })
+		client.SendProbe(server.Address(), []byte{1})
+	})
+	if got := edgetest.Next(t, answers); got != 2 {
+		t.Fatalf("the answer is %d", got)
+	}
+}

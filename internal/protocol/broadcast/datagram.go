@@ -1,0 +1,163 @@
+package broadcast
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// datagramRoom is what a datagram holds after its tag, route and count.
+	datagramRoom = node.MaxProbe - 6
+	// A node sends datagrams once in burstGap at most, and the denials that come meanwhile share the next.
+	burstGap = 2 * time.Millisecond
+	// maxBatch denials are verified together. A larger batch is hardly cheaper for each.
+	maxBatch = 64
+	// A machine checks forgeriesPerSecond bad signatures from datagrams, which takes it about 3 ms.
+	forgeriesPerSecond = 64
+)
+
+// fitsDatagram is true only of revocations. A datagram is not encrypted, and must not show a secret or a change of authority.
+func fitsDatagram(d *trust.Denial) bool {
+	if d.Kind != trust.DenyApproved {
+		return d.Kind == trust.DenySingleSigner
+	}
+	return len(d.Targets) < datagramRoom/len(trust.PublicKey{}) && len(codec.Encode(d)) <= datagramRoom
+}
+
+// usesDatagrams is false while a network supports agents of 0.8.0, which must get each denial on their links at once.
+func (b *Board) usesDatagrams() bool {
+	return !b.table.Server && b.table.Sight().Settings().OldAgentsEnded
+}
+
+// An outbox lets a burst share datagrams. A lone denial sets no timer, and waits for none.
+type outbox struct {
+	// A timer for quietAt is set while any are waiting.
+	waiting []*trust.Denial
+	quietAt time.Duration
+}
+
+// sendDatagrams has a machine send news to its children, and a signer its own denials to the depots.
+func (b *Board) sendDatagrams(news []arrival) {
+	timerSet := len(b.outbox.waiting) > 0
+	for _, a := range news {
+		if (b.usesDatagrams() || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
+			b.outbox.waiting = append(b.outbox.waiting, a.Denial)
+		}
+	}
+	switch wait := b.outbox.quietAt - b.table.Env.Uptime(); {
+	case timerSet, len(b.outbox.waiting) == 0:
+	case wait > 0:
+		b.table.Env.After(wait, b.emptyOutbox)
+	default:
+		b.emptyOutbox()
+	}
+}
+
+func (b *Board) emptyOutbox() {
+	denials := b.outbox.waiting
+	b.outbox.waiting = nil
+	to, route := b.audience()
+	for len(to) > 0 && len(denials) > 0 {
+		count := fitting(denials)
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(b.table.Sight().Network), Route: route, Denials: denials[:count]})
+		b.table.Env.SendProbes(to, datagram)
+		denials, b.outbox.quietAt = denials[count:], b.table.Env.Uptime()+burstGap
+	}
+}
+
+// fitting returns how many of the first denials fit in one datagram.
+func fitting(denials []*trust.Denial) int {
+	size := 0
+	for i, d := range denials {
+		size += len(codec.Encode(d))
+		if size > datagramRoom || i == wire.MaxBroadcast {
+			return i
+		}
+	}
+	return len(denials)
+}
+
+// audience lists where this node's datagrams go. A machine serves its followers before those for which it stands by.
+func (b *Board) audience() (to []netip.AddrPort, route wire.Route) {
+	if b.depots != nil {
+		return b.depots.addresses(), wire.FromSigner
+	}
+	var spares []netip.AddrPort
+	for _, p := range b.table.Peers() {
+		switch address := b.datagramAddress(p); {
+		case !address.IsValid():
+		case p.Follower != 0:
+			to = append(to, address)
+		default:
+			spares = append(spares, address)
+		}
+	}
+	return append(to, spares...), wire.FromParent
+}
+
+// An inbox holds the denials that datagrams have brought, so that a burst shares a batch verification and a sync.
+type inbox struct {
+	waiting []arrival
+	// forgeries is the budget for bad signatures. While it is spent, the links bring every denial.
+	forgeries *rate.Limiter
+}
+
+func (b *Board) clock() time.Time { return time.Time{}.Add(time.Hour + b.table.Env.Uptime()) }
+
+// Hear takes a datagram that claims to be from a signer or a parent.
+func (b *Board) Hear(m *wire.Broadcast) {
+	if b.inbox.forgeries.TokensAt(b.clock()) < 1 {
+		return
+	}
+	for _, d := range m.Denials {
+		if !fitsDatagram(d) || !b.denials.Lacks(d) {
+			continue
+		}
+		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
+		switch len(b.inbox.waiting) {
+		case 1:
+			b.table.Env.AfterProbes(b.takeHeard)
+		case maxBatch:
+			b.takeHeard()
+		}
+	}
+}
+
+// takeHeard verifies what waits in the inbox as one batch, and spreads the news together.
+func (b *Board) takeHeard() {
+	heard := b.inbox.waiting
+	b.inbox.waiting = nil
+	denials, news := denialsOf(heard), heard[:0]
+	for i, outcome := range b.denials.AddAll(b.table.Verifier, denials) {
+		if outcome.News {
+			b.feed.Arrived(denials[i])
+			news = append(news, heard[i])
+		} else if errors.Is(outcome.Err, trust.ErrBadSignature) {
+			b.inbox.forgeries.ReserveN(b.clock(), max(1, len(denials[i].Approvals)))
+		}
+	}
+	b.spread(news)
+}
+
+// onNoDatagrams also sends the open denials, since the peer may have passed over any of them.
+func (b *Board) onNoDatagrams(p *neighbour.Peer) {
+	l := b.links.Of(p)
+	if l.noDatagrams {
+		return
+	}
+	l.noDatagrams = true
+	for _, d := range b.denials.Open() {
+		if fitsDatagram(d) {
+			b.pass(p, b.framesOf(d))
+		}
+	}
+}
