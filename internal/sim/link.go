@@ -232,10 +232,8 @@ func (l *link) receive(frame wire.Frame) {
 		case err != nil:
 			l.process.log.Error("bad frame", "from", l.other.process.node.Name, "error", err)
 			l.tellClosed(err)
-		default:
-			for _, m := range l.intercept(message) {
-				l.handler.Received(l, m)
-			}
+		case l.passes(message):
+			l.handler.Received(l, message)
 		}
 	}
 }

@@ -9,14 +9,10 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/wire"
 )
 
 // A process is one run of a node's program, and that run's Env.
 type process struct {
-	answers map[answer]*wire.Assembly
-	// partial holds the same, newest first.
-	partial []*wire.Assembly
 	node    *Node
 	world   *World
 	started time.Duration

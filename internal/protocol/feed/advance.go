@@ -59,7 +59,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
 	if applied == nil && next.Height() > before.Height+waveBlocks {
-		f.blocklessUntil = f.env.Uptime() + treeFirst
+		f.blocklessUntil = f.env.Uptime() + wave.TreeFirst
 	}
 	if applied == nil && before.Height > 0 {
 		f.env.Log().Info("synced from a checkpoint, and relied on its seal for the updates between", "from", before.Height, "to", next.Height())
@@ -71,6 +71,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	} else {
 		f.denials.Follow(f.Sight(), applied)
 	}
+	f.dropOvertaken()
 	f.GainOnShown()
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)

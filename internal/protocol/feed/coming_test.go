@@ -22,6 +22,8 @@ func TestADownloadIsAskedForElsewhereOnlyOnceItStallsOrDrips(t *testing.T) {
 	} {
 		w := newWorld(t, 3)
 		source, other, n := w.source(), w.source(), w.add(w.State)
+		source.WholeLog = true // a server offers large blocks in chunks, and only those hold a machine
+		source.Restart()
 		source.Uplink = &sim.Uplink{BytesPerSecond: c.bytesPerSecond}
 		n.Link(source, feed.Upstream)
 		n.Link(other, feed.Visit)

@@ -3,6 +3,7 @@ package feed
 import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/broadcast"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -31,7 +32,7 @@ func (st *station) Shared() bool { return st.board.Shared() }
 func (st *station) Even(link node.Link) bool {
 	p := st.byLink[link]
 	if p == nil || !p.Marked {
-		return link.Silence() >= 2*stalledAfter
+		return link.Silence() >= 2*fetch.Patience
 	}
 	return st.board.Even(&p.Peer)
 }
@@ -55,13 +56,13 @@ type forBoard struct{ feed *Feed }
 
 func (b forBoard) ShowSummary(p *neighbour.Peer) { b.feed.Compare(p.Link) }
 func (b forBoard) Hurry(link node.Link)          { b.feed.Hurry(link) }
-func (b forBoard) Arrived(d *trust.Denial)       { b.feed.arrived(d) }
+func (b forBoard) Arrived(d *trust.Denial)       { b.feed.denialArrived(d) }
 func (b forBoard) Queued(link node.Link) bool    { return b.feed.Queued(link) }
 
 func (b forBoard) Yields(p *neighbour.Peer) bool {
-	return p.Attached() && b.feed.puller.yields(b.feed.byLink[p.Link])
+	return p.Attached() && b.feed.yields(b.feed.byLink[p.Link])
 }
 
 func (b forBoard) Announce(d *trust.Denial, whole wire.Frame) wire.Frame {
-	return b.feed.announcer.offer(d, whole)
+	return b.feed.announce(d, whole)
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -43,10 +44,8 @@ type EvidenceKeeper interface {
 type scout struct {
 	*station
 	// moved follows new evidence, and fill has the State catch up.
-	moved    func(last *trust.Sight)
-	fill     func()
-	yielding func() bool
-	yields   func(*peer) bool
+	moved func(last *trust.Sight)
+	fill  func()
 
 	again, soon node.Timer
 	nextSeekAt  time.Duration
@@ -61,8 +60,6 @@ type lookout struct {
 	toldAhead uint64
 	// question is unset unless it owes a wire.Front.
 	question *question
-	// putOff says that a proof has been wanted while the line was taken.
-	putOff bool
 	// missed is the last that it could not answer. It is not asked the same before nextAskAt.
 	missed    question
 	misses    int
@@ -181,7 +178,7 @@ func (sc *scout) seek() {
 			continue
 		}
 		if useful = true; p.question != nil {
-			answering = answering || now-p.question.at < hedgeAfter
+			answering = answering || now-p.question.at < fetch.Hedge+sc.plan.Slack
 		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
@@ -190,16 +187,16 @@ func (sc *scout) seek() {
 		sc.askForNeeds(best)
 	}
 	if useful && sc.again == nil {
-		sc.again = sc.env.After(hedgeAfter, func() {
+		sc.again = sc.env.After(fetch.Hedge, func() {
 			sc.again = nil
 			sc.seek()
 		})
 	}
 }
 
-// leavesLine reports whether a page waits for the depot's download, which will bring it too.
+// leavesLine reports whether a page for which no traffic waits is left to the depot's download, which will bring it too.
 func (sc *scout) leavesLine(p *peer) bool {
-	return sc.crosses(p) && !far(sc.State().Height(), p.Claim()) && sc.yielding()
+	return sc.crosses(p) && !far(sc.State().Height(), p.Claim()) && sc.Yielding()
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
@@ -261,19 +258,9 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 
 // AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p == nil || p.question != nil {
-		return
-	} else if !sc.yields(p) {
+	if p := sc.byLink[link]; p != nil && p.question == nil {
 		sc.askFor(p, []uint32{slot})
-	} else if p.putOff = true; sc.env.Uptime()-p.Sent >= stalledAfter {
-		sc.sendHave(p) // or the other end would hang up, and dial again
 	}
-}
-
-// PutsOff reports whether that question has waited for the depot's download, and is yet to be answered.
-func (sc *scout) PutsOff(link node.Link) bool {
-	p := sc.byLink[link]
-	return p != nil && p.putOff && (sc.yields(p) || p.question != nil)
 }
 
 // Asking reports whether the other end of a link owes an answer to that.
@@ -312,7 +299,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	sight = sc.Sight()
 	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !knowsNewest(sight, slot) })
 	if full := len(m.Pages) == roster.MaxProofPages && sight != before; sight.Height() < asked.height || lacking && !full {
-		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), passedOverFor)
+		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), fetch.Patience)
 		p.misses++
 	} else {
 		p.misses, p.nextAskAt = 0, 0
@@ -344,3 +331,6 @@ func (sc *scout) caughtUp(next *trust.State) {
 		sc.fillAt = 0
 	}
 }
+
+// leaps reports whether this node would jump to a height, and not replay.
+func (st *station) leaps(height uint64) bool { return far(st.State().Height(), height) }

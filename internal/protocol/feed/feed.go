@@ -94,7 +94,6 @@ type Feed struct {
 	puller
 	pusher
 	server
-	announcer
 	*monitor.Witness
 	*monitor.Freshness
 	census
@@ -115,7 +114,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
 	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
-	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push)}
+	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
 	f.Witness = monitor.NewWitness(st.table, monitor.WitnessConfig{
 		Fork: config.Fork, Forked: config.Forked, Outrun: config.Outrun, Blocks: store.Blocks, StoreFailed: st.storeFailed,
@@ -123,11 +122,10 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	})
 	st.forks = f.Witness
 	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout}
-	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon, yielding: f.Yielding, yields: f.proofYields}
+	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
-	f.announcer = announcer{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}}
 	f.startAttesting()
 	st.introduced = func(p *peer) {
 		f.PassShown(&p.Peer)
@@ -180,6 +178,7 @@ func (f *Feed) Detach(link node.Link) {
 	f.forks.Forget(&p.Peer)
 	f.endTransfer(p)
 	f.dropUpload(p)
+	f.dropOffersOf(p)
 	if p.asked {
 		f.pullSoon()
 	}
@@ -198,11 +197,23 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onPull(f.hear(link), m)
 	case *wire.Allow:
 		f.onAllow(f.hear(link), m)
-	case *wire.Part:
-		for _, answer := range f.onPart(f.hear(link), m) {
-			f.Handle(link, answer)
-		}
-	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval:
+	case *wire.Manifest:
+		f.onManifest(f.hear(link), m)
+	case *wire.Get:
+		f.onGet(f.hear(link), m)
+	case *wire.Piece:
+		f.onPiece(f.hear(link), m)
+	case *wire.DenialPiece:
+		f.onPiece(f.hear(link), &m.Piece)
+	case *wire.Leaf, *wire.InTurns:
+		f.pacer.Handle(&f.hear(link).Peer, m)
+	case *wire.Watch:
+		f.onWatch(f.hear(link))
+	case *wire.SharedChunk:
+		f.onSharedChunk(f.hear(link), m)
+	case *wire.PullManifest:
+		f.servePages(f.hear(link), &pageRequest{0, m})
+	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
 		f.board.Handle(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)
@@ -210,10 +221,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.hear(link).isUnsure = m.Still
 	case *wire.Announcement:
 		f.onAnnouncement(f.hear(link), m)
-	case *wire.Fetcher:
-		f.hear(link).precedence = m.Precedence
 	case *wire.Coming:
-		f.onComing(f.hear(link), m)
+		if m.Bytes > 0 { // an agent of 0.8.0 also tells of blocks that it has yet to get
+			f.hear(link).largeUpTo = m.Height
+		}
 	case *wire.Blocks:
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
@@ -236,7 +247,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullChanges:
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
-	case *wire.Pages, *wire.Run, *wire.Changes:
+	case *wire.Pages, *wire.Run:
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
 		f.onRevouched(f.hear(link), m)

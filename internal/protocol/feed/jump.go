@@ -2,16 +2,12 @@ package feed
 
 import (
 	"slices"
-	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/wire"
 )
-
-// maxFillRest bounds the pause between two requests of a jump behind evidence, so that it keeps its turn at the source.
-// Inside a depot a slow answer shows a busy source and no full uplink, and maxDepotRest applies.
-const maxFillRest, maxDepotRest = time.Second, 100 * time.Millisecond
 
 // A jump is a verified checkpoint whose roster is arriving, a run of pages at a time.
 type jump struct {
@@ -30,15 +26,6 @@ func (pl *puller) Jumping() bool {
 	return pl.env.Uptime() < pl.fillAt || slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.blocks > 0 })
 }
 
-// fillWaits reports whether a peer is not to be asked for a whole roster now. Behind evidence
-// nothing waits for that, so traffic goes first, and one source that keeps sending is enough.
-func (pl *puller) fillWaits(p *peer) bool {
-	now := pl.env.Uptime()
-	return far(pl.State().Height(), p.Height) && (now < pl.fillAt || pl.evidence != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
-		return source.jump != nil && pl.preferred(source) && now-max(source.askedAt, source.partAt) < hedgePagesAfter
-	}))
-}
-
 // fillFromDepot asks one machine of the depot for the roster behind evidence, even if that has begun to come over the uplink.
 func (pl *puller) fillFromDepot() {
 	if pl.evidence == nil || pl.env.Uptime() < pl.fillAt {
@@ -48,7 +35,7 @@ func (pl *puller) fillFromDepot() {
 	for _, p := range pl.peers {
 		switch {
 		case !pl.inDepot(p) || !far(pl.State().Height(), p.Height):
-		case p.asked:
+		case p.asked || p.offer != nil:
 			return
 		case p.failures == 0 && (best == nil || p.Height > best.Height):
 			best = p
@@ -90,7 +77,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		p.jump = &jump{trail: own.Trail}
 	}
 	j, checkpoints := p.jump, trust.Above(m.Checkpoints, p.jump.trail.Height())
-	if len(checkpoints) == 0 {
+	if len(checkpoints) == 0 || pl.mayStillReplay(p, checkpoints[len(checkpoints)-1].Header.Height) {
 		pl.rest(p)
 		pl.pulled(p)
 		return
@@ -122,31 +109,23 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		return
 	}
 	j.blocks = trail.Height() - min(own.Height(), trail.Height())
-	// The roster of a superseding branch may have fewer slots. It is then fetched whole.
-	for _, start := range []roster.Roster{own.Roster, pl.guess} {
-		if start.Slots() <= trail.Summary.Slots {
-			j.table = start
-		}
-	}
-	pl.continueJump(p, 0)
+	j.table = pl.baseFor(&trail)
+	pl.continueJump(p)
 }
 
-// cheapestRequest takes each block to have changed one entry, unless they are known to be large. Checksums pay once they are fewer bytes than the
-// pages that differ, and until most of them differ. But they can match by chance, and only pages are exact.
-func (j *jump) cheapestRequest(exact, large bool) wire.Message {
-	held := j.table
-	switch {
-	case exact:
-	case held.Pages() <= j.next:
-		return &wire.PullRun{First: j.next}
-	case large || j.blocks > uint64(held.Pages())/16 && j.blocks < uint64(held.Slots())/8:
-		return &wire.PullChanges{First: j.next, Checksums: held.Checksums(j.next, wire.PagesPerPull)}
+// mayStillReplay reports whether a source's checkpoint is turned down because another source may have the blocks, which this one lacks.
+// A jump verifies no update, and leaves the machine without blocks for its own followers.
+func (pl *puller) mayStillReplay(p *peer, height uint64) bool {
+	own := pl.State().Height()
+	if far(own, height) || p.unreadable || p.parted || p.aheadSince == 0 || p.failures > 0 && p.Standing() {
+		return false
 	}
-	request := &wire.PullPages{First: j.next}
-	for page := j.next; page < min(j.next+wire.PagesPerPull, held.Pages()); page++ {
-		request.Held = append(request.Held, shortPageHash(held, page))
-	}
-	return request
+	waited := pl.env.Uptime() - p.aheadSince - pl.plan.Slack
+	return waited < fetch.Limit/4 && slices.ContainsFunc(pl.peers, func(other *peer) bool {
+		hasThem := other.Height > own && pl.env.Uptime() >= other.pullAt
+		willPush := other.Follow != 0 && other.delivered > 0 && p.Follow == 0 && waited < fetch.Patience
+		return other != p && other.Standing() && other.failures == 0 && (hasThem || willPush)
+	})
 }
 
 // onRoster takes the answer to a request.
@@ -159,17 +138,10 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 		pl.failed(p, err)
 		return
 	}
-	var rest time.Duration
-	if pl.evidence != nil && j.unfinished() {
-		// It leaves the link idle for as long as it has used it.
-		if rest = min(pl.env.Uptime()-p.askedAt, maxFillRest); pl.inDepot(p) {
-			rest = min(rest, maxDepotRest)
-		}
-		if j.table.Slots() >= pl.guess.Slots() && j.trail.Height() > pl.State().Height() {
-			pl.guess = j.table
-		}
+	if j.unfinished() && j.table.Slots() >= pl.guess.Slots() && j.trail.Height() > pl.State().Height() {
+		pl.guess = j.table
 	}
-	pl.continueJump(p, rest)
+	pl.continueJump(p)
 }
 
 func (j *jump) unfinished() bool { return j.next < roster.PagesFor(j.trail.Summary.Slots) }
@@ -183,8 +155,6 @@ func (j *jump) take(answer wire.Message) error {
 		if _, asked := j.request.(*wire.PullRun); asked {
 			err = draft.AppendRun(m.Run, count)
 		}
-	case *wire.Changes:
-		err = draft.Apply(m.Changes, end)
 	case *wire.Pages:
 		if len(m.Pages) == int(count) {
 			err = draft.SetPages(j.next, m.Pages)
@@ -197,23 +167,80 @@ func (j *jump) take(answer wire.Message) error {
 	return err
 }
 
-// continueJump asks for the next pages after a rest, or adopts the head once all are in.
-func (pl *puller) continueJump(p *peer, rest time.Duration) {
+// continueJump asks for the next pages, or adopts the head once all are in.
+func (pl *puller) continueJump(p *peer) {
 	j := p.jump
 	overtaken := j.trail.Height() <= pl.State().Height()
-	switch {
-	case overtaken || !j.unfinished():
+	if overtaken || !j.unfinished() {
 		pl.endJump(p, overtaken)
-	case rest > 0:
-		p.askedAt = pl.env.Uptime()
-		pl.env.After(rest, func() {
-			if p.jump == j && pl.byLink[p.Link] == p {
-				pl.continueJump(p, 0)
-			}
-		})
+		return
+	}
+	j.request = pl.nextRequest(p)
+	pl.ask(p, j.request)
+}
+
+// nextRequest prefers chunks, which bring only the entries that have changed. An empty machine takes whole runs
+// from its own depot, since those cost the least processor time.
+func (pl *puller) nextRequest(p *peer) wire.Message {
+	j := p.jump
+	switch {
+	case j.next == 0 && pl.takesChunks(p) && (pl.crosses(p) || j.table.Slots() > 0) && j.trail.Summary.Slots > roster.PageSlots:
+		return &wire.PullManifest{}
+	case j.table.Pages() <= j.next && !p.misled:
+		return &wire.PullRun{First: j.next}
+	}
+	request := &wire.PullPages{First: j.next}
+	for page := j.next; page < min(j.next+wire.PagesPerPull, j.table.Pages()); page++ {
+		request.Held = append(request.Held, shortPageHash(j.table, page))
+	}
+	return request
+}
+
+// baseFor returns the roster from which a head's is the least to fetch.
+// The roster of a superseding branch may have fewer slots. It is then fetched whole.
+func (pl *puller) baseFor(head *trust.Trail) (base roster.Roster) {
+	for _, start := range []roster.Roster{pl.State().Roster, pl.guess} {
+		if start.Slots() <= head.Summary.Slots {
+			base = start
+		}
+	}
+	return base
+}
+
+func (pl *puller) checkPages(o *offer) error {
+	own, j := pl.State(), o.Source.jump
+	switch {
+	case o.Shared:
+		trail, err := own.Follow(pl.verifier, trust.Above(o.Checkpoints, own.Height()))
+		if err != nil || trail.Height() <= own.Height() || pl.mayMoveTo(&trail, false) != nil {
+			return errUnwanted
+		}
+		o.Trail = &trail
+	case j == nil || j.request == nil:
+		return errUnwanted
 	default:
-		j.request = j.cheapestRequest(p.misled, p.unreadable && pl.crosses(p))
-		pl.ask(p, j.request)
+		o.Trail, j.request = new(j.trail), nil
+	}
+	o.Height, o.Base = o.Trail.Height(), pl.baseFor(o.Trail)
+	return fetch.CheckPages(o.Manifest, &o.Trail.Summary)
+}
+
+// takePages ends a jump. Shared pages only make the next jump free, since they come without the re-vouches.
+func (pl *puller) takePages(o *offer) {
+	draft, pages := o.Base.Edit(), make([][]byte, len(o.Chunks))
+	for i := range pages {
+		pages[i] = o.Chunk(i)
+	}
+	_ = draft.SetPages(0, pages) // each has been verified
+	table, err := draft.FinishPages(o.Trail.Summary.Slots)
+	switch p := o.Source; {
+	case err != nil:
+		pl.failed(p, err)
+	case o.Shared:
+		pl.guess = table
+	default:
+		p.jump.table = table
+		pl.endJump(p, false)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wave"
@@ -31,21 +32,10 @@ type puller struct {
 	// guess is the State's roster with what an unfinished jump has fetched. It proves nothing.
 	guess roster.Roster
 
-	pullPosted             bool
-	pullTimer, comingTimer node.Timer
-	// suppliedAt is when a download was last seen to make progress.
-	suppliedAt time.Duration
-	// Downloads, or word of them, have had the line from busySince to busyAt.
-	busySince, busyAt time.Duration
-	relief            relief
-	// It has been told of one from wordSince to wordAt, with its head at wordOver.
-	wordSince, wordAt time.Duration
-	wordOver          uint64
-	// answers counts those that have been asked for in parts.
-	answers uint32
-	// kept is the longest start of an answer to a pull after keptAfter. It outlasts its link.
-	kept      []byte
-	keptAfter uint64
+	pullPosted bool
+	// timer runs pull at timerAt, while anything is lacking.
+	timer   node.Timer
+	timerAt time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
 	warnAt time.Duration
 }
@@ -54,14 +44,12 @@ type puller struct {
 type pull struct {
 	asked   bool
 	askedAt time.Duration
-	// askedAfter is the height of the pull, and askedUpTo what the peer then claimed.
-	askedAfter, askedUpTo uint64
-	// turnAt is when a peer that is ahead will have been passed over for too long.
-	turnAt time.Duration
-	// relievedAt is when it last began a relief.
-	relievedAt time.Duration
-	// untried marks a link that has been dialled for one, and has yet to have it.
-	untried bool
+	// askedAfter is the height of the pull.
+	askedAfter uint64
+	// offer is the peer's answer, if that is an object which has yet to be completed.
+	offer *offer
+	// denialsPutOff counts the large denials that an old agent has announced, and is about to be asked for.
+	denialsPutOff int
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
@@ -77,35 +65,6 @@ type pull struct {
 	misled    bool
 	failures  int
 	restUntil time.Duration
-}
-
-// AwaitWave returns how long the tree may yet take to bring a height with its next wave.
-// It is zero if that wave is overdue, or the height is not a little ahead.
-func (pl *puller) AwaitWave(height uint64) time.Duration {
-	if own := pl.State().Height(); height <= own || height > own+waveBlocks {
-		return 0
-	}
-	return max(0, pl.waves.Due()+waveOverdue-pl.env.Uptime())
-}
-
-// leftToTree reports whether a patient link's head can wait: for the standing links,
-// or for a source that has a whole roster to give. Each contact of a depot that is late
-// would otherwise fetch the same, and a busy peer would serve it to each of its callers.
-func (pl *puller) leftToTree(p *peer) bool {
-	if pl.spareWaits(p) || pl.fillWaits(p) {
-		return true
-	}
-	if !p.Patient && (p.Ahead == 0 || p.InTree() || !p.hurried) {
-		return false
-	}
-	far := pl.State().Height() + maxReplay
-	treeMayBringIt := p.Patient && (!p.quick || p.Height > pl.State().Height()+smallGap) && pl.env.Uptime() < p.heldSince+treeFirst+p.luck/2+pl.RankWait()
-	return p.Patient && pl.AwaitWave(p.Height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
-		if p.Height <= far {
-			return treeMayBringIt && source.Follow != 0 && source.Marked
-		}
-		return source.Follow != 0 && source.failures == 0 && (source.Height > far || pl.env.Uptime()-source.since < passedOverFor)
-	})
 }
 
 // Hurry pulls what a link has at once, even if it was attached as Patient.
@@ -131,74 +90,66 @@ func (pl *puller) pullSoon() {
 	}
 }
 
-// pull asks one more source, unless one is already answering.
+// pull asks one more source, if the scheduler chooses one.
 func (pl *puller) pull() {
 	pl.scout.seek()
+	if len(pl.replays) > 0 {
+		pl.pump()
+		return // the head is about to move
+	}
 	pl.fillFromDepot()
-	pl.relieve()
-	now, height := pl.env.Uptime(), pl.State().Height()
-	var best *peer
-	next := hedgeAfter
-	behind, answering, turned, supply := false, false, false, pl.supply()
+	now, own := pl.env.Uptime(), pl.State().Height()
+	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
+	var claims []fetch.Claim[*peer]
 	for _, p := range pl.peers {
-		if p.asked && p.paused {
-			pl.proceed(p)
-		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.Link) {
-			pl.rest(p)
-		} else if pl.outrun(p) {
-			pl.step(p)
-		}
-		if p.Height <= height {
-			p.turnAt, p.heldSince, p.untried = 0, 0, p.untried && !p.Marked
+		pl.review(p)
+		// The scheduler knows of an offer already. Only a near one also keeps the next near source from being asked.
+		if p.Height <= own || p.offer != nil && p.offer.Way != fetch.Near {
 			continue
 		}
-		if behind = true; !p.asked && pl.held(p, supply) {
-			if p.turnAt = p.heldSince + wordLimit; p.turnAt > now {
-				next = min(next, p.turnAt-now)
-			}
-			continue
+		c := pl.claimOf(p)
+		c.Asked = c.Asked || p.offer != nil
+		if mate, _ := pl.mate(p); arriving && !mate && now < c.Since+fetch.Limit-fetch.Hedge {
+			c.NotBefore = max(c.NotBefore, now+fetch.Hedge)
 		}
-		if !turned {
-			turned = pl.giveTurn(p, now)
-		}
-		switch {
-		case p.asked:
-			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
-		case pl.leftToTree(p):
-		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
-			best = p
-		}
+		claims = append(claims, c)
 	}
-	if best != nil && !answering {
-		pl.askForMore(best)
+	chosen, wake := pl.plan.Choose(now, claims)
+	if chosen != nil {
+		pl.askForMore(chosen.Source)
 	}
-	if behind && pl.pullTimer == nil {
-		pl.pullTimer = pl.env.After(next, func() {
-			pl.pullTimer = nil
-			pl.pull()
-		})
+	pl.pump()
+	if len(claims) > 0 {
+		pl.wakeAt(wake)
 	}
 }
 
-// giveTurn asks a peer that has been passed over for too long, whoever else is answering.
-func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
-	switch {
-	case p.asked, pl.leftToTree(p):
-	case p.turnAt == 0:
-		p.turnAt = now + passedOverFor
-	case now >= max(p.turnAt, p.restUntil) && (pl.preferred(p) || p.Spare):
+// review gives up what a peer has failed to send in time, and ends its claim once this node has caught up.
+func (pl *puller) review(p *peer) {
+	if p.asked && pl.env.Uptime()-p.askedAt > fetch.Limit && !arrives(p.Link) {
+		pl.rest(p)
+	} else if pl.outrun(p) {
+		pl.dropOffer(p.offer)
+		p.unreadable = true
 		pl.askForMore(p)
-		return true
 	}
-	return false
+	if p.aheadSince != 0 && p.Height <= pl.State().Height() {
+		p.aheadSince = 0
+		if p.Follow != 0 && pl.crosses(p) && p.toldHeight < p.Height {
+			pl.sendHave(p) // or it would take this node to be behind, and push nothing
+		}
+	}
 }
 
-// preferred reports whether a peer is more than someone who dialled this node.
-func (pl *puller) preferred(p *peer) bool { return p.Chosen || pl.inAuthority(p) }
+// sendsWhole reports whether a chosen source is in the middle of something that does not come in chunks:
+// blocks for a server, the start of a jump, or anything from an agent of 0.8.0.
+func (pl *puller) sendsWhole(p *peer) bool {
+	chosen := p.Follow != 0 || p.asked && pl.preferred(p)
+	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && p.jump != nil || !pl.takesChunks(p))
+}
 
 func (pl *puller) askForMore(p *peer) {
-	pl.startDownload(p, p.heldSince > 0 && pl.env.Uptime()-p.heldSince >= waveEvery)
-	p.askedAfter, p.askedUpTo, p.turnAt, p.heldSince = pl.State().Height(), p.Height, 0, 0
+	p.askedAfter = pl.State().Height()
 	if p.parted && !pl.isServer() {
 		// The other branch may have opened epochs below this machine's height.
 		p.jump = &jump{trail: pl.State().Back(0)}
@@ -208,34 +159,33 @@ func (pl *puller) askForMore(p *peer) {
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
 }
 
-func (p *peer) betterSourceThan(other *peer) bool {
-	if p.failures != other.failures {
-		return p.failures < other.failures
-	}
-	return p.delivered > other.delivered
-}
-
 func (pl *puller) pullMode(p *peer) wire.PullMode {
 	switch {
 	case pl.isServer():
 		return wire.PullBlocks
 	case p.unreadable:
 		return wire.PullCheckpoints
+	case pl.crosses(p) && pl.takesChunks(p):
+		return wire.PullChunks
 	default:
 		return wire.PullEither
 	}
 }
 
 func (pl *puller) ask(p *peer, m wire.Message) {
-	p.discard()
-	p.asked, p.askedAt, p.request = true, pl.env.Uptime(), m
-	pl.proceed(p)
+	p.asked, p.askedAt = true, pl.env.Uptime()
+	pl.send(p, wire.Encode(m))
 }
 
 // rest gives up what was asked of a peer, and asks it nothing for a while.
 func (pl *puller) rest(p *peer) {
-	pl.endAnswer(p)
+	if p.offer != nil {
+		pl.dropOffer(p.offer)
+	}
 	p.asked, p.jump = false, nil
+	if p.Contact { // which may have a crowd of other callers
+		p.failures = max(p.failures, 2)
+	}
 	p.restUntil = pl.env.Uptime() + min(minRest<<min(p.failures, 8), maxRest)
 	p.failures++
 }
@@ -290,7 +240,7 @@ func (pl *puller) drain(p *peer) {
 	p.inbox, p.Height = nil, max(p.Height, blocks[len(blocks)-1].Header.Height)
 	if blocks[0].Header.Height > before+1 || pl.env.Uptime() < p.restUntil {
 		pl.pullSoon()
-	} else if pl.replayFrom(p, blocks) && pl.State().Height() > before {
+	} else if pl.replayInTurn(p, blocks) && pl.State().Height() > before {
 		pl.freshness.NoteClock(pl.State().Header.Time)
 	} else if p.Height >= before {
 		pl.waves.Arrived()
@@ -298,9 +248,6 @@ func (pl *puller) drain(p *peer) {
 }
 
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
-	if pl.crosses(p) && bytesAbove(blocks, pl.State().Height()) >= largeBytes { // every level of the tree will take a while over them
-		pl.tellDepot(blocks[len(blocks)-1].Header.Height, nil)
-	}
 	err := pl.head.replay(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
@@ -317,7 +264,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	helped := len(blocks) > 0 && blocks[len(blocks)-1].Header.Height > p.askedAfter
 	if helped {
 		p.Height = max(p.Height, blocks[len(blocks)-1].Header.Height)
-		helped = pl.replayFrom(p, blocks)
+		helped = pl.replayInTurn(p, blocks)
 	} else {
 		pl.rest(p)
 	}
@@ -328,7 +275,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 
 // pulled tells a source where its answer left us, and looks for more.
 func (pl *puller) pulled(p *peer) {
-	if pl.endAnswer(p); pl.byLink[p.Link] == p {
+	if p.Attached() {
 		pl.sendHave(p)
 	}
 	pl.pullSoon()

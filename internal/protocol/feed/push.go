@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wave"
@@ -10,7 +11,6 @@ import (
 )
 
 const (
-	waveEvery, treeFirst = wave.Every, wave.TreeFirst
 	// maxPushBacklog is how far a follower's link may fall behind before it is
 	// only told of new heads, and left to pull them.
 	// Across an uplink it is maxFarBacklog, since what has been pushed cannot be taken back.
@@ -21,8 +21,10 @@ const (
 // A pusher passes heads down the tree.
 type pusher struct {
 	*station
-	pacer     *wave.Pacer
-	keepAlive node.Timer
+	pacer *wave.Pacer
+	// manifestOf offers blocks in chunks.
+	manifestOf func([]trust.SealedBlock) wire.Frame
+	keepAlive  node.Timer
 }
 
 // Released is SyncSummary with the head that this node last passed down the tree.
@@ -38,30 +40,54 @@ func (ps *pusher) Released() wire.SyncSummary {
 // and tells the other chosen peers of the head.
 func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
 	height := ps.State().Height()
-	frames := map[uint64]wire.Frame{}
+	batches := map[uint64]*batch{}
 	for _, p := range ps.peers {
 		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(&p.Peer) {
 			continue
 		}
-		var frame wire.Frame
+		var b *batch
 		if p.Follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
-			var built bool
-			if frame, built = frames[p.Height]; !built && len(frames) < smallGap {
-				frame = ps.pushFrame(p.Height)
-				frames[p.Height] = frame
+			if _, read := batches[p.Height]; !read && len(batches) < smallGap {
+				batches[p.Height] = ps.batchAfter(p.Height)
 			}
+			b = batches[p.Height]
 		}
-		// One that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
-		leftToPull := len(frame) >= largeBytes && (ps.isServer() || ps.crosses(p))
-		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (leftToPull || p.Height < ps.pacer.Previous() || ps.isOut(p)) {
-			ps.sendHave(p)
-			continue
+		ps.pushTo(p, b)
+	}
+}
+
+// A batch is all the blocks that some followers lack.
+type batch struct {
+	blocks []trust.SealedBlock
+	// Each frame is encoded when it is first needed.
+	whole, manifest wire.Frame
+}
+
+func (b *batch) frame() wire.Frame {
+	if b.whole == nil {
+		b.whole = wire.Encode(&wire.Blocks{Blocks: withFewSeals(b.blocks)})
+	}
+	return b.whole
+}
+
+// pushTo sends a peer a batch, the batch's manifest, or only word of the head.
+func (ps *pusher) pushTo(p *peer, b *batch) {
+	large := b != nil && needsChunks(b.blocks) && !ps.inAuthority(p)
+	switch {
+	// A peer that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
+	case b == nil, large && (ps.pacer.Missed(&p.Peer) || ps.isOut(p)):
+		ps.sendHave(p)
+	case !large || !ps.isServer() && !ps.crosses(p):
+		p.Height = ps.State().Height()
+		ps.send(p, b.frame())
+	case ps.takesChunks(p):
+		if b.manifest == nil {
+			b.manifest = ps.manifestOf(b.blocks)
 		}
-		if ps.isServer() { // a machine's followers are nearly all in its depot
-			ps.announceBulk(p)
-		}
-		p.Height = height
-		ps.send(p, frame)
+		ps.send(p, b.manifest)
+		ps.sendHave(p)
+	default:
+		ps.sendHave(p)
 	}
 }
 
@@ -84,13 +110,13 @@ func (st *station) isOut(p *peer) bool {
 	return directory != nil && directory.ByIdentity(p.Link.Peer()) == nil
 }
 
-// pushFrame returns all the blocks after a height, or nil if they are too many.
-func (ps *pusher) pushFrame(after uint64) wire.Frame {
+// batchAfter returns all the blocks after a height, or nil if they are too many.
+func (ps *pusher) batchAfter(after uint64) *batch {
 	blocks := ps.blocks(after)
 	if len(blocks) == 0 || blocks[len(blocks)-1].Header.Height != ps.State().Height() {
 		return nil
 	}
-	return wire.Encode(&wire.Blocks{Blocks: blocks})
+	return &batch{blocks: blocks}
 }
 
 func (ps *pusher) adoptFollower(p *peer, seconds uint8) {
@@ -121,8 +147,8 @@ func (ps *pusher) Bring(link node.Link) {
 	if p == nil || p.Height >= height || p.Height+smallGap < height || ps.outdated(p) {
 		return
 	}
-	if frame := ps.pushFrame(p.Height); frame != nil && (len(frame) < largeBytes/2 || !ps.crosses(p)) {
+	if b := ps.batchAfter(p.Height); b != nil && (!needsChunks(b.blocks) || !ps.crosses(p)) {
 		p.Height = height
-		ps.send(p, frame)
+		ps.send(p, b.frame())
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -39,6 +40,11 @@ type server struct {
 	*station
 	revouchCache revouchCache
 
+	shelf                  fetch.Shelf
+	shelfTimer             node.Timer
+	lastBlocks, lastRoster lastOffer
+	announced              map[trust.Hash]announced
+
 	transfers, queue []*peer
 	transferTimer    node.Timer
 	// parted is the size of the answers that are being sent in parts.
@@ -58,7 +64,7 @@ type runName struct {
 	first  uint32
 }
 
-// A pageRequest is a PullPages, PullRun or PullChanges.
+// A pageRequest is a PullManifest, PullPages, PullRun or PullChanges.
 type pageRequest struct {
 	first   uint32
 	message wire.Message
@@ -123,7 +129,7 @@ func (sv *server) serveQueue() {
 		}
 		p.transfer = transfer{serving: true, activeAt: sv.env.Uptime()}
 		sv.transfers = append(sv.transfers, p)
-		near := m.Mode == wire.PullBlocks || m.Mode == wire.PullEither && m.After > 0 && m.After+maxReplay >= sv.State().Height()
+		near := m.Mode == wire.PullBlocks || m.Mode != wire.PullCheckpoints && m.After > 0 && m.After+maxReplay >= sv.State().Height()
 		switch {
 		case near && sv.sendBlocks(p, m):
 		case sv.revouchesLoading():
@@ -141,11 +147,16 @@ func (sv *server) serveQueue() {
 
 func (sv *server) endTransfer(p *peer) {
 	serving := p.serving
-	p.transfer = transfer{}
+	sv.freeTurn(p)
 	if serving {
-		sv.transfers = slices.DeleteFunc(sv.transfers, func(other *peer) bool { return other == p })
 		sv.serveQueue()
 	}
+}
+
+// freeTurn also follows a manifest, since chunks are served without a turn.
+func (sv *server) freeTurn(p *peer) {
+	p.transfer = transfer{}
+	sv.transfers = slices.DeleteFunc(sv.transfers, func(other *peer) bool { return other == p })
 }
 
 func (sv *server) expireTransfers() {
@@ -166,16 +177,21 @@ func (sv *server) expireTransfers() {
 // checkpoints would do.
 func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 	var blocks []trust.SealedBlock
-	if m.After < sv.State().Height() && !sv.crossed(p, m) {
+	if m.After < sv.State().Height() {
 		if blocks = sv.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks && !sv.othersHaveBlocks(m.After) {
 			return false
 		}
+	}
+	if m.Mode == wire.PullChunks && needsChunks(blocks) {
+		sv.send(p, sv.offerBlocks(blocks))
+		sv.freeTurn(p)
+		return true
 	}
 	if len(blocks) > 0 {
 		p.Height = blocks[len(blocks)-1].Header.Height
 		p.leadsTo = p.Height
 	}
-	sv.answer(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
+	sv.answer(p, wire.Encode(&wire.Blocks{Blocks: withFewSeals(blocks), Pulled: true}))
 	return true
 }
 
@@ -232,6 +248,9 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 	}
 	p.activeAt = sv.env.Uptime()
 	switch table := p.pinned.Roster; m := r.message.(type) {
+	case *wire.PullManifest:
+		sv.send(p, sv.offerRoster(p.pinned))
+		sv.endTransfer(p)
 	case *wire.PullRun:
 		sv.answer(p, sv.wholeRun(p.pinned, m.First))
 	case *wire.PullChanges:

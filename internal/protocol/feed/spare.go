@@ -88,8 +88,6 @@ func (pl *puller) noteLead(p *peer, height uint64) {
 	}
 }
 
-func (pl *puller) spareWaits(p *peer) bool { return pl.env.Uptime() < p.pullAt }
-
 // dialBack knocks only at the host that is asking. One that asks from another address is behind NAT.
 func (g *guide) dialBack(link node.Link, slot uint32) {
 	entry, answer := g.State().Roster.Entry(slot), func(reached bool) { node.Send(link, &wire.DialledBack{Reached: reached}) }

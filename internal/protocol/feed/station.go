@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/broadcast"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
@@ -29,13 +30,18 @@ type station struct {
 	evidence              *trust.Sight
 	fillAt, evidenceSince time.Duration
 
-	bulk bulk
-	line
+	plan fetch.Scheduler[*peer]
+	// replays wait for their turn, and the first is under way.
+	replays []replay
+	// bulk is the newest run of large blocks, of which peers are told until bulkUntil.
+	bulk      wire.Coming
+	bulkUntil time.Duration
+	// usualTrip is the quickest round trip across the uplink, or 0.
+	usualTrip time.Duration
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
 	depot       roster.Depot
-	rank        int
 	top, unsure bool
 	met         []uint32
 	visitors    int
@@ -61,15 +67,21 @@ type peer struct {
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
+	// toldHeight is that of the last summary which it was sent.
+	toldHeight uint64
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
+	// pieces are the frames of answers that are about to be sent to it.
+	pieces wire.Frame
+	// servedUntil is how long it counts as downloading from this node.
+	servedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
 
 	upload
-	download
+	sharing
 	standby
-	coming
+	claim
 	pull
 	transfer
 	lookout
@@ -96,13 +108,18 @@ func (st *station) Denials() *denial.Set { return st.denials }
 
 func (st *station) isServer() bool { return st.table.Server }
 
-// blocks reads a batch, without the seals that replaying it does not need.
+// blocks reads a batch.
 func (st *station) blocks(after uint64) []trust.SealedBlock {
 	blocks, err := st.store.Blocks(after, maxBatchBytes)
 	if err != nil {
 		st.storeFailed(err)
 		return nil
 	}
+	return blocks
+}
+
+// withFewSeals leaves out the seals that replaying a batch does not need.
+func withFewSeals(blocks []trust.SealedBlock) []trust.SealedBlock {
 	blocks = slices.Clone(blocks)
 	for i := 1; i < len(blocks); i++ {
 		if blocks[i].Header.Epoch == blocks[i-1].Header.Epoch {
@@ -144,6 +161,7 @@ func (st *station) sendHave(p *peer) {
 	st.announceBulk(p)
 	st.tellUnsure(p)
 	mark := st.SyncSummary()
+	p.toldHeight = mark.Height
 	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))
 	if !p.Introduced {
 		p.Introduced = true
@@ -187,7 +205,8 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 	if p == nil {
 		return 0, 0, false
 	}
-	return link.Silence(), p.delivered, p.untried && (!p.Marked || p.Height > st.State().Height()) || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
+	_, owes := st.plan.Owes(p)
+	return link.Silence(), p.delivered, owes || p.aheadSince != 0 && st.Dragging() || p.offer != nil || st.env.Uptime() < p.servedUntil || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
@@ -237,7 +256,7 @@ type memberLink interface {
 }
 
 // SetRank tells a machine's feed how many of its depot come before it in looking outside.
-func (st *station) SetRank(rank int) { st.rank = rank }
+func (st *station) SetRank(rank int) { st.plan.Rank = rank }
 
 // SetDepot tells a machine's feed where it is.
 func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }

@@ -126,26 +126,3 @@ func TestAllWordOfDenialsSharesOneWait(t *testing.T) {
 	n.Link(w.source(), feed.Visit)
 	w.awaitHead(n, time.Minute)
 }
-
-func TestAContactsProofWaitsForADownloadOnlySoLong(t *testing.T) {
-	w := newWorld(t, 3)
-	w.World.Network.Delay = time.Second
-	n := w.belowALiar(1_000_000, func(env node.Env, mark wire.SyncSummary) node.Handler { return &promiser{cheat{env: env}, mark} })
-	n.Feed.SetRank(2000)
-	w.Run(10 * time.Second)
-	link := n.Env().Dial(w.source().Address().String(), trust.PublicKey{}, n)
-	n.Feed.Attach(link, feed.Patient)
-	w.Run(8 * time.Second)
-	if n.Feed.AskProof(link, 0); n.Feed.Asking(link) || !n.Feed.PutsOff(link) {
-		t.Fatal("the proof has not waited")
-	}
-	n.Feed.SetRank(3)
-	if n.Feed.PutsOff(link) {
-		t.Error("it waits in a small depot")
-	}
-	n.Feed.SetRank(2000)
-	w.Run(13 * time.Second)
-	if n.Feed.AskProof(link, 0); !n.Feed.Asking(link) || !n.Feed.PutsOff(link) {
-		t.Error("the proof has not been asked for, or the contact does not wait for it")
-	}
-}

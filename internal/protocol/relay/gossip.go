@@ -34,7 +34,6 @@ type gossip struct {
 	// partners were pinged at the last tick, and sought in the last round of a search.
 	partners []partner
 	sought   []uint32
-	pingedAt time.Duration
 	// heardBack says that a machine which was drawn from the whole fleet has answered since then.
 	heardBack bool
 	// replicaHeardAt is when a replica last did, and the turns say which replica and which former peer are pinged next.
@@ -76,10 +75,13 @@ func (g *gossip) tick() {
 		g.lookAround(routine, 0)
 		g.lookAround(routine, 0)
 	}
+	if g.feed.Age() > 2*pingEvery {
+		g.feed.WatchDepot()
+	}
 	g.pingPartners()
 	g.watchForCutOff()
 	g.lost.pingNeighbours()
-	if g.head && g.feed.WantsRelief() && g.env.Uptime() >= g.reliefDue {
+	if g.head && g.feed.Dragging() && g.env.Uptime() >= g.reliefDue {
 		g.lookForRelief()
 	}
 	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
@@ -95,7 +97,7 @@ func (g *gossip) pingPartners() {
 	if g.feed.Stale() && lonely {
 		pings = stalePings
 	}
-	g.partners, g.heardBack, g.claimed, g.pingedAt = g.partners[:0], false, 0, g.env.Uptime()
+	g.partners, g.heardBack, g.claimed = g.partners[:0], false, 0
 	for range pings {
 		if slot, found := g.draw(0); found {
 			g.pingMachine(slot, true)
@@ -178,9 +180,9 @@ func (g *gossip) pingReplica() {
 // and later ranks the more seldom the later they are, so that a depot of any size sends few.
 func (g *gossip) among(n int) bool { return g.head || g.env.Rand().IntN(g.chart.rank+1) < n }
 
-// mayLeave reports whether a late machine may dial out. While its depot says that it is downloading, that only slows the line, unless it is a lie.
+// mayLeave reports whether a late machine may dial out. While its depot is downloading, that only slows the line.
 func (g *gossip) mayLeave() bool {
-	return !g.feed.Downloading() || !g.feed.Supplied(wordFirst) && !g.feed.Yielding() && g.among(doubters)
+	return !g.feed.Downloading() || !g.feed.Yielding() && g.among(doubters)
 }
 
 // lookElsewhere is for a stale machine, where datagrams may be blocked. Heads try another replica. So do a few more of each depot
@@ -209,16 +211,10 @@ func (g *gossip) lookElsewhere() {
 
 // lookForRelief is for a head whose download drags on. It dials the other replicas, since the sources that it has may all be slow.
 func (g *gossip) lookForRelief() {
-	if g.count(func(t *tie) bool { return t.near && t.live() }) > 0 && !g.feed.Supplied(0) {
-		return // the download is its parent's, which does this
-	}
 	g.reliefDue = g.env.Uptime() + longRest
 	for _, replica := range g.replicas(int(g.depot), 0) {
 		if g.find(replica.address) == nil {
 			g.look(routine, replica)
-			if t := g.find(replica.address); t != nil {
-				g.feed.ForRelief(t.link)
-			}
 		}
 	}
 }
@@ -317,9 +313,6 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		}
 	case probe.Answer && asked >= 0 && probe.Head != [8]byte{}:
 		p := g.partners[asked]
-		if !p.mate {
-			g.feed.NoteRoundTrip(g.env.Uptime() - g.pingedAt)
-		}
 		if g.compare(p, probe.SyncSummary); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
@@ -355,6 +348,7 @@ func (g *gossip) compare(p partner, theirs wire.SyncSummary) {
 	if !hasMore() {
 		return
 	}
+	g.feed.WatchDepot()
 	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
 	g.env.After(wait+g.feed.RankWait(), func() {
 		if hasMore() && (p.mate || g.mayLeave()) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {

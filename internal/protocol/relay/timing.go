@@ -64,8 +64,6 @@ const (
 	answerBurst, answerGap = 64, 20 * time.Millisecond
 	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait longer.
 	grace, firstRanks = 600 * time.Millisecond, feed.FirstRanks
-	// Word that the depot is downloading puts every trial outside it off for wordFirst, and most of them for as long as it lasts.
-	wordFirst = 2 * time.Second
 	// A stale machine tries others this often, which is three times within what is left of P2's minute.
 	staleTrial = 7 * time.Second
 	// A depot that is cut off starts to hail its peers one machine in hailPerRank.

@@ -5,9 +5,10 @@ import (
 	"meshlock/internal/core/trust"
 )
 
+// Kind 204 ranks the downloads of agents of 0.8.0, and is skipped.
+
 func init() {
 	define[Coming](16)
-	define[Fetcher](8)
 	define[Announcement](40)
 	define[Announced](2 << 20)
 }
@@ -27,15 +28,6 @@ func (m *Coming) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Height)
 	codec.Uint(c, &m.Bytes)
 }
-
-// Fetcher goes before the Coming that tells a depot of a download. Of two downloads, that with the lower Precedence goes on.
-type Fetcher struct{ Precedence uint32 }
-
-// Kind implements Message.
-func (*Fetcher) Kind() Kind { return 204 }
-
-// Code implements codec.Value.
-func (m *Fetcher) Code(c *codec.Coder) { codec.Uint(c, &m.Precedence) }
 
 // An Announcement names a large denial, which is sent only to those that ask for it.
 type Announcement struct {

@@ -3,7 +3,6 @@ package wire
 import (
 	"crypto/sha256"
 	"hash"
-	"slices"
 
 	"meshlock/internal/core/codec"
 )
@@ -46,16 +45,14 @@ type Prefix struct {
 	Digest [16]byte
 }
 
-// PrefixOf takes one or more whole slices. It leaves the first out of the digest, since that says how much follows, and the log grows.
-func PrefixOf(start []byte) Prefix { return new(Prefixes).Of(start) }
-
 // Prefixes names ever longer starts of one answer, and reads each byte once.
 type Prefixes struct {
 	digest hash.Hash
 	read   int
 }
 
-// Of is PrefixOf. It returns the zero Prefix for a start that is shorter than the last.
+// Of takes one or more whole slices. It leaves the first out of the digest, since that says how much follows, and the log grows.
+// It returns the zero Prefix for a start that is shorter than the last.
 func (p *Prefixes) Of(start []byte) Prefix {
 	if p.digest == nil {
 		p.digest, p.read = sha256.New(), SliceBytes
@@ -87,30 +84,3 @@ func (m *Part) Code(c *codec.Coder) {
 
 // SlicesIn returns how many slices some bytes make.
 func SlicesIn(bytes int) int { return (bytes + SliceBytes - 1) / SliceBytes }
-
-// An Assembly gathers the Parts of one answer.
-type Assembly struct {
-	// Bytes have come, of Total.
-	Bytes []byte
-	Total int
-}
-
-// Missing counts the slices that have yet to come.
-func (a *Assembly) Missing() int { return SlicesIn(a.Total - len(a.Bytes)) }
-
-// Add reports whether a part is the next whole slices of the answer, or those that follow kept: the start of one that was alike.
-func (a *Assembly) Add(m *Part, kept []byte) bool {
-	start := int(m.First) * SliceBytes
-	end := start + len(m.Bytes)
-	if m.Total > MaxBody || a.Bytes != nil && int(m.Total) != a.Total || len(m.Bytes) == 0 || end > int(m.Total) || end < int(m.Total) && end%SliceBytes != 0 {
-		return false
-	}
-	if a.Bytes != nil && start == len(kept) && start > len(a.Bytes) {
-		a.Bytes = slices.Concat(a.Bytes, kept[len(a.Bytes):])
-	}
-	if start != len(a.Bytes) {
-		return false
-	}
-	a.Bytes, a.Total = append(a.Bytes, m.Bytes...), int(m.Total)
-	return true
-}

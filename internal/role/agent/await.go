@@ -70,7 +70,7 @@ func (w *await) stop() {
 
 func (w *await) widenAfter(step time.Duration) {
 	w.timer = w.env.After(step, func() {
-		if w.widenAfter(min(step*3/2, lastAwaitStep)); !w.feed.Supplied(crowdedDelay) {
+		if w.widenAfter(min(step*3/2, lastAwaitStep)); !w.feed.Supplied() {
 			w.tryOthers()
 		}
 	})

@@ -186,7 +186,7 @@ func (c *contact) tick() {
 	decided := c.admitted || c.want != nil && (c.want.over || c.told || c.heeded)
 	// A slow line is no reason to start again: that would only be slower.
 	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
-	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() && !c.agent.feed.PutsOff(c.link) {
+	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
 		if decided = true; c.objection != nil {
 			c.refuse()
 		} else if err := c.agent.denied(); err != nil && c.want != nil && c.want.soleContact(c) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
@@ -32,6 +34,10 @@ func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
 		r.signers[2].node.Restart()
 		latest := r.growLarge()
 		r.world.Run(time.Second)
+		r.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { // no machine gives the blocks back
+			_, blocks := m.(*wire.Blocks)
+			return !blocks
+		}
 		r.restore(recovered)
 		for _, s := range r.signers {
 			if r.world.Run(time.Second); !s.startup.SetBack() {

@@ -64,7 +64,8 @@ func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
 		}
 	}
 	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-		if _, blocks := m.(*wire.Blocks); blocks && from.Uplink != to.Uplink {
+		_, piece := m.(*wire.Piece)
+		if _, blocks := m.(*wire.Blocks); (blocks || piece) && from.Uplink != to.Uplink {
 			b.blockBytes += size
 		}
 		return true

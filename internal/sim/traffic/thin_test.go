@@ -35,6 +35,13 @@ func larger(sizes []int, than int) int {
 	return len(slices.DeleteFunc(slices.Clone(sizes), func(size int) bool { return size <= than }))
 }
 
+func total(sizes []int) (sum int) {
+	for _, size := range sizes {
+		sum += size
+	}
+	return sum
+}
+
 // revokeMany has slots revoked with approvals.
 func (s *site) revokeMany(slots []uint32) {
 	var draft signer.Draft
@@ -83,8 +90,11 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		if slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() < before+2 }) {
 			t.Errorf("%s: the blocks did not come", name)
 		}
-		denials, blocks := larger(crossed["*wire.Announced"], 10_000), larger(crossed["*wire.Blocks"], 100_000)
-		if t.Logf("%s: %d copies of the denial and %d of the block", name, denials, blocks); denials != 1 || blocks != 1 && blocks != 2 {
+		const targetBytes = 36
+		denials := float64(total(crossed["*wire.DenialPiece"])) / float64(targetBytes*len(slots))
+		blocks := float64(total(crossed["*wire.Piece"])) / float64(b.sealedSince(before))
+		t.Logf("%s: %.2f copies of the denial and %.2f of the block", name, denials, blocks)
+		if whole := larger(crossed["*wire.Announced"], 10_000) + larger(crossed["*wire.Blocks"], 100_000); whole > 0 || denials < 0.9 || denials > 1.1 || blocks < 0.9 || blocks > 2 {
 			t.Error("that is too many")
 		}
 	}

@@ -1,14 +1,17 @@
 package feed
 
 import (
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/wire"
 )
+
+// An agent of 0.8.0 knows no manifests. It paces a download by asking for its answer in parts, which it cannot verify.
 
 // maxParted bounds the answers that a source keeps for their next parts. Beyond it they go whole, and their links hold them.
 const maxParted = 32 << 20
 
-// twoPackets hold this many slices.
-const twoPackets = 9
+// One packet holds packetSlices slices, and two hold twoPackets.
+const packetSlices, twoPackets = 4, 9
 
 // An upload is the answer that a peer is being sent in parts.
 type upload struct {
@@ -54,7 +57,7 @@ func (sv *server) sendSlices(p *peer, first, count int) {
 		bytes := p.outgoing[first*wire.SliceBytes : min(min(first+each, end)*wire.SliceBytes, len(p.outgoing))]
 		sv.send(p, wire.Encode(&wire.Part{Answer: p.allowed.Answer, Total: uint32(len(p.outgoing)), First: uint32(first), Bytes: bytes}))
 	}
-	p.activeAt, p.partAt = sv.env.Uptime(), sv.env.Uptime()
+	p.activeAt, p.servedUntil = sv.env.Uptime(), sv.env.Uptime()+fetch.Limit
 }
 
 func (sv *server) dropUpload(p *peer) {

@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/fetch"
+	"meshlock/internal/protocol/wire"
+)
+
+// A machine proves that it is downloading by passing on the manifest and each verified chunk. Those always go up the
+// depot's tree, and go down only toward the machines that watch: the ones that would otherwise fetch the same from outside.
+// The rest of the depot gets the whole object from its parents afterwards, unless the download lasts. Every machine then sees it, and puts off its own dials.
+
+// maxShared bounds the offers of one class that the depot can make a machine hold.
+const maxShared = 16
+
+// sharing is what has passed on one link about the depot's downloads.
+type sharing struct {
+	// watchesUntil is when the peer's Watch ends, and watchAgainAt when this machine repeats its own.
+	watchesUntil, watchAgainAt time.Duration
+	// knows names the open offers whose manifests have crossed the link.
+	knows []wire.ObjectName
+}
+
+// leadsUp reports whether a peer is this machine's parent, or the parent's twin.
+func (st *station) leadsUp(p *peer) bool { return p.Chosen && p.Standing() && !st.crosses(p) }
+
+// WatchDepot asks the machines above this one to share what is crossing the uplink. Downloading knows of nothing else.
+func (st *station) WatchDepot() {
+	now := st.env.Uptime()
+	for _, p := range st.peers {
+		if now >= p.watchAgainAt && st.leadsUp(p) {
+			p.watchAgainAt = now + fetch.Limit/4
+			st.send(p, wire.Encode(&wire.Watch{}))
+		}
+	}
+}
+
+func (pl *puller) onWatch(p *peer) {
+	if !pl.isServer() && (!pl.crosses(p) || p.Lazy) {
+		p.watchesUntil = pl.env.Uptime() + fetch.Limit
+		pl.WatchDepot()
+		pl.shareOffers()
+	}
+}
+
+// sharesWith sends nothing up that has come from above.
+func (st *station) sharesWith(p, from *peer) bool {
+	now := st.env.Uptime()
+	return (now < p.watchesUntil || p.Follower != 0 && st.plan.Lasting(now) && !st.crosses(p) || st.leadsUp(p) && !st.leadsUp(from)) && p.Marked && p.Link.Backlog() <= maxUnread
+}
+
+// shareOffers sends the manifests of what is crossing, and the chunks so far, to those who lack them.
+func (st *station) shareOffers() {
+	for _, o := range st.plan.Offers() {
+		if !o.Crossing() {
+			continue
+		}
+		for _, p := range st.peers {
+			if st.sharesWith(p, o.Source) && isOfUse(o, p) && !slices.Contains(p.knows, o.Name()) {
+				st.shareOffer(p, o)
+			}
+		}
+	}
+}
+
+// isOfUse keeps a newcomer's first roster from machines that replay.
+func isOfUse(o *offer, to *peer) bool {
+	return o.Class == wire.ClassDenial || to.Height < o.Height && (o.Class == wire.ClassBlocks || o.Base.Slots() > 0 || far(to.Height, o.Height))
+}
+
+func (st *station) shareOffer(p *peer, o *offer) {
+	p.knows = append(slices.DeleteFunc(p.knows, func(name wire.ObjectName) bool { return !st.isOpen(name) }), o.Name())
+	if p == o.Source {
+		return
+	}
+	m := *o.Manifest
+	m.Shared = true
+	if o.Trail != nil {
+		m.Checkpoints = wire.CheckpointsAfter(o.Trail, p.Height).Checkpoints
+	}
+	st.send(p, wire.Encode(&m))
+	for i, chunk := range o.Chunks {
+		if bytes := o.Chunk(i); bytes != nil && len(bytes) <= wire.MaxPiece && p.Link.Backlog() <= maxUnread {
+			st.send(p, wire.Encode(&wire.SharedChunk{Hash: chunk.Hash, Bytes: bytes}))
+		}
+	}
+}
+
+func (st *station) isOpen(name wire.ObjectName) bool {
+	return slices.ContainsFunc(st.plan.Offers(), func(o *offer) bool { return o.Name() == name })
+}
+
+func (st *station) shareChunk(from *peer, chunk *wire.SharedChunk) {
+	if len(chunk.Bytes) > wire.MaxPiece { // a whole body from before version 3 of the rules
+		return
+	}
+	frame := wire.Encode(chunk)
+	for _, p := range st.peers {
+		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) {
+			st.send(p, frame)
+		}
+	}
+}
+
+// takesShared reports whether a shared manifest is from the depot, is new, and has room.
+func (st *station) takesShared(from *peer, m *wire.Manifest) bool {
+	name, held := m.Name(), 0
+	for _, o := range st.plan.Offers() {
+		if o.Shared && o.Name() == name {
+			return false
+		}
+		if o.Shared && o.Class == m.Class {
+			held++
+		}
+	}
+	return !st.isServer() && !st.crosses(from) && held < maxShared
+}
+
+func (pl *puller) onSharedChunk(from *peer, chunk *wire.SharedChunk) {
+	if !pl.crosses(from) && pl.plan.Take(pl.env.Uptime(), chunk) {
+		pl.shareChunk(from, chunk)
+		pl.pump()
+	}
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
+	"meshlock/internal/protocol/wire"
+)
+
+// passes reports whether Intercept lets a message through. A message that offers or carries an object in chunks is also
+// shown as the message that would have carried that object whole, so nothing gets past a test's censor by being large.
+func (l *link) passes(message wire.Message) bool {
+	intercept, from, to := l.world.Intercept, l.other.process.node, l.process.node
+	if intercept == nil {
+		return true
+	}
+	whole := standIn(message)
+	return intercept(from, to, message) && (whole == nil || intercept(from, to, whole))
+}
+
+// standIn returns that whole message without its contents, or nil.
+func standIn(message wire.Message) wire.Message {
+	switch m := message.(type) {
+	case *wire.DenialPiece:
+		return &wire.Announced{Decree: wire.Decree{Denial: trust.Denial{Kind: trust.DenyApproved, Targets: make([]trust.Target, 1)}}}
+	case *wire.Manifest:
+		switch m.Class {
+		case wire.ClassDenial:
+			return &wire.Announcement{Denial: m.Denial}
+		case wire.ClassBlocks:
+			blocks, _ := fetch.Outlined(m)
+			return &wire.Blocks{Blocks: blocks}
+		case wire.ClassPages:
+			return &wire.Pages{}
+		}
+	}
+	return nil
+}

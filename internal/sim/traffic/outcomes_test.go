@@ -1,0 +1,217 @@
+package traffic
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
+)
+
+// These tests judge downloads by their outcomes alone: the time taken, the bytes that cross the uplink, and the dials across it.
+// They name no message, so they can compare schedulers.
+
+var outcomeSeeds = flag.Uint64("outcome-seeds", 3, "the seeds of each test of outcomes")
+
+const roundTrip = 60 * time.Millisecond
+
+// A depotRun is one depot behind a line whose router queues half a second. The signers have links to half of its machines.
+type depotRun struct {
+	*site
+	t       *testing.T
+	line    *sim.Uplink
+	members []*machine
+
+	began           time.Duration
+	earlier, dialed int
+	// known lists the limits that docs/known-issues.md says this case can miss.
+	known []string
+}
+
+// miss fails the test, unless the limit is a known miss.
+func (r *depotRun) miss(limit string) {
+	r.t.Helper()
+	if slices.Contains(r.known, limit) && !*knownMisses {
+		r.t.Log("expected failure: missed:", limit)
+	} else {
+		r.t.Error("missed:", limit)
+	}
+}
+
+const runMembers = 70
+
+// newDepotRun starts the depot on a wide line. Its machines miss some blocks, each of which changes one entry.
+func newDepotRun(t *testing.T, seed uint64, absent, missed int) *depotRun {
+	r := &depotRun{site: emptySite(seed), t: t, line: &sim.Uplink{BytesPerSecond: 8 * thin, Queue: 500 * time.Millisecond}}
+	r.Network.Delay = roundTrip / 2
+	members, elsewhere := r.network.Enrol(0, "depot", runMembers), r.network.Enrol(0, "depot", absent)
+	held := r.network.State
+	for i := range missed {
+		r.network.Commit(r.network.Rotate(elsewhere[i*absent/missed]))
+	}
+	r.startServers()
+	newest := r.network.State
+	r.network.State = held
+	for _, member := range members {
+		m := r.startMember(member)
+		m.Uplink, r.members = r.line, append(r.members, m)
+	}
+	r.network.State = newest
+	r.Meter = func(from, to *sim.Node, what sim.Traffic, _ int) {
+		if what == sim.Handshake && from.Uplink != nil && to.Uplink == nil {
+			r.dialed++
+		}
+	}
+	return r
+}
+
+// begin narrows the line and starts to count.
+func (r *depotRun) begin(bytesPerSecond int) {
+	r.line.BytesPerSecond = bytesPerSecond
+	r.began, r.earlier, r.dialed = r.Elapsed(), r.line.In, 0
+}
+
+func (r *depotRun) settle() {
+	r.Run(25*time.Second + time.Duration(r.Rand().Int64N(int64(5*time.Second))))
+}
+
+func (r *depotRun) timeFor(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(r.line.BytesPerSecond)
+}
+
+// blocks reports whether every running member has a denial of a machine, or a head without it.
+func (r *depotRun) blocks(target trust.Target) bool {
+	return !slices.ContainsFunc(r.members, func(m *machine) bool {
+		return !m.Paused() && !m.agent.Denials().Blocks(target) && m.agent.State().Roster.Entry(target.Slot).Occupied()
+	})
+}
+
+func (r *depotRun) holds(height uint64) bool {
+	return !slices.ContainsFunc(r.members, func(m *machine) bool { return !m.Paused() && m.agent.State().Height() < height })
+}
+
+// revokeThousand returns one of the targets, and the bytes of all.
+func (r *depotRun) revokeThousand() (last trust.Target, bytes int) {
+	var slots []uint32
+	for slot := uint32(runMembers); slot < runMembers+1000; slot++ {
+		last = r.network.Directory.Slot(slot).Target()
+		slots, bytes = append(slots, slot), bytes+len(codec.Encode(&last))
+	}
+	r.revokeMany(slots)
+	return last, bytes
+}
+
+// judge holds a download of some bytes to a deadline, to two copies with all else that has crossed, and to a few dials.
+func (r *depotRun) judge(bytes int, deadline time.Duration, dials int) {
+	r.t.Helper()
+	took, copies := r.Elapsed()-r.began, float64(r.line.In-r.earlier)/float64(bytes)
+	r.t.Logf("one copy needs %v; it took %v, %.2f copies and %d dials", r.timeFor(bytes), took, copies, r.dialed)
+	if took > deadline {
+		r.miss("deadline")
+	}
+	if copies > 2 {
+		r.miss("copies")
+	}
+	if r.dialed > dials {
+		r.miss("dials")
+	}
+}
+
+func eachOutcomeSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
+	for seed := range simtest.Seeds(*outcomeSeeds) {
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+// One machine is revoked every second or so while the burst crosses.
+func TestOutcomeOfABurstOfRevocations(t *testing.T) {
+	t.Parallel()
+	const lone = 12
+	for _, rate := range []int{thin, thin / 5, thin / 10} {
+		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
+			r := newDepotRun(t, seed, 1000+lone, 0)
+			r.known = map[int][]string{thin: {"burst"}, thin / 5: {"burst", "single", "deadline", "dials"}, thin / 10: {"burst", "single", "deadline", "copies", "dials"}}[rate]
+			r.settle()
+			r.begin(rate)
+			before := r.issuer.Ledger().State().Height()
+			last, denialBytes := r.revokeThousand()
+			r.RunUntil(time.Minute, func() bool { return r.blocks(last) })
+			enforced := r.Elapsed() - r.began
+
+			var slowest time.Duration
+			for i := 0; i < lone && !r.holds(before+1); i++ {
+				target, began := r.network.Directory.Slot(uint32(runMembers+1000+i)).Target(), r.Elapsed()
+				r.issuers[i].Revoke([]trust.Target{target}, func(ledger.Receipt, error) {})
+				r.RunUntil(time.Minute, func() bool { return r.blocks(target) })
+				slowest = max(slowest, r.Elapsed()-began)
+				r.RunUntil(time.Second, func() bool { return r.holds(before + 1) })
+			}
+			r.RunUntil(3*time.Minute, func() bool { return r.holds(before + 1) })
+
+			t.Logf("the burst was enforced after %v, of which its bytes need %v; the slowest single revocation took %v", enforced, r.timeFor(denialBytes), slowest)
+			// The approvals and the announcement take three round trips on any line.
+			if enforced > r.timeFor(denialBytes)*3/2+3*roundTrip {
+				r.miss("burst")
+			}
+			if slowest > max(500*time.Millisecond, r.timeFor(thin/10)) {
+				r.miss("single")
+			}
+			bytes := denialBytes + r.sealedSince(before)
+			r.judge(bytes, r.timeFor(bytes)*3/2+2*time.Second, 4)
+		})
+	}
+}
+
+func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
+	t.Parallel()
+	source := func(r *depotRun) *sim.Node {
+		return r.replicas[slices.IndexFunc(r.replicas, func(n *sim.Node) bool { return n.Name == r.members[0].agent.Status().Relay.Source })]
+	}
+	for name, c := range map[string]struct {
+		fault func(*depotRun)
+		costs time.Duration
+	}{
+		"frozen root":      {func(r *depotRun) { r.members[0].Pause() }, 5 * time.Second},
+		"frozen replica":   {func(r *depotRun) { source(r).Pause() }, 5 * time.Second},
+		"dripping replica": {func(r *depotRun) { source(r).Uplink = &sim.Uplink{BytesPerSecond: 6000} }, 20 * time.Second},
+	} {
+		eachOutcomeSeed(t, name, func(t *testing.T, seed uint64) {
+			r := newDepotRun(t, seed, 1000, 0)
+			r.settle()
+			r.begin(thin / 5)
+			before := r.issuer.Ledger().State().Height()
+			_, denialBytes := r.revokeThousand()
+			r.Run(2*time.Second + time.Duration(r.Rand().Int64N(int64(8*time.Second))))
+			c.fault(r)
+			r.RunUntil(3*time.Minute, func() bool { return r.holds(before + 1) })
+			bytes := denialBytes + r.sealedSince(before)
+			r.judge(bytes, r.timeFor(bytes)*3/2+c.costs, 8)
+		})
+	}
+}
+
+// A whole depot starts far behind, and every page of the roster has changed.
+func TestOutcomeOfADepotThatWasAway(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{thin, thin / 5} {
+		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
+			r := newDepotRun(t, seed, 4000, 600)
+			r.known = []string{"dials"}
+			r.begin(rate)
+			newest := r.network.State
+			r.RunUntil(3*time.Minute, func() bool { return r.holds(newest.Height()) })
+			// The limit is half of the roster for each copy, since only a seventh of its entries has changed.
+			bytes := int(newest.Roster.Pages()) * len(newest.Roster.Page(0)) / 2
+			r.judge(bytes, 2*r.timeFor(bytes)+3*time.Second, 8)
+		})
+	}
+}
