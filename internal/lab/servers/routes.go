@@ -18,6 +18,7 @@ var relays = map[string]relay{
 	control.RevokeRoute.Path:   relayOf(control.RevokeRoute),
 	control.ProposeRoute.Path:  relayOf(control.ProposeRoute),
 	control.ApproveRoute.Path:  relayOf(control.ApproveRoute),
+	control.ImportRoute.Path:   relayOf(control.ImportRoute),
 	control.SubmitRoute.Path:   relayOf(control.SubmitRoute),
 	control.DisableRoute.Path:  relayOf(control.DisableRoute),
 	control.MachinesRoute.Path: relayOf(control.MachinesRoute),
