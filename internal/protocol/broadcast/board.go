@@ -105,8 +105,8 @@ type link struct {
 	forger bool
 	// owed are the denials that it gets at the next repair.
 	owed []*trust.Denial
-	// noDatagrams says that wire.NoDatagrams has been received.
-	noDatagrams bool
+	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
+	noDatagrams, toldNoDatagrams bool
 
 	evening
 	keeping

@@ -116,6 +116,7 @@ func (b *Board) clock() time.Time { return time.Time{}.Add(time.Hour + b.table.E
 // Hear takes a datagram that claims to be from a signer or a parent.
 func (b *Board) Hear(m *wire.Broadcast) {
 	if b.inbox.forgeries.TokensAt(b.clock()) < 1 {
+		b.refuseDatagrams()
 		return
 	}
 	for _, d := range m.Denials {
@@ -146,6 +147,16 @@ func (b *Board) takeHeard() {
 		}
 	}
 	b.spread(news)
+}
+
+// refuseDatagrams asks the machine's parents, once on each link, to use the link instead.
+func (b *Board) refuseDatagrams() {
+	for _, p := range b.table.Peers() {
+		if p.Chosen && p.Standing() && !b.links.Of(p).toldNoDatagrams && b.entryOf(p).Depot == b.depot {
+			b.links.Of(p).toldNoDatagrams = true
+			b.table.Send(p, wire.Encode(&wire.NoDatagrams{}))
+		}
+	}
 }
 
 // onNoDatagrams also sends the open denials, since the peer may have passed over any of them.

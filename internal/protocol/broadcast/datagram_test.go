@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
@@ -117,6 +119,24 @@ func TestLinksCarryADenialAtOnceWhileOldAgentsAreSupported(t *testing.T) {
 	}, trusttest.FirstRules)
 }
 
+func TestT6ForgedDatagramsCrowdOutNoDenial(t *testing.T) {
+	eachSeed(t, func(f *fleet) {
+		forged := f.denialOf(9)
+		forged.Signature[0]++
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.Denial{forged}})
+		leaf := f.machines[160]
+		for i := range 500 {
+			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })
+		}
+		f.Run(10 * time.Millisecond)
+		if leaf.Feed.Denials().Len() != 0 {
+			f.t.Fatal("a forged denial was taken")
+		}
+		f.machines[150].Pause() // so no repair comes from the parent
+		f.revoke(10*time.Millisecond, 9)
+	})
+}
+
 func TestNoDatagramShowsADisablementSecret(t *testing.T) {
 	secret := trust.Secret{7}
 	eachSeed(t, func(f *fleet) {
@@ -135,4 +155,14 @@ func TestNoDatagramShowsADisablementSecret(t *testing.T) {
 			f.t.Fatal("the links have not brought the secret")
 		}
 	}, func(a *trust.Authority) { a.Disablements = []trust.Hash{secret.Hash()} })
+}
+
+// Both copies from the signer go to the frozen roots, so this rests on the shouts of other depots.
+func TestADepotWhoseRootsHaveJustFrozenHearsWithoutTheReplicas(t *testing.T) {
+	eachSeed(t, func(f *fleet) {
+		for _, n := range append(f.replicas[:3:3], f.machines[150], f.machines[151]) {
+			n.Pause()
+		}
+		f.revoke(700*time.Millisecond, 9)
+	})
 }
