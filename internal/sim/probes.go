@@ -1,6 +1,11 @@
 package sim
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/protocol/wire"
+)
 
 func (p *process) SendProbes(to []netip.AddrPort, probe []byte) {
 	for _, address := range to {
@@ -10,3 +15,17 @@ func (p *process) SendProbes(to []netip.AddrPort, probe []byte) {
 
 // AfterProbes needs no priority here, where work takes no time.
 func (p *process) AfterProbes(f func()) { p.Post(f) }
+
+// censors shows Intercept the denials that a signer or a parent sends by datagram, as the frames that they stand for.
+// So a test that counts or withholds denials misses none. It reports whether the datagram is to be dropped.
+func (w *World) censors(from, to *Node, datagram []byte) (dropped bool) {
+	var broadcast wire.Broadcast
+	if w.Intercept == nil || codec.Decode(datagram, &broadcast) != nil || broadcast.IsShout() {
+		return false
+	}
+	for _, d := range broadcast.Denials {
+		passes := w.Intercept(from, to, wire.Deny(d))
+		dropped = dropped || !passes
+	}
+	return dropped
+}

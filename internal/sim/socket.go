@@ -98,7 +98,7 @@ func (w *World) toSocket(sender *Node, from, to netip.AddrPort, datagram []byte)
 // deliver takes a datagram across the two nodes' uplinks.
 func (w *World) deliver(from *Node, receiver *process, datagram []byte, receive func()) {
 	to := receiver.node
-	if !w.Reaches(from, to) {
+	if !w.Reaches(from, to) || w.censors(from, to, datagram) {
 		return
 	}
 	w.record(to, datagram)
