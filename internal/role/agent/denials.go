@@ -39,7 +39,7 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 // tellDenied shows the observer those of some denials that are revocations in force.
 func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 	for _, d := range denials {
-		if tell := a.cfg.Observer.Denied; tell != nil && len(d.Targets) > 0 && a.denials.Enforces(d.ID()) {
+		if tell := a.cfg.Observer.Denied; tell != nil && len(d.Targets) > 0 && a.denials.Enforces(a.denials.IDOf(d)) {
 			tell(d.Targets, stored)
 		}
 	}
