@@ -97,3 +97,22 @@ func TestASiteWithOnlyAProxyJoinsCallsAndIsCalled(t *testing.T) {
 	s.hosts["core"].run("meshlock revoke --yes --wait office")
 	contains(t, till.refuse("meshlock ping %s", office.meshAddress()), "revoked")
 }
+
+func TestARelayWithBothIPVersionsJoinsHostsThatHaveOne(t *testing.T) {
+	s := found(t, "core")
+	hub, both, four, six := s.add("hub", 3), s.add("both", 2), s.add("four", 4), s.add("six", 6)
+	for n, h := range map[int]*host{1: s.hosts["core"], 2: both, 3: hub, 6: six} {
+		h.run("ip address add 2001:db8::%d/64 dev eth0 nodad", n)
+	}
+	six.run("ip -4 address flush dev eth0")
+	s.joinNamed(hub, "--depot hub")
+	s.hosts["core"].run("meshlock relay add --yes hub --address 10.0.0.3:7413 --address [2001:db8::3]:7413")
+	for _, h := range []*host{both, four, six} {
+		s.joinNamed(h, "--depot "+h.name)
+		h.startServer()
+	}
+	six.fetchesFrom(both)
+	four.fetchesFrom(six)
+	six.untroubled()
+	four.untroubled()
+}

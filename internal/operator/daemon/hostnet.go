@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -78,8 +79,25 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
 			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),
 			Next:   "give the host an address that they can reach, or name one with `meshlock agent configure --advertise`"})
+	} else if m.plan.takes(own.Address.Addr()) {
+		troubles = append(troubles, inRangeTroubles(own.Address, m.agent.Status().Relay.Reach, len(state.Settings().Relays))...)
 	}
 	return troubles
+}
+
+// inRangeTroubles judges a machine whose own address lies in the mesh's range. That works behind NAT, once relays are named.
+// With no NAT on the way, other machines' fences drop its packets.
+func inRangeTroubles(own netip.AddrPort, reach relay.Reach, relays int) []control.Trouble {
+	const exclude = "pass --exclude with its network, here and on the machines that it talks to"
+	detail := fmt.Sprintf("this machine's address %s lies in the mesh's range, %s", own, trust.MeshPrefix)
+	switch {
+	case reach == relay.Reachable:
+		return []control.Trouble{{Check: checkRange, Detail: detail + ", and no NAT hides it", Next: exclude}}
+	case relays == 0:
+		return []control.Trouble{{Check: checkRange, Detail: detail + ", and no relay is named",
+			Next: "behind a carrier's NAT, name one with `meshlock relay add`; otherwise " + exclude}}
+	}
+	return nil
 }
 
 // flawOf says why the machine's advertised address is of no use, if that shows from here.
