@@ -19,6 +19,8 @@ const (
 	// a pause between dials, and for a handshake at a round trip of 2 s. If none is silent, those
 	// that were not asked still get shortListen.
 	dialIn, shortListen = 8 * time.Second, time.Second
+	// Settling is how long a replica's links must have stood, to show that machines have had their time to dial in.
+	Settling = dialIn
 	// Patience is how long a machine whose answer is under way may send nothing.
 	Patience = 4 * time.Second
 	// Limit ends the listening so long after the last machine's turn, whatever is still under way. It outlasts the slowest handshake.
@@ -38,6 +40,8 @@ const (
 type Canvass struct {
 	// Everyone makes the sample the whole roster, and each of its machines must vouch. It is for a head that is known to be from a backup.
 	Everyone bool
+	// Settled says that machines had their time to find a replica before the asking began, and were asked there.
+	Settled bool
 
 	head   *trust.State
 	depots []roster.Depot
@@ -51,12 +55,8 @@ type Canvass struct {
 	began, since, turned time.Duration
 	enough               bool
 
-	// answered has the least height that each machine has claimed, or 0 if it holds no head.
-	answered      map[uint32]uint64
-	refused, shed map[uint32]bool
-	// dialled has when each machine was first dialled since then.
-	dialled map[uint32]time.Duration
-	// tried counts each depot's dials since then, and reached those that found an agent.
+	turns turns
+	// tried counts each depot's dials since the listening began, and reached those that found an agent.
 	tried, reached map[roster.Depot]int
 	// lowest is the least height that a machine of each depot has claimed.
 	lowest map[roster.Depot]uint64
@@ -69,7 +69,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 	if c.head == head {
 		return false
 	}
-	if c.answered == nil {
+	if c.lowest == nil {
 		c.Restart(uptime)
 	}
 	c.listen(uptime)
@@ -78,38 +78,47 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 		c.slots[depot] = append(c.slots[depot], slot)
 	}
 	c.depots = shuffled(slices.Sorted(maps.Keys(c.slots)), random)
-	machines := 0
+	var left [][]uint32
 	for _, depot := range c.depots {
-		machines += len(shuffled(c.slots[depot], random))
+		left = append(left, shuffled(c.slots[depot], random))
 	}
-	for turn := 0; len(c.order) < machines; turn++ {
-		for _, depot := range c.depots {
-			if turn < len(c.slots[depot]) {
-				c.order = append(c.order, c.slots[depot][turn])
-			}
+	for len(left) > 0 {
+		for i, slots := range left {
+			c.order, left[i] = append(c.order, slots[0]), slots[1:]
 		}
+		left = slices.DeleteFunc(left, func(slots []uint32) bool { return len(slots) == 0 })
 	}
-	c.Widen(c.wide)
+	c.drawSample()
 	return true
 }
 
 // Restart forgets every answer. Word of earlier dials may still come.
 func (c *Canvass) Restart(uptime time.Duration) {
-	c.began, c.answered, c.lowest, c.announced, c.enough = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}, 0, false
+	c.began, c.turns, c.lowest, c.announced, c.enough, c.Settled = uptime, turns{}, map[roster.Depot]uint64{}, 0, false, false
+	c.drawSample()
 	c.listen(uptime)
 }
 
 // Widen says whether every machine is to be asked. Any one may be all that is left of a later head.
 func (c *Canvass) Widen(wide bool) {
-	if c.wide, c.sample = wide, c.order; !wide && !c.Everyone {
+	if wide != c.wide {
+		c.wide = wide
+		c.drawSample()
+	}
+}
+
+func (c *Canvass) drawSample() {
+	c.sample = c.order
+	if !c.wide && !c.Everyone {
 		c.sample = c.order[:min(len(c.order), sampleSize)]
 	}
+	c.turns.sample(c.sample)
 }
 
 // listen begins the listening. A machine that refused a dial before may have started since.
 func (c *Canvass) listen(uptime time.Duration) {
-	c.since, c.refused, c.shed, c.dialled = uptime, map[uint32]bool{}, map[uint32]bool{}, map[uint32]time.Duration{}
-	c.turned, c.tried, c.reached = uptime, map[roster.Depot]int{}, map[roster.Depot]int{}
+	c.turns.forgetDials()
+	c.since, c.turned, c.tried, c.reached = uptime, uptime, map[roster.Depot]int{}, map[roster.Depot]int{}
 }
 
 func shuffled[T any](list []T, random *rand.Rand) []T {
@@ -132,9 +141,10 @@ func (c *Canvass) Machines(depot roster.Depot) []uint32 { return c.slots[depot] 
 // Add takes a fresh answer that is known to come from a machine of the roster. Its
 // depot vouches once the head is as high. A machine that holds no head knows nothing.
 func (c *Canvass) Add(slot uint32, depot roster.Depot, height uint64) {
-	if before := c.answered[slot]; before == 0 || height != 0 && height < before {
-		c.answered[slot] = height
+	if m := c.turns.of(slot); m.height == 0 || height != 0 && height < m.height {
+		m.height = height
 	}
+	c.turns.move(slot, answered)
 	c.AddPartial(depot, height)
 }
 
@@ -156,78 +166,93 @@ func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 	if head := c.head.Height(); height > head {
 		return c.announced <= head
 	}
-	return !c.vouches(depot) || !c.machineVouches(slot) && (len(c.sample) == len(c.order) || slices.Contains(c.sample, slot))
+	return !c.vouches(depot) || !c.MachineVouches(slot) && c.turns.of(slot).sampled
 }
 
 // Refused notes that the host at a machine's address runs no agent.
-func (c *Canvass) Refused(slot uint32) { c.refused[slot] = true }
+func (c *Canvass) Refused(slot uint32) {
+	if c.turns.of(slot).turn == silent {
+		c.turns.move(slot, refused)
+	}
+}
 
 // Shed notes that a machine runs, and had too many callers to answer.
-func (c *Canvass) Shed(slot uint32) { c.shed[slot] = true }
+func (c *Canvass) Shed(slot uint32) {
+	if c.turns.of(slot).turn != answered {
+		c.turns.move(slot, shed)
+	}
+}
 
 // Dialled notes that a machine is being dialled.
 func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
-	if _, before := c.dialled[slot]; !before {
-		c.dialled[slot], c.turned = uptime, uptime
+	if c.turns.dial(slot, uptime) {
+		c.turned = uptime
 	}
 }
 
-// Tried notes whether a dial into a depot has found an agent in its time.
-func (c *Canvass) Tried(depot roster.Depot, reached bool) {
-	if c.tried[depot]++; reached {
-		c.reached[depot]++
-	}
-}
+// Tried notes that a dial into a depot has had its time to find an agent.
+func (c *Canvass) Tried(depot roster.Depot) { c.tried[depot]++ }
+
+// Reached notes that a dial into a depot has found one.
+func (c *Canvass) Reached(depot roster.Depot) { c.reached[depot]++ }
 
 // Load is the handshakes that a dial is likely to cost a depot's line. A machine that is off costs none.
 func (c *Canvass) Load(depot roster.Depot) float64 {
-	return float64(c.reached[depot]+1) / float64(c.tried[depot]+1)
+	return min(1, float64(c.reached[depot]+1)/float64(c.tried[depot]+1))
 }
 
 // Unanswered returns the machines of the sample that have yet to answer. Those that have yet to be dialled come first.
-func (c *Canvass) Unanswered() []uint32 {
-	var first, rest []uint32
-	for _, slot := range c.sample {
-		_, answered := c.answered[slot]
-		switch _, dialled := c.dialled[slot]; {
-		case answered:
-		case dialled:
-			rest = append(rest, slot)
-		default:
-			first = append(first, slot)
-		}
-	}
-	return append(first, rest...)
-}
+func (c *Canvass) Unanswered() []uint32 { return append(c.Undialled(), c.Redials(len(c.sample))...) }
 
 // Undialled returns those of them that have yet to be dialled.
-func (c *Canvass) Undialled() []uint32 {
-	return slices.DeleteFunc(c.Unanswered(), func(slot uint32) bool { _, dialled := c.dialled[slot]; return dialled })
+func (c *Canvass) Undialled() []uint32 { return c.atTurn(undialled, len(c.sample)) }
+
+// Redials returns up to so many of the others. Those that are likeliest to answer come first.
+func (c *Canvass) Redials(most int) (slots []uint32) {
+	for _, t := range []turn{shed, silent, refused} {
+		slots = append(slots, c.atTurn(t, most-len(slots))...)
+	}
+	return slots
+}
+
+func (c *Canvass) atTurn(t turn, most int) []uint32 {
+	slots := make([]uint32, 0, min(most, c.turns.count[t]))
+	for _, slot := range c.sample {
+		if len(slots) == cap(slots) {
+			break
+		}
+		if c.turns.of(slot).turn == t {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }
 
 // Missing returns the machines of the sample that have not vouched for the head.
 func (c *Canvass) Missing() []uint32 {
-	return slices.DeleteFunc(slices.Clone(c.sample), c.machineVouches)
+	return slices.DeleteFunc(slices.Clone(c.sample), c.MachineVouches)
 }
 
-func (c *Canvass) machineVouches(slot uint32) bool {
-	return c.answered[slot] != 0 && c.answered[slot] <= c.head.Height()
+// MachineVouches reports whether a machine has said that it holds a head, and no higher one than is asked about.
+func (c *Canvass) MachineVouches(slot uint32) bool {
+	height := c.turns.of(slot).height
+	return height != 0 && height <= c.head.Height()
 }
 
 // Answered counts the machines of the roster that have vouched for the head, whether or not they are of the sample.
 func (c *Canvass) Answered() (machines int) {
-	for slot := range c.answered {
-		if c.machineVouches(slot) && c.head.Roster.Entry(slot).Occupied() {
+	for slot := range uint32(len(c.turns.bySlot)) {
+		if c.MachineVouches(slot) && c.head.Roster.Entry(slot).Occupied() {
 			machines++
 		}
 	}
 	return machines
 }
 
-// hasTime reports whether a machine's turn has yet to come, here or among its own callers, or came so lately that it may yet take the connection.
-func (c *Canvass) hasTime(slot uint32, uptime time.Duration) bool {
-	at, dialled := c.dialled[slot]
-	return (c.shed[slot] || !c.refused[slot] && (!dialled || uptime-at < Patience)) && !c.Overdue(uptime)
+// anyHasTime reports whether a machine's turn has yet to come, here or among its own callers, or came so lately that it may yet take the connection.
+func (c *Canvass) anyHasTime(uptime time.Duration) bool {
+	last := c.turns.lastSilent()
+	return (c.turns.count[undialled]+c.turns.count[shed] > 0 || last != nil && uptime-last.dialledAt < Patience) && !c.Overdue(uptime)
 }
 
 // Heard reports whether a depot has answered, with any head.
@@ -263,14 +288,21 @@ func (c *Canvass) Lacking() int {
 // A dial that fails says little of a machine, which may be behind NAT. So only a refusal
 // is taken for an answer, and only while most machines have given a real one.
 func (c *Canvass) Listening(uptime time.Duration, now time.Time) bool {
-	wait, missing := shortListen, c.Unanswered()
+	// If the listening began late, the way to the depots may have opened only then, whatever the replicas say.
+	toDialIn := dialIn
+	if c.Settled && !c.Everyone && c.since-c.began <= 2*shortListen {
+		toDialIn = shortListen
+	}
+	wait, missing := shortListen, len(c.sample)-c.turns.count[answered]
 	switch age := now.Sub(time.UnixMilli(int64(c.head.Header.Time))).Abs(); {
-	case uptime-c.began < min(age/youth, dialIn), slices.ContainsFunc(missing, func(slot uint32) bool { return c.hasTime(slot, uptime) }):
+	case uptime-c.began < min(age/youth, toDialIn), c.anyHasTime(uptime):
 		return true
 	case len(c.sample) == 0:
 		return false
-	case 2*len(missing) >= len(c.sample), slices.ContainsFunc(missing, func(slot uint32) bool { return !c.refused[slot] }), c.announced > c.head.Height():
+	case c.announced > c.head.Height():
 		wait = dialIn
+	case 2*missing >= len(c.sample), missing > c.turns.count[refused]:
+		wait = toDialIn
 	}
 	return uptime-c.since < wait
 }

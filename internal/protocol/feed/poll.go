@@ -150,18 +150,21 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 		c.open = slices.DeleteFunc(c.open, func(p *poll) bool { return p == opened })
 	})
 	frame := wire.Encode(&question)
+	var asked []*peer
 	for _, p := range c.peers {
 		if asks(p) {
 			c.send(p, frame)
+			asked = append(asked, p)
 		}
 	}
 	if c.describe == nil {
 		return opened
 	}
 	// A parent that hangs is not given up for some seconds. Its machines then answer its twin.
+	// A follower whose link was still being opened is asked then too.
 	c.env.After(spareWait, func() {
 		for _, p := range c.peers {
-			if p.Lazy && !p.InTree() {
+			if p.Lazy && !p.InTree() || asks(p) && !slices.Contains(asked, p) {
 				c.send(p, frame)
 			}
 		}

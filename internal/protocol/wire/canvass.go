@@ -10,6 +10,7 @@ func init() {
 	define[Starting](1)
 	define[Awaiting](1)
 	define[Kept](0)
+	define[Settled](0)
 	define[HasHeld](16 << 10)
 	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
 }
@@ -40,6 +41,16 @@ func (*Kept) Kind() Kind { return 129 }
 
 // Code implements codec.Value.
 func (*Kept) Code(*codec.Coder) {}
+
+// Settled tells such a signer that most of the machines that a replica asked have answered, on links that had stood
+// for seconds. So the replica has not just been restored, and any machine that looks for it has had the time to find it.
+type Settled struct{}
+
+// Kind implements Message.
+func (*Settled) Kind() Kind { return 221 }
+
+// Code implements codec.Value.
+func (*Settled) Code(*codec.Coder) {}
 
 // AskMachines is from a signer that has just started. It asks a replica to poll
 // some of the machines that have dialled in.

@@ -26,6 +26,8 @@ type canvass struct {
 	starters confirm.Starters
 	// owing holds the machines that were asked for a higher head, and have yet to answer.
 	owing map[*conn]time.Duration
+	// asked counts the machines that were asked since signers began to wait, and settled those that answered on a link that had long stood.
+	asked, settled int
 
 	// kept is nil until the store has been asked.
 	kept *bool
@@ -38,6 +40,10 @@ type canvass struct {
 	askers wire.Askers
 	until  time.Duration
 	room   int
+	// unserved counts the ticks for which a signer has asked that the open poll does not serve.
+	unserved int
+	// answers are passed on at each tick, since signers verify many faster than a few.
+	answers []wire.Report
 }
 
 type askedAt struct {
@@ -58,6 +64,7 @@ func (r *Replica) starters() []trust.SignerID { return r.canvass.starters.List(r
 func (r *Replica) signerStarting(from *conn, m *wire.Starting) {
 	c, now, first := &r.canvass, r.env.Uptime(), len(r.starters()) == 0
 	if c.starters.Note(from.signer, m, now); first && !m.Over {
+		c.asked, c.settled = 0, 0
 		for _, to := range r.links.inOrder() {
 			r.askForHead(to)
 		}
@@ -66,6 +73,9 @@ func (r *Replica) signerStarting(from *conn, m *wire.Starting) {
 		return m.Over && len(c.starters) == 0 || to.closed || now-asked >= confirm.Patience && !to.link.Arriving()
 	})
 	from.send(&wire.Awaiting{Answers: len(c.owing) > 0 || r.bridge.AwaitsProof()})
+	if 2*c.settled > c.asked {
+		from.send(&wire.Settled{})
+	}
 	if r.isKept() {
 		from.send(&wire.Kept{})
 	}
@@ -94,6 +104,7 @@ func (r *Replica) followsHealthyLeader() bool {
 
 func (r *Replica) askForHead(to *conn) {
 	if to.marked && to.role == roleStranger {
+		r.canvass.asked++
 		r.canvass.owing[to] = r.env.Uptime()
 		to.send(&wire.AskFront{After: r.head().Height()})
 	}
@@ -103,8 +114,11 @@ func (r *Replica) askForHead(to *conn) {
 func (r *Replica) noteForCanvass(from *conn, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Reports:
-		r.passAnswers(from, m)
+		r.gatherAnswers(from, m)
 	case *wire.Front:
+		if asked, owed := r.canvass.owing[from]; owed && asked-from.opened >= confirm.Settling {
+			r.canvass.settled++
+		}
 		delete(r.canvass.owing, from)
 	case *wire.Have:
 		first := !from.marked
@@ -120,15 +134,23 @@ func (r *Replica) noteForCanvass(from *conn, message wire.Message) {
 func (r *Replica) tickCanvass() {
 	c, now := &r.canvass, r.env.Uptime()
 	r.isKept()
+	r.passAnswers()
 	maps.DeleteFunc(c.asking, func(_ trust.SignerID, a askedAt) bool { return r.ticks > a.tick+ticksPerSecond })
 	var askers wire.Askers
 	for _, id := range slices.Sorted(maps.Keys(c.asking)) {
 		askers = append(askers, c.asking[id].nonce)
 	}
 	unserved := func(nonce trust.Hash) bool { return now >= c.until || !slices.Contains(c.askers, nonce) }
-	if r.loading() || !slices.ContainsFunc(askers, unserved) || !c.pace.AllowN(time.Unix(0, 0).Add(now), 1) {
+	if r.loading() || !slices.ContainsFunc(askers, unserved) {
+		c.unserved = 0
 		return
 	}
+	// Signers that start together ask within a round of each other, and one poll should serve them all.
+	c.unserved++
+	if len(askers) < len(r.starters()) && c.unserved < rollCallTicks || !c.pace.AllowN(time.Unix(0, 0).Add(now), 1) {
+		return
+	}
+	c.unserved = 0
 	c.askers, c.until, c.room = askers[:min(len(askers), trust.MaxActiveSigners)], now+canvassEvery, canvassed
 	c.poll = wire.Poll{Nonce: c.askers.Nonce(), Height: r.head().Height()}
 	conns := r.links.inOrder()
@@ -155,14 +177,26 @@ func (r *Replica) startTogether() bool {
 	return 2*votes >= authority.TotalVotes()
 }
 
-// passAnswers sends on the reports of the last poll, however long their line took. Only the signers verify them.
-func (r *Replica) passAnswers(from *conn, m *wire.Reports) {
+// gatherAnswers takes the reports of the last poll, however long their line took. Only the signers verify them.
+func (r *Replica) gatherAnswers(from *conn, m *wire.Reports) {
 	c := &r.canvass
 	if m.Nonce != c.poll.Nonce || len(c.askers) == 0 || r.ledger.Directory().ByIdentity(from.key) == nil {
 		return
 	}
-	r.links.sendToSigners(&wire.MachineAnswers{Askers: c.askers, Reports: m.Reports}, func(to *conn) bool {
-		_, waits := c.asking[to.signer]
-		return waits
+	if len(c.answers)+len(m.Reports) > wire.MaxReports {
+		r.passAnswers()
+	}
+	c.answers = append(c.answers, m.Reports...)
+}
+
+func (r *Replica) passAnswers() {
+	c := &r.canvass
+	if len(c.answers) == 0 {
+		return
+	}
+	r.links.sendToSigners(&wire.MachineAnswers{Askers: c.askers, Reports: c.answers}, func(to *conn) bool {
+		asking, waits := c.asking[to.signer]
+		return waits && slices.Contains(c.askers, asking.nonce)
 	})
+	c.answers = nil
 }

@@ -44,6 +44,7 @@ type conn struct {
 	proved uint64 // the height of the last proof sent on it
 	marked bool   // it has said what head it has
 	closed bool
+	opened time.Duration
 	polled [16]byte // the nonce of the last poll for signers that it was sent
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
@@ -183,7 +184,7 @@ func (l *links) tick() {
 // Opened implements node.Handler.
 func (l *links) Opened(link node.Link) {
 	l.serial++
-	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks, dialled: l.dialEnded(link)}
+	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks, opened: l.r.env.Uptime(), dialled: l.dialEnded(link)}
 	l.conns[link] = c
 	if l.name(c); c.role == roleStranger {
 		l.r.pollMachine(c)

@@ -230,9 +230,7 @@ func (r *Replica) tick() {
 	r.env.After(tickInterval, r.tick)
 	r.ticks++
 	r.links.tick()
-	if r.ticks%rollCallTicks == 0 {
-		r.tickCanvass()
-	}
+	r.tickCanvass()
 	r.tickHealth()
 	if r.reign != nil {
 		r.reign.tick()

@@ -219,7 +219,7 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.approveSwitch()
 	case *wire.Health:
 		s.replicasSay[link] = m
-	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept:
+	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept, *wire.Settled:
 		s.startup.FromReplica(link, m)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)

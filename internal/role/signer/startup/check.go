@@ -3,9 +3,9 @@
 // Its disk may be an old one. If a quorum of signers has kept running, their roll call settles that, and
 // this package has nothing to do. Signers that start together cannot vouch for each other, so each asks machines:
 //
-//	dialling.go  whom to dial in each round, without filling a depot's line
+//	dialling.go  whom to dial of those that miss the poll, without filling a depot's line
 //	inquiry.go   one visit to a machine
-//	replicas.go  the answers of machines that only the replicas reach
+//	replicas.go  the poll that all signers share, which reaches depots behind NAT too
 //	held.go      what this signer and the others remember having held
 //	survey.go    the wider asking that comes before a recovery
 //	status.go    the wait, in words
@@ -82,8 +82,10 @@ type Check struct {
 	inquiries map[uint32]*inquiry
 	// awaiting has when each replica last said that a machine owes it an answer.
 	awaiting map[trust.PublicKey]time.Duration
-	// kept has the replicas that have said that their stores were not restored.
-	kept map[trust.PublicKey]bool
+	// kept has the replicas that have said that their stores were not restored, and settled those that have said that their machines' links have stood.
+	kept, settled map[trust.PublicKey]bool
+	// polled counts the answers that polls have brought in this round.
+	polled int
 
 	// held is a height that the signer has had, and seals prove it. It is 0 once the signer votes.
 	held  uint64
@@ -96,7 +98,8 @@ type Check struct {
 func New(env node.Env, cfg Config) *Check {
 	return &Check{
 		env: env, cfg: cfg, canvass: confirm.Canvass{Everyone: cfg.Restored}, others: confirm.Starters{}, inquiries: map[uint32]*inquiry{},
-		awaiting: map[trust.PublicKey]time.Duration{}, kept: map[trust.PublicKey]bool{}, memories: map[trust.SignerID]*memory{},
+		awaiting: map[trust.PublicKey]time.Duration{}, memories: map[trust.SignerID]*memory{},
+		kept: map[trust.PublicKey]bool{}, settled: map[trust.PublicKey]bool{},
 	}
 }
 
@@ -123,7 +126,8 @@ func (c *Check) Wake() {
 // End follows the signer's first vote. What was known against its store no longer counts.
 func (c *Check) End() {
 	c.announce(false)
-	c.canvass.Everyone, c.held = false, 0
+	c.canvass.Everyone, c.canvass.Settled, c.held = false, false, 0
+	clear(c.settled)
 	clear(c.memories)
 }
 
@@ -189,8 +193,18 @@ func (c *Check) depotsLacking() int {
 func (c *Check) listening() bool {
 	now := c.env.Uptime()
 	return c.canvass.Listening(now, c.env.Now()) || !c.canvass.Overdue(now) && (c.cfg.Bridge.AwaitsProof() || len(c.cfg.RollCall().Holders(c.head())) > 0 ||
-		slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
+		c.awaitsInquiry() ||
 		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
+}
+
+// awaitsInquiry reports whether a machine is answering a dial, and has not vouched by the poll meanwhile.
+func (c *Check) awaitsInquiry() bool {
+	for slot, q := range c.inquiries {
+		if q.underWay() && !c.canvass.MachineVouches(slot) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Check) tick() {

@@ -37,7 +37,11 @@ func (c *Check) askMachines() {
 	if c.announced && lacking {
 		slots = append(slots, c.drawLacking()...)
 	}
-	c.dialPaced(slots)
+	// A poll that brings answers faster than dials would goes first. A replica that drips them delays the dials by seconds at most.
+	if c.polled < roundDials || c.env.Uptime()-c.announcedAt >= confirm.Patience {
+		c.dialPaced(slots)
+	}
+	c.polled = 0
 	// Whole depots answer a poll, so it waits a round, in which a quorum may end the asking.
 	if c.announced && (lacking || len(slots) > 0) {
 		c.tellReplicas(&wire.AskMachines{Nonce: trust.Hash(c.cfg.RollCall().Nonce)})
@@ -50,7 +54,7 @@ func (c *Check) sampleLeft() []uint32 {
 	if !c.canvass.Listening(c.env.Uptime(), c.env.Now()) {
 		return c.canvass.Undialled()
 	}
-	return c.canvass.Unanswered()
+	return append(c.canvass.Undialled(), c.canvass.Redials(roundDials)...)
 }
 
 // drawLacking returns random machines of those whose word is needed.

@@ -13,8 +13,12 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// redialAfter is the pause before a machine whose link has ended is dialled again.
-const redialAfter = 500 * time.Millisecond
+const (
+	// redialAfter is the pause before a machine whose link has ended is dialled again.
+	redialAfter = 500 * time.Millisecond
+	// judgeAfter is when a dial that nothing has taken begins to count as cheap for its depot's line.
+	judgeAfter = time.Second
+)
 
 // An inquiry is a visit to a machine, to learn the newest head that it can prove. Its mark
 // tells only of its whole head, so the signer also asks for any checkpoint above its own.
@@ -25,7 +29,9 @@ type inquiry struct {
 	link    node.Link
 	dialled time.Duration
 	// proved is set once the link's key is known to be that of the slot.
-	opened, proved, shed, ended bool
+	opened, proved, ended bool
+	// reached is set once the canvass has been told that the dial found an agent.
+	reached bool
 	// mark and front are the heights of its whole head and of its newest checkpoint.
 	mark, front *uint64
 }
@@ -46,8 +52,23 @@ func (c *Check) inquire(slot uint32) {
 	if node.Send(q.link, &wire.AskFront{After: c.canvass.Head().Height()}); !q.proved {
 		node.Send(q.link, &wire.AskCredential{})
 	}
-	c.env.After(confirm.Patience, func() { c.canvass.Tried(q.entry.Depot, q.opened || q.shed || q.underWay()) })
+	c.env.After(judgeAfter, q.judge)
 	c.env.After(confirm.Limit, q.review)
+}
+
+// judge tells the canvass what the dial has cost its depot.
+func (q *inquiry) judge() {
+	q.canvass.Tried(q.entry.Depot)
+	if q.underWay() {
+		q.noteReached()
+	}
+}
+
+func (q *inquiry) noteReached() {
+	if !q.reached {
+		q.reached = true
+		q.canvass.Reached(q.entry.Depot)
+	}
 }
 
 func (q *inquiry) answered() bool { return q.proved && q.mark != nil && q.front != nil }
@@ -76,13 +97,19 @@ func (q *inquiry) end() {
 	}
 }
 
-func (q *inquiry) Opened(node.Link) { q.opened = true }
+func (q *inquiry) Opened(node.Link) {
+	q.opened = true
+	q.noteReached()
+}
 
 func (q *inquiry) Closed(_ node.Link, cause error) {
-	if q.end(); errors.Is(cause, syscall.ECONNREFUSED) {
+	q.end()
+	switch {
+	case errors.Is(cause, syscall.ECONNREFUSED):
 		q.canvass.Refused(q.slot)
-	} else if q.shed = errors.Is(cause, node.ErrBusy); q.shed {
+	case errors.Is(cause, node.ErrBusy):
 		q.canvass.Shed(q.slot)
+		q.noteReached()
 	}
 }
 

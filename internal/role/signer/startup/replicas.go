@@ -3,6 +3,7 @@ package startup
 import (
 	"slices"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -15,6 +16,10 @@ func (c *Check) FromReplica(from node.Link, message wire.Message) bool {
 		c.receiveAnswers(m)
 	case *wire.Kept:
 		c.receiveKept(from)
+	case *wire.Settled:
+		// A replica that lies here could as well hide the machines that dial it.
+		c.settled[from.Peer()] = true
+		c.canvass.Settled = !c.woken && c.mostReplicas(c.settled)
 	case *wire.Awaiting:
 		if m.Answers {
 			c.awaiting[from.Peer()] = c.env.Uptime()
@@ -36,14 +41,18 @@ func (c *Check) tellReplicas(m wire.Message) {
 // receiveKept lets a restored signer go on without every machine's word, as any other does, since most replicas hold all that was
 // acknowledged. Their word proves nothing, but replicas that lie gain no more than that.
 func (c *Check) receiveKept(from node.Link) {
-	replicas := c.head().Authority().Coordinators
 	c.kept[from.Peer()] = true
-	others := slices.DeleteFunc(slices.Clone(replicas), func(replica trust.Coordinator) bool { return c.kept[replica.Key] })
-	if c.canvass.Everyone && 2*len(others) < len(replicas) {
+	if c.canvass.Everyone && c.mostReplicas(c.kept) {
 		c.canvass.Everyone = false
 		c.canvass.Rest()
 		c.followFurthest()
 	}
+}
+
+func (c *Check) mostReplicas(said map[trust.PublicKey]bool) bool {
+	replicas := c.head().Authority().Coordinators
+	others := slices.DeleteFunc(slices.Clone(replicas), func(replica trust.Coordinator) bool { return said[replica.Key] })
+	return 2*len(others) < len(replicas)
 }
 
 func (c *Check) receiveAnswers(m *wire.MachineAnswers) {
@@ -52,28 +61,38 @@ func (c *Check) receiveAnswers(m *wire.MachineAnswers) {
 	}
 }
 
-// countReports takes the answers to a fresh poll.
+// reportBatch is how many signatures one core checks together. Larger batches are hardly cheaper.
+const reportBatch = 256
+
+// countReports takes the answers to a fresh poll. It verifies only those that are news.
 func (c *Check) countReports(nonce [16]byte, reports []wire.Report) {
+	var news []*wire.Report
+	var signatures []trust.SignedStatement
 	for i := range reports {
 		report := &reports[i]
 		k := c.cfg.Ledger.Known(report.Slot)
-		if k == nil || c.canvass.Head() == nil || !c.canvass.Head().Holds(k.Target()) {
-			continue
+		if k != nil && c.canvass.Head() != nil && c.canvass.Head().Holds(k.Target()) && c.canvass.Changes(report.Slot, trust.DepotOf(k.Depot), report.Height) {
+			news = append(news, report)
+			signatures = append(signatures, trust.SignedStatement{Key: k.Identity, Statement: report.Statement(c.head().Network, nonce), Signature: report.Signature})
 		}
-		depot, network := trust.DepotOf(k.Depot), c.head().Network
-		signed := func(statement trust.Statement) bool {
-			return c.cfg.Verifier.Verify(k.Identity, statement, report.Signature)
-		}
-		switch {
-		case !c.canvass.Changes(report.Slot, depot, report.Height):
-		case !signed(report.Statement(network, nonce)):
-			if report.Height <= c.canvass.Head().Height() && signed(report.SightStatement(network, nonce)) { // one that has seen more is still dialled
-				c.canvass.AddRelayed(report.Slot, depot, report.Height)
-			}
-		case report.Conditions&wire.KnowsMore != 0:
-			c.canvass.AddPartial(depot, report.Height)
-		default:
-			c.canvass.AddRelayed(report.Slot, depot, report.Height)
-		}
+	}
+	batches := slices.Collect(slices.Chunk(signatures, reportBatch))
+	verdicts := make([][]bool, len(batches))
+	parallel.For(len(batches), func(i int) { verdicts[i] = new(trust.Verifier).VerifyEach(batches[i]) })
+	for i, signed := range slices.Concat(verdicts...) {
+		c.countReport(nonce, news[i], signed)
+	}
+}
+
+// countReport takes one answer. If it is not signed as a report, it may be a machine's word on a head that it cannot store.
+func (c *Check) countReport(nonce [16]byte, report *wire.Report, signed bool) {
+	k := c.cfg.Ledger.Known(report.Slot)
+	switch depot := trust.DepotOf(k.Depot); {
+	case signed && report.Conditions&wire.KnowsMore != 0:
+		c.canvass.AddPartial(depot, report.Height)
+	case !signed && report.Height > c.canvass.Head().Height(): // one that has seen more is still dialled
+	case signed, c.cfg.Verifier.Verify(k.Identity, report.SightStatement(c.head().Network, nonce), report.Signature):
+		c.canvass.AddRelayed(report.Slot, depot, report.Height)
+		c.polled++
 	}
 }
