@@ -27,7 +27,12 @@ type Call struct {
 	timer   node.Timer
 	problem error
 
-	// A paced request was last sent, or began to dial, at askedAt. It has yet to go to turnOf, if that is set.
+	// roundTrip is the line's, once that is sounded. hedging is set while the timer is hedge's.
+	sounding  sounding
+	roundTrip time.Duration
+	hedging   bool
+
+	// The request was last sent, or began to dial, at askedAt. A paced one has yet to go to turnOf, if that is set.
 	paced   bool
 	askedAt time.Duration
 	turnOf  *replica
@@ -88,7 +93,8 @@ func (call *Call) after(d time.Duration, f func()) {
 	if call.timer != nil {
 		call.timer.Stop()
 	}
-	if call.timer = nil; !call.ended() {
+	call.timer, call.hedging = nil, false
+	if !call.ended() {
 		call.timer = call.client.env.After(d, f)
 	}
 }

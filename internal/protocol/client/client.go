@@ -43,7 +43,7 @@ type Client struct {
 	env       node.Env
 	cfg       Config
 	replicas  []*replica
-	preferred int // the replica that last gave a good answer
+	preferred int // the replica that last gave a good answer, or took a dial
 	calls     map[uint64]*Call
 	lastTag   uint64
 	repeater  *node.Repeater
@@ -190,6 +190,8 @@ func (r *replica) Opened(link node.Link) {
 	if r.client.cfg.Standing {
 		node.Send(link, &wire.Ping{})
 		r.client.eachCall(func(call *Call) { call.linked(r) })
+	} else {
+		r.client.preferred = max(slices.Index(r.client.replicas, r), 0) // the one before it may be frozen
 	}
 	if h := r.client.cfg.Handler; h != nil {
 		h.Opened(link)

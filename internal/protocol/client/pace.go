@@ -38,7 +38,7 @@ func (call *Call) awaitTurn(r *replica) {
 		return
 	}
 	node.Send(r.link, &wire.Crowd{})
-	call.after(2*pacedHedge, func() { call.takeTurn(r, uint32(laterSpread/turnEach)) }) // silence speaks of a crowd too
+	call.after(2*longestPatience, func() { call.takeTurn(r, uint32(laterSpread/turnEach)) }) // silence speaks of a crowd too
 }
 
 func (call *Call) takeTurn(r *replica, crowd uint32) {
@@ -60,24 +60,4 @@ func (call *Call) takeTurn(r *replica, crowd uint32) {
 	}
 	c.crowded = true
 	call.after(node.Jitter(c.env, 0, min(time.Duration(crowd-fewJoins)*turnEach, spread)), send)
-}
-
-// hedge goes on to the next replica once the last has had its time.
-func (call *Call) hedge() {
-	wait := hedgeDelay
-	if call.paced {
-		r, waited := call.asked[len(call.asked)-1], call.client.env.Uptime()-call.askedAt
-		patience := pacedHedge
-		if r.open {
-			patience *= 2
-		}
-		if wait = 0; r.link != nil {
-			wait = min(patience-min(r.link.Silence(), waited), pacedLimit-waited)
-		}
-		if wait > 0 {
-			call.after(wait, call.hedge)
-			return
-		}
-	}
-	call.after(max(wait, 0), call.next)
 }

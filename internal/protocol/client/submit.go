@@ -78,14 +78,17 @@ func (c *Client) SubmitUnlessProved(update *trust.Update, proved func() bool, do
 		return false
 	}
 	// A round can end at once while standing links are still being made.
-	call.lapped = func() bool { return refusal != nil && c.env.Uptime()-refusedAt >= hedgeDelay && refuse() }
+	call.lapped = func() bool { return refusal != nil && c.env.Uptime()-refusedAt >= 2*leastPatience && refuse() }
 	call.next()
 	return call
 }
 
+// smallRequest is about a packet. An admission that small costs a signer nothing to send on each of its links.
+const smallRequest = 1400
+
 func (c *Client) newSubmission(update *trust.Update) *Call {
 	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
-	call.urgent = update.Revokes() || update.Kind == trust.KindChange
+	call.urgent = update.Revokes() || update.Kind == trust.KindChange || c.cfg.Standing && update.Kind == trust.KindAdmit && len(call.frame) <= smallRequest
 	if update.Kind == trust.KindRotate && c.cfg.Handler != nil {
 		call.retag(call.tag|wire.Brief, update)
 	}

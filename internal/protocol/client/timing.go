@@ -4,18 +4,15 @@ import "time"
 
 // Requests.
 const (
-	// hedgeDelay is how long one replica has before the next is asked too. It
-	// is long enough for a seal across a continent.
-	hedgeDelay = 400 * time.Millisecond
+	// A replica may be silent for leastPatience and four round trips, which outlasts TCP's repair of one lost packet. Behind
+	// a full queue TCP waits ever longer, and longestPatience ends that. A liar that keeps talking gets longestTurn.
+	leastPatience, longestPatience, longestTurn = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// The pause after a round of all replicas, or after one that is busy, doubles between these.
 	firstPause, lastPause = 200 * time.Millisecond, 3 * time.Second
 )
 
 // Paced requests, which a crowd may make at one moment through one uplink.
 const (
-	// A replica may be silent for pacedHedge, and twice that once its link is open: a full queue loses
-	// packets, and TCP waits ever longer to send them again. A liar that keeps talking gets pacedLimit.
-	pacedHedge, pacedLimit = 2 * time.Second, 10 * time.Second
 	// After a step that took longer than slowLag, which may have stood in a queue, the replica is asked for the size of the crowd.
 	slowLag = 400 * time.Millisecond
 	// The next step waits a random time of up to turnEach for each in that crowd beyond fewJoins. A join costs an uplink

@@ -30,6 +30,9 @@ func (l *Ledger) HeadAt(height uint64) (trust.Head, error) {
 	if height == 0 {
 		return trust.Head{Hash: l.State().Network}, nil
 	}
+	if head := l.State(); height == head.Height() {
+		return head.Head(), nil
+	}
 	if g := l.GapAt(height); g != nil && g.End() == height {
 		return g.Landing.Header.Head(), nil
 	}

@@ -125,7 +125,7 @@ func (r *Replica) findInLog(a arrival) (found bool) {
 		r.env.Fail(err)
 	case height == 0:
 		return false
-	case height <= r.group.Durable():
+	case height <= r.group.Saved():
 		r.repeatReceipt(a.waiter, height)
 	default:
 		if s := r.addToPool(a); s != nil {

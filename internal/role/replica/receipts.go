@@ -28,10 +28,23 @@ func (r *Replica) noteSealed(applied []trust.Applied) {
 
 // giveReceipts answers for each update whose block is on a majority of disks.
 func (r *Replica) giveReceipts() {
-	for _, s := range r.pool.takeSealed(r.group.Durable()) {
+	r.tellSaved()
+	for _, s := range r.pool.takeSealed(r.group.Saved()) {
 		for _, w := range s.waiters {
 			r.sendReceipt(w, s.height)
 		}
+	}
+}
+
+// tellSaved spares the signers a round trip. They see a block before it is saved, and would then have to ask for its receipt.
+func (r *Replica) tellSaved() {
+	height := r.group.Saved()
+	if height <= r.toldSaved {
+		return
+	}
+	r.toldSaved = height
+	if head, err := r.ledger.HeadAt(height); err == nil {
+		r.links.sendToSigners(&wire.SavedHead{Head: head}, everySigner)
 	}
 }
 

@@ -10,7 +10,7 @@
 //     packing.go), and gathers the signers' two rounds of votes (leader.go).
 //  3. The feed takes the sealed block to the other replicas, the signers and
 //     the machines at once, since a seal is final. Each stores it meanwhile.
-//  4. When Raft reports the block on a majority of disks (package group), the
+//  4. When the block is on a majority of disks (package group), the
 //     replica that took the update gives the receipt (receipts.go).
 //
 // A replica's disk holds only its ledger, and may be old or empty at any start.
@@ -90,6 +90,7 @@ type Replica struct {
 	proposed  *trust.Block // the last proposal that Raft committed
 	lastBlock time.Duration
 	lastProof encodedProof
+	toldSaved uint64 // the last height that the signers were told is saved
 	epoch     uint32
 	ticks     int
 	counts    Counts
@@ -289,6 +290,7 @@ func (r *Replica) fromReplica(from *conn, message wire.Message) bool {
 	case *wire.Presence, *wire.Raft:
 		if !r.links.isTwin(from) {
 			r.group.Handle(from.key, message)
+			r.giveReceipts()
 		}
 	default:
 		return false

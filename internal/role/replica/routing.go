@@ -88,7 +88,7 @@ func (r *Replica) askEnd(link node.Link, target trust.Target) {
 // repeatAdmission answers a machine that was admitted but missed the reply, when
 // its issuer is down or removed.
 func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
-	if k.Admitted > r.group.Durable() {
+	if k.Admitted > r.group.Saved() {
 		w.conn.send(&wire.JoinReply{Tag: w.tag})
 		return
 	}

@@ -51,6 +51,16 @@ func (o *outbox) AwaitSaved(height uint64, done func(error)) {
 	}
 }
 
+// receiveSavedHead takes a replica's word only for a head in the signer's own log, so no word covers a block that is yet to be made.
+func (o *outbox) receiveSavedHead(head trust.Head) {
+	if head.Height <= o.receipts.saved || head.Height > o.state().Height() {
+		return
+	}
+	if own, err := o.ledger.HeadAt(head.Height); err == nil && own == head {
+		o.receipts.note(head.Height)
+	}
+}
+
 func (r *receipts) note(height uint64) {
 	r.saved = max(r.saved, height)
 	for _, awaited := range slices.Sorted(maps.Keys(r.awaited)) {

@@ -50,7 +50,7 @@ func TestSealingResumesSoonAfterSignersRestartInAFleetThatAnswers(t *testing.T) 
 	}{
 		"all":                         {12, 0, false, 2 * time.Second},
 		"all, behind NAT":             {12, 0, true, 2500 * time.Millisecond},
-		"all, and a few are silent":   {12, 3, true, 6 * time.Second},
+		"all, and a few are silent":   {12, 3, false, 6 * time.Second},
 		"five":                        {5, 0, false, 2 * time.Second},
 		"five, behind NAT":            {5, 0, true, 2 * time.Second},
 		"five, and a depot is silent": {5, 20, true, 5 * time.Second},
@@ -63,6 +63,9 @@ func TestSealingResumesSoonAfterSignersRestartInAFleetThatAnswers(t *testing.T) 
 			}
 			r, dials := newSite(t, 1, 12, slices.Repeat([]int{size}, depots)...), 0
 			r.runSettledFleet(size, c.off, c.behindNAT)
+			for i := range c.off {
+				r.run(len(r.members)-1-i, r.old).PowerOff()
+			}
 			r.world.Dialled = func(*sim.Node, string) { dials++ }
 			began := r.world.Elapsed()
 			r.restartSigners(c.restarted)

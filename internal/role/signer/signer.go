@@ -221,6 +221,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.replicasSay[link] = m
 	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept, *wire.Settled:
 		s.startup.FromReplica(link, m)
+	case *wire.SavedHead:
+		s.receiveSavedHead(m.Head)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
 	case *wire.ToldTime:

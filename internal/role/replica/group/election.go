@@ -36,6 +36,9 @@ type election struct {
 func (g *Group) tick() {
 	g.env.After(tickInterval, g.tick)
 	for _, p := range g.peers {
+		if p.alive == 1 && p.Leading && g.election.deferred {
+			g.expectElection() // the leader that it gave way to has fallen silent
+		}
 		p.alive = max(p.alive-1, 0)
 	}
 	copy(g.verified[1:], g.verified[:])

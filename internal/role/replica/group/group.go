@@ -15,7 +15,9 @@
 // Raft entry only names a height, and a follower holds back its acknowledgement
 // of the entry until its own ledger has that height on disk. One that is elected
 // before then founds a new incarnation. A committed entry therefore means that a
-// majority has stored the log up to there.
+// majority has stored the log up to there. Each replica also announces its height
+// as soon as it has stored a block, so a follower counts that majority by itself,
+// a round trip before the leader could tell it.
 package group
 
 import (
@@ -104,6 +106,7 @@ func (g *Group) SetMembers(keys []trust.PublicKey) {
 // SetHeight says that this replica's ledger is on disk up to height.
 func (g *Group) SetHeight(height uint64) {
 	g.height = height
+	g.announce()
 	g.flushSoon()
 }
 
@@ -131,6 +134,28 @@ func (g *Group) Term() (incarnation, term uint64) {
 // Durable is a height up to which a majority, this replica included, is known
 // to have stored the sealed log.
 func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
+
+// Saved is Durable without the wait for Raft's commit. Receipts go by it.
+func (g *Group) Saved() uint64 { return min(max(g.durable, g.announcedByMost()), g.height) }
+
+// announcedByMost is the height that a majority of this incarnation's members have on disk, by their own word.
+func (g *Group) announcedByMost() uint64 {
+	if g.current == nil {
+		return 0
+	}
+	heights := []uint64{g.height}
+	for _, p := range g.peers {
+		if p.alive > 0 && p.Incarnation == g.current.id {
+			heights = append(heights, p.Height)
+		}
+	}
+	majority := len(g.keys)/2 + 1
+	if len(heights) < majority {
+		return 0
+	}
+	slices.Sort(heights)
+	return heights[len(heights)-majority]
+}
 
 // Committed is a height up to which a majority has stored the sealed log, with or without this replica.
 func (g *Group) Committed() uint64 { return g.durable }
