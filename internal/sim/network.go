@@ -156,12 +156,26 @@ func (l *link) expireDial() {
 func (p *process) Knock(address string, done func(listening bool)) {
 	w := p.world
 	to, lost := p.node.resolve(address)
-	wait := 2 * w.latency()
+	wait := 2*w.latency() + 2*p.node.distanceTo(to) + w.queued(p.node, to) + w.queued(to, p.node)
 	listening := to != nil && to.process != nil && to.process.accept != nil
 	if lost {
 		listening, wait = false, dialTimeout
 	}
 	w.After(p.lead()+wait, func() { p.call(func() { done(listening) }) })
+}
+
+// queued is how long a packet between two nodes would now wait for their uplinks.
+func (w *World) queued(from, to *Node) (wait time.Duration) {
+	if from == nil || to == nil || from.Uplink == to.Uplink {
+		return 0
+	}
+	if from.Uplink != nil {
+		wait = max(wait, from.Uplink.out-w.now)
+	}
+	if to.Uplink != nil {
+		wait = max(wait, to.Uplink.in-w.now)
+	}
+	return wait
 }
 
 // connect is the handshake. Where it gets no answer, it tries again as TCP does.
