@@ -38,6 +38,8 @@ type Call struct {
 	turnOf  *replica
 	// counting is set while it waits to hear of the crowd there.
 	counting bool
+	// quickLink, if set, follows a link that has opened for it with no delay.
+	quickLink func()
 }
 
 // Ask sends the request that build makes for a tag, until accept takes a reply.

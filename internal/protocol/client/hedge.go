@@ -28,30 +28,32 @@ func (call *Call) patience(r *replica) time.Duration {
 	return min(leastPatience+4*max(call.roundTrip, r.lag/2), longestPatience)
 }
 
+// silence is the time for which r has shown no progress with the call. Other messages
+// are none, except that a crowd stays with a replica that is slow and alive.
+func (call *Call) silence(r *replica) time.Duration {
+	waited := call.client.env.Uptime() - call.askedAt
+	if !r.open || r.link.Arriving() || call.paced {
+		return min(r.link.Silence(), waited)
+	}
+	return waited
+}
+
 // hedge goes on to the next replica once the last has had its time.
 func (call *Call) hedge() {
-	r, waited := call.asked[len(call.asked)-1], call.client.env.Uptime()-call.askedAt
+	c, r := call.client, call.asked[len(call.asked)-1]
 	if r.link == nil {
 		call.after(0, call.next)
 		return
 	}
-	silence, patience := min(r.link.Silence(), waited), call.patience(r)
-	mustSound := call.sounding == unsounded && !call.client.cfg.Standing && !call.urgent
-	if mustSound && silence >= patience {
+	silence, patience := call.silence(r), call.patience(r)
+	if silence >= patience {
 		call.sound(r)
-		mustSound, patience = false, call.patience(r)
+		patience = call.patience(r)
+		if r.open {
+			patience *= 2
+		}
 	}
-	switch {
-	case !r.open, r.link.Arriving():
-	case call.paced && silence < waited:
-		patience = longestPatience // a crowd stays with a replica that is slow and alive
-	default:
-		silence = waited // other messages are no answer
-	}
-	if r.open && !mustSound {
-		patience *= 2
-	}
-	if wait := min(patience-silence, longestTurn-waited); wait > 0 {
+	if wait := min(patience-silence, call.askedAt+longestTurn-c.env.Uptime()); wait > 0 {
 		call.after(wait, call.hedge)
 		call.hedging = true
 	} else {
@@ -59,13 +61,18 @@ func (call *Call) hedge() {
 	}
 }
 
-// sound measures the line by the first other replica's host to answer, and asks r for a sign of life.
+// sound asks r for a sign of life, and measures the line once, by the first other replica's host to answer.
+// A call that has a link to each replica already would save the line nothing by that.
 func (call *Call) sound(r *replica) {
 	c, began := call.client, call.client.env.Uptime()
-	call.sounding = knocking
-	if r.open && call.paced {
+	if call.paced && r.open && !r.pinged && !c.crowded {
+		r.pinged = true
 		node.Send(r.link, &wire.Ping{})
 	}
+	if call.sounding != unsounded || c.cfg.Standing || call.urgent {
+		return
+	}
+	call.sounding = knocking
 	answered := func(bool) {
 		if call.sounding != knocking {
 			return

@@ -29,6 +29,9 @@ func (call *Call) opened(r *replica) {
 	}
 	call.asked, call.turnOf = append(slices.DeleteFunc(call.asked, func(other *replica) bool { return other == r }), r), r
 	call.awaitTurn(r)
+	if call.quickLink != nil && r.lag <= slowLag {
+		call.client.env.Post(call.quickLink)
+	}
 }
 
 // awaitTurn sends a paced request on a link that is open.

@@ -172,9 +172,10 @@ func (c *Client) Lookup(slot uint32, name string, accept func(*trust.Credential)
 		})
 }
 
-// Genesis asks for a network's genesis, until a replica gives the right one.
-func (c *Client) Genesis(network trust.Hash, done func(trust.Checkpoint)) *Call {
-	return c.AskPaced(
+// Genesis asks for a network's genesis, until a replica gives the right one. Meanwhile it calls
+// linked whenever a link has opened without any sign of a crowd, so that the caller's next request need not wait for the answer.
+func (c *Client) Genesis(network trust.Hash, linked func(), done func(trust.Checkpoint)) *Call {
+	call := c.AskPaced(
 		func(tag uint64) wire.Message { return &wire.GetGenesis{Tag: tag} },
 		func(reply wire.Message) bool {
 			genesis, ok := reply.(*wire.Genesis)
@@ -187,4 +188,6 @@ func (c *Client) Genesis(network trust.Hash, done func(trust.Checkpoint)) *Call 
 			}
 			return err == nil
 		})
+	call.quickLink = linked
+	return call
 }

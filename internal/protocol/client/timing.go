@@ -6,7 +6,7 @@ import "time"
 const (
 	// A replica may be silent for leastPatience and four round trips, which outlasts TCP's repair of one lost packet. Behind
 	// a full queue TCP waits ever longer, and longestPatience ends that. A liar that keeps talking gets longestTurn.
-	leastPatience, longestPatience, longestTurn = 250 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	leastPatience, longestPatience, longestTurn = 200 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// The pause after a round of all replicas, or after one that is busy, doubles between these.
 	firstPause, lastPause = 200 * time.Millisecond, 3 * time.Second
 )

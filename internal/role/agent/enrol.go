@@ -116,7 +116,8 @@ func Apply(d disk.Disk, genesis trust.Checkpoint, name, depot string, address ne
 		return trust.Application{}, err
 	}
 	keys.makeIdentity(entropy)
-	keys.prepareApplication(genesis, address, entropy)
+	keys.genesis = &genesis
+	keys.prepareApplication(address, entropy)
 	return keys.application(), keys.save(d)
 }
 

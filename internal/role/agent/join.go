@@ -29,18 +29,20 @@ type Admission struct {
 	Head   trust.Head
 }
 
-// joining is a join under way. It has three commit points, each one write of
-// the keyring: the identity; the genesis with the application; and the
+// joining is a join under way. It has four commit points, each one write of
+// the keyring: the identity; the application; the genesis; and the
 // credential, once a durable head holds it. Every request repeats the same
 // application, so an interrupted join costs no second use of the token.
 type joining struct {
-	agent   *Agent
-	call    *client.Call
-	timer   node.Timer
-	offer   Admission // not yet verified
-	refusal error
-	stopped bool
-	waiters []func(Admission, error)
+	agent *Agent
+	// The genesis and the admission are asked for side by side.
+	genesisCall *client.Call
+	call        *client.Call
+	timer       node.Timer
+	offer       Admission // not yet verified
+	refusal     error
+	stopped     bool
+	waiters     []func(Admission, error)
 }
 
 // Joined calls done once the machine is in the network, or is refused. A refused
@@ -66,7 +68,8 @@ func (a *Agent) StopJoining() bool {
 		return false
 	}
 	refused := j.refusal != nil && (j.call == nil || j.offer.Credential != nil)
-	if j.stopped = refused || a.keys.genesis == nil || a.keys.enrolment.Token == nil; j.stopped {
+	if j.stopped = refused || len(a.keys.nodeKeys) == 0 || a.keys.enrolment.Token == nil; j.stopped {
+		j.genesisCall.Cancel()
 		j.call.Cancel()
 	}
 	return j.stopped
@@ -86,24 +89,35 @@ func (j *joining) start() {
 		j.pursue()
 		return
 	}
-	j.call = a.client.Genesis(a.keys.network, func(genesis trust.Checkpoint) {
-		j.call = nil
-		a.keys.prepareApplication(genesis, a.moving.address(), a.env.Entropy())
+	j.genesisCall = a.client.Genesis(a.keys.network, j.apply, func(genesis trust.Checkpoint) {
+		a.keys.genesis = &genesis
+		j.apply()
 		a.keys.file.Save()
 	})
 }
 
-// pursue asks for admission, once the node key is durable.
+// apply makes the application, unless there is one. That takes a link, which shows the machine its own address.
+func (j *joining) apply() {
+	if a := j.agent; len(a.keys.nodeKeys) == 0 && !j.stopped {
+		a.keys.prepareApplication(a.moving.address(), a.env.Entropy())
+		a.keys.file.Save()
+	}
+}
+
+// pursue opens the log once the genesis is durable, and asks for admission once the node key is.
 func (j *joining) pursue() {
-	if j == nil || j.stopped || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil || j.agent.keys.departed {
+	if j == nil || j.stopped || len(j.agent.keys.durable.nodeKeys) == 0 || j.agent.self.credential != nil || j.agent.keys.departed {
 		return
 	}
 	a := j.agent
-	if a.feed == nil {
+	if a.feed == nil && a.keys.durable.genesis != nil {
 		if err := a.open(); err != nil {
 			a.env.Fail(err)
 		}
 		return // opening has come back here
+	}
+	if j.call != nil || j.timer != nil {
+		return
 	}
 	if j.offer.Credential != nil || j.refusal != nil {
 		a.client.PreferAnother()
@@ -126,7 +140,7 @@ func (j *joining) pursue() {
 		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
 		func(m wire.Message) bool {
 			reply, ok := m.(*wire.JoinReply)
-			if !ok || reply.Retry() {
+			if !ok || reply.Retry() || a.feed == nil { // an answer that overtakes the genesis is asked for again
 				return false
 			}
 			if reply.Credential == nil && !doubted {
@@ -171,7 +185,7 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 // ended gives up an identity that was admitted and has gone, if the token's issuer says so. A replica's word
 // is not enough, or a liar could make each repeat of a join cost another identity and another use.
 func (j *joining) ended(word *wire.Ended) {
-	if j == nil || j.agent.self.credential != nil || j.agent.keys.enrolment.Token == nil {
+	if j == nil || j.agent.feed == nil || j.agent.self.credential != nil || j.agent.keys.enrolment.Token == nil {
 		return
 	}
 	a := j.agent

@@ -115,12 +115,12 @@ func (k *keyring) makeIdentity(entropy io.Reader) (made bool) {
 }
 
 // prepareApplication keeps any node key that an earlier application has named.
-func (k *keyring) prepareApplication(genesis trust.Checkpoint, address netip.AddrPort, entropy io.Reader) {
+func (k *keyring) prepareApplication(address netip.AddrPort, entropy io.Reader) {
 	if len(k.nodeKeys) == 0 {
 		secret := randomSecret(entropy)
 		k.nodeKeys = []nodeKey{{secret, trust.Claim{NodeKey: PublicNodeKey(secret)}}}
 	}
-	k.genesis, k.nodeKeys[0].claim.Address = &genesis, address
+	k.nodeKeys[0].claim.Address = address
 }
 
 // application is the same at every attempt, since signing is deterministic.

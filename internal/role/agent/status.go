@@ -228,6 +228,8 @@ func (a *Agent) problem() error {
 		return j.refusal
 	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:
 		return errors.New("waiting for a signer to admit this machine's application")
+	case j != nil && a.keys.genesis == nil && j.genesisCall != nil:
+		return a.delayOf(j.genesisCall)
 	case j != nil && j.call != nil:
 		return a.delayOf(j.call)
 	case r.problem != nil:

@@ -111,6 +111,16 @@ func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
 		}
 		*tag = route.machine.tag
 		route.machine.conn.send(message)
+		if reply, admits := message.(*wire.JoinReply); admits && reply.Credential != nil {
+			r.guide(route.machine.conn, reply.Credential)
+		}
+	}
+}
+
+// guide names a newcomer's parents, which it would ask for next. Only a member may learn them.
+func (r *Replica) guide(to *conn, k *trust.Credential) {
+	if !to.closed && to.key == k.Identity && r.head().Gate(r.verifier, k) == nil && r.feed.Denials().Refuses(k) == nil {
+		r.feed.Handle(to.link, &wire.AskSources{Slot: k.Slot, Depot: trust.DepotOf(k.Depot)})
 	}
 }
 

@@ -225,7 +225,7 @@ func TestLookupsAndGenesis(t *testing.T) {
 		func() { c.client.Lookup(0, want.Name, note) },
 		func() { c.client.Lookup(1<<31, "", note) },
 		func() {
-			c.client.Genesis(c.network.ID, func(trust.Checkpoint) { answers = append(answers, "genesis") })
+			c.client.Genesis(c.network.ID, nil, func(trust.Checkpoint) { answers = append(answers, "genesis") })
 		},
 	} {
 		ask()

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -56,28 +57,34 @@ func (w *stopwatch) timeJoin() {
 	m.agent.Joined(func(_ agent.Admission, err error) { end(err) })
 }
 
-// TestAReceiptTakesLittleMoreThanTheMessagesThatItNeeds counts one-way trips, which all take the same time here.
+// TestAReceiptTakesLittleMoreThanTheMessagesThatItNeeds counts one-way trips. Each server has a site of its own, and the machines share one.
 func TestAReceiptTakesLittleMoreThanTheMessagesThatItNeeds(t *testing.T) {
 	t.Parallel()
 	const (
-		// To the leader, two rounds of votes, to a second disk, and back.
-		saving = 1 + 4 + 1 + 1
-		// A machine opens a link, and may have picked a follower.
-		link, forward = 4, 1
-		// A newcomer fetches the genesis, and later its page. Its issuer asks the other signers for the time, through a replica.
-		genesis, toIssuer, clocks, page = 2, 4, 4, 2
+		machineTrip = 15 * time.Millisecond
+		serverTrip  = 2 * machineTrip
+		// To the leader, two rounds of votes, and to a second disk.
+		saving = (1 + 4 + 1) * serverTrip
+		// TCP, TLS, and a request with its answer.
+		asking = 6 * machineTrip
+		// To the issuer and back, its question for the time through a replica, and the receipt to it.
+		issuing = (2 + 4 + 1) * serverTrip
 	)
 	w := newStopwatch()
+	w.Network.Delay = 100 * time.Microsecond
+	for _, server := range slices.AppendSeq(slices.Clone(w.replicas), maps.Keys(w.signers)) {
+		server.Distance = machineTrip
+	}
 	for ; w.made < timedRounds; w.made++ {
 		for _, ask := range []func(){w.timeRevocation, w.timeRotation, w.timeJoin} {
 			ask()
 			w.Run(3 * time.Second)
 		}
 	}
-	for kind, trips := range map[string]float64{"revocation": saving, "rotation": link + forward + saving, "join": link + genesis + toIssuer + clocks + saving + page} {
-		slowest := float64(slices.Max(w.took[kind])) / float64(w.Network.Delay)
-		t.Logf("a %s needs %v trips, and takes up to %.1f: %v", kind, trips, slowest, w.took[kind])
-		if w.pending > 0 || slowest > 1.25*trips {
+	for kind, needed := range map[string]time.Duration{"revocation": saving + serverTrip, "rotation": asking + saving, "join": asking + issuing + saving} {
+		slowest := slices.Max(w.took[kind])
+		t.Logf("a %s needs %v, and takes %v", kind, needed, w.took[kind])
+		if w.pending > 0 || slowest > needed*5/4 {
 			t.Errorf("that is too slow, and %d are still waiting", w.pending)
 		}
 	}
