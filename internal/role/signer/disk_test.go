@@ -113,7 +113,11 @@ func TestALeaderWithASlowDiskSpreadsTheBlockAndGivesUpTheLead(t *testing.T) {
 		}
 		saved := expect[trust.Head](c)
 		c.signers[1].AwaitSaved(height, func(err error) { saved.done(trust.Head{}, err) })
+		if c.world.Run(50 * time.Millisecond); saved.calls == 0 {
+			t.Fatalf("at %v a sync, the receipt waited for the leader's disk, though two others had the block", sync)
+		}
 		saved.must()
+		c.world.Run(450 * time.Millisecond)
 		if c.await("a leader", func() bool { return c.leader() != nil }); c.leader() == slow {
 			t.Fatalf("at %v a sync, it kept the lead", sync)
 		}

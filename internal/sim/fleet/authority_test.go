@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
@@ -136,7 +137,11 @@ func TestV6ARemovalBringsNoOldKeyBack(t *testing.T) {
 func TestV6AKeptMachineStillTakesUpARotationFromBeforeTheRemoval(t *testing.T) {
 	direct(t, mostlyOff, func(f *fleet) {
 		peer, unaware := f.machines[0], f.machines[4]
-		deaf, before := f.lieTo([]*machine{unaware}, f.nodes(), onlyAnnounce), f.newest().height
+		notEvenAReceipt := func(message wire.Message) bool {
+			_, receipt := message.(*wire.Proof)
+			return receipt || onlyAnnounce(message)
+		}
+		deaf, before := f.lieTo([]*machine{unaware}, f.nodes(), notEvenAReceipt), f.newest().height
 		f.rotateOn(unaware)
 		f.require(f.RunUntil(deadline, func() bool { return peer.tunnel.whole > before }), "the script: no rotation")
 		f.island(unaware)

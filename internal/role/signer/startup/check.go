@@ -193,18 +193,8 @@ func (c *Check) depotsLacking() int {
 func (c *Check) listening() bool {
 	now := c.env.Uptime()
 	return c.canvass.Listening(now, c.env.Now()) || !c.canvass.Overdue(now) && (c.cfg.Bridge.AwaitsProof() || len(c.cfg.RollCall().Holders(c.head())) > 0 ||
-		c.awaitsInquiry() ||
+		slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
-}
-
-// awaitsInquiry reports whether a machine is answering a dial, and has not vouched by the poll meanwhile.
-func (c *Check) awaitsInquiry() bool {
-	for slot, q := range c.inquiries {
-		if q.underWay() && !c.canvass.MachineVouches(slot) {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *Check) tick() {

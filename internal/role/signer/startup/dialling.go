@@ -91,7 +91,10 @@ func (c *Check) dialPaced(slots []uint32) {
 		if free <= 0 || load >= roundDials {
 			return
 		}
-		if depot := c.canvass.Head().Roster.Entry(slot).Depot; busy[depot] < depotDials && c.inquiries[slot] == nil {
+		switch q, depot := c.inquiries[slot], c.canvass.Head().Roster.Entry(slot).Depot; {
+		case q != nil && !q.ended:
+			c.canvass.Dialled(slot, c.env.Uptime()) // the listening may have begun again since this dial did
+		case q == nil && busy[depot] < depotDials:
 			busy[depot], load, free = busy[depot]+c.canvass.Load(depot), load+c.canvass.Load(depot), free-1
 			c.inquire(slot)
 		}

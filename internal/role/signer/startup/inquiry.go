@@ -16,8 +16,8 @@ import (
 const (
 	// redialAfter is the pause before a machine whose link has ended is dialled again.
 	redialAfter = 500 * time.Millisecond
-	// judgeAfter is when a dial that nothing has taken begins to count as cheap for its depot's line.
-	judgeAfter = time.Second
+	// judgeAfter is when a dial that nothing has taken begins to count as cheap for its depot's line. Any sooner, a full line would pass for machines that are off.
+	judgeAfter = confirm.Patience
 )
 
 // An inquiry is a visit to a machine, to learn the newest head that it can prove. Its mark

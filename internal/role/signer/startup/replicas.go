@@ -94,5 +94,8 @@ func (c *Check) countReport(nonce [16]byte, report *wire.Report, signed bool) {
 	case signed, c.cfg.Verifier.Verify(k.Identity, report.SightStatement(c.head().Network, nonce), report.Signature):
 		c.canvass.AddRelayed(report.Slot, depot, report.Height)
 		c.polled++
+		if q := c.inquiries[report.Slot]; q != nil && c.canvass.MachineVouches(report.Slot) {
+			q.end() // which spares its depot's line the rest of a handshake
+		}
 	}
 }
