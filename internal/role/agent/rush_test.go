@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -91,7 +92,10 @@ func BenchmarkRush(b *testing.B) {
 	}
 	used += processorTime()
 	var report rushReport
-	must(said.Decode(&report))
+	if err := said.Decode(&report); err != nil {
+		rest, _ := io.ReadAll(io.LimitReader(io.MultiReader(said.Buffered(), output), 1<<10))
+		b.Fatalf("the callers failed: %s", rest)
+	}
 	seconds := (rushLasts - rushSettles).Seconds()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(report.Served)/seconds, "served/s")
