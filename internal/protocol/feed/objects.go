@@ -140,6 +140,7 @@ func (pl *puller) pump() {
 
 func (pl *puller) takeObject(o *offer) {
 	pl.dropOffer(o)
+	pl.noteWinner(o)
 	switch o.Class {
 	case wire.ClassDenial:
 		pl.takeDenial(o)
@@ -147,6 +148,19 @@ func (pl *puller) takeObject(o *offer) {
 		pl.takeBlocks(o)
 	case wire.ClassPages:
 		pl.takePages(o)
+	}
+}
+
+// noteWinner keeps the next object from a followed source that another has just overtaken.
+func (pl *puller) noteWinner(won *offer) {
+	if won.Shared || !won.Crossing() || won.Class == wire.ClassDenial {
+		return
+	}
+	for _, lost := range pl.plan.Offers() {
+		if !lost.Shared && lost.Outpaced() && !won.Outpaced() {
+			lost.Source.failures++
+			won.Source.leadsUntil = pl.env.Uptime() + fetch.Limit
+		}
 	}
 }
 

@@ -48,6 +48,8 @@ type pull struct {
 	askedAfter uint64
 	// offer is the peer's answer, if that is an object which has yet to be completed.
 	offer *offer
+	// leadsUntil is how long a source that has completed an object counts as if it were followed, so that it is asked for the next.
+	leadsUntil time.Duration
 	// denialsPutOff counts the large denials that an old agent has announced, and is about to be asked for.
 	denialsPutOff int
 	// inbox gathers the blocks of one burst, so that one seal covers them all.

@@ -86,7 +86,7 @@ func (st *station) wayOf(p *peer) fetch.Way {
 	switch {
 	case !st.crosses(p):
 		return fetch.Near
-	case p.Follow != 0 && !st.hasParent():
+	case (p.Follow != 0 || st.env.Uptime() < p.leadsUntil) && !st.hasParent():
 		return fetch.Lead
 	}
 	return fetch.Standby

@@ -53,7 +53,7 @@ func (s *Scheduler[S]) Choose(now time.Duration, claims []Claim[S]) (chosen *Cla
 			at = min(at, c.Since+passedOver+s.Slack)
 		}
 		if c.Way != Near {
-			at = max(at, s.heldUntil(headGoal, wire.ClassPages, c.Way, c.Since))
+			at = max(at, min(s.heldUntil(headGoal, wire.ClassPages, c.Way), s.trialAt(c.Since)))
 		}
 		switch at = max(at, c.NotBefore); {
 		case c.Asked:

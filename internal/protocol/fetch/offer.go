@@ -64,6 +64,9 @@ const leastLag, outpaced = -4, 3
 
 func (o *Offer[S]) running() bool { return o.started && o.lag < outpaced }
 
+// Outpaced reports whether the source has been stopped for another.
+func (o *Offer[S]) Outpaced() bool { return o.started && !o.running() }
+
 // race counts a chunk. Beside another stream, this one goes on only if it is twice as quick. Two that share a line would only lengthen its queue.
 func (o *Offer[S]) race(own bool) {
 	switch {

@@ -182,8 +182,8 @@ func (s *Scheduler[S]) begin(now time.Duration, g *goal) {
 	g.until = now + s.patience()
 }
 
-// heldUntil returns when a source outside the depot may be asked: when the chunks have stopped, or its trial is due.
-func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way, since time.Duration) time.Duration {
+// heldUntil returns when a source outside the depot takes the chunks to have stopped.
+func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way) time.Duration {
 	var until time.Duration
 	if g := s.goals[name]; g != nil {
 		until = g.until
@@ -194,7 +194,7 @@ func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way
 	if way == Standby {
 		until = max(until, s.lineUntil[class], s.fullUntil, s.denialsFirstUntil(class))
 	}
-	return min(until, s.trialAt(since))
+	return until
 }
 
 // trialAt returns when a source is tried whatever else goes on. Later ranks make fewer trials, so that a depot of any size makes few.
@@ -226,7 +226,15 @@ func (s *Scheduler[S]) startsAt(o *Offer[S]) time.Duration {
 	}) {
 		return o.NotBefore
 	}
-	return max(o.NotBefore, s.heldUntil(o.goal(), o.Class, o.Way, o.Since))
+	// The top of the tree never leaves a denial to another machine.
+	if o.Class == wire.ClassDenial && o.Way == Lead && s.goals[o.name].streams == 0 {
+		return o.NotBefore
+	}
+	trial := s.trialAt(o.Since)
+	if o.started { // it has lost a race, so any source that is yet to be tried goes first
+		trial += trialEvery / 2
+	}
+	return max(o.NotBefore, min(s.heldUntil(o.goal(), o.Class, o.Way), trial))
 }
 
 func (s *Scheduler[S]) start(now time.Duration, o *Offer[S]) {
@@ -283,13 +291,14 @@ func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
 }
 
 // Complete returns an offer that has all its chunks, or nil. The caller takes the object and drops the offer.
-func (s *Scheduler[S]) Complete() *Offer[S] {
+// Of several, it returns one whose source was still being asked.
+func (s *Scheduler[S]) Complete() (found *Offer[S]) {
 	for _, o := range s.offers {
-		if o.complete() {
-			return o
+		if o.complete() && (found == nil || o.Class == found.Class && o.running()) {
+			found = o
 		}
 	}
-	return nil
+	return found
 }
 
 // Abandoned returns an offer whose source has left it without an answer for long, or a shared one that has stood still as long, or nil.
