@@ -88,6 +88,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Narrow paths](narrow-paths.md)
 - [Which address a machine advertises](advertised-address.md)
 - [Relays for machines behind NAT](relays-for-nat.md)
+- [A contact in datagrams, and the choice of path](contact-in-datagrams.md)
+- [A stream without losses](a-stream-without-losses.md)
 - [Naming the cause of a failed call](naming-the-cause-of-a-failed-call.md)
 - [Sites that let little out](sites-that-let-little-out.md)
 - [Relays that pass on a cut, and forwards that keep to a machine](relays-and-forwards.md)
@@ -103,6 +105,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Denials, evidence and exclusions share one preallocated file, and heads stay out of it](one-journal.md). Partly replaced by [the-reserve](the-reserve.md).
 - [The reserve, and the tmpfs copy that wins](the-reserve.md)
 - [A reserve of fixed size, and a summary of what does not fit](summary-of-a-head.md)
+- [A machine's own cost for a revocation](a-machines-own-cost.md)
 - [A machine that has lost state waits for the signers](waiting-for-the-signers.md)
 - [On a slow disk, writes give way to contacts](slow-disks.md)
 - [Telling a clone from a restored disk, and a week from a wrong clock](clones-and-weekly-rotation.md)

@@ -24,9 +24,11 @@ import (
 	"meshlock/internal/edge/tunnel"
 )
 
+// ErrReplaced reports a contact that a newer one has replaced.
+var ErrReplaced = errors.New("replaced by a newer contact")
+
 var (
 	errIdle      = errors.New("idle")
-	errReplaced  = errors.New("replaced by a newer contact")
 	errRevouched = errors.New("it goes on under a new vouch")
 )
 
@@ -50,6 +52,8 @@ type Live struct {
 	Pass Pass
 	// Contacted is the uptime of that contact.
 	Contacted, RoundTrip time.Duration
+	// InDatagrams says that the contact was not on a link.
+	InDatagrams bool
 }
 
 // A Tunnel carries traffic for exactly the peers that it is given.
@@ -126,10 +130,10 @@ func (g *Gate) Add(v View, p *Live, route func() error) error {
 	}
 	slot := p.Credential.Slot
 	if old := g.At(slot); old != nil && *old.Credential != *p.Credential {
-		g.Remove(slot, errReplaced)
+		g.Remove(slot, ErrReplaced)
 	}
 	if old := g.byHost[p.Credential.Host()]; old != nil && old.Credential.Slot != slot {
-		g.Remove(old.Credential.Slot, errReplaced)
+		g.Remove(old.Credential.Slot, ErrReplaced)
 	}
 	g.former.returned(p.Credential)
 	return g.put(v, p, route)
