@@ -123,6 +123,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Reading spreadsheets](csv.md)
 - [Fleet status is a signed poll, and the audit runs in segments](seeing-the-fleet.md)
 - [Commands act only on what is unambiguous](commands-that-do-not-guess.md)
+- [An HTTP API that shares the commands' workflows](http-api.md)
+- [A revocation's reason follows it as a note](reasons-for-revocations.md)
 - [Reports of a host's faults say what was seen](reports-of-what-was-seen.md)
 - [Wrong answers that look like right ones](known-issues-that-look-like-right-runs.md)
 
