@@ -37,7 +37,7 @@ func (r *Relay) call() {
 		}
 	}
 	for _, address := range missing {
-		r.gossip.send(address, wire.SyncSummary{Height: 1}, true) // it claims no more than to have a roster
+		r.pings.send(address, wire.SyncSummary{Height: 1}, true) // it claims no more than to have a roster
 	}
 	if r.callsDue = r.now + node.Jitter(r.env, callEvery, callEvery*4/3); r.head || len(wards) > 0 {
 		r.reached(r.callsDue)
@@ -83,7 +83,7 @@ func (r *Relay) called(slot uint32, address string) {
 			r.failures[address] = failure{at: r.env.Uptime() + node.Jitter(r.env, 0, 4*r.chart.life()), count: 1}
 		}
 	}
-	if r.chart.height > 0 || !slices.ContainsFunc(r.lost.named, func(c candidate) bool { return c.address == address }) {
+	if r.chart.height > 0 || !slices.ContainsFunc(r.placing.named, func(c candidate) bool { return c.address == address }) {
 		r.chart.calledBy(slot)
 	}
 	r.repairIn(0)

@@ -50,7 +50,7 @@ func (r *Relay) Hailed(slot uint32, address netip.AddrPort) {
 		s.peers[slot] = h
 	}
 	*h = hail{address: address, depot: r.feed.Sight().Entry(slot).Depot, at: now}
-	r.gossip.ping(address)
+	r.pings.ping(address)
 	r.env.After(hailLife, func() {
 		if h.at == now {
 			delete(s.peers, slot)
@@ -96,7 +96,7 @@ func (s *hails) compare(h *hail, theirs wire.SyncSummary) {
 	switch behind := theirs.Height < own.Height || theirs.Height == own.Height && theirs.Denials != own.Denials && !onlyLate; {
 	case !behind && !h.ahead && theirs != own:
 		h.ahead = true
-		s.gossip.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: !h.quick}, mate: h.depot == s.depot}, theirs)
+		s.pings.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: !h.quick}, mate: h.depot == s.depot}, theirs)
 	case behind && !h.behind:
 		if h.behind, h.visitAt = true, s.env.Uptime()+s.feed.RankWait(); !slices.Contains(s.waiting, h) {
 			s.waiting = append(s.waiting, h)
@@ -131,7 +131,7 @@ func (s *hails) visit() {
 		return true
 	})
 	if len(s.waiting) > 0 && s.timer == nil && !s.stopped {
-		s.timer = s.env.After(lookGap, func() {
+		s.timer = s.env.After(dialGap, func() {
 			s.timer = nil
 			s.visit()
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -32,6 +33,8 @@ type candidate struct {
 	hail *hail
 	// patient marks one that is known to be running, perhaps at a long round trip. Each step of its handshake has answerTime.
 	patient bool
+	// origin is set for a lead of the search.
+	origin Origin
 	// question, if set, is sent in place of starting the feed.
 	question wire.Message
 }
@@ -155,6 +158,8 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 			live = append(live, t)
 		} else if !t.answered && !l.reached(t.overdue()+l.slack) {
 			dialling = true
+		} else if t.answered && t.near && l.count((*tie).leadsUp) > 0 {
+			dialling = true // the other parent covers until this one speaks again or is closed
 		}
 	}
 	return live, dialling
@@ -253,6 +258,14 @@ func (l *Links) dial(to candidate) *tie {
 	return t
 }
 
+// Patience is how much longer than usual the standing links get to bring news, because this node or one of them is slow.
+func (l *Links) Patience() time.Duration {
+	if l.count(func(t *tie) bool { return t.wanted && t.live() && t.heard() < t.slowUntil }) > 0 {
+		return crowdedHedge
+	}
+	return l.slack
+}
+
 // doubt asks every link for a sign of life, because news has come another way.
 func (l *Links) doubt() {
 	for _, t := range l.ties {
@@ -302,4 +315,41 @@ func (l *Links) source() (found *tie) {
 		}
 	}
 	return found
+}
+
+// try dials a link that nobody wants yet.
+func (l *Links) try(to candidate) {
+	if l.stopped {
+		return
+	}
+	t := l.dial(to)
+	if t.trialEnd = t.since + trialTime; to.question == nil {
+		l.feed.Far(t.link)
+		l.feed.Follow(t.link, to.beat)
+	}
+	l.repairIn(0)
+}
+
+// Try has a signer even out heads and denials with the machine at an address.
+func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.String()}) }
+
+// draw returns a random machine that has not been dialled: of one depot, unless that is 0.
+func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
+	return l.drawUnless(depot, func(string) bool { return false })
+}
+
+func (l *Links) drawUnless(depot roster.Depot, listed func(address string) bool) (slot uint32, found bool) {
+	table := l.feed.Furthest().Roster
+	// A few draws nearly always do. The walk is for one depot, or a roster that is mostly vacant.
+	const draws = 8
+	for try := uint32(0); table.Slots() > 0 && try < draws+table.Slots(); try++ {
+		if slot = (slot + 1) % table.Slots(); try < draws {
+			slot = l.env.Rand().Uint32N(table.Slots())
+		}
+		entry := table.Entry(slot)
+		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && !listed(entry.Address.String()) && l.find(entry.Address.String()) == nil {
+			return slot, true
+		}
+	}
+	return 0, false
 }

@@ -5,23 +5,22 @@
 // that have no such pair are the depot's heads: they follow the replicas, and keep spares to other depots.
 // Signers keep spares to machines. Each works out its own place from the roster, so nobody configures it.
 //
-//	links.go, tie.go            the repair loop, for machines and signers
-//	trial.go                    dials that look for news, and their budget
-//	relay.go, chart.go          which links a machine wants
-//	gossip.go, calls.go         datagrams, which find whom to dial when those fail
-//	hails.go                    peers of which one is cut off
-//	broadcast.go                    datagrams that carry a denial past the dead
-//	relays.go                   spares to the named relays, and rings down the tree
-//	lost.go, survey.go          a machine without a roster, and one that has just started
-//	timing.go                   every interval, and why
+//	links.go, tie.go      the repair loop, for machines and signers
+//	relay.go, chart.go    which links a machine wants
+//	search.go, needs.go   the one search for other sources, and what makes it urgent
+//	pings.go, calls.go    datagrams, which show whom to dial
+//	hails.go              peers of which one is cut off
+//	broadcast.go          datagrams that carry a denial past the dead
+//	relays.go             spares to the named relays, and rings down the tree
+//	placing.go            asking the replicas for a place, without a roster
+//	survey.go             counting answers after a start
+//	timing.go             every interval, and why
 package relay
 
 import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -66,12 +65,12 @@ type Relay struct {
 	config     Config
 	depot      roster.Depot
 	chart      chart
-	gossip     gossip
+	pings      pings
 	hails      hails
-	lost       lost
+	placing    placing
 	broadcasts broadcasts
 	rings      rings
-	budget     *rate.Limiter
+	search     search
 	survey     *survey // nil unless it has just started or woken
 
 	// head is set while the machine has no two links up into its depot.
@@ -97,15 +96,15 @@ const (
 // Start begins to keep a machine's links. It takes the node's probes.
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
-	r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst)
+	r.search = search{relay: r, budget: newBudget()}
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
-	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
+	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
 	r.hails = hails{Relay: r, peers: map[uint32]*hail{}}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
-	r.lost.askGuide()
-	r.startGossip()
+	r.placing.askGuide()
+	r.startPings()
 	r.startBroadcasts()
 	f.Watch(r.advanced)
 	f.WatchDenials(func(*trust.Denial) {
@@ -167,19 +166,18 @@ func (r *Relay) advanced() {
 	if r.config.CutOff != nil {
 		r.config.CutOff(false)
 	}
-	state, first := r.feed.State(), r.chart.height == 0 && !r.lost.over
+	state, first := r.feed.State(), r.chart.height == 0 && !r.placing.over
 	vacated := func(t *tie) bool { return t.far && !state.Roster.Entry(t.slot).Occupied() }
 	if r.chart.outdate() || r.count(vacated) > 0 || first || state.Authority().Epoch != r.epoch {
 		if r.epoch = state.Authority().Epoch; first {
-			r.callsDue, r.lost.over = 0, true // its children may be as empty as it was
-			r.lost.endHurry()
+			r.callsDue, r.placing.over = 0, true // its children may be as empty as it was
+			r.placing.endHurry()
 		}
 		r.repairIn(0)
 	}
 }
 
 func (r *Relay) choose() {
-	r.lost.hurry()
 	r.feed.Twin([2]node.Link{})
 	parents, known := r.parents()
 	if !known {
@@ -192,6 +190,7 @@ func (r *Relay) choose() {
 		r.keepOutside(up)
 		r.standByRelays()
 	}
+	r.feed.Waves().Review()
 	if r.listed() {
 		r.call()
 		r.askToBeDialled()
@@ -208,14 +207,14 @@ func (r *Relay) parents() (list []candidate, known bool) {
 		return nil, true
 	}
 	due := r.chart.placeDue != 0 && r.reached(r.chart.placeDue)
-	if r.chart.height == 0 && len(r.lost.named) > 0 && (!r.head || r.feed.State().Height() == 0) && !due {
-		return r.lost.named, r.reached(r.lost.turn)
+	if r.chart.height == 0 && len(r.placing.named) > 0 && (!r.head || r.feed.State().Height() == 0) && !due {
+		return r.placing.named, r.reached(r.placing.turn)
 	}
 	if due || r.chart.height == 0 {
 		r.chart.place()
 	}
 	if r.chart.rank == 0 && r.feed.State().Roster.Slots() <= r.config.Slot { // the roster may be older than the depot
-		return r.lost.named, r.lost.ask()
+		return r.placing.named, r.placing.ask()
 	}
 	return r.chart.parents, true
 }
@@ -249,7 +248,7 @@ func (r *Relay) twin(up []*tie) {
 // keepOutside keeps a head's links to a replica and to other depots.
 func (r *Relay) keepOutside(parents int) {
 	start, beat, rest := int(r.depot)+r.chart.rank%feed.Roots, uint8(replicaBeat), headRest
-	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.lost.named) > 0 {
+	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.placing.named) > 0 {
 		start, beat, rest = int(r.config.Slot), machineBeat, orphanRest // many may be here at once
 	}
 	// A high rank is a head mostly for a moment, while its depot starts.
@@ -258,7 +257,7 @@ func (r *Relay) keepOutside(parents int) {
 		if len(r.far(true)) > 0 { // the first head to get through tells the others
 			rest = min(max(rest, time.Duration(abroad.depots)*restPerDepot), crowdedHedge)
 		}
-		search := func() { r.gossip.search(abroad) }
+		search := func() { r.pings.seekFar(abroad) }
 		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {
 			r.roam(min(farSpares, len(abroad.slots)), spare, search)
 		} else if up := r.roam(farSpares, followed, search); len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack) {
@@ -303,10 +302,11 @@ func (r *Relay) knockIn(least time.Duration) time.Duration {
 
 // askToBeDialled finds out the machine's Reach. A head also asks each far machine that it links to.
 func (r *Relay) askToBeDialled() {
-	if r.reached(r.knockDue) && r.feed.Downloading() { // the line may be thin
+	turn := min(time.Duration(r.chart.rank)*dialGap, knockEvery) // a depot's line may be thin
+	if r.reached(r.knockDue+turn) && r.feed.Downloading() {
 		r.knockDue = r.knockIn(knockAfter)
 	}
-	if r.reached(r.knockDue) {
+	if r.reached(r.knockDue + turn) {
 		r.knockDue = r.knockIn(4 * longRest) // unless it is answered
 		question := r.anyReplica(0)
 		question.question = &wire.DialBack{Slot: r.config.Slot}
@@ -324,7 +324,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Sources:
 		if from.question != nil {
-			r.lost.directed(m, from)
+			r.placing.directed(m, from)
 		}
 	case wire.Ringer:
 		r.rung(from, m)

@@ -248,10 +248,11 @@ func TestACutOffDepotSharesWhatOneOfItsMachinesKnows(t *testing.T) {
 func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
 	eachSeed(t, false, func(f *fleet) {
 		f.commit(f.replicas, f.network.Rotate(f.keys[5]))
-		f.expectHead("after a quiet time", f.machines, 20*time.Millisecond)
-		leaf, waves := f.machines[100], 0
-		f.Intercept = func(_, to *sim.Node, m wire.Message) bool {
-			if _, blocks := m.(*wire.Blocks); blocks && to == leaf.Node {
+		prompt := slices.Concat(f.machines[:4], f.machines[150:]) // the large depot's leaves take turns
+		f.expectHead("after a quiet time", prompt, 20*time.Millisecond)
+		root, waves := f.machines[150], 0
+		f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+			if _, blocks := m.(*wire.Blocks); blocks && to == root.Node && slices.Contains(f.nodes(f.replicas), from) {
 				waves++
 			}
 			return true
@@ -261,7 +262,7 @@ func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
 			f.commit(append(f.replicas, f.machines[0]), f.network.Rotate(f.keys[0]))
 			f.Run(100 * time.Millisecond)
 		}
-		f.expectHead("routine blocks", f.machines, time.Second+20*time.Millisecond)
+		f.expectHead("routine blocks", prompt, time.Second+20*time.Millisecond)
 		if waves > 6 {
 			f.t.Fatalf("50 blocks in 5 s came in %d waves", waves)
 		}

@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -28,7 +25,7 @@ func (r *Relay) Survey(retry func()) {
 		r.startAfresh(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
 	}
 	if r.head {
-		r.TryOthers(1) // it may have no spare
+		r.search.guess(Waiting, 0) // it may have no spare
 	}
 }
 
@@ -52,7 +49,7 @@ func (r *Relay) startSurvey() {
 	}
 	s.begun = true
 	if now := r.env.Uptime(); now-s.since > hedge {
-		r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst) // what it spent went nowhere
+		r.search.budget = newBudget() // what it spent went nowhere
 		r.env.Post(func() { r.startAfresh(func(t *tie) bool { return t.untouched() && t.since < now }) })
 	}
 	r.env.After(surveyLimit, func() {
@@ -71,29 +68,35 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		return true
 	}
 	r.startSurvey()
-	if r.collect(); s.enoughFor(peer, int(r.feed.State().Summary.Machines)) {
+	r.collect()
+	if r.enough(s.answered, peer) {
 		return true
 	}
-	if !s.resting {
-		s.resting = true
-		// Those that have taken a connection are only slow, and more dials would make them slower.
-		depots := []roster.Depot{0, 0, r.depot} // its own may be all that it can reach
-		for _, depot := range depots[min(len(depots), r.count((*tie).slow)):] {
-			r.lookAround(Need, depot)
-		}
-		r.env.After(surveyStep+r.slack, func() {
-			s.resting = false
-			s.retry()
-		})
+	if s.resting {
+		return false
 	}
+	// Links that are up will answer once the machine has caught up with them, and more links would only slow that.
+	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() })
+	wait := s.since + moment + r.slack - r.env.Uptime() // for its parents to take their links
+	if wait <= 0 {
+		wait = moment
+		if !r.enough(up, peer) {
+			r.search.begin(answers).waits = func() bool { return r.survey == s && !r.enough(s.answered, peer) }
+		}
+	}
+	s.resting = true
+	r.env.After(wait, func() {
+		s.resting = false
+		s.retry()
+	})
 	return false
 }
 
-// enoughFor wants two answers besides the peer's own, of which one is from neither a replica nor a parent.
+// enough wants two answers besides the peer's own, of which one is from neither a replica nor a parent.
 // A network of a few machines has no such two, and is done when a replica and all of them have answered.
-func (s *survey) enoughFor(peer trust.PublicKey, fleet int) bool {
+func (r *Relay) enough(answered []*tie, peer trust.PublicKey) bool {
 	others, independent, machines := 0, false, 0
-	for _, t := range s.answered {
+	for _, t := range answered {
 		if t.link.Peer() != peer {
 			others, independent = others+1, independent || !t.replica() && t.use != followed
 		}
@@ -101,7 +104,7 @@ func (s *survey) enoughFor(peer trust.PublicKey, fleet int) bool {
 			machines++
 		}
 	}
-	return others >= 2 && independent || machines < len(s.answered) && machines+1 >= fleet
+	return others >= 2 && independent || machines < len(answered) && machines+1 >= int(r.feed.State().Summary.Machines)
 }
 
 // collect notes the new answers, one for each key.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -38,6 +39,9 @@ type tie struct {
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int
+	// late is set while a sign of life is overdue. A node that then speaks was only slow, and is given longer until slowUntil.
+	late      bool
+	slowUntil time.Duration
 	// rings limits those that it brings.
 	rings *rate.Limiter
 }
@@ -62,13 +66,21 @@ func (t *tie) put(u use, twin bool) {
 
 // deadline is when the link will count as dead, unless something arrives.
 func (t *tie) deadline() time.Duration {
+	if t.heard() < t.slowUntil {
+		return t.expected() + crowdedHedge
+	}
+	return t.expected()
+}
+
+// expected is when a node that keeps up would have sent a sign of life.
+func (t *tie) expected() time.Duration {
 	switch {
 	case !t.answered:
 		return t.heard() + longRest
 	case t.pingedAt > t.heard():
 		return t.pingedAt + pingTime + t.links.slack
 	case t.use == followed:
-		return t.heard() + time.Duration(t.beat)*2*time.Second + time.Second/2 + t.links.slack
+		return t.heard() + min(time.Duration(t.beat)*2*time.Second, beaconEvery) + time.Second/2 + t.links.slack
 	}
 	return t.heard() + spareQuiet + pingTime + t.links.slack
 }
@@ -83,6 +95,7 @@ func (t *tie) watch() {
 	if t.use == spare && l.reached(t.heard()+spareQuiet) {
 		t.ping()
 	}
+	t.late = t.answered && l.reached(t.expected())
 	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) && !l.feed.Flowing(t.link) {
 		t.fail()
 	}
@@ -98,12 +111,14 @@ func (t *tie) ping() {
 // overdue returns when the next candidate is to be dialled, if this one has not answered.
 func (t *tie) overdue() time.Duration {
 	if t.near && t.untouched() && t.since > t.links.started+answerTime { // at a start, the parent may be starting too
-		return t.since + nearHedge
+		return t.since + moment
 	}
 	return t.heard() + t.hedge
 }
 
 func (t *tie) supplies() bool { return t.use == followed && t.live() }
+
+func (t *tie) leadsUp() bool { return t.near && t.live() }
 
 func (t *tie) slow() bool { return !t.answered && !t.untouched() }
 
@@ -181,6 +196,9 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 			t.trialEnd = max(t.trialEnd, now+(now-t.since))
 		}
 	}
+	if t.late {
+		t.late, t.slowUntil, wasLive = false, l.env.Uptime()+longRest, false
+	}
 	l.feed.Handle(link, message)
 	if !wasLive && t.answered || wasOutdated != l.feed.Outdated(link) {
 		l.repairIn(0)
@@ -219,3 +237,6 @@ func (t *tie) Closed(_ node.Link, cause error) {
 	}
 	t.links.repairIn(0)
 }
+
+// A block or a beacon comes down the tree at least once in beaconEvery.
+const beaconEvery = feed.StaleAfter / 3

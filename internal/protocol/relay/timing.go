@@ -1,17 +1,13 @@
 package relay
 
-import (
-	"time"
+import "time"
 
-	"meshlock/internal/protocol/feed"
-)
-
-// Signs of life. A followed link is dead once it has missed two beats, which are in seconds.
+// Signs of life. A followed link is dead once it has missed two beats, which are in seconds, or a beat and a beacon.
 const (
 	// Few machines follow a replica, and a depot waits for each.
 	replicaBeat = 1
-	// A beat costs 13 MB a day divided by its length. It can be slow, since a spare covers for a silent parent.
-	machineBeat = 5
+	// In a quiet network, one beat falls between two beacons. A spare covers for a silent parent.
+	machineBeat = 6
 	// A spare carries a mark with each wave, so it is asked for a sign of life only in a quiet network.
 	spareQuiet = 25 * time.Second
 	// A link that is asked for one is dead after pingTime without it, which allows for a WAN and a lost packet.
@@ -29,8 +25,8 @@ const (
 	lateFactor = 8
 	// Above crowdedSlack of such allowance, spares and better parents wait.
 	crowdedSlack = 500 * time.Millisecond
-	// A machine of the same depot that is running takes a connection well within nearHedge.
-	nearHedge = 300 * time.Millisecond
+	// A moment is time enough for a datagram's round trip, or for a machine of the same depot to take a connection.
+	moment = 300 * time.Millisecond
 	// An address that failed is left alone for a time that doubles from minRest. The limit is
 	// headRest for a depot without a replica, orphanRest for the far more numerous machines
 	// without a parent, and longRest for one that only wants a better link.
@@ -45,8 +41,10 @@ const (
 	searchRound = 400 * time.Millisecond
 	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
 	detourTime = 3 * time.Second
-	// A machine dials to look for news lookBurst times at once, and then once in lookGap.
-	lookBurst, lookGap = 12, time.Second
+	// A machine dials to look for news dialBurst times at once, and then once in dialGap.
+	dialBurst, dialGap = 12, time.Second
+	// DoubtAfter is how long traffic waits on a denial before the machine dials anyone about it. Nearly every denial is real.
+	DoubtAfter = 2 * hedge
 	// A trial lasts trialTime, and goes on while it brings heads that the parent does not.
 	// On a slow line each step of its handshake has that long.
 	trialTime = 3 * time.Second
@@ -62,18 +60,12 @@ const (
 	pingEvery = 5 * time.Second
 	// Answers are limited to a burst and then one in answerGap, so that a machine is no use as a reflector.
 	answerBurst, answerGap = 64, 20 * time.Millisecond
-	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait longer.
-	grace, firstRanks = 600 * time.Millisecond, feed.FirstRanks
-	// A stale machine tries others this often, which is three times within what is left of P2's minute.
-	staleTrial = 7 * time.Second
 	// A depot that is cut off starts to hail its peers one machine in hailPerRank.
 	hailPerRank = 10 * time.Millisecond
 	// A visit that a hail has prompted waits for its turn until the next hail is overdue. A peer that is no longer cut off sends none.
 	hailLife = 35 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
 	callEvery = 1500 * time.Millisecond
-	// hurryFor is how long a machine with traffic waiting goes on asking everywhere for a roster.
-	hurryFor = 2 * time.Second
 	// A head broadcasts a denial after broadcastAfter, when the links have had the processors and the uplink.
 	// Others wait longer, and at random, so that the first to broadcast in a depot is nearly always the only one.
 	// One that was broadcast to waits only for the random part.
@@ -84,8 +76,6 @@ const (
 
 // Asking the replicas for a place.
 const (
-	// askEvery grows to orphanRest as an outage drags on.
-	askEvery = 275 * time.Millisecond
 	// All that waited are answered together, and spread their dials over at most maxStagger.
 	// A small fleet needs less, and a machine's slot is all that tells it of the fleet's size.
 	maxStagger, firstSlotStagger, staggerPerSlot = 2 * time.Second, 200 * time.Millisecond, 500 * time.Microsecond
@@ -93,8 +83,8 @@ const (
 
 // After a start or a wake.
 const (
-	// surveyLimit is the longest that traffic waits for answers, and surveyStep how often more machines are asked.
-	surveyLimit, surveyStep = 2 * time.Second, 250 * time.Millisecond
+	// surveyLimit is the longest that traffic waits for answers.
+	surveyLimit = 2 * time.Second
 	// A machine asks a replica to dial it back, at first after knockAfter, when a burst of joins is over, and then every knockEvery.
 	// A random wait of up to knockPerSlot for each slot keeps a fleet to ten handshakes a second.
 	knockAfter, knockEvery, knockPerSlot = 20 * time.Second, time.Hour, 100 * time.Millisecond

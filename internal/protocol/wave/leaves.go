@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
 )
@@ -38,27 +39,38 @@ type leaf struct {
 	entry roster.Entry
 }
 
-// Review tells the machine's parents whether it is a leaf, if that has changed. It follows a change of parents, and each wave.
-func (w *Pacer) Review() { w.tellParents(false) }
-
-// CatchUp has a leaf's parents pass on at once what they are holding for its turn.
+// CatchUp has a leaf's parents pass on at once what they are holding for its turn, and each wave of the next Round.
+// So a machine that newcomers often call takes no turns at all.
 func (w *Pacer) CatchUp() {
-	if now := w.table.Env.Uptime(); w.WaitsForTurns() && now >= w.catchUpDue {
-		w.catchUpDue = now + Every/turnsPerRound
-		w.tellParents(true)
+	w.promptUntil = w.table.Env.Uptime() + Round
+	if w.isLeaf {
+		w.Review()
+	}
+}
+
+// TakeTurn has a leaf's parents pass on at once what they are holding, and no more.
+func (w *Pacer) TakeTurn() {
+	for _, p := range w.table.Peers() {
+		if w.saidLeaf[p] && p.Follow != 0 {
+			w.table.Send(p, wire.Encode(&wire.Leaf{Is: true}))
+		}
 	}
 }
 
 // WaitsForTurns reports whether the machine is a leaf, and so may be a Round behind its parents.
 func (w *Pacer) WaitsForTurns() bool { return w.isLeaf && w.inTurns }
 
-func (w *Pacer) tellParents(again bool) {
+// Review tells the machine's parents whether it is a leaf, if that has changed. It follows a change of parents, and each wave.
+func (w *Pacer) Review() {
 	peers := w.table.Peers()
-	depends := func(p *neighbour.Peer) bool { return p.Follower != 0 || p.Lazy }
-	w.isLeaf = slices.ContainsFunc(peers, w.table.IsTwin) && !slices.ContainsFunc(peers, depends)
+	// A machine that also follows a source on trial must see whether its parent keeps up, or the trial would never end.
+	needsPace := func(p *neighbour.Peer) bool {
+		return p.Follower != 0 || p.Spare && !p.Chosen || p.Follow != 0 && !w.table.IsTwin(p)
+	}
+	w.isLeaf = w.table.Env.Uptime() >= w.promptUntil && slices.ContainsFunc(peers, w.table.IsTwin) && !slices.ContainsFunc(peers, needsPace)
 	for _, p := range peers {
 		is := w.isLeaf && w.table.IsTwin(p)
-		if is == w.saidLeaf[p] && !(again && is) {
+		if is == w.saidLeaf[p] {
 			continue
 		}
 		w.saidLeaf[p] = is
@@ -69,14 +81,23 @@ func (w *Pacer) tellParents(again bool) {
 // Await returns how long the tree may yet take to bring a height of which the node has just heard.
 // It is zero if the next wave is overdue, or if the height is not a little ahead.
 func (w *Pacer) Await(height uint64) time.Duration {
-	wait, most := w.quietUntil+Overdue-w.table.Env.Uptime(), uint64(blocksPerWave)
+	own, now, most := w.table.State().Height(), w.table.Env.Uptime(), uint64(blocksPerWave)
 	if w.WaitsForTurns() {
-		wait, most = Round+TreeFirst, most*uint64(Round/Every+1)
+		most *= uint64(Round/Every + 1)
 	}
-	if own := w.table.State().Height(); height <= own || height > own+most {
+	if height <= own || height > own+most {
 		return 0
 	}
-	return max(0, wait)
+	if !w.WaitsForTurns() {
+		return max(0, w.quietUntil+Overdue-now)
+	}
+	if w.awaited <= own {
+		w.awaited, w.awaitedSince = height, now
+	}
+	if now-w.awaitedSince >= Round+TreeFirst { // the parent has missed a turn
+		return 0
+	}
+	return Round + TreeFirst
 }
 
 // Handle takes a Leaf or an InTurns.
@@ -124,6 +145,13 @@ func (w *Pacer) tellLeaves(inTurns bool) {
 			w.table.Send(p, wire.Encode(&wire.InTurns{Are: inTurns}))
 		}
 	}
+}
+
+// heldUp reports whether blocks have already spent half a Round on their way, as behind a full uplink.
+// Their date is only a replica's word, so one that is far off says nothing.
+func (w *Pacer) heldUp(applied []trust.Applied) bool {
+	age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
+	return age > Round/2 && age < time.Minute
 }
 
 // releaseToLeaves passes a wave to the leaves: at once if it is urgent or changes the leaf's own entry, and otherwise in turns.

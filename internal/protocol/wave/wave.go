@@ -47,6 +47,8 @@ type Pacer struct {
 	quietUntil time.Duration
 	// next is set while the node holds a head back.
 	next node.Timer
+	// urgent says that the next wave waits for no leaf's turn.
+	urgent bool
 
 	// leaves are the peers that take turns, and enrolled counts all that ever have.
 	leaves   map[*neighbour.Peer]*leaf
@@ -58,7 +60,11 @@ type Pacer struct {
 	// isLeaf is about this machine, and saidLeaf is what it has told each peer. inTurns is its parents' last word.
 	isLeaf, inTurns bool
 	saidLeaf        map[*neighbour.Peer]bool
-	catchUpDue      time.Duration
+	// promptUntil is when a machine that has had to catch up may take turns again.
+	promptUntil time.Duration
+	// awaited is the first height above its own of which a leaf has heard, at awaitedSince.
+	awaited      uint64
+	awaitedSince time.Duration
 }
 
 // lead counts the heads that a peer was to hear of before the wave that is due at a time.
@@ -97,12 +103,13 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 	if twin := w.table.TwinOf(from); twin != nil && from.Follow != 0 {
 		twin.Height = max(twin.Height, w.table.State().Height())
 	}
+	w.urgent = w.urgent || haste >= Every || len(applied) == 0 || w.heldUp(applied)
 	machine, wait := !w.table.Server, w.quietUntil-w.table.Env.Uptime()-haste
 	if machine {
 		wait = TreeFirst
 	}
 	if haste >= Every || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.Standing() {
-		w.release(haste >= Every || applied == nil)
+		w.release()
 		return
 	}
 	w.push(func(p *neighbour.Peer) bool {
@@ -116,26 +123,28 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 		w.next = nil
 	}
 	if w.next == nil {
-		w.next = w.table.Env.After(wait, func() { w.release(false) })
+		w.next = w.table.Env.After(wait, w.release)
 	}
 }
 
 // Arrived notes that a wave has brought a machine only blocks that it had fetched already. They are no longer held back.
 func (w *Pacer) Arrived() {
 	if !w.table.Server && w.next != nil {
-		w.release(false)
+		w.release()
 	}
 }
 
-// release starts a wave. An urgent one waits for no leaf's turn.
-func (w *Pacer) release(urgent bool) {
+// release starts a wave.
+func (w *Pacer) release() {
 	if w.next != nil {
 		w.next.Stop()
 	}
 	w.previous = w.released.Height
 	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
 	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil })
-	w.releaseToLeaves(urgent)
+	w.releaseToLeaves(w.urgent)
+	w.urgent = false
+	w.Review()
 }
 
 // mayLead limits how often a server tells a machine of a head between waves. In a burst

@@ -8,7 +8,7 @@ func init() {
 }
 
 // Leaf tells a machine's parent, and the parent's twin, whether routine blocks may wait for the machine's turn.
-// The receiver first passes on whatever it was holding back, so a leaf repeats the message when it cannot wait.
+// The receiver first passes on whatever it was holding back.
 type Leaf struct{ Is bool }
 
 // Kind implements Message.

@@ -85,7 +85,6 @@ type Agent struct {
 	firstHeight uint64
 	// toldStored is the last durable evidence that the observer was told of.
 	toldStored *trust.Sight
-	nextLook   time.Duration
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.
@@ -161,7 +160,7 @@ func (a *Agent) open() error {
 		Revouches:  revouchKeeper{a},
 		Evidence:   evidenceKeeper{a},
 	})
-	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
+	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need relay.Need, waits func() bool) { a.relay.Seek(need, waits) }}
 	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
@@ -203,15 +202,6 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
 		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Heard: a.wake.noteRunning,
 	})
-}
-
-// lookAround evens out heads and denials with a few machines outside the relay tree.
-func (a *Agent) lookAround() {
-	if now := a.env.Uptime(); now >= a.nextLook {
-		a.nextLook = now + lookEvery
-		a.noteWaiting()
-		a.relay.TryOthers(3)
-	}
 }
 
 // coordinators returns the newest list of replicas that the machine can trust.
@@ -321,9 +311,7 @@ func (a *Agent) Stored() *trust.Sight {
 }
 
 func (a *Agent) noteWaiting() {
-	if a.feed != nil {
-		a.feed.Waves().CatchUp()
-	}
+	a.CatchUp()
 	if tell := a.cfg.Observer.Waiting; tell != nil {
 		tell()
 	}

@@ -1,33 +1,30 @@
 package agent
 
 import (
-	"time"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
-
-// The replica that answered has awaitStep to bring the block. Then others are tried, less and less often.
-const awaitStep, lastAwaitStep = time.Second, 30 * time.Second
 
 // An await fetches the block that holds the machine's own update, which the relay tree would bring
 // only with its next wave. It only finds links: the feed decides which of them to ask, and when.
 type await struct {
-	env       node.Env
-	client    *client.Client
-	feed      *feed.Feed
-	tryOthers func()
+	env    node.Env
+	client *client.Client
+	feed   *feed.Feed
+	// seek has the search look for other sources while the machine waits.
+	seek func(need relay.Need, waits func() bool)
 
 	wanted uint64
 	// blocks are a receipt's, which apply once the head has come up to them.
 	blocks []trust.SealedBlock
 	// hold keeps the link to the replica open.
 	hold *client.Call
-	// timer is unset until the machine has a roster, which is left to its depot.
-	timer node.Timer
+	// seeking is unset until the machine has a roster, which is left to its depot.
+	seeking bool
 }
 
 // receipt also puts a receipt's block into the feed, so that a coordinator
@@ -50,11 +47,15 @@ func (w *await) review() {
 	case height >= w.wanted:
 		w.stop()
 	case height == 0:
-	case w.timer == nil && w.client.Crowded():
-		w.widenAfter(crowdedDelay) // the next wave costs the uplink nothing more
-	case w.timer == nil:
-		w.widenAfter(awaitStep)
-		if link := w.client.Answerer(); link != nil {
+	case !w.seeking:
+		w.seeking = true
+		w.feed.Waves().CatchUp()
+		need := relay.OwnBlock
+		if w.client.Crowded() {
+			need = relay.OwnBlockInCrowd
+		}
+		w.seek(need, func() bool { return w.seeking })
+		if link := w.client.Answerer(); link != nil && need == relay.OwnBlock {
 			w.feed.Attach(link, feed.Visit)
 		}
 	case len(w.blocks) > 0 && height+1 == w.blocks[0].Header.Height:
@@ -64,16 +65,7 @@ func (w *await) review() {
 
 func (w *await) stop() {
 	w.hold.Cancel()
-	stop(&w.timer)
-	w.wanted, w.blocks, w.hold = 0, nil, nil
-}
-
-func (w *await) widenAfter(step time.Duration) {
-	w.timer = w.env.After(step, func() {
-		if w.widenAfter(min(step*3/2, lastAwaitStep)); !w.feed.Supplied() {
-			w.tryOthers()
-		}
-	})
+	w.wanted, w.blocks, w.hold, w.seeking = 0, nil, nil, false
 }
 
 // replicaLinks hears of the short links on which the client makes requests.
@@ -96,3 +88,10 @@ func (a replicaLinks) Received(link node.Link, message wire.Message) {
 }
 
 func (a replicaLinks) Closed(link node.Link, cause error) { inbound(a).Closed(link, cause) }
+
+// CatchUp has the machine take each wave of blocks at once for a few seconds, without waiting for its turn.
+func (a *Agent) CatchUp() {
+	if a.feed != nil {
+		a.feed.Waves().CatchUp()
+	}
+}

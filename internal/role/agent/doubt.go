@@ -2,9 +2,9 @@ package agent
 
 import (
 	"errors"
-	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 )
@@ -12,7 +12,6 @@ import (
 // A denial stops traffic at once, but it may be void: released, or ended by a spent budget, in news that a liar
 // keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
 // for such news starts late and cheaply, and thins out.
-const askLinksAfter, doubtDialsAfter, lastDoubtStep = time.Second, 2 * time.Second, 15 * time.Second
 
 func byDenial(err error) bool {
 	return errors.Is(err, trust.ErrDenied) || errors.Is(err, trust.ErrSignerSuspended)
@@ -44,30 +43,28 @@ func (w *want) parted() error {
 	return w.agent.denials.Refuses(w.shown)
 }
 
-// A doubt is how far a want has got in that search.
-type doubt struct {
-	since, step time.Duration
-}
-
-// doubtIn starts the search, or returns the time to its next step.
-func (w *want) doubtIn() time.Duration {
-	now := w.agent.env.Uptime()
-	if w.doubt == nil {
-		w.doubt = &doubt{now, askLinksAfter}
+// doubt is called once a second while a denial parts the two. If traffic waits, the other machine is one more source to try.
+func (w *want) doubt(waits bool) {
+	a, now := w.agent, w.agent.env.Uptime()
+	if !w.doubting {
+		w.doubting, w.dialAt = true, now+relay.DoubtAfter
+		a.env.After(relay.DoubtAfter/2, func() {
+			if w.parted() != nil {
+				a.relay.AskLinks()
+			}
+		})
 	}
-	return max(0, w.doubt.since+w.doubt.step-now)
-}
-
-func (w *want) doubtNow() {
-	a, d := w.agent, w.doubt
-	if d.step < doubtDialsAfter {
-		d.step = doubtDialsAfter
-		a.relay.AskLinks()
+	if !waits {
 		return
 	}
-	d.step += node.Jitter(a.env, min(d.step, lastDoubtStep), 2*min(d.step, lastDoubtStep))
-	if a.noteWaiting(); len(w.contacts) == 0 && !a.feed.Yielding() && a.relay.Afford(relay.Need) {
+	a.relay.Urge(relay.Release)
+	if now < w.dialAt {
+		return
+	}
+	pause := min(max(now-w.began, relay.DoubtAfter), feed.StaleAfter/2)
+	w.dialAt = now + node.Jitter(a.env, pause, 2*pause)
+	a.noteWaiting()
+	if len(w.contacts) == 0 && !a.feed.Yielding() && a.relay.Afford(relay.Waiting) {
 		w.dial()
 	}
-	a.relay.TryOthers(1, w.slot)
 }

@@ -79,10 +79,6 @@ type search struct {
 	visited, fetched bool
 }
 
-// guess is the prompt for dialling a keeper that has not answered. It leaves more of the budget than any other,
-// so that searches for machines that are off, whose keepers are off too, cannot spend what a live one needs.
-const guess = relay.Need + 4
-
 func (w *want) askKeepers() {
 	a, s, now := w.agent, &w.search, w.agent.env.Uptime()
 	switch {
@@ -100,7 +96,7 @@ func (w *want) askKeepers() {
 		for _, keeper := range s.asked {
 			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
 		}
-	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.relay.Afford(guess):
+	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.relay.Afford(relay.LongShot):
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
 	}
@@ -128,7 +124,7 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 
 // visitHolder dials one at a time, since the first usually serves.
 func (w *want) visitHolder() {
-	if s := &w.search; w.agent.relay.Afford(relay.Need) {
+	if s := &w.search; w.agent.relay.Afford(relay.Waiting) {
 		w.fetchHint(s.holding[0])
 		s.holding, s.fetched = s.holding[1:], true
 	}
@@ -145,7 +141,7 @@ func (w *want) fetchHint(keeper uint32) {
 
 // ask is an errand that looks for news, which the budget for that may not allow.
 func (a *Agent) ask(slot uint32, question wire.Message, answer func(wire.Message)) {
-	if a.relay.Afford(relay.Need) {
+	if a.relay.Afford(relay.Waiting) {
 		a.runErrand(slot, func(node.Link) wire.Message { return question }, answer)
 	}
 }

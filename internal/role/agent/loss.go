@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/attest"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
@@ -76,6 +77,7 @@ func (w *lossWait) start() {
 		w.agent.env.Log().Warn("no traffic passes until signers have confirmed what this machine must enforce", "cause", cmp.Or(w.cause, errEarlierLoss))
 		w.tally = attest.NewTally(w.agent.env.Entropy())
 		w.ask(firstAskPause)
+		w.agent.relay.Seek(relay.Signers, func() bool { return w.tally != nil })
 	}
 }
 
@@ -87,7 +89,6 @@ func (w *lossWait) ask(pause time.Duration) {
 		return
 	}
 	a.feed.AskSigners(&wire.AskSigners{Question: w.tally.NextQuestion(), Flood: pause > firstAskPause}, w.heard)
-	a.relay.TryElsewhere()
 	w.timer = a.env.After(node.Jitter(a.env, pause*3/4, pause*5/4), func() { w.ask(min(2*pause, lastAskPause)) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 )
 
 const (
@@ -23,8 +24,6 @@ const (
 	busyDelay = 1500 * time.Millisecond
 	// searchAfter is how long dials may go unanswered before the peer's keepers are asked where it is.
 	searchAfter = 1500 * time.Millisecond
-	// lookEvery is how often a machine that may be far behind asks others.
-	lookEvery = 750 * time.Millisecond
 	// Contacts with a live peer are recontactRest apart, and on a slow path recontactTrips: its first exchange may still be under way.
 	recontactRest, recontactTrips = time.Second, 5
 	// longestRecontactRest leaves a new contact time within P6's five seconds. A handshake may have been slow only for a lost packet.
@@ -60,9 +59,9 @@ type want struct {
 	detour          detour
 	// call is its contact in datagrams, once it has begun one.
 	call *meet.Call
-	// shown is its credential, once a denial has refused that, and doubt is set while a denial parts the two.
-	shown *trust.Credential
-	doubt *doubt
+	// shown is its credential, once a denial has refused that, and doubting is set while a denial parts the two.
+	shown    *trust.Credential
+	doubting bool
 
 	pause, dialAt time.Duration
 	timer         node.Timer
@@ -186,7 +185,7 @@ func (w *want) advance() {
 	case w.over:
 	case w.host != 0 && !a.locates(w.host, w.slot):
 		w.relocate()
-	case parted != (w.doubt != nil), w.guessed && a.head.Known.Knows(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
+	case parted != w.doubting, w.guessed && a.head.Known.Knows(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
 		w.dialAt, w.guessed = 0, false
 		w.plan()
 	}
@@ -204,16 +203,13 @@ func (w *want) plan() {
 	switch parted := w.parted() != nil; {
 	case w.over:
 		return
-	case !waits && !w.underWay() && (w.until > 0 || !parted || now-w.began >= doubtDialsAfter):
+	case !waits && !w.underWay() && (w.until > 0 || !parted || now-w.began >= relay.DoubtAfter):
 		w.finish(Peer{})
 		return
 	case parted:
-		if w.doubtIn() == 0 && (waits || w.doubt.step < doubtDialsAfter) {
-			w.doubtNow()
-		}
-		next = cmp.Or(w.doubtIn(), next)
+		w.doubt(waits)
 	case waits:
-		w.doubt = nil
+		w.doubting = false
 		next = w.pursue()
 	}
 	if len(w.waiters) > 0 {
@@ -234,8 +230,9 @@ func (w *want) pursue() time.Duration {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
 		}
-		if now >= w.dialAt && a.mayBeFarBehind() {
-			a.lookAround() // the roster may be too old to say where the machine is, and may list others that know
+		if a.mayBeFarBehind() {
+			a.noteWaiting()
+			a.relay.Urge(relay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
 		}
 	}
 	w.planDetour()

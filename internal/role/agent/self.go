@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -228,7 +229,7 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
-		a.relay.TryOthers(2)
+		a.relay.Urge(relay.AnyHead)
 	}
 	a.feed.AskOwn()
 	later(a.env, &a.self.lookupTimer, keepersDelay, a.lookUpSelf)

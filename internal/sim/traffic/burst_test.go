@@ -94,12 +94,15 @@ func (b *burst) join(count int) {
 	}
 }
 
-// revoke times a revocation until every machine that was there before the burst holds it.
+// revoke times a revocation until every machine that was there before the burst holds it. None waits for its turn, so only the uplinks delay it.
 func (b *burst) revoke(by *signer.Signer, target trust.Target) {
 	began := b.Elapsed()
 	b.pending++
 	by.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
 		trusttest.Must(receipt, err)
+		for _, m := range b.members {
+			m.agent.CatchUp()
+		}
 		var look func()
 		look = func() {
 			if slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.State().Height() < receipt.Head.Height }) {

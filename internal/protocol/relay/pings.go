@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -20,15 +21,15 @@ const (
 	searchPings = 20
 	// A stale machine that gets no answer pings stalePings at a time, since it may be cut off from most.
 	stalePings = 6
-	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
-	staleAskers = 16
-	// doubters is how many ranks of a depot always look past its word of a download.
-	doubters = 2
+	// A leaf whose heads are fresh pings in one round of calmRounds.
+	calmRounds = 4
+	// maxTrials bounds the links that datagrams can prompt.
+	maxTrials = 3
 )
 
-// gossip finds out when the standing links have all failed a machine. It pings a random other,
-// and tries it if that is ahead. Anyone can forge a datagram, but not choose whom the machine pings.
-type gossip struct {
+// pings find out when the standing links have all failed a machine. It pings a random other,
+// and gives the search a lead if that is ahead. Anyone can forge a datagram, but not choose whom the machine pings.
+type pings struct {
 	*Relay
 	answers *rate.Limiter
 	// partners were pinged at the last tick, and sought in the last round of a search.
@@ -44,9 +45,11 @@ type gossip struct {
 	// laggard is a former peer that has answered with less than this machine has. It is dialled if it calls.
 	laggard netip.AddrPort
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
-	stranger              netip.AddrPort
-	claimed               uint64
-	trialDue, strangerDue time.Duration
+	stranger                   netip.AddrPort
+	claimed                    uint64
+	strangerDue, neighboursDue time.Duration
+	// round counts the ticks.
+	round int
 }
 
 type partner struct {
@@ -55,10 +58,9 @@ type partner struct {
 	drawn, mate bool
 }
 
-func (r *Relay) startGossip() {
-	g := &r.gossip
-	*g = gossip{Relay: r, answers: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
-	g.trialDue = r.env.Uptime() + node.Jitter(r.env, staleTrial, 2*staleTrial)
+func (r *Relay) startPings() {
+	g := &r.pings
+	*g = pings{Relay: r, answers: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
 	r.env.AcceptProbes(g.onProbe)
 	r.env.After(node.Jitter(r.env, 0, pingEvery), g.tick)
 }
@@ -66,33 +68,100 @@ func (r *Relay) startGossip() {
 // clock is the uptime as a limiter wants it.
 func (r *Relay) clock() time.Time { return time.Time{}.Add(r.env.Uptime()) }
 
-func (g *gossip) tick() {
+// tick is one round of pings. It also gives the search its routine leads.
+func (g *pings) tick() {
 	if g.stopped {
 		return
 	}
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
-	if !g.heardBack && g.claimed > g.feed.State().Height() { // a flood of forged claims may be drowning the answers
-		g.lookAround(routine, 0)
-		g.lookAround(routine, 0)
+	g.round++
+	if g.calm() && g.round%calmRounds != 0 {
+		g.partners = nil
+		g.watchForCutOff()
+		return
 	}
-	if g.feed.Age() > 2*pingEvery {
+	if !g.heardBack && g.claimed > g.feed.State().Height() { // a flood of forged claims may be drowning the answers
+		g.search.guess(routine, 0)
+		g.search.guess(routine, 0)
+	}
+	if g.feed.Overdue() || g.feed.Age() > beaconEvery && !g.feed.Waves().WaitsForTurns() {
 		g.feed.WatchDepot()
 	}
 	g.pingPartners()
 	g.watchForCutOff()
-	g.lost.pingNeighbours()
-	if g.head && g.feed.Dragging() && g.env.Uptime() >= g.reliefDue {
-		g.lookForRelief()
+	g.pingNeighbours()
+	if now := g.env.Uptime(); g.head && g.feed.Dragging() && now >= g.reliefDue { // its sources may all be slow
+		g.reliefDue = now + longRest
+		g.search.guessReplicas(routine)
 	}
-	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
-		g.trialDue = now + staleTrial
-		g.lookElsewhere()
+	if g.round > 1 && (g.feed.Stale() || g.feed.Starved() || g.placing.stuck()) {
+		g.tryStranger()
+		g.search.guessWhileStale()
+	}
+}
+
+// calm reports whether a leaf has the signers' recent word that its head is the newest, which says more than any answer could.
+// It still pings now and then, for the sake of partners that are cut off, and to find a fork.
+func (g *pings) calm() bool {
+	return !g.head && g.source() != nil && g.feed.Age() <= beaconEvery+hedge && !g.feed.Dated() && g.claimed <= g.feed.State().Height()
+}
+
+// wantsReplica reports whether a stale machine is to dial a replica because none answers its pings.
+// The first ranks do so each time, and any machine that nobody answers does once in a while.
+func (g *pings) wantsReplica() bool {
+	now := g.env.Uptime()
+	if g.head || now-g.replicaHeardAt <= feed.StaleAfter || g.feed.Downloading() {
+		return false
+	}
+	if !g.among(smallDepot) && (now < g.lastResortDue || g.heardBack) {
+		return false
+	}
+	g.lastResortDue = now + longRest
+	return true
+}
+
+// tryStranger is for a machine that is stale, or has traffic waiting.
+func (g *pings) tryStranger() {
+	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (g.search.urged(entry) || g.feed.Stale() && g.mayLeave()) {
+		g.strangerDue = now + 2*dialGap
+		g.search.add(candidate{address: g.stranger.String(), beat: machineBeat}, hearsay, 0, nil)
+		g.stranger = netip.AddrPort{}
+	}
+}
+
+func (t *tie) followsOnTrial() bool { return t.use == trial && t.beat != 0 }
+
+// tryCaller lists a caller for a first roster, in case the replicas do not give the machine its place first.
+func (g *pings) tryCaller(from netip.AddrPort) {
+	why, wait, hurried := hearsay, node.Jitter(g.env, moment, 2*moment), g.search.urged(entry)
+	if slices.Contains(g.config.Neighbours, from) {
+		why = routine // they are all that it can draw
+	}
+	if hurried {
+		wait = 0
+	}
+	g.search.add(candidate{address: from.String(), beat: machineBeat}, why, wait, func() bool {
+		if !g.placing.empty() || g.find(from.String()) != nil || why == hearsay && g.count((*tie).followsOnTrial) >= maxTrials {
+			return false
+		}
+		hasParent := g.env.Uptime() < g.placing.turn || g.count(func(t *tie) bool { return t.wanted && !t.replica() }) > 0
+		return hurried || !hasParent || g.placing.stuck()
+	})
+}
+
+// pingNeighbours is for a machine that has lost its roster.
+func (g *pings) pingNeighbours() {
+	if now := g.env.Uptime(); g.placing.empty() && now >= g.neighboursDue {
+		g.neighboursDue = now + callEvery
+		for _, neighbour := range g.config.Neighbours {
+			g.ping(neighbour)
+		}
 	}
 }
 
 // pingPartners starts a round. A random machine may be off or behind NAT, as most of the fleet may. So one
 // that seems to be behind also asks those that it has reason to think it can reach.
-func (g *gossip) pingPartners() {
+func (g *pings) pingPartners() {
 	lonely, overdue, pings := !g.heardBack, g.feed.Overdue(), 1
 	if g.feed.Stale() && lonely {
 		pings = stalePings
@@ -120,14 +189,14 @@ func (g *gossip) pingPartners() {
 	}
 }
 
-func (g *gossip) pingMachine(slot uint32, drawn bool) {
+func (g *pings) pingMachine(slot uint32, drawn bool) {
 	if entry := g.feed.State().Roster.Entry(slot); entry.Occupied() {
 		g.pingPartner(partner{candidate: candidate{address: entry.Address.String(), beat: machineBeat}, drawn: drawn, mate: entry.Depot == g.depot})
 	}
 }
 
 // pingPartner passes over a replica that goes by a name, until that has been dialled once.
-func (g *gossip) pingPartner(p partner) {
+func (g *pings) pingPartner(p partner) {
 	address, err := netip.ParseAddrPort(p.address)
 	if err != nil {
 		address = g.resolved[p.address]
@@ -139,16 +208,16 @@ func (g *gossip) pingPartner(p partner) {
 }
 
 // stranded reports whether the machine's heads are overdue, and it knows of no way in which they might come.
-func (g *gossip) stranded() bool { return g.cutOff() && !g.heardBack }
+func (g *pings) stranded() bool { return g.cutOff() && !g.heardBack }
 
 // cutOff is stranded, though other machines may answer. They may be of its own depot, and as late.
 // A replica's answer counts only until the head is stale: that replica may be cut off too, or take no links, or lie.
-func (g *gossip) cutOff() bool {
+func (g *pings) cutOff() bool {
 	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && (g.feed.Stale() || g.env.Uptime()-g.replicaHeardAt > 2*pingEvery)
 }
 
 // watchForCutOff looks now, and again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.
-func (g *gossip) watchForCutOff() {
+func (g *pings) watchForCutOff() {
 	if g.config.CutOff == nil {
 		return
 	}
@@ -159,7 +228,7 @@ func (g *gossip) watchForCutOff() {
 }
 
 // testCutOff gives a replica time to answer first. While too few signers run, the whole fleet is overdue and nobody is cut off.
-func (g *gossip) testCutOff() {
+func (g *pings) testCutOff() {
 	if g.stopped || !g.cutOff() {
 		g.config.CutOff(false)
 		return
@@ -170,66 +239,14 @@ func (g *gossip) testCutOff() {
 	g.env.After(pingTime, func() { g.config.CutOff(!g.stopped && g.cutOff()) })
 }
 
-func (g *gossip) pingReplica() {
+func (g *pings) pingReplica() {
 	replicas := g.replicas(int(g.config.Slot), replicaBeat)
 	g.replicaTurn++
 	g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
 }
 
-// among reports whether the machine goes outside its depot this time. Heads and the first n ranks do,
-// and later ranks the more seldom the later they are, so that a depot of any size sends few.
-func (g *gossip) among(n int) bool { return g.head || g.env.Rand().IntN(g.chart.rank+1) < n }
-
-// mayLeave reports whether a late machine may dial out. While its depot is downloading, that only slows the line.
-func (g *gossip) mayLeave() bool {
-	return !g.feed.Downloading() || !g.feed.Yielding() && g.among(doubters)
-}
-
-// lookElsewhere is for a stale machine, where datagrams may be blocked. Heads try another replica. So do a few more of each depot
-// if the replicas answer no ping, and a few of the fleet, which is all of one so small that every other machine may be stuck.
-func (g *gossip) lookElsewhere() {
-	g.tryStranger()
-	leaves := g.mayLeave() && g.among(firstRanks)
-	if leaves {
-		g.lookAround(routine, 0)
-	}
-	if g.head || !leaves {
-		g.lookAround(routine, g.depot) // which may be all that it can reach
-	}
-	machines := int(g.feed.State().Summary.Machines)
-	// Without datagrams the first ranks try a replica each time. So does any that nobody answers, once in a while.
-	now := g.env.Uptime()
-	unheard := !g.head && machines > 0 && now-g.replicaHeardAt > feed.StaleAfter && !g.feed.Downloading() &&
-		(g.among(smallDepot) || now >= g.lastResortDue && !g.heardBack)
-	if unheard {
-		g.lastResortDue = now + longRest
-	}
-	if unheard || leaves && (g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers)) {
-		g.look(routine, g.anyReplica(replicaBeat))
-	}
-}
-
-// lookForRelief is for a head whose download drags on. It dials the other replicas, since the sources that it has may all be slow.
-func (g *gossip) lookForRelief() {
-	g.reliefDue = g.env.Uptime() + longRest
-	for _, replica := range g.replicas(int(g.depot), 0) {
-		if g.find(replica.address) == nil {
-			g.look(routine, replica)
-		}
-	}
-}
-
-// tryStranger is for a machine that is stale, or has traffic waiting.
-func (g *gossip) tryStranger() {
-	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (now < g.lost.hurryUntil || g.feed.Stale() && g.mayLeave()) {
-		g.strangerDue = now + hurryFor
-		g.look(hearsay, candidate{address: g.stranger.String(), beat: machineBeat})
-		g.stranger = netip.AddrPort{}
-	}
-}
-
-// search looks for far machines that can be dialled. Where datagrams are blocked, it has the one that it dials unasked.
-func (g *gossip) search(known *abroad) {
+// seekFar looks for far machines that can be dialled. Where datagrams are blocked, it has the one that it dials unasked.
+func (g *pings) seekFar(known *abroad) {
 	g.sought = g.sought[:0]
 	for range min(searchPings, len(known.slots)) {
 		known.slots = append(known.slots[1:], known.slots[0])
@@ -246,7 +263,7 @@ func (g *gossip) search(known *abroad) {
 
 // wantsFar reports whether another that has answered is to be dialled. A firewall also lets through the
 // answer of one that has lately pinged this machine, so each dial that has not connected makes room for two.
-func (g *gossip) wantsFar() bool {
+func (g *pings) wantsFar() bool {
 	room := farSpares
 	for _, t := range g.ties {
 		switch {
@@ -261,15 +278,15 @@ func (g *gossip) wantsFar() bool {
 }
 
 // ping claims nothing, so every machine that has a roster answers it.
-func (g *gossip) ping(to netip.AddrPort) { g.send(to, wire.SyncSummary{}, false) }
+func (g *pings) ping(to netip.AddrPort) { g.send(to, wire.SyncSummary{}, false) }
 
-func (g *gossip) send(to netip.AddrPort, mark wire.SyncSummary, answer bool) {
+func (g *pings) send(to netip.AddrPort, mark wire.SyncSummary, answer bool) {
 	if network := g.feed.State().Network; to.IsValid() {
 		g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, SyncSummary: mark, Answer: answer}))
 	}
 }
 
-func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
+func (g *pings) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
 	var hint wire.HintProbe
@@ -283,15 +300,15 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 			g.config.Hint(from, &hint)
 		}
 	case bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil:
-		if sources.Answer && sources.Slot == g.config.Slot && g.lost.asked > 0 {
-			g.lost.directed(&sources.Sources, nil)
+		if sources.Answer && sources.Slot == g.config.Slot && g.placing.asked > 0 {
+			g.placing.directed(&sources.Sources, nil)
 		}
 	case bytes.HasPrefix(datagram, network[:4]) && codec.Decode(datagram, &probe) == nil && probe.Slot != g.config.Slot:
 		g.take(from, &probe)
 	}
 }
 
-func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
+func (g *pings) take(from netip.AddrPort, probe *wire.Probe) {
 	sender, own := g.feed.State().Roster.Entry(probe.Slot), g.feed.Released()
 	// An answer goes to the datagram's source, which may be a NAT. It is no longer than the ping, but for the height.
 	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
@@ -320,10 +337,10 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		}
 		g.partners, g.heardBack = slices.Delete(g.partners, asked, asked+1), g.heardBack || p.drawn
 	case probe.Answer && probe.Height == 1 && probe.Head == [8]byte{} && from == g.laggard:
-		g.look(hearsay, candidate{address: from.String()})
+		g.search.add(candidate{address: from.String()}, hearsay, 0, nil)
 		g.laggard = netip.AddrPort{}
 	case own.Height == 0 && probe.Height > 0:
-		g.lost.called(from)
+		g.tryCaller(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
 		g.called(probe.Slot, sender.Address.String())
 	case probe.Height > g.feed.State().Height():
@@ -334,7 +351,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 
 // compare tries a partner if the tree does not bring what it has. One that is far behind is told
 // so, since its roster may list nobody who is running.
-func (g *gossip) compare(p partner, theirs wire.SyncSummary) {
+func (g *pings) compare(p partner, theirs wire.SyncSummary) {
 	before := g.feed.SyncSummary()
 	hasMore := func() bool {
 		own := g.feed.SyncSummary()
@@ -348,12 +365,21 @@ func (g *gossip) compare(p partner, theirs wire.SyncSummary) {
 	if !hasMore() {
 		return
 	}
-	g.feed.WatchDepot()
-	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
-	g.env.After(wait+g.feed.RankWait(), func() {
-		if hasMore() && (p.mate || g.mayLeave()) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
-			g.look(routine, p.candidate)
-			g.doubt()
+	wait := max(node.Jitter(g.env, 2*moment, 4*moment), g.feed.AwaitWave(theirs.Height))
+	if g.feed.Waves().WaitsForTurns() && g.chart.rank < firstRanks { // these find out quickly whether the whole depot is late
+		g.feed.Waves().TakeTurn()
+		wait = wave.TreeFirst
+	}
+	g.env.After(wait-moment, func() {
+		if hasMore() {
+			g.feed.WatchDepot() // which may be downloading it
 		}
+	})
+	g.search.add(p.candidate, routine, wait+g.feed.RankWait()+g.Patience(), func() bool {
+		if !hasMore() || !p.mate && !g.mayLeave() || g.count((*tie).followsOnTrial) >= maxTrials {
+			return false
+		}
+		g.doubt()
+		return true
 	})
 }
