@@ -28,6 +28,7 @@ import (
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/role/agent/gate"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -49,9 +50,10 @@ type Agent struct {
 	exchange *exchange.Exchange
 
 	self     self
-	peers    peerSet
+	peers    *gate.Gate
 	contacts contactSet
 	wants    []*want
+	room     wantRoom
 	refusals refusals
 	wake     wakeWatch
 	// comparing has the slots of the peers to which the machine has dialled a comparison.
@@ -106,7 +108,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	a.env = a.wrapCircuits()
 	env = a.guardLinks()
 	a.env = env
-	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer, circuits: a.circuits, meetings: a.meetings}
+	a.peers = a.newGate()
 	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent = a, a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
@@ -119,7 +121,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	})
 	env.Accept(inbound{a})
 	cfg.Tunnel.SetEvents(tunnel.Events{
-		Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told,
+		Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.Idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told,
 		Datagram: a.takeDatagram,
 	})
 	if keys.genesis != nil {
@@ -239,8 +241,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	a.head = a.feed.Sight()
 	a.loss.checkBranch(last)
 	a.override.Follow(a.head.Authority().Coordinators)
-	a.carryOver(applied)
-	a.enforce()
+	a.enforceBlocks(last, applied)
 	a.tellEnforced(last, applied)
 	a.locate(applied)
 	if a.head.Authority().Epoch != last.Authority().Epoch || last.Height() < a.keys.pin.Height {
@@ -276,10 +277,10 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 }
 
 // enforce brings the lock and the tunnel into line with a changed view.
-func (a *Agent) enforce() {
+func (a *Agent) enforce(scope gate.Scope) {
 	wasOff := a.lockOff
 	a.lockOff = a.denials.LockOff()
-	a.reviewPeers()
+	a.part(a.peers.Review(a.gateView(), scope, a.self.credential))
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
 		if tell := a.cfg.Observer.Lock; tell != nil {
@@ -347,6 +348,6 @@ func (a *Agent) startTimers() {
 	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}
-	a.wake = wakeWatch{env: a.env, busy: func() bool { return len(a.peers.live)+a.contacts.open > 0 }, woke: a.woke}
+	a.wake = wakeWatch{env: a.env, busy: func() bool { return a.peers.Len()+a.contacts.open > 0 }, woke: a.woke}
 	a.wake.look()
 }

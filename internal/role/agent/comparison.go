@@ -68,7 +68,7 @@ func (a *Agent) linkToCompare(s *meet.Session) {
 
 // takeComparison takes over a link that a peer has opened for that.
 func (a inbound) takeComparison(link node.Link, slot uint32) {
-	p := a.peers.at(slot)
+	p := a.peers.At(slot)
 	if p == nil || p.Credential.Identity != link.Peer() {
 		a.hangUp(link)
 		return

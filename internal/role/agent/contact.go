@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/gate"
 )
 
 const (
@@ -103,7 +104,7 @@ func (c *contact) Opened(link node.Link) {
 	c.open, c.dialTime = true, now-c.began
 	c.heardAt = now
 	c.agent.rotation.rest.dialled(now, c.dialTime)
-	if c.want.endIfHeard(); c.want.met && c.agent.peers.at(c.want.slot) != nil {
+	if c.want.endIfHeard(); c.want.met && c.agent.peers.At(c.want.slot) != nil {
 		c.close(nil) // another link was quicker or none is needed, and a second greeting would reset its session
 		return
 	}
@@ -157,7 +158,7 @@ func (c *contact) Closed(link node.Link, cause error) {
 	if c.closed {
 		return
 	}
-	if byDenial(c.objection) {
+	if gate.ByDenial(c.objection) {
 		c.refuse() // for the record, if the other's patience has ended first
 	}
 	c.open, c.closed = false, true
@@ -193,7 +194,7 @@ func (c *contact) tick() {
 			c.want.end(err) // their patience began later
 		}
 	}
-	if !decided && byDenial(c.objection) {
+	if !decided && gate.ByDenial(c.objection) {
 		c.agent.relay.AskLinks()
 	}
 	_, _, busy := c.agent.feed.Activity(c.link)
@@ -233,7 +234,7 @@ func (c *contact) advance() {
 // needsHeads reports whether the contact waits for something that no proof will bring, or that blocks bring for less.
 func (c *contact) needsHeads() bool {
 	a := c.agent
-	if c.theirs == nil || c.turnedAway != nil || a.ready() != nil || byDenial(c.objection) {
+	if c.theirs == nil || c.turnedAway != nil || a.ready() != nil || gate.ByDenial(c.objection) {
 		return true
 	}
 	if errors.Is(c.objection, errPageDue) || a.feed.Asking(c.link) {
@@ -252,12 +253,12 @@ func (c *contact) heed(m *wire.TurnedAway) {
 	if c.heeded || a.head.At(a.ownSlot()).Height() < m.Height || !a.self.inRoster {
 		return
 	}
-	if byDenial(cause) && a.head.Height() > m.Height && a.denied() == nil {
+	if gate.ByDenial(cause) && a.head.Height() > m.Height && a.denied() == nil {
 		return
 	}
 	c.heeded = true
 	if p := c.peer(); p != nil {
-		a.peers.remove(p.Credential.Slot, cause)
+		a.peers.Remove(p.Credential.Slot, cause)
 	}
 	if c.want != nil && c.want.soleContact(c) {
 		c.want.end(cause)
@@ -270,11 +271,11 @@ func (c *contact) answered() bool {
 }
 
 // peer returns the live peer at the other end, or nil.
-func (c *contact) peer() (p *livePeer) {
+func (c *contact) peer() (p *gate.Live) {
 	if c.want != nil {
-		p = c.agent.peers.at(c.want.slot)
+		p = c.agent.peers.At(c.want.slot)
 	} else if c.theirs != nil {
-		p = c.agent.peers.at(c.theirs.Credential.Slot)
+		p = c.agent.peers.At(c.theirs.Credential.Slot)
 	}
 	if p == nil || p.Credential.Identity != c.link.Peer() {
 		return nil
@@ -295,14 +296,13 @@ func (c *contact) judge() {
 		c.close(errOtherAnswers)
 		return
 	}
-	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
-	peer.arriveBy(c.link)
-	if peer.pass, c.objection = c.check(credential); c.objection == nil {
-		c.objection = a.peers.add(peer, a.head)
+	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
+	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
+		c.objection = a.admitByLink(peer, c.link)
 	}
 	if c.objection != nil {
 		if c.want != nil {
-			if c.want.problem = c.objection; byDenial(c.objection) && a.head.Showing(credential) != nil {
+			if c.want.problem = c.objection; gate.ByDenial(c.objection) && a.head.Showing(credential) != nil {
 				c.want.shown = credential
 			}
 		}
@@ -351,7 +351,7 @@ func (c *contact) hangUpIfDone() {
 func (c *contact) swapProofs() {
 	a, slot := c.agent, c.theirs.Credential.Slot
 	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
-	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+	if c.swapped || gate.ByDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
 	if c.swapped = true; ours < theirs {

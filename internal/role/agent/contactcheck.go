@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/gate"
 )
 
 func (c *contact) ready() error { return c.agent.readyToJudge(c.link.Peer()) }
@@ -23,25 +24,25 @@ func (a *Agent) readyToJudge(other trust.PublicKey) error {
 	return nil
 }
 
-func (c *contact) check(credential *trust.Credential) (pass, error) {
+func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 	a := c.agent
 	if credential.Identity != c.link.Peer() {
-		return pass{}, ErrNotOwner
+		return gate.Pass{}, ErrNotOwner
 	}
 	if err := c.ready(); err != nil {
-		return pass{}, err
+		return gate.Pass{}, err
 	}
-	given, err := a.verdict(credential, pass{})
+	given, err := a.gateView().Judge(credential)
 	if errors.Is(err, trust.ErrUnproved) {
-		err = errUnproved
+		err = gate.ErrUnproved
 	}
 	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
-		return pass{}, errPageDue
+		return gate.Pass{}, errPageDue
 	}
 	if err == nil || !a.lockOff {
 		return given, err
 	}
-	switch ifListed, denied := a.verdict(credential, a.passOn(listed, credential)); {
+	switch ifListed, denied := a.gateView().JudgeListed(credential); {
 	case denied != nil:
 	case c.listed != nil && *c.listed == *credential:
 		return ifListed, nil
@@ -52,7 +53,7 @@ func (c *contact) check(credential *trust.Credential) (pass, error) {
 			return true
 		})
 	}
-	return pass{}, err
+	return gate.Pass{}, err
 }
 
 // hopeless reports whether no catching up, by either side, can lift the objection.
@@ -61,7 +62,7 @@ func (c *contact) hopeless() bool {
 	switch {
 	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
 		return true
-	case errors.Is(c.objection, ErrNotReady), byDenial(c.objection), c.lookup != nil && c.listed == nil:
+	case errors.Is(c.objection, ErrNotReady), gate.ByDenial(c.objection), c.lookup != nil && c.listed == nil:
 		return false
 	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
 		return ours == theirs // one that is behind may yet learn of its next credential

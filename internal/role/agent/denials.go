@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent/gate"
 )
 
 // Denials returns those that the machine knows, to read, or nil before the genesis is known.
@@ -28,7 +29,8 @@ func (a *Agent) Disable(secret trust.Secret) error {
 
 // enforceDenial closes the tunnels that a new denial, or those put back, are against.
 func (a *Agent) enforceDenial(news *trust.Denial) {
-	if a.enforce(); news != nil {
+	a.enforce(gate.OfDenial(news, a.head))
+	if news != nil {
 		a.tellDenied(false, news)
 	} else {
 		a.tellDenied(false, a.denials.All()...)

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"errors"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -12,10 +10,6 @@ import (
 // A denial stops traffic at once, but it may be void: released, or ended by a spent budget, in news that a liar
 // keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
 // for such news starts late and cheaply, and thins out.
-
-func byDenial(err error) bool {
-	return errors.Is(err, trust.ErrDenied) || errors.Is(err, trust.ErrSignerSuspended)
-}
 
 // denied returns why this machine's own denials block it, or nil.
 func (a *Agent) denied() error {

@@ -21,7 +21,7 @@ func (a evidenceKeeper) Needs() []uint32 {
 			slots = append(slots, c.theirs.Credential.Slot)
 		}
 	}
-	for _, p := range a.peers.live {
+	for p := range a.peers.All() {
 		slots = append(slots, p.Credential.Slot)
 	}
 	return slices.Concat(slots, a.guard.Unproved())

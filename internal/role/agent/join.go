@@ -204,7 +204,7 @@ func (j *joining) admitted() bool {
 		return false
 	}
 	a, offered := j.agent, j.offer.Credential
-	if !a.proves(offered.Slot) {
+	if !a.gateView().Proves(offered.Slot) {
 		return false
 	}
 	if err := a.head.Gate(a.verifier, offered); err != nil {

@@ -8,7 +8,7 @@ import "meshlock/internal/core/roster"
 
 // slotOf returns the slot of the machine that has a mesh address, as far as the view shows.
 func (a *Agent) slotOf(host roster.Host) uint32 {
-	if p := a.peers.byHost[host]; p != nil {
+	if p := a.peers.AtHost(host); p != nil {
 		return p.Credential.Slot
 	}
 	if own := a.self.credential; own != nil && own.Host() == host {
@@ -46,6 +46,3 @@ func (w *want) relocate() {
 	next.waiters, next.until = append(waiters, next.waiters...), max(next.until, w.until)
 	next.plan()
 }
-
-// has reports whether the peer has an address. Any peer has the zero one.
-func (p Peer) has(host roster.Host) bool { return host == 0 || p.Credential.Host() == host }

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent/gate"
 )
 
 // This file joins the agent to contacts in datagrams. A want tries one first, and dials a link if that settles nothing.
@@ -88,7 +89,7 @@ func (a *Agent) met(s *meet.Session) {
 	a.places.note(&a.view, slot, s.Theirs.Address)
 	a.feed.NoteMet(slot)
 	a.compare(s)
-	a.reached(a.peers.at(slot).Peer)
+	a.reached(a.peers.At(slot).Peer)
 }
 
 // meetingGate implements meet.Gate.
@@ -117,30 +118,30 @@ func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
 	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.head.Known.Knows(theirs.Slot) || theirs.Slot == a.ownSlot() {
 		return nil
 	}
-	given, err := a.verdict(theirs, pass{})
+	given, err := a.gateView().Judge(theirs)
 	if err != nil {
 		return nil
 	}
 	return func(s *meet.Session) error { return a.admit(s, given) }
 }
 
-func (a *Agent) admit(s *meet.Session, given pass) error {
+func (a *Agent) admit(s *meet.Session, given gate.Pass) error {
 	theirs, now := &s.Theirs.Credential, a.env.Uptime()
 	if s.Keep {
-		if p := a.peers.at(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint || a.meetings.Has(theirs.Slot) && s.Caller {
+		if p := a.peers.At(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint || a.meetings.Has(theirs.Slot) && s.Caller {
 			return errNotOnCircuit
 		}
 		a.meetings.Use(s)
 		return nil
 	}
-	if p := a.peers.at(theirs.Slot); !s.Caller && p != nil && p.session == nil && now-p.contacted < s.RoundTrip {
-		return errReplaced // by a contact on a link, which overtook this one
+	if p := a.peers.At(theirs.Slot); !s.Caller && p != nil && !p.InDatagrams && now-p.Contacted < s.RoundTrip {
+		return gate.ErrReplaced // by a contact on a link, which overtook this one
 	}
-	peer := &livePeer{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, pass: given, contacted: now, roundTrip: min(s.RoundTrip, longestRecontactRest), session: s}
+	peer := &gate.Live{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, Pass: given, Contacted: now, RoundTrip: min(s.RoundTrip, longestRecontactRest), InDatagrams: true}
 	if !s.Caller { // the Confirm may have been slow only for a lost datagram
-		peer.roundTrip = min(peer.roundTrip, longestRecontactRest/recontactTrips)
+		peer.RoundTrip = min(peer.RoundTrip, longestRecontactRest/recontactTrips)
 	}
-	if err := a.peers.add(peer, a.head); err != nil {
+	if err := a.admitBySession(peer, s); err != nil {
 		return err
 	}
 	if s.Caller {
@@ -154,7 +155,7 @@ func (a *Agent) admit(s *meet.Session, given pass) error {
 
 func (g meetingGate) LinkWanted(s *meet.Session) { g.agent.linkToCompare(s) }
 
-func (g meetingGate) Lost(slot uint32, cause error) { g.agent.peers.remove(slot, cause) }
+func (g meetingGate) Lost(slot uint32, cause error) { g.agent.peers.Remove(slot, cause) }
 
 // addresses lists where the wanted machine may take links.
 func (w *want) addresses() (addresses []netip.AddrPort) {

@@ -68,7 +68,7 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		}
 		done(k, err)
 	}
-	if p := a.peers.find(func(k *trust.Credential) bool { return hasName(k, name) }); p != nil {
+	if p := a.peers.Find(func(k *trust.Credential) bool { return hasName(k, name) }); p != nil {
 		found(p.Credential, nil)
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/gate"
 )
 
 // ErrNameUnanswered means that no replica, and no machine that was asked, has said who has a name.
@@ -70,7 +71,7 @@ func (s *nameSearch) answered(found *trust.Credential) bool {
 		return false
 	case errors.Is(s.problem, trust.ErrNotCurrent), errors.Is(s.problem, trust.ErrNoSuchMachine):
 		return false // one of the two is behind
-	case byDenial(s.problem):
+	case gate.ByDenial(s.problem):
 		s.try(found.Slot) // which looks for what may void the denial
 		return false
 	case errors.Is(s.problem, ErrUnknownName) && !deniedBefore:

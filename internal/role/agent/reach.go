@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/role/agent/gate"
 )
 
 const (
@@ -91,7 +92,7 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 
 // reachSlot is Reach for the machine in a slot. If host is not zero, only a machine with that address will do.
 func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error)) {
-	if p := a.peers.at(slot); p != nil && p.has(host) && a.denied() == nil {
+	if p := a.peers.At(slot); p != nil && p.Has(host) && a.denied() == nil {
 		done(p.Peer, nil)
 	} else if w, err := a.wantFor(slot, host); err != nil {
 		done(Peer{}, err)
@@ -107,7 +108,7 @@ func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error))
 // PeerAt returns the live peer that has a mesh address.
 func (a *Agent) PeerAt(address netip.Addr) (Peer, bool) {
 	host, ok := trust.HostOf(address)
-	if p := a.peers.byHost[host]; ok && p != nil {
+	if p := a.peers.AtHost(host); ok && p != nil {
 		return p.Peer, true
 	}
 	return Peer{}, false
@@ -124,13 +125,13 @@ func (a *Agent) redial(hosts []roster.Host) {
 // silent and may have restarted or moved.
 func (a *Agent) needed(host roster.Host) {
 	slot := a.slotOf(host)
-	if a.peers.room.bySlot[slot] == nil && !a.worthWanting(slot) {
+	if a.room.bySlot[slot] == nil && !a.worthWanting(slot) {
 		return
 	}
-	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= min(max(recontactRest, recontactTrips*p.roundTrip), longestRecontactRest) {
+	if p := a.peers.At(slot); p == nil || a.env.Uptime()-p.Contacted >= min(max(recontactRest, recontactTrips*p.RoundTrip), longestRecontactRest) {
 		a.need(slot, host, needFor)
 	}
-	if w := a.peers.room.bySlot[slot]; w != nil && a.peers.at(slot) != nil {
+	if w := a.room.bySlot[slot]; w != nil && a.peers.At(slot) != nil {
 		w.silentAt = a.env.Uptime()
 	}
 }
@@ -142,7 +143,7 @@ type hearer interface {
 
 // endIfHeard ends a want that a peer's silence began, if its session has turned out to work. On a slow path a dial outlasts the silence.
 func (w *want) endIfHeard() {
-	a, p := w.agent, w.agent.peers.at(w.slot)
+	a, p := w.agent, w.agent.peers.At(w.slot)
 	if tunnel, can := a.cfg.Tunnel.(hearer); can && p != nil && w.silentAt > 0 && !w.over && a.denied() == nil && tunnel.HeardWithin(p.Address(), a.env.Uptime()-w.silentAt) {
 		a.reached(p.Peer)
 	}
@@ -162,7 +163,7 @@ func (a *Agent) wantFor(slot uint32, host roster.Host) (*want, error) {
 	case slot == a.self.credential.Slot:
 		return nil, ErrOwnAddress
 	}
-	if w := a.peers.room.bySlot[slot]; w != nil {
+	if w := a.room.bySlot[slot]; w != nil {
 		w.host = cmp.Or(host, w.host)
 		return w, nil
 	}
@@ -251,7 +252,7 @@ func (w *want) dial() bool {
 	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
 		if w.problem = trust.ErrNoSuchMachine; !proved {
-			w.problem = errUnproved
+			w.problem = gate.ErrUnproved
 		}
 		a.noteWaiting()
 		if a.relay != nil {
@@ -327,7 +328,7 @@ func (w *want) astray(link node.Link) error {
 	if link.Peer() == w.agent.identity.Public() {
 		return errSelfAnswers
 	}
-	if p := w.agent.peers.find(func(k *trust.Credential) bool { return k.Identity == link.Peer() }); p != nil && p.Credential.Slot != w.slot {
+	if p := w.agent.peers.Find(func(k *trust.Credential) bool { return k.Identity == link.Peer() }); p != nil && p.Credential.Slot != w.slot {
 		return errOtherAnswers
 	}
 	return nil
@@ -351,7 +352,7 @@ func (w *want) lost(c *contact, cause error) {
 		} else {
 			w.busy, w.missed = false, true
 			if c.theirs == nil && !w.met {
-				w.agent.peers.room.noteFailure(w.slot, w.agent.env.Uptime())
+				w.agent.room.noteFailure(w.slot, w.agent.env.Uptime())
 			}
 		}
 		if c.objection == nil && c.turnedAway == nil {
@@ -362,9 +363,9 @@ func (w *want) lost(c *contact, cause error) {
 
 // reached ends the want for a new peer, whichever side dialled.
 func (a *Agent) reached(peer Peer) {
-	delete(a.peers.room.failed, peer.Credential.Slot)
+	delete(a.room.failed, peer.Credential.Slot)
 	for _, slot := range []uint32{peer.Credential.Slot, roster.Unlocated(peer.Credential.Host())} {
-		if w := a.peers.room.bySlot[slot]; w != nil && peer.has(w.host) {
+		if w := a.room.bySlot[slot]; w != nil && peer.Has(w.host) {
 			w.met = true
 			w.finish(peer)
 		}
@@ -374,7 +375,7 @@ func (a *Agent) reached(peer Peer) {
 // end answers those that wait, after a refusal. Whoever refused may have been a stranger
 // at the machine's old address, so the keepers are asked for the sake of the next dial.
 func (w *want) end(cause error) {
-	if w.problem = cause; !byDenial(cause) && !w.over {
+	if w.problem = cause; !gate.ByDenial(cause) && !w.over {
 		w.askKeepers()
 	}
 	w.tell(Peer{}, cause)

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/gate"
 )
 
 // This file joins the agent to the relays that the log names: as a caller, as a callee, and as a relay.
@@ -46,7 +47,7 @@ func (a *Agent) wrapCircuits() node.Env {
 // lostCircuit removes a peer that has no other path. Its next packet calls again.
 func (a *Agent) lostCircuit(slot uint32, cause error) {
 	if !a.meetings.Has(slot) {
-		a.peers.remove(slot, cause)
+		a.peers.Remove(slot, cause)
 	}
 }
 
@@ -67,9 +68,9 @@ func (a *Agent) startExchange() {
 		Verifier:  a.verifier,
 		Own:       a.credentialIfIn,
 		Gate: func(k *trust.Credential) func() error {
-			var last pass
+			var last gate.Pass
 			return func() (err error) {
-				last, err = a.verdict(k, last)
+				last, err = a.gateView().Rejudge(k, last)
 				return err
 			}
 		},
@@ -116,25 +117,34 @@ func (a *Agent) Via(address netip.Addr) (via circuit.Via, relayed bool) {
 	return a.meetings.Via(peer.Credential.Slot)
 }
 
-// arriveBy gives a peer its endpoint on a link through a relay.
-func (p *livePeer) arriveBy(link node.Link) {
-	if circuit.IsNested(link) {
-		p.circuit, p.Endpoint = link.Local(), lane.StandIn(uint64(p.Credential.Slot))
+// admitByLink lets in a peer that has passed the gate on a link, which may lead through a relay. That replaces its old paths.
+func (a *Agent) admitByLink(p *gate.Live, link node.Link) error {
+	slot, relayed := p.Credential.Slot, circuit.IsNested(link)
+	if relayed {
+		p.Endpoint = lane.StandIn(uint64(slot))
 	}
+	return a.peers.Add(a.gateView(), p, func() error {
+		a.meetings.Release(slot)
+		if relayed {
+			return a.circuits.Use(slot, link.Local())
+		}
+		a.circuits.Release(slot)
+		return nil
+	})
 }
 
-// route replaces a peer's old paths with those of its new contact.
-func (s *peerSet) route(p *livePeer) error {
-	if p.session != nil {
-		s.meetings.Use(p.session)
-	} else {
-		s.meetings.Release(p.Credential.Slot)
-	}
-	if p.circuit.IsValid() {
-		return s.circuits.Use(p.Credential.Slot, p.circuit)
-	}
-	s.circuits.Release(p.Credential.Slot)
-	return nil
+// admitBySession is admitByLink for a peer that has passed the gate in datagrams.
+func (a *Agent) admitBySession(p *gate.Live, session *meet.Session) error {
+	return a.peers.Add(a.gateView(), p, func() error {
+		a.meetings.Use(session)
+		a.circuits.Release(p.Credential.Slot)
+		return nil
+	})
+}
+
+func (a *Agent) releasePaths(slot uint32) {
+	a.circuits.Release(slot)
+	a.meetings.Release(slot)
 }
 
 // A detour is a want's way through the relays. They are tried in turn, each while the earlier ones
@@ -162,12 +172,12 @@ func (w *want) planDetour() {
 
 // lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.
 func (w *want) lacksDirectUDP() bool {
-	a, p := w.agent, w.agent.peers.at(w.slot)
+	a, p := w.agent, w.agent.peers.At(w.slot)
 	if p == nil { // an agent of 0.8.0 answers no call in datagrams, and takes no relayed one
 		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 	}
 	tunnel, can := a.cfg.Tunnel.(hearer)
-	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.contacted) || lane.IsStandIn(p.Endpoint)
+	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.Contacted) || lane.IsStandIn(p.Endpoint)
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

@@ -53,21 +53,21 @@ func (a *Agent) provedVacant(slot uint32) bool {
 // worthWanting reports whether traffic alone is reason enough for a new want.
 func (a *Agent) worthWanting(slot uint32) bool {
 	if a.provedVacant(slot) {
-		return a.peers.room.vacant < maxVacant
+		return a.room.vacant < maxVacant
 	}
 	return a.hasTurn(slot)
 }
 
 // hasTurn is false for a machine that has failed too lately, given how many have.
 func (a *Agent) hasTurn(slot uint32) bool {
-	r := &a.peers.room
+	r := &a.room
 	at, failed := r.failed[slot]
 	return !failed || a.contacts.dialled < crowdedDials || a.env.Uptime()-at >= time.Duration(len(r.failed))*time.Second/failedDialRate
 }
 
 // addWant fails only if callers wait for all the others.
 func (a *Agent) addWant(w *want) error {
-	r := &a.peers.room
+	r := &a.room
 	if len(a.wants) >= maxWants {
 		i := slices.IndexFunc(a.wants, func(old *want) bool { return len(old.waiters) == 0 && !old.answered() })
 		if i < 0 {
@@ -86,7 +86,7 @@ func (a *Agent) addWant(w *want) error {
 }
 
 func (a *Agent) dropWant(w *want) {
-	r := &a.peers.room
+	r := &a.room
 	if r.bySlot[w.slot] != w {
 		return
 	}

@@ -10,11 +10,12 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/gate"
 )
 
 var (
 	// ErrNotReady reports a machine that is still joining or catching up.
-	ErrNotReady = errors.New("this machine passes no traffic yet")
+	ErrNotReady = gate.ErrNotReady
 	// ErrDeparted reports a machine that is out of the network.
 	ErrDeparted = errors.New("this machine was revoked or has left")
 	// ErrCloned reports a machine whose slot another copy of it holds.
@@ -97,10 +98,10 @@ func (a *Agent) show(credential *trust.Credential) {
 	a.self.since = a.head.At(credential.Slot).Height()
 	a.setFloor()
 	if old != nil && old.NodeKey != credential.NodeKey {
-		a.rotation.rest.switched(a.env.Uptime(), len(a.peers.live) > 0)
+		a.rotation.rest.switched(a.env.Uptime(), a.peers.Len() > 0)
 		// Peers would go on sending to the old key until this head reached them. Even one
 		// that an open contact lets in again is dialled, for it may have hung up.
-		a.redial(a.peers.clear(errOwnKeyChanged))
+		a.redial(a.peers.Clear(errOwnKeyChanged))
 	}
 	if key != nil {
 		if err := a.cfg.Tunnel.SetIdentity(key.secret, credential.MeshAddress()); err != nil {
@@ -129,7 +130,7 @@ func (a *Agent) locate(applied []trust.Applied) {
 		a.self.stopLookup()
 		return
 	}
-	if !a.proves(own.Slot) || !a.caughtUp() {
+	if !a.gateView().Proves(own.Slot) || !a.caughtUp() {
 		return
 	}
 	if a.head.Gone(own.Target()) {
@@ -142,7 +143,7 @@ func (a *Agent) locate(applied []trust.Applied) {
 		}
 	}
 	if a.self.inRoster = a.head.Current(a.self.credential) == nil; !a.self.inRoster {
-		a.peers.clear(errOwnKeyChanged)
+		a.peers.Clear(errOwnKeyChanged)
 	}
 	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
 }
@@ -262,7 +263,7 @@ func (a *Agent) depart() {
 	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.At(a.self.credential.Slot).Height()
 	a.self.stopLookup()
 	a.withdraw()
-	a.peers.clear(ErrDeparted)
+	a.peers.Depart(ErrDeparted)
 }
 
 // withdraw stops following the log. Nobody serves a machine that is out, and it would dial for ever.

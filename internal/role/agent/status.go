@@ -138,7 +138,7 @@ func (a *Agent) Status() Status {
 	if a.keys.cloned {
 		s.Alarms = append(s.Alarms, AlarmClone)
 	}
-	for _, p := range a.peers.live {
+	for p := range a.peers.All() {
 		s.Peers = append(s.Peers, p.Peer)
 	}
 	if stored := a.Stored(); stored != nil {

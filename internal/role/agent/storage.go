@@ -152,7 +152,7 @@ func (a *Agent) Flush(done func()) {
 // long after that, and the tunnel must not go on with nobody to enforce the view.
 func (a *Agent) Close(cause error) {
 	a.Flush(func() {
-		a.peers.clear(cause)
+		a.peers.Clear(cause)
 		a.env.Fail(cause)
 	})
 }

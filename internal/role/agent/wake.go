@@ -63,5 +63,5 @@ func (w *wakeWatch) noteRunning() {
 func (a *Agent) woke() {
 	a.env.Log().Info("the machine has been asleep, and asks what it has missed")
 	a.relay.Survey(a.reconsider)
-	a.redial(a.peers.clear(errWoken))
+	a.redial(a.peers.Clear(errWoken))
 }

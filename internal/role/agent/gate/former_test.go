@@ -1,4 +1,4 @@
-package agent
+package gate
 
 import (
 	"net/netip"
@@ -15,8 +15,9 @@ func TestAnEarlierRunsPeerIsPartedFromBeforeItsHeirIsLetInAndNotLater(t *testing
 	old, successor := net.Credential(machines[0]), *net.Credential(machines[1])
 	successor.Slot = old.Slot
 	parted := 0
-	s := peerSet{observer: &Observer{Met: []*trust.Credential{old}, Parted: func(netip.Prefix) { parted++ }}}
-	if s.returned(&successor); parted != 1 || len(s.observer.Met)+len(s.former) != 0 {
-		t.Errorf("parted %d times, with %d and %d left to judge", parted, len(s.observer.Met), len(s.former))
+	g := New(Config{Met: []*trust.Credential{old}, Parted: func(netip.Prefix) { parted++ }})
+	g.former.returned(&successor)
+	if left := len(g.former.byHost) + len(g.former.bySlot); parted != 1 || left != 0 {
+		t.Errorf("parted %d times, with %d left to judge", parted, left)
 	}
 }
