@@ -117,7 +117,11 @@ func (b *Board) repair() {
 			if frames[d].whole == nil {
 				frames[d] = b.framesOf(d)
 			}
-			b.pass(p, frames[d])
+			if p.Chosen {
+				b.pass(p, frames[d])
+			} else { // no slow line lies between, and ordinary frames share one write
+				p.Link.Send(frames[d].whole)
+			}
 		}
 		l.owed = nil
 	}
@@ -138,7 +142,7 @@ func (b *Board) announcementOf(d *trust.Denial) denialFrames {
 	return denialFrames{whole, b.feed.Announce(d, whole)}
 }
 
-// pass is the one way in which a denial gets onto a link.
+// pass puts a denial on a link, ahead of whatever a slow line is holding up.
 func (b *Board) pass(p *neighbour.Peer, frames denialFrames) {
 	if frames.announcement == nil || b.table.Server && b.table.InAuthority(p) {
 		p.Link.SendFirst(frames.whole)
