@@ -89,7 +89,7 @@ type Board struct {
 	inbox  inbox
 	outbox outbox
 	// repairDue says that some link is owed a denial, and the timer for that is set.
-	repairDue, secondDue bool
+	repairDue bool
 }
 
 // link is what has passed on one link about denials.

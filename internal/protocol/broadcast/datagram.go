@@ -49,7 +49,7 @@ type outbox struct {
 func (b *Board) sendDatagrams(news []arrival) {
 	timerSet := len(b.outbox.waiting) > 0
 	for _, a := range news {
-		if (b.usesDatagrams() || b.depots != nil && a.from == nil && Trial != "links") && fitsDatagram(a.Denial) {
+		if (b.usesDatagrams() || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
 			b.outbox.waiting = append(b.outbox.waiting, a.Denial)
 		}
 	}
@@ -97,7 +97,7 @@ func (b *Board) audience() (to []netip.AddrPort, route wire.Route) {
 		case !address.IsValid():
 		case p.Follower != 0:
 			to = append(to, address)
-		case Trial != "delayed":
+		default:
 			spares = append(spares, address)
 		}
 	}

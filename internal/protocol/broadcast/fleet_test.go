@@ -33,14 +33,14 @@ func eachSeed(t *testing.T, test func(*fleet), edits ...func(*trust.Authority)) 
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			test(newFleet(t, seed, []int{150, 20, 20, 20, 20}, edits))
+			test(newFleet(t, seed, edits))
 		})
 	}
 }
 
-func newFleet(t *testing.T, seed uint64, sizes []int, edits []func(*trust.Authority)) *fleet {
+func newFleet(t *testing.T, seed uint64, edits []func(*trust.Authority)) *fleet {
 	f := &fleet{World: sim.NewWorld(seed), Network: trusttest.New(seed, 1, edits...), t: t, slots: map[trust.PublicKey]uint32{}}
-	for depot, size := range sizes {
+	for depot, size := range []int{150, 20, 20, 20, 20} {
 		f.keys = append(f.keys, f.Enrol(0, fmt.Sprint(depot), size)...)
 	}
 	for _, k := range f.State.Authority().Coordinators {

@@ -48,10 +48,6 @@ func (b *Board) forward(a arrival) {
 		}
 		hasDatagram := quick && b.datagramAddress(p).IsValid()
 		switch {
-		case hasDatagram && Trial == "delayed":
-			if p.Follower == 0 {
-				b.oweSoon(p, a.Denial)
-			}
 		case hasDatagram && p.Lazy: // its parent sees to the repair
 		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
 			b.owe(p, a.Denial)

@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -30,9 +29,6 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 	l.owner, l.urgent = s, s.unheard
 	l.repairIn(0)
 	f.Board().SendToDepots(f.Furthest)
-	if broadcast.Trial == "links" {
-		f.Board().LinkToDepots(f)
-	}
 	restart := func() { // with news and nobody to tell, it searches as it does at first
 		if len(l.far(true)) == 0 {
 			l.searchBegan = env.Uptime()
