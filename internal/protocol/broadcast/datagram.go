@@ -17,7 +17,7 @@ import (
 const (
 	// datagramRoom is what a datagram holds after its tag, route and count.
 	datagramRoom = node.MaxProbe - 6
-	// A node sends datagrams once in burstGap at most, and the denials that come meanwhile share the next.
+	// Denials that come one by one, from links or the node's own role, leave in datagrams once in burstGap at most.
 	burstGap = 2 * time.Millisecond
 	// maxBatch denials are verified together. A larger batch is hardly cheaper for each.
 	maxBatch = 64
@@ -54,7 +54,10 @@ func (b *Board) sendDatagrams(news []arrival) {
 		}
 	}
 	switch wait := b.outbox.quietAt - b.table.Env.Uptime(); {
-	case timerSet, len(b.outbox.waiting) == 0:
+	case len(b.outbox.waiting) == 0:
+	case news[0].byDatagram: // the inbox has gathered these already
+		b.emptyOutbox()
+	case timerSet:
 	case wait > 0:
 		b.table.Env.After(wait, b.emptyOutbox)
 	default:
@@ -66,12 +69,23 @@ func (b *Board) emptyOutbox() {
 	denials := b.outbox.waiting
 	b.outbox.waiting = nil
 	to, route := b.audience()
-	for len(to) > 0 && len(denials) > 0 {
-		count := fitting(denials)
-		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(b.table.Sight().Network), Route: route, Denials: denials[:count]})
-		b.table.Env.SendProbes(to, datagram)
-		denials, b.outbox.quietAt = denials[count:], b.table.Env.Uptime()+burstGap
+	if len(to) == 0 {
+		return
 	}
+	for _, datagram := range Datagrams(b.table.Sight().Network, route, denials) {
+		b.table.Env.SendProbes(to, datagram)
+	}
+	b.outbox.quietAt = b.table.Env.Uptime() + burstGap
+}
+
+// Datagrams packs small denials into as few datagrams as will hold them.
+func Datagrams(network trust.Hash, route wire.Route, denials []*trust.Denial) (datagrams [][]byte) {
+	for len(denials) > 0 {
+		count := max(1, fitting(denials))
+		datagrams = append(datagrams, codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(network), Route: route, Denials: denials[:count]}))
+		denials = denials[count:]
+	}
+	return datagrams
 }
 
 // fitting returns how many of the first denials fit in one datagram.
@@ -126,16 +140,19 @@ func (b *Board) Hear(m *wire.Broadcast) {
 		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
 		switch len(b.inbox.waiting) {
 		case 1:
-			b.table.Env.AfterProbes(b.takeHeard)
+			b.table.Env.AfterProbes(b.TakeHeard)
 		case maxBatch:
-			b.takeHeard()
+			b.TakeHeard()
 		}
 	}
 }
 
-// takeHeard verifies what waits in the inbox as one batch, and spreads the news together.
-func (b *Board) takeHeard() {
+// TakeHeard verifies what waits in the inbox as one batch, and spreads the news together.
+func (b *Board) TakeHeard() {
 	heard := b.inbox.waiting
+	if len(heard) == 0 {
+		return
+	}
 	b.inbox.waiting = nil
 	denials, news := denialsOf(heard), heard[:0]
 	for i, outcome := range b.denials.AddAll(b.table.Verifier, denials) {
@@ -146,7 +163,9 @@ func (b *Board) takeHeard() {
 			b.inbox.forgeries.ReserveN(b.clock(), max(1, len(denials[i].Approvals)))
 		}
 	}
-	b.spread(news)
+	if len(news) > 0 {
+		b.spread(news)
+	}
 }
 
 // refuseDatagrams asks the machine's parents, once on each link, to use the link instead.

@@ -98,6 +98,18 @@ func TestABurstSharesDatagrams(t *testing.T) {
 	})
 }
 
+func TestABurstSharesShouts(t *testing.T) {
+	eachSeed(t, func(f *fleet) {
+		f.machines[2].Pause()
+		f.machines[3].Pause()
+		seen := f.watch(f.machines[149]) // which has those two for its parents
+		f.revoke(300*time.Millisecond, 10, 11, 12, 13, 14, 15, 16, 17)
+		if seen.datagrams > 4 { // one is from its own depot, and the rest from others
+			f.t.Fatalf("a leaf got eight denials in %+v", *seen)
+		}
+	})
+}
+
 func TestLinksRepairWhatDatagramsDoNotBring(t *testing.T) {
 	eachSeed(t, func(f *fleet) {
 		for _, n := range f.machines[4:] {

@@ -33,9 +33,7 @@ func (b *Board) Take(from *neighbour.Peer, d *trust.Denial) {
 }
 
 func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
-	if len(b.inbox.waiting) > 0 { // those came first, and a later copy of one must not pass for news
-		b.takeHeard()
-	}
+	b.TakeHeard() // those came first
 	news, err := b.denials.Add(b.table.Verifier, d)
 	if err == nil {
 		b.feed.Arrived(d)

@@ -59,7 +59,7 @@ const (
 // MaxBroadcast is the most denials in one Broadcast.
 const MaxBroadcast = 16
 
-// A Broadcast is denials as a datagram. A shout has exactly one, and is all that an agent of 0.8.0 reads.
+// A Broadcast is denials as a datagram. A shout has no count, so that an agent of 0.8.0 can read a shout of one.
 type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte
@@ -93,5 +93,10 @@ func (m *Broadcast) Code(c *codec.Coder) {
 	if c.Decoding() {
 		m.Denials = make([]*trust.Denial, 1)
 	}
-	code(c, &m.Denials[0])
+	for i := 0; i < len(m.Denials); i++ {
+		code(c, &m.Denials[i])
+		if c.Decoding() && !c.AtEnd() && len(m.Denials) < MaxBroadcast {
+			m.Denials = append(m.Denials, nil)
+		}
+	}
 }

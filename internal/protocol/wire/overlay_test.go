@@ -20,6 +20,7 @@ func FuzzBroadcast(f *testing.F) {
 	d := &trust.Denial{Kind: trust.DenySingleSigner, Targets: make([]trust.Target, 1)}
 	f.Add(codec.Encode(&Broadcast{Denials: []*trust.Denial{d}}))
 	f.Add(codec.Encode(&Broadcast{Route: FromParent, Denials: []*trust.Denial{d, d}}))
+	f.Add(codec.Encode(&Broadcast{Denials: []*trust.Denial{d, d}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m Broadcast
 		if codec.Decode(data, &m) == nil && !bytes.Equal(codec.Encode(&m), data) {
