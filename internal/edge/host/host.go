@@ -88,16 +88,16 @@ type Host struct {
 	closed  bool // it has ended, and its sockets are closed
 	// afterProbes belongs to callbacks.
 	afterProbes []afterProbes
-	probes  sockets.PacketConn
-	timers  timers
-	links   linkTable
-	lobby   lobby
-	shedBy  recent
-	intake  intake
-	pace    pace
-	chores  []chore // the first is running
-	urgent  []chore // likewise
-	apart   []chore // likewise
+	probes      sockets.PacketConn
+	timers      timers
+	links       linkTable
+	lobby       lobby
+	shedBy      recent
+	intake      intake
+	pace        pace
+	chores      []chore // the first is running
+	urgent      []chore // likewise
+	apart       []chore // likewise
 }
 
 var _ node.Env = (*Host)(nil)
