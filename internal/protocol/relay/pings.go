@@ -85,7 +85,7 @@ func (g *pings) tick() {
 		g.search.guess(routine, 0)
 	}
 	if g.feed.Overdue() || g.feed.Age() > beaconEvery && !g.feed.Waves().WaitsForTurns() {
-		g.feed.WatchDepot()
+		g.watchDepot()
 	}
 	g.pingPartners()
 	g.watchForCutOff()
@@ -97,6 +97,13 @@ func (g *pings) tick() {
 	if g.round > 1 && (g.feed.Stale() || g.feed.Starved() || g.placing.stuck()) {
 		g.tryStranger()
 		g.search.guessWhileStale()
+	}
+}
+
+// watchDepot asks to see the depot's downloads, unless the machine is late only for want of processor time. It would get every block twice.
+func (g *pings) watchDepot() {
+	if g.slack <= crowdedSlack && (!g.feed.Supplied() || g.feed.Downloading()) {
+		g.feed.WatchDepot()
 	}
 }
 
@@ -366,13 +373,13 @@ func (g *pings) compare(p partner, theirs wire.SyncSummary) {
 		return
 	}
 	wait := max(node.Jitter(g.env, 2*moment, 4*moment), g.feed.AwaitWave(theirs.Height))
-	if g.feed.Waves().WaitsForTurns() && g.chart.rank < firstRanks { // these find out quickly whether the whole depot is late
+	if g.feed.Waves().WaitsForTurns() && g.chart.rank < firstRanks && g.Patience() == 0 { // these find out quickly whether the whole depot is late
 		g.feed.Waves().TakeTurn()
 		wait = wave.TreeFirst
 	}
 	g.env.After(wait-moment, func() {
 		if hasMore() {
-			g.feed.WatchDepot() // which may be downloading it
+			g.watchDepot() // which may be downloading it
 		}
 	})
 	g.search.add(p.candidate, routine, wait+g.feed.RankWait()+g.Patience(), func() bool {

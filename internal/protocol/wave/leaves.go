@@ -24,6 +24,8 @@ const (
 	turnsPerRound = 16
 	// A parent of up to fewLeaves sends them each wave at once.
 	fewLeaves = 8
+	// A host is crowded if work waits for longer than crowdedWait. That, and a late wave, count for as long as memory.
+	crowdedWait, memory = 30 * time.Millisecond, 4 * Round
 	// blocksPerWave is the most that a node expects one wave to bring. A node that lacks more has missed some.
 	blocksPerWave = 32
 )
@@ -147,11 +149,25 @@ func (w *Pacer) tellLeaves(inTurns bool) {
 	}
 }
 
-// heldUp reports whether blocks have already spent half a Round on their way, as behind a full uplink.
-// Their date is only a replica's word, so one that is far off says nothing.
+// heldUp reports whether the depot's uplink seems to be full, because a recent wave came late. Leaves then take no turns:
+// a leaf that is behind its peers needs links and proofs from them, and those cross the uplink.
+// Waves are late too on a host that is short of processor time, which needs the turns most.
 func (w *Pacer) heldUp(applied []trust.Applied) bool {
-	age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
-	return age > Round/2 && age < time.Minute
+	now, age := w.table.Env.Uptime(), w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
+	if age > TreeFirst && age < time.Minute { // the date is only a replica's word, so one that is far off says nothing
+		w.lateUntil = now + memory
+	}
+	return now < w.lateUntil && now >= w.crowdedUntil
+}
+
+// gaugeHost finds out whether work has to wait for the processor.
+func (w *Pacer) gaugeHost() {
+	posted := w.table.Env.Uptime()
+	w.table.Env.Post(func() {
+		if now := w.table.Env.Uptime(); now-posted > crowdedWait {
+			w.crowdedUntil = now + memory
+		}
+	})
 }
 
 // releaseToLeaves passes a wave to the leaves: at once if it is urgent or changes the leaf's own entry, and otherwise in turns.
@@ -159,6 +175,7 @@ func (w *Pacer) releaseToLeaves(urgent bool) {
 	if len(w.leaves) == 0 {
 		return
 	}
+	w.gaugeHost()
 	many, concerned := len(w.leaves) > fewLeaves, map[*leaf]bool{}
 	for p, l := range w.leaves {
 		l.owed = true
