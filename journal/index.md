@@ -70,6 +70,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A head without its pages is evidence](evidence.md)
 - [A jump carries the re-vouches](revouches.md)
 - [Trouble must not make more work](dial-budget.md)
+- [Why a morning rush collapsed the fleet](peak.md)
 - [A fleet that starts empty must not hedge](cold-start.md)
 - [A burst of joins filled the uplink with rosters](bad-day.md)
 - [A full uplink stayed full](full-uplink.md)

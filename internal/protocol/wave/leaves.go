@@ -157,7 +157,7 @@ func (w *Pacer) heldUp(applied []trust.Applied) bool {
 	if age > TreeFirst && age < time.Minute { // the date is only a replica's word, so one that is far off says nothing
 		w.lateUntil = now + memory
 	}
-	return now < w.lateUntil && now >= w.crowdedUntil
+	return now < w.lateUntil && now >= w.table.CrowdedUntil
 }
 
 // gaugeHost finds out whether work has to wait for the processor.
@@ -165,7 +165,7 @@ func (w *Pacer) gaugeHost() {
 	posted := w.table.Env.Uptime()
 	w.table.Env.Post(func() {
 		if now := w.table.Env.Uptime(); now-posted > crowdedWait {
-			w.crowdedUntil = now + memory
+			w.table.CrowdedUntil = now + memory
 		}
 	})
 }

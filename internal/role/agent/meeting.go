@@ -108,6 +108,9 @@ func (g meetingGate) Greeting() *greeting.Greeting {
 
 func (g meetingGate) Expects(caller greeting.Caller) bool {
 	a := g.agent
+	if a.head.Entry(caller.Slot).Fingerprint != caller.Fingerprint {
+		a.CatchUp() // before the caller's link arrives
+	}
 	return a.head.Known.Knows(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
 		a.head.Entry(caller.Slot).Occupied() && !a.denials.BlocksSlot(caller.Slot) && a.readyToJudge(trust.PublicKey{}) == nil
 }
