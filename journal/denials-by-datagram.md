@@ -50,13 +50,13 @@ These are single runs on eight cores that other work shared, so the tails are ro
 
 | Scenario | Before, p50 / p99 ms | After |
 |---|---|---|
-| `firm-day-fifth` with 2,000 running, `excess_ms` | 94 / 380, on a far busier host | 19 / 87 |
+| `firm-day-fifth` with 2,000 running, `excess_ms` | 94 / 380, on a far busier host | 19 / 87; on a busier host 28 / 144 and 31 / 157 |
 | `wan` with 1,000 running, `excess_ms` | | 5 / 34; with 1% loss and a busier host 5 / 63 |
 | `steady` with 10,000 running | 196 / 551 | 148 / 435 |
 | `split-view`'s burst alone, 2,500 running | | 580 / 864; it was 514 / 1,952 before a burst shared its shouts |
 | 1,000 of 3,500 revoked at once | | 1,265 / 7,217 |
 
-In the first row, 24 of 30 revocations had a p99 of 56 to 79 ms, and the floor's is 79. The four that met a wave of blocks had 126 to 144.
+In the quietest run of the first row, 24 of 30 revocations had a p99 of 56 to 79 ms, and the floor's is 79. The four that met a wave of blocks had 126 to 144.
 In the last, the denial costs a machine 1 ms and its block 6 ms, and the block left at once. A few depots fetched neither for seconds.
 
 A lone denial takes a machine about 100 µs until it is enforced: the signature 32, both datagrams 15 to send and 13 to read, and the rest cache misses. The repair comes later.
