@@ -1,0 +1,55 @@
+# One way to fetch: progress is proved
+
+## The problem
+
+In 0.8.0 a machine that downloads tells its depot so, and the others wait. Nobody can check that word, so it needed turns, precedences, reliefs and dozens of intervals.
+A depot that had been away also fetched its roster many times over, and a download could hold a denial behind 32 KiB in a router.
+
+## The comparison
+
+`TestOutcomeOf...` in `sim/traffic` names no message. Each case has a deadline, two copies, and a few dials; the bursts also limit the large denial and single revocations.
+The limits were written before the new scheduler. The old one was run with the feed as of 5db61738, and is in the parent of 3e4e352b. The new one was run at 3e4e352b, which also has other changes of that day. There are 50 seeds.
+
+| Case | Seeds that miss any limit, old | New | Median seconds, old | New | Median copies, old | New |
+|---|---|---|---|---|---|---|
+| Burst, 1 Mbit/s | 50 | 37 | 3.1 | 3.0 | 1.18 | 1.20 |
+| Burst, 0.2 Mbit/s | 50 | 49 | 19.2 | 18.7 | 1.60 | 1.55 |
+| Burst, 0.1 Mbit/s | 50 | 50 | 35.5 | 32.8 | 1.49 | 1.35 |
+| Frozen root | 42 | 3 | 28.5 | 18.0 | 2.26 | 1.33 |
+| Frozen replica | 50 | 0 | 29.1 | 17.8 | 2.08 | 1.29 |
+| Dripping replica | 37 | 0 | 27.8 | 18.5 | 1.90 | 1.31 |
+| Depot away, 1 Mbit/s | 50 | 21 | 4.5 | 3.1 | 3.47 | 0.93 |
+| Depot away, 0.2 Mbit/s | 50 | 38 | 54.6 | 6.1 | 11.3 | 1.21 |
+
+The new scheduler wins where something fails or a depot is late, and about ties where nothing does. The misses of a depot that was away are dials, but for one seed's copies.
+The slowest single revocation during a burst took 0.39 s at 1 Mbit/s and now takes 0.16 (medians). At 0.2 Mbit/s it fell only from 0.61 to 0.55.
+
+It loses in three places:
+
+- **The large denial itself** takes 2.56 s at 0.2 Mbit/s, against 2.01, and 5.2 s at 0.1, against 4.0. The old one put the whole denial into the router at once, ahead of the marks of 36 signers' links. A window lets those pass.
+- **0.05 Mbit/s** takes 80 to 95 s, against 77 (four and five seeds).
+- **A line that other traffic fills for 8 s** delays a head by 6 to 7 s, against 4 to 8. The old one pushed 32 KiB unasked.
+
+## What was tried
+
+| Idea | Result |
+|---|---|
+| Signers sign a denial's manifest | Not built. A machine only needs to know that the depot's chunks are what its own source would send, and that source's manifest says so. |
+| Share chunks only with machines that stand by | The rest dialled out for news: 52 to 64 dials a run. They now watch before they dial, and a download that lasts is shared with all. |
+| Call a download lasting if the line has been busy for a second | Waves a second apart counted as one download. Shared chunks were 70% of all bytes in a quarter of `peak-fifth`. It is now one object that must last. |
+| Stagger by rank alone | At 0.05 Mbit/s one stall began a herd: 8 minutes and 11 copies. An empty request that measures the queue stopped that. |
+| Roots obey that probe too | On a full line one connection stalls for many seconds, and heads took over 30 s. Thin lines want one stream and lossy ones want several. The object's size decides, since copies of a small one are cheap. |
+| A window of 32 KiB whenever the line is contested | At 0.05 Mbit/s it starved every other link, and did not finish in 10 minutes. |
+| Least windows of one packet and of 3 KiB | No clear difference on five seeds. |
+| Take the handshake's round trip as the path's | A path that had grown longer shut the window for good. A stream now runs empty now and then, and measures again. |
+| Forget a shared manifest after 20 s | The depot stopped sharing just when the line was worst. |
+| Turn a parent's checkpoint down while any other link has the blocks | Those links were themselves waiting, and 25 machines stood for 6 s. A standing source is now turned down once. |
+
+A wrong guess cost the most time: that the window was what limited a full line. Eight variants all took 28 to 33 s. The limit was stalled connections.
+
+## The lab
+
+`thinner-link` is not limited by the scheduler alone. A trace showed few pieces and a steady stream of new links across the line, from signers' visits and from machines that ask to be dialled back.
+
+`cold-storm-quarter` is bound by the processor. The old scheduler spent 30 ms for each machine, so 10,000 need 37 s of 8 cores, and 5 s would allow 4 ms.
+Of that, storing took 16%, reading frames 12%, signatures 12%, handshakes 10%, writing frames 10% and hashing 8%. No scheduler removes those.
