@@ -185,6 +185,7 @@ func (pl *puller) rest(p *peer) {
 		pl.dropOffer(p.offer)
 	}
 	p.asked, p.jump = false, nil
+	pl.stopWaitingFor(p)
 	if p.Contact { // which may have a crowd of other callers
 		p.failures = max(p.failures, 2)
 	}

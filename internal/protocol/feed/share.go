@@ -124,3 +124,13 @@ func (pl *puller) onSharedChunk(from *peer, chunk *wire.SharedChunk) {
 		pl.pump()
 	}
 }
+
+// stopWaitingFor follows a parent's failure to give what it has. It will share no more of that either.
+func (pl *puller) stopWaitingFor(p *peer) {
+	for _, o := range pl.plan.Offers() {
+		if o.Shared && o.Class != wire.ClassDenial && o.Height <= p.Height && pl.leadsUp(p) {
+			pl.dropOffer(o)
+			pl.plan.Advanced(pl.env.Uptime())
+		}
+	}
+}

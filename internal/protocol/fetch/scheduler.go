@@ -125,7 +125,7 @@ func (s *Scheduler[S]) Forget(source S) {
 	delete(s.probes, source)
 }
 
-// Advanced follows each new head, once the offers that it has overtaken are dropped.
+// Advanced follows a new head, here or at a parent, once the offers that it has overtaken are dropped.
 func (s *Scheduler[S]) Advanced(now time.Duration) {
 	if s.parts == nil {
 		return
