@@ -25,6 +25,7 @@ func (pl *puller) onManifest(p *peer, m *wire.Manifest) {
 	}
 	now := pl.env.Uptime()
 	o := &offer{Manifest: m, Source: p, Way: pl.wayOf(p), Preferred: pl.preferred(p), RoundTrip: pl.freeTrip(p), Since: now}
+	o.Queued = now < pl.queuedUntil
 	if m.Shared {
 		o.Way = fetch.Shared
 	}

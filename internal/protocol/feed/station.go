@@ -38,6 +38,8 @@ type station struct {
 	bulkUntil time.Duration
 	// usualTrip is the quickest round trip across the uplink, or 0.
 	usualTrip time.Duration
+	// queuedUntil is how long the last handshake that stood in a queue counts as a sign of other traffic.
+	queuedUntil time.Duration
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 

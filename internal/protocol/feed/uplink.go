@@ -69,6 +69,9 @@ func (st *station) gauge(p *peer) {
 	if trip := p.Link.RoundTrip(); st.crosses(p) && (st.usualTrip == 0 || trip < st.usualTrip) {
 		st.usualTrip = trip
 	}
+	if st.crosses(p) && st.Queued(p.Link) {
+		st.queuedUntil = st.env.Uptime() + fetch.Limit/2
+	}
 }
 
 // yields reports whether a contact puts off its list of denials. The head that is on its way makes most of that needless.

@@ -31,8 +31,9 @@ type Offer[S comparable] struct {
 	Way    Way
 	// Preferred marks a source that is more than somebody who dialled this node.
 	Preferred bool
-	// RoundTrip is that of the link's handshake.
+	// RoundTrip is the link's on a free line. Queued says that a handshake across the line has just stood in a queue.
 	RoundTrip time.Duration
+	Queued    bool
 	// Since is when the source was found to have more. It is asked for nothing before NotBefore.
 	Since, NotBefore time.Duration
 

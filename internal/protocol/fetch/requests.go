@@ -39,7 +39,11 @@ func (s *Scheduler[S]) Next(now time.Duration) (requests []Request[S], wake time
 		if !o.started {
 			continue
 		}
-		for st := s.streamOf(now, o); st.hasRoom(now) && o.nextJob(); {
+		st := s.streamOf(now, o)
+		if st.contested && o.Queued && s.eager() {
+			st.window = max(st.window, eagerWindow)
+		}
+		for st.hasRoom(now) && o.nextJob() {
 			s.unsent = append(s.unsent, Request[S]{o.Source, s.request(now, st, o.job)})
 		}
 	}
@@ -60,7 +64,7 @@ func (s *Scheduler[S]) streamOf(now time.Duration, o *Offer[S]) *stream[S] {
 	if st != nil && (len(st.asked) > 0 || now-st.heardAt < Patience) {
 		return st
 	}
-	st = &stream[S]{window: firstWindow, quickest: o.RoundTrip, free: o.RoundTrip, measuredAt: now, heardAt: now, patchBytes: leastPiece}
+	st = &stream[S]{window: firstWindow, quickest: o.RoundTrip, free: o.RoundTrip, contested: o.Queued, measuredAt: now, heardAt: now, patchBytes: leastPiece}
 	if o.Way == Near {
 		st.window, st.near = nearWindow, true
 	}

@@ -7,6 +7,8 @@ const (
 	leastWindow, firstWindow, mostWindow = leastPiece, 6 << 10, 1 << 20
 	// contestedQueue takes the place of targetQueue on a line that has half as long a queue without the stream.
 	contestedQueue = 5 * targetQueue
+	// eagerWindow is the least window for a small object on such a line, where each round trip is slow and may stall.
+	eagerWindow = 32 << 10
 	// nearWindow is the fixed window of a stream that crosses no uplink.
 	nearWindow = 256 << 10
 	// leastPiece fills one packet, and six of them make a chunk.
@@ -76,7 +78,11 @@ func (s *stream[S]) answered(now time.Duration, a ask[S]) {
 	took := max(now-a.at, 1)
 	s.inFlight, s.heardAt = s.inFlight-a.bytes, now
 	if a.ahead == a.bytes {
+		was := s.contested
 		s.contested = took > s.free+contestedQueue/2
+		if was && !s.contested && !s.near {
+			s.window = min(s.window, 2*firstWindow)
+		}
 	}
 	target := targetQueue
 	if s.contested {
