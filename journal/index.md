@@ -76,7 +76,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [A full uplink stayed full](full-uplink.md)
 - [A depot on 1 Mbit/s](thin-uplinks.md)
 - [A busy depot's uplink collapsed, twice](wan-collapse.md)
-- [How long word may hold a machine](word-of-a-download.md)
+- [How long word may hold a machine](word-of-a-download.md) (replaced by the next)
+- [One way to fetch: progress is proved](one-way-to-fetch.md)
 - [Links: one event queue for each node, and guards beneath TLS](links.md)
 - [Floods from many addresses](many-addresses.md)
 

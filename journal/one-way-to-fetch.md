@@ -28,7 +28,7 @@ It loses in three places:
 
 - **The large denial itself** takes 2.56 s at 0.2 Mbit/s, against 2.01, and 5.2 s at 0.1, against 4.0. The old one put the whole denial into the router at once, ahead of the marks of 36 signers' links. A window lets those pass.
 - **0.05 Mbit/s** takes 80 to 95 s, against 77 (four and five seeds).
-- **A line that other traffic fills for 8 s** delays a head by 6 to 7 s, against 4 to 8. The old one pushed 32 KiB unasked.
+- **A line that other traffic fills for 8 s** delays a head by 6 to 7 s, against 4 to 8. The old one pushed 32 KiB unasked. A wide window for small objects on such a line has since brought that to 4 to 6 s in depots of 10 and 60.
 
 ## What was tried
 
@@ -40,6 +40,7 @@ It loses in three places:
 | Stagger by rank alone | At 0.05 Mbit/s one stall began a herd: 8 minutes and 11 copies. An empty request that measures the queue stopped that. |
 | Roots obey that probe too | On a full line one connection stalls for many seconds, and heads took over 30 s. Thin lines want one stream and lossy ones want several. The object's size decides, since copies of a small one are cheap. |
 | A window of 32 KiB whenever the line is contested | At 0.05 Mbit/s it starved every other link, and did not finish in 10 minutes. |
+| Shorter waits for all ranks if the object is small | No gain on five seeds. |
 | Least windows of one packet and of 3 KiB | No clear difference on five seeds. |
 | Take the handshake's round trip as the path's | A path that had grown longer shut the window for good. A stream now runs empty now and then, and measures again. |
 | Forget a shared manifest after 20 s | The depot stopped sharing just when the line was worst. |
@@ -49,7 +50,8 @@ A wrong guess cost the most time: that the window was what limited a full line. 
 
 ## The lab
 
-`thinner-link` is not limited by the scheduler alone. A trace showed few pieces and a steady stream of new links across the line, from signers' visits and from machines that ask to be dialled back.
+`thinner-link` has not improved. The burst was enforced after 38 s with the old scheduler and 40 s with the new, and single revocations after 0.8 and 1.9 s at p99 (one run each, on a busy host).
+The line seems to be full without the download. A trace showed few pieces and a steady stream of new links across the line, from signers' visits and from machines that ask to be dialled back.
 
 `cold-storm-quarter` is bound by the processor. The old scheduler spent 30 ms for each machine, so 10,000 need 37 s of 8 cores, and 5 s would allow 4 ms.
 Of that, storing took 16%, reading frames 12%, signatures 12%, handshakes 10%, writing frames 10% and hashing 8%. No scheduler removes those.
