@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Floods of denials, and denials beside evidence](floods-of-denials.md). Replaced by [denials-never-lifted](denials-never-lifted.md).
 - [The ways in which a denial still ends unsealed](denials-that-lapse.md). Replaced by [denials-never-lifted](denials-never-lifted.md).
 - [A denial is never lifted](denials-never-lifted.md)
+- [A revocation goes by datagram, straight into each depot](denials-by-datagram.md)
 - [`fleet` names what only machines hold](fleet-names-what-machines-hold.md)
 - [A signer keeps no queue on disk](signer-sequences.md)
 - [Stopping a signer before it is retired](retiring-a-signer.md)

@@ -48,6 +48,10 @@ func (pl *puller) onWatch(p *peer) {
 // sharesWith sends nothing up that has come from above.
 func (st *station) sharesWith(p, from *peer) bool {
 	now := st.env.Uptime()
+	// On an overloaded host every download lasts and every machine watches, so each chunk would be copied to the whole depot.
+	if now < st.table.CrowdedUntil && !st.leadsUp(p) {
+		return false
+	}
 	return (now < p.watchesUntil || p.Follower != 0 && st.plan.Lasting(now) && !st.crosses(p) || st.leadsUp(p) && !st.leadsUp(from)) && p.Marked && p.Link.Backlog() <= maxUnread
 }
 
