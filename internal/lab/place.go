@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// Above these numbers of machines on a host, disks are in memory and rosters share pages.
-	mostRealDisks, mostOwnRosters = 5000, 40000
+	// Above so many machines on a host, disks are in memory.
+	mostRealDisks = 5000
+	// Above so many entries in all of a host's rosters, they share pages. These take 45 GB, and the heap needs as much again.
+	mostOwnEntries = 20000 * 40000
 	// contactSeconds is how long an exchange can keep a socket open at each end, on a host that is behind with its work.
 	contactSeconds = 12
 	// congestedSockets is how many more a machine keeps open while laggards fill its depot's link.
@@ -64,7 +66,7 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		}
 	}
 	// Machines that are switched off make the others' rosters larger.
-	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnRosters*s.Fleet.Booted()
+	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnEntries
 	if most > mostRealDisks {
 		c.setup.Disk = scenario.MemoryDisk
 	}
