@@ -24,8 +24,8 @@ const (
 	turnsPerRound = 16
 	// A parent of up to fewLeaves sends them each wave at once.
 	fewLeaves = 8
-	// A host is crowded if work waits for longer than crowdedWait. That, and a late wave, count for as long as memory.
-	crowdedWait, memory = 30 * time.Millisecond, 4 * Round
+	// Once work has waited for longer than crowdedWait, the host counts as crowded for crowdedFor.
+	crowdedWait, crowdedFor = 30 * time.Millisecond, 4 * Round
 	// blocksPerWave is the most that a node expects one wave to bring. A node that lacks more has missed some.
 	blocksPerWave = 32
 )
@@ -149,15 +149,12 @@ func (w *Pacer) tellLeaves(inTurns bool) {
 	}
 }
 
-// heldUp reports whether the depot's uplink seems to be full, because a recent wave came late. Leaves then take no turns:
-// a leaf that is behind its peers needs links and proofs from them, and those cross the uplink.
-// Waves are late too on a host that is short of processor time, which needs the turns most.
+// heldUp reports whether blocks have already spent half a Round on their way, as behind a full uplink, and so are to wait for no turn.
+// Blocks are late too on a host that is short of processor time, but that needs the turns most.
 func (w *Pacer) heldUp(applied []trust.Applied) bool {
-	now, age := w.table.Env.Uptime(), w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
-	if age > TreeFirst && age < time.Minute { // the date is only a replica's word, so one that is far off says nothing
-		w.lateUntil = now + memory
-	}
-	return now < w.lateUntil && now >= w.table.CrowdedUntil
+	// The date is only a replica's word, so one that is far off says nothing.
+	age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
+	return age > Round/2 && age < time.Minute && w.table.Env.Uptime() >= w.table.CrowdedUntil
 }
 
 // gaugeHost finds out whether work has to wait for the processor.
@@ -165,7 +162,7 @@ func (w *Pacer) gaugeHost() {
 	posted := w.table.Env.Uptime()
 	w.table.Env.Post(func() {
 		if now := w.table.Env.Uptime(); now-posted > crowdedWait {
-			w.table.CrowdedUntil = now + memory
+			w.table.CrowdedUntil = now + crowdedFor
 		}
 	})
 }

@@ -56,8 +56,6 @@ type Pacer struct {
 	// turn is the last that was served. nextTurn is set while a leaf is owed a head.
 	turn     int
 	nextTurn node.Timer
-	// lateUntil is when the last late wave stops counting.
-	lateUntil time.Duration
 
 	// isLeaf is about this machine, and saidLeaf is what it has told each peer. inTurns is its parents' last word.
 	isLeaf, inTurns bool
