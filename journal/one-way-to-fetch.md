@@ -40,7 +40,7 @@ It loses in three places:
 | Stagger by rank alone | At 0.05 Mbit/s one stall began a herd: 8 minutes and 11 copies. An empty request that measures the queue stopped that. |
 | Roots obey that probe too | On a full line one connection stalls for many seconds, and heads took over 30 s. Thin lines want one stream and lossy ones want several. The object's size decides, since copies of a small one are cheap. |
 | A window of 32 KiB whenever the line is contested | At 0.05 Mbit/s it starved every other link, and did not finish in 10 minutes. |
-| Shorter waits for all ranks if the object is small | No gain on five seeds. |
+| Shorter waits for all ranks if the object is small | No gain by itself on five seeds. With no probe and a wide window too, a depot of 200 that had lost its roots on a full line got its heads in 5.8 to 7.95 s, against 8.2 to 9.5. Kept, though in a flood of 30 s the calls that work in time fell from 0.68 to 0.50. |
 | Least windows of one packet and of 3 KiB | No clear difference on five seeds. |
 | Take the handshake's round trip as the path's | A path that had grown longer shut the window for good. A stream now runs empty now and then, and measures again. |
 | Forget a shared manifest after 20 s | The depot stopped sharing just when the line was worst. |
@@ -52,6 +52,8 @@ A wrong guess cost the most time: that the window was what limited a full line. 
 
 `thinner-link` has not improved. The burst was enforced after 38 s with the old scheduler and 40 s with the new, and single revocations after 0.8 and 1.9 s at p99 (one run each, on a busy host).
 The line seems to be full without the download. A trace showed few pieces and a steady stream of new links across the line, from signers' visits and from machines that ask to be dialled back.
+
+`thin-link` got worse in its last run, at 8d68aee0: the burst took 6.3 s at p99 and single revocations 2.0 s, against 3.1 and 0.47 with the old scheduler. Two earlier builds were worse than the old one too. The cause is not traced.
 
 `cold-storm-quarter` is bound by the processor. The old scheduler spent 30 ms for each machine, so 10,000 need 37 s of 8 cores, and 5 s would allow 4 ms.
 Of that, storing took 16%, reading frames 12%, signatures 12%, handshakes 10%, writing frames 10% and hashing 8%. No scheduler removes those.

@@ -69,7 +69,7 @@ func (st *station) gauge(p *peer) {
 	if trip := p.Link.RoundTrip(); st.crosses(p) && (st.usualTrip == 0 || trip < st.usualTrip) {
 		st.usualTrip = trip
 	}
-	if st.crosses(p) && st.Queued(p.Link) {
+	if st.crosses(p) && (st.Queued(p.Link) || p.Contact && p.Link.RoundTrip() >= longPath) {
 		st.queuedUntil = st.env.Uptime() + fetch.Limit/2
 	}
 }

@@ -26,7 +26,7 @@ type probe struct {
 func (s *Scheduler[S]) mayJoin(now time.Duration, source S, roundTrip, since time.Duration) bool {
 	busy := slices.ContainsFunc(s.offers, (*Offer[S]).Crossing)
 	fetching := slices.ContainsFunc(s.offers, func(o *Offer[S]) bool { return o.Way != Near && o.running() })
-	if !busy || s.eager() || s.Rank == 0 && !fetching || now >= s.trialAt(since) {
+	if !busy || s.allSmall() || s.Rank == 0 && !fetching || now >= s.trialAt(since) {
 		return true
 	}
 	p := s.probes[source]

@@ -40,7 +40,7 @@ func (s *Scheduler[S]) Next(now time.Duration) (requests []Request[S], wake time
 			continue
 		}
 		st := s.streamOf(now, o)
-		if st.contested && o.Queued && s.eager() {
+		if o.Queued && s.allSmall() {
 			st.window = max(st.window, eagerWindow)
 		}
 		for st.hasRoom(now) && o.nextJob() {

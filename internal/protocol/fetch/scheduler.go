@@ -157,20 +157,26 @@ func (s *Scheduler[S]) sweep(now time.Duration, swept func(wire.Class) bool) {
 
 // eager reports whether this machine is a head, and all that it lacks is small. On a line that loses packets any one connection can
 // stall for many seconds, and a second stream of a small object costs little. So it starts sooner, and is neither probed nor raced.
-func (s *Scheduler[S]) eager() bool {
-	const small = 128 << 10
-	return s.Rank == 0 && !slices.ContainsFunc(s.offers, func(o *Offer[S]) bool {
+func (s *Scheduler[S]) eager() bool { return s.Rank == 0 && s.allSmall() }
+
+// allSmall reports whether another copy of any open object would cost little. Machines that are not heads are many, so their limit is lower.
+func (s *Scheduler[S]) allSmall() bool {
+	small := 48 << 10
+	if s.Rank == 0 {
+		small = 128 << 10
+	}
+	return !slices.ContainsFunc(s.offers, func(o *Offer[S]) bool {
 		return o.cost > small || o.Class == wire.ClassDenial && o.cost > small/8 // its block is eight times as large
 	})
 }
 
 // patience is how long the next chunk is waited for. Later ranks wait longer, so that the first to give up can supply the rest.
 func (s *Scheduler[S]) patience() time.Duration {
-	if s.eager() {
-		return Patience/2 + s.Slack
-	}
 	const middleRank = 32
 	stagger := 4 * Patience * time.Duration(s.Rank) / time.Duration(s.Rank+middleRank)
+	if s.allSmall() {
+		return Patience/2 + stagger/8 + s.Slack
+	}
 	return min(Patience+stagger+s.pace.timeFor(min(1+s.Rank, 3)*trust.ChunkSize), Limit) + s.Slack
 }
 
