@@ -250,10 +250,13 @@ func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
 		f.commit(f.replicas, f.network.Rotate(f.keys[5]))
 		prompt := slices.Concat(f.machines[:4], f.machines[150:]) // the large depot's leaves take turns
 		f.expectHead("after a quiet time", prompt, 20*time.Millisecond)
-		root, waves := f.machines[150], 0
+		root, waves, batches := f.machines[150], 0, map[*sim.Node]int{}
 		f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-			if _, blocks := m.(*wire.Blocks); blocks && to == root.Node && slices.Contains(f.nodes(f.replicas), from) {
-				waves++
+			if _, blocks := m.(*wire.Blocks); blocks {
+				batches[to]++
+				if to == root.Node && slices.Contains(f.nodes(f.replicas), from) {
+					waves++
+				}
 			}
 			return true
 		}
@@ -265,6 +268,11 @@ func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
 		f.expectHead("routine blocks", prompt, time.Second+20*time.Millisecond)
 		if waves > 6 {
 			f.t.Fatalf("50 blocks in 5 s came in %d waves", waves)
+		}
+		for _, below := range []int{2, 3, 100} {
+			if got := batches[f.machines[below].Node]; got == 0 || got > 6 {
+				f.t.Errorf("machine %d, below the root that had each block early, took %d batches", below, got)
+			}
 		}
 		f.commit(f.replicas, f.network.Rotate(f.keys[0]))
 		f.expectTree("right after a wave")

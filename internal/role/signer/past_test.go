@@ -10,10 +10,13 @@ import (
 )
 
 func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
-	for _, lostEpochs := range []int{0, 2} {
+	for _, c := range []struct {
+		lostEpochs int
+		withheld   bool // no machine gives the blocks back
+	}{{0, false}, {2, false}, {0, true}, {2, true}} {
 		r := newRack(t, "oslo")
 		r.keepPasts()
-		for range lostEpochs {
+		for range c.lostEpochs {
 			r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1, 2)
 		}
 		r.growLarge()
@@ -34,13 +37,13 @@ func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
 		r.signers[2].node.Restart()
 		latest := r.growLarge()
 		r.world.Run(time.Second)
-		r.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { // no machine gives the blocks back
+		r.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 			_, blocks := m.(*wire.Blocks)
-			return !blocks
+			return !blocks || !c.withheld
 		}
 		r.restore(recovered)
 		for _, s := range r.signers {
-			if r.world.Run(time.Second); !s.startup.SetBack() {
+			if r.world.Run(time.Second); !s.startup.SetBack() && s.ledger.State().Height() < latest.Height() {
 				t.Errorf("a signer has forgotten height %d", latest.Height())
 			}
 		}

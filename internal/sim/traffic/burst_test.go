@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
@@ -27,6 +28,20 @@ type burst struct {
 	// slowestJoin runs until the newcomer has reached a peer.
 	slowestRevocation, slowestJoin time.Duration
 	pending                        int
+	// prompted members ask for a revocation's block at its receipt. The others wait for their turns, as agents do.
+	prompted bool
+	// slowestDenial runs until every member refuses the machine, and slowestRevocation until each has the block.
+	slowestDenial time.Duration
+}
+
+// promptedAndNot runs a test both ways. Turn is how long a block may then wait, besides the time that the uplinks take.
+func promptedAndNot(t *testing.T, test func(t *testing.T, prompted bool, turn time.Duration)) {
+	for name, turn := range map[string]time.Duration{"prompted": 0, "unprompted": wave.Round} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, turn == 0, turn)
+		})
+	}
 }
 
 func newBurst(depots, members, absent, bytesPerSecond int) *burst {
@@ -94,31 +109,42 @@ func (b *burst) join(count int) {
 	}
 }
 
-// revoke times a revocation until every machine that was there before the burst holds it. None waits for its turn, so only the uplinks delay it.
+// revoke times a revocation until every machine that was there before the burst holds it.
 func (b *burst) revoke(by *signer.Signer, target trust.Target) {
 	began := b.Elapsed()
-	b.pending++
-	by.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
-		trusttest.Must(receipt, err)
-		for _, m := range b.members {
-			m.agent.CatchUp()
-		}
+	await := func(slowest *time.Duration, lacks func(*machine) bool) {
 		var look func()
 		look = func() {
-			if slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.State().Height() < receipt.Head.Height }) {
+			if slices.ContainsFunc(b.members, lacks) {
 				b.After(10*time.Millisecond, look)
 				return
 			}
-			b.pending, b.slowestRevocation = b.pending-1, max(b.slowestRevocation, b.Elapsed()-began)
+			b.pending, *slowest = b.pending-1, max(*slowest, b.Elapsed()-began)
 		}
 		look()
+	}
+	b.pending += 2
+	await(&b.slowestDenial, func(m *machine) bool { return !m.agent.Denials().Blocks(target) && !m.agent.Head().Gone(target) })
+	by.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
+		trusttest.Must(receipt, err)
+		if b.prompted {
+			for _, m := range b.members {
+				m.agent.CatchUp()
+			}
+		}
+		await(&b.slowestRevocation, func(m *machine) bool { return m.agent.State().Height() < receipt.Head.Height })
 	})
 }
 
 func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 	t.Parallel()
+	promptedAndNot(t, revokeAmidJoins)
+}
+
+func revokeAmidJoins(t *testing.T, prompted bool, turn time.Duration) {
 	const depots, members, joins, revocations = 4, 50, 600, 12
 	b := newBurst(depots, members, revocations, 10e6/8)
+	b.prompted = prompted
 	log := b.issuer.Ledger()
 	before := log.State().Height()
 	b.join(joins)
@@ -133,10 +159,10 @@ func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 		size, updates = size+len(block.Body), updates+len(trusttest.Must(block.Entries()))
 	}
 	copies, links := float64(b.blockBytes)/float64(size*depots), float64(b.links)/joins
-	t.Logf("slowest revocation %v and join %v; %.1f copies of the blocks to a depot; %.1f links a join; %d updates",
-		b.slowestRevocation, b.slowestJoin, copies, links, updates)
+	t.Logf("slowest denial %v, revocation %v and join %v; %.1f copies of the blocks to a depot; %.1f links a join; %d updates",
+		b.slowestDenial, b.slowestRevocation, b.slowestJoin, copies, links, updates)
 	// Each depot has two roots. A newcomer needs a link to join, one to find its parent, and one to its peer.
-	if b.pending > 0 || b.slowestRevocation > time.Second || copies > 4 || links > 3.2 {
+	if b.pending > 0 || b.slowestDenial > time.Second || b.slowestRevocation > time.Second+turn || copies > 4 || links > 3.2 {
 		t.Errorf("the burst filled the uplinks, with %d still waiting", b.pending)
 	}
 	if updates > joins/3 {
@@ -146,15 +172,20 @@ func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 
 func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
 	t.Parallel()
+	promptedAndNot(t, revokeAmidNewRoots)
+}
+
+func revokeAmidNewRoots(t *testing.T, prompted bool, turn time.Duration) {
 	const vacant, depots, members, revocations = 200, 3, 50, 12
 	b := newBurstBelow(vacant, depots, members, revocations, 10e6/8)
+	b.prompted = prompted
 	b.join(300)
 	for i := range revocations {
 		target := b.network.Directory.Slot(uint32(vacant + depots*members + i)).Target()
 		b.After(time.Duration(i)*700*time.Millisecond, func() { b.revoke(b.issuers[i], target) })
 	}
-	if b.Run(15 * time.Second); b.pending > 0 || b.slowestRevocation > 2*time.Second {
-		t.Errorf("the slowest revocation took %v, and %d are still waiting", b.slowestRevocation, b.pending)
+	if b.Run(15 * time.Second); b.pending > 0 || b.slowestDenial > 2*time.Second || b.slowestRevocation > 2*time.Second+turn {
+		t.Errorf("the slowest denial took %v and the slowest revocation %v, and %d are still waiting", b.slowestDenial, b.slowestRevocation, b.pending)
 	}
 }
 
@@ -177,7 +208,7 @@ func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
 	}
 	b.join(joins)
 	b.Run(callLimit)
-	rosters := len(crossed["*wire.Run"])
+	rosters := len(crossed["*wire.Run"]) + len(crossed["*wire.Pages"]) // the offer of a roster in chunks is shown as Pages
 	t.Logf("the slowest join took %v; %d asked again, and %d rosters crossed", b.slowestJoin, askedAgain, rosters)
 	if b.pending > 0 || askedAgain > 0 || rosters > joins/10 {
 		t.Errorf("that is too many, and %d are still waiting", b.pending)
