@@ -80,7 +80,7 @@ func (g *pings) tick() {
 		g.watchForCutOff()
 		return
 	}
-	if !g.heardBack && g.claimed > g.feed.State().Height() { // a flood of forged claims may be drowning the answers
+	if !g.heardBack && g.claimed > g.feed.State().Height() && g.feed.AwaitWave(g.claimed) == 0 { // a flood of forged claims may be drowning the answers
 		g.search.guess(routine, 0)
 		g.search.guess(routine, 0)
 	}

@@ -77,6 +77,7 @@ type Relay struct {
 	head      bool
 	headSince time.Duration
 	epoch     uint32
+	wasLevel  bool
 
 	// reach may rest on another depot's word, which does for placing the machine. replicaSaid is a replica's last.
 	reach, replicaSaid Reach
@@ -155,6 +156,9 @@ func (r *Relay) Status() Status {
 	}
 	return status
 }
+
+// WasLevel reports whether the machine has at some time had all that its source had.
+func (r *Relay) WasLevel() bool { return r.wasLevel }
 
 // Placed reports whether it was started for that slot and depot.
 func (r *Relay) Placed(slot uint32, depot string) bool { return r.is(slot) && r.config.Depot == depot }
@@ -343,6 +347,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		}
 		r.repairIn(0)
 	}
+	r.wasLevel = r.wasLevel || from.use == followed && r.feed.Level(from.link)
 	if r.config.Heard != nil {
 		r.config.Heard()
 	}

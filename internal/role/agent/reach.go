@@ -280,8 +280,9 @@ func (w *want) dial() bool {
 }
 
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
+// A machine that has only just lost a source with which it was level is not far behind.
 func (a *Agent) mayBeFarBehind() bool {
-	return a.State().Height() == a.firstHeight && (a.relay.Source() == nil || !a.self.inRoster)
+	return a.State().Height() == a.firstHeight && (a.relay.Source() == nil && (!a.relay.WasLevel() || a.feed.Stale()) || !a.self.inRoster)
 }
 
 // answered reports whether some address has a machine at it.
