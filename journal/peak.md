@@ -41,8 +41,12 @@ The first traced run made 45,000 dials and never recovered.
 | Chunked downloads in an early form, one search, and turns | Lagging machines were done in 10 s. But waves a second apart counted as one long download, so every leaf got every chunk: 4.1 GB. It collapsed again. |
 | With that mended, and 250 joins; two runs | Every machine reached the head, with 8 dials, 1.9 MB and 181 ms. `enforced_ms` p99 was 3.3 and 5.0 s, recovery 25 and 28 s, and 39 and 80 of 20,150 exchanges were late. |
 | A third run, in which overloaded parents also kept their turns | **It collapsed:** p99 23 s, P2 broken, and 7.7 GB of shared chunks. A late machine asks to see its depot's downloads, gets each chunk from both parents, and is later still. |
+| A parent whose own work waits over 30 ms shares no chunks downward | Every promise held. p99 1.6 s and max 3.0 s; 467 ms without the bursts. Recovery 9.6 s, 6.8 dials, 1.4 MB and 163 ms. |
+| The same, while other work left it about three of its eight cores | **It collapsed,** with 8.7 GB of shared chunks, most of them after the load had stopped. So F6 is not met. The cause was not traced. |
 
-In the last 40 s of such a run, replay takes 22% of the processor time, denials about 12% and the store 8%. Shared chunks were still 1.2 GB, and parents were dialled 100 times a second, probably because revocations and joins shift the ranks.
+In the last 40 s of the first run with 250 joins, replay takes 22% of the processor time, denials about 12% and the store 8%. Shared chunks were still 1.2 GB, and parents were dialled 100 times a second.
+Most of those dials follow from the load: a parent that is off, returns or is revoked moves each of its children. Shifting ranks add to it. In a simulated depot of 500, revoking rank 400, 20, 5, 2 and 0 cost 0, 6, 244, 369 and 495 dials, where 128 would do.
+Keeping a former parent was not built, because the rightful one would call the machine every 1.5 s for ever.
 
 ## Turns
 
@@ -59,11 +63,11 @@ Four guesses were wrong.
 - A machine that is another depot's spare cannot be a leaf. It hears of heads early, and fetches them across the uplink.
 - Nor can one that follows a source on trial. Its parent never seemed to keep up, so the trial never ended.
 - A wait of "one round from now" never ends if it is asked for again and again.
-- Behind a full uplink, turns add 4 s to a head that is already late. Sending late waves at once mended that, but also ended the turns on an overloaded host. A parent now tells the two apart by how long its own work waits.
+- Behind a full uplink, turns add 4 s to a head that is already late. Sending late waves at once mended that, but also ended the turns on an overloaded host. A parent now tells the two apart by how long its own work waits. Ending the turns for 16 s after a late wave gained nothing.
 
 ## One search
 
-Six mechanisms each had a timer and dialled by themselves. They now list leads or state a need. That removed the agent's five intervals for it, and five of the overlay's, and added two. Hails and comparisons after a contact still dial outside the search.
+Six mechanisms each had a timer and dialled by themselves. They now list leads or state a need. That removed six intervals from the agent and five from the overlay, and added two. Hails and comparisons after a contact still dial outside the search.
 
 In the simulation of 190 machines:
 
