@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -22,7 +24,10 @@ type announcer struct {
 	links []node.Link
 }
 
-var announcements = []string{"has it", "has large blocks", "is fetching", "is fetching ever more", "is far ahead", "has a large denial", "drips bytes"}
+var announcements = []string{"has it", "has large blocks", "is fetching", "is fetching ever more", "is far ahead", "has a large denial", "drips bytes", "shares no chunk"}
+
+// emptyOffers are manifests whose source then sends nothing. They are expected to miss the limit: see docs/known-issues.md.
+var emptyOffers = []string{"offers chunks", "offers a false denial"}
 
 // usurp puts one in a node's place, until everything is repaired.
 func (f *fleet) usurp(n *sim.Node, says string, shows ...trust.Credential) *sim.Node {
@@ -65,7 +70,15 @@ var endless = wire.Encode(&wire.Blocks{Blocks: slices.Repeat([]trust.SealedBlock
 func (a *announcer) announce() {
 	head := a.f.network.State.Head()
 	old, now := &wire.Have{SyncSummary: a.old}, &wire.Have{SyncSummary: wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:])}}
+	blocks := a.f.network.Blocks
+	offered := fetch.OfBlocks(blocks[len(blocks)-1:]).Manifest
+	shared := *offered
+	shared.Shared = true
+	junk := bytes.Repeat([]byte{byte(a.f.Elapsed() / time.Second)}, 9000)
 	messages := map[string][]wire.Message{
+		"offers chunks":         {now, offered},
+		"shares no chunk":       {&shared, old},
+		"offers a false denial": {fetch.OfDenial(trust.Hash(junk), junk).Manifest, old},
 		"has it":                {now},
 		"has large blocks":      {&wire.Coming{Height: head.Height, Bytes: 4 << 20}, now},
 		"is fetching":           {&wire.Coming{Height: head.Height}, old},
@@ -99,9 +112,12 @@ func (f *fleet) commitAdmissions(count int) {
 	f.commit(f.network.Admit(1, extras...))
 }
 
+// trips is the time that a fetch needs once it has begun.
+const trips = 100 * time.Millisecond
+
 // mustFetch requires each machine to have the newest head within a limit of hearing of it from an honest node that stays linked.
-func (f *fleet) mustFetch(limit time.Duration, liars []*sim.Node) {
-	const trips = 100 * time.Millisecond
+// It returns the longest wait.
+func (f *fleet) mustFetch(limit time.Duration, liars []*sim.Node) time.Duration {
 	type word struct {
 		from *sim.Node
 		at   time.Duration
@@ -130,6 +146,7 @@ func (f *fleet) mustFetch(limit time.Duration, liars []*sim.Node) {
 	f.require(longest <= limit+trips, "W2: %s lacked a head for %v after an honest node told of it", slowest, longest)
 	f.require(len(behind) == 0, "P2: the head does not reach %v", nodesOf(behind))
 	end()
+	return longest
 }
 
 func TestW2NoWordKeepsAMachineFromASource(t *testing.T) {
@@ -139,7 +156,7 @@ func TestW2NoWordKeepsAMachineFromASource(t *testing.T) {
 		admissions int
 	}{"replicas, small block": {true, 1}, "replicas, large block": {true, 40}, "replicas, full block": {true, 1000}, "roots, large block": {false, 40}} {
 		t.Run(name, func(t *testing.T) {
-			variants(t, crowd, announcements, func(f *fleet, says string) {
+			variants(t, crowd, slices.Concat(announcements, emptyOffers), func(f *fleet, says string) {
 				f.await("progress", f.recovered)
 				var liars []*sim.Node
 				if c.replicas {
@@ -153,9 +170,15 @@ func TestW2NoWordKeepsAMachineFromASource(t *testing.T) {
 				}
 				f.run(10 * time.Second)
 				f.extendAtRest(func() { f.commitAdmissions(c.admissions) })
-				if says == "drips bytes" {
+				switch {
+				case says == "drips bytes":
 					f.mustFetch(20*time.Second, liars)
-				} else {
+				case slices.Contains(emptyOffers, says) && !*knownMisses:
+					waited := f.mustFetch(5*time.Second, liars)
+					if waited > 2*time.Second+trips {
+						t.Logf("expected failure: one that %s holds a machine for %v", says, waited)
+					}
+				default:
 					f.mustFetch(2*time.Second, liars)
 				}
 			})
