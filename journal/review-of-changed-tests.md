@@ -56,3 +56,69 @@ The rest follow from the new rules.
 - The lab's P2 accepts an earlier block only for a machine whose command has a true receipt.
 - The judges of `e2e/promises` and `lab/check` lost excuses for lapsed denials and old agents. `record/judge` counts `unreached` as no answer, so it still needs a fault on the poll's way.
 - Fewer seeds run only under `-short`, which the CI does not use.
+
+# Second review: the changes since 6e5bd679
+
+Every change to an existing test, outside script, judge, mutant, simulator file or lab file was read, by a reader who wrote none of them.
+Only the tests that this review changed, and the old forms of four others, were run. The mutants, the lab and `record/load` were not.
+
+The largest loss was in tests that had **not** changed. Their liars speak the download protocol of 0.8.0, most of which machines now ignore, so they passed without their fault.
+
+## Restored
+
+| Weakening | What became of it |
+|---|---|
+| No liar of `TestW2NoWord…` sent a manifest. | Three new lies do. **Two miss the limit of 2 s:** a true manifest with no chunks (up to 3.9 s on 12 seeds), and the unsigned manifest of a false denial (2.8 s). They are expected failures, held to 5 s. |
+| The feed's liars sent only `Part`, `Coming` and `Announcement`. | `falsechunks_test.go` tells the same lies with manifests and chunks, and passes the old limits. |
+| `TestAContactsProofWaitsForADownloadOnlySoLong` was deleted with no replacement. | `TestAContactsProofWaitsForNoDownload` requires the proof in 1 s, in mid-download. |
+| `TestNewcomersKeepTheirPlaces…` counted only rosters that cross whole. | It also counts those in chunks. None crosses. |
+| The two bursts of joins told each member to catch up, which is not what an idle agent does. | They also run unprompted. The denial has the old limit (it takes 90 ms in the first), and the block one round more (4.8 s). |
+| `TestRoutineBlocksShareAWave…` counted waves in another depot than the one whose root has each block early. | It counts there too, with the old limit. |
+| `TestARecoveryEndsWhatASignerHeld…` gained a censor. | It runs with and without. Each signer must be set back, or have the blocks again. |
+| `TestD6NoChange…` excused G3's third way after any cut of the budget, though its comment said an earlier one. | The cut must have had its approvals before the witness held the denial. All 40 seeds pass. |
+| The judge's R6 let a machine be "off" for a fault of its disk, or during any cut that listed it. Most cuts list every node. | It must be dead, frozen, or cut from the signer; behind NAT, also from a replica or its depot. Tried on seven made-up records only. |
+| `full-run-raises-no-alarm` went from 2 blocks to 16, so a late alarm passed. | After each block the copy must have changed, or the alarm be up. |
+| The new `TestOutcomeOf…` excused their known misses at any size. At 0.1 Mbit/s that was every limit. | Each miss has a ceiling, set from today's results. The row in the known issues now names them all. |
+
+## Each fault test that changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| Outside 6.45, `full-run-raises-no-alarm` | Workload: 16 blocks for 2 | Sound, since appends fit the last page. Tightened. |
+| Outside 3.23, `container-udp-reaches-next-holder` | The container has a process | Sound. The old script still fails, and runs as `unlisted`. So the bug is mended in part. |
+| Outside 4.32, `restored-fleet-with-read-only-disk-stops` | Requires a stop until `recover` | Strict for the new rule. **The rule changed, and the product did not.** |
+| U7a, `TestALargeDepotOnAThinLineDelaysSealing…` | A new test requires the delay | The same: accepted, not mended. |
+| The judge's R6 | Excuses machines that are off | Was too wide. Tightened. |
+| `TestD6NoChange…` | Excuses G3's third way | Was too wide. Tightened. |
+| The two bursts of joins | Members prompted | Restored. Unprompted, the block's limit is 4 s later than in 0.8.0. |
+| `TestRoutineBlocksShareAWave…` | Leaves left out | Count restored. A leaf's limit is 5 s for 1 s, in `turns_test.go`. |
+| `TestARecoveryEndsWhatASignerHeld…` | Blocks withheld | Restored. |
+| `TestAContactsProofWaits…` | Deleted | Replaced. |
+| `TestADownloadIsAskedForElsewhere…` | The source is a server | **Weaker, by F3.** The old form fails: a slow parent's whole push no longer stops a second download. An attempt to stage a machine of another depot as the source began no download from it, so that is not covered. |
+| `TestALargeRevocationCrossesAThinUplink…` | Counts bytes of pieces | As strict. |
+| `TestALeaderWithASlowDisk…` | Timing: the hand-over by 500 ms, not by the receipt | Sound. The receipt now comes first, and must in 50 ms. |
+| `TestV6AKeptMachine…` | The receipt is withheld too | Sound. The old form passes again as well. |
+| `TestRelaysCarryTraffic…UntilARevocation` | curl unbuffered, errors apart | Sound. Any byte received still fails it. |
+| `TestALANInTheMeshsRange…` | The LAN has no default route | **Weaker, by N10's new wording.** The old host now joins with a warning, and `doctor` on its peer need not name the cause. |
+| `TestAHeadThatHasNoRoomAnywhereIsOwed`, and the store's other tests of a full disk | The journal is full too; traffic is required | Sound, and most are stricter. |
+| `sim/fleet`, all seeds | Contacts go by datagram | **Less cover.** Random faults now meet the TLS contact only as a fallback, while the fleet's liars call only by TLS. |
+| `sim/fleet/leap.go` | Rotates no revoked extra | Sound. The harness had panicked, and no check changed. |
+| `e2e/upgrade/stores_test.go` | Leaves out the new field `revoked` | Sound. It is required on exactly the revoked machines. |
+| Eight mutants | Follow their code | Each makes the same fault, or a wider one. |
+
+Four expected failures in Go became strict tests. No seed was changed or dropped, though new random draws changed every trace.
+
+## The lab
+
+It shares no verdict, drops no sample and skips no sync. Signers' datagrams pass the same NAT, loss, cuts and queues as others, and now pay for the signer's own distance too.
+Three changes help the figures, and a comparison with 0.8.0 must name them. None was measured by itself.
+
+- **Roster pages are shared at 40,000 machines on one host**, where they were not. Each machine still computes and hashes its own first, and the report says so, which is the lab's rule. But the heap is far smaller, which spares the collector and the caches. The threshold is fixed, and does not follow the host's memory.
+- **Approvals are gathered in parallel.** Their time counts in a burst's `enforced_ms`, so part of any gain there is the lab's.
+- **A contact's datagrams take no turn.** Nor did the frames that they replace. On a crowded host that still puts first exchanges ahead of other machines' blocks.
+
+## Not covered
+
+- The lab's lying coordinator forges no manifest or chunk, and its intruders do not call by datagram.
+- A test that alters `Blocks` or `Pages` in the simulator alters nothing that travels in chunks. Withholding still works.
+- `TestARootInMidFillDoesNotTellItsDepotToWaitForIt` looks for a message that is no longer sent for that purpose.

@@ -5,24 +5,11 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/feed"
-	"meshlock/internal/protocol/feed/feedtest"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
 func TestADownloadIsAskedForElsewhereOnlyOnceItStallsOrDrips(t *testing.T) {
-	t.Run("from a server", func(t *testing.T) { downloadFrom(t, true) })
-	t.Run("from a machine of another depot", func(t *testing.T) { downloadFrom(t, false) })
-}
-
-// A farSource knows that its callers are of another depot.
-type farSource struct{ *feedtest.Node }
-
-func (s farSource) Opened(link node.Link) { s.Feed.Far(link) }
-
-// Servers and far machines offer large blocks in chunks, and only chunks hold a machine.
-func downloadFrom(t *testing.T, server bool) {
 	for name, c := range map[string]struct {
 		bytesPerSecond int
 		cut            bool
@@ -35,9 +22,8 @@ func downloadFrom(t *testing.T, server bool) {
 	} {
 		w := newWorld(t, 3)
 		source, other, n := w.source(), w.source(), w.add(w.State)
-		source.WholeLog = server
+		source.WholeLog = true // a server offers large blocks in chunks, and only those hold a machine
 		source.Restart()
-		source.Env().Accept(farSource{source})
 		source.Uplink = &sim.Uplink{BytesPerSecond: c.bytesPerSecond}
 		n.Link(source, feed.Upstream)
 		n.Link(other, feed.Visit)

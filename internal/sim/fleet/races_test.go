@@ -34,7 +34,7 @@ func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
 	for seed := seeds[0]; seed < seeds[1]; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &race{refused: map[*machine]bool{}, approved: map[*machine]bool{}, deniers: map[*machine][]trust.SignerID{}}
+			r := &race{refused: map[*machine]bool{}, firm: map[*machine]bool{}, deniers: map[*machine][]trust.SignerID{}}
 			if err := stage(seed, log, func(f *fleet) { r.build(f, seed) }, func(*fleet) { r.play() }).Err; err != nil {
 				t.Errorf("-replay %d: %v", seed, err)
 			}
@@ -52,9 +52,12 @@ type race struct {
 	issuers []*server
 	victims []*machine
 	refused map[*machine]bool
-	// The witness has held denials of a machine by its deniers, and perhaps one that was approved.
-	deniers  map[*machine][]trust.SignerID
-	approved map[*machine]bool
+	// The witness has held denials of a machine by its deniers. It is firm if one was approved, or came before any cut of the budget was.
+	deniers map[*machine][]trust.SignerID
+	firm    map[*machine]bool
+	// cuts are the drafts that cut the budget.
+	cuts        []*proposal.Proposal
+	cutApproved bool
 	// drafted are proposals that have yet to get their other approvals.
 	drafted []*proposal.Proposal
 }
@@ -151,9 +154,10 @@ func (r *race) noteGrounds(m *machine) {
 		case names && d.Kind == trust.DenySingleSigner:
 			if !slices.Contains(r.deniers[m], d.Signer) {
 				r.deniers[m] = append(r.deniers[m], d.Signer)
+				r.firm[m] = r.firm[m] || !r.cutApproved
 			}
 		case names, d.Removes(m.tunnel.own.Voucher) != nil && d.Removes(m.tunnel.own.Voucher).CutOff.Height < m.tunnel.own.Vouched:
-			r.approved[m] = true
+			r.firm[m] = true
 		}
 	}
 }
@@ -163,7 +167,7 @@ func (r *race) noteGrounds(m *machine) {
 func (r *race) overtaken(m *machine) bool {
 	head := r.machines[0].agent.Head()
 	hasBudget := func(id trust.SignerID) bool { return head.Summary.Tallies[id].Spent < head.Authority().Policy.Budget }
-	return head.Authority().Policy.Budget < raceBudget && !r.approved[m] && len(r.deniers[m]) > 0 && !slices.ContainsFunc(r.deniers[m], hasBudget)
+	return head.Authority().Policy.Budget < raceBudget && !r.firm[m] && len(r.deniers[m]) > 0 && !slices.ContainsFunc(r.deniers[m], hasBudget)
 }
 
 // kept is true of a machine that has a new vouch, even if it has yet to hear so.
@@ -244,7 +248,11 @@ func (r *race) removeSuspect() {
 	r.change(proposal.Edit{Remove: []proposal.Removal{removal}})
 }
 
-func (r *race) cutBudget() { r.change(proposal.Edit{Budget: new(uint32(1))}) }
+func (r *race) cutBudget() {
+	before := len(r.drafted)
+	r.change(proposal.Edit{Budget: new(uint32(1))})
+	r.cuts = append(r.cuts, r.drafted[before:]...)
+}
 
 func (r *race) raiseThreshold() {
 	if len(r.signers) > raceSigners || r.oneIn(2) {
@@ -284,6 +292,8 @@ func (r *race) complete() {
 		if review, err := r.signers[id].signer.Approve(copyOf(p)); err == nil {
 			r.note("approve", "%s on %s", p.ID(), r.signers[id].Name)
 			p = review.Proposal
+			isCut := slices.ContainsFunc(r.cuts, func(cut *proposal.Proposal) bool { return cut.ID() == p.ID() })
+			r.cutApproved = r.cutApproved || isCut && p.Missing() == 0
 		}
 	}
 }

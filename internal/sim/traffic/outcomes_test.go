@@ -34,13 +34,18 @@ type depotRun struct {
 	known []string
 }
 
-// miss fails the test, unless the limit is a known miss.
-func (r *depotRun) miss(limit string) {
+// worstKnown bounds each known miss, as a multiple of its limit, so that a case which gets much worse still fails.
+var worstKnown = map[string]float64{"burst": 1.5, "single": 2, "deadline": 1.5, "copies": 1.25, "dials": 4}
+
+// expect fails the test if a figure is over its limit, unless that is a known miss.
+func (r *depotRun) expect(what string, got, limit float64) {
 	r.t.Helper()
-	if slices.Contains(r.known, limit) && !*knownMisses {
-		r.t.Log("expected failure: missed:", limit)
-	} else {
-		r.t.Error("missed:", limit)
+	switch {
+	case got <= limit:
+	case slices.Contains(r.known, what) && !*knownMisses && got <= limit*worstKnown[what]:
+		r.t.Log("expected failure: missed:", what)
+	default:
+		r.t.Errorf("missed: %s, at %.2f times the limit", what, got/limit)
 	}
 }
 
@@ -112,15 +117,9 @@ func (r *depotRun) judge(bytes int, deadline time.Duration, dials int) {
 	r.t.Helper()
 	took, copies := r.Elapsed()-r.began, float64(r.line.In-r.earlier)/float64(bytes)
 	r.t.Logf("one copy needs %v; it took %v, %.2f copies and %d dials", r.timeFor(bytes), took, copies, r.dialed)
-	if took > deadline {
-		r.miss("deadline")
-	}
-	if copies > 2 {
-		r.miss("copies")
-	}
-	if r.dialed > dials {
-		r.miss("dials")
-	}
+	r.expect("deadline", took.Seconds(), deadline.Seconds())
+	r.expect("copies", copies, 2)
+	r.expect("dials", float64(r.dialed), float64(dials))
 }
 
 func eachOutcomeSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
@@ -159,12 +158,8 @@ func TestOutcomeOfABurstOfRevocations(t *testing.T) {
 
 			t.Logf("the burst was enforced after %v, of which its bytes need %v; the slowest single revocation took %v", enforced, r.timeFor(denialBytes), slowest)
 			// The approvals and the announcement take three round trips on any line.
-			if enforced > r.timeFor(denialBytes)*3/2+3*roundTrip {
-				r.miss("burst")
-			}
-			if slowest > max(500*time.Millisecond, r.timeFor(thin/10)) {
-				r.miss("single")
-			}
+			r.expect("burst", enforced.Seconds(), (r.timeFor(denialBytes)*3/2 + 3*roundTrip).Seconds())
+			r.expect("single", slowest.Seconds(), max(500*time.Millisecond, r.timeFor(thin/10)).Seconds())
 			bytes := denialBytes + r.sealedSince(before)
 			r.judge(bytes, r.timeFor(bytes)*3/2+2*time.Second, 4)
 		})
