@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
+	"time"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/core/trust"
@@ -28,7 +31,7 @@ type impostor struct {
 // impersonate kills a replica, and puts an impostor in its place.
 func impersonate(t *testing.T, replica *localnet.Node, head *trust.State, lie func(node.Link, wire.Message) bool) *impostor {
 	replica.Kill()
-	h := harness.Must(host.New(host.Config{Key: harness.Must(replica.Dir.ReplicaKey())(t), Listen: replica.Listen()}))(t)
+	h := harness.Must(listenOnceFree(host.Config{Key: harness.Must(replica.Dir.ReplicaKey())(t), Listen: replica.Listen()}))(t)
 	t.Cleanup(h.Stop)
 	p := &impostor{Host: h, lie: lie}
 	harness.Must(0, h.Do(func() {
@@ -36,6 +39,19 @@ func impersonate(t *testing.T, replica *localnet.Node, head *trust.State, lie fu
 		h.Accept(p)
 	}))(t)
 	return p
+}
+
+// listenOnceFree opens a host on ports that this process may have just closed. A child that a
+// parallel test has forked holds a copy of every socket until the child starts its program.
+func listenOnceFree(config host.Config) (*host.Host, error) {
+	deadline := time.Now().Add(5 * time.Second)
+	for {
+		h, err := host.New(config)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return h, err
+		}
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (*impostor) Opened(link node.Link) { node.Send(link, &wire.Introduce{}) }
