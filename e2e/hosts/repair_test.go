@@ -42,14 +42,22 @@ func TestTheAgentRepairsWhatOthersUndo(t *testing.T) {
 		sleep 0.3; ip link set eth0 alias poked; wait; ! grep . changes`)
 }
 
+// pauseAgent returns once every thread of the agent has stopped. A signal is taken by
+// one thread, and on a busy host the others run on until that one has had its turn.
+func (h *host) pauseAgent() {
+	h.t.Helper()
+	h.run("kill -STOP $(cat /run/meshlock-agent.pid)")
+	h.await(`[ "$(cut -d' ' -f3 /proc/$(cat /run/meshlock-agent.pid)/task/*/stat | sort -u)" = T ]`)
+}
+
 func TestWhatCannotBeRepairedIsReported(t *testing.T) {
 	p := newPair(t)
-	const paused = "pid=$(cat /run/meshlock-agent.pid); kill -STOP $pid; %s; kill -CONT $pid"
 	for _, obstacle := range []struct{ put, named, remove string }{
 		{"ip link delete meshlock0; ip link add meshlock0 type bridge", `cannot create the interface "meshlock0"`, "ip link delete meshlock0"},
 		{"ip rule add priority 5 to 100.64.0.0/10 blackhole", "leads 100.64.0.0/10 elsewhere", "ip rule delete priority 5"},
 	} {
-		p.a.run(paused, obstacle.put)
+		p.a.pauseAgent()
+		p.a.run("%s; kill -CONT $(cat /run/meshlock-agent.pid)", obstacle.put)
 		contains(t, p.a.await("meshlock status | grep -A9 'not ready: the mesh interface is damaged'"), obstacle.named)
 		contains(t, p.a.refuse("meshlock doctor"), obstacle.named)
 		contains(t, p.core.run("meshlock fleet || true"), "interface damaged")
