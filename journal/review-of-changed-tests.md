@@ -57,7 +57,7 @@ The rest follow from the new rules.
 - The judges of `e2e/promises` and `lab/check` lost excuses for lapsed denials and old agents. `record/judge` counts `unreached` as no answer, so it still needs a fault on the poll's way.
 - Fewer seeds run only under `-short`, which the CI does not use.
 
-# Second review: the changes since 6e5bd679
+# Second review: the changes from 6e5bd679 to cd0a2008
 
 Every change to an existing test, outside script, judge, mutant, simulator file or lab file was read, by a reader who wrote none of them.
 Only the tests that this review changed, and the old forms of four others, were run. The mutants, the lab and `record/load` were not.
@@ -104,6 +104,7 @@ The largest loss was in tests that had **not** changed. Their liars speak the do
 | `sim/fleet`, all seeds | Contacts go by datagram | **Less cover.** Random faults now meet the TLS contact only as a fallback, while the fleet's liars call only by TLS. |
 | `sim/fleet/leap.go` | Rotates no revoked extra | Sound. The harness had panicked, and no check changed. |
 | `e2e/upgrade/stores_test.go` | Leaves out the new field `revoked` | Sound. It is required on exactly the revoked machines. |
+| `TestWhatCannotBeRepairedIsReported`, and the impostors of `e2e` | The set-up waits for a stopped agent, or a free port | Sound. Faults and assertions are the same. |
 | Eight mutants | Follow their code | Each makes the same fault, or a wider one. |
 
 Four expected failures in Go became strict tests. No seed was changed or dropped, though new random draws changed every trace.
