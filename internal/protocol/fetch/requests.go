@@ -43,7 +43,8 @@ func (s *Scheduler[S]) Next(now time.Duration) (requests []Request[S], wake time
 		if o.Queued && s.allSmall() {
 			st.window = max(st.window, eagerWindow)
 		}
-		for st.hasRoom(now) && o.nextJob() {
+		atOnce := o.Class == wire.ClassDenial && o.Way == Lead
+		for (st.hasRoom(now) || atOnce && st.inFlight < denialWindow) && o.nextJob() {
 			s.unsent = append(s.unsent, Request[S]{o.Source, s.request(now, st, o.job)})
 		}
 	}

@@ -298,8 +298,14 @@ func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
 
 // Complete returns an offer that has all its chunks, or nil. The caller takes the object and drops the offer.
 // Of several, it returns one whose source was still being asked.
+//
+// A shared denial cannot be taken, since its sender has not verified it. If it has several chunks it stays open, so that they
+// complete the sender's own offer as soon as that comes.
 func (s *Scheduler[S]) Complete() (found *Offer[S]) {
 	for _, o := range s.offers {
+		if o.Class == wire.ClassDenial && o.Way == Shared && len(o.Chunks) > 1 {
+			continue
+		}
 		if o.complete() && (found == nil || o.Class == found.Class && o.running()) {
 			found = o
 		}
@@ -311,6 +317,9 @@ func (s *Scheduler[S]) Complete() (found *Offer[S]) {
 func (s *Scheduler[S]) Abandoned(now time.Duration) *Offer[S] {
 	for _, o := range s.offers {
 		if heardAt, owes := s.Owes(o.Source); o.Way != Shared && owes && now-heardAt >= keepFor || o.Way == Shared && now-o.movedAt >= keepFor {
+			return o
+		}
+		if o.Way == Shared && o.complete() && now-o.movedAt >= Patience+s.Slack { // no sender has vouched for this denial
 			return o
 		}
 	}

@@ -9,6 +9,9 @@ const (
 	contestedQueue = 5 * targetQueue
 	// eagerWindow is the least window for a small object on such a line, where each round trip is slow and may stall.
 	eagerWindow = 32 << 10
+	// denialWindow lets the top of a depot's tree ask for a denial of a thousand machines in one round trip.
+	// If the denial names that machine, its replica hangs up as soon as the block is sealed.
+	denialWindow = 48 << 10
 	// nearWindow is the fixed window of a stream that crosses no uplink.
 	nearWindow = 256 << 10
 	// leastPiece fills one packet, and six of them make a chunk.
