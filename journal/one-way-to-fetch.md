@@ -53,7 +53,35 @@ A wrong guess cost the most time: that the window was what limited a full line. 
 `thinner-link` has not improved. The burst was enforced after 38 s with the old scheduler and 40 s with the new, and single revocations after 0.8 and 1.9 s at p99 (one run each, on a busy host).
 The line seems to be full without the download. A trace showed few pieces and a steady stream of new links across the line, from signers' visits and from machines that ask to be dialled back.
 
-`thin-link` got worse in its last run, at 8d68aee0: the burst took 6.3 s at p99 and single revocations 2.0 s, against 3.1 and 0.47 with the old scheduler. Two earlier builds were worse than the old one too. The cause is not traced.
+`thin-link` got worse in its last run, at 8d68aee0: the burst took 6.3 s at p99 and single revocations 2.0 s, against 3.1 and 0.47 with the old scheduler. Two earlier builds were worse than the old one too. The last section has the trace.
 
 `cold-storm-quarter` is bound by the processor. The old scheduler spent 30 ms for each machine, so 10,000 need 37 s of 8 cores, and 5 s would allow 4 ms.
 Of that, storing took 16%, reading frames 12%, signatures 12%, handshakes 10%, writing frames 10% and hashing 8%. No scheduler removes those.
+
+## A trace of the burst
+
+A build of 9088d92b logged every message and dial. It ran `thin-link` cut to 36 s, and `burst-quarter` cut to 3,500 machines and 18 s, on 8 cores of a busy host.
+
+| Seen | Mended |
+|---|---|
+| The denial's 37 kB took 1.4 s to reach the root, in windows of four to seven packets. | The top of the tree asks for all of it at once. It took 0.9 s. |
+| In `burst-quarter` a root that the denial named was told `Outside` after 8 pieces, 0.2 s after the manifest, and got no more. Late depots began again about 2 s later. | By the same change, if the requests arrive before the block is sealed. |
+| Machines dropped a shared denial's chunks once they had them all, and fetched them again from their parents: 13,270 pieces. | The chunks wait for the parent's offer: 4,127 pieces. |
+| The denial names about half of the machines to which signers keep links. Signers made 24 dials across the line while it was crossing. | No. |
+| Nearly the whole depot is shared the block's chunks, and many machines then get the block whole too. The block's 270 kB take 6 s to cross, and need 2.2. | No. |
+| During the burst of joins, 223 copies of the genesis (500 kB) cross the line, and single revocations take 0.2 to 0.5 s at p50. | No. |
+
+We had guessed that the burst removes the parents from which the rest would fetch the denial. About 800 dials do follow, but they stay inside the depot, and begin only once the denial has crossed.
+
+| p99 in s, one run each | Before | Only the single round trip | Both changes |
+|---|---|---|---|
+| `thin-link`, the burst | 3.2 | 2.5 | 2.2 |
+| `thin-link`, single revocations | 0.36 | 0.53 | 0.56 |
+| The same cut short and traced, single revocations | 0.73 | | 0.39 |
+| `burst-quarter` cut short, the burst | 12.6 | | 2.3 |
+| The same, traced | 11.5 | | 2.5 |
+
+So the 6.3 and 2.0 s of 8d68aee0 did not come back, even before these changes, and single revocations show no clear change.
+
+Two fault tests are sensitive to these changes. With only the single round trip, the block at 0.05 Mbit/s crossed 3.3 times.
+With every shared denial kept, the depot of 200 on a full line took 8.65 s for a head, against a limit of 8. Its denial has one chunk, and that is why only denials of several chunks are kept. Neither failure was traced, or tried on other seeds.
