@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -74,6 +75,9 @@ func (b *batch) frame() wire.Frame {
 func (ps *pusher) pushTo(p *peer, b *batch) {
 	large := b != nil && needsChunks(b.blocks) && !ps.inAuthority(p)
 	switch {
+	// A signer follows every replica, and would get a copy from each.
+	case b != nil && needsChunks(b.blocks) && ps.isSigner(p):
+		ps.sendHave(p)
 	// A peer that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
 	case b == nil, large && (ps.pacer.Missed(&p.Peer) || ps.isOut(p)):
 		ps.sendHave(p)
@@ -102,6 +106,11 @@ func (ps *pusher) pushBacklog(p *peer) int {
 		return maxFarBacklog
 	}
 	return maxPushBacklog
+}
+
+func (st *station) isSigner(p *peer) bool {
+	isReplica := func(c trust.Coordinator) bool { return c.Key == p.Link.Peer() }
+	return st.inAuthority(p) && !slices.ContainsFunc(st.State().Authority().Coordinators, isReplica)
 }
 
 // isOut reports whether a server knows that a peer is no machine of its head.
