@@ -11,3 +11,5 @@
 **Cost.** A wasted handshake after each new session on such a path. If a peer's last packet arrives during the dial and it then restarts, its silence has to be noticed again.
 
 **Tests.** `TestAPeerThatIsHeardDuringTheDialIsNotGreetedAgain`. From outside: `long-round-trip-breaks-session`, which also passed once with a round trip of 4 s.
+
+**It came back** with contacts in datagrams, whose Confirm lacked that check. A call takes only one round trip, so its answer can also come before the first reply. It is then left to a link. `TestACallDoesNotReplaceASessionThatWorks` covers both.

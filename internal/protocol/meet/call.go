@@ -33,8 +33,8 @@ type Callee struct {
 	Addresses []netip.AddrPort
 	// Keep says that it is a peer on a circuit, for which a better path is wanted.
 	Keep bool
-	// Claim, if set, is called when an answer has passed the gate. It reports false if a contact on a link has got so far that this one would only undo its work.
-	Claim func() bool
+	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
+	Claim func(roundTrip time.Duration) bool
 	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
 	Done func(*Session)
 }
@@ -274,7 +274,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	took := max(0, now-c.sentAt)
 	m.roundTrip = (m.roundTrip + took) / 2
 	own, admit := m.cfg.Gate.Greeting(), m.cfg.Gate.Judge(&theirs.Credential)
-	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim() {
+	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim(took) {
 		c.giveUp()
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit/lane"
@@ -47,7 +48,18 @@ func (w *want) callFirst() {
 		return
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.hangUpDials, Done: w.called})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.claim, Done: w.called})
+}
+
+// claim reports whether an answer to the want's call is to be confirmed. A Confirm begins
+// the session again at both ends, so none goes to a silent peer that has been heard since.
+// Nor does one go while that session is too young to have brought a reply, which takes two round trips. A link takes longer, and then decides.
+func (w *want) claim(roundTrip time.Duration) bool {
+	w.endIfHeard()
+	if p := w.agent.peers.At(w.slot); p != nil && w.silentAt > 0 && w.agent.env.Uptime()-p.Contacted < 2*roundTrip+roundTrip/4 {
+		return false
+	}
+	return !w.over && w.hangUpDials()
 }
 
 // hangUpDials leaves the want to its call, and reports true, unless it has already sent a greeting on a link.
