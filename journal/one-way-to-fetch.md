@@ -85,3 +85,19 @@ So the 6.3 and 2.0 s of 8d68aee0 did not come back, even before these changes, a
 
 Two fault tests are sensitive to these changes. With only the single round trip, the block at 0.05 Mbit/s crossed 3.3 times.
 With every shared denial kept, the depot of 200 on a full line took 8.65 s for a head, against a limit of 8. Its denial has one chunk, and that is why only denials of several chunks are kept. Neither failure was traced, or tried on other seeds.
+
+## A long line, and signers on thin ones
+
+On a line whose round trip grew to 2.5 s after the handshake, 2,000 admissions took over a minute. A trace showed that each stream took the delay for its own queue, and shrank its window for three round trips.
+
+| Change | The long line | Simulated thin lines |
+|---|---|---|
+| Keep the window over a longer pause; a first window that follows the handshake's round trip | Failed 2 of 3 runs | Not judged |
+| Take any late answer to a lone request as the path's round trip | Passed 8 of 8 | The busy depot's test fails |
+| Only if it took over 2 s, and count the line as free | Passed 4 of 4 | A block crosses 0.05 Mbit/s 3.4 times |
+| **Only if it took over 2 s** | Passed 8 of 8 | Pass |
+
+That two reasonable variants each fail a test shows how little margin those tests have.
+
+`TestLargeBlocksAndFaultsOnThinLinesBetweenServers/29` failed because a block crossed a signer's line up to seven times: in the request to vote, in a push from each replica, and in a receipt from each.
+Signers now pull a large block once. That cut one signer's blocks from 1.3 to 0.4 MB, and the run ends 3.5 s before its limit. The receipts still come three times.

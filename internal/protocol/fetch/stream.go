@@ -86,6 +86,10 @@ func (s *stream[S]) answered(now time.Duration, a ask[S]) {
 		if was && !s.contested && !s.near {
 			s.window = min(s.window, 2*firstWindow)
 		}
+		// None of the delay was the stream's own. Where round trips are this slow, there is no time to wait for hasRoom's measurement.
+		if took > Patience {
+			s.quickest = took
+		}
 	}
 	target := targetQueue
 	if s.contested {
