@@ -77,7 +77,10 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 		}
 		if credential := joined.Credential; credential != nil {
 			c.noteSaved(credential.Admitted)
-			c.fleet.update(func(m *machine) { m.host, m.voucher, m.inUse = credential.Host(), int(credential.Voucher), true }, m)
+			tag, _ := c.tokenTags(s)
+			c.fleet.update(func(m *machine) {
+				m.host, m.voucher, m.tag, m.inUse = credential.Host(), int(credential.Voucher), tag, true
+			}, m)
 			c.firstExchange(ctx, m, order.Submission)
 			return nil
 		}
@@ -111,7 +114,8 @@ func (c *conductor) rotate(ctx context.Context, m *machine, order worker.Rotatio
 		return false, err
 	}
 	c.noteSaved(receipt.Height)
-	if saved = receipt.Refused == ""; saved && receipt.Height == 0 {
+	saved = receipt.Refused == ""
+	if saved && receipt.Height == 0 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.unplaced = append(c.unplaced, receipt)

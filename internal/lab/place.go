@@ -43,7 +43,10 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		depots[id] = everyDepot[index]
 	}
 	c.fleet = newFleet(s, depots)
-	placed := layout.Fleet{Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds)}
+	placed := layout.Fleet{
+		Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds),
+		DataCentre: s.Fleet.DataCentre, Relays: s.Fleet.TrafficRelays,
+	}
 	for id := range placed.Contacts {
 		if s.Network != nil && len(s.Lag) > 0 {
 			placed.Contacts[id] += congestedSockets
@@ -67,7 +70,7 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 	}
 	// Machines that are switched off make the others' rosters larger.
 	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnEntries
-	if most > mostRealDisks {
+	if most > mostRealDisks || c.setup.SharedPages { // rosters that do not fit the memory may not fit the disk
 		c.setup.Disk = scenario.MemoryDisk
 	}
 	c.setup.Disk = cmp.Or(c.options.Disk, s.Disk, c.setup.Disk)
@@ -82,7 +85,8 @@ func (c *conductor) giveAddress(m *machine, n int) (err error) {
 		spare, err = c.layout.Allocate(c.layout.Workers[m.worker].Host)
 		m.relaying = netip.AddrPortFrom(m.socket.Addr(), spare.Port())
 	}
-	if m.address = m.socket; c.fleet.nats[m.depot] == scenario.NoNAT {
+	m.address = m.socket
+	if c.fleet.nats[m.depot] == scenario.NoNAT {
 		return err
 	}
 	if n >= netem.MostHidden {
@@ -109,7 +113,8 @@ func pickBooted(s *scenario.Scenario, depots []int) (booted []int, err error) {
 		return nil, err
 	}
 	for index, depot := range depots {
-		if running[depot]--; running[depot] >= 0 {
+		running[depot]--
+		if running[depot] >= 0 {
 			booted = append(booted, index)
 		}
 	}

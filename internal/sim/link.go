@@ -121,7 +121,8 @@ func (l *link) transmit(s segment, size int) (passed time.Duration) {
 	}
 	l.resendAfter = 0
 	far := l.process.node.Distance
-	if passed = w.now; l.other != nil {
+	passed = w.now
+	if l.other != nil {
 		passed, far = w.cross(l.process.node, l.other.process.node, size), l.process.node.distanceTo(l.other.process.node)
 	}
 	due := passed + w.latency() + far + l.process.lead()
@@ -193,7 +194,8 @@ func (l *link) pump() {
 		if !receiver.alive() && receiver.node.Up() {
 			l.abort(ErrReset) // the host has restarted, and knows no such link
 		}
-		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent; !s.part {
+		l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent
+		if !s.part {
 			receiver.call(func() { l.other.receive(s.frame) })
 		}
 	}

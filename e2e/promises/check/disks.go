@@ -81,7 +81,8 @@ func (h *history) held(r *Result) {
 
 // diskAlarm is the rule that a hung disk is reported, once the node has had a block or a denial to write.
 func (h *history) diskAlarm(r *Result) {
-	writes := slices.Concat(h.acknowledgements(), h.denials())
+	spreading, _ := h.denials()
+	writes := slices.Concat(h.acknowledgements(), spreading)
 	h.onHungDisks(func(n *node, hang fault, e *record.Event) {
 		if slices.ContainsFunc(writes, func(w acknowledgement) bool {
 			return w.first > max(hang.from, e.Started) && e.Began.Since(w.At)-ailing(w.At, e.Began, "", n) > Alarm

@@ -25,6 +25,16 @@ const (
 // serveEchoes records and returns each line that a peer sends. A line is the
 // sender's name and the time just before it was written.
 func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
+	accept(ctx, listener, func(conn net.Conn) {
+		readLines(conn, func(from string, sent record.Time) {
+			m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
+			writeLine(conn, m.Name, sent)
+		})
+	})
+}
+
+// accept serves each connection, and closes them all when the context ends.
+func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -36,10 +46,7 @@ func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
 		serving.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			readLines(conn, func(from string, sent record.Time) {
-				m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
-				writeLine(conn, m.Name, sent)
-			})
+			serve(conn)
 		})
 	}
 }
@@ -59,15 +66,20 @@ func (m *machine) talk(ctx context.Context, peer string) {
 	}
 }
 
+// dial calls a peer by name, through the machine's SOCKS5 proxy.
+func (m *machine) dial(ctx context.Context, peer, port string) (net.Conn, error) {
+	socks, err := proxy.SOCKS5("tcp", m.socks, nil, m.host.namespace)
+	if err != nil {
+		return nil, err
+	}
+	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, port))
+}
+
 func (m *machine) converse(ctx context.Context, peer string) {
 	ctx, cancel := context.WithTimeout(ctx, connectionLife)
 	defer cancel()
 	m.add(record.Event{Kind: record.Sent, Subject: peer})
-	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
-	if err != nil {
-		return
-	}
-	conn, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
+	conn, err := m.dial(ctx, peer, echoPort)
 	if err != nil {
 		return
 	}

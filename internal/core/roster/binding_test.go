@@ -19,7 +19,9 @@ func randomBinding(r *rand.Rand) roster.Binding {
 		for i := range numbers {
 			numbers[i] = uint16(r.IntN(300))
 		}
-		b.Tags = roster.NewTags(numbers...)
+		// The host's number decides how many of the tags came with the admission.
+		b.Tags = roster.NewTags(numbers[:int(b.Host)%(len(numbers)+1)]...)
+		b = b.Retagged(roster.NewTags(numbers...), 1, uint64(b.Host))
 	}
 	return b
 }

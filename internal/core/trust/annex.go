@@ -173,7 +173,8 @@ func (b *Builder) SetAnnex(a Annex) error {
 		}
 		b.run.pending = nil
 	}
-	if b.annex = a; !a.Empty() {
+	b.annex = a
+	if !a.Empty() {
 		b.size += len(codec.Encode(&a))
 	}
 	return nil

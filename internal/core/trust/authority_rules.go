@@ -70,7 +70,8 @@ func (a *Authority) endsAtActiveSuccessor(s *Signer) bool {
 		if int(s.HandOver.Successor) >= len(a.Signers) {
 			return false
 		}
-		if s = &a.Signers[s.HandOver.Successor]; s.HandOver == nil {
+		s = &a.Signers[s.HandOver.Successor]
+		if s.HandOver == nil {
 			return true
 		}
 	}

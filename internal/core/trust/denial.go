@@ -104,7 +104,8 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 	case DenySingleSigner, DenyUndated:
 		codec.Uint(c, &d.Signer)
 		codec.List(c, &d.Targets, 1)
-		if codec.Uint(c, &d.Issued); d.Kind == DenySingleSigner {
+		codec.Uint(c, &d.Issued)
+		if d.Kind == DenySingleSigner {
 			codec.Uint(c, &d.Epoch)
 		}
 	case DenyApproved:
@@ -123,7 +124,8 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 		codec.Uint(c, &d.Round)
 	case noticePardon, noticeLaterPardon:
 		codec.Uint(c, &d.Signer)
-		if codec.List(c, &d.Targets, 1); d.Kind == noticeLaterPardon {
+		codec.List(c, &d.Targets, 1)
+		if d.Kind == noticeLaterPardon {
 			codec.Uint(c, &d.Round)
 		}
 	default:

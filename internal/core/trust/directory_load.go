@@ -32,7 +32,8 @@ func (d *Directory) LoadCredentials(current []*Credential) {
 			}
 		})
 	}
-	if indexing.Wait(); len(d.names) < len(current) || len(d.nodeKeys) < len(current) {
+	indexing.Wait()
+	if len(d.names) < len(current) || len(d.nodeKeys) < len(current) {
 		for _, k := range current {
 			d.noteTwins(k)
 		}

@@ -76,7 +76,9 @@ func fits(layers []Sight, at int, t *Trail) bool {
 
 // trailTo verifies the way to the last of some checkpoints. Below the newest, it must keep to the known epochs.
 func (s *Sight) trailTo(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
-	from := s.Back(checkpoints[len(checkpoints)-1].Header.Height)
+	last := &checkpoints[len(checkpoints)-1]
+	from := s.Back(last.Header.Height)
+	from.Settings().restoreRules(&last.Summary.Extension.Settings) // the last may be the very one that opened an earlier epoch
 	trail, err := from.Follow(v, Above(checkpoints, from.Height()))
 	if err == nil && trail.Height() < s.Height() && len(trail.Epochs) != len(from.Epochs) {
 		return Trail{}, ErrWrongEpoch
@@ -115,7 +117,7 @@ func partsOf(layers []Sight) (parts []roster.Part) {
 const maxSuperseded = 64
 
 // stack joins layers, of which one has changed. The newer ones get those of its pages that
-// still stand, and any between the newest and the whole head goes if no slot is judged by it.
+// still stand, and any between the newest and the whole head goes if no slot is judged by it, and no pair by its rules.
 func stack(layers []Sight, changed int) *Sight {
 	for i := range changed {
 		layers[i].Known = layers[i].Known.With(nil, layers[changed].Known)
@@ -126,7 +128,7 @@ func stack(layers []Sight, changed int) *Sight {
 	}
 	var top *Sight
 	for i, layer := range slices.Backward(layers) {
-		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 {
+		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 || layer.hasLastRulesFor(top, &layers[i-1]) {
 			layer.earlier, top = top, &layer
 		}
 	}
@@ -163,8 +165,12 @@ func (s *Sight) EvidenceBeyond(other *Sight) (news []Evidence) {
 			if len(missing) == 0 && !first {
 				break
 			}
-			proof := layer.Known.Prove(roster.Wants(missing, held...))
-			sent, news = sent.With(&proof, held...), append(news, Evidence{layer.proofAfter(other.Height()), proof})
+			proof, complete := layer.Known.ProveTo(held, missing)
+			news = append(news, Evidence{layer.proofAfter(other.Height()), proof})
+			if complete {
+				break
+			}
+			sent = sent.With(&proof, held...)
 		}
 	}
 	slices.Reverse(news) // the oldest first, so that no page is dropped before its hash is named

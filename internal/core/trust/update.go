@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // MaxItems is the most machines or tokens that one update may name.
@@ -36,13 +37,14 @@ const (
 	KindRelease
 	KindBind
 	KindReclaim
+	KindRetag
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
-		"bind", "reclaim",
+		"bind", "reclaim", "retag",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -65,7 +67,7 @@ func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
 	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindRetag:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -103,12 +105,15 @@ type Update struct {
 	Recovered  uint64      // restore, reclaim: the height of the latest recovery
 	Credential *Credential // restore, which has no signature, and reclaim
 	Bound      []Bound     // bind, which has no signature
+	Retags     []Retag     // retag
 	Record     Record      // the kinds that are records
 	Denial     *Denial     // sealed denial, which has no other signature; Signer and Targets repeat its own
 	Release    *Release    // release, which has only approvals
 
 	// Approvals are optional on a revocation, which then spends no budget.
 	Approvals []Vote
+	// Leases make a revocation an expiry. There is then one for each approval.
+	Leases    []Lease
 	Signature Signature
 }
 
@@ -125,7 +130,7 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		u.Machine.Code(c)
 		u.Claim.Code(c)
 	case KindRevoke:
-		codec.List(c, &u.Targets, MaxItems)
+		u.codeTargets(c)
 		CodeVotes(c, &u.Approvals)
 	case KindLeave:
 		u.Machine.Code(c)
@@ -139,6 +144,8 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		if u.Change == nil {
 			c.Reject("authority change without a change")
 		}
+	case KindRetag:
+		codec.List(c, &u.Retags, MaxItems)
 	case KindBind:
 		codec.List(c, &u.Bound, MaxItems)
 	case KindRestore, KindReclaim:
@@ -183,6 +190,8 @@ func (u *Update) Items() int {
 		return len(u.revouches())
 	case KindWithdraw:
 		return len(u.Tokens)
+	case KindRetag:
+		return len(u.Retags)
 	default:
 		return 1
 	}
@@ -237,6 +246,8 @@ type Admission struct {
 	// They are zero for a machine that was signed by hand.
 	Token     PublicKey
 	TokenUses uint32
+	// Tags are those of the token's record, if there is a token.
+	Tags roster.Tags
 }
 
 // Code implements codec.Value.
@@ -244,7 +255,7 @@ func (a *Admission) Code(c *codec.Coder) {
 	a.Application.Code(c)
 	a.Vouch.Code(c)
 	a.Token.Code(c)
-	codec.Uint(c, &a.TokenUses)
+	a.codeUses(c)
 }
 
 // Credential returns what the machine holds once it is admitted.

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
@@ -91,6 +92,7 @@ func (v *Verifier) batch(signatures []signed) bool {
 		batch.ForceNoPublicKeyExpansion() // the library's large-batch method uses no tables
 	}
 	transcript := sha256.New()
+	var digest [sha256.Size]byte
 	for i := range signatures {
 		s := &signatures[i]
 		if table := v.table(s); table != nil {
@@ -98,7 +100,9 @@ func (v *Verifier) batch(signatures []signed) bool {
 		} else {
 			batch.AddWithOptions(s.key[:], s.statement, s.signature[:], zip215)
 		}
-		digest := sha256.Sum256(s.statement)
+		if i == 0 || !bytes.Equal(s.statement, signatures[i-1].statement) { // approvals share a statement, which may be long
+			digest = sha256.Sum256(s.statement)
+		}
 		transcript.Write(s.key[:])
 		transcript.Write(s.signature[:])
 		transcript.Write(digest[:])

@@ -40,7 +40,8 @@ func (d *Impatient) Do(call func() error) error {
 	}
 	d.mu.Lock()
 	if last := d.last; d.relaxed {
-		if d.mu.Unlock(); last != nil {
+		d.mu.Unlock()
+		if last != nil {
 			<-last
 		}
 		return call()

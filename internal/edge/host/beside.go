@@ -18,7 +18,8 @@ func (h *Host) addChore(lane *[]chore, c chore) {
 	if h.err != nil {
 		return
 	}
-	if *lane = append(*lane, c); len(*lane) == 1 {
+	*lane = append(*lane, c)
+	if len(*lane) == 1 {
 		spawn(func() { h.runChores(lane) })
 	}
 }

@@ -141,7 +141,8 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	default:
 		g, answer = b.takeAside(), true
 	}
-	if b.room++; answer {
+	b.room++
+	if answer {
 		b.turns--
 	}
 	return g, answer, true
@@ -154,7 +155,8 @@ func (b *lobby) takeWaiting() (g greeting) {
 	if b.aside.has(source) {
 		others--
 	}
-	if b.round = min(b.round, others); b.round == 0 {
+	b.round = min(b.round, others)
+	if b.round == 0 {
 		b.round, b.had = others, map[netip.Addr]int{}
 	}
 	if b.had[source] == roundShare {

@@ -71,7 +71,8 @@ func (o *outbox) next(now time.Duration, everything bool) (parts [][]byte, size 
 			n = min(n, room-ordinary)
 		}
 		parts, ordinary = append(parts, p.rest[:n]), ordinary+n
-		if p.rest = p.rest[n:]; len(p.rest) == 0 {
+		p.rest = p.rest[n:]
+		if len(p.rest) == 0 {
 			settled, *p, o.ordinary = settled.plus(p.debt), parcel{}, o.ordinary[1:]
 		}
 	}

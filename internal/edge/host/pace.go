@@ -46,7 +46,8 @@ func (r *reader) paceSmall(size int) error {
 	if size > pacedFrame {
 		return nil
 	}
-	if r.unpaced += size + frameOverhead; r.unpaced < pacedFrame {
+	r.unpaced += size + frameOverhead
+	if r.unpaced < pacedFrame {
 		return nil
 	}
 	defer func() { r.unpaced = 0 }()

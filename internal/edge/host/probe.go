@@ -86,12 +86,11 @@ func (h *Host) readProbes() {
 // takeProbes queues one datagram and those that wait behind it, and only then runs the loop. So work that the first posts covers them all.
 func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	const mostAtOnce = 64
-	var room [4]datagram
-	burst := room[:0]
+	var burst datagrams
 	for read, more := 1, true; more; read++ {
 		h.received.Add(uint64(size))
-		if size <= node.MaxProbe && int(h.probesIn.Load())+len(burst) < maxProbes {
-			burst = append(burst, datagram{sockets.Unmap(from), slices.Clone(buffer[:size])})
+		if size <= node.MaxProbe && h.probesIn.Load()+burst.count < maxProbes {
+			burst.add(sockets.Unmap(from), buffer[:size])
 		}
 		if read == mostAtOnce {
 			break
@@ -103,16 +102,11 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	if h.borrowLoopLocked() {
 		defer h.runBorrowedLocked()
 	}
-	h.arrived = append(h.arrived, burst...)
-	h.probesIn.Add(int32(len(burst)))
-	for range burst {
+	h.arrived.join(burst)
+	h.probesIn.Add(burst.count)
+	for range burst.count {
 		h.enqueueLocked(event{})
 	}
-}
-
-type datagram struct {
-	from netip.AddrPort
-	data []byte
 }
 
 // handleProbe handles the oldest datagram that waits, if any. One for each other event lets a flood starve nothing.
@@ -121,11 +115,11 @@ func (h *Host) handleProbe() {
 		return
 	}
 	h.mu.Lock()
-	next := h.arrived[0]
-	h.arrived[0], h.arrived = datagram{}, h.arrived[1:]
+	next := h.arrived.take()
 	h.probesIn.Add(-1)
 	h.mu.Unlock()
-	h.onProbe(next.from, next.data)
+	h.onProbe(next.from, next.data[:next.size])
+	spareDatagrams.Put(next)
 	for i := range h.afterProbes {
 		h.afterProbes[i].ahead--
 	}

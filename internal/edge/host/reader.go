@@ -154,7 +154,8 @@ func (r *reader) awaitRoom() (waited bool) {
 		if l.waiting <= linkIntake && (!full || l.waiting == 0 && r.expected <= recordSize) {
 			break
 		}
-		if waited = true; l.waiting == 0 {
+		waited = true
+		if l.waiting == 0 {
 			h.intake.room.Wait()
 		} else { // it is woken alone
 			l.handled.L = &h.mu
@@ -204,7 +205,8 @@ func (in *intake) charge(l *link, cost int) {
 	l.waiting += cost
 	in.waiting += cost
 	in.shared += min(before+cost, l.share()) - min(before, l.share())
-	if in.bySource[l.source] = before + cost; before+cost == 0 {
+	in.bySource[l.source] = before + cost
+	if before+cost == 0 {
 		delete(in.bySource, l.source)
 	}
 }

@@ -20,7 +20,8 @@ func (r *recent) age(now, span time.Duration) {
 }
 
 func (r *recent) add(address netip.AddrPort, now, span time.Duration) {
-	if r.age(now, span); r.newer == nil {
+	r.age(now, span)
+	if r.newer == nil {
 		r.newer = map[netip.AddrPort]bool{}
 	}
 	r.newer[address] = true

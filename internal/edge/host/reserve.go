@@ -44,7 +44,8 @@ func (t *linkTable) endTrial(l *link) {
 func (h *Host) mayStay(l *link, peer trust.PublicKey) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if l.favoured = h.links.favourite != nil && h.links.favourite(peer); l.favoured {
+	l.favoured = h.links.favourite != nil && h.links.favourite(peer)
+	if l.favoured {
 		h.links.endTrial(l)
 		h.lobby.claimed.remove(netip.AddrPortFrom(l.source, 0))
 	}

@@ -1,6 +1,9 @@
 package host
 
-import "sync/atomic"
+import (
+	"runtime"
+	"sync/atomic"
+)
 
 // Callbacks, handshakes and writes need deep stacks. All Hosts share a few
 // goroutines whose stacks have already grown, so those that wait on sockets
@@ -36,4 +39,13 @@ func work(task func()) {
 		idleCount.Add(-1)
 		task()
 	}
+}
+
+// growStack gives a new goroutine the stack that most callbacks need. The runtime would otherwise double it
+// several times on the way down, and adjust every frame each time.
+//
+//go:noinline
+func growStack() {
+	var room [8 << 10]byte
+	runtime.KeepAlive(&room)
 }

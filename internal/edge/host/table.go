@@ -50,7 +50,8 @@ func (t *linkTable) remove(l *link) {
 	t.endTrial(l)
 	if l.accepted {
 		t.accepted--
-		if t.bySource[l.source]--; t.bySource[l.source] == 0 {
+		t.bySource[l.source]--
+		if t.bySource[l.source] == 0 {
 			delete(t.bySource, l.source)
 			delete(t.owed, l.source)
 		}
@@ -94,7 +95,8 @@ func (t *linkTable) victimFor(newcomer *link, now time.Duration) *link {
 		if n := t.bySource[l.source]; n > crowd || n == crowd && l.heard.Load() < worst.heard.Load() {
 			worst, crowd = l, n
 		}
-		if samples--; samples == 0 {
+		samples--
+		if samples == 0 {
 			break
 		}
 	}

@@ -45,7 +45,8 @@ var errLongHandshake = errors.New("the other end's handshake is too long")
 func (t *transport) Read(p []byte) (int, error) {
 	if t.greeting != nil {
 		n := copy(p, t.greeting)
-		if t.greeting = t.greeting[n:]; len(t.greeting) == 0 {
+		t.greeting = t.greeting[n:]
+		if len(t.greeting) == 0 {
 			t.greeting = nil
 		}
 		return n, nil
@@ -53,15 +54,20 @@ func (t *transport) Read(p []byte) (int, error) {
 	t.endTurn()
 	if t.reader != nil {
 		t.reader.beforeWaiting()
-	} else if p = p[:min(len(p), maxHandshake-t.shaken)]; len(p) == 0 {
-		return 0, errLongHandshake
+	} else {
+		p = p[:min(len(p), maxHandshake-t.shaken)]
+		if len(p) == 0 {
+			return 0, errLongHandshake
+		}
 	}
 	n, err := t.Conn.Read(p)
-	if t.host.received.Add(uint64(n)); n > 0 {
+	t.host.received.Add(uint64(n))
+	if n > 0 {
 		t.stir()
 	}
 	if t.reader == nil {
-		if t.shaken += n; string(p[:n]) == busyAlert {
+		t.shaken += n
+		if string(p[:n]) == busyAlert {
 			return 0, node.ErrBusy
 		}
 	}
@@ -70,7 +76,8 @@ func (t *transport) Read(p []byte) (int, error) {
 
 // stir notes a sign of life, which gives a handshake more time.
 func (t *transport) stir() {
-	if t.link.stir(); t.reader == nil {
+	t.link.stir()
+	if t.reader == nil {
 		_ = t.SetDeadline(time.Now().Add(min(t.host.config.Limits.Handshake, time.Until(t.latest)))) // a broken socket fails its next use
 	}
 }

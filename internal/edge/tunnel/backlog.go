@@ -31,7 +31,8 @@ type backlog struct {
 func (q *backlog) add(task func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.queue = append(q.queue, task); len(q.queue) >= longBacklog && q.caughtUp == nil {
+	q.queue = append(q.queue, task)
+	if len(q.queue) >= longBacklog && q.caughtUp == nil {
 		q.caughtUp = make(chan struct{})
 	}
 	if q.workers < q.maxWorkers {
@@ -45,7 +46,8 @@ func (q *backlog) work() {
 	defer q.mu.Unlock()
 	for len(q.queue) > 0 {
 		task := q.queue[0]
-		if q.queue[0], q.queue = nil, q.queue[1:]; len(q.queue) < longBacklog && q.caughtUp != nil {
+		q.queue[0], q.queue = nil, q.queue[1:]
+		if len(q.queue) < longBacklog && q.caughtUp != nil {
 			close(q.caughtUp)
 			q.caughtUp = nil
 		}

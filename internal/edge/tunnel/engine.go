@@ -74,7 +74,8 @@ func (t *Tunnel) startEngine() error {
 		e.wireguard.Close()
 		return fmt.Errorf("cannot start WireGuard on UDP port %d: %w", t.Port(), err)
 	}
-	if e.socket, _ = e.bind.opened().(sendControl); e.socket != nil {
+	e.socket, _ = e.bind.opened().(sendControl)
+	if e.socket != nil {
 		_ = e.socket.SetWriteBuffer(sendBuffer) // it fails only if closed
 	}
 	t.mu.Lock()

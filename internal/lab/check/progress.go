@@ -118,13 +118,15 @@ func (c *checker) shareReplayed() {
 		for i := 1; i < len(heads.list); i++ {
 			if step := heads.list[i]; !m.absent.cover(step.At - 1) {
 				updates := c.log.updatesUpTo(heads.height(i)) - c.log.updatesUpTo(heads.height(i-1))
-				if passed += updates; step.Has(record.Replayed) {
+				passed += updates
+				if step.Has(record.Replayed) {
 					replayed += updates
 				}
 			}
 		}
 	}
-	if c.report.ReplayedShare = 1; passed > 0 {
+	c.report.ReplayedShare = 1
+	if passed > 0 {
 		c.report.ReplayedShare = float64(replayed) / float64(passed)
 	}
 }

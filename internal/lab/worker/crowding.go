@@ -74,7 +74,8 @@ func (t *turns) take(change time.Duration) (next *crowdedHost, awaited bool) {
 		t.arrived.Wait()
 	}
 	queue := &t.others
-	if awaited = len(t.others) == 0 || len(t.awaited) > 0 && t.owed >= 0; awaited {
+	awaited = len(t.others) == 0 || len(t.awaited) > 0 && t.owed >= 0
+	if awaited {
 		queue = &t.awaited
 	}
 	next = (*queue)[0]
@@ -98,7 +99,8 @@ func (t *turns) serve() {
 		if replaced := next.stalls.leave(stall); replaced {
 			return
 		}
-		if change = time.Since(began); awaited {
+		change = time.Since(began)
+		if awaited {
 			change = -change
 		}
 	}

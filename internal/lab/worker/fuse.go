@@ -40,7 +40,8 @@ type fusedDisk struct {
 
 func (d *fusedDisk) blow() {
 	already := d.blown.Swap(true)
-	if d.power.PowerOff(); !already {
+	d.power.PowerOff()
+	if !already {
 		d.onBlow()
 	}
 }

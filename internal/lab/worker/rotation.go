@@ -94,7 +94,8 @@ func (m *machine) rotate(ctx context.Context, mayFail bool) (*trust.Credential, 
 			return m.credential.Load(), nil
 		}
 		rotating := l.isRotating()
-		if wanted = m.credential.Load().Generation + 1; rotating {
+		wanted = m.credential.Load().Generation + 1
+		if rotating {
 			wanted++ // the next is an earlier submission's
 		}
 		credential, err := l.rotateOnce(ctx)

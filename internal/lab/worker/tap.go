@@ -164,7 +164,8 @@ func (t *tappedTunnel) forgetOld() {
 	}
 	t.ownKeys = recent(t.ownKeys)
 	for endpoint, keys := range t.peerKeys {
-		if t.peerKeys[endpoint] = recent(keys); len(t.peerKeys[endpoint]) == 0 {
+		t.peerKeys[endpoint] = recent(keys)
+		if len(t.peerKeys[endpoint]) == 0 {
 			delete(t.peerKeys, endpoint)
 		}
 	}
@@ -190,7 +191,8 @@ func addresseeOf(message []byte, candidates []givenKey) (trust.NodeKey, bool) {
 	}
 	for _, k := range slices.Backward(candidates) {
 		var checker device.CookieChecker
-		if checker.Init(device.NoisePublicKey(k.key)); checker.CheckMAC1(message) {
+		checker.Init(device.NoisePublicKey(k.key))
+		if checker.CheckMAC1(message) {
 			return k.key, true
 		}
 	}

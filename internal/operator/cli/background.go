@@ -39,7 +39,8 @@ func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
 		return nil, err
 	}
 	_, err = mesh.save(dir)
-	if unlock(); err != nil {
+	unlock()
+	if err != nil {
 		return nil, err
 	}
 	cmd, err := startAgent(dir)

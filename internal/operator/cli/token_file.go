@@ -61,7 +61,8 @@ func (a *app) lockTokenFile(path string) (unlock func(), err error) {
 			}
 			return true, nil
 		}
-		if file.Close(); errors.Is(err, unix.EWOULDBLOCK) {
+		file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
 			err = nil
 		}
 		return false, err

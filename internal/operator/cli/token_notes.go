@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -51,13 +52,14 @@ func describeEnds(line func(string, ...any), ends control.Ends) {
 	}
 }
 
-func listTokens(line func(string, ...any), some control.SomeTokens) {
-	const shown = 10
+func listTokens(line func(string, ...any), some control.SomeTokens) { listFirstTokens(line, some, 10) }
+
+func listFirstTokens(line func(string, ...any), some control.SomeTokens, shown int) {
 	listed := some.Tokens[:min(len(some.Tokens), shown)]
 	for _, t := range listed {
 		depot, label := "any depot", ""
 		if t.Depot != "" {
-			depot = depotNames([]string{t.Depot})
+			depot = service.DepotNames([]string{t.Depot})
 		}
 		if t.Label != "" {
 			label = ", labelled " + strconv.Quote(t.Label)

@@ -54,7 +54,8 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 	if l.spare {
 		labelled.Conn = &spareConn{UnixConn: conn}
 	}
-	if labelled.operator = l.isOperator(caller.Uid); labelled.operator {
+	labelled.operator = l.isOperator(caller.Uid)
+	if labelled.operator {
 		return labelled
 	}
 	select {

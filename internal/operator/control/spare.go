@@ -84,7 +84,8 @@ type spareConn struct {
 }
 
 func (c *spareConn) Read(p []byte) (int, error) {
-	if c.shown = c.shown || c.takeHandle(); !c.shown {
+	c.shown = c.shown || c.takeHandle()
+	if !c.shown {
 		return 0, &net.OpError{Op: "read", Net: "unix", Err: os.ErrPermission}
 	}
 	return c.UnixConn.Read(p)

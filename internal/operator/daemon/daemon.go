@@ -183,7 +183,8 @@ func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
 			return
 		case <-ended:
 			s.end(current)
-			if current = nil; time.Since(born) > settled {
+			current = nil
+			if time.Since(born) > settled {
 				pause = firstPause
 			}
 		case <-retry:

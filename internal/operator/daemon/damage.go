@@ -33,7 +33,8 @@ func (s *supervisor[T]) mending(start func() (*life[T], error)) func() (*life[T]
 		damage := s.failure
 		if !isDamage(damage) {
 			l, err := start()
-			if damage = err; !isDamage(damage) {
+			damage = err
+			if !isDamage(damage) {
 				return l, err
 			}
 		}

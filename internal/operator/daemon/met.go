@@ -108,7 +108,8 @@ func (f *metFile) write() {
 	for {
 		f.mu.Lock()
 		batch := maps.Clone(f.pending)
-		if clear(f.pending); len(batch) == 0 {
+		clear(f.pending)
+		if len(batch) == 0 {
 			f.pending = nil
 			f.mu.Unlock()
 			return

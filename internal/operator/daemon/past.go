@@ -50,7 +50,8 @@ func (m *memory) remember(past signer.Past) {
 	case <-m.news:
 	default:
 	}
-	if m.news <- past; past.Epoch != m.epoch {
+	m.news <- past
+	if past.Epoch != m.epoch {
 		m.epoch = past.Epoch
 		select {
 		case m.hurry <- struct{}{}:

@@ -39,12 +39,13 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	dials := min(startup.MostDials, host.RoomForDials()) // for asking machines, which must leave its other dials a turn
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
-		lostWrites, recalled := o.lostWrites(), past.recall()
+		o.lostWrites() // for the alarm only, since a signer always doubts its store
+		recalled := past.recall()
 		l, err := keep(&o, host.Config{Key: keys.Sealing, Source: o.Config.Source, Server: true, Network: sockets.WithProxy(sockets.OS{}), Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
+				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, OldPermits: oldPermits,
 			})
 			if err != nil {
 				return nil, err
@@ -85,6 +86,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			k.role.Revouch(targets, receipting(k, done))
 		})
 		revokeRoutes(server, s)
+		seenRoutes(server, s)
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})
@@ -106,7 +108,7 @@ func reportSigner(k signerRole, status *control.Status) {
 		}
 	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
-		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Unswitched: own.Unswitched}
+		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Relinked: own.Relinked, Unswitched: own.Unswitched, Spared: k.role.Watch().Spared()}
 	status.Signer.Signers, status.Signer.Votes = tallySigners(status, own.Heard, own.Starting, own.Unable)
 	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {

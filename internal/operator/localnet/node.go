@@ -92,7 +92,8 @@ func (node *Node) Start(flags ...string) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = cmd.Wait() // its log says why
 			close(exited)
 		}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 
@@ -76,10 +75,12 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 
 // describeRevoked says in words and in fields when a machine was revoked, by whom and why.
 func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
-	block, blockErr := v.Ledger.Decoded(m.End.Height)
-	u, err := v.Ledger.Ending(m)
+	var u *trust.Update
 	var note *control.Note
-	err = cmp.Or(blockErr, err)
+	block, err := v.Ledger.Decoded(m.End.Height)
+	if err == nil {
+		u, err = ledger.EndingIn(block, m)
+	}
 	if err == nil {
 		note, err = v.noteOn(u, m.Identity)
 	}

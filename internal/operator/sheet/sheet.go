@@ -98,7 +98,8 @@ func ReadUpTo(r io.Reader, maxBytes int64, names []string, others ...string) (*T
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
 	l := layout{names: names, columns: slices.Concat(names, others), damaged: !utf8.Valid(data)}
-	if l.findHeading(text); l.heading == nil {
+	l.findHeading(text)
+	if l.heading == nil {
 		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(names, ", "))
 	}
 	for _, column := range l.columns {
@@ -143,7 +144,8 @@ func (l *layout) others(record []string) (cells []string) {
 		if slices.Contains(l.columns, column) {
 			continue
 		}
-		if cells = append(cells, ""); i < len(record) {
+		cells = append(cells, "")
+		if i < len(record) {
 			cells[len(cells)-1] = record[i]
 		}
 	}

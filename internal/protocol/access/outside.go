@@ -45,7 +45,8 @@ func (l *link) tellOutside(after uint64, callee bool) {
 	l.toldEpochs = len(head.Epochs)
 	for after < head.Height() {
 		m := wire.Outside{Checkpoints: feed.CheckpointsAfter(&head.Trail, after).Checkpoints}
-		if after = m.Checkpoints[len(m.Checkpoints)-1].Header.Height; after == head.Height() {
+		after = m.Checkpoints[len(m.Checkpoints)-1].Header.Height
+		if after == head.Height() {
 			m.Page = page
 		}
 		node.Send(l.Link, &m)
@@ -65,7 +66,8 @@ func (l *link) takeEndVote(vote trust.Vote) {
 	if trail.Authority().Weight(vote.Signer) == 0 || trail.Authority().CheckVote(g.verifier, statement, vote) != nil {
 		return
 	}
-	if l.endVotes = append(l.endVotes, vote); trail.Authority().CheckQuorum(g.verifier, statement, l.endVotes) == nil {
+	l.endVotes = append(l.endVotes, vote)
+	if trail.Authority().CheckQuorum(g.verifier, statement, l.endVotes) == nil {
 		g.cfg.VotedOut(trail)
 	}
 }

@@ -67,7 +67,8 @@ func (r *Roll) begin() {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	if r.call = nil; len(r.waiting) == 0 {
+	r.call = nil
+	if len(r.waiting) == 0 {
 		return
 	}
 	r.call, r.began = sealing.NewBriefRollCall(r.env.Entropy(), r.cfg.Verifier), r.env.Uptime()

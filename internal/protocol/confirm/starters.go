@@ -18,7 +18,8 @@ type Starters map[trust.SignerID]time.Duration
 
 // Note takes a signer's word.
 func (s Starters) Note(id trust.SignerID, m *wire.Starting, uptime time.Duration) {
-	if s[id] = uptime; m.Over {
+	s[id] = uptime
+	if m.Over {
 		delete(s, id)
 	}
 }

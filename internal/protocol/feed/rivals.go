@@ -196,7 +196,8 @@ func (r *rivals) hold(rival *trust.State) {
 
 // offer repeats the rival heads to the other servers, and to this one's role, until the log has superseded them.
 func (r *rivals) offer() {
-	if r.offering = len(r.Rivals()) > 0; !r.offering {
+	r.offering = len(r.Rivals()) > 0
+	if !r.offering {
 		return
 	}
 	r.env.After(branchGap, r.offer)

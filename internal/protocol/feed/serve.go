@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -40,10 +39,7 @@ type server struct {
 	*station
 	revouchCache revouchCache
 
-	shelf                  fetch.Shelf
-	shelfTimer             node.Timer
-	lastBlocks, lastRoster lastOffer
-	announced              map[trust.Hash]announced
+	announced map[trust.Hash]announced
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
@@ -204,7 +200,8 @@ func (sv *server) othersHaveBlocks(after uint64) bool {
 // putOff takes back the turn that a jump has just been given, until the directory has loaded.
 func (sv *server) putOff(p *peer, m *wire.Pull) {
 	p.transfer, sv.transfers = transfer{waiting: m}, sv.transfers[:len(sv.transfers)-1]
-	if sv.jumps = append(sv.jumps, p); sv.jumpTimer == nil {
+	sv.jumps = append(sv.jumps, p)
+	if sv.jumpTimer == nil {
 		sv.jumpTimer = sv.env.After(loadingPause, sv.resumeJumps)
 	}
 }

@@ -49,7 +49,8 @@ func (e earlier) noteDepot(k *trust.Credential) {
 // follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
 	for _, effect := range effects {
-		if e.noteDepot(effect.New); effect.Old == nil {
+		e.noteDepot(effect.New)
+		if effect.Old == nil {
 			continue
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
@@ -67,7 +68,8 @@ func (e earlier) named(k *trust.Credential) *trust.Credential {
 		return k
 	}
 	shown := *k
-	if shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot); e.bySlot[k.Slot] != nil {
+	shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot)
+	if e.bySlot[k.Slot] != nil {
 		shown.Name = e.bySlot[k.Slot].Name
 	}
 	return &shown

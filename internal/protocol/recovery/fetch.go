@@ -43,7 +43,8 @@ func (b *Bridge) addSource(s source) {
 	case isServer(s):
 		b.sources = slices.Insert(b.sources, 0, s)
 	default:
-		if b.sources = append(b.sources, s); len(b.sources) > maxSources {
+		b.sources = append(b.sources, s)
+		if len(b.sources) > maxSources {
 			oldest := slices.IndexFunc(b.sources, func(s source) bool { return !isServer(s) })
 			b.sources = slices.Delete(b.sources, oldest, oldest+1)
 		}
@@ -100,7 +101,8 @@ func (b *Bridge) onCheckpoints(link node.Link, m *wire.Checkpoints) {
 	if err != nil || f.offer != nil && (trail.Height() > f.offer.Height || trail.Height() < f.offer.Height && !m.More) {
 		return
 	}
-	if f.trail = trail; !m.More {
+	f.trail = trail
+	if !m.More {
 		f.draft = roster.Roster{}.Edit()
 	}
 	b.proceed()
@@ -115,7 +117,8 @@ func (b *Bridge) onPages(link node.Link, m *wire.Pages) {
 	for i := 0; whole && i < len(m.Pages); i++ {
 		whole = f.draft.SetPage(f.next+uint32(i), m.Pages[i]) == nil
 	}
-	if f.next += uint32(len(m.Pages)); !whole {
+	f.next += uint32(len(m.Pages))
+	if !whole {
 		b.fetch = nil
 		return
 	}

@@ -145,7 +145,7 @@ func (b *Book) write() {
 	for at, r := range b.unwritten {
 		batch.Set(at.key(), codec.Encode(&r))
 	}
-	b.ledger.Disk.Put(&batch)
+	b.ledger.PutWithBlocks(&batch)
 	clear(b.unwritten)
 }
 
@@ -176,7 +176,7 @@ func (b *Book) thin(from, to uint64) {
 		}
 		return true
 	})
-	b.ledger.Disk.Put(&stale)
+	b.ledger.PutWithBlocks(&stale)
 	b.write()
 }
 

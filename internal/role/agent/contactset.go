@@ -53,15 +53,19 @@ func (a *Agent) advanceContacts() {
 	s := &a.contacts
 	for judged := 0; len(s.due) > 0 && judged < judgedAtOnce; {
 		c := s.due[0]
-		if s.due = s.due[1:]; c.theirs != nil && !c.admitted {
+		s.due = s.due[1:]
+		if c.theirs != nil && !c.admitted {
 			judged++
 		}
 		c.advance()
 	}
 	if len(s.due) > 0 {
 		a.env.Post(a.advanceContacts)
-	} else if s.due = nil; s.again {
-		s.again = false
-		a.reconsider()
+	} else {
+		s.due = nil
+		if s.again {
+			s.again = false
+			a.reconsider()
+		}
 	}
 }

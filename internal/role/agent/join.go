@@ -68,7 +68,8 @@ func (a *Agent) StopJoining() bool {
 		return false
 	}
 	refused := j.refusal != nil && (j.call == nil || j.offer.Credential != nil)
-	if j.stopped = refused || len(a.keys.nodeKeys) == 0 || a.keys.enrolment.Token == nil; j.stopped {
+	j.stopped = refused || len(a.keys.nodeKeys) == 0 || a.keys.enrolment.Token == nil
+	if j.stopped {
 		j.genesisCall.Cancel()
 		j.call.Cancel()
 	}
@@ -85,6 +86,7 @@ func (j *joining) tell(admission Admission, err error) {
 
 func (j *joining) start() {
 	a := j.agent
+	a.client.JoinIn(trust.DepotOf(a.keys.enrolment.Depot))
 	if a.keys.genesis != nil {
 		j.pursue()
 		return
@@ -175,7 +177,7 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 	if !placed && a.head.Height() == 0 {
 		a.follow(offered.Slot, a.keys.enrolment.Depot, a.client.Answerer())
 	}
-	a.await.height(offered.Admitted, nil)
+	a.await.admission(offered.Admitted, offered.Slot)
 	a.feed.Seek()
 	a.locate(nil)
 	a.settle()
@@ -216,7 +218,7 @@ func (j *joining) admitted() bool {
 	}
 	a.show(offered)
 	// A page is enough to be admitted by, so its roster may yet have to come from the parent that it has.
-	if !a.relay.Placed(offered.Slot, offered.Depot) {
+	if !a.overlay.Placed(offered.Slot, offered.Depot) {
 		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, a.client.Answerer()) })
 	}
 	return true

@@ -108,7 +108,8 @@ func (k *keyring) onPinnedPath(next *trust.Trail) bool {
 }
 
 func (k *keyring) makeIdentity(entropy io.Reader) (made bool) {
-	if made = k.identity == nil; made {
+	made = k.identity == nil
+	if made {
 		k.identity = new(seed(randomSecret(entropy)))
 	}
 	return made

@@ -30,7 +30,8 @@ func (a *Agent) Leave(done func(error)) {
 		done(ErrBusy)
 		return
 	}
-	if l.waiters = append(l.waiters, done); l.call != nil {
+	l.waiters = append(l.waiters, done)
+	if l.call != nil {
 		return
 	}
 	update := trust.NewLeave(a.keys.network, a.identity, a.self.credential.Target())

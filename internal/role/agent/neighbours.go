@@ -42,7 +42,8 @@ func (n *neighbours) review(env node.Env, head *trust.State, own *trust.Credenti
 		n.addresses = found
 		n.file.SaveIn(cacheDelay)
 	}
-	if n.due = env.Uptime(); len(found) >= keepersEach {
+	n.due = env.Uptime()
+	if len(found) >= keepersEach {
 		n.due += neighboursInterval
 	}
 }

@@ -32,7 +32,8 @@ func (r *keyRest) switched(now time.Duration, hadPeers bool) {
 	if r.held {
 		r.held, r.runUntil = false, now+r.room()
 	}
-	if r.latest = now + longestRest; hadPeers {
+	r.latest = now + longestRest
+	if hadPeers {
 		r.usedUntil = max(r.usedUntil, now+restStep)
 	}
 }

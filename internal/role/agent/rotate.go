@@ -160,7 +160,8 @@ func (r *rotation) stop() {
 func (r *rotation) record() {
 	a := r.agent
 	own, rotated := a.self.credential, a.self.credential.Generation > a.keys.credential.Generation
-	if a.keys.adopt(own); rotated {
+	a.keys.adopt(own)
+	if rotated {
 		r.stop()
 		a.keys.rotated = r.now()
 	}

@@ -23,12 +23,12 @@ type view struct {
 }
 
 // gateView returns the view as it now stands, to judge by.
-func (v *view) gateView() gate.View {
-	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Denials: v.denials, Excluded: v.excluded, LockOff: v.lockOff}
+func (a *Agent) gateView() gate.View {
+	return gate.View{Verifier: a.verifier, Head: a.head, Floor: a.floor, Denials: a.denials, Excluded: a.excluded, LockOff: a.lockOff, Own: a.self.credential}
 }
 
 // objection returns why the holder of a credential may not exchange traffic with this machine, or nil.
-func (v *view) objection(k *trust.Credential) error {
-	_, err := v.gateView().Judge(k)
+func (a *Agent) objection(k *trust.Credential) error {
+	_, err := a.gateView().Judge(k)
 	return err
 }

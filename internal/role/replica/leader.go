@@ -76,7 +76,8 @@ func (g *reign) callRoll(chosen func(*conn) bool) {
 // seen its seal, so a block that they are locked on is sealed first.
 func (g *reign) catchUp() {
 	standing, answered := g.roll.Result(g.head())
-	if g.answered = answered; !answered {
+	g.answered = answered
+	if !answered {
 		return
 	}
 	g.call(g.driver.Resume(standing))
@@ -211,7 +212,8 @@ func (g *reign) consider() {
 // good. Proposing it again keeps the signers in the round that they are in.
 func (g *reign) inherited() *trust.Proposal {
 	block := g.proposed
-	if g.proposed = nil; block == nil || g.loading() {
+	g.proposed = nil
+	if block == nil || g.loading() {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)

@@ -59,10 +59,12 @@ func (l *links) noteBoot(c *conn, boot uint64) {
 		return
 	}
 	before := l.linkTo(c.key)
-	if c.boot = boot; c.dialled != nil {
+	c.boot = boot
+	if c.dialled != nil {
 		c.dialled.boot = boot
 	}
-	if l.closeSurplus(c); l.linkTo(c.key) != before {
+	l.closeSurplus(c)
+	if l.linkTo(c.key) != before {
 		l.r.replicaLinked(c.key)
 	}
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -17,9 +18,14 @@ import (
 func (c *cluster) starts() (annex trust.Annex) {
 	head := c.head()
 	for _, s := range c.signers {
-		if id, err := s.id(); err == nil && s.annex.nonce != nil && head.Authority().HasRecords() {
-			statement := trust.StartStatement(head.Network, head.Summary.Extension.Lineage.Current(), *s.annex.nonce)
-			annex.Starts = append(annex.Starts, trust.Start{Nonce: *s.annex.nonce, Vote: trust.Vote{Signer: id, Signature: s.cfg.Sealing.Sign(statement)}})
+		link := new(recordingLink)
+		s.sealer.RepeatAnnex(link)
+		if _, err := s.view.ID(); err != nil || len(link.frames) == 0 {
+			continue
+		}
+		for _, start := range trusttest.Must(wire.Read(bytes.NewReader(link.frames[0]))).(*wire.Annex).Starts {
+			start.Signature = s.sealing.Start(head.Summary.Extension.Lineage.Current(), start.Nonce)
+			annex.Starts = append(annex.Starts, start)
 		}
 	}
 	return annex

@@ -11,29 +11,25 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-func (s *Signer) startHealth() error {
+func (s *Signer) startHealth() {
 	s.replicasSay = map[node.Link]*wire.Health{}
 	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, func() {
-		s.checkAwake()
+		s.sealer.CheckAwake()
 		s.tellHealth()
 	})
 	node.Every(s.env, ledger.ProbeInterval*3/4, ledger.ProbeInterval, s.ledger.Probe)
-	return nil
 }
-
-// abreast reports whether the signer has caught up, or has only just fallen behind. It is for reports.
-func (b *base) abreast() bool { return b.voter.Ready() || b.env.Uptime() < b.abreastUntil }
 
 // canVote reports whether a vote that was asked for now would leave.
-func (b *base) canVote() bool { return b.abreast() && b.ledger.Hung() == nil }
+func (s *Signer) canVote() bool { return s.sealer.Abreast() && s.ledger.Hung() == nil }
 
-func (b *base) ownHealth() wire.Frame {
-	return wire.Encode(&wire.Health{Unable: !b.canVote(), Time: uint64(max(b.env.Now().UnixMilli(), 0))})
+func (s *Signer) ownHealth() wire.Frame {
+	return wire.Encode(&wire.Health{Unable: !s.canVote(), Time: uint64(max(s.env.Now().UnixMilli(), 0))})
 }
 
-func (b *base) tellHealth() {
-	frame := b.ownHealth()
-	for _, link := range b.client.Links() {
+func (s *Signer) tellHealth() {
+	frame := s.ownHealth()
+	for _, link := range s.client.Links() {
 		link.SendFirst(frame)
 	}
 }
@@ -41,7 +37,7 @@ func (b *base) tellHealth() {
 // voters returns the signers that have proved to be running and, by some replica's word, can vote.
 // The idlers are those that run and cannot.
 func (s *Signer) voters() (voters, idlers []trust.SignerID) {
-	own, err := s.id()
+	own, err := s.view.ID()
 	for _, id := range s.state().Authority().ActiveIDs() {
 		votes, idles := false, false
 		for _, link := range s.client.Links() {
@@ -69,11 +65,11 @@ func (s *Signer) unsealable() string {
 	for _, id := range voters {
 		votes += authority.Weight(id)
 	}
-	switch _, err := s.id(); {
+	switch _, err := s.view.ID(); {
 	case len(links) == 0:
 		return fmt.Sprintf("none of the %d replicas can be reached", len(s.coordinators()))
-	case !s.abreast():
-		return s.waitingFor()
+	case !s.sealer.Abreast():
+		return s.sealer.WaitingFor()
 	case err != nil:
 		return err.Error()
 	case s.ledger.Hung() != nil:

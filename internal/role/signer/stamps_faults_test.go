@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/sim"
 )
 
@@ -39,7 +40,7 @@ func TestASuccessorKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing
 				rightOrRefused := func() {
 					t.Helper()
 					if height, err := c.cutOffAt(theft); err != nil {
-						c.want(err, ErrUntimed)
+						c.want(err, approve.ErrUntimed)
 					} else if height != good {
 						t.Errorf("the cut-off is %d, want %d", height, good)
 					}

@@ -26,7 +26,8 @@ func (f *fleet) removeSigner() {
 		return
 	}
 	removal := proposal.Removal{Signer: gone.Name}
-	if gone.removed, gone.cutOff = true, 1; f.oneIn(2) {
+	gone.removed, gone.cutOff = true, 1
+	if f.oneIn(2) {
 		gone.cutOff = f.random.Uint64N(min(successor.ledger.State().Height(), 2) + 1)
 		removal.Stolen, removal.CutOff = true, &gone.cutOff
 	}
@@ -97,7 +98,8 @@ func (f *fleet) approve(p *proposal.Proposal) {
 		if err != nil || !running(s.Node) {
 			continue
 		}
-		if p = review.Proposal; p.Missing() == 0 {
+		p = review.Proposal
+		if p.Missing() == 0 {
 			s.signer.Submit(copyOf(p), f.receipts(s))
 			return
 		}

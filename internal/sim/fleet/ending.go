@@ -190,7 +190,8 @@ func (f *fleet) writeAgain() {
 		if m := f.machines[0]; !rotated && running(m.Node) && m.tunnel != asked {
 			asked = m.tunnel
 			m.agent.Rotate(func(_ agent.Rotation, err error) {
-				if rotated = err == nil; !rotated {
+				rotated = err == nil
+				if !rotated {
 					asked = nil
 				}
 			})
@@ -201,7 +202,8 @@ func (f *fleet) writeAgain() {
 		return nil
 	})
 	s, m := pick(f, f.signers), f.machines[len(f.machines)-1]
-	if f.await("progress", f.recovered); f.failed() || s.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
+	f.await("progress", f.recovered)
+	if f.failed() || s.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
 		return
 	}
 	m.doomed = true

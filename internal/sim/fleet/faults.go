@@ -186,7 +186,8 @@ func (f *fleet) failServerDisk() {
 		if op != kind {
 			return nil
 		}
-		if left--; left >= 0 || left < -1 && !lasting {
+		left--
+		if left >= 0 || left < -1 && !lasting {
 			return nil
 		}
 		f.note("server disk fault", "%s, at step %d", s.Name, op)

@@ -26,7 +26,8 @@ type chronicle struct {
 func (f *fleet) followLog() bool {
 	n, height := f.network, f.newest().height
 	for _, s := range slices.Concat(f.replicas, f.signers) {
-		if s.noteHeight(); n.State.Height() == height || s.stored < height {
+		s.noteHeight()
+		if n.State.Height() == height || s.stored < height {
 			continue
 		}
 		log := trusttest.Must(ledger.Open(s.db.Clone(), n.Genesis, n.Verifier))
@@ -42,7 +43,8 @@ func (f *fleet) record(next *trust.State, applied []trust.Applied) {
 		n.Directory.Record(applied[i].Effects)
 		n.Blocks = append(n.Blocks, applied[i].SealedBlock)
 	}
-	if n.State, c.applied = next, append(c.applied, applied...); len(next.Seal.Votes) > 0 {
+	n.State, c.applied = next, append(c.applied, applied...)
+	if len(next.Seal.Votes) > 0 {
 		c.states = append(c.states, next)
 	}
 }

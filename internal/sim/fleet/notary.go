@@ -145,7 +145,8 @@ func (f *fleet) hearProof(proof *wire.Proof) {
 	// Later blocks may come along only for their seal.
 	height, copies := proof.Blocks[0].Header.Height, 0
 	for _, r := range f.replicas {
-		if r.noteHeight(); r.everStored >= height {
+		r.noteHeight()
+		if r.everStored >= height {
 			copies++
 		}
 	}

@@ -40,7 +40,8 @@ func (f *fleet) tryRestoreRack() bool {
 	var servers []*sim.Node
 	for _, s := range slices.Concat(f.replicas, f.signers) {
 		servers = append(servers, s.Node)
-		if s.PowerOff(); s == keeper {
+		s.PowerOff()
+		if s == keeper {
 			f.reviveAfter(s.Node, time.Duration(f.random.Int64N(int64(longestFault))))
 			continue
 		}
@@ -85,7 +86,8 @@ func (f *fleet) query() {
 		if err != nil || s.Env() != env {
 			return
 		}
-		if f.note("confirmed head", "%s", s.Name); s.ledger.State().Height() < stored {
+		f.note("confirmed head", "%s", s.Name)
+		if s.ledger.State().Height() < stored {
 			f.fail("P2: %s confirmed height %d, although %d was stored before it was asked", s.Name, s.ledger.State().Height(), stored)
 		}
 	}

@@ -168,8 +168,12 @@ func (n *Network) CommitWith(annex trust.Annex, updates ...trust.Update) trust.A
 	proposal := Must(n.ProposeWith(annex, updates...))
 	next, applied := proposal.Adopt(n.Seal(&proposal.Block))
 	n.State, n.Blocks = next, append(n.Blocks, applied[0].SealedBlock)
-	if n.Directory.Record(applied[0].Effects); applied[0].Recovery != nil {
+	n.Directory.Record(applied[0].Effects)
+	if applied[0].Recovery != nil {
 		n.Directory = trust.RecoveredDirectory(next, n.sealed)
+		for _, k := range updates[0].Change.Recovery.KeptAt(next) {
+			n.Directory.LoadKeptTag(k)
+		}
 	}
 	return applied[0]
 }
@@ -265,7 +269,10 @@ func (n *Network) Change(edit func(*trust.Change)) trust.Update {
 
 // Recover returns an approved recovery from the head.
 func (n *Network) Recover() trust.Update {
-	return n.Change(func(c *trust.Change) { *c = *trust.NewRecovery(&n.State.Trail) })
+	return n.Change(func(c *trust.Change) {
+		*c = *trust.NewRecovery(&n.State.Trail)
+		c.Recovery.Carry(n.Directory.KeptUpTo(n.State, n.State))
+	})
 }
 
 // Remove returns the approved removal of a signer.

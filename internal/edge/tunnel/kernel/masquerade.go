@@ -77,7 +77,8 @@ func (t *tracker) execute(kind nl.HeaderType, flags nl.HeaderFlags, fill func(*n
 }
 
 func (t *tracker) close() {
-	if t.absent = true; t.socket != nil {
+	t.absent = true
+	if t.socket != nil {
 		t.socket.Close()
 	}
 }

@@ -22,7 +22,8 @@ func (d *Device) mirroring(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
 		ip := header.IPv4(packets[0])
 		if len(packets) > 1 || !ip.IsValid(len(ip)) || ipOf(ip.DestinationAddressSlice()) != mirror.Addr() ||
-			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize {
+			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize ||
+			header.UDP(ip.Payload()).DestinationPort() != mirror.Port() {
 			send(packets)
 			return
 		}

@@ -217,7 +217,8 @@ func (c *meshConn) rescue() {
 	c.sizing.Lock()
 	defer c.sizing.Unlock()
 	size := c.endpoint.SocketOptions().GetReceiveBufferSize()
-	if c.dropped = dropped; c.unread() == 0 { // segments that came after a gap fill the buffer, and leave no room to close it
+	c.dropped = dropped
+	if c.unread() == 0 { // segments that came after a gap fill the buffer, and leave no room to close it
 		c.setReceiveBuffer(min(2*size, c.in.size()))
 		return
 	}

@@ -77,7 +77,8 @@ func (s *Stack) admit(v *service, c *session) bool {
 	if len(v.sessions) >= s.maxConnections {
 		held, most := map[netip.Addr]int{}, c.caller
 		for _, other := range v.sessions {
-			if held[other.caller]++; held[other.caller] > held[most] {
+			held[other.caller]++
+			if held[other.caller] > held[most] {
 				most = other.caller
 			}
 		}

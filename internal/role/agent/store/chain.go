@@ -221,7 +221,8 @@ func (w *chainWrite) keepRest(filed bool) error {
 	}
 	if rest.head != nil || rest.evidence != nil {
 		if err := w.heads.putInReserve(rest); err != nil {
-			if w.sight != w.summarised {
+			// A summary holds no tags. Without one, the next start knows that it has lost this head.
+			if w.sight != w.summarised && w.sight.Summary.Extension.Retagged <= w.heads.State().Height() {
 				w.summary = summarise(w.heads.State(), w.next, w.sight, w.revouched)
 			}
 			return fmt.Errorf("storing head %d in the reserve: %w", w.sight.Height(), err)
@@ -256,6 +257,7 @@ func (c *Chain) wrote(w *chainWrite) {
 		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last}, run)
 	}
 	c.letGo()
+	c.config.Journal.tmpfsCopy.followDisk()
 	if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}

@@ -82,7 +82,8 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 	if j.log.room > 0 {
 		_ = j.log.open() // the first write tries again, and reports it
 	}
-	if j.room = j.log.room; j.log.unsure == nil {
+	j.room = j.log.room
+	if j.log.unsure == nil {
 		j.last = j.log.last
 	}
 	j.keep(&entry{kind: entryNetwork, network: network}, forever, nil)
@@ -230,7 +231,7 @@ func (j *Journal) Flush(done func()) {
 }
 
 func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
-	key, data := e.key(), codec.Encode(e)
+	key, data := e.key(), e.encode()
 	it := j.byKey[key]
 	if it == nil {
 		it = &item{key: key, until: forever}
@@ -242,7 +243,8 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 	}
 	j.setEnd(it, until)
 	if it.data == nil || e.kind != entryDenial && !bytes.Equal(data, it.data) {
-		if it.data = bytes.Clone(data); !it.due {
+		it.data = data
+		if !it.due {
 			it.due, j.due = true, append(j.due, it)
 		}
 	}
@@ -282,7 +284,8 @@ func (j *Journal) forget(needless func(*item) bool) {
 		return it.until == forever || !j.holds(it)
 	})
 	gone := func(it *item) bool { return !j.holds(it) }
-	if j.due = slices.DeleteFunc(j.due, gone); len(j.items) > 2*len(j.byKey) {
+	j.due = slices.DeleteFunc(j.due, gone)
+	if len(j.items) > 2*len(j.byKey) {
 		j.items = slices.DeleteFunc(j.items, gone)
 	}
 }

@@ -11,10 +11,7 @@ import (
 // ErrDamaged reports a small file that fails its checksum or cannot be decoded.
 var ErrDamaged = record.ErrDamaged
 
-// Save durably replaces a small file by one value.
-func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
-
-// SaveMarked also keeps a number, in the place of the record's height.
+// SaveMarked durably replaces a small file by one value and a number, which takes the place of the record's height.
 func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
 	return Replacement(name, v, mark)(d)
 }
@@ -25,10 +22,10 @@ func Replacement(name string, v codec.Value, mark uint64) func(disk.Disk) error 
 	return func(d disk.Disk) error { return disk.Replace(d, name, pieces...) }
 }
 
-// Load reads what Save wrote.
+// Load reads the value that SaveMarked wrote.
 func Load(d disk.Disk, name string, v codec.Value) error { return LoadMarked(d, name, v, new(uint64)) }
 
-// LoadMarked reads what SaveMarked wrote.
+// LoadMarked reads the number too.
 func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	data, err := d.Read(name)
 	if err != nil {

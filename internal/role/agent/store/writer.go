@@ -156,7 +156,8 @@ func (f *File) Flush(done func()) {
 func (l *lane) proceed() {
 	for i := 0; i < len(l.files) && !l.busy; i++ {
 		f := l.files[l.turn]
-		if l.turn = (l.turn + 1) % len(l.files); !f.due {
+		l.turn = (l.turn + 1) % len(l.files)
+		if !f.due {
 			continue
 		}
 		l.busy = true
@@ -181,7 +182,8 @@ func (f *File) begin() Write {
 	f.due, f.writing, f.timer, f.current, f.next = false, true, nil, f.next, nil
 	write := f.prepare()
 	return Write{write.Do, func(err error) {
-		if f.writing, f.err = false, err; err != nil {
+		f.writing, f.err = false, err
+		if err != nil {
 			f.retry()
 		}
 		if write.Done != nil {

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"strings"
+
+	"meshlock/internal/edge/meshdns"
+	"meshlock/internal/operator/control"
+)
+
+// namesText says how programs can resolve the mesh's names, and what is left to do.
+func namesText(s control.NamesStatus) string {
+	var ways []string
+	for _, server := range s.Servers {
+		ways = append(ways, "at "+server.String())
+	}
+	if s.Registered {
+		ways = append(ways, "through systemd-resolved")
+	}
+	if s.Proxy {
+		ways = append(ways, "through the SOCKS5 proxy")
+	}
+	text := "off"
+	if len(ways) > 0 {
+		text = meshdns.Domain + " " + strings.Join(ways, " and ")
+	}
+	return strings.TrimSuffix(text+"; "+s.Next, "; ")
+}

@@ -1,0 +1,95 @@
+// Package view is what every part of a signer may know: its copy of the log, the denials that it holds, and who it is.
+//
+// A [View] holds no private key and no unfinished work, so a part that has only a View can sign nothing and cannot
+// reach another part. Its methods answer the two questions that all parts ask: which signer is this, and what does
+// the log call this machine? The second is hard only after a recovery. A machine whose admission was in the lost
+// blocks is then listed as a stand-in until its credential turns up, so one machine may go by two targets.
+package view
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/denial"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/retry"
+)
+
+// A View is one signer's knowledge. Its fields are set as the signer starts, and do not change.
+type View struct {
+	Env      node.Env
+	Verifier *trust.Verifier
+	// Ledger is the signer's verified copy of the log. Feed brings its blocks, and holds the denials.
+	Ledger *ledger.Live
+	Feed   *feed.Feed
+	// SigningKey and SealingKey are the signer's public keys.
+	SigningKey, SealingKey trust.PublicKey
+	// Ready reports whether the signer has caught up with the log, and so votes.
+	Ready func() bool
+
+	dismissed bool
+}
+
+// Head returns the state after the last block that the signer has verified.
+func (v *View) Head() *trust.State { return v.Ledger.State() }
+
+// Denials returns the denials that the signer holds.
+func (v *View) Denials() *denial.Set { return v.Feed.Denials() }
+
+// ID returns the signer's number, or ErrNotSigner if its head has yet to add it
+// or has removed it.
+func (v *View) ID() (trust.SignerID, error) {
+	authority := v.Head().Authority()
+	id, found := authority.Find(v.SigningKey)
+	switch {
+	case found && authority.Active(id) != nil && !v.dismissed:
+		return id, nil
+	case !found && !v.Ready():
+		return 0, fmt.Errorf("%w, and its head does not list it as a signer", retry.ErrBehind)
+	}
+	return 0, trust.ErrNotSigner
+}
+
+// Number returns the signer's number, even if it has been removed.
+func (v *View) Number() (trust.SignerID, bool) {
+	return v.Head().Authority().Find(v.SigningKey)
+}
+
+// NoteLaterHead finds out that the signer was removed while it was away. It is not sent the block that says so.
+func (v *View) NoteLaterHead(head *trust.Trail) {
+	if id, found := head.Authority().Find(v.SigningKey); found && head.Authority().Active(id) == nil {
+		v.dismissed = true
+	}
+}
+
+// Dismissed reports whether a later head than the signer's own has removed it.
+func (v *View) Dismissed() bool { return v.dismissed }
+
+// Fatal ends the signer if err is a failure of its storage, and returns err.
+func (v *View) Fatal(err error) error {
+	if err != nil && !errors.Is(err, ledger.ErrLost) {
+		err = fmt.Errorf("the signer's storage: %w", err)
+		v.Env.Fail(err)
+	}
+	return err
+}
+
+// LoadRows decodes every row under a prefix, in the order of their keys.
+func LoadRows[T any, P codec.Pointer[T]](db kv.Reader, prefix string) (rows []*T, err error) {
+	var damage error
+	err = db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, value []byte) bool {
+		row := new(T)
+		if err := codec.Decode(bytes.Clone(value), P(row)); err != nil {
+			damage = fmt.Errorf("%w: row %x: %w", ledger.ErrDamaged, key, err)
+		}
+		rows = append(rows, row)
+		return damage == nil
+	})
+	return rows, errors.Join(err, damage)
+}

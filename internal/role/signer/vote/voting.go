@@ -1,0 +1,205 @@
+package vote
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// beaconSkew is how far a beacon's time may be from the signer's clock.
+const beaconSkew = time.Minute
+
+// groundsEvery bounds what a leader that keeps asking for a refused block costs the signer's line.
+const groundsEvery = 5 * time.Second
+
+type voting struct {
+	rollCall *sealing.RollCall
+	// votesFrom is the height at which the signer last began to vote.
+	votesFrom uint64
+	lender    lender
+	awake     awake
+	// last is a vote from before this run, on a head that the store has lost.
+	last *lastVote
+	// checked is the last block that was found valid, with its result.
+	checked *trust.Proposal
+	// requests holds each replica's latest. One that came too soon is answered when
+	// it can be, which is sooner than its sender would repeat it.
+	requests  []request
+	answering bool
+	// nextGrounds is when it may next send the denials behind a refusal.
+	nextGrounds time.Duration
+}
+
+type request struct {
+	*wire.SealRequest
+	from   node.Link
+	putOff bool
+}
+
+func (se *Sealer) catchUp() {
+	v := &se.voting
+	if !se.voter.Ready() && se.view.Fatal(se.voter.CatchUp(v.rollCall, se.startup.MachinesAgree)) == nil && se.voter.Ready() {
+		se.startup.End()
+		v.votesFrom = se.view.Head().Height()
+		se.answerSoon()
+		se.observeHead()
+		se.judgeRecalled()
+		se.cfg.CaughtUp()
+	}
+}
+
+func (se *Sealer) advanceVoter(next *trust.State) {
+	se.voter.Advance(next)
+	if se.view.Fatal(se.recallVote()) != nil {
+		return
+	}
+	se.voting.checked = nil
+	se.catchUp()
+	se.answerSoon()
+	if se.view.Feed.Shown() != nil {
+		se.env.Post(se.sealLock)
+	}
+}
+
+// Outrun stops the voting, because a sealed head above the signer's own has been shown.
+func (se *Sealer) Outrun(height uint64) {
+	if se.voter.Ready() {
+		se.abreastUntil = se.env.Uptime() + wire.HealthyLag
+	}
+	se.voter.Outrun(height)
+	se.startup.Begin()
+	se.env.Post(se.sealLock)
+}
+
+// sealLock completes the block that the signer is locked on, if that is the one shown.
+// So whoever gathers a seal gains nothing by showing it without its block.
+func (se *Sealer) sealLock() {
+	if shown, lock := se.view.Feed.Shown(), se.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
+		_ = se.view.Feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
+	}
+}
+
+// ReceiveRequest leaves a request until the messages at hand are read. So a signer that is
+// behind takes the sealed blocks in a batch, and votes only at the height that is open.
+func (se *Sealer) ReceiveRequest(link node.Link, m *wire.SealRequest) {
+	v := &se.voting
+	v.requests = append(slices.DeleteFunc(v.requests, func(r request) bool { return r.from.Peer() == link.Peer() }), request{m, link, false})
+	se.answerSoon()
+}
+
+func (se *Sealer) answerSoon() {
+	v := &se.voting
+	if v.answering || len(v.requests) == 0 {
+		return
+	}
+	v.answering = true
+	se.env.Post(func() {
+		requests := v.requests
+		v.answering, v.requests = false, nil
+		for _, r := range requests {
+			se.vote(r)
+		}
+	})
+}
+
+// vote answers a request once all that the answer relies on is on disk.
+func (se *Sealer) vote(r request) {
+	se.CheckAwake()
+	reply, err := se.voter.Handle(&r.Request)
+	if se.view.Fatal(err) != nil {
+		return
+	}
+	se.observeHead()
+	send := func() {
+		if frame := wire.Encode(&wire.SealReply{Reply: reply}); reply.Standing == nil {
+			r.from.SendFirst(frame) // a vote passes the mail
+		} else {
+			se.mail.Repeat(r.from, frame)
+		}
+		if reply.Outcome == sealing.Invalid {
+			se.RepeatAnnex(r.from) // a replica that was behind may have dropped the signer's start
+		}
+	}
+	switch reply.Outcome {
+	case sealing.NotYet:
+		if !r.putOff {
+			send()
+		}
+		r.putOff = true
+		se.voting.requests = append(se.voting.requests, r)
+		return
+	case sealing.Invalid:
+		se.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
+	default:
+	}
+	se.view.Ledger.Disk.Then("vote for "+r.from.Peer().String(), send)
+}
+
+// CheckBlock decides whether a block may follow the head.
+func (se *Sealer) CheckBlock(block *trust.Block) error {
+	proposed, err := trust.CheckProposal(se.view.Head(), se.view.Ledger.Directory(), se.view.Verifier, block)
+	if err != nil {
+		return err
+	}
+	if err := se.view.Denials().CheckBlock(proposed, se.view.Ledger.Directory()); err != nil {
+		se.offerGrounds(proposed)
+		return err
+	}
+	if err := se.checkAnnex(proposed); err != nil {
+		return err
+	}
+	se.voting.checked = proposed
+	return nil
+}
+
+// offerGrounds sends the replicas the denials that may stand against a block. A leader that held them would not have
+// proposed it, and the feed tells a link only once. It tells them all, since the leader may be the one that drops them.
+func (se *Sealer) offerGrounds(block *trust.Proposal) {
+	if se.env.Uptime() < se.voting.nextGrounds {
+		return
+	}
+	se.voting.nextGrounds = se.env.Uptime() + groundsEvery
+	atStake := map[trust.Target]bool{}
+	for _, e := range block.Entries {
+		if e.Update.Change != nil {
+			for _, target := range se.view.Denials().Awaited(e.Update.Change) {
+				atStake[target] = true
+			}
+		}
+	}
+	for _, d := range se.view.Denials().Open() {
+		if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
+			frame := wire.Encode(wire.Deny(d))
+			for _, link := range se.mail.Links() {
+				se.mail.Repeat(link, frame)
+			}
+		}
+	}
+}
+
+// AdoptChecked takes the block that the signer has just verified to vote on it,
+// if that is the first of blocks. Only its seal is new, so only that is checked.
+// Any other block, or a bad seal, is left to the feed.
+func (se *Sealer) AdoptChecked(blocks []trust.SealedBlock) {
+	checked := se.voting.checked
+	if checked == nil || len(blocks) == 0 || blocks[0].Header != checked.Header {
+		return
+	}
+	if next, applied, err := checked.Seal(se.view.Verifier, blocks[0].Seal); err == nil {
+		_ = se.view.Feed.Adopt(next, applied) // the feed reports a failed write itself
+	}
+}
+
+// SignBeacon signs that the head is still the latest, if the leader's clock agrees with the signer's.
+func (se *Sealer) SignBeacon(link node.Link, m *wire.BeaconRequest) {
+	se.stamper.Repeat()
+	skew := se.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
+	if se.voter.Ready() && m.Head == se.view.Head().Head() && skew <= beaconSkew {
+		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
+		node.Send(link, &wire.BeaconVote{Signature: se.cfg.Key.Beacon(&beacon)})
+	}
+}

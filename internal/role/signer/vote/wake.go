@@ -1,0 +1,35 @@
+package vote
+
+import (
+	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/protocol/wire"
+)
+
+// A signer that is restored with its memory does not start, but its clocks leap as after a pause. So after any long
+// leap it calls the roll again. If many leapt together they ask the machines, but need no answer: a pause must not take approvers.
+
+// shortestSleep is far above the pause between two reports of health.
+const shortestSleep = 10 * time.Second
+
+// awake is when the signer last looked at its clocks.
+type awake struct {
+	uptime time.Duration
+	time   time.Time
+}
+
+// CheckAwake comes before anything by which the signer stands for its head.
+func (se *Sealer) CheckAwake() {
+	last, now := se.voting.awake, awake{se.env.Uptime(), se.env.Now().Round(0)}
+	se.voting.awake = now
+	if max(now.uptime-last.uptime, now.time.Sub(last.time)) < shortestSleep || !se.voter.Doubt() {
+		return
+	}
+	se.env.Log().Info("the signer's clock has leapt, so it asks whether its head is still the latest")
+	se.abreastUntil = now.uptime + wire.HealthyLag
+	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.view.Verifier)
+	se.drawNonce()
+	se.env.Post(se.callRoll)
+	se.startup.Wake()
+}
