@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,20 +16,16 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
-	"meshlock/internal/protocol/wire"
 )
 
 // An apiClient keeps connections to one signer's API.
@@ -79,19 +73,14 @@ func (c apiClient) revoke(machine string) error {
 type apiBench struct {
 	signers []*localnet.Node
 	clients []apiClient
-	sent    chan departure
-	// written is when a client last began to write to its socket.
-	written atomic.Pointer[time.Time]
+	sent    chan time.Time
 	// victims are the machines that are still in.
 	victims []history.Machine
-	// denialTag starts each datagram that holds a denial.
-	denialTag []byte
 }
 
 func newAPIBench(b *testing.B, machines int) *apiBench {
 	n, past := grownNetworkOf(b, machines, machines*3/2)
-	a := &apiBench{signers: n.Nodes()[len(past.Replicas):], sent: make(chan departure, 1), victims: past.Machines[10:]}
-	a.denialTag = new(wire.BroadcastTag(past.Head.Network))[:]
+	a := &apiBench{signers: n.Nodes()[len(past.Replicas):], sent: make(chan time.Time, 1), victims: past.Machines[10:]}
 	run := func(node *localnet.Node, args ...string) { harness.Must(node.Run(b.Context(), "", args...))(b) }
 	proposed, _ := localnet.Ask[control.Review](b.Context(), a.signers[0], "policy", "set", "--budget", "256", "--yes") // it exits with 7
 	for _, approver := range a.signers[1 : 1+proposed.Missing] {
@@ -113,41 +102,15 @@ func newAPIBench(b *testing.B, machines int) *apiBench {
 		}](b.Context(), signer, "permit", "create", "mdm", "--may", "read,revoke", "--revocations-per-day", "10000"))(b)
 		pinned := x509.NewCertPool()
 		pinned.AppendCertsFromPEM([]byte(made.API.Certificate))
-		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pinned}, MaxIdleConnsPerHost: 64, DialContext: a.dial}
+		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pinned}, MaxIdleConnsPerHost: 64}
 		a.clients = append(a.clients, apiClient{&http.Client{Transport: transport}, made.API.URL, made.Bearer})
 	}
 	return a
 }
 
-type timedConn struct {
-	net.Conn
-	written *atomic.Pointer[time.Time]
-}
-
-func (c timedConn) Write(data []byte) (int, error) {
-	c.written.Store(new(time.Now()))
-	return c.Conn.Write(data)
-}
-
-func (a *apiBench) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	return timedConn{conn, &a.written}, err
-}
-
-// stampedSockets makes sockets on which the kernel dates each packet.
-func stampedSockets(b *testing.B) *net.ListenConfig {
-	stamping := &net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) {
-			harness.Must(0, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1))(b)
-		})
-	}}
-	stamping.SetMultipathTCP(false)
-	return stamping
-}
-
 // tap relays connections to a replica, and returns the flag's value that leads through it.
 func (a *apiBench) tap(b *testing.B, replica trust.Coordinator) string {
-	listener := harness.Must(stampedSockets(b).Listen(b.Context(), "tcp", "127.0.0.1:0"))(b)
+	listener := harness.Must(net.Listen("tcp", "127.0.0.1:0"))(b)
 	b.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -157,54 +120,22 @@ func (a *apiBench) tap(b *testing.B, replica trust.Coordinator) string {
 			}
 			if far, err := net.Dial("tcp", replica.Address); err == nil {
 				go func() { _, _ = io.Copy(near, far); near.Close() }()
-				go a.watch(near.(*net.TCPConn), far)
+				go func() { _, _ = io.Copy(io.MultiWriter(a, far), near); far.Close() }()
 			}
 		}
 	}()
 	return fmt.Sprintf("%s=%s", listener.Addr(), replica.Key)
 }
 
-// A departure is when some bytes left the signer, by the kernel's stamp on the last packet with any of them, and when a tap had woken and read them.
-type departure struct{ left, read time.Time }
-
-// watch copies what the signer sends, and notes the first bytes that could hold a denial.
-func (a *apiBench) watch(signer *net.TCPConn, replica net.Conn) {
-	defer replica.Close()
-	data, ancillary := make([]byte, 32<<10), make([]byte, unix.CmsgSpace(16))
-	for {
-		size, stamped, err := readStamped(signer, data, ancillary)
-		if err != nil || size == 0 {
-			return
-		}
-		now := time.Now()
-		seen := departure{now, now}
-		if stamped > 0 {
-			seen.left = stampIn(ancillary)
-		}
-		if size > len(trust.Signature{})+len(trust.PublicKey{}) {
-			select {
-			case a.sent <- seen:
-			default:
-			}
-		}
-		if _, err := replica.Write(data[:size]); err != nil {
-			return
+// Write notes the first bytes that could hold a denial.
+func (a *apiBench) Write(data []byte) (int, error) {
+	if len(data) > len(trust.Signature{})+len(trust.PublicKey{}) {
+		select {
+		case a.sent <- time.Now():
+		default:
 		}
 	}
-}
-
-func stampIn(ancillary []byte) time.Time {
-	stamp := ancillary[unix.CmsgLen(0):]
-	return time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
-}
-
-func readStamped(conn syscall.Conn, data, ancillary []byte) (size, ancillarySize int, err error) {
-	raw, _ := conn.SyscallConn() // it fails only for a nil connection
-	failure := raw.Read(func(fd uintptr) bool {
-		size, ancillarySize, _, _, err = unix.Recvmsg(int(fd), data, ancillary, 0)
-		return !errors.Is(err, unix.EAGAIN)
-	})
-	return size, ancillarySize, cmp.Or(failure, err)
+	return len(data), nil
 }
 
 func (a *apiBench) victim() *trust.Credential {
@@ -221,9 +152,8 @@ func reportTimes(b *testing.B, what string, took []time.Duration) {
 }
 
 // timeSingles revokes machines one at a time on the first signer, with the network at rest.
-// "Left" is from socket to socket. "Denial" adds the time that this process takes to make the request and to wake its tap.
 func (a *apiBench) timeSingles(b *testing.B, revoke func(*trust.Credential) error) {
-	var left, read, answered []time.Duration
+	var left, answered []time.Duration
 	for range 15 {
 		time.Sleep(200 * time.Millisecond)
 		select {
@@ -231,33 +161,11 @@ func (a *apiBench) timeSingles(b *testing.B, revoke func(*trust.Credential) erro
 		default:
 		}
 		began := time.Now()
-		a.written.Store(&began) // a command has no such client
 		harness.Must(0, revoke(a.victim()))(b)
-		denial := <-a.sent
-		left, read, answered = append(left, denial.left.Sub(*a.written.Load())), append(read, denial.read.Sub(began)), append(answered, time.Since(began))
+		left, answered = append(left, (<-a.sent).Sub(began)), append(answered, time.Since(began))
 	}
-	reportTimes(b, "left", left)
-	reportTimes(b, "denial", read)
+	reportTimes(b, "denial", left)
 	reportTimes(b, "answer", answered)
-}
-
-// timeFirstDatagram measures from socket to socket, up to the first copy of a denial. The taps see only the later copies for the replicas.
-func (a *apiBench) timeFirstDatagram(b *testing.B) {
-	var took []time.Duration
-	data, ancillary := make([]byte, 2048), make([]byte, unix.CmsgSpace(16))
-	for range 11 { // the burst needs the rest of the budget
-		time.Sleep(200 * time.Millisecond)
-		depots := harness.Must(stampedSockets(b).ListenPacket(b.Context(), "udp", nowhere.String()))(b).(*net.UDPConn)
-		harness.Must(0, a.clients[0].revoke(a.victim().Name))(b)
-		harness.Must(0, depots.SetReadDeadline(time.Now().Add(time.Second)))(b)
-		for clear(data); !bytes.HasPrefix(data, a.denialTag); {
-			_, _, err := readStamped(depots, data, ancillary)
-			harness.Must(0, err)(b)
-		}
-		took = append(took, stampIn(ancillary).Sub(*a.written.Load()))
-		depots.Close()
-	}
-	reportTimes(b, "left", took)
 }
 
 // timeFollower measures from a block's date, which the leader sets before the block is sealed.
@@ -332,7 +240,6 @@ func BenchmarkAPI(b *testing.B) {
 					return exec.Command(cmp.Or(os.Getenv("COMMAND"), harness.Binary), "revoke", "--yes", "--dir", dir, k.Name).Run()
 				})
 			})
-			b.Run("first-datagram", a.timeFirstDatagram)
 			b.Run("follower", a.timeFollower)
 			b.Run("burst", a.timeBurst)
 			b.Run("catch-up", func(b *testing.B) {

@@ -37,9 +37,6 @@ func TestG4AReleaseEndsAThiefsDenialsThatTheCoordinatorWillNotSeal(t *testing.T)
 			}
 
 			// The coordinator now proposes the released denials, and ignores the release for as long as it can.
-			// The thief's go first, because the replica would rightly seal the honest one if that came alone.
-			f.repeat(func(p passage) bool { d, is := p.message.(*wire.Denial); return is && d.Signer == s.key.ID })
-			s.awaitDenials(2, "replica1")
 			f.repeat(func(p passage) bool { _, is := p.message.(*wire.Denial); return is })
 			s.awaitDenials(3, "replica1")
 			s.exits(5, "signer1", "token", "create")

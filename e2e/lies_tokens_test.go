@@ -65,11 +65,11 @@ func (s *siege) image(name string) (rollBack func()) {
 }
 
 // joinWith starts a new machine, and gives the outcome of its join.
-func (s *siege) joinWith(token, name string, flags ...string) <-chan error {
+func (s *siege) joinWith(token, name string) <-chan error {
 	node, outcome := s.NewNode(home.Agent, name), make(chan error, 1)
 	s.start(name)
 	go func() {
-		_, err := node.Run(s.ctx, token, append([]string{"join", "--name", name}, flags...)...)
+		_, err := node.Run(s.ctx, token, "join", "--name", name)
 		outcome <- err
 	}()
 	return outcome
@@ -210,7 +210,7 @@ func TestG1NoSubmissionFromBeforeARecoveryAdmitsAMachineAfterIt(t *testing.T) {
 	f := s.lie()
 	token := harness.Must(localnet.Ask[control.Token](s.ctx, s.Signers[2], "token", "create", "--depot", "york"))(t)
 	f.hold(func(p passage) bool { return submits(trust.KindAdmit)(p) && p.name == "signer3" })
-	joined := s.joinWith(token.Secret, "intruder", "--timeout", "2m") // the command must outlast the set-up of the recovery
+	joined := s.joinWith(token.Secret, "intruder")
 	var admission trust.Update
 	s.await("the admission is signed", func() bool {
 		return f.holding(func(p passage) bool {

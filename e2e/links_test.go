@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,7 +9,7 @@ import (
 	"testing"
 )
 
-// Every test that a page names exists, and so does every file and heading that it links to.
+// Every test that a page names exists, and so does every file that it links to.
 func TestPagesNameRealTestsAndFiles(t *testing.T) {
 	tests, pages := map[string]bool{}, map[string]string{}
 	testName := regexp.MustCompile("(?m)(?:^func |`)(Test[A-Z0-9]\\w+)")
@@ -33,14 +32,7 @@ func TestPagesNameRealTestsAndFiles(t *testing.T) {
 		t.Fatalf("found %d pages: %v", len(pages), err)
 	}
 	link := regexp.MustCompile(`\]\(([^)#:]+)[)#]`)
-	headingLink := regexp.MustCompile(`\]\(([^)#:]+\.md)?#([^)]+)\)`)
 	for path, text := range pages {
-		for _, match := range headingLink.FindAllStringSubmatch(text, -1) {
-			target := filepath.Join(filepath.Dir(path), cmp.Or(match[1], filepath.Base(path)))
-			if !hasHeading(target, match[2]) {
-				t.Errorf("%s links to %s#%s, which is no heading", path, match[1], match[2])
-			}
-		}
 		for _, match := range testName.FindAllStringSubmatch(text, -1) {
 			if !tests[match[1]] {
 				t.Errorf("%s names %s, which does not exist", path, match[1])
@@ -52,24 +44,4 @@ func TestPagesNameRealTestsAndFiles(t *testing.T) {
 			}
 		}
 	}
-}
-
-var (
-	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
-	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
-)
-
-// hasHeading makes anchors from a page's headings as GitHub does.
-func hasHeading(path, anchor string) bool {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return false
-	}
-	for _, match := range heading.FindAllStringSubmatch(string(text), -1) {
-		words := punctuation.ReplaceAllString(strings.ToLower(match[1]), "")
-		if strings.ReplaceAll(words, " ", "-") == anchor {
-			return true
-		}
-	}
-	return false
 }

@@ -64,7 +64,6 @@ func newTour(b *testing.B, n *localnet.Network, past *history.History) *tour {
 		sheet = fmt.Appendln(sheet, m.Credential.Name)
 	}
 	t.write(b, "tenth.csv", sheet)
-	t.write(b, "rules.jsonc", []byte(`{"tags": {"till": []}, "rules": [{"from": ["till"], "to": ["*"], "same_depot": true, "allow": ["tcp:443"]}]}`))
 	t.write(b, "secret", hex.AppendEncode(nil, past.Secret[:]))
 	t.write(b, "passphrase", []byte("correct horse battery staple"))
 	b.Cleanup(func() { harness.StopAll(n.Dir) })

@@ -41,7 +41,7 @@ One run had a binary with five faults put in. Each was found.
 |---|---|---|
 | `e2e/promises` at 2be1eec, seed 943211 | P2: two revocations were acknowledged with one replica's copy | A new leader counted its own hung disk. Fixed in 747356b, with `TestANewLeaderDoesNotCountItselfForAHeightThatItLacks`. |
 | The upgrade, seed 813308 | P3 agree: a signer showed a height that no final log has | A block was sealed while the final logs were being exported. The driver does not rule that out. |
-| `.ci/run` | `TestAFullDiskAndARestartLetNoRevokedMachineBackIn`: the revoked machine talked | The restart came after the denial and before its sealed head, and [a full disk keeps no denial](../docs/formats.md#a-machines-files). The test now waits for the head. |
+| `.ci/run` | `TestAFullDiskAndARestartLetNoRevokedMachineBackIn`: the revoked machine talked | The restart came after the denial and before its sealed head, and [a full disk keeps no denial](../docs/machines.md#files). The test now waits for the head. |
 
 Two runs of the whole suite each lost two end-to-end tests, which passed hundreds of times alone. In the first run they waited three minutes for a node that logged nothing; in the
 second the command said that no process was running. The test network starts its nodes with a death signal, which the kernel sends when the forking *thread* ends. The

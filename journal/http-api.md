@@ -40,46 +40,9 @@ passed on searched every machine for the name's last holder, though only a curre
 The command still misses 6 ms. Package initialisation took 3.9 ms, mostly in libraries that only the daemons use (0.55 ms in Prometheus's client, and a long tail), and building
 the command tree takes 0.37 ms. Our own regular expressions are about 0.25 ms of it. Closing the gap probably takes a second, small binary, which was not tried.
 
-## The last millisecond
-
-Time stamps along the way, with 400 machines on 8 cores of a host at a load of over 100. Each column is the median of about 30 requests in one run, in microseconds.
-
-| Step | Before | After |
-|---|---|---|
-| From the caller's start to the handler | 444 | 403 |
-| The permit, the body and the look-up | 343 | 325 |
-| The permit's daily count | 152 | 23, with a bound in memory. It used to read a row for each of the day's revocations. |
-| Signing | 37 | 36 |
-| Verifying its own signature | 65 | 10, since it no longer does |
-| From there until the benchmark's tap has read it | 377 | 412 |
-| In all | 1,418 | 1,209 |
-
-An earlier run of the old code had only 33 and 27 for the two changed steps, and a later run of the new code took 1.2 to 1.5 ms in all, so the gain is within this host's noise. From socket to socket that run took 0.95 to 1.12 ms.
-A last run, at a load of about 50, took 1.2, 1.2 to 1.4 and 2.4 to 2.7 ms with 400, 40,000 and 400,000 machines, or about 0.3 ms less from socket to socket. The target of 1 ms is missed.
-The largest roster had taken 1.3 ms in the first measurements. The datagrams to each depot go out before the frame that the benchmark watches, which may explain that. It was not traced.
-Running the signer's callbacks on the request's goroutine gave 1,210, and was dropped. Most of what is left is threads waking. A server hands each frame to a writer's goroutine, and writing a denial at once was not tried.
-
 ## What went wrong
 
 - Permits first required a signer that is ready to vote. In a burst, word of a block comes before the block, so the signer refused revocations for a moment. It now need only have caught up once.
 - `revoke --wait` first printed both a result and an error without a quorum. The check of the clients' record caught that breach of the JSON's promise.
 - A silent machine counts as off only if its address refuses a call or its depot answers. Excusing every silent machine would pass a depot that runs behind a broken uplink.
   The cost is that a depot which is wholly off fails the wait, and that any machine which is off makes it last at least 4.5 s.
-
-## The denial leaves late from a large roster
-
-We had guessed that the benchmark's 2.5 ms at 400,000 machines was only its taps' place in the queue, behind the datagrams for 2,000 depots. That was wrong.
-In one run, the first datagram itself left 0.9, 1.0 and 2.2 ms after the request, at 400, 40,000 and 400,000 machines.
-The likely cause is that `broadcast` lists every depot's addresses anew for each denial. That was found by reading, and is neither profiled nor changed.
-
-## Has the rate of revocations fallen?
-
-It measured 492 to 599 a second at 641ff2f8, and 341 to 460 later. So that commit and 4782eb11 ran `BenchmarkAPI/^400$/burst` alternately, with 390 revocations a run, on 8 cores of a shared EPYC host.
-
-| Pairs | Host's load | 641ff2f8: median and range | 4782eb11 |
-|---|---|---|---|
-| 5 | 48 to 62 | 329; 318 to 402 | 345; 279 to 381 |
-| 8 | 40 to 111 | 264; 212 to 372 | 268; 236 to 306 |
-| 5 | 10 to 25 | 234; 199 to 515 | 250; 232 to 523 |
-
-The medians of all 18 are 277 and 280, and the newer commit won 10 pairs, so no regression shows. Only the quietest pair reached the target of 500. The load does not explain the rest of the last row, which was not traced.

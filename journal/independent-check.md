@@ -2,7 +2,7 @@
 
 The simulation and the lab were written with the product, and share its assumptions. This check began from P1 to P6 and the
 manual. It has three parts: a black-box record with its own checker (`e2e/promises`), bad input (`e2e/badinput`), and a
-sceptical reading of `trust`, `feed`, `relay`, `host` and `agent`. [contributing.md](../docs/contributing.md) has the counts.
+sceptical reading of `trust`, `feed`, `relay`, `host` and `agent`. [testing.md](../docs/testing.md) has the counts.
 
 ## What found what
 
@@ -181,7 +181,7 @@ Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep`
 
 - On an overloaded host, `signer-removal.json` broke P6's 5 s in one run of three, and so did 0.4.0 in its one run ([one-host-floor.md](one-host-floor.md)).
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
-- A full disk's reserve [has limits](../docs/formats.md#a-machines-files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
+- A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
 - A key switch silences a pair for about eight syncs, so above 0.5 s a sync it passes the lab's 5 s. On capped disks it took 7.0 s ([slow-disks.md](slow-disks.md)).
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 

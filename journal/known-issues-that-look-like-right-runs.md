@@ -27,28 +27,3 @@ it held the node's inputs fixed, where a design can add to them. So each pair be
 | An agent of 0.8.0 ignores a release | Approvers release the denial | They do not | The released program skips the frame, and keeps a denial until its machine's end or its signer's removal is sealed. Only another program on that machine could differ. It errs by blocking. |
 | While agents of 0.8.0 are supported, a recovery can give a lost machine's name again | The machine that only lost blocks knew is called `till7` | It has another name | All that survives is the pages of agents of 0.8.0, whose bytes are fixed and hold no name. [Bindings](roster-bindings.md) tried a second root for that time, and says why it failed. |
 | While they are supported, an address is reused after about 62,000 admissions | | | Those agents derive an address from the slot, so fresh addresses need slots that are never reused. The design weighed that at 59 MB an agent, and made fresh addresses wait for `--end-old-agents`. |
-| An approval of a revocation counts again after every server is rolled back | The lost blocks had its discard | They had none | Machines keep no records, so no surviving node differs. Ending every approval, as a new epoch does for changes, needs an epoch in what is signed, and agents of 0.8.0 must still verify those bytes. It errs by revoking a machine that two approvers once wanted revoked. |
-| An old denial revokes a lookalike | The lost blocks revoked X, and gave its slot to Y, whose entry has the same two bytes | X rotated in the lost blocks, and its denial was never sealed | The signers hold the same denial and an entry whose fingerprint they cannot open. B must be sealed (G3). Y could say who it is, but may be off for ever, and so may X. |
-
-The last row was wider at first. "Let a sealed denial revoke a machine's stand-in" (1733c11a) let anyone replay any denial in the log's history just after a recovery, when every machine has a stand-in.
-With 10,000 past revocations that is 0.15 wrong ones. Now the log refuses a denial from before the recovery for a stand-in without a binding, and its signer signs it anew unless it saw that machine go.
-Having voters refuse by their own knowledge was dropped, because they differ after a gap and a replay could then stall sealing. Letting the leader hold such denials outside the budget was dropped,
-because a thief could then keep every machine from giving its credential.
-
-That refusal has a price, which `TestG4AThiefsBackdatedDenialsOfUnknownMachinesEndWithTheSeal` shows. A thief's backdated denials look like such replays. They fill the leader,
-so the thief's budget is never spent, and what it blocks lasts until a release. Three cures were reasoned through, and none was built.
-
-| Cure | Why not |
-|---|---|
-| Charge them without revoking, as for [machines to come](one-budget.md) | An honest signer that spent its budget during the outage and then died has signed the same bytes. Its revocations would be lifted. |
-| Seal them unless the leader's own ledger saw the machine go | A leader with an older backup than the signers', or a lying one, would revoke lookalikes again. |
-| Seal them only when they fill the leader | That narrows the fault and keeps it: less than a budget still lasts until a release. Voters cannot check the leader's room, so a lying leader could revoke a lookalike with a signer's last unit of budget. |
-
-## The limits that support for agents of 0.8.0 brings
-
-U4 fixes the bytes of those agents' pages, and U5 makes fresh addresses wait for the end of their support. So three entries are limits by design, and have a heading of their own.
-
-- **Names.** Nothing was left to mend. A signer already refuses each name that its own ledger remembers from before the recovery, even of a machine that rotated in the lost blocks.
-- **A release.** The rule is in the old program.
-- **A thief's machine on its earlier key.** 0.8.0 listed this without a test. Bindings mended it, but only once they exist. In run A, a machine that the removal cut off has also rotated. In run B, the removal kept it.
-  A machine that is behind sees the same occupant with a fingerprint that it cannot open, and P6 forbids refusing in B. `TestV6APageAloneShutsOutAThiefsMachineThatHasRotated` has both.

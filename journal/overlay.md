@@ -8,7 +8,7 @@ And each of 3,000 depots of one held a link to a replica.
 
 ## What was chosen
 
-[docs/dissemination.md](../docs/dissemination.md#the-tree) describes it. The options below were compared by arithmetic, unless a run is given.
+[docs/overlay.md](../docs/overlay.md) describes it. The options below were compared by arithmetic, unless a run is given.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

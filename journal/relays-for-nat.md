@@ -3,7 +3,7 @@
 ## The problem
 
 Of 37 pairs behind kernel NATs of five kinds, 0.8.0 connected 7. This is the first of three steps: relays alone. All 37 pairs now connect,
-7 of them after every replica and signer is killed. [Another entry](figures-for-operators.md#relays) has the figures.
+7 of them after every replica and signer is killed. [The manual](../docs/relays.md) has the figures.
 
 ## Decisions
 
@@ -52,7 +52,3 @@ Nothing here needs undoing. The nested contact stays as the slow path for proofs
 4. Move an end back from UDP to its link when echoes stop. Today that takes a new circuit.
 
 Also left: `HTTPS_PROXY`, metrics and a limit on bandwidth for relays, `doctor`'s warning about too few live relays, and hails and keepers through relays. Those two can dial `circuit.Address`.
-
-## The limit on bandwidth is off by default
-
-`--relay-limit` came later. It caps what each machine sends through a relay, whether or not others want the line. A relay does not know its line's speed, so any default would slow fast relays or fail to protect slow ones. That is reasoning: no default was measured.

@@ -123,193 +123,3 @@ Three changes help the figures, and a comparison with 0.8.0 must name them. None
 - The lab's lying coordinator forges no manifest or chunk, and its intruders do not call by datagram.
 - A test that alters `Blocks` or `Pages` in the simulator alters nothing that travels in chunks. Withholding still works.
 - `TestARootInMidFillDoesNotTellItsDepotToWaitForIt` looks for a message that is no longer sent for that purpose.
-
-# Third review: the lab's firm tests, and two tests of floods and downloads
-
-The reader wrote none of these tests, and none of their changes.
-
-## `cmd/meshlab/firm_test.go`
-
-The file is newer than 0.8.0, so it was read against its own first form. Each scenario then ran 20 times on a52bddbd, five at a time on eight cores.
-
-| Loosening | Measured | Verdict | Now |
-|---|---|---|---|
-| With no NAT, it allowed no relayed exchange, then a half, then a sixth. | 0 or 1 of about 141; 1 in five runs | The reason is sound, since 0.4% of packets are lost and a relay may win. A sixth was 23 times what happens. | One for each 30 direct, which is 4 |
-| Behind NAT, any number could be late, and then a fifth (31 of 158). | None late. The slowest took 4.6 s, and 2 to 6 took over 3 s. | **Too wide.** The first form said that the run must pass once relays exist. It does, but with 0.4 s to spare, and the known issue is real. | A twenty-fifth, which is 6 |
-| Behind NAT, exit code 1 passed, and nothing looked at the report's `record`. | Nothing missing | **A hole:** a run with missing samples passed. | Only a transfer that did not flow may be missing |
-| Both skip under `-short`. | | Sound. The CI does not use it. | |
-
-## Others
-
-These two were read, and not run.
-
-| Test | Change | Verdict |
-|---|---|---|
-| `TestF3OnlyNewVerifiedChunks…` | Chunks are pulled, where they were pushed | As strict: the same six cases, with the same limits. |
-| `TestG4AFloodIsBoundedNews…` | Workload: the script also fills the room for machines above the head | **Weaker.** It had failed on one seed in five, and the script changed where the product did not. It now shows that news ends after two budgets, and G4 says one. The security page admits a second budget only for a machine that restarts behind the log. |
-
-# Fourth review: every change from 790759f8 to 8317350d
-
-The reader wrote none of these changes, and read each diff. It also read the changes to several fault tests that are themselves newer than that commit.
-
-## Weaker
-
-| Test | Change | Verdict | Now |
-|---|---|---|---|
-| `TestG4AFloodIsBoundedNews…` | The script filled the thief's second room, which hid that there is one. | A node takes two budgets: one in force, and one that waits for machines above its head. G4 says one. | The first script runs again. News of a member fails it, and the second budget is an expected failure. |
-| The simulation's judge of G6 | It excused a restart if no run had written a tmpfs copy. | The excuse went by the product's own output, so an agent that wrote the copy late, or never, passed. | Only runs of under 50 ms are excused. Both seeds that prompted the change still pass. It remains looser than before by that window. |
-| `TestTheWindowFillsALineAndKeepsItsQueueShort` | Workload: its stream stopped being a small object's, in the commit that widened such streams' window (fe10d507). | The old form fails on 4 of 12 lines. The worst queue is 874 ms against 564. A real small object ends long before the test's minute. | Both forms run, and both are strict. The product was mended in c2ddfb2d. |
-| `TestAtThreeTimesItsLoadACallee…` | Timing: every call was served or declined in 1 s. Now each hears something in 0.3 s, and all are served in 3.3 s. | It follows a new design, and is stricter in that nobody is refused. The rate and the callee's own wait have the same limits. | Unchanged |
-| The lab's P7 | A machine may apply the rules of any checkpoint that it has seen. | The product must now do so, but the checker only allows it. So the lab would not notice a late use of rules from a checkpoint. | Unchanged. The gate's tests require it. |
-| `e2e/promises`, denials | A cut-off signer's own "blocked" is no longer a claim that the denial spreads. | Fewer claims are judged, for a sound reason. The API's claims were added. | Unchanged |
-
-The flood "of machines that are out" fails on seed 4, with or without these changes. There the first flood draws only two members, so the room is not full. The CI runs seed 1.
-
-## As strict, or stricter
-
-| Test | Change | Verdict |
-|---|---|---|
-| `TestW2NoWordKeeps…`, `TestOutcomeOfABurstOfRevocations`, `TestOutcomeOfADepotThatWasAway` | Expected failures became limits | Stricter |
-| `TestADeadSignersDenialOfAnUnknownMachineIsSealed` | The same | Stricter. Its old assertions go on in the case without a binding. |
-| `TestF3OnlyNewVerifiedChunks…` | Chunks are pulled | The same six cases and limits |
-| `TestASharedDenialWaitsForItsSendersOffer…` | Deleted | Pushed chunks are gone, and so is the clause that it tested. |
-| `TestAnswersThatAStallHasBunched…` | The answers are 1 ms apart | The old form passes too. |
-| `TestOneCallersProofHoldsUpNoOtherCaller` | Another page changes, and other frames are withheld | Sound. With the old page the test's own precondition fails. The limit is the same. |
-| `TestSignersAskMachinesBehindNAT…` | 4 s pass before the machine stops | Sound. Only a machine that has answered a summons now expires. |
-| `cmd/meshlab/firm_test.go`, `paused-servers-lose-revocation` | Narrower excuses, and a new way to fail | Stricter |
-| The record's judge: R1 and R3, R8 | Exit 3 passes for a true predecessor; R8's doctored packet is one that counts | Sound |
-| The record's load | An interrupted join has the flags of its repeat | Sound. The crash and its timing are the same. |
-| `e2e/promises`: `revoke true` | A repeat may have a receipt | That receipt must fit the log, and a new spoiler shows it. |
-| `e2e/promises`: the driver | Plans | `plain` keeps every fault, and gains load. A run by hand has one plain network, where it had four. |
-| The lab's P6 | Leaves out the time in which rules forbid a call | Sound. A load that picks such pairs fails the run. |
-| `TestDamageToAnyRowIsReported`, and three more of the ledger | Follow the packed store | It still excuses two indexes. A revoked name must now be exact at once. |
-| Three mutants | Follow their code | Each makes the same fault. |
-| The refusals of rules in settings and scenarios | Rules now exist | Replaced by refusals of bad values |
-| `BenchmarkAPI` | A new figure, from socket to socket | The old one is still reported. Compare like with like. |
-
-The reader changed the filter's plain model, to refuse what the repair in [the check of rules](check-rules.md) refuses.
-
-## A second reading of those four changes
-
-| Test | Verdict |
-|---|---|
-| The filter's plain model | Stricter. It only removes a case: a port that has answered a SYN is no longer taken for the caller of an unknown flow. |
-| The flood of G4 | Stricter than the script that it replaced, which still runs. It is looser than G4 by one budget of denials above the head. That is an expected failure, and any more fail the test. |
-| The judge of G6 | Stricter. The excuse keeps its old condition and gains another. Runs of under 50 ms are still excused. |
-| The small stream in `fetch` | As strict as the original. Both forms have the same limits, and no expected failure remains. |
-
-## Tests that rely on the end of `revoke --wait`
-
-The wait now [ends with a stored denial](waiting-for-enforcement.md), and the block may follow.
-
-| Test | Verdict | Now |
-|---|---|---|
-| `TestRunbooks/A_stolen_machine` | Its replacement was too loose. Any failure of `ping` passed, and the block's 5 s began only after the ping. | The ping must work beforehand. Afterwards a ping by address must exit with 3 and say "revoked". The 5 s begin before it. |
-| R6 in `record/judge` | It had the same race: each machine's next status had to show the block. | That status must show the block or a denial, and no packet may pass, as before. The block is due in 5 s, unless a fault touched the replicas or the depot, or the host was starved. Then P2's 60 s apply. |
-| `hosts/two-sites-in-one-depot` | No race. But exit 0 no longer means that all six confirmed, since the wait excuses machines that seem off. | It requires "6 of 6". |
-| `revoke_wait.txtar` | No race. It believed the command's count. | Both confirming machines must refuse the revoked one at once, while no block can be sealed. |
-| `hosts/sites_test.go` | No race. It pings by address, and a denial also says "revoked". | Unchanged |
-| `hosts/old-disk-late-network` | No race. It discards the disk that confirmed. | Unchanged |
-| `daily/dashboard-after-a-signer-restart` | It needs the block, but looks after 4 s, and its depot is too small to take turns. | Unchanged |
-| `observe_test.go`, `api/wait_test.go`, `hosts/expiry_test.go`, `frequent_polls_show_nobody_silent.txtar` | No race. They assert the wait's own answer. | Unchanged |
-
-A status counts denials without naming them, so R6 relies on its packets to show that the denial is the right one.
-R6 was tried on a doctored record with one wait and 32 machines. With only a denial for 4 s, the old check found 32 breaches and the new one none. With neither denial nor block, both found 32.
-With the block 30 s late, the new check found none, because faults overlapped that wait. It found 32 once those were removed from the record.
-
-# Fifth review: changes that only their author had read
-
-The reader wrote none of these tests, and none of their changes.
-
-## Restored
-
-| Test | What the change had lost | Now |
-|---|---|---|
-| R6 in `record/judge` | It looked only at each machine's first status after the wait. That was enough while the status had to show the block, since a head never falls. A denial can be lost before its block comes, and no check saw that. | Every later status must show the block or a denial. In a doctored record the denial vanished at each machine's second status: the old check found no breach, and the new one finds 29. The true record still passes. |
-| `denial sealed` in `e2e/promises` | A denial that a signer made while it was cut off was left out for good. That is right for the 5 s of `revoke cuts`, but the signer could also forget the denial unnoticed. | It must be sealed in the end, unless that signer could not sync at the time, or its disk went back within 60 s. A new doctored record shows the check. |
-
-## Sound
-
-| Test | Change | Verdict |
-|---|---|---|
-| `hosts/two-sites-in-one-depot` | Requires "6 of 6" | As strict as before the wait excused machines that are off. Those count in the total, so none can hide. |
-| `revoke_wait.txtar` | Both confirming machines must refuse | Stricter. No block can be sealed there, so the refusal is the denial's. |
-| `revoke true` in `e2e/promises` | Accepts a receipt on a repeat | Sound. Such an answer must pass both tests: the reason and the receipt must each be the log's, and this signer's. |
-| R1_R3 in `record/judge` | Accepts exit 3 for a reused name | Sound. The log must have an earlier holder that someone had asked to revoke, and a later one. It does not test that the later one had already joined. |
-| R8 in `record/judge` | Another doctored packet | The check is unchanged, and catches it. |
-| `record/load` | The interrupted join has `--depot` too | Sound. The crash, its timing and the repeat are the same. The first form tested a refusal by accident. |
-| `paused-servers-lose-revocation` | The holder is cut off first, and a rival block alone fails | Stricter |
-| `cmd/meshlab/firm_test.go` | Lower allowances | Stricter. It still excuses late exchanges up to a twenty-fifth, which is a known issue. |
-| The simulation's judge of G6 | Looks at the disk anew | Agreed with the second reading: looser than 0.8.0's only for runs of under 50 ms. |
-| `flood_test.go` | A conversion dropped | No effect |
-
-R6 still cannot tell which denial a status counts, and its limit of 5 s for the block lapses under any fault of a replica or of the machine's depot. Its check of packets has neither gap.
-
-# Sixth review: from 641ff2f8 to 9c48ccc6
-
-The reader wrote none of these changes. It also compared the names of all tests at both ends.
-
-## Restored
-
-| Test | What the change had lost | Now |
-|---|---|---|
-| `TestA2NoNumberInATokensRecordHidesATag` | It was deleted when its file gained other tests, and nobody had listed that. | It is back unchanged, and passes. |
-| The simulation's judge, on denials of machines to come | It counted a repeated denial each time, though the log counts it once. It could then have excused denials that ended early. | It counts different ones. |
-
-## Sound
-
-| Test | Change | Verdict |
-|---|---|---|
-| `TestG4AReleaseEndsAThiefsDenialsThatTheCoordinatorWillNotSeal` | The thief's denials are repeated first | As strict, and the fault was the script's. We forced the other order. The replica then held two denials, and sealing stopped, because the test's liar was keeping the signer's removal from it. The old script waited for a third denial before it would relent. Once the liar relented, every denial ended and sealing went on. |
-| The filter's plain model | The TCP part follows the new rule | Stricter on callers, and it now reuses ports. It newly passes a reset or an outgoing ICMP error without a flow, only where a call is allowed. It follows the filter closely, so it shared [one of its faults](check-last-rules.md#faults). |
-| The three tests that use `kvtest.BeforeEachWrite` | A lock keeps three operations apart from the cut | As strict. They cut before the same writes, with the same seeds and counts. |
-| The model in `core/denial` | Counts waiting denials, with 40 more seeds | Stricter. Its two new excuses cover only waiting denials, which it ignored before. |
-| The flood of G4, and denials amid a theft | One budget | Stricter |
-| `TestG3ADenialOfANewcomerThatFoundNoRoomIsAskedForAtTheNextOffer` | Renamed, and expects the refusal at once | As strict for the new rule |
-| The judges of G6 and V2 | Each lost an excuse | Stricter. V2's case is an expected failure of its own. |
-| The expiry tests of kept approvals and of lying parents | No longer expected failures | Stricter. The first also submits the approvals to the log. The second has a weaker liar, but its old script still runs under another name. |
-| The other tests of expiry | New statements and fields | The same limits and seeds |
-| `TestManySilentChildrenOfASilentParentMayBeOrphans` | One silent child counts as off only once a mate has called it | Stricter |
-| The tests of a thief's tags, laggards' tags, names and callers | No longer expected failures | Stricter |
-| `TestARestartedServerAgreesOnTheTagsThatANameKeeps`, and the roster's models | Follow the new formats | As strict for the new rules |
-| Outside case 9.2 | Marked as fixed | Stricter, since a broken promise now fails it. It checks no target for time, CI does not run it, and the mark rests on one run of each scenario. |
-| R6, `denial sealed`, and the callee at three times its load | Checks were added | Stricter |
-| `asked` in `e2e/promises` | Excuses an expiry | Sound. The update must be an expiry, made while expiry was on. |
-| The ten new checks of rules and expiry there | The plain plan need not exercise them | Nothing is lost, but CI runs them only on doctored records. |
-| The Python cases | One library | The exit codes are the same, and no time limit has grown. |
-| The signer's tests, the manual's tests and the simulator | Follow moved code and pages | No assertion is weaker |
-| `TestSignersAskMachinesBehindNATThroughARelay`, `TestG1NoSubmissionFromBeforeARecoveryAdmitsAMachineAfterIt` | More time for the set-up | The assertions are the same. |
-| The CI's script, and the hosts' image | Packages run in groups, and no manual is indexed | The same tests run, with the same limits. |
-
-The reader changed the filter's model to remember every SYN from a port, as the repaired filter does.
-
-## In doubt
-
-`adopt_tokens.txtar` gained a `settle` before its last `list`, because that lists at one signer what another has just sealed. But `list` first confirms its head with a quorum, so it should need no `settle`.
-The script is therefore looser, and the failure behind the change is unexplained. Without that line it passed 40 runs of 40. We did not see the failed run's log, and left the line in. Its author had never seen the script fail, and took the line out again.
-
-## Some fault tests that changed between 641ff2f8 and 09c56c43
-
-These were read, and not run. The other changes in that range were not read, among them the models of the filter and of denials, and the tests of expiry.
-
-| Test | Change | Verdict |
-|---|---|---|
-| `TestG4AReleaseEndsAThiefsDenials…` | The thief's denials are repeated first, and then all | Sound. It fixes the order that sets up the fault, and every assertion stays. |
-| `TestG4AFlood…`, `TestDenialsWithAStolenSigner…`, the simulation's judges of G6 and of kept machines | One budget; two excuses are gone | Stricter |
-| `TestG3ADenialOfANewcomerThatFoundNoRoom…` | The denial is refused, where it was crowded out | As strict for the new rule |
-| `TestAtThreeTimesItsLoad…`, `TestAHiddenDepotStaysCallable` | One more assertion; one more case | Stricter, with the same limits |
-| The power cuts at each write, of a store and of a replica | They use a shared wrapper | The cuts, seeds and assertions are the same. |
-
-## From 9c48ccc6 to 2e3d1f91, with d67dd40f and 76c1dd5a
-
-These were read, and not run. The verdicts are model-labelled.
-
-| Test | Verdict |
-|---|---|
-| `TestScenarios` | **Looser.** Nine scenarios may break P6, and three of them P2, by any amount. `-known-misses` restores the old check. |
-| The checker of permits' scopes | Slightly looser, and sound. An answer may name the permit's own depot by its hash. Another depot's hash still fails. |
-| `adopt_tokens.txtar`, the excuses from confirming, seed 3070412128 | Stricter. The `settle` is gone, a silent depot is not excused, and the seed must pass. |
-| The mutant "live peers not rechecked" | It needs the same message, but from any of ten failing seeds. |
-| `direct`, `fillUplink` | Moved, with the same seeds and limits |
-| The judge of repeated denials | Stricter. A repeat no longer excuses an early end. |
-| The filter's model | As strict for the new rule. It does not check the filter's bound of 64 openings for a port, or their expiry. |

@@ -32,32 +32,3 @@ Processor time includes starting the 12 programs. In simulation, with 600 machin
 - Dividing the dials among the signers. Nobody can prove a machine's silence, so 8 of 12 would still have to dial each.
 - Giving a silent machine less than 4 s to take its dial. It may be the only holder of a later head, so five signers miss the 2 s if one of their sample is silent.
 - Deleting the dials. Without them a hijacked coordinator could hide a later head.
-
-## At 40,000 and 400,000
-
-Three replicas and 12 signers ran on one quiet VM of 32 cores. One process played a root in each depot, and answered polls with every machine's real key. The other addresses refused connections.
-Each figure is one run, old and new in turn, as seconds until all vote and the signers' processor-seconds, their start included.
-
-| | Before | After |
-|---|---|---|
-| 40,000 answer, five restart | 1.4 s, 3.4 | 1.3 s, 3.3 |
-| 40,000 answer, all restart | 2.1 s, 22 | 2.2 s, 24 |
-| 2,000 of 40,000 answer, all restart | 18.9 s, 119 | 5.4 s, 75 |
-| 400,000 answer, five restart | 2.4 s, 21 | 2.3 s, 19 |
-| 400,000 answer, all restart | 53 s, 551 | 9.2 s, 191 |
-| 20,000 of 400,000 answer, all restart | 62 s, 525 | 38 s, 724 |
-
-Two changes made that, and each shows in rows of its own:
-
-- A replica dropped the poll's answers once a signer's link held 4 MiB. At 400,000 the signers then dialled machines that had answered. The replica now queues the answers, up to one roster of them.
-- A refused dial counted as cheap only after 4 s, and each of thousands of small depots had to show by itself that it was off. Refusals now count at once, the whole fleet's record sets the overall pace, and a round may have 4,096 dials and not 1,024.
-  The last row costs more than before because the old pace could dial only 245,000 machines in its minute, and the new one dials them all.
-
-The second change alone filled a thin line, since refusals come back sooner than handshakes do. "Pace the signers' canvass by each depot's line" mended that.
-
-What remains:
-
-- At 400,000 a signer spends 8.8 of its 16 processor-seconds on the answers' signatures, and 1.7 on its directory. So a tenth of 0.8.0's 523 for all 12 is out of reach while each verifies every answer. An answer that nobody verified could hide the one machine with a later head.
-- Machines that drop the dial are limited by open files, since each dial holds one for 5 s. With 38,000 of 40,000 silent it took 31 s, on 8 cores and with a limit of 20,000 files, which allows 9,000 dials at once.
-
-Not taken: a datagram in place of the dial would miss machines whose firewalls pass only TCP. A bare connection before the handshake would save only the first 4 s, at the price of a second mechanism.

@@ -1,70 +1,73 @@
 # Status of 0.9.0
 
-`firm-day` is within 1.25 times its floor, on noisy hosts. Most other speed targets are missed, and the peaks and the tenfold fleet break promises.
-[Known issues](../docs/known-issues.md) lists what is open.
+Version 3 of the rules is on. Revocations and first contacts travel by datagram, downloads go in chunks, and signers have an HTTP API. Most speed targets are still missed. [Known issues](../docs/known-issues.md) lists what is open.
 
 ## The main job
 
-Times are `enforced_ms` p99, in ms, one for each run. [Twenty hosts](twenty-hosts.md) has the commits of the first table.
+`failover-quarter`, timed alternately on a quiet host of 32 cores. Every run kept every promise. Times are in ms.
 
-| On separate hosts | Target | Measured | Promises |
+| | 0.8.0 | ef786957 |
+|---|---|---|
+| `enforced_ms` p50 | 99, 100, 91 | 47, 47, 48 |
+| `enforced_ms` p99 | 420, 391, 372 | **183, 167, 172** |
+| Slowest receipt (target 1,000) | 4,456, 2,664, 2,580 | 598, 594, 617 |
+| `first_exchange_ms` p99 | 2,080, 2,017, 2,064 | 579, 601, 709 |
+| `last_payload_ms` p99 | 266, 293, 214 | 96, 120, 96 |
+| `machine.cpu_ms` | 84, 84, 81 | 65, 64, 66 |
+| `revocation_ms` p99 | 1,567, 1,279, 1,281 | **Worse:** 4,530, 4,477, 4,510 |
+| `recovery_ms` max | 495, 1,010, 577 | **Worse:** 4,309, 4,325, 4,395 |
+| Replicas' processor seconds | 21, 20, 19 | **Worse:** 24, 23, 23 |
+
+Seals and recovery are slower because leaves take their blocks once in 4 s.
+
+The rest are single runs, on a host with other work, before the last fixes. No run used several hosts.
+
+| Scenario | Target p99 | Measured p99 | Other |
 |---|---|---|---|
-| `firm-day` | 1.25 times the floor; 120 | 145, 143, 129, against 137, 242, 173. The median is 1.24 times the floor's. | Kept |
-| `steady` | 1.25 times the floor | 217, 100, 97, against 123, 142, 115. The median is 1.8 times the floor's. | Kept |
-| `real-day` | 130 | 141 | Kept |
-| `failover`; `signer-removal`; `split-view` | 200; 200; 250 | 171; 115; 940 | Kept |
-| `firm-peak` | 500; max 3 s; recovery 10 s | 675; 20 s; 29 s | **5% late** |
-| `peak` | 1,000; max 3 s; recovery 20 s | 24,723; 100 s; 128 s. The last build's run lost a worker. | **40% late; P2 broken** |
-| `cold-storm` | Rosters in 10 s | 46 and 51 s | **One late** in one run |
-| `firm-tenfold`, 64 hosts | Twice the floor's 265; recovery 10 s | 1,456; 112 s | **2.8% late; P2 broken** |
+| `steady` | 206, twice the [floor](roofline.md) | 659 | Promises kept, all updates replayed, 20 ms of processor (target 16). Roster pages were shared, unlike 0.8.0's. Unshared they take 105 GB, and three runs had p99 1,263 to 4,755 and broke P6. |
+| `peak-fifth` | 1,000; max 3,000 | 2,994; max 11,526 | **P6 broken:** 99 of 78,525 late, and two transfers had not begun. Recovery 18 s (target 20). At 6e5bd679 three runs had 5,579 to 9,847, with 5 to 37% late, and two broke P2. |
+| `firm-peak-fifth`, before the single search | 500 | 632, 678 | **P6 broken:** 2.5 to 3% late. A later run at a quarter of the size had 1.2%. |
+| `firm-day-fifth`, a quarter of it: `excess_ms` | 41 | 87 to 157 | A full-size run of the final code was cut off by a time limit of 130 s, and gave no result. |
+| `rush-small`, a quarter of it | 500 | 209 | Promises kept |
+| `signers-return`, on eight cores | 500 | 659 | Promises kept |
+| `burst-quarter`, with 3,500 machines | 400 | 2,300 | The lab now gathers approvals in parallel. |
+| `thin-link`; `thinner-link`: single revocations | 500 | 360 to 2,029; 1,935 | The bursts take 2.2 and 40 s. |
+| `cold-storm-quarter`, with 2,500 machines | Rosters in 5 s | 9.3 s | |
 
-| On one host | Target | Measured | Promises |
-|---|---|---|---|
-| `steady`, [alternated](final-figures-on-one-host.md) | 206; 16 ms of processor | 817, 660, 561; 22 ms. 0.8.0 had 898, 1,201, 984. | Kept |
-| `wan`; `failover-quarter`, likewise | | 235, 115, 105; 265, 194. 0.8.0 had 213, 215, 284; 1,188, 573, 492. | Kept |
-| `firm-day-fifth`; `wan`: `excess_ms` | 41; 25 | 41; 177, 56, 42 | Kept |
-| `peak-fifth`, [alternated](what-the-peaks-wait-for.md) | 1,000; recovery 20 s | 6,100, 4,800, 6,100; 45 to 74 s | **2 to 6% late; P2 broken** |
-| `firm-peak-fifth` | 500; max 3 s | 316; 6.2 s | **2 late** |
-| `rush-small`; `signers-return` | 500 | 189; 595 | **661 late**; kept |
-| `backlog-then-burst`, single revocations | 500 | 2,900 | **2,923 late** |
-| `thin-link`; `thinner-link`: single revocations | 500 | 749; 1,758 | Kept |
-| `burst-quarter` | 400 | 807 | Kept |
-| `cold-storm-quarter` | Rosters in 5 s | 6.2 s | Kept, but one transfer had not begun, which fails the run |
-| The `-quarter` forms of `failover`, `restart`, `signer-removal` and `split-view` | Every promise | 148, 77, 103, 673 | Kept |
-| `wide`, at half size | Every promise | | **193 and 568 late** |
-| [Against etcd](../bench/README.md), 10,000 machines, calm | Half of etcd's 44, 46, 128 | **92, 83, 153: a loss** | |
-| The worst wait with a frozen leader; parent, at 5,000 | A tenth of etcd's | 179 against 10,126; 393 against 11,809 | |
-
-**F6 does not hold** in the lab. `revocation_ms` and `recovery_ms` are 4.5 s in calm, where 0.8.0 had about 1, since leaves take blocks once in 4 s.
+**F6 does not hold:** a run with three eighths of its cores collapsed, on 8.7 GB of chunks that parents shared. That is not traced.
+Four of the five `-quarter` scenarios of faults have not been run at full size since the speed work. Nor have `backlog-then-burst` and `full-uplink`.
 
 ## Other targets
 
 | Target | Measured |
 |---|---|
-| Catch-up on 3 million updates in 45 s; half the disk; bounded listings; linear tokens | 42, 34 and 33 s; 47%; paged, but for tokens by label; linear |
-| All signers restart in 5 s, and five in 2 s | 2.2 and 1.3 s at 40,000. **9.2 and 2.3 s** at 400,000. |
-| API: 1 ms to the denial; 500 revocations a second; an event in 50 ms | 0.9, 1.0 and **2.2 ms** at the three sizes; 523 at best, and **280** on a busy host; 12 to 16 ms |
-| `--wait` within 2 s at 40,000 | 0.8 to 2.6 s at 10,000, and not run at 40,000 |
-| `rules_ms` 500; the filter under 3%; a look-up in 100 µs | 1240 over the whole run, with every promise kept; 1.1% of the processor; 50 to 61 µs at p99 |
-| NAT: 37 pairs; 3.2, 4.2 and 6.3 round trips; 85% relayed; 3 s after a freeze | 37; 3.2, 4.2 and 6.3, but **15 to 23** without UDP; 94%; 1.8 s |
-| 3,600 new callers a second | **123 to 530** on a busy host, where 790759f8 served 472 to 2,179. That regression is not mended. |
-| An idle agent at 0.08% of a core and 10 MB a day; 6 ms from the command to the last packet | **0.17% and 18 MB; 10 ms** |
-| 75,600 shipped lines; half of the 151 intervals; a manual of 22,000 words | **111,400; 140, and 23 in new features;** about 24,000. [Layout](layout.md) has the types. |
+| G1 to G7 checked with a stolen signer and a lying coordinator | Done. Nine more faults were found and fixed. |
+| NAT: 37 pairs; 3.2, 4.2 and 6.3 round trips | 37; 3.2, 4.2 and 6.2. With an end that has no UDP, 14 to 23. |
+| No retransmissions, and 10% more throughput | None, and 24% more. Relayed throughput was not measured again. |
+| 3,600 new callers a second | 3,179 in one quiet run, and 900 to 1,400 on a busy host after a later change |
+| API: 1 ms; 500 revocations a second; events in 50 ms, and 100,000 a second | 1.2 to 1.4; 492 to 599; 10 to 14, and 71,000 to 126,000. One run, on a busy host. |
+| From the command to the last packet in 6 ms | 10, in the demo |
+| Two syncs for a revocation; an idle agent at 0.08% of a core; half its traffic | Two; 0.09 to 0.13%; 18 MB a day, from 22 |
+| Sealing resumes 5 s after all signers restart | 3.8 s with 10,000 machines. With 32,000 switched off, the lab's set-up still waits about 40 s. |
+| 75,600 shipped lines; half of the intervals; a manual of 22,000 words | 96,500; not counted again, and far from half; 67,900 |
+| Expiry, enrolment that outlives a signer, the dashboard, Scale, rules and names | Not begun |
 
 ## Fault tests that changed
 
-[The review](review-of-changed-tests.md) gives each with a second reader's verdict. These are weaker, or accept what was a bug:
+[The review](review-of-changed-tests.md#each-fault-test-that-changed) gives each with its verdict. These are weaker, or accept what was a bug:
 
-- `TestScenarios` lets nine scenarios break P6 by any amount, and three of them P2. CI runs none of the nine.
-- The mutant "live peers not rechecked" searches ten failing seeds, and the record's checker accepts a depot's stand-in name. Two tests have more time for their set-up.
-- The runbook for a stolen machine accepts a stored denial at the end of `--wait`, with the block in 5 s.
-- Case 4.32 requires that restored servers stop until `recover`, and U7a requires its minute's wait. Case 3.23 passes only for a container that has a process.
-- A leaf's limit for a routine block is 5 s, where it was 1 s. `sim/fleet` meets the TLS contact only as a fallback.
+- Case 4.32 now requires that restored servers stop until `recover`, and U7a requires its minute's wait. The rules changed, and the product did not.
+- Case 3.23 passes only for a container that has a process. Its old form stays an expected failure.
+- A leaf's limit for a routine block is 5 s, where it was 1 s.
+- A slow parent's whole push no longer prevents a second download. The test of a LAN in the mesh's range lost its default route.
+- `sim/fleet` meets the TLS contact only as a fallback. The lab's liars forge no chunks, and its intruders send no datagrams.
 
 ## Noticed and left
 
-- Two ways remain for a stolen signer to keep its budget unspent, against G4. Each has an expected failure. Speed work went on while they were open.
-- Most of the last changes for speed were timed together, and have no directed tests.
-- [The independent record](check-of-0.9.0.md) found no broken promise on 4cc27786. Four fixes came after it. Of 200 random schedules, 14 broke P6 on an overloaded host, and were not traced. The soak failed on 7ef5d659, on the same overloaded host, and was not traced.
-- Four tests of thin lines once failed on rare seeds, and have no expected failure. By one reading, 64 further calls from one port would let a callee pass as the caller; that is untested.
-- Not done: `steady` against 3285ad3, the plot of growth, and etcd's faults at 10,000. `feed` is not split, and six workflows remain in `cli`.
+- **Regressions:** a manifest with no chunks holds a machine for up to 4 s, where the limit is 2 s. Behind a full uplink, half of the calls are in time, where 69% were.
+- The simulated tests of thin lines have no margin, and the scheduler was tuned against them. Reasonable changes turn them red. Most of the 50-seed outcome tests for bursts still fail.
+- A socket in a virtual machine still reaches the next holder of a reused address.
+- A mass revocation's block leaves on top of its denial. A depot behind NAT whose two roots freeze waits for new ones. Calls into a depot that has changed its line wait about 30 s, and no test shows that.
+- The datagram contact, relays, the API and the shorter wait after signers restart have had no independent check. `record/load` reported 18 breaches on an overloaded host: two are fixed, 13 seem to be a stale judge, and three were not examined.
+- The expected failure KS9 `off` passed once, for no known reason. Frames 190 to 196 are missing from the formats page.
+- `relay` is not renamed, the signer is not split further, and the manual has the old terms. The README's figures are of 0.7.0, and its commands were not run on two cores.

@@ -22,7 +22,7 @@ never moves back. The question was whether to import the package or to keep only
 | A machine rotates its WireGuard key with a longer-lived key of its own | Rotation needs no signer awake and no person. |
 | Votes on keys, and the order among rivals: weight, then a removal, then the lower hash | It is deterministic and favours taking trust away. Here it is the last tie-break, below seals and prepares. |
 | Disablement by a secret whose digest is in the state | Switching the lock off needs no signing key. Unlike in TKA it is no cure for lost keys, since only a seal admits a machine. |
-| The names of the commands | Operators know them. [`docs/operations.md`](../docs/operations.md#coming-from-tailnet-lock) maps them. |
+| The names of the commands | Operators know them. `docs/tailnet-lock.md` maps them. |
 
 ## Changed
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"golang.org/x/sync/errgroup"
 
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
@@ -85,7 +84,7 @@ func startAll(ctx context.Context, s *scenario.Scenario, clock *remote.Clock, pr
 	if err != nil {
 		return nil, err
 	}
-	for _, process := range processes {
+	for i, process := range processes {
 		offset, err := process.Offset(ctx, clock)
 		if err != nil {
 			return nil, err
@@ -93,12 +92,11 @@ func startAll(ctx context.Context, s *scenario.Scenario, clock *remote.Clock, pr
 		if err := process.ShiftClock(ctx, -offset.Ahead); err != nil {
 			return nil, err
 		}
+		if err := start.Do(ctx, process, Part{plan, i}); err != nil {
+			return nil, err
+		}
 	}
-	var starting errgroup.Group
-	for i, process := range processes {
-		starting.Go(func() error { return start.Do(ctx, process, Part{plan, i}) })
-	}
-	return plan, starting.Wait()
+	return plan, nil
 }
 
 // sign sends each denial at its time, and returns those times.

@@ -32,7 +32,7 @@ func main() {
 		SilenceUsage: true, SilenceErrors: true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(runCommand(), randomCommand(), checkCommand(), historyCommand(), hostCommand(), workerCommand())
+	root.AddCommand(runCommand(), randomCommand(), checkCommand(), hostCommand(), workerCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

@@ -21,6 +21,8 @@ import (
 	"meshlock/internal/lab/report"
 )
 
+var scenarios = flag.String("scenarios", "", "also run these scenarios of ../../scenarios, separated by commas")
+
 // bin holds the two programs, side by side as they are shipped.
 var bin string
 
@@ -227,5 +229,16 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 	}
 	if _, err := os.Stat(out); err == nil {
 		t.Error("a refused command made its directory")
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	if *scenarios == "" {
+		t.Skip("name scenarios with -scenarios smoke,everything")
+	}
+	for name := range strings.SplitSeq(*scenarios, ",") {
+		t.Run(name, func(t *testing.T) {
+			t.Log(expectExit(t, 0, "run", filepath.Join("..", "..", "scenarios", name+".json"), "--out", t.TempDir()))
+		})
 	}
 }

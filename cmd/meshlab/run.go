@@ -16,8 +16,6 @@ import (
 	"meshlock/internal/lab/servers"
 )
 
-const cacheUsage = "keep generated histories in `DIR` (default: the user's cache directory)"
-
 func runCommand() *cobra.Command {
 	options := lab.Options{Progress: os.Stderr}
 	var late string
@@ -30,14 +28,13 @@ func runCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Out, "out", "", "write the record, the report and the logs to `DIR`")
-	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: as the scenario says, else memory above 5,000 machines or 45 GB of rosters on a host)")
+	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: as the scenario says, else memory above 5,000 on a host)")
 	flags.BoolVar(&options.Direct, "direct", false, "switch relaying off, so that every machine follows a replica")
 	flags.BoolVar(&options.Profile, "profile", false, "write each worker's CPU and heap profiles to DIR/profiles")
 	flags.BoolVar(&options.Gauges, "gauges", false, "sample each process's memory, open files and goroutines into DIR/gauges, and fail if one grows")
 	flags.BoolVar(&options.Verbose, "verbose", false, "keep all that the machines log, and not only their warnings")
-	flags.StringVar(&options.Cache, "cache", "", cacheUsage)
+	flags.StringVar(&options.Cache, "cache", "", "keep generated histories in `DIR` (default: the user's cache directory)")
 	flags.StringVar(&options.Meshlock, "meshlock", "", "run this `PROGRAM` as the replicas and signers (default: the meshlock beside meshlab)")
-	flags.IntVar(&options.HostGiB, "memory", 0, "size the machines' heaps as if each host had `N` GiB (default: what it has)")
 	flags.IntVar(&options.Hosts, "hosts", 0, "run on the `N` hosts that dial --listen, and not on this one")
 	flags.StringVar(&options.Listen, "listen", "", "wait for the hosts at `HOST:PORT`")
 	flags.StringVar(&late, "late-hosts", "", "also run on the hosts of machines in `FILE` (an address and its cores on each line), which may start once the servers are ready")
@@ -51,8 +48,6 @@ func run(command *cobra.Command, path, late string, options lab.Options) (err er
 	switch {
 	case options.Disk != "" && options.Disk != scenario.RealDisk && options.Disk != scenario.MemoryDisk:
 		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, scenario.RealDisk, scenario.MemoryDisk)
-	case options.HostGiB < 0:
-		return errors.New("--memory must be at least 1")
 	case options.Hosts < 1 && options.Listen != "":
 		return errors.New("--hosts must be at least 1")
 	case options.Hosts < 1 && late != "":
@@ -79,24 +74,6 @@ func run(command *cobra.Command, path, late string, options lab.Options) (err er
 		return err
 	}
 	return judge(options.Out)
-}
-
-func historyCommand() *cobra.Command {
-	options := lab.Options{Progress: os.Stderr}
-	command := &cobra.Command{
-		Use:   "history SCENARIO.json",
-		Short: "Generate a scenario's history ahead of a run on this host",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			s, err := scenario.Read(args[0])
-			if err != nil {
-				return err
-			}
-			return lab.MakeHistory(command.Context(), s, options)
-		},
-	}
-	command.Flags().StringVar(&options.Cache, "cache", "", cacheUsage)
-	return command
 }
 
 func checkCommand() *cobra.Command {

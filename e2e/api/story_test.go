@@ -204,8 +204,8 @@ func TestTheManualsCallsWork(t *testing.T) {
 	manual := string(harness.Must(os.ReadFile("../../docs/api.md"))(t))
 	script := fmt.Sprintf("set -e\nmeshlock() { %q \"$@\"; }\n", harness.Binary)
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(manual, -1) {
-		// A follower would never end.
-		script += strings.NewReplacer("signer1.example.com:7414", f.signer.At(apiPort), "follow=true", "follow=false", "--follow", "", "1200.3", "1.0").Replace(block[1])
+		// The signer runs already, and a follower would never end.
+		script += strings.NewReplacer("signer1.example.com:7414", f.signer.At(apiPort), "meshlock signer run", ":", "follow=true", "follow=false", "--follow", "", "1200.3", "1.0").Replace(block[1])
 	}
 	cmd := exec.CommandContext(f.ctx, "sh", "-c", script)
 	cmd.Dir, cmd.Env = f.Dir, append(os.Environ(), "MESHLOCK_DIR="+string(f.signer.Dir), "no_proxy=*")

@@ -116,7 +116,6 @@ for dir in "${!shared[@]}"; do
 done
 rm -f /etc/dpkg/dpkg.cfg.d/* # images of containers leave out manuals
 rm -f /usr/sbin/policy-rc.d # and forbid restarts
-rm -f /var/lib/man-db/auto-update # or each install would index every manual on the machine
 hostname "$1"
 ip link set lo up
 echo booted

@@ -14,9 +14,6 @@ import (
 const serverVariable = "HOSTS_TEST_SERVER"
 
 func serve() {
-	if os.Getenv(serverVariable) == lanNames {
-		serveLANNames()
-	}
 	sink := must(net.ListenUDP("udp4", &net.UDPAddr{Port: 9}))
 	go func() {
 		for buffer := make([]byte, 100); ; {

@@ -1,13 +1,8 @@
-// Promises checks the shipped binary against its promises from outside. See docs/contributing.md.
-//
-// On separate hosts, `promises host` runs and records one node, `promises note` records a fault that a machine cannot see,
-// and `promises check --skew` merges the records. Found that network with --budget 256, and bring the faults yourself.
+// Promises checks the shipped binary against P1 to P6 from outside. See docs/testing.md.
 package main
 
 import (
-	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +11,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -40,58 +34,45 @@ func main() {
 	}
 }
 
-// allPlans has four plain networks, because each draws its faults in another order.
-var allPlans = []string{"plain", "firm", "upgrade", "guarded-plain", "guarded-firm", "plain", "plain", "plain"}
-
 func runCommand() *cobra.Command {
-	config, networks, plans := drive.Config{}, 0, []string{}
+	config, networks := drive.Config{}, 0
 	cmd := &cobra.Command{
 		Use:   "promises",
 		Short: "Drive networks of real processes through faults, and check what their clients saw",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runMany(cmd.Context(), config, plans, cmp.Or(networks, len(plans)))
-		},
+		RunE:  func(cmd *cobra.Command, _ []string) error { return runMany(cmd.Context(), config, networks) },
 	}
 	cmd.Flags().StringVar(&config.Binary, "binary", "", "the absolute `path` of meshlock (default: build it)")
 	cmd.Flags().Uint64Var(&config.Seed, "seed", rand.Uint64N(1_000_000), "the first network's seed (default: a new one)")
 	cmd.Flags().DurationVar(&config.For, "for", 75*time.Second, "how long to begin new rounds of faults")
 	cmd.Flags().IntVar(&config.Residents, "residents", 4, "machines that stay")
 	cmd.Flags().IntVar(&config.Guests, "guests", 3, "machines at a time that come to be revoked")
-	cmd.Flags().StringSliceVar(&plans, "plans", allPlans, "the `kinds` of network, in turn; firm needs root, upgrade needs 0.8.0 as $PREVIOUS, and guarded ones have access rules and expiry")
-	cmd.Flags().IntVar(&networks, "networks", 0, "how many to run side by side; each takes about two cores (default: one for each of the plans)")
-	cmd.Flags().StringVar(&config.Dir, "keep", "", "an absolute `directory` in which to keep every network's record and logs (default: keep those that fail)")
+	cmd.Flags().BoolVar(&config.Upgrade, "upgrade", false, "first upgrade node by node; --binary is then the script upgrading")
+	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
 	return cmd
 }
 
 // runMany keeps the directory of each network that fails.
-func runMany(ctx context.Context, config drive.Config, plans []string, networks int) error {
-	if networks < 1 || len(plans) == 0 || config.Residents < 2 || config.Guests < 1 {
+func runMany(ctx context.Context, config drive.Config, networks int) error {
+	if networks < 1 || config.Residents < 2 || config.Guests < 1 {
 		return errors.New("a run needs a network, two residents and a guest")
 	}
-	dir, err := os.MkdirTemp("", "meshlock-binary-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
 	if config.Binary == "" {
+		dir, err := os.MkdirTemp("", "meshlock-binary-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
 		config.Binary = filepath.Join(dir, "meshlock")
 		if out, err := exec.CommandContext(ctx, "go", "build", "-o", config.Binary, "meshlock/cmd/meshlock").CombinedOutput(); err != nil {
 			return fmt.Errorf("building meshlock: %w: %s", err, out)
-		}
-	}
-	configs := make([]drive.Config, len(plans))
-	for i, plan := range plans {
-		configs[i], err = withPlan(config, plan, dir)
-		if err != nil {
-			return err
 		}
 	}
 	fmt.Printf("seeds %d to %d\n", config.Seed, config.Seed+uint64(networks)-1)
 	reports, errs := make([]check.Report, networks), make([]error, networks)
 	var group sync.WaitGroup
 	for i := range networks {
-		config := configs[i%len(configs)]
+		config := config
 		config.Seed += uint64(i)
 		group.Go(func() { reports[i], errs[i] = runOne(ctx, config) })
 	}
@@ -105,45 +86,14 @@ func runMany(ctx context.Context, config drive.Config, plans []string, networks 
 	return errors.Join(sum.Print(os.Stdout), errors.Join(errs...))
 }
 
-//go:embed upgrading
-var upgrading string
-
-// withPlan says why this host cannot run a plan, if so. For an upgrade it writes into dir the script that stands for both releases.
-func withPlan(config drive.Config, plan, dir string) (drive.Config, error) {
-	kind, guarded := strings.CutPrefix(plan, "guarded-")
-	config.Plan, config.Guarded = drive.Plan(kind), guarded
-	switch config.Plan {
-	case drive.Plain:
-		return config, nil
-	case drive.Firm:
-		return config, drive.CanMakeSites()
-	case drive.Upgrade:
-		if guarded {
-			return config, errors.New("an upgrade keeps agents of 0.8.0, so it can have neither access rules nor expiry")
-		}
-		previous := os.Getenv("PREVIOUS")
-		if !filepath.IsAbs(previous) {
-			return config, errors.New("an upgrade needs the absolute path of 0.8.0 in $PREVIOUS; .ci/releases builds it")
-		}
-		script := strings.Replace(upgrading, "\n", fmt.Sprintf("\nPREVIOUS=%q NEW=%q\n", previous, config.Binary), 1)
-		config.Binary = filepath.Join(dir, "upgrading")
-		return config, os.WriteFile(config.Binary, []byte(script), 0o700)
-	}
-	return config, fmt.Errorf("the plan %q is not plain, firm, upgrade, guarded-plain or guarded-firm", plan)
-}
-
 func runOne(ctx context.Context, config drive.Config) (report check.Report, err error) {
-	keep := config.Dir != ""
-	if config.Dir, err = os.MkdirTemp(config.Dir, fmt.Sprintf("promises-%d-", config.Seed)); err != nil {
+	if config.Dir, err = os.MkdirTemp("", "promises-"); err != nil {
 		return nil, err
 	}
 	failure := drive.Run(ctx, config)
 	report, err = judge(0, filepath.Join(config.Dir, drive.RecordFile))
 	if err = errors.Join(failure, err); err != nil {
-		return report, fmt.Errorf("%s (guarded: %t) with seed %d, kept in %s:\n%w", config.Plan, config.Guarded, config.Seed, config.Dir, err)
-	}
-	if keep {
-		return report, nil
+		return report, fmt.Errorf("seed %d, kept in %s:\n%w", config.Seed, config.Dir, err)
 	}
 	return report, os.RemoveAll(config.Dir)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,17 +12,11 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 
-// ofOtherPlans are the checks that need sites, an upgrade or a guarded network.
-var ofOtherPlans = []string{
-	"relayed", "punched", "repeats", "short wait", "images", "switch",
-	"P7 filter", "P7 closed", "P7 open", "P7 resets", "P7 undisturbed", "P7 kept", "why true", "expiry true", "expiry spares", "expiry due",
-}
-
 func TestOneRoundOfEveryFaultBreaksNoPromise(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a round takes minutes of real time")
 	}
-	config := drive.Config{Binary: harness.Binary, Dir: t.TempDir(), Seed: 1, Residents: 3, Guests: 2, Plan: drive.Plain}
+	config := drive.Config{Binary: harness.Binary, Dir: t.TempDir(), Seed: 1, Residents: 3, Guests: 2}
 	if err := drive.Run(t.Context(), config); err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +26,7 @@ func TestOneRoundOfEveryFaultBreaksNoPromise(t *testing.T) {
 	}
 	for _, result := range report {
 		// Whether a kill lands inside a rotation depends on the host's speed.
-		if result.Checked == 0 && result.Name != "P4 mid-rotation" && !slices.Contains(ofOtherPlans, result.Name) {
+		if result.Checked == 0 && result.Name != "P4 mid-rotation" {
 			t.Errorf("the run gave %s nothing to check", result.Name)
 		}
 	}

@@ -1,18 +1,15 @@
 package lab
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/edge/home"
-	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/record"
@@ -38,9 +35,6 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 		return err
 	}
 	if err := c.openHistory(ctx); err != nil {
-		return err
-	}
-	if err := c.history.LinkLog(filepath.Join(c.options.Out, record.Dir)); err != nil {
 		return err
 	}
 	if err := c.plan(); err != nil {
@@ -119,7 +113,7 @@ func (c *conductor) openHistory(ctx context.Context) (err error) {
 	for i := range c.scenario.Fleet.Signers {
 		c.signers.all = append(c.signers.all, &signer{index: i, name: c.history.Head.Authority().Signers[i].Name})
 	}
-	return nil
+	return c.history.LinkLog(filepath.Join(c.options.Out, record.Dir))
 }
 
 func (c *conductor) startServers(ctx context.Context) error {
@@ -160,7 +154,6 @@ func (c *conductor) awaitServers(ctx context.Context) error {
 	c.logf("the servers are ready")
 	return each(c.signers.all, func(s *signer) error {
 		request := []control.TokenRequest{{Uses: 1 << 24, Lifetime: 14 * 24 * time.Hour, Label: "lab"}}
-		_, request[0].Tags = c.tokenTags(s)
 		tokens, err := ask(ctx, c, s.id(), control.TokensRoute, request)
 		if err != nil {
 			return fmt.Errorf("a token from %s: %w", s.id(), err)
@@ -234,64 +227,28 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 			snapshots[m.behind] = c.history.State(m.behind).Snapshot()
 		}
 	}
-	if err := c.sendStart(ctx, snapshots); err != nil {
-		return err
-	}
 	common := c.workerSetup()
 	// Most of the time goes on the workers' own disks, so the limit is only for the orders' memory.
 	return eachAtMost(256, c.workers, func(w *remote.Peer) error {
 		place := c.layout.Workers[w.Worker]
 		setup, batches := common, map[scenario.Behind][]worker.Member{}
-		setup.Processors, setup.Shares = c.processorsOf(place), c.sharesOf(place.Host)
-		setup.Heap = c.heapOf(place, len(snapshots[0]))
+		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}
+		heap := c.heapOfMachine(len(snapshots[0]))
+		setup.HeapBytes, setup.HostHeapBytes = (place.End-place.First)*heap, c.layout.MachinesOn(place.Host)*heap
+		if !c.setup.SharedPages {
+			setup.RosterBytes = (place.End - place.First) * len(snapshots[0])
+		}
 		for _, m := range c.fleet.machines[place.First:place.End] {
+			setup.Shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
 			batches[m.behind] = append(batches[m.behind], worker.Member{Place: m.place(), Keys: keysOf(&c.history.Machines[m.id]), Lagging: m.behind != 0})
 		}
 		err := worker.Prepare.Do(ctx, w, setup)
 		for behind, members := range batches {
 			if err == nil {
-				err = worker.Provision.Do(ctx, w, worker.Batch{Behind: behind, Machines: members})
+				err = worker.Provision.Do(ctx, w, worker.Batch{State: snapshots[behind], Machines: members})
 			}
 		}
 		return err
-	})
-}
-
-// sharesOf returns the part of each depot that runs on a host.
-func (c *conductor) sharesOf(host int) map[int]float64 {
-	shares := map[int]float64{}
-	for _, place := range c.layout.Workers {
-		if place.Host != host {
-			continue
-		}
-		for _, m := range c.fleet.machines[place.First:place.End] {
-			shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
-		}
-	}
-	return shares
-}
-
-// sendStart gives each host of machines the files that all its workers read.
-func (c *conductor) sendStart(ctx context.Context, heads map[scenario.Behind][]byte) error {
-	var places []worker.Place
-	if s := c.scenario; s.Network != nil || c.has(scenario.CutDepots) || s.Fleet.OutboundOnly > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
-		for _, m := range c.fleet.machines {
-			places = append(places, m.place())
-		}
-	}
-	if c.options.Hosts == 0 {
-		return worker.SaveStart(filepath.Join(c.options.Out, worker.StartFolder), heads, places)
-	}
-	dir := filepath.Join(c.options.Out, "outgoing")
-	defer os.RemoveAll(dir)
-	if err := worker.SaveStart(dir, heads, places); err != nil {
-		return err
-	}
-	return each(indexes(c.hosts), func(host int) error {
-		if c.layout.MachinesOn(host) == 0 {
-			return nil
-		}
-		return c.hosts[host].Send(ctx, dir, worker.StartFolder)
 	})
 }
 
@@ -317,6 +274,11 @@ func (c *conductor) workerSetup() worker.Setup {
 		site := sites[id] // signers that share an address all get the longest delay, so that no sample is too good
 		setup.SignerDelays[site.Address] = max(setup.SignerDelays[site.Address], site.Delay)
 	}
+	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
+		for _, m := range c.fleet.machines {
+			setup.Places = append(setup.Places, m.place())
+		}
+	}
 	return setup
 }
 
@@ -325,7 +287,7 @@ func (c *conductor) workerSetup() worker.Setup {
 func (c *conductor) processorsOf(place layout.Worker) int {
 	neighbours := 0
 	for _, other := range c.layout.Workers {
-		if other == place || other.Host == place.Host && !other.Central {
+		if other.Host == place.Host {
 			neighbours++
 		}
 	}
@@ -333,22 +295,13 @@ func (c *conductor) processorsOf(place layout.Worker) int {
 	return min(cores, max(1, 3*cores/neighbours/2))
 }
 
-// heapOf makes generous guesses, from the size of a head.
-func (c *conductor) heapOf(place layout.Worker, head int) heap.Plan {
-	// Even a worker of one machine holds about commonHeads heads' worth: pages, disks, and the places of the whole fleet.
-	const besides, commonHeads = 512 << 10, 6
-	roster := head
+// heapOfMachine is a generous guess, from the size of a head.
+func (c *conductor) heapOfMachine(head int) int {
+	const besides = 512 << 10
 	if c.setup.SharedPages {
-		roster = 0
+		return besides
 	}
-	size := func(w layout.Worker) int { return commonHeads*head + (w.End-w.First)*(roster*5/4+besides) }
-	plan := heap.Plan{Own: size(place), Rosters: (place.End - place.First) * roster, HostMemory: cmp.Or(c.options.HostGiB<<30, c.hosts[place.Host].Memory)}
-	for _, other := range c.layout.Workers {
-		if other.Host == place.Host {
-			plan.Host += size(other)
-		}
-	}
-	return plan
+	return head*5/4 + besides
 }
 
 // connectFleet boots the machines that start at the head, and waits until each follows a source.

@@ -29,7 +29,6 @@ type machine struct {
 	// Guarded by the fleet's mutex.
 	host    roster.Host
 	voucher int
-	tag     int
 	inUse   bool // a member that the load may pick
 	stops   int  // crashes and freezes in force
 	touched bool // has lagged, crashed, frozen or been cut off
@@ -66,7 +65,6 @@ type fleet struct {
 	peers, rotators ranking
 	unreserved      []int
 	calm            []*machine // neither reserved nor troubled
-	access          access
 
 	mu   sync.Mutex
 	cuts []int // in force on each depot
@@ -175,7 +173,7 @@ func (f *fleet) sample(random *rand.Rand, count int) (picked []*machine) {
 // partner picks a machine that will be there whenever m is ready to talk, and that m
 // can dial. Failing that it picks any that m can dial, and failing that any other.
 func (f *fleet) partner(random *rand.Rand, m *machine) *machine {
-	suits := func(other *machine) bool { return other != m && f.canDial(m, other) && f.access.mayCall(m, other) }
+	suits := func(other *machine) bool { return other != m && f.canDial(m, other) }
 	for range draws {
 		if other := f.calm[random.IntN(len(f.calm))]; suits(other) {
 			return other
@@ -207,16 +205,6 @@ func (f *fleet) rotator(random *rand.Rand) *machine {
 // may start an exchange, and the skew decides with whom. A machine in a depot
 // that is cut off talks to a neighbour.
 func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
-	from, to = f.pairWhere(random, f.access.mayCall)
-	if from == nil {
-		from = f.calm[random.IntN(len(f.calm))]
-		to = f.partner(random, from)
-	}
-	return from, to
-}
-
-// pairWhere is pair among those that suit. It may find none.
-func (f *fleet) pairWhere(random *rand.Rand, suits func(from, to *machine) bool) (from, to *machine) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for range draws {
@@ -225,11 +213,12 @@ func (f *fleet) pairWhere(random *rand.Rand, suits func(from, to *machine) bool)
 			to = neighbours[random.IntN(len(neighbours))]
 		}
 		reachable := from.depot == to.depot || f.cuts[to.depot] == 0 && f.canDial(from, to)
-		if from != to && reachable && from.running() && to.running() && suits(from, to) {
+		if from != to && reachable && from.running() && to.running() {
 			return from, to
 		}
 	}
-	return nil, nil
+	from = f.calm[random.IntN(len(f.calm))]
+	return from, f.partner(random, from)
 }
 
 // target picks a running member that an intruder can dial, outside the depots that are cut off, or none.

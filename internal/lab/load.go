@@ -77,10 +77,7 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 		}
 		if credential := joined.Credential; credential != nil {
 			c.noteSaved(credential.Admitted)
-			tag, _ := c.tokenTags(s)
-			c.fleet.update(func(m *machine) {
-				m.host, m.voucher, m.tag, m.inUse = credential.Host(), int(credential.Voucher), tag, true
-			}, m)
+			c.fleet.update(func(m *machine) { m.host, m.voucher, m.inUse = credential.Host(), int(credential.Voucher), true }, m)
 			c.firstExchange(ctx, m, order.Submission)
 			return nil
 		}
@@ -114,8 +111,7 @@ func (c *conductor) rotate(ctx context.Context, m *machine, order worker.Rotatio
 		return false, err
 	}
 	c.noteSaved(receipt.Height)
-	saved = receipt.Refused == ""
-	if saved && receipt.Height == 0 {
+	if saved = receipt.Refused == ""; saved && receipt.Height == 0 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.unplaced = append(c.unplaced, receipt)

@@ -43,10 +43,7 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		depots[id] = everyDepot[index]
 	}
 	c.fleet = newFleet(s, depots)
-	placed := layout.Fleet{
-		Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds),
-		DataCentre: s.Fleet.DataCentre, Relays: s.Fleet.TrafficRelays,
-	}
+	placed := layout.Fleet{Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds)}
 	for id := range placed.Contacts {
 		if s.Network != nil && len(s.Lag) > 0 {
 			placed.Contacts[id] += congestedSockets
@@ -70,7 +67,7 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 	}
 	// Machines that are switched off make the others' rosters larger.
 	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnEntries
-	if most > mostRealDisks || c.setup.SharedPages { // rosters that do not fit the memory may not fit the disk
+	if most > mostRealDisks {
 		c.setup.Disk = scenario.MemoryDisk
 	}
 	c.setup.Disk = cmp.Or(c.options.Disk, s.Disk, c.setup.Disk)
@@ -85,8 +82,7 @@ func (c *conductor) giveAddress(m *machine, n int) (err error) {
 		spare, err = c.layout.Allocate(c.layout.Workers[m.worker].Host)
 		m.relaying = netip.AddrPortFrom(m.socket.Addr(), spare.Port())
 	}
-	m.address = m.socket
-	if c.fleet.nats[m.depot] == scenario.NoNAT {
+	if m.address = m.socket; c.fleet.nats[m.depot] == scenario.NoNAT {
 		return err
 	}
 	if n >= netem.MostHidden {
@@ -113,8 +109,7 @@ func pickBooted(s *scenario.Scenario, depots []int) (booted []int, err error) {
 		return nil, err
 	}
 	for index, depot := range depots {
-		running[depot]--
-		if running[depot] >= 0 {
+		if running[depot]--; running[depot] >= 0 {
 			booted = append(booted, index)
 		}
 	}

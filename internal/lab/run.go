@@ -5,9 +5,6 @@
 // and at the planned times gives orders to the hosts (package servers) and to
 // their processes of machines (package worker). A run on one host is the same
 // as a run on many, with that host's part played inside the conductor's process.
-//
-// Three things are coarser on several hosts. The signers of one host share one round trip. A lie reaches every machine on
-// a host that holds one of its victims. A depot that spans hosts has its bandwidth split among them.
 package lab
 
 import (
@@ -51,8 +48,6 @@ type Options struct {
 	Gauges bool
 	// Verbose keeps all that the agents log.
 	Verbose bool
-	// HostGiB, if set, stands for each host's memory when the workers' heaps are sized.
-	HostGiB int
 	// Hosts is the number of hosts that will dial Listen, or 0 for a run on this host alone.
 	Hosts  int
 	Listen string
@@ -121,21 +116,6 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) error {
 		c.logf("the hosts are free to go: the check needs only this one")
 	}
 	return errors.Join(err, c.record.Close())
-}
-
-// MakeHistory puts in the cache the history that a run on this host alone will need.
-func MakeHistory(ctx context.Context, s *scenario.Scenario, options Options) error {
-	c := &conductor{options: options, scenario: s, clock: remote.NewClock()}
-	c.began = c.clock.Now()
-	c.hosts = []*remote.Peer{{Hello: remote.Hello{Role: remote.RoleAll, Address: localhost, Cores: 1}}}
-	if err := c.place(layout.PreferredLane(c.lanePreference())); err != nil {
-		return err
-	}
-	if err := c.openHistory(ctx); err != nil {
-		return err
-	}
-	c.logf("the history is in %s", filepath.Dir(c.history.LedgerDir()))
-	return nil
 }
 
 func (c *conductor) openRecord() (err error) {

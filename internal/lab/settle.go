@@ -75,7 +75,7 @@ func spreadBy(quiet, saved record.Time) record.Time {
 
 func (c *conductor) survey(ctx context.Context, height uint64) (total worker.Stragglers, err error) {
 	var mu sync.Mutex
-	err = c.onWorkers("count its machines", func(w *remote.Peer) error {
+	err = each(c.workers, func(w *remote.Peer) error {
 		found, err := worker.Survey.Call(ctx, w, height)
 		mu.Lock()
 		defer mu.Unlock()
@@ -84,15 +84,6 @@ func (c *conductor) survey(ctx context.Context, height uint64) (total worker.Str
 		return err
 	})
 	return total, err
-}
-
-// onWorkers calls f for every worker at once, and names those that are slow to do what they are asked.
-func (c *conductor) onWorkers(what string, f func(*remote.Peer) error) error {
-	return each(c.workers, func(w *remote.Peer) error {
-		slow := time.AfterFunc(2*settleTime, func() { c.logf("still waiting for %s to %s", w, what) })
-		defer slow.Stop()
-		return f(w)
-	})
 }
 
 // wrapUp makes the exchanges that follow settling, and gathers the record.
@@ -105,7 +96,7 @@ func (c *conductor) wrapUp(ctx context.Context) error {
 	} else if doubt > 0 {
 		c.logf("the hosts' clocks still agree within %v", doubt)
 	}
-	err := c.onWorkers("close its record", func(w *remote.Peer) error {
+	err := each(c.workers, func(w *remote.Peer) error {
 		turnedAway, err := worker.Finish.Call(ctx, w, remote.None{})
 		c.warnOfFiles(fmt.Sprint("worker ", w.Worker), turnedAway)
 		return err
@@ -146,15 +137,8 @@ func (c *conductor) proveRecovered(ctx context.Context) error {
 	for i, m := range machines {
 		talks = append(talks, c.talk(record.Settle, m, c.fleet.partner(random, m), start.Add(time.Duration(i)*time.Second/perSecond)))
 	}
-	limited, cancel := context.WithTimeout(ctx, promised)
-	defer cancel()
-	err := each(talks, func(talk worker.Talk) error {
-		c.clock.SleepUntil(limited, talk.Due)
-		return worker.Exchange.Do(limited, c.workers[c.fleet.machines[talk.From].worker], talk)
+	return each(talks, func(talk worker.Talk) error {
+		c.clock.SleepUntil(ctx, talk.Due)
+		return worker.Exchange.Do(ctx, c.workers[c.fleet.machines[talk.From].worker], talk)
 	})
-	if err != nil && limited.Err() != nil && ctx.Err() == nil {
-		c.logf("giving up on exchanges that have not even failed in %v", promised)
-		return nil // the record has them as failed, or lacks them
-	}
-	return err
 }

@@ -37,7 +37,7 @@ func (c *conductor) openStage(ctx context.Context) (s *stage, err error) {
 	address := c.options.Listen
 	if c.options.Hosts == 0 {
 		address = "127.0.0.1:0"
-		if s.lane, err = layout.ReserveLane(c.lanePreference()); err != nil {
+		if s.lane, err = layout.ReserveLane(uint(c.scenario.Seed) + uint(c.scenario.Fleet.Machines)/100); err != nil {
 			return s, err
 		}
 	}
@@ -54,10 +54,6 @@ func (c *conductor) openStage(ctx context.Context) (s *stage, err error) {
 		})
 	}
 	return s, nil
-}
-
-func (c *conductor) lanePreference() uint {
-	return uint(c.scenario.Seed) + uint(c.scenario.Fleet.Machines)/100
 }
 
 func (s *stage) close() {

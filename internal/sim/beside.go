@@ -25,8 +25,7 @@ func (p *process) Urgently(work, done func()) { p.addChore(&p.urgent, work, done
 func (p *process) Apart(work, done func())    { p.addChore(&p.apart, work, done) }
 
 func (p *process) addChore(lane *[]*chore, work, done func()) {
-	*lane = append(*lane, &chore{process: p, lane: lane, work: work, done: done})
-	if len(*lane) == 1 {
+	if *lane = append(*lane, &chore{process: p, lane: lane, work: work, done: done}); len(*lane) == 1 {
 		p.Post((*lane)[0].step)
 	}
 }
@@ -45,8 +44,7 @@ func (c *chore) step() {
 		return
 	}
 	p.Post(c.done)
-	(*c.lane)[0], *c.lane = nil, (*c.lane)[1:]
-	if len(*c.lane) > 0 {
+	if (*c.lane)[0], *c.lane = nil, (*c.lane)[1:]; len(*c.lane) > 0 {
 		p.Post((*c.lane)[0].step)
 	}
 }

@@ -121,8 +121,7 @@ func (l *link) transmit(s segment, size int) (passed time.Duration) {
 	}
 	l.resendAfter = 0
 	far := l.process.node.Distance
-	passed = w.now
-	if l.other != nil {
+	if passed = w.now; l.other != nil {
 		passed, far = w.cross(l.process.node, l.other.process.node, size), l.process.node.distanceTo(l.other.process.node)
 	}
 	due := passed + w.latency() + far + l.process.lead()
@@ -194,8 +193,7 @@ func (l *link) pump() {
 		if !receiver.alive() && receiver.node.Up() {
 			l.abort(ErrReset) // the host has restarted, and knows no such link
 		}
-		l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent
-		if !s.part {
+		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent; !s.part {
 			receiver.call(func() { l.other.receive(s.frame) })
 		}
 	}

@@ -75,8 +75,7 @@ func (l *link) backOff() time.Duration {
 
 // lose holds a packet back, and all that follow it, until it is sent again.
 func (l *link) lose(p packet) (again time.Duration) {
-	l.lost = append(l.lost, p)
-	if len(l.lost) == 1 {
+	if l.lost = append(l.lost, p); len(l.lost) == 1 {
 		l.world.After(l.backOff(), func() {
 			lost := l.lost
 			l.lost = nil
@@ -100,8 +99,7 @@ func (l *link) fly(answerer *Node, landed func()) {
 	}
 	l.resendAfter = 0
 	w.After(w.cross(from, to, handshakeFlights[l.flights])-w.now, func() {
-		l.flights++
-		if back {
+		if l.flights++; back {
 			l.stirred = w.now
 		}
 		landed()
@@ -125,11 +123,8 @@ func (l *link) overtake(frame wire.Frame) {
 func (l *link) queue(frame wire.Frame) {
 	if len(l.waiting) == 0 && !l.crosses() && (l.other != nil || l.unread <= piece) {
 		l.transmit(segment{frame: frame}, len(frame))
-	} else {
-		l.waiting = append(l.waiting, frame)
-		if len(l.waiting) == 1 && l.other != nil {
-			l.sendPiece()
-		}
+	} else if l.waiting = append(l.waiting, frame); len(l.waiting) == 1 && l.other != nil {
+		l.sendPiece()
 	}
 }
 
@@ -148,8 +143,7 @@ func (l *link) sendPiece() {
 		frame := l.waiting[0]
 		size := min(len(frame)-l.crossed, packetBytes)
 		l.crossed, room = l.crossed+size, room-size
-		passed = l.transmit(segment{frame: frame, part: l.crossed < len(frame)}, size)
-		if l.crossed == len(frame) {
+		if passed = l.transmit(segment{frame: frame, part: l.crossed < len(frame)}, size); l.crossed == len(frame) {
 			l.waiting, l.crossed = l.waiting[1:], 0
 		}
 	}

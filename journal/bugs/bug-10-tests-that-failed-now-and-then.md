@@ -48,9 +48,6 @@ Each gives the same result on every run of one commit. No limit was changed.
 | `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, at 0.05 Mbit/s | 1 of 16 | Over three copies' worth crossed. In the one run traced, the block crossed once and its denial four times: the root's copy took 16 s, and other machines asked signers after 12 s. That fits the 10 s that word holds one which has not found the line full. There were also about 130 handshakes across the line. A longer wait would give a liar as much, so nothing was tried. |
 | `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` | 1 of about 680 storms | A signer gets each block four or five times, by design, so at 0.5 Mbit/s one takes 3.7 s. The storm that drew 16 was not done in a minute. |
 
-A later sweep, just after 4782eb11, failed the first of these on 1 seed of 30, which `TestW5NewsPassesAFullUplinkThroughARunOfLosses` now runs as an expected failure.
-The next three passed on 32 seeds each, which is too few to call them mended. The storms were not swept again.
-
 ## A new seed that fails
 
 Seed 3063122623 of the fleet's storms is [bug 8.38](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md).
@@ -73,21 +70,3 @@ log, which in these tests is under the 8 KiB that a push may have. The machine r
 ## A set-up that was wrong
 
 `restores/lost-revoker-leaves-depot-open` revoked just after it had killed two replicas of three. In 2 of 8 runs the last one still had that sealed, so there was no denial to lose. It now waits 4 s first.
-
-## Before 0.9.0
-
-| Test | Cause | What was done |
-|---|---|---|
-| The power cuts in `edge/kv` | Pebble's memory file system takes a read lock twice in three operations. A `CrashClone` in between hung about one run in 200. | `kvtest.BeforeEachWrite` keeps them apart (76ec7de2). |
-| `TestCrossedContactsLoseNothing`, once in 17 runs of its package | A fault in the product. A restart of crossed handshakes flushed WireGuard's packets, and then sent the held copies. A packet from the peer in between discarded those. | The two are one step under the tunnel's lock. With 20 ms put between them, 12 of 800 contacts lost a packet before, and 0 of about 5,300 after. No committed test forces that order. |
-| `TestTheDeploymentGuide` | Each install ran man-db's trigger. That this was the failure is inferred, since only the end of its output was kept. | Test hosts index no manuals. At a load of about 100, one run each took 83 s before and 40 s after. |
-| `TestG1NoSubmissionFromBeforeARecovery…` | Its `join` gave up after 30 s, while the test still prepared the recovery. | That command has 2 minutes. |
-| `TestRunbooks/A_stolen_machine` | It wanted the block at once, though `--wait` ends with a stored denial. | d5ced950 and bc4f33ad. Its 5 s stay. |
-| `TestU4OldAndUpgradedAgentsCatchUpFromEachOther`, `TestARunWithLoss…` | Probably starved at a load of 300. Neither failure was traced. | `.ci/run` runs the simulations apart from them. Their limits stay. |
-| `TestSignersAskMachinesBehindNATThroughARelay` | Found by reading, and never seen to fail. A machine had 1 s to answer its only summons. | The set-up waits for two roll calls. |
-| Outside case 4.15 | `token withdraw` asks the signer once for each ID. At a load of about 100, 10,000 IDs take 12 to 16 s, and 2 s in 0.8.0. | **Open.** The case took 99 s of its 175 s in a whole run of the checks, and ran out at that load. |
-
-**Are the simulations deterministic?** Each package that uses them ran twice under `-short`, and the worlds' traces were compared. Two tests differ, and both passed.
-`TestC23PowerCutAtEveryWriteOfAReplica` runs a real pebble store, and `TestAMachineTellsOutsidersNothingOfTheRoster` takes its cases in a map's order.
-
-**Wrong guess.** The lost packet first looked like a race between WireGuard's handshake workers. Random delays of datagrams never showed it; pauses of the whole process did.

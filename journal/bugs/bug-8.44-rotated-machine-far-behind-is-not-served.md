@@ -9,7 +9,4 @@ Its evidence would prove that credential. But it announces evidence only to a pe
 
 **Not fixed.** Nothing was tried, for lack of time. It should end once any of them reaches a server. The seed passes on ba34f6c, which may only be a matter of other draws.
 
-**Since then.** Peers know the machine by its binding, whatever its key. So the bug is left only while agents of 0.8.0 are supported, when entries have no bindings.
-
-**Tests.** The seed had stopped showing the bug, so two directed tests stage it. `TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers` passes, and fails if the guard ignores bindings.
-`TestAMachineWithNoBindingThatHasJustRotatedCatchesUpFromItsPeers` is an expected failure.
+**Test.** `TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers` runs the seed as an expected failure.

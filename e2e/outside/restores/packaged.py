@@ -1,10 +1,10 @@
 """One host with the package under a real systemd, beside the nodes of net.py and in their network namespace.
 Like Debian's default, it has one ext4 file system for /etc, /var and /tmp. Its /usr is this host's, under an overlay.
 Needs a free loop device and the Debian packages systemd and systemd-container."""
-import contextlib, glob
+import contextlib, glob, net as harness
 from net import *
 
-SOURCE = os.path.abspath(os.path.join(os.path.dirname(__file__), "../../.."))
+SOURCE = os.path.abspath(os.path.join(os.path.dirname(harness.__file__), "../../.."))
 # Stands in for the compiler, so that packaging/build packs the given binary.
 GO = """#!/bin/sh
 if [ "$1" = run ]; then mkdir -p "$4/man/man1"; touch "$4/man/man1/meshlock.1"; exit; fi

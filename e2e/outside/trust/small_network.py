@@ -5,9 +5,11 @@ HERE = os.path.dirname(os.path.abspath(__file__))
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(HERE, "../blackbox"))
 import load, world
-import harness
-from harness import sh
 from world import GUESTS, MACHINES, NODES, REPLICAS, SERVERS, SIGNERS, address
+
+
+def sh(command):
+    return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout
 
 
 def build_thief(checkout):
@@ -65,5 +67,20 @@ class Network(world.World):
 
 
 def main(test):
-    """A test here takes the script's other arguments."""
-    harness.run_case(Network, lambda network, _: test(network, *sys.argv[2:]))
+    """Exits 0 if test(network, other arguments) returns no complaint, 1 if it does, and 2 if it breaks."""
+    if len(sys.argv) < 2:
+        sys.exit(sys.modules["__main__"].__doc__)
+    if os.getpid() != 1:  # private network, mount and PID namespaces
+        os.execvp("unshare", ["unshare", "-npf", "--kill-child", "--mount-proc", sys.executable, *sys.argv])
+    binary, *rest = (os.path.abspath(a) if os.path.exists(a) else a for a in sys.argv[1:])
+    os.chdir(out := tempfile.mkdtemp(prefix="repro-"))
+    w, code = Network(binary), 2
+    try:
+        complaints = [c for c in test(w, *rest) if c]
+        print(*(f"WRONG: {c}" for c in complaints), sep="\n")
+        code = int(bool(complaints))
+    except Exception:
+        traceback.print_exc()
+    w.close()
+    print(f"exit {code}; logs in {out}", flush=True)
+    os._exit(code)

@@ -1,4 +1,4 @@
-// Package check judges a record against the promises in e2e/outside/promises.md.
+// Package check judges a record against the promises in docs/architecture.md.
 //
 // It imports nothing of the product. What is true is taken from the longest
 // exported log, and what each node knew from the statuses that it printed.
@@ -23,8 +23,6 @@ const (
 	Spread = 5 * time.Second
 	// Alarm is how long a write may hang unreported: the manual's 5 s, and 2 s for the update to get there.
 	Alarm = 7 * time.Second
-	// DialIn is how long signers that start together listen for machines, unless the replicas' links have stood that long.
-	DialIn = 8 * time.Second
 )
 
 // A Result is what one check found.
@@ -67,16 +65,6 @@ var checks = []struct {
 	{"P6 talk", "echoes between healthy residents, under 5 s apart", (*history).talk},
 	{"P6 alone", "those of them with every replica down", (*history).talkAlone},
 	{"P6 back", "residents that ended as members, and servers at the head", (*history).back},
-	{"P7 filter", "lines on guarded ports, each allowed at a head that both ends can have held", (*history).filter},
-	{"P7 closed", "dials that the rules forbade, none of which opened", (*history).closedPorts},
-	{"P7 open", "dials that the rules allowed between healthy residents, with a line through in 5 s", (*history).openPorts},
-	{"P7 resets", "connections that met a change against them, none standing 5 s later", (*history).resets},
-	{"P7 undisturbed", "connections that every head allowed, none reset", (*history).undisturbed},
-	{"P7 kept", "changes of rules and tags that were asked for, and receipts that the log bears out", (*history).accessKept},
-	{"why true", "answers of why --port that fit a current head", (*history).whyTrue},
-	{"expiry true", "idle machines that stayed in, and machines that expired after being away", (*history).expiryTrue},
-	{"expiry spares", "machines that were off with much of their depot, and stayed in", (*history).expirySpares},
-	{"expiry due", "scrapped machines that expired within 75 s, with every server well", (*history).expiryDue},
 	{"revoke true", "results of revoke that say what the log says", (*history).revokeTrue},
 	{"revoke cuts", "attempts by a revoked or denied machine from 5 s on, none answered", (*history).cuts},
 	{"denial alone", "those of them with every replica down and the machine not yet out of the log", (*history).cutsAlone},
@@ -87,21 +75,6 @@ var checks = []struct {
 	{"disk alarm", "statuses 7 s into a hung write, with the alarm", (*history).diskAlarm},
 	{"members only", "links of a key that no log lists, on which nothing private came", (*history).membersOnly},
 	{"recovery", "gaps that no server could fill, announced, and continued from the highest head", (*history).recoveries},
-	{"API scopes", "requests beyond a permit, none served, and answers to one depot's permit, naming no other", (*history).scopes},
-	{"API refusals", "refusals with a true reason", (*history).refusals},
-	{"API limits", "permits that were charged once for each key and machine, within their counts", (*history).limits},
-	{"API tokens", "answers that give a key its one token, which the log has", (*history).tokenRetries},
-	{"API reasons", "receipts whose reason is in the log", (*history).reasons},
-	{"API effects", "revocations that were asked for, and not said to have had no effect", (*history).asked},
-	{"API listings", "listings in pages, with each member once and none that had gone", (*history).listings},
-	{"API progress", "stages that fit the log, and residents truly called confirmed or off", (*history).progress},
-	{"API events", "events and ends of streams, with no gap or repeat", (*history).streams},
-	{"relayed", "pings across NATs that allow no direct path, answered through a relay", (*history).relayed},
-	{"punched", "pairs whose NATs allow a direct path, and that have one", (*history).punched},
-	{"repeats", "echoes while old contacts' datagrams came again, under 5 s apart", (*history).repeats},
-	{"short wait", "signers that restarted together, and sealed within 8 s", (*history).shortWait},
-	{"images", "acknowledgements that outlived the servers' return to older images", (*history).images},
-	{"switch", "switches to version 3, within 60 s after the last server's upgrade", (*history).switched},
 }
 
 // A Report has a Result for each check.
@@ -135,7 +108,7 @@ func (report Report) Add(other Report) Report {
 // Err gives the first few ways in which each promise was broken.
 func (report Report) Err() (err error) {
 	for _, r := range report {
-		for _, broken := range r.Broken[:min(len(r.Broken), 10)] {
+		for _, broken := range r.Broken[:min(len(r.Broken), 3)] {
 			err = errors.Join(err, fmt.Errorf("%s: %s", r.Name, broken))
 		}
 	}

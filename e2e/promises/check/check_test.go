@@ -22,7 +22,7 @@ type story struct {
 
 func (s *story) add(name string, began, at float64, e Event) {
 	e.Began, e.At = second(began), second(at)
-	e.Role = map[byte]string{'a': Resident, 'b': Resident, 'g': Guest, 'h': Relay, 'i': Idle, 'r': Replica, 's': Signer}[e.Node[0]]
+	e.Role = map[byte]string{'a': Resident, 'b': Resident, 'g': Guest, 'r': Replica, 's': Signer}[e.Node[0]]
 	s.events[cmp.Or(name, fmt.Sprint(len(s.events)))] = &e
 }
 
@@ -94,8 +94,6 @@ func newStory() *story {
 	s.add("", 30, 30, Event{Kind: Down, Node: "r", Op: Kill})
 	s.add("", 80, 80, Event{Kind: Up, Node: "r"})
 	s.goOn()
-	s.callTheAPI()
-	s.spreadOut()
 	for at := 4.0; at < 100; at += 3 {
 		s.add(fmt.Sprint("echo ", at), at, at+0.1, Event{Kind: Echoed, Node: "a", Subject: "b"})
 		s.add("", at, at+0.1, Event{Kind: Echoed, Node: "b", Subject: "a"})
@@ -168,15 +166,10 @@ func (s *story) check(t *testing.T) check.Report {
 	return report
 }
 
-// A spoiler changes the story so that one check must fail.
-type spoiler struct {
+var spoilers = []struct {
 	check, how string
 	spoil      func(*story)
-}
-
-var spoilers = slices.Concat(plainSpoilers, firmSpoilers, guardedSpoilers)
-
-var plainSpoilers = []spoiler{
+}{
 	{"P1 gate", "a revoked machine's line arrives", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "a", Subject: "g"}) }},
 	{"P1 gate", "a line is sent to a revoked machine", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "g", Subject: "a"}) }},
 	{"P1 gate", "a machine from after a cut-off", func(s *story) { s.add("", 25, 26, Event{Kind: Delivered, Node: "a", Subject: "g2"}) }},
@@ -233,7 +226,6 @@ var plainSpoilers = []spoiler{
 	{"revoke true", "it claims a machine that left", claimTheLeave},
 	{"revoke true", "it claims another signer's revocation", func(s *story) { s.events["revoke"].Node = "s2" }},
 	{"revoke true", "it calls a leave a revocation", func(s *story) { s.events["overtaken"].State = "revoked" }},
-	{"revoke true", "a machine that had left gets a receipt", func(s *story) { s.events["overtaken"].Height, s.events["overtaken"].Update = 8, "u8" }},
 	{"revoke true", "it calls a member gone", func(s *story) { s.events["overtaken"].Subject = "b" }},
 	{"revoke cuts", "a resident lags behind a receipt", func(s *story) {
 		delete(s.events, "b follows")
@@ -281,7 +273,7 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 	s := newStory()
 	plain := s.check(t)
 	s.loseEveryDisk()
-	report := plain.Add(s.check(t)).Add(newGuardedStory().check(t))
+	report := plain.Add(s.check(t))
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}

@@ -81,8 +81,7 @@ func (h *history) held(r *Result) {
 
 // diskAlarm is the rule that a hung disk is reported, once the node has had a block or a denial to write.
 func (h *history) diskAlarm(r *Result) {
-	spreading, _ := h.denials()
-	writes := slices.Concat(h.acknowledgements(), spreading)
+	writes := slices.Concat(h.acknowledgements(), h.denials())
 	h.onHungDisks(func(n *node, hang fault, e *record.Event) {
 		if slices.ContainsFunc(writes, func(w acknowledgement) bool {
 			return w.first > max(hang.from, e.Started) && e.Began.Since(w.At)-ailing(w.At, e.Began, "", n) > Alarm

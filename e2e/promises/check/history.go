@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -23,22 +22,17 @@ type history struct {
 	machines map[string]*machine
 	// authority has the one in force at each height.
 	authority []*record.Authority
-	// settings has those in force at each height, and accesses has each change of the rules or of a machine's tags.
-	settings []*record.Settings
-	accesses []access
 	// gapEnds has the head from which each recovery went on. The log above has the lost blocks from the archives.
 	gapEnds []uint64
 }
 
 // A node is what the record says of one.
 type node struct {
-	name string
-	// site and siteKind are empty on loopback.
-	site, siteKind string
-	statuses       []*record.Event
-	faults         []fault
-	stalls         []fault
-	unsynced       []fault
+	name     string
+	statuses []*record.Event
+	faults   []fault
+	stalls   []fault
+	unsynced []fault
 	// last is its last event.
 	last record.Time
 }
@@ -50,8 +44,7 @@ type fault struct {
 
 // A machine is what the log says of one.
 type machine struct {
-	voucher         int
-	identity, depot string
+	voucher int
 	// keys is indexed by generation. Heights of 0 mean never.
 	keys []key
 	gone uint64
@@ -83,15 +76,12 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 	}
 	h.fillGaps()
 	var authority *record.Authority
-	settings := new(record.Settings)
-	h.accesses = []access{{tags: map[string][]string{}}}
 	holders := map[uint32]string{}
 	for height, block := range h.log {
 		if block.Authority != nil {
 			authority = block.Authority
 		}
-		settings = cmp.Or(block.Settings, settings)
-		h.authority, h.settings = append(h.authority, authority), append(h.settings, settings)
+		h.authority = append(h.authority, authority)
 		for _, u := range block.Updates {
 			for i, effect := range u.Effects {
 				if u.Kind == "admit" {
@@ -101,7 +91,6 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 				}
 			}
 			h.apply(u, uint64(height))
-			h.noteAccess(u, uint64(height), holders)
 		}
 	}
 	return h, nil
@@ -126,9 +115,6 @@ func (n *node) add(e *record.Event) {
 	switch {
 	case e.Kind == record.Status:
 		n.statuses = append(n.statuses, e)
-	case e.Kind == record.Placed:
-		n.site, n.siteKind = e.Depot, e.State
-		return // the node has yet to start
 	case e.Kind == record.Stalled:
 		n.stalls = append(n.stalls, fault{string(e.Kind), e.Began, e.At})
 	case e.Kind == record.Unsynced:
@@ -148,7 +134,7 @@ func (h *history) apply(u record.Update, height uint64) {
 		m := h.machines[effect.Machine]
 		switch {
 		case m == nil && u.Kind == "admit":
-			h.machines[effect.Machine] = &machine{voucher: u.Signer, identity: effect.Identity, depot: effect.Depot, keys: []key{{effect.NodeKey, height}}}
+			h.machines[effect.Machine] = &machine{voucher: u.Signer, keys: []key{{effect.NodeKey, height}}}
 		case m == nil || m.gone != 0: // once reports it
 		case u.Kind == "rotate":
 			m.keys = append(m.keys, key{effect.NodeKey, height})

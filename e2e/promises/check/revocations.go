@@ -9,27 +9,14 @@ import (
 )
 
 // denials are the answers in which a signer said that a machine is blocked. They have no height.
-// A signer that was cut off cannot have told anyone, unless it says that it has. Its denial is confined until the cut ends,
-// and is left out only if that signer's disk may have lost it.
-func (h *history) denials() (spreading, confined []acknowledgement) {
+func (h *history) denials() (denials []acknowledgement) {
 	firsts := h.firstCalls()
 	for _, e := range h.of[record.Answer] {
-		first := firsts[[2]string{record.Revoke, e.Subject}]
-		cutOff := slices.ContainsFunc(h.nodes[e.Node].faults, func(f fault) bool { return f.how == record.Cut && f.from < e.At && first < f.to })
-		blocked := e.Op == record.ShowOwn && e.State == "blocked"
-		switch {
-		case blocked && !cutOff, e.HTTP != nil && (e.HTTP.Effect == "spreading" || e.HTTP.Effect == "sealed"):
-			spreading = append(spreading, acknowledgement{Event: e, first: first})
-		case blocked && !h.nodes[e.Node].mayLose(first, e.At):
-			confined = append(confined, acknowledgement{Event: e, first: first})
+		if e.Op == record.ShowOwn && e.State == "blocked" {
+			denials = append(denials, acknowledgement{Event: e, first: firsts[[2]string{record.Revoke, e.Subject}]})
 		}
 	}
-	return spreading, confined
-}
-
-// mayLose reports whether what only this node learnt within a span can be lost: it could not sync then, or its disk went back within Reach.
-func (n *node) mayLose(from, to record.Time) bool {
-	return covered(from, to.Add(Spread), n.unsynced) > 0 || n.forgot(from, to.Add(Reach))
+	return denials
 }
 
 // revokeTrue is the rule that `revoke` claims only what that signer did, and otherwise says how the machine went.
@@ -40,10 +27,9 @@ func (h *history) revokeTrue(r *Result) {
 		}
 		m := cmp.Or(h.machines[e.Subject], new(machine))
 		if e.State != "" {
-			r.expect(h.wentAsSaid(m, e), "%s said at %s that %s had gone (%s: %s; receipt %d), but the log has a %q at height %d",
+			r.expect(e.Height == 0 && h.wentAsSaid(m, e), "%s said at %s that %s had gone (%s: %s; receipt %d), but the log has a %q at height %d",
 				e.Node, e.At, e.Subject, e.State, e.Reason, e.Height, m.end.Kind, m.gone)
-		}
-		if e.State == "" || e.Height != 0 { // a repeat on the same signer gets the first receipt too
+		} else {
 			r.expect(m.end.Kind == "revoke" && m.end.Hash == e.Update && m.gone == e.Height && h.author(m) == e.Node,
 				"%s claimed at %s to have revoked %s at height %d, but the log has a %q by %q at height %d", e.Node, e.At, e.Subject, e.Height, m.end.Kind, h.author(m), m.gone)
 		}
@@ -84,8 +70,7 @@ func (h *history) cutsAlone(r *Result) {
 
 func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 	revoked := map[string]record.Time{}
-	spreading, _ := h.denials()
-	for _, said := range slices.Concat(h.acknowledgements(), spreading) {
+	for _, said := range slices.Concat(h.acknowledgements(), h.denials()) {
 		if said.Op == record.Revoke || said.Op == record.ShowOwn {
 			revoked[said.Subject] = min(said.At, cmp.Or(revoked[said.Subject], never))
 		}
@@ -113,8 +98,7 @@ func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 // denialsSealed is D5: a denial is sealed with no second command, whatever becomes of its issuer's disk.
 func (h *history) denialsSealed(r *Result) {
 	acks := h.acknowledgements()
-	spreading, confined := h.denials()
-	for _, denial := range slices.Concat(spreading, confined) {
+	for _, denial := range h.denials() {
 		// The load may end with a denial on its way.
 		if slices.ContainsFunc(acks, func(ack acknowledgement) bool { return ack.first > denial.At.Add(Spread) }) {
 			m := h.machines[denial.Subject]
@@ -132,7 +116,7 @@ func (h *history) tokensEnded(r *Result) {
 		closed := slices.ContainsFunc(h.of[record.Answer], func(e *record.Event) bool {
 			return e.Exit == 0 && e.Depot == try.Depot && try.Issued < e.Began && e.At < try.At
 		})
-		recovered := h.recoveredBetween(try.Issued, try.At)
+		recovered := slices.ContainsFunc(h.gapEnds, func(end uint64) bool { at := h.lostAt(end); return try.Issued < at && at < try.At })
 		admitted := h.machines[try.Subject] != nil
 		r.expect((closed || recovered) && !admitted, "%s tried a token for %s at %s; it was said to have ended: %t; the machine is in the log: %t",
 			try.Subject, try.Depot, try.At, closed || recovered, admitted)

@@ -50,8 +50,6 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 			}
 		case e.Height == 0: // it had nothing to do, or needs more approvals
 			continue
-		case e.Op == record.Tag: // a machine is tagged many times, and a repeat has nothing to do
-			ack.first = e.Began
 		}
 		acks = append(acks, ack)
 	}
@@ -101,7 +99,7 @@ func (h *history) logged(ack acknowledgement) bool {
 		return m.keys[ack.Generation].key == ack.NodeKey
 	case record.Revoke:
 		return m != nil && m.gone != 0 && m.gone <= ack.height && (receipted && ack.Height != 0 || h.goneByThen(m, ack))
-	case record.Withdraw, record.Tag:
+	case record.Withdraw:
 		return receipted
 	case record.Approve:
 		return receipted && block.Authority != nil
@@ -175,7 +173,7 @@ type life struct {
 func (h *history) lifecycle(r *Result) {
 	lives, answered := map[string][]porcupine.Operation{}, map[string]bool{}
 	for _, ack := range h.acknowledgements() {
-		if ack.Op != record.Approve && ack.Op != record.Withdraw && ack.Op != record.Tag {
+		if ack.Op != record.Approve && ack.Op != record.Withdraw {
 			lives[ack.Subject] = append(lives[ack.Subject], h.operation(ack))
 			answered[ack.Subject] = answered[ack.Subject] || ack.Op == record.Join
 		}

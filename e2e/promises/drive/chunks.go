@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// The kinds of chunk, and the unit in which ordinary bytes are reported read: see docs/formats.md.
+// The kinds of chunk, and the unit in which ordinary bytes are reported read: see docs/uplinks.md.
 const (
 	chunkOrdinary = 0
 	chunkTaken    = 2

@@ -35,8 +35,6 @@ type client struct {
 	flags []string
 	out   *record.Writer
 	last  atomic.Pointer[status]
-	// host has a namespace only in a Firm.
-	host host
 	// disk is set on this host only, and revoked is the machine that a signer's operator last went for.
 	disk    *brake.Brake
 	revoked atomic.Pointer[string]
@@ -55,7 +53,6 @@ type status struct {
 	Alarms           []string
 	Authority        struct {
 		Disablements []string
-		Relays       []struct{}
 		Signers      []struct {
 			Name, State string
 			SigningKey  string `json:"signing_key"`
@@ -94,14 +91,6 @@ func newClient(node *localnet.Node, role string, out *record.Writer, flags ...st
 func (c *client) add(e record.Event) {
 	e.Node, e.Role = c.Name, c.role
 	c.out.Add(e)
-}
-
-// place puts the client on its node's host.
-func (c *client) place(on host) {
-	c.host = on
-	if on.site != nil {
-		c.add(record.Event{Kind: record.Placed, Depot: on.site.name, State: on.site.kind})
-	}
 }
 
 func (c *client) down(fault string) { c.add(record.Event{Kind: record.Down, Op: fault}) }

@@ -18,7 +18,7 @@ import (
 
 // playDisasters goes beyond what the servers tolerate. They may then stop, but not answer wrongly.
 func (w *world) playDisasters(ctx context.Context, r *rand.Rand) error {
-	victim, err := w.admit(ctx, "victim", record.Guest, pick(r, w.signers), w.depots[1])
+	victim, err := w.admit(ctx, "victim", record.Guest, pick(r, w.signers), "depot1")
 	if err != nil {
 		return err
 	}
@@ -28,10 +28,6 @@ func (w *world) playDisasters(ctx context.Context, r *rand.Rand) error {
 	}
 	if err := w.denyAlone(ctx, r, victim); err != nil {
 		return err
-	}
-	if w.Plan == Firm { // the other plans have the recoveries
-		w.surveyPaths(ctx)
-		return nil
 	}
 	if err := w.restoreAll(ctx, r, oldOrEmpty(r)); err != nil {
 		return err
@@ -88,9 +84,9 @@ func oldOrEmpty(r *rand.Rand) func(data string) error {
 	}
 }
 
-// stopToRestore kills every server, and returns the highest sealed head, which the holder has. Restoring gives all but the spared ones another disk, and starts them.
+// stopToRestore kills every server, and returns the highest sealed head. Restoring gives all but the spared ones another disk, and starts them.
 // Sealing stops a moment before, since a head that only the lost disks held cannot be detected.
-func (w *world) stopToRestore(ctx context.Context, holder *client, damage func(data string) error, spared ...*client) (top uint64, restore func(beforeSigners func() error) error, reviveSpared func() error, err error) {
+func (w *world) stopToRestore(ctx context.Context, damage func(data string) error, spared ...*client) (top uint64, restore, reviveSpared func() error, err error) {
 	stop := func(nodes []*client) func() error {
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(c *client) bool { return slices.Contains(spared, c) })
 		revive := killAll(record.Forget, nodes...)
@@ -108,18 +104,14 @@ func (w *world) stopToRestore(ctx context.Context, holder *client, damage func(d
 			return !slices.ContainsFunc(w.replicas, func(c *client) bool { return c.last.Load().asked < since })
 		})
 		top = w.top()
-		return !slices.ContainsFunc(slices.Concat(w.replicas, spared, []*client{holder}), func(c *client) bool { return c.last.Load().Height < top })
+		return !slices.ContainsFunc(slices.Concat(w.replicas, spared, []*client{w.residents[0].client}), func(c *client) bool { return c.last.Load().Height < top })
 	})
 	for _, c := range w.replicas {
 		err = errors.Join(err, c.export(ctx, record.Archived, string(c.Dir)+".export"))
 	}
 	reviveReplicas, reviveSpared := stop(w.replicas), killAll(record.Kill, spared...)
-	return top, func(beforeSigners func() error) error {
-		return errors.Join(reviveReplicas(), beforeSigners(), reviveSigners())
-	}, reviveSpared, err
+	return top, func() error { return errors.Join(reviveReplicas(), reviveSigners()) }, reviveSpared, err
 }
-
-func atOnce() error { return nil }
 
 // restoreAllButOne leaves a quorum of restored signers to themselves, and then with the machines, before the one server that has every block returns.
 func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
@@ -127,13 +119,13 @@ func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
 		return err
 	}
 	w.visiting.Lock()
-	top, restore, reviveSpared, err := w.stopToRestore(ctx, w.residents[0].client, oldOrEmpty(r), pick(r, slices.Concat(w.replicas, w.signers)))
+	top, restore, reviveSpared, err := w.stopToRestore(ctx, oldOrEmpty(r), pick(r, slices.Concat(w.replicas, w.signers)))
 	var frozen errgroup.Group
 	alone := 3*time.Second + upTo(r, 3*time.Second)
 	for _, m := range append([]*machine{w.planted}, w.residents...) {
 		frozen.Go(func() error { return m.freeze(ctx, alone) })
 	}
-	err = errors.Join(err, restore(atOnce), frozen.Wait())
+	err = errors.Join(err, restore(), frozen.Wait())
 	w.visiting.Unlock()
 	pause(ctx, upTo(r, 3*time.Second))
 	return errors.Join(err, reviveSpared(), w.awaitBlock(ctx, top), w.gatecrash(ctx))
@@ -157,8 +149,8 @@ func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data s
 	if err := earlier.issue(ctx); err != nil {
 		return err
 	}
-	top, restore, _, err := w.stopToRestore(ctx, w.residents[0].client, damage)
-	if err = errors.Join(err, restore(atOnce)); err != nil {
+	top, restore, _, err := w.stopToRestore(ctx, damage)
+	if err = errors.Join(err, restore()); err != nil {
 		return err
 	}
 	proposer := pick(r, w.signers)

@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"math/rand/v2"
+	"os/exec"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ func (d *disks) of(node *localnet.Node) *brake.Brake {
 	b, _ := d.byNode.LoadOrStore(node, new(brake.Brake))
 	return b.(*brake.Brake)
 }
+
+func (d *disks) launch(node *localnet.Node, cmd *exec.Cmd) error { return d.of(node).Start(cmd) }
 
 func slow(of victims) fault {
 	return func(ctx context.Context, r *rand.Rand) error {

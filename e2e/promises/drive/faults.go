@@ -22,7 +22,12 @@ func hold(r *rand.Rand) time.Duration { return 200*time.Millisecond + upTo(r, 15
 
 // decks returns the faults of replicas, signers, machines and servers' disks. The decks are played at the same time.
 func (w *world) decks() [][]fault {
-	leader, forgetful := w.leader, one(w.forgetful)
+	leader := func(*rand.Rand) []*client {
+		return []*client{w.replicas[max(0, slices.IndexFunc(w.replicas, func(c *client) bool { return c.last.Load().Replica.Leader }))]}
+	}
+	one := func(of ...*client) victims { return func(r *rand.Rand) []*client { return []*client{pick(r, of)} } }
+	all := func(of ...*client) victims { return func(*rand.Rand) []*client { return of } }
+	forgetful := one(w.forgetful)
 	resident := func(r *rand.Rand) []*client { return []*client{pick(r, w.residents).client} }
 	return [][]fault{
 		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...))},
@@ -33,15 +38,6 @@ func (w *world) decks() [][]fault {
 }
 
 type victims func(*rand.Rand) []*client
-
-func one(of ...*client) victims {
-	return func(r *rand.Rand) []*client { return []*client{pick(r, of)} }
-}
-func all(of ...*client) victims { return func(*rand.Rand) []*client { return of } }
-
-func (w *world) leader(*rand.Rand) []*client {
-	return []*client{w.replicas[max(0, slices.IndexFunc(w.replicas, func(c *client) bool { return c.last.Load().Replica.Leader }))]}
-}
 
 // restart kills nodes together, does something to each disk, and starts them again.
 func restart(ctx context.Context, nodes []*client, how string, away time.Duration, meanwhile func(data string) error) (err error) {

@@ -61,7 +61,7 @@ func Host(ctx, load context.Context, config HostConfig) (err error) {
 		guests := fork(r)
 		group.Go(func() { m.reside(load, r) })
 		for load.Err() == nil {
-			if err := hostGuests(load, guests, place, host{}, out, config.Residents, config.TokenFile, false, new(sync.Mutex)); err != nil {
+			if err := hostGuests(load, guests, place, out, config.Residents, config.TokenFile, false, new(sync.Mutex)); err != nil {
 				slog.Warn("cannot host a guest; the disk may be full", "error", err)
 				pause(load, time.Second)
 			}

@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"strings"
@@ -31,8 +31,6 @@ const (
 type machine struct {
 	*client
 	socks, echo string
-	// behind has the local address to which each of the guardedPorts is exposed.
-	behind map[int]string
 	// peers are the residents that it talks to.
 	peers []string
 	// echoed has, for each peer, when the last line that came back was sent.
@@ -50,19 +48,15 @@ func newMachine(node *localnet.Node, role string, out *record.Writer, peers []st
 	if !local.IsLoopback() {
 		local = netip.MustParseAddr("127.0.0.1")
 	}
-	m := &machine{peers: peers, behind: map[int]string{}, rotateNow: make(chan struct{}, 1)}
+	m := &machine{peers: peers, rotateNow: make(chan struct{}, 1)}
 	m.socks, m.echo = netip.AddrPortFrom(local, port+3).String(), netip.AddrPortFrom(local, port+4).String()
 	m.client = newClient(node, role, out, "--listen", node.At(port), "--socks", m.socks, "--expose", echoPort+"="+m.echo)
-	for i, guarded := range guardedPorts {
-		m.behind[guarded] = netip.AddrPortFrom(local, port+5+uint16(i)).String()
-		m.flags = append(m.flags, "--expose", fmt.Sprint(guarded, "=", m.behind[guarded]))
-	}
 	return m
 }
 
 // serve watches, echoes and talks until the context ends.
 func (m *machine) serve(ctx context.Context, group *sync.WaitGroup) error {
-	listener, err := m.host.listen(m.echo)
+	listener, err := net.Listen("tcp", m.echo)
 	if err != nil {
 		return err
 	}

@@ -22,9 +22,7 @@ type proposalJSON struct {
 // Each operator has a different number, from 0 to 7.
 func (c *client) operate(ctx context.Context, r *rand.Rand, number int) {
 	for ; ctx.Err() == nil; pause(ctx, upTo(r, 3*time.Second)) {
-		if name := c.pickGuest(ctx, r); name != "" {
-			_ = c.revoke(ctx, name) // recorded
-		}
+		c.revokeGuest(ctx, r)
 		c.approveAll(ctx)
 		if r.IntN(16) == 0 {
 			c.propose(ctx, "policy", "set", []string{"--reserve", "--unreserve"}[r.IntN(2)], fmt.Sprintf("100.127.%d.0/24", number))
@@ -32,14 +30,13 @@ func (c *client) operate(ctx context.Context, r *rand.Rand, number int) {
 	}
 }
 
-// pickGuest names a guest that has asked to be revoked, by rotating, if the signer knows of one.
-func (c *client) pickGuest(ctx context.Context, r *rand.Rand) string {
+func (c *client) revokeGuest(ctx context.Context, r *rand.Rand) {
 	guests, _ := askOwnHead[[]machineJSON](ctx, c, "list", "--name", guestPrefix+"*", "--timeout", answerWithin) // none while it is down
 	guests = slices.DeleteFunc(guests, func(k machineJSON) bool { return k.Generation == 0 })
 	if len(guests) == 0 {
-		return ""
+		return
 	}
-	return pick(r, guests).Name
+	_ = c.revoke(ctx, pick(r, guests).Name) // recorded
 }
 
 type revocationJSON struct {

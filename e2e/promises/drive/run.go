@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,19 +17,6 @@ import (
 	"meshlock/e2e/promises/record"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/localnet"
-)
-
-// A Plan is one kind of network, with the faults that go with it.
-type Plan string
-
-// The plans.
-const (
-	// Plain runs on loopback, and ends with disasters.
-	Plain Plan = "plain"
-	// Upgrade is Plain after an upgrade under load. Its Binary must stand for both releases, as the script `upgrading` does.
-	Upgrade Plan = "upgrade"
-	// Firm runs in network namespaces, with four depots behind NAT and two relays. It needs root, and always has seven residents.
-	Firm Plan = "firm"
 )
 
 // Config describes a run on this host.
@@ -44,9 +28,8 @@ type Config struct {
 	// For is how long new rounds of faults are begun. There is always one, with every fault in it.
 	For               time.Duration
 	Residents, Guests int
-	Plan              Plan
-	// Guarded gives a Plain network or a Firm access rules and tags that keep changing, and has idle machines expire.
-	Guarded bool
+	// Upgrade says that Binary is the script `upgrading`. The faults then follow an upgrade under load.
+	Upgrade bool
 }
 
 // patience only turns a hang into a failure.
@@ -65,13 +48,6 @@ type world struct {
 	// forgetful is the one signer that loses its votes while blocks are being sealed. The tolerance is one.
 	forgetful *client
 	disks     disks
-	// internet and relays are set only in a Firm.
-	internet *internet
-	relays   []*client
-	// depots are those of the residents and guests, in turn.
-	depots []string
-	// permits counts those that were asked for.
-	permits atomic.Int64
 	// ended are the tokens that must admit nobody, and gatecrasher the machine that tries them.
 	ended       []token
 	gatecrasher *machine
@@ -79,11 +55,6 @@ type world struct {
 	invitations []token
 	residents   []*machine
 	names       []string
-	// idle are the machines of the yard that have not been scrapped.
-	idle []*client
-	// sparePolls is set while an expiry is timed. The API's callers would otherwise use up the
-	// fleet's allowance of polls, and a roll call that cannot poll counts no absence.
-	sparePolls atomic.Bool
 	// planted is the machine that the stolen signer admits after its cut-off.
 	planted *machine
 	// visiting is held for reading by each guest, so that a fault can wait until there are none.
@@ -93,91 +64,27 @@ type world struct {
 }
 
 // Run founds a network, drives it through faults and lets it settle. An error
-// means that the run could not be completed, that a node crashed, or that a log failed its audit. The record may say why.
+// means that the run could not be completed, or that a log failed its audit. The record may say why.
 func Run(ctx context.Context, config Config) (err error) {
-	limit := config.For + patience
-	if config.Guarded {
-		limit += 3 * check.Expiry
-	}
-	ctx, giveUp := context.WithTimeout(ctx, limit)
+	ctx, giveUp := context.WithTimeout(ctx, config.For+patience)
 	defer giveUp()
-	w := &world{Config: config, depots: []string{"depot0", "depot1"}}
+	w := &world{Config: config}
 	if w.out, err = record.Append(filepath.Join(config.Dir, RecordFile)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, w.out.Close()) }()
-	if config.Plan == Firm {
-		w.depots, w.Residents, w.Guests = firmDepots, len(firmDepots), max(config.Guests, 4)
-		if err := w.buildSites(); err != nil {
-			return err
-		}
-		defer w.internet.close()
-	}
-	w.network = localnet.New(localnet.Config{Binary: config.Binary, Dir: config.Dir, Launch: w.launch})
-	defer w.network.Stop()
-	if err := w.found(ctx); err != nil {
+	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}, Launch: w.disks.launch})
+	if err != nil {
 		return err
 	}
+	defer w.network.Stop()
 	defer w.watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := w.populate(ctx); err != nil {
 		return err
 	}
-	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.settle(ctx), findCrashes(config.Dir))
-}
-
-var crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
-
-// findCrashes reads the nodes' logs, since a fault may restart a node that has crashed before any client notices.
-func findCrashes(dir string) error {
-	logs, err := filepath.Glob(filepath.Join(dir, "*.log"))
-	for _, path := range logs {
-		text, unread := os.ReadFile(path)
-		err = errors.Join(err, unread)
-		if line := crash.Find(text); line != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %s", path, line))
-		}
-	}
-	return err
-}
-
-// launch starts a node's process on its host and its disk. Every signer that can serves the API.
-func (w *world) launch(node *localnet.Node, cmd *exec.Cmd) error {
-	if node.Role == home.Signer && (w.Plan != Upgrade || isUpgraded(node)) {
-		cmd.Args = append(cmd.Args, "--api", node.At(apiPort))
-	}
-	if w.internet != nil {
-		w.internet.hostOf(node.Name).confine(cmd)
-	}
-	return w.disks.of(node).Start(cmd)
-}
-
-// found makes the servers' keys and the genesis, and waits until the servers can seal.
-func (w *world) found(ctx context.Context) error {
-	n := w.network
-	args := []string{"init", "--yes", "--genesis", n.Genesis(), "--secrets-dir", n.Secrets(), "--budget", "256"}
-	for i := range 8 {
-		role, nodes := home.Replica, &n.Replicas
-		if i >= 3 {
-			role, nodes = home.Signer, &n.Signers
-		}
-		node, err := w.newNode(role, fmt.Sprintf("%s%d", role, len(*nodes)+1), "")
-		if err == nil {
-			err = node.Keygen(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		*nodes, args = append(*nodes, node), append(args, node.Dir.CardPath())
-	}
-	if _, err := n.Run(ctx, "", args...); err != nil {
-		return err
-	}
-	if err := localnet.Each(n.Nodes(), func(node *localnet.Node) error { return node.Start("--genesis", n.Genesis()) }); err != nil {
-		return err
-	}
-	return localnet.Each(n.Nodes(), func(node *localnet.Node) error { return node.AwaitReady(ctx) })
+	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.settle(ctx))
 }
 
 func (w *world) populate(ctx context.Context) error {
@@ -192,22 +99,12 @@ func (w *world) populate(ctx context.Context) error {
 	}
 	w.replicas, w.signers = watch(w.network.Replicas, record.Replica), watch(w.network.Signers, record.Signer)
 	w.signers, w.stolen = w.signers[:4], w.signers[4]
-	if w.Guarded {
-		if err := w.guard(ctx); err != nil {
-			return err
-		}
-	}
-	if w.Plan == Firm {
-		if err := w.nameRelays(ctx); err != nil {
-			return err
-		}
-	}
 	for i := range w.Residents {
 		w.names = append(w.names, fmt.Sprint("resident", i+1))
 	}
 	for i, name := range w.names {
 		// The first depends on the hand-over of the stolen signer's vouches.
-		m, err := w.admit(ctx, name, record.Resident, slices.Concat([]*client{w.stolen}, w.signers)[i%5], w.depots[i%len(w.depots)])
+		m, err := w.admit(ctx, name, record.Resident, slices.Concat([]*client{w.stolen}, w.signers)[i%5], fmt.Sprint("depot", i%2))
 		if err != nil {
 			return err
 		}
@@ -218,15 +115,7 @@ func (w *world) populate(ctx context.Context) error {
 			return err
 		}
 	}
-	if !w.Guarded {
-		return nil
-	}
-	for _, m := range w.residents[:len(w.probedNames())] {
-		if err := m.serveGuarded(ctx, &w.watchers, w.probedNames()); err != nil {
-			return err
-		}
-	}
-	return w.fillYard(ctx)
+	return nil
 }
 
 func (w *world) admit(ctx context.Context, name, role string, voucher *client, depot string) (*machine, error) {
@@ -238,10 +127,7 @@ func (w *world) admit(ctx context.Context, name, role string, voucher *client, d
 }
 
 func (w *world) admitBy(ctx context.Context, name, role string, token token) (*machine, error) {
-	m, err := w.newMachine(name, role, token.depot)
-	if err != nil {
-		return nil, err
-	}
+	m := w.newMachine(name, role)
 	if err := m.start(); err != nil {
 		return nil, err
 	}
@@ -251,19 +137,14 @@ func (w *world) admitBy(ctx context.Context, name, role string, token token) (*m
 	return m, m.join(ctx, token.path)
 }
 
-func (w *world) newMachine(name, role, depot string) (*machine, error) {
-	node, err := w.newNode(home.Agent, name, depot)
-	if err != nil {
-		return nil, err
-	}
-	m := newMachine(node, role, w.out, w.names)
+func (w *world) newMachine(name, role string) *machine {
+	m := newMachine(w.network.NewNode(home.Agent, name), role, w.out, w.names)
 	w.adopt(m.client)
-	return m, nil
+	return m
 }
 
 func (w *world) adopt(c *client) {
 	c.disk = w.disks.of(c.Node)
-	c.place(w.internet.hostOf(c.Name))
 }
 
 // load runs the clients until the faults, the theft, the spell with the lock off and the disasters are over.
@@ -272,19 +153,12 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 	newest.await(watching, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" })
 	beforeTheft := w.top()
 	var err error
-	w.planted, err = w.admit(watching, "planted", record.Guest, w.stolen, w.depots[0])
-	if err != nil {
-		return err
-	}
-	w.gatecrasher, err = w.newMachine("gatecrasher", record.Guest, "")
+	w.planted, err = w.admit(watching, "planted", record.Guest, w.stolen, "depot0")
 	if err != nil {
 		return err
 	}
 	if err := w.planted.serve(watching, &w.watchers); err != nil {
 		return err
-	}
-	if w.Plan == Firm {
-		w.surveyPaths(watching)
 	}
 	ctx, stop := context.WithCancel(watching)
 	defer stop()
@@ -294,22 +168,16 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 		return errors.Join(err, clients.Wait())
 	}
 	var plot errgroup.Group
-	w.forgetful = pick(r, w.signers)
+	w.forgetful, w.gatecrasher = pick(r, w.signers), w.newMachine("gatecrasher", record.Guest)
 	faults, crises := fork(r), fork(r)
-	if w.Plan == Upgrade {
+	if w.Upgrade {
 		err = w.playUpgrade(ctx, fork(r))
-	}
-	if w.Guarded {
-		absences := fork(r)
-		w.awaitExpiry(ctx, absences)
-		clients.Go(func() error { return w.playAbsences(ctx, absences) })
 	}
 	if err == nil {
 		plot.Go(func() error { return w.playFaults(ctx, faults) })
 		plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
 	}
-	err = errors.Join(err, plot.Wait())
-	if err == nil {
+	if err = errors.Join(err, plot.Wait()); err == nil {
 		err = w.playDisasters(ctx, r)
 	}
 	stop()
@@ -319,18 +187,14 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *rand.Rand) error {
 	for i := range w.Guests {
 		name := fmt.Sprint(guestPrefix, i+1)
-		token := w.newToken(w.signers[i%len(w.signers)], name, w.depots[i%len(w.depots)])
+		token := w.newToken(w.signers[i%len(w.signers)], name, fmt.Sprint("depot", i%2))
 		if err := token.issue(ctx); err != nil {
 			return err
 		}
 		w.invitations = append(w.invitations, token)
-		place, err := w.newNode(home.Agent, name, token.depot)
-		if err != nil {
-			return err
-		}
-		r := fork(r)
+		place, r := w.network.NewNode(home.Agent, name), fork(r)
 		clients.Go(func() error {
-			return hostGuests(ctx, r, place, w.internet.hostOf(name), w.out, w.names, token.path, w.Plan == Upgrade, w.visiting.RLocker())
+			return hostGuests(ctx, r, place, w.out, w.names, token.path, w.Upgrade, w.visiting.RLocker())
 		})
 	}
 	for _, m := range w.residents {
@@ -338,38 +202,27 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 		clients.Go(func() error { m.reside(ctx, r); return nil })
 	}
 	for i, c := range w.signers {
-		r, requests := fork(r), fork(r)
-		clients.Go(func() error { c.operate(ctx, r, i); return nil })
-		clients.Go(func() error { w.manage(ctx, requests, c); return nil })
-	}
-	for i, filter := range []record.Filter{{}, {Depot: w.depots[1]}, {Kinds: []string{"revoke", "note"}}} {
 		r := fork(r)
-		clients.Go(func() error { w.follow(ctx, r, fmt.Sprint("follower", i+1), filter); return nil })
+		clients.Go(func() error { c.operate(ctx, r, i); return nil })
 	}
 	clients.Go(func() error { w.endWaits(ctx); return nil })
 	listeners, choices := slices.DeleteFunc(w.everyone(), func(c *client) bool { return c.role == record.Signer }), fork(r)
-	clients.Go(func() error { return pry(ctx, choices, w.internet.outside(), listeners, w.names[0]) })
+	clients.Go(func() error { return pry(ctx, choices, listeners, w.names[0]) })
 	for _, c := range slices.Concat(w.replicas, w.signers) {
 		r := fork(r)
 		clients.Go(func() error { c.inquire(ctx, r, w.names, w.signers); return nil })
-	}
-	if w.Guarded {
-		changes, questions := fork(r), fork(r)
-		clients.Go(func() error { return w.changeAccess(ctx, changes) })
-		clients.Go(func() error { w.askWhy(ctx, questions); return nil })
 	}
 	return nil
 }
 
 // hostGuests has one guest after another visit at the address of a node that is never started.
 // In an upgrade, half of them run the newer binary.
-func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, on host, out *record.Writer, peers []string, tokenFile string, upgrade bool, visiting sync.Locker) error {
+func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string, upgrade bool, visiting sync.Locker) error {
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		node := *place
 		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
 		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
 		guest := newMachine(&node, record.Guest, out, peers)
-		guest.place(on)
 		if upgrade && r.IntN(2) != 0 {
 			if err := markUpgraded(&node); err != nil {
 				return err
@@ -385,22 +238,15 @@ func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, on host
 }
 
 // playFaults plays rounds: the shuffled decks at once, a black-out, and a restore from which one server is spared.
-// In place of that restore, a Firm restarts its signers, and takes its servers back to images.
 func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
-	decks, restores := w.decks(), []fault{w.restoreAllButOne}
-	if w.Plan == Firm {
-		decks, restores = w.firmDecks(decks), []fault{w.restartSigners, w.restoreImages}
-	}
+	decks := w.decks()
 	for end := time.Now().Add(w.For); ; {
 		var round errgroup.Group
 		for _, deck := range decks {
 			r := fork(r)
 			round.Go(func() error { return play(ctx, r, deck) })
 		}
-		err := errors.Join(round.Wait(), w.blackOut(ctx, r), w.closeDepot(ctx, r))
-		for _, restore := range restores {
-			err = errors.Join(err, restore(ctx, r), ctx.Err())
-		}
+		err := errors.Join(round.Wait(), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
 		if err != nil || time.Now().After(end) {
 			return err
 		}

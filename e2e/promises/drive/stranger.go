@@ -38,10 +38,10 @@ func Stranger(ctx context.Context, raw net.Conn) (net.Conn, error) {
 }
 
 // pry keeps asking nodes for the log, the roster and a member's name, with a key that no log lists.
-func pry(ctx context.Context, r *rand.Rand, from *namespace, nodes []*client, member string) error {
+func pry(ctx context.Context, r *rand.Rand, nodes []*client, member string) error {
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		c, began := pick(r, nodes), record.Now()
-		if private, err := overhear(ctx, from, c.Listen(), member, wire.PullMode(r.IntN(3))); err == nil {
+		if private, err := overhear(ctx, c.Listen(), member, wire.PullMode(r.IntN(3))); err == nil {
 			c.add(record.Event{Kind: record.Overheard, Began: began, Problem: private})
 		}
 	}
@@ -49,10 +49,10 @@ func pry(ctx context.Context, r *rand.Rand, from *namespace, nodes []*client, me
 }
 
 // overhear listens for a second, and names the first private thing that came. An error means that there was no link.
-func overhear(ctx context.Context, from *namespace, address, member string, mode wire.PullMode) (private string, err error) {
+func overhear(ctx context.Context, address, member string, mode wire.PullMode) (private string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	raw, err := from.DialContext(ctx, "tcp", address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return "", err
 	}

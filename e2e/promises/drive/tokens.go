@@ -17,23 +17,17 @@ type token struct {
 	issuer      *client
 	path, depot string
 	issued      record.Time
-	// flags are further ones for `token create`.
-	flags []string
 }
 
 func (w *world) newToken(issuer *client, label, depot string) token {
-	t := token{issuer: issuer, path: filepath.Join(w.Dir, label+".token"), depot: depot}
-	if w.Guarded {
-		t.flags = []string{"--tag", staff}
-	}
-	return t
+	return token{issuer: issuer, path: filepath.Join(w.Dir, label+".token"), depot: depot}
 }
 
 // issue replaces the file, repeating the command for as long as the servers may take to resume.
 func (t *token) issue(ctx context.Context) (err error) {
 	var text []byte
 	await(ctx, check.Reach, func() bool {
-		text, err = t.issuer.Run(ctx, "", append([]string{"token", "create", "--uses", "10000", "--depot", t.depot}, t.flags...)...)
+		text, err = t.issuer.Run(ctx, "", "token", "create", "--uses", "10000", "--depot", t.depot)
 		return err == nil
 	})
 	t.issued = record.Now()

@@ -25,16 +25,6 @@ const (
 // serveEchoes records and returns each line that a peer sends. A line is the
 // sender's name and the time just before it was written.
 func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
-	accept(ctx, listener, func(conn net.Conn) {
-		readLines(conn, func(from string, sent record.Time) {
-			m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
-			writeLine(conn, m.Name, sent)
-		})
-	})
-}
-
-// accept serves each connection, and closes them all when the context ends.
-func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -46,7 +36,10 @@ func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 		serving.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			serve(conn)
+			readLines(conn, func(from string, sent record.Time) {
+				m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
+				writeLine(conn, m.Name, sent)
+			})
 		})
 	}
 }
@@ -66,20 +59,15 @@ func (m *machine) talk(ctx context.Context, peer string) {
 	}
 }
 
-// dial calls a peer by name, through the machine's SOCKS5 proxy.
-func (m *machine) dial(ctx context.Context, peer, port string) (net.Conn, error) {
-	socks, err := proxy.SOCKS5("tcp", m.socks, nil, m.host.namespace)
-	if err != nil {
-		return nil, err
-	}
-	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, port))
-}
-
 func (m *machine) converse(ctx context.Context, peer string) {
 	ctx, cancel := context.WithTimeout(ctx, connectionLife)
 	defer cancel()
 	m.add(record.Event{Kind: record.Sent, Subject: peer})
-	conn, err := m.dial(ctx, peer, echoPort)
+	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
+	if err != nil {
+		return
+	}
+	conn, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
 	if err != nil {
 		return
 	}

@@ -18,11 +18,6 @@ func markUpgraded(node *localnet.Node) error {
 	return os.WriteFile(string(node.Dir)+".upgraded", nil, 0o600)
 }
 
-func isUpgraded(node *localnet.Node) bool {
-	_, err := os.Stat(string(node.Dir) + ".upgraded")
-	return err == nil
-}
-
 // playUpgrade restarts one node at a time on the newer binary, in the documented order. Half the
 // residents stay old, so that each depot has an old machine below or above an upgraded one.
 func (w *world) playUpgrade(ctx context.Context, r *rand.Rand) error {
@@ -34,11 +29,7 @@ func (w *world) playUpgrade(ctx context.Context, r *rand.Rand) error {
 	}
 	for _, c := range nodes {
 		pause(ctx, 500*time.Millisecond+hold(r))
-		mark := func(string) error {
-			c.add(record.Event{Kind: record.Upgraded})
-			return markUpgraded(c.Node)
-		}
-		if err := restart(ctx, []*client{c}, record.Kill, 0, mark); err != nil {
+		if err := restart(ctx, []*client{c}, record.Kill, 0, func(string) error { return markUpgraded(c.Node) }); err != nil {
 			return err
 		}
 		top := w.top()

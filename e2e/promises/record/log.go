@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/roster"
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
@@ -24,17 +22,6 @@ type Block struct {
 	Updates []Update `json:"updates,omitempty"`
 	// Authority is set where it changes.
 	Authority *Authority `json:"authority,omitempty"`
-	// Settings are set where they change.
-	Settings *Settings `json:"settings,omitempty"`
-}
-
-// Settings are what the promises need to know of a network's.
-type Settings struct {
-	// Access is the name of the first access rule, which the load gives each version. It is empty in an open network.
-	Access string `json:"access,omitempty"`
-	// Tags has the name of each tag, by its number.
-	Tags    []string `json:"tags,omitempty"`
-	Expires bool     `json:"expires,omitempty"`
 }
 
 // Recovers reports whether the block seals a recovery.
@@ -53,14 +40,6 @@ type Update struct {
 	Effects  []Effect `json:"effects,omitempty"`
 	// Recovers marks a recovery, which every signer's next admission follows.
 	Recovers bool `json:"recovers,omitempty"`
-	// Permit is the key of the permit that asked for the Tokens, or that gave the Reason for revoking the Noted identities.
-	Permit string   `json:"permit,omitempty"`
-	Tokens []string `json:"tokens,omitempty"`
-	Noted  []string `json:"noted,omitempty"`
-	Reason string   `json:"reason,omitempty"`
-	// Expiry marks a revocation that several signers approved as an expiry.
-	Expiry   bool      `json:"expiry,omitempty"`
-	Taggings []Tagging `json:"taggings,omitempty"`
 }
 
 // An Effect is on one machine. An admission and a rotation give it a key.
@@ -70,9 +49,6 @@ type Effect struct {
 	Slot       uint32 `json:"slot,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
-	// Identity and Depot are set in an admission.
-	Identity string `json:"identity,omitempty"`
-	Depot    string `json:"depot,omitempty"`
 }
 
 // An Authority is what the promises need to know of one.
@@ -83,8 +59,6 @@ type Authority struct {
 	// CutOffs has the height of each removed signer's cut-off.
 	CutOffs map[int]uint64 `json:"cut_offs,omitempty"`
 	Secrets []string       `json:"secrets"`
-	// Rules is the version of the log's rules.
-	Rules int `json:"rules,omitempty"`
 }
 
 // Keys gives a set of keys one short form.
@@ -144,39 +118,14 @@ func appendBlock(log []Block, data []byte) ([]Block, error) {
 		block.Updates = append(block.Updates, update(&entry))
 		if change := entry.Update.Change; change != nil {
 			block.Authority = authority(&change.Authority)
-			err = errors.Join(err, block.setSettings(change.Settings))
 		}
 	}
 	return append(log, block), err
 }
 
-func (b *Block) setSettings(s *trust.Settings) error {
-	if s == nil {
-		return nil
-	}
-	b.Settings = &Settings{Expires: s.ExpireAfter > 0}
-	for _, tag := range s.Tags {
-		b.Settings.Tags = append(b.Settings.Tags, tag.Name)
-	}
-	set, err := rules.Of(s)
-	if set != nil && len(set.Rules) > 0 {
-		b.Settings.Access = set.Rules[0].Name
-	}
-	return err
-}
-
-func (u *Update) tag(slot uint32, tags roster.Tags) {
-	u.Taggings = append(u.Taggings, Tagging{slot, tags.Numbers()})
-}
-
 func update(entry *trust.Entry) Update {
 	u := &entry.Update
-	out := Update{Hash: u.Hash().String(), Kind: u.Kind.String(), Recovers: u.Recovers(), Expiry: len(u.Leases) > 1}
-	if u.Change != nil {
-		for _, retag := range u.Change.Retags {
-			out.tag(retag.Slot, retag.Tags)
-		}
-	}
+	out := Update{Hash: u.Hash().String(), Kind: u.Kind.String(), Recovers: u.Recovers()}
 	if sequence, numbered := u.Kind.Sequence(); numbered {
 		out.Signer, out.Sequence = int(u.Signer), fmt.Sprint(u.Signer, "/", sequence)
 		if u.After.Number > 0 {
@@ -190,15 +139,7 @@ func update(entry *trust.Entry) Update {
 		switch {
 		case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 		case u.Kind == trust.KindAdmit:
-			a := &u.Admissions[i]
-			out.Effects = append(out.Effects, Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), Identity: a.Identity.String(), Depot: a.Depot})
-			if a.Tags != "" {
-				out.tag(outcome.Slot, a.Tags)
-			}
-		case u.Kind == trust.KindRetag:
-			out.tag(u.Retags[i].Slot, u.Retags[i].Tags)
-		case u.Kind.IsRecord():
-			out.describe(u.Record)
+			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, Slot: outcome.Slot, NodeKey: u.Admissions[i].NodeKey.String()})
 		case u.Kind == trust.KindRotate:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()})
 		case u.Revokes() && (outcome.Old == nil || outcome.Old.StandsIn()):
@@ -210,23 +151,8 @@ func update(entry *trust.Entry) Update {
 	return out
 }
 
-func (u *Update) describe(r trust.Record) {
-	switch r := r.(type) {
-	case *trust.TokenBatch:
-		u.Permit = r.Permit.String()
-		for _, token := range r.Tokens {
-			u.Tokens = append(u.Tokens, token.Key.String())
-		}
-	case *trust.Note:
-		u.Permit, u.Reason = r.Permit.String(), r.Reason
-		for _, m := range r.Machines {
-			u.Noted = append(u.Noted, m.Identity.String())
-		}
-	}
-}
-
 func authority(a *trust.Authority) *Authority {
-	out := &Authority{CutOffs: map[int]uint64{}, Rules: int(a.Policy.Rules)}
+	out := &Authority{CutOffs: map[int]uint64{}}
 	var keys []string
 	for id, signer := range a.Signers {
 		if out.Signers = append(out.Signers, signer.Name); signer.HandOver != nil {

@@ -48,16 +48,6 @@ const (
 	Archived Kind = "archived"
 	// Overheard is what a node sent to a key that no log lists. Problem says which of it was private.
 	Overheard Kind = "overheard"
-	// Streamed is an event of the API's stream that the follower Node took. Op is its kind, and Height and Index are its ID.
-	Streamed Kind = "streamed"
-	// Placed says that Node is in the site Depot, whose kind is State.
-	Placed Kind = "placed"
-	// Repeated is the last datagram of a contact, which the network has delivered again with the others.
-	Repeated Kind = "repeated"
-	// Imaged says that every server has gone back to its disk of Began, and that only Node's site has the later blocks.
-	Imaged Kind = "imaged"
-	// Upgraded says that Node runs the newer release from its next start.
-	Upgraded Kind = "upgraded"
 )
 
 // The commands in a Call or an Answer.
@@ -78,22 +68,6 @@ const (
 	Gatecrash = "gatecrash"
 	// Disable has the hash of the secret as its Subject.
 	Disable = "disable"
-	// Ping is answered with a path as its State, and with a relay's name as its Reason.
-	Ping = "ping"
-)
-
-// The paths between two machines.
-const (
-	Direct  = "direct"
-	Relayed = "relayed"
-)
-
-// The kinds of site. An EasyNAT keeps one port for all destinations.
-const (
-	Public    = "public"
-	EasyNAT   = "easy"
-	RandomNAT = "random"
-	NoUDP     = "no-udp"
 )
 
 // The faults in a Down.
@@ -102,13 +76,8 @@ const (
 	Freeze = "freeze"
 	// Forget wipes or rolls back a disk. For a machine it lasts until it is a member again.
 	Forget = "forget"
-	// Together kills every signer, while the replicas and machines are well.
-	Together = "together"
-	// Cut parts a node from those of other sites.
+	// Cut parts a machine from other machines.
 	Cut = "cut"
-	// Scrap switches an idle machine off for good, and Dark switches it off for a while with over a quarter of its depot.
-	Scrap = "scrap"
-	Dark  = "dark"
 	// Full fills a disk.
 	Full = "full"
 	// Hang holds every sync. It is only in an Unsynced, since the node has to work on.
@@ -116,14 +85,11 @@ const (
 )
 
 // The machines that must always be able to talk have the role Resident. A Guest is there to be revoked.
-// An Idle machine neither talks nor rotates.
 const (
 	Replica  = "replica"
 	Signer   = "signer"
 	Resident = "resident"
 	Guest    = "guest"
-	Relay    = "relay"
-	Idle     = "idle"
 )
 
 // Time is Unix nanoseconds on the recording host.
@@ -162,7 +128,6 @@ type Event struct {
 	NodeKey    string `json:"node_key,omitempty"`
 
 	// State and Reason are what an answer says of the Subject. That of a Revoke has them if it had already gone.
-	// The Reason of a Fetch is the depot that it asked for.
 	State  string `json:"state,omitempty"`
 	Reason string `json:"reason,omitempty"`
 	// Depot is the one whose tokens an answer calls withdrawn, or that of a Gatecrash's token, which was made at Issued.
@@ -178,17 +143,6 @@ type Event struct {
 	Member  bool   `json:"member,omitempty"`
 	LockOff bool   `json:"lock_off,omitempty"`
 	Alarms  string `json:"alarms,omitempty"`
-
-	// HTTP is set in an Answer that the API gave. Grant is that of a Permit, and Filter that of a Follow.
-	HTTP   *Response `json:"http,omitempty"`
-	Grant  *Grant    `json:"grant,omitempty"`
-	Filter *Filter   `json:"filter,omitempty"`
-	Index  uint32    `json:"index,omitempty"`
-
-	// Port is one that the access rules open and close. Rules are those of a SetRules, and Tags those of a Tag, in order.
-	Port  int      `json:"port,omitempty"`
-	Rules []Rule   `json:"rules,omitempty"`
-	Tags  []string `json:"tags,omitempty"`
 
 	Log []Block `json:"log,omitempty"`
 }

@@ -46,15 +46,3 @@ func TestALargeRevocationBlocksAndEndsAsSmallOnesDo(t *testing.T) {
 		}
 	})
 }
-
-func TestALargeRevocationCoversItsOwnMachinesAndNoOthers(t *testing.T) {
-	eachSeed(t, func(b *board) {
-		machines := b.Perm(len(b.machines))
-		held, shifted := b.approved(machines[:10], 0, 1, 2), b.approved(machines[1:11], 0, 1, 2)
-		set := b.set(held)
-		all, some, others := set.Covers(held.Targets), set.Covers(held.Targets[2:]), set.Covers(shifted.Targets)
-		if !all || !some || others {
-			b.t.Fatalf("it covers its list: %v, a part: %v, and a list with another machine: %v", all, some, others)
-		}
-	})
-}

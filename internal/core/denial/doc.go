@@ -24,8 +24,7 @@
 // budget, for the third way then ends the rest on every node.
 //
 // A denial of a machine that joined above the node's head blocks nobody yet, and may name no machine at all. It
-// waits for that head, and takes room like any other. Whatever fills a node must end with the seal, or a thief could
-// keep its real denials from reaching the leader. So waiting denials that fill the leader spend their signer's budget.
+// waits apart, so that it cannot take the room of one that the leader could seal.
 //
 // # Removals and secrets
 //

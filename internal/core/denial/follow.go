@@ -134,7 +134,7 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 		return 0, false
 	case e.state == waiting && e.Targets[0].Since() > set.head.Height():
 		// A signer cannot have denied a machine that joined after its budget was spent.
-		return waiting, !set.endedByLog(e.Denial) && !set.unaffordable(e.Denial)
+		return waiting, !set.endedByLog(e.Denial)
 	case e.state == waiting && !set.endedByLog(e.Denial):
 		return waiting, true
 	case e.state == ended:
@@ -241,7 +241,7 @@ func (set *Set) settleSlot(slot uint32) {
 }
 
 // promote ends the wait of each denial whose machine the head has reached. The denial arrived before any
-// unsealed removal of its signer that the node has learnt of since, and it already has its room.
+// unsealed removal of its signer that the node has learnt of since, so it needs only room.
 func (set *Set) promote() {
 	for _, id := range slices.Sorted(maps.Keys(set.queued)) {
 		queue := set.queued[id]
@@ -256,11 +256,15 @@ func (set *Set) promote() {
 				set.forget(e)
 				continue
 			}
-			e.state, e.muted = set.stateInForce(e), false
+			if !e.restored && !set.hasRoom(e.Denial) {
+				set.forget(e)
+				set.crowdedOut = append(set.crowdedOut, e.id)
+				continue
+			}
+			e.state = set.stateInForce(e)
 			set.place(e)
 			set.promoted = append(set.promoted, e.Denial)
 		}
-		set.unmute(id) // the budget may have been cut
 	}
 }
 

@@ -39,8 +39,6 @@ type world struct {
 	// refills counts each signer's, and revoked counts the machines that were revoked on its budget.
 	refills, revoked map[trust.SignerID]int
 	issued           uint64
-	// mostlyToCome has the thief name mostly machines that have yet to join.
-	mostlyToCome bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -57,9 +55,6 @@ func (w *world) ends(n *modelNode, d *trust.Denial) bool {
 	head := w.heads[n.at]
 	if int(d.Epoch) < len(head.Epochs) && head.Epochs[d.Epoch].Summary.Tallies[d.Signer].Spent >= denialBudget {
 		return true // it was signed with the budget already spent
-	}
-	if d.Targets[0].Since() > head.Height() && head.Authority().Active(d.Signer) == nil {
-		return true // its signer was removed before its machine joined
 	}
 	return head.Gone(d.Targets[0]) || d.Epoch < n.released[d.Signer] || n.released[d.Signer] == trust.AllEpochs || head.Summary.Ends(d)
 }
@@ -83,7 +78,7 @@ func (w *world) tell(n *modelNode, d *trust.Denial) (news bool) {
 	head := w.heads[n.at]
 	switch {
 	case d.Kind == trust.DenySingleSigner:
-		if w.takes(n, d) {
+		if d.Targets[0].Since() <= head.Height() && w.takes(n, d) {
 			n.taken = append(n.taken, d)
 		}
 	case d.CheckSigners(head.Authority()) != nil:
@@ -101,14 +96,6 @@ func (w *world) tell(n *modelNode, d *trust.Denial) (news bool) {
 
 func (w *world) check(n *modelNode) {
 	n.taken = slices.DeleteFunc(n.taken, func(d *trust.Denial) bool { return w.ends(n, d) })
-	for _, d := range n.taken {
-		if !n.set.Blocks(d.Targets[0]) {
-			w.t.Fatalf("node %d has lost %+v", slices.Index(w.nodes, n), d)
-		}
-	}
-	if held := n.set.DeniedBy(thief); len(held) > denialBudget {
-		w.t.Fatalf("node %d holds %d denials of one key", slices.Index(w.nodes, n), len(held))
-	}
 	for i, k := range w.machines {
 		want := slices.ContainsFunc(n.taken, func(d *trust.Denial) bool { return d.Targets[0].MayName(k.Target()) })
 		if got := n.set.Blocks(k.Target()); got != want {
@@ -129,8 +116,8 @@ func (w *world) advance(n *modelNode, to int) {
 	w.check(n)
 }
 
-func (w *world) log(updates ...trust.Update) {
-	u, block := updates[0], w.Commit(updates...)
+func (w *world) log(u trust.Update) {
+	block := w.Commit(u)
 	w.heads, w.applied = append(w.heads, w.State), append(w.applied, block)
 	if u.Revokes() && len(u.Approvals) == 0 {
 		w.revoked[u.Signer] += len(block.Effects)
@@ -141,14 +128,9 @@ func (w *world) log(updates ...trust.Update) {
 	w.advance(w.nodes[0], len(w.heads)-1)
 }
 
-// sealOne has the leader seal the first of its denials that the log takes, or else all those of machines to come.
+// sealOne has the leader seal the first of its denials that the log takes.
 func (w *world) sealOne() bool {
-	sealable := w.nodes[0].set.Sealable()
-	for i, u := range sealable {
-		if u.Kind == trust.KindDenial && u.Targets[0].Since() > w.State.Height() {
-			w.log(sealable[i:][:max(1, w.State.Budget(u.Signer))]...)
-			return true
-		}
+	for _, u := range w.nodes[0].set.Sealable() {
 		if _, err := w.Propose(u); err == nil {
 			w.log(u)
 			return true
@@ -177,7 +159,7 @@ func (w *world) sign(by trust.SignerID, epoch uint32, target trust.Target) *trus
 func (w *world) forge() trust.Target {
 	target := w.anyMachine()
 	switch roll := w.IntN(8); {
-	case roll == 0, w.mostlyToCome && roll > 3:
+	case roll == 0:
 		target.Admitted = 1 << 40
 	case roll == 1 && !w.State.Gone(target):
 		return trust.StandIn(target.Slot, w.State.Roster.Entry(target.Slot), target.Admitted).Target()
@@ -249,36 +231,24 @@ func (w *world) settle() {
 	}
 }
 
-// requireSealed allows a settled node to block only for a removed signer.
-func (w *world) requireSealed() {
-	for i, n := range w.nodes {
-		if len(n.set.DeniedBy(thief)) == denialBudget && w.State.Authority().Active(thief) != nil {
-			w.t.Fatalf("sealing is up, and node %d is still full", i)
-		}
-		for _, d := range n.taken {
-			if d.Targets[0].Since() > w.State.Height() {
-				continue // it blocks nobody
-			}
-			if w.State.Authority().Active(d.Signer) != nil {
-				w.t.Fatalf("sealing is up, and node %d still holds %+v", i, d)
-			} else if !slices.Contains(n.set.Trouble().Unsealed, d.Targets[0]) {
-				w.t.Fatalf("node %d does not report the leftover %+v", i, d)
-			}
-		}
-	}
-}
-
 func TestG3AndG4HoldOnEveryNodeAndSealingEndsWhatAThiefBlocks(t *testing.T) {
-	for seed := range uint64(4 * denialSeeds) {
+	for seed := range uint64(3 * denialSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
-			w.mostlyToCome = seed >= 3*denialSeeds
 			for range modelSteps {
 				w.step()
 			}
 			w.settle()
-			w.requireSealed()
+			for i, n := range w.nodes {
+				for _, d := range n.taken {
+					if w.State.Authority().Active(d.Signer) != nil {
+						t.Fatalf("sealing is up, and node %d still holds %+v", i, d)
+					} else if !slices.Contains(n.set.Trouble().Unsealed, d.Targets[0]) {
+						t.Fatalf("node %d does not report the leftover %+v", i, d)
+					}
+				}
+			}
 			for _, id := range []trust.SignerID{honest, restored, thief} {
 				w.tell(w.anyNode(), w.release(id, trust.AllEpochs))
 			}

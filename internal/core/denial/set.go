@@ -3,7 +3,6 @@ package denial
 import (
 	"cmp"
 	"encoding/binary"
-	"iter"
 	"maps"
 	"slices"
 
@@ -16,7 +15,7 @@ type state uint8
 
 const (
 	// waiting is a single signer's denial of a machine that joined above the head. It is stored and passed on,
-	// and has nobody to block yet. It becomes open when the head shows the machine.
+	// and has nobody to block yet. It becomes open when the head shows the machine, if there is room then.
 	waiting state = iota + 1
 	// open is enforced, stored and passed on.
 	open
@@ -32,8 +31,8 @@ type entry struct {
 	id      trust.Hash
 	arrival uint64
 	state   state
-	// muted keeps a waiting denial from being passed on, until such denials fill the room. See waitingBudgets.
-	muted bool
+	// restored says that it came from the disk, whose head may be older than the one at which it was taken.
+	restored bool
 	// endedAt is the log's date at which a spent budget ended it.
 	endedAt uint64
 	// left counts its namings in bySlot.
@@ -42,7 +41,7 @@ type entry struct {
 
 func (e *entry) inForce() bool { return e != nil && (e.state == open || e.state == leftover) }
 
-func (e *entry) spreads() bool { return e.state == open || e.state == waiting && !e.muted }
+func (e *entry) spreads() bool { return e.state == open || e.state == waiting }
 
 // A naming is one machine of one revocation.
 type naming struct {
@@ -64,19 +63,10 @@ type Set struct {
 	// excess has, for each signer, one verified denial for which there was no room.
 	excess map[trust.SignerID]*trust.Denial
 	sealed map[uint32]*trust.Denial
-	// own is the last denial that this node has signed.
-	own signed
 
-	// These are handed to the node by Forgotten, Promoted and Stranded.
-	forgotten          []trust.Hash
-	promoted, stranded []*trust.Denial
-}
-
-// signed tells one signed denial from all others.
-type signed struct {
-	id        trust.Hash
-	key       trust.PublicKey
-	signature trust.Signature
+	// These are handed to the node by Forgotten, CrowdedOut, Promoted and Stranded.
+	forgotten, crowdedOut []trust.Hash
+	promoted, stranded    []*trust.Denial
 }
 
 // An index is derived from the entries. Its lists are in the order of arrival.
@@ -227,24 +217,11 @@ func (set *Set) All() []*trust.Denial {
 
 // Open returns the denials that the node passes on. Releases come first, because they make room. Removals
 // come last, because a node that has one takes no more from the removed key.
-func (set *Set) Open() []*trust.Denial { return denialsOf(set.spreading()) }
-
-// IDs yields the IDs of All, in no order.
-func (set *Set) IDs() iter.Seq[trust.Hash] { return maps.Keys(set.byID) }
-
-// OpenIDs returns the IDs of Open, in its order.
-func (set *Set) OpenIDs() (ids []trust.Hash) {
-	for _, e := range set.spreading() {
-		ids = append(ids, e.id)
-	}
-	return ids
-}
-
-func (set *Set) spreading() []*entry {
+func (set *Set) Open() []*trust.Denial {
 	rank := map[trust.DenialKind]int{trust.DenyRelease: -1, trust.DenyRemoval: 1}
 	spreading := set.entries((*entry).spreads)
 	slices.SortStableFunc(spreading, func(a, b *entry) int { return rank[a.Kind] - rank[b.Kind] })
-	return spreading
+	return denialsOf(spreading)
 }
 
 // Digest is the same on two nodes that pass on the same denials, and zero if there are none.
@@ -267,7 +244,14 @@ func (set *Set) Forgotten() (ids []trust.Hash) {
 	return ids
 }
 
-// Promoted returns the denials that have come into force, or have stopped being muted, since the last call. The node enforces and stores them.
+// CrowdedOut returns, of the IDs that have left the set since the last call, those of waiting denials that found no room.
+// The node may have room for them later.
+func (set *Set) CrowdedOut() (ids []trust.Hash) {
+	ids, set.crowdedOut = set.crowdedOut, nil
+	return ids
+}
+
+// Promoted returns the denials that have stopped waiting and come into force since the last call, for the node to enforce.
 func (set *Set) Promoted() (denials []*trust.Denial) {
 	denials, set.promoted = set.promoted, nil
 	return denials

@@ -11,9 +11,8 @@ import (
 // It is no fault of the node that sent the denial.
 var ErrNoRoom = errors.New("this node takes no more denials from that signer")
 
-// waitingBudgets bounds, in budgets, how many of one signer's waiting denials are news in one epoch. Without it a
+// waitingBudgets bounds, in budgets, how many of one signer's denials begin to wait in one epoch. Without it a
 // thief could make news for the whole fleet at each block, by naming machines that the block shows not to exist.
-// Later ones are muted. They are not refused, because a neighbour that is full of them needs them to reach the leader.
 const waitingBudgets = 2
 
 // Add verifies a denial and reports whether it was news. A denial that is known, settled, or of a kind that only
@@ -67,8 +66,6 @@ func (set *Set) wants(d *trust.Denial, id trust.Hash) bool {
 // add is Add. Verified says that the signature of a single signer's denial is known to be good.
 func (set *Set) add(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified bool) (news bool, err error) {
 	switch {
-	case d.Kind == trust.DenySingleSigner && set.byID[id] != nil: // most copies end here, before the roster is read
-		return false, nil
 	case d.OnlyStored(), d.Kind != trust.DenyDisable && set.settled(d):
 		return false, nil
 	case d.Kind == trust.DenySingleSigner:
@@ -112,7 +109,7 @@ func (set *Set) isFresh(d *trust.Denial, id trust.Hash) (bool, error) {
 // roomFor returns the state in which a single signer's denial would be held, and whether there is room for it.
 func (set *Set) roomFor(d *trust.Denial) (next state, room bool) {
 	if d.Targets[0].Since() > set.head.Height() {
-		return waiting, set.hasRoom(d)
+		return waiting, set.mayWait(d)
 	}
 	return open, set.hasRoom(d)
 }
@@ -125,7 +122,7 @@ func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Has
 	if !room && (next == waiting || set.excess[d.Signer] != nil || !set.showsExcess(d)) {
 		return false, ErrNoRoom
 	}
-	if !verified && set.own != (signed{id, set.head.Authority().Signers[d.Signer].SigningKey, d.Signature}) {
+	if !verified {
 		if err := d.Verify(v, set.head.Network, set.head.Authority()); err != nil {
 			return false, err
 		}
@@ -134,29 +131,11 @@ func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Has
 		set.excess[d.Signer] = d
 		return false, ErrNoRoom
 	}
-	e := set.enter(d, id, next)
 	if next == waiting {
 		set.waited[d.Signer]++
-		e.muted = set.waited[d.Signer] > waitingBudgets*set.budget()
 	}
-	news = !e.muted
-	set.place(e)
-	set.unmute(d.Signer)
-	return news, nil
-}
-
-// unmute lets a signer's waiting denials be passed on if they leave no room for any other.
-func (set *Set) unmute(id trust.SignerID) {
-	if len(set.queued[id]) < set.budget() {
-		return
-	}
-	for _, e := range set.queued[id] {
-		if e.muted {
-			e.muted = false
-			set.weigh(e, 1)
-			set.promoted = append(set.promoted, e.Denial)
-		}
-	}
+	set.place(set.enter(d, id, next))
+	return true, nil
 }
 
 // budget is one budget. A node does not go by what a signer has left of it, because the node may have missed
@@ -170,15 +149,13 @@ func (set *Set) showsExcess(d *trust.Denial) bool {
 	return !set.endedByLog(d) || set.spentAll(d.Signer)
 }
 
-// hasRoom reports whether a single signer's denial may be taken.
+// hasRoom reports whether a single signer's denial may come into force.
 func (set *Set) hasRoom(d *trust.Denial) bool {
-	return !set.endedByLog(d) && !set.unaffordable(d) && set.belowBudget(d.Signer)
-}
-
-// belowBudget reports whether the node holds less than one budget of a signer's denials, in force or waiting (G4).
-func (set *Set) belowBudget(id trust.SignerID) bool {
-	held := len(set.queued[id])
-	for _, e := range set.taken[id] {
+	if set.endedByLog(d) || set.unaffordable(d) {
+		return false
+	}
+	held := 0
+	for _, e := range set.taken[d.Signer] {
 		// A page above the whole head may show that the machine has gone, and then its denial blocks nobody.
 		if set.head == set.whole || !set.head.Gone(e.Targets[0]) {
 			held++
@@ -190,6 +167,10 @@ func (set *Set) belowBudget(id trust.SignerID) bool {
 // unaffordable reports whether the whole head leaves a denial's signer no budget, and no refill can have come before the denial.
 func (set *Set) unaffordable(d *trust.Denial) bool {
 	return d.Epoch <= set.whole.Authority().Epoch && set.whole.Authority().Active(d.Signer) != nil && set.whole.Budget(d.Signer) == 0
+}
+
+func (set *Set) mayWait(d *trust.Denial) bool {
+	return !set.endedByLog(d) && len(set.queued[d.Signer]) < set.budget() && set.waited[d.Signer] < waitingBudgets*set.budget()
 }
 
 // hasTwin reports whether the signer has already denied the machine, in a denial that lasts at least as long.
@@ -204,9 +185,11 @@ func (set *Set) Restore(denials []*trust.Denial) {
 	for _, d := range denials {
 		id := d.ID()
 		if set.byID[id] != nil {
+			set.byID[id].restored = true
 			continue
 		}
 		e := set.enter(d, id, open)
+		e.restored = true
 		if d.Kind == trust.DenySingleSigner && d.Targets[0].Since() > set.head.Height() {
 			e.state = waiting
 		}
@@ -251,7 +234,5 @@ func (set *Set) Issue(id trust.SignerID, signingKey trust.PrivateKey, target tru
 	for _, e := range slices.Concat(set.taken[id], set.queued[id]) {
 		issued = max(issued, e.Issued+1)
 	}
-	d := trust.NewDenialIn(epoch, set.head.Network, id, signingKey, target, issued)
-	set.own = signed{d.ID(), signingKey.Public(), d.Signature} // verifying it would only hold it back
-	return d
+	return trust.NewDenialIn(epoch, set.head.Network, id, signingKey, target, issued)
 }

@@ -31,15 +31,6 @@ func (set *Set) Blocks(t trust.Target) bool {
 	return slices.ContainsFunc(set.namings(t.Slot), func(n naming) bool { return n.MayName(t) })
 }
 
-// Covers reports whether the node already has revocations of all of some machines. A large revocation is sealed
-// with the list that its denial has, so comparing the two lists spares a look-up in the roster for each machine.
-func (set *Set) Covers(machines []trust.Target) bool {
-	if slices.ContainsFunc(set.large, func(l *large) bool { return slices.Equal(l.Targets, machines) }) {
-		return true
-	}
-	return !slices.ContainsFunc(machines, func(t trust.Target) bool { return !set.Blocks(t) })
-}
-
 // BlocksSlot reports whether one is in force for the machine that a slot seems to hold. It is for choosing links, and no verdict.
 func (set *Set) BlocksSlot(slot uint32) bool {
 	return slices.ContainsFunc(set.namings(slot), func(n naming) bool { return !set.head.Gone(n.Target) })
@@ -82,20 +73,6 @@ func (set *Set) Sealable() (updates []trust.Update) {
 	slices.SortFunc(revocations, byArrival)
 	for _, e := range revocations {
 		if e.state == open && !set.unaffordable(e.Denial) {
-			updates = append(updates, trust.NewSealedDenial(e.Denial))
-		}
-	}
-	return append(updates, set.sealableWaiting()...)
-}
-
-// sealableWaiting returns the waiting denials of each signer whose room is full, if they are enough to spend the rest of its budget.
-// Fewer would change nothing in the log, and leave room for the denials that do spend it.
-func (set *Set) sealableWaiting() (updates []trust.Update) {
-	for _, id := range slices.Sorted(maps.Keys(set.queued)) {
-		if set.belowBudget(id) || len(set.queued[id]) < set.whole.Budget(id) || set.suspendsAsStolen(id) {
-			continue
-		}
-		for _, e := range set.queued[id] {
 			updates = append(updates, trust.NewSealedDenial(e.Denial))
 		}
 	}

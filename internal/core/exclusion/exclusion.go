@@ -210,8 +210,7 @@ func (x List) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
 			if why := e.denies(k); why != nil {
-				err = fmt.Errorf("%w, as of head %d, which the disk could not store or has lost", why, e.to)
-				if errors.Is(why, trust.ErrNoSuchMachine) {
+				if err = fmt.Errorf("%w, as of head %d, which the disk could not store or has lost", why, e.to); errors.Is(why, trust.ErrNoSuchMachine) {
 					break
 				}
 			}

@@ -14,18 +14,6 @@
 // it supersedes. [Relate] compares two heads by their lineages.
 //
 // The package is pure. It checks no signature, and takes every lineage to be sealed.
-//
-// # Limits
-//
-// A checkpoint lists only [MaxRuns] runs. Signers therefore open a new epoch after half that many, since every proof has
-// the checkpoint that opens each epoch. They do not while another change is open. A machine that has missed more runs than
-// are listed cannot check descent, and keeps its head until the signers have superseded it.
-//
-// Signers that lie draw no nonce, and neither do those that are restored with their memory and whose clocks do not leap. A
-// fork by them raises the fork alarm, and is not superseded. If restored signers seal a block on which their images were
-// locked, a machine at that very block takes the lost branch for its descendant.
-//
-// Agents of 0.8.0, and networks that have not switched to version 3 of the rules, go by seals and epochs alone.
 package lineage
 
 import (

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -56,9 +55,6 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 		d.add("RECOVER the log from the sealed head at height %d, without the blocks that the servers lack.", r.From)
 		d.add(stopWaiting)
 		d.add("End every join token and permit.")
-		for _, kept := range r.Kept {
-			d.keptNames(before.Extension.Settings.TagNames(roster.NewTags(kept.Tag)), len(kept.Names))
-		}
 	} else if ChangesNothing(old, change) {
 		d.add(stopWaiting)
 		d.add("Keep every join token and permit, and the same signers and settings.")
@@ -72,9 +68,6 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 	}
 	if change.Settings != nil {
 		d.settings(&before.Extension.Settings, change.Settings, next)
-		for i := range change.Retags {
-			d = append(d, DescribeRetag(change.Settings, &change.Retags[i]))
-		}
 	}
 	differences(old.Disablements, next.Disablements,
 		func(h trust.Hash) { d.add("Stop accepting the disablement secret with hash %s.", h) },
@@ -104,14 +97,6 @@ func Thresholds(a *trust.Authority) string {
 type description []string
 
 func (d *description) add(format string, args ...any) { *d = append(*d, fmt.Sprintf(format, args...)) }
-
-func (d *description) keptNames(tag []string, count int) {
-	if count == 0 {
-		d.add("LET ANY SIGNER GIVE OUT the names of former machines with the tag %s, which the proposer says are too many to list.", tag)
-	} else {
-		d.add("Keep the names of former machines with the tag %s for its granters: %d in all.", tag, count)
-	}
-}
 
 func (d *description) signer(old, next *trust.Authority, id int) {
 	now := next.Signers[id]

@@ -8,15 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
 // minKeyPrefix is the fewest hexadecimal digits that may stand for a key.
 const minKeyPrefix = 8
-
-// MinIdle is the shortest silence for which a machine may be revoked. Asking the machines takes nearly that long.
-const MinIdle = 10 * time.Second
 
 // ErrUnknown means that an edit names a signer or replica that the authority does not have.
 var ErrUnknown = errors.New("no such")
@@ -45,16 +41,9 @@ type Edit struct {
 	Reserve   []netip.Prefix `json:"reserve,omitempty"`
 	Unreserve []netip.Prefix `json:"unreserve,omitempty"`
 
-	// ExpireAfter is the silence after which signers revoke a machine unasked, or 0 for never.
-	ExpireAfter *time.Duration `json:"expire_after_ns,omitempty"`
-
 	// SetRelays adds relays or replaces their addresses, and DropRelays are the identities of those to remove.
 	SetRelays  []trust.Relay     `json:"set_relays,omitempty"`
 	DropRelays []trust.PublicKey `json:"drop_relays,omitempty"`
-
-	// AccessRules replaces the tags and the access rules, and Tags replaces some machines' tags.
-	AccessRules *rules.File `json:"access_rules,omitempty"`
-	Tags        []Tagging   `json:"tags,omitempty"`
 
 	// Disablements replaces the whole set.
 	Disablements []trust.Hash `json:"disablements,omitempty"`
@@ -138,25 +127,10 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 	return nil
 }
 
-// CheckExpiry says why machines could not expire as the edit asks, if so.
-func (e *Edit) CheckExpiry(current *trust.Settings) error {
-	switch {
-	case e.ExpireAfter == nil || *e.ExpireAfter == 0:
-	case *e.ExpireAfter < MinIdle:
-		return fmt.Errorf("%w: machines cannot expire after less than %v", trust.ErrBadSettings, MinIdle)
-	case !current.OldAgentsEnded && !e.EndOldAgents:
-		return fmt.Errorf("%w: signers cannot ask agents of 0.8.0 whether they are running, so expiry needs `policy set --end-old-agents`", trust.ErrBadSettings)
-	}
-	return nil
-}
-
 // ApplySettings returns the settings that an edit asks for, or nil if they are the current ones.
 func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
 	next := current.Clone()
 	next.OldAgentsEnded = next.OldAgentsEnded || e.EndOldAgents
-	if e.ExpireAfter != nil {
-		next.ExpireAfter = uint64(*e.ExpireAfter / time.Second)
-	}
 	next.Reserved = slices.DeleteFunc(next.Reserved, func(p netip.Prefix) bool { return slices.Contains(e.Unreserve, p) })
 	for _, reserved := range e.Reserve {
 		if !slices.Contains(next.Reserved, reserved) {

@@ -88,11 +88,7 @@ func (p *Proposal) kept() int {
 func (p *Proposal) Revoked() []trust.Credential { return p.Machines[min(p.kept(), len(p.Machines)):] }
 
 // Text returns the proposal as it is kept in a file.
-func (p *Proposal) Text() string {
-	short := *p
-	short.Proof = trust.Abridged(p.Proof)
-	return string(armor.Encode(label, &short))
-}
+func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
 
 // MarshalText returns Text.
 func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
@@ -274,24 +270,17 @@ func Unnamed(t trust.Target) *trust.Credential {
 // That signer may be a stolen one, so Describe says who it was.
 func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
-	var named []trust.PublicKey
-	var vouches []trust.SignedStatement
 	for i := range p.Machines {
 		k := &p.Machines[i]
 		if k.StandsIn() && i >= p.kept() || i < p.kept() && *k == *Unnamed(k.Target()) {
 			continue // Describe shows only what is signed of it
 		}
-		if int(k.Voucher) >= len(signers) {
+		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {
 			return fmt.Errorf("the name of machine %s: %w", k.Identity, trust.ErrBadSignature)
 		}
-		named = append(named, k.Identity)
-		vouches = append(vouches, trust.SignedStatement{Key: signers[k.Voucher].SigningKey, Statement: k.VouchStatement(network), Signature: k.Vouch})
 		if i < p.kept() && !p.Change.Revouches[i].Verifies(v, network, &p.Change.Authority, k) {
 			return fmt.Errorf("the new vouch for machine %s: %w", k.Identity, trust.ErrBadSignature)
 		}
-	}
-	if bad := slices.Index(v.VerifyEach(vouches), false); bad >= 0 {
-		return fmt.Errorf("the name of machine %s: %w", named[bad], trust.ErrBadSignature)
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
@@ -29,23 +28,16 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 			d.add("Let %s give the tag %q to machines, in place of %s.", nameSigners(authority, tag.Granters), tag.Name, nameSigners(authority, was.Granters))
 		}
 	}
-	*d = append(*d, rules.Describe(old, next)...)
+	if next.AccessRules != old.AccessRules {
+		d.add("Enforce the access rules with hash %s. Traffic that they do not allow is refused.", next.AccessRules)
+	}
 	switch next.ExpireAfter {
 	case old.ExpireAfter:
 	case 0:
 		d.add("Stop revoking machines that are silent.")
 	default:
-		d.add("Revoke each machine that has been silent for %s.", DescribeSeconds(next.ExpireAfter))
+		d.add("Revoke each machine that has been silent for %s.", describeSeconds(next.ExpireAfter))
 	}
-}
-
-// DescribeRetag names the machine by all that is signed of it.
-func DescribeRetag(s *trust.Settings, t *trust.Retag) string {
-	machine := fmt.Sprintf("the machine at %s (identity %x)", trust.HostAddress(t.Host), t.Identity)
-	if t.Tags == "" {
-		return "Take every tag from " + machine + "."
-	}
-	return fmt.Sprintf("Set the tags of %s to %s.", machine, strings.Join(s.TagNames(t.Tags), ", "))
 }
 
 func describeRelays(s *trust.Settings) (relays []string) {
@@ -69,8 +61,7 @@ func nameSigners(authority *trust.Authority, ids []trust.SignerID) string {
 	return strings.Join(names, ", ")
 }
 
-// DescribeSeconds gives a span in days, if it is a whole number of them.
-func DescribeSeconds(seconds uint64) string {
+func describeSeconds(seconds uint64) string {
 	const day = uint64(24 * time.Hour / time.Second)
 	if seconds%day == 0 {
 		return fmt.Sprintf("%d days", seconds/day)

@@ -19,7 +19,7 @@ func SlotHost(slot uint32) Host { return Host(slot + 1) }
 
 // A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined while
 // agents of 0.8.0 were supported, until the log binds that machine. A vacant slot keeps its last machine's binding,
-// which means nothing: so only admissions, re-vouches and retags change a page's bindings, and proofs can usually leave them out.
+// which means nothing: so only admissions and re-vouches change a page's bindings, and proofs can usually leave them out.
 type Binding struct {
 	Host Host
 	// Identity is the start of the machine's identity key.
@@ -29,8 +29,6 @@ type Binding struct {
 	// Name is a hash of the machine's name.
 	Name NameHash
 	Tags Tags
-	// Grants are those of the tags that came after the admission.
-	Grants Grants
 }
 
 // A NameHash stands for a machine's name. The log gives no two machines the same.
@@ -39,22 +37,14 @@ type NameHash [8]byte
 // Bound reports whether the binding is set.
 func (b Binding) Bound() bool { return b.Host != 0 }
 
-// Code implements codec.Value. The tags are as in a page.
+// Code implements codec.Value.
 func (b *Binding) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Host)
 	c.Fixed(b.Identity[:])
 	c.Fixed(b.Vouch[:])
 	c.Fixed(b.Name[:])
-	packed := b.packedTags()
-	c.String(&packed, widestBinding-tagsAt)
-	if c.Decoding() {
-		b.Tags, b.Grants = unpackTags([]byte(packed))
-		numbers := slices.DeleteFunc(b.Tags.Numbers(), func(tag uint16) bool { return tag >= 1<<tagBits })
-		if len(numbers) > MaxTags || NewTags(numbers...) != b.Tags || b.packedTags() != packed {
-			c.Reject("malformed tags")
-		}
-	}
-	if b.Host == 0 || b.Host > MaxHost {
+	c.String((*string)(&b.Tags), MaxTags*tagBytes)
+	if b.Host == 0 || b.Host > MaxHost || NewTags(b.Tags.Numbers()...) != b.Tags {
 		c.Reject("malformed binding")
 	}
 }
@@ -77,24 +67,6 @@ func NewTags(numbers ...uint16) Tags {
 	return readTags(packed)
 }
 
-// Code implements codec.Value.
-func (t *Tags) Code(c *codec.Coder) {
-	c.String((*string)(t), MaxTags*tagBytes)
-	if c.Decoding() && NewTags(t.Numbers()...) != *t {
-		c.Reject("malformed tags")
-	}
-}
-
-// Has reports whether a tag is in the set.
-func (t Tags) Has(number uint16) bool {
-	for ; len(t) >= tagBytes; t = t[tagBytes:] {
-		if uint16(t[0])<<8|uint16(t[1]) == number+1 {
-			return true
-		}
-	}
-	return false
-}
-
 // Numbers returns the tags in rising order.
 func (t Tags) Numbers() (numbers []uint16) {
 	for ; len(t) >= tagBytes; t = t[tagBytes:] {
@@ -105,7 +77,7 @@ func (t Tags) Numbers() (numbers []uint16) {
 
 func readTags(padded []byte) Tags {
 	end := 0
-	for end+tagBytes <= len(padded) && binary.BigEndian.Uint16(padded[end:]) != 0 {
+	for end < len(padded) && binary.BigEndian.Uint16(padded[end:]) != 0 {
 		end += tagBytes
 	}
 	return Tags(padded[:end])
@@ -113,24 +85,23 @@ func readTags(padded []byte) Tags {
 
 // The layout of a binding's cell.
 const (
-	identityAt = 3
-	vouchAt    = identityAt + len(Binding{}.Identity)
-	nameAt     = vouchAt + len(Binding{}.Vouch)
-	tagsAt     = nameAt + len(NameHash{})
-	// usualBinding holds any binding with up to four tags, and any without grants.
-	usualBinding  = tagsAt + MaxTags*tagBytes
-	widestBinding = tagsAt + MaxTags*grantBytes
+	identityAt    = 3
+	vouchAt       = identityAt + len(Binding{}.Identity)
+	nameAt        = vouchAt + len(Binding{}.Vouch)
+	tagsAt        = nameAt + len(NameHash{})
+	widestBinding = tagsAt + MaxTags*tagBytes
 )
 
-// bindingWidths are the sizes that a page's binding cells can have. They are chosen so that a page's length tells its shape.
-var bindingWidths = [...]int{0, tagsAt, tagsAt + tagBytes, tagsAt + 2*tagBytes, tagsAt + grantBytes, tagsAt + 2*grantBytes + tagBytes, usualBinding, widestBinding}
+// bindingWidths are the sizes that a page's binding cells can have: none, or room for 0, 1, 2, 4 or 16 tags.
+// They are chosen so that a page's length tells its shape.
+var bindingWidths = [...]int{0, tagsAt, tagsAt + tagBytes, tagsAt + 2*tagBytes, tagsAt + 4*tagBytes, widestBinding}
 
 // width returns the size of the smallest cell that holds the binding.
 func (b Binding) width() uint8 {
 	if !b.Bound() {
 		return 0
 	}
-	at, _ := slices.BinarySearch(bindingWidths[:], tagsAt+len(b.packedTags()))
+	at, _ := slices.BinarySearch(bindingWidths[:], tagsAt+len(b.Tags))
 	return uint8(bindingWidths[at])
 }
 
@@ -140,8 +111,7 @@ func readBinding(cell []byte) Binding {
 	if len(cell) == 0 || hostOf(cell) == 0 {
 		return Binding{}
 	}
-	tags, grants := unpackTags(cell[tagsAt:])
-	return Binding{hostOf(cell), [8]byte(cell[identityAt:]), [10]byte(cell[vouchAt:]), NameHash(cell[nameAt:]), tags, grants}
+	return Binding{hostOf(cell), [8]byte(cell[identityAt:]), [10]byte(cell[vouchAt:]), NameHash(cell[nameAt:]), readTags(cell[tagsAt:])}
 }
 
 func writeBinding(cell []byte, b Binding) {
@@ -153,7 +123,7 @@ func writeBinding(cell []byte, b Binding) {
 	copy(cell[identityAt:], b.Identity[:])
 	copy(cell[vouchAt:], b.Vouch[:])
 	copy(cell[nameAt:], b.Name[:])
-	copy(cell[tagsAt:], b.packedTags())
+	copy(cell[tagsAt:], b.Tags)
 }
 
 // HostIn returns the address of the machine whose entry this is, given its slot.
@@ -178,6 +148,7 @@ func UnlocatedHost(slot uint32) (host Host, is bool) {
 }
 
 // Find returns the slot of the machine that has an address, if the part holds that slot's page.
+// It reads the pages themselves, so a machine keeps no index of addresses.
 func (p Part) Find(host Host) (slot uint32, found bool) {
 	if host == 0 {
 		return 0, false
@@ -187,11 +158,37 @@ func (p Part) Find(host Host) (slot uint32, found bool) {
 		return slot, true
 	}
 	for i, b := range p.table.shelves {
-		if b.shelf == nil || b.held == 0 {
+		if b.shelf == nil {
 			continue
 		}
 		if slot, found := b.find(host); found {
 			return uint32(i)*shelfSlots + slot, true
+		}
+	}
+	return 0, false
+}
+
+func (s *shelf) holds(slot uint32, host Host) bool {
+	e := s.entry(slot)
+	return e.Occupied() && e.Binding.Host == host
+}
+
+func (s *shelf) find(host Host) (slot uint32, found bool) {
+	for i := range s.patches {
+		if slot := uint32(s.patches[i].slot); s.holds(slot, host) {
+			return slot, true
+		}
+	}
+	for page := range uint32(fanout) {
+		width := int(s.shapes[page].binding)
+		cells := s.unpatched(page)[s.shapes[page].baseBytes():]
+		for at := 0; at < len(cells); at += width {
+			if hostOf(cells[at:]) != host {
+				continue
+			}
+			if slot := page*PageSlots + uint32(at/width); s.holds(slot, host) {
+				return slot, true
+			}
 		}
 	}
 	return 0, false

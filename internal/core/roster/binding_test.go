@@ -19,9 +19,7 @@ func randomBinding(r *rand.Rand) roster.Binding {
 		for i := range numbers {
 			numbers[i] = uint16(r.IntN(300))
 		}
-		// The host's number decides how many of the tags came with the admission.
-		b.Tags = roster.NewTags(numbers[:int(b.Host)%(len(numbers)+1)]...)
-		b = b.Retagged(roster.NewTags(numbers...), 1, uint64(b.Host))
+		b.Tags = roster.NewTags(numbers...)
 	}
 	return b
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 
 	"meshlock/internal/core/codec"
 )
@@ -49,7 +48,7 @@ func (h *Change) Code(c *codec.Coder) {
 // Checksums returns the checksums of up to count pages, starting at first.
 func (r Roster) Checksums(first, count uint32) []byte {
 	var sums []byte
-	room := make([]byte, 0, usualPageBytes)
+	room := make([]byte, 0, MaxPageBytes)
 	for index := first; index < min(first+count, r.Pages()); index++ {
 		page, shape := r.page(index, room), r.shape(index)
 		for slot := uint32(0); slot < PageSlots; slot += checksumSlots {
@@ -83,8 +82,7 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 	if r.slots < old.slots || int(r.slots-old.slots) > limit {
 		return nil, false
 	}
-	room, oldRoom, blank := make([]byte, 0, usualPageBytes), make([]byte, 0, usualPageBytes), make([]byte, emptyShape.bytes())
-	var changed []uint32
+	room, oldRoom, blank := make([]byte, 0, MaxPageBytes), make([]byte, 0, MaxPageBytes), make([]byte, emptyShape.bytes())
 	for index := range r.Pages() {
 		before, oldShape := blank, emptyShape
 		if index < old.Pages() {
@@ -98,34 +96,16 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 			return nil, false
 		}
 		for slot := index * PageSlots; slot < min((index+1)*PageSlots, r.slots); slot++ {
-			if slot%compareSlots == 0 && slot+compareSlots <= old.slots && shape == oldShape && shape.equalFrom(slot, page, before) {
-				slot += compareSlots - 1
-				continue
-			}
 			is, was := shape.cells(page, slot), oldShape.cells(before, slot)
 			if slot >= old.slots || !is.equal(was) {
-				changed = append(changed, slot)
+				changes = append(changes, Change{slot, is.read()})
 			}
 		}
-		if len(changed) > limit {
+		if len(changes) > limit {
 			return nil, false
 		}
 	}
-	changes = slices.Grow(changes, len(changed))
-	for _, slot := range changed {
-		changes = append(changes, Change{slot, r.Entry(slot)})
-	}
 	return changes, true
-}
-
-// compareSlots is how many entries Since compares at once. Most of a changed page is the same as before.
-const compareSlots = 16
-
-// equalFrom reports whether two pages of this shape agree in compareSlots slots from some slot on.
-func (s shape) equalFrom(slot uint32, page, other []byte) bool {
-	a, b := s.cells(page, slot), s.cells(other, slot)
-	bases, bindings := compareSlots*len(a.base), compareSlots*len(a.binding)
-	return bytes.Equal(a.base[:bases], b.base[:bases]) && bytes.Equal(a.binding[:bindings], b.binding[:bindings])
 }
 
 // equal reports whether two slots hold the same entry. It decodes their bindings only if the pages differ in shape.

@@ -3,8 +3,6 @@ package roster
 import (
 	"errors"
 	"slices"
-
-	"meshlock/internal/core/parallel"
 )
 
 // ErrBadPage reports a page of the wrong size, or the wrong number of pages.
@@ -50,38 +48,13 @@ func (d *Draft) SetPage(index uint32, page []byte) error {
 
 // SetPages is SetPage for consecutive pages. Those that are empty stay as they are.
 func (d *Draft) SetPages(first uint32, pages [][]byte) error {
-	hashes, bindingHashes := make([][32]byte, len(pages)), make([][32]byte, len(pages))
 	for i, page := range pages {
-		if s, valid := shapeOf(len(page)); valid {
-			hashes[i] = s.hash(page, &bindingHashes[i])
-		} else if len(page) > 0 {
-			return ErrBadPage
-		}
-	}
-	return d.setHashedPages(first, pages, hashes, bindingHashes)
-}
-
-// SetHashedPages is SetPages for pages that the caller has itself put through HashPage. It takes those hashes on trust.
-func (d *Draft) SetHashedPages(first uint32, pages [][]byte, hashes [][32]byte) error {
-	return d.setHashedPages(first, pages, hashes, make([][32]byte, len(pages)))
-}
-
-func (d *Draft) setHashedPages(first uint32, pages [][]byte, hashes, bindingHashes [][32]byte) error {
-	for i := 0; i < len(pages); i++ {
-		index := first + uint32(i)
-		if shared := d.pooled(index, pages[i:], hashes[i:]); shared.shelf != nil {
-			*d.ownBranch(index / fanout) = shared
-			i += fanout - 1
+		if len(page) == 0 {
 			continue
 		}
-		if len(pages[i]) == 0 {
-			continue
-		}
-		if err := d.SetPage(index, pages[i]); err != nil {
+		if err := d.SetPage(first+uint32(i), page); err != nil {
 			return err
 		}
-		s, page := d.open(index/fanout), index%fanout
-		s.hashes[page], s.bindingHashes[page], s.stale = hashes[i], bindingHashes[i], s.stale&^(1<<page)
 	}
 	return nil
 }
@@ -102,13 +75,6 @@ func (d *Draft) FinishPages(slots uint32) (Roster, error) {
 	return d.Finish(), nil
 }
 
-// HashOnAllCores does most of the work of Finish, for a draft with many changed pages. Only Finish may follow it.
-func (d *Draft) HashOnAllCores() {
-	if d.edited {
-		parallel.For(len(d.table.shelves), func(index int) { d.close(uint32(index)) })
-	}
-}
-
 // Finish returns the changed roster. The draft must not be used again.
 func (d *Draft) Finish() Roster {
 	if d.edited {
@@ -120,18 +86,14 @@ func (d *Draft) Finish() Roster {
 	return d.table
 }
 
-func (d *Draft) ownBranch(index uint32) *branch {
+func (d *Draft) open(index uint32) *shelf {
 	if !d.edited {
 		d.table.shelves, d.edited = slices.Clone(d.table.shelves), true
 	}
 	for int(index) >= len(d.table.shelves) {
 		d.table.shelves = append(d.table.shelves, branch{})
 	}
-	return &d.table.shelves[index]
-}
-
-func (d *Draft) open(index uint32) *shelf {
-	b := d.ownBranch(index)
+	b := &d.table.shelves[index]
 	if b.hash != [32]byte{} || b.shelf == nil {
 		*b = branch{shelf: b.editable()}
 	}

@@ -5,11 +5,8 @@ import (
 	"slices"
 )
 
-// MaxPageBytes is the size of a page with IPv6 addresses and room for every tag's grant.
+// MaxPageBytes is the size of a page with IPv6 addresses and room for every tag.
 const MaxPageBytes = PageSlots * (wideEntry + widestBinding)
-
-// usualPageBytes is the size at which a buffer for one page starts.
-const usualPageBytes = PageSlots * (wideEntry + usualBinding)
 
 // A shape is the width of a page's cells. A page has a base cell for each slot, and then a binding cell for each.
 //
@@ -70,19 +67,14 @@ func reshaped(page []byte, from, to shape) []byte {
 }
 
 // hash returns the hash of a page. It joins those of the two parts, so a proof can leave out the part that its reader has.
-// It fills in the hash of the bindings if that is zero, and otherwise relies on it.
-func (s shape) hash(page []byte, bindings *[32]byte) [32]byte {
+func (s shape) hash(page []byte) [32]byte {
 	base := sha256.Sum256(page[:s.baseBytes()])
 	if s.binding == 0 {
 		return base
 	}
-	if *bindings == [32]byte{} {
-		*bindings = sha256.Sum256(page[s.baseBytes():])
-	}
-	return joinHashes(base, *bindings)
+	return joinHashes(base, sha256.Sum256(page[s.baseBytes():]))
 }
 
 func joinHashes(base, bindings [32]byte) [32]byte {
-	var both [2 * sha256.Size]byte
-	return sha256.Sum256(append(append(both[:0], base[:]...), bindings[:]...))
+	return sha256.Sum256(append(base[:], bindings[:]...))
 }

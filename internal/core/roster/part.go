@@ -121,8 +121,7 @@ func (p Part) With(proof *Proof, others ...Part) Part {
 		var donors []*shelf
 		for _, other := range others {
 			if s := other.shelf(uint32(i)); s != nil && s != b.shelf {
-				donors = append(donors, s)
-				if other.table.shelves[i].hash == b.hash && (b.shelf == nil || b.held&^s.held == 0) {
+				if donors = append(donors, s); other.table.shelves[i].hash == b.hash && (b.shelf == nil || b.held&^s.held == 0) {
 					b.shelf = s
 				}
 			}
@@ -170,6 +169,5 @@ func (s *shelf) filled(count uint32, offer offered, donors []*shelf) *shelf {
 		}
 	}
 	own.stale, own.ownsBytes = 0, false
-	own.reindex()
 	return own
 }

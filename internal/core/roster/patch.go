@@ -24,7 +24,7 @@ func HashPage(page []byte) ([32]byte, bool) {
 	if !valid {
 		return [32]byte{}, false
 	}
-	return s.hash(page, new([32]byte)), true
+	return s.hash(page), true
 }
 
 // RootOf returns the root of the roster whose pages have some hashes. There must be from 1 to MaxPages of them.
@@ -55,8 +55,7 @@ func PageSums(page []byte) []byte {
 // PatchFor returns what turns a page of the same size, with those PageSums, into this valid page.
 func PatchFor(page []byte, theirs *[PageSumsBytes]byte) []byte {
 	s, _ := shapeOf(len(page))
-	var room [patchHeadBytes + usualPageBytes]byte
-	own, patch := PageSums(page), room[:patchHeadBytes]
+	own, patch := PageSums(page), make([]byte, patchHeadBytes, 1<<10)
 	for slot := range uint32(PageSlots) {
 		if at := slot * sumBytes; !bytes.Equal(own[at:at+sumBytes], theirs[at:at+sumBytes]) {
 			c := s.cells(page, slot)
@@ -64,7 +63,7 @@ func PatchFor(page []byte, theirs *[PageSumsBytes]byte) []byte {
 			patch = append(append(patch, c.base...), c.binding...)
 		}
 	}
-	return bytes.Clone(patch)
+	return patch
 }
 
 // Patched returns a copy of a valid page with an untrusted patch applied.

@@ -52,7 +52,7 @@ func (p *Proof) byHash() offered {
 		if !valid {
 			continue
 		}
-		hash := shape.hash(page, new([32]byte))
+		hash := shape.hash(page)
 		o.pages[hash] = page
 		if shape.binding == 0 {
 			o.bases[hash] = page
@@ -116,8 +116,7 @@ func Located(wants []Want, locate func(Host) (slot uint32, found bool)) (pages [
 			pages = append(pages, want)
 			continue
 		}
-		looks++
-		if looks > maxByHost {
+		if looks++; looks > maxByHost {
 			continue
 		}
 		slot, found := locate(Host(want.Page))
@@ -144,17 +143,7 @@ func shortBindingsHash(bindings []byte) [8]byte {
 }
 
 // Wants names the pages of some slots once each, in their order, as the first of the parts that has each one holds it.
-func Wants(slots []uint32, held ...Part) []Want { return wantsFrom(Part{}, slots, held) }
-
-// ProveTo proves some slots to the holder of other parts, and reports whether one proof had room for them all.
-func (p Part) ProveTo(held []Part, slots []uint32) (proof Proof, complete bool) {
-	wants := wantsFrom(p, slots, held)
-	proof = p.Prove(wants)
-	return proof, len(wants) < MaxWants && len(proof.Pages) < MaxProofPages
-}
-
-// wantsFrom hashes no bindings for a page that is the same at the source, since the source will not send that page.
-func wantsFrom(source Part, slots []uint32, held []Part) (wants []Want) {
+func Wants(slots []uint32, held ...Part) (wants []Want) {
 	named := map[uint32]bool{}
 	for _, slot := range slots {
 		want := Want{Page: slot / PageSlots}
@@ -167,10 +156,7 @@ func wantsFrom(source Part, slots []uint32, held []Part) (wants []Want) {
 		}
 		if i := slices.IndexFunc(held, func(p Part) bool { return p.holds(want.Page) }); i >= 0 {
 			hash := held[i].table.PageHash(want.Page)
-			want.Held = [8]byte(hash[:])
-			if !source.holds(want.Page) || source.table.PageHash(want.Page) != hash {
-				want.Bindings = shortBindingsHash(held[i].shelf(want.Page / fanout).bindingsOf(want.Page % fanout))
-			}
+			want.Held, want.Bindings = [8]byte(hash[:]), shortBindingsHash(held[i].shelf(want.Page/fanout).bindingsOf(want.Page%fanout))
 		}
 		named[want.Page], wants = true, append(wants, want)
 	}

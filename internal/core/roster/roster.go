@@ -80,7 +80,7 @@ func (r Roster) Entry(slot uint32) Entry {
 // Depots yields each occupied slot with its depot, lowest slot first.
 func (r Roster) Depots() iter.Seq2[uint32, Depot] {
 	return func(yield func(uint32, Depot) bool) {
-		var room [usualPageBytes]byte
+		var room [MaxPageBytes]byte
 		for index := range r.Pages() {
 			page, shape := r.page(index, room[:0]), r.shape(index)
 			for slot := index * PageSlots; slot < (index+1)*PageSlots; slot++ {
@@ -95,13 +95,9 @@ func (r Roster) Depots() iter.Seq2[uint32, Depot] {
 // Members yields the occupied slots of a depot, lowest first.
 func (r Roster) Members(depot Depot) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		var found []uint32
-		for i := 0; i < len(r.shelves) && depot != 0; i++ {
-			found = r.shelves[i].members(found[:0], depot)
-			for _, slot := range found {
-				if !yield(uint32(i)*shelfSlots + slot) {
-					return
-				}
+		for slot, its := range r.Depots() {
+			if its == depot && !yield(slot) {
+				return
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func (r *Run) Code(c *codec.Coder) {
 // Run returns the pages from first, which is a multiple of RunPages below Pages.
 func (r Roster) Run(first uint32) Run {
 	count := min(RunPages, r.Pages()-first)
-	run, room := Run{Bytes: make([]byte, 0, int(count)*r.shape(first).bytes())}, make([]byte, 0, usualPageBytes)
+	run, room := Run{Bytes: make([]byte, 0, int(count)*r.shape(first).bytes())}, make([]byte, 0, MaxPageBytes)
 	for i := range count {
 		run.Bytes = append(run.Bytes, r.page(first+i, room)...)
 		run.layouts[i/fanout].set(i%fanout, r.shape(first+i))

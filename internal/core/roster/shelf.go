@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 )
@@ -18,25 +17,20 @@ const (
 type shelf struct {
 	bytes   []byte
 	patches []patch
-	// patched has the slot of each patch. It lies apart from them, so that a look-up reads no patch but its own.
-	patched [maxPatches]uint16
-	// index is nil while a draft is changing the bytes, and may be if no page is held.
-	index *index
 	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
 	held   pageSet
 	shapes [fanout]shape
 	hashes [fanout][32]byte
-	// bindingHashes has the hash of each page's binding cells, or zero. Most edits leave those cells alone, and so hash only half of the page.
-	bindingHashes [fanout][32]byte
 	// stale and ownsBytes belong to the draft that is changing the shelf.
 	stale     pageSet
 	ownsBytes bool
 }
 
-// A patch is the cells that replace those of one slot in a shelf's bytes. A page with wider cells is edited in place.
+// A patch is the cells that replace those of one slot in a shelf's bytes.
 type patch struct {
+	slot    uint16
 	base    [wideEntry]byte
-	binding [usualBinding]byte
+	binding [widestBinding]byte
 }
 
 func (p *patch) cells(s shape) cells { return cells{p.base[:s.base], p.binding[:s.binding]} }
@@ -61,7 +55,7 @@ func (s *shelf) unpatched(page uint32) []byte {
 func (s *shelf) page(page uint32, room []byte) []byte {
 	current, shape, copied := s.unpatched(page), s.shapes[page], false
 	for i := range s.patches {
-		if slot := uint32(s.patched[i]); slot/PageSlots == page {
+		if slot := uint32(s.patches[i].slot); slot/PageSlots == page {
 			if !copied {
 				current, copied = append(room, current...), true
 			}
@@ -73,7 +67,7 @@ func (s *shelf) page(page uint32, room []byte) []byte {
 
 func (s *shelf) patchOf(slot uint32) *patch {
 	for i := range s.patches {
-		if uint32(s.patched[i]) == slot {
+		if uint32(s.patches[i].slot) == slot {
 			return &s.patches[i]
 		}
 	}
@@ -107,10 +101,9 @@ func (s *shelf) takeBytes(capacity int) {
 		return
 	}
 	patches := s.patches
-	s.index = nil
 	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), nil, true
 	for i := range patches {
-		slot := uint32(s.patched[i])
+		slot := uint32(patches[i].slot)
 		s.cells(slot).copyFrom(patches[i].cells(s.shapes[slot/PageSlots]))
 	}
 }
@@ -122,21 +115,14 @@ func (s *shelf) set(slot uint32, e Entry) {
 	} else if from != to {
 		s.setPage(page, reshaped(s.page(page, nil), from, to), len(s.bytes)+to.bytes()-from.bytes())
 	}
-	var room [widestBinding]byte
-	oldBinding := append(room[:0], s.cells(slot).binding...)
 	if !s.ownsBytes && s.patchOf(slot) == nil {
-		if len(s.patches) < maxPatches && int(s.shapes[page].binding) <= usualBinding {
-			s.patched[len(s.patches)] = uint16(slot)
-			s.patches = append(s.patches, patch{})
+		if len(s.patches) < maxPatches {
+			s.patches = append(s.patches, patch{slot: uint16(slot)})
 		} else {
 			s.takeBytes(0)
 		}
 	}
-	written := s.cells(slot)
-	written.write(e)
-	if !bytes.Equal(written.binding, oldBinding) {
-		s.bindingHashes[page] = [32]byte{}
-	}
+	s.cells(slot).write(e)
 	s.stale |= 1 << page
 }
 
@@ -161,23 +147,21 @@ func (s *shelf) setPage(page uint32, contents []byte, capacity int) {
 	s.takeBytes(capacity)
 	s.bytes = slices.Replace(s.bytes, s.offset(page), s.offset(page+1), contents...)
 	s.shapes[page], _ = shapeOf(len(contents))
-	s.bindingHashes[page] = [32]byte{}
 	s.held, s.stale = s.held|1<<page, s.stale|1<<page
 }
 
 // close ends the editing of a shelf, and returns its hash.
 func (s *shelf) close() [32]byte {
-	var room [usualPageBytes]byte
+	var room [MaxPageBytes]byte
 	children := make([]byte, 0, fanout*sha256.Size)
 	for page := range uint32(fanout) {
 		if s.stale.has(page) {
-			s.hashes[page] = s.shapes[page].hash(s.page(page, room[:0]), &s.bindingHashes[page])
+			s.hashes[page] = s.shapes[page].hash(s.page(page, room[:0]))
 		}
 		if s.held.has(page) {
 			children = append(children, s.hashes[page][:]...)
 		}
 	}
 	s.stale, s.ownsBytes = 0, false
-	s.reindex()
 	return sha256.Sum256(children)
 }

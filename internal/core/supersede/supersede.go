@@ -5,16 +5,6 @@
 // revocations and departures unasked. Changes of authority are for approvers to repeat.
 //
 // The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
-//
-// # Limits
-//
-// Two heads that list no run in common do not show exactly where they parted. A machine that the rival lacks may then have
-// been revoked there, or admitted here after the fork. The branch alarm names such machines, and an operator must revoke
-// them. After a recovery, a machine whose credential no signer has is dated by its mesh address, so one that joined
-// between the fork and the next change of authority may be revoked in error.
-//
-// Until a machine shows the lost branch, the servers honour the tokens that it ended, and may give out mesh addresses that
-// it gave out. Nobody can supersede a branch whose roster is lost.
 package supersede
 
 import (
@@ -22,8 +12,8 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
@@ -164,6 +154,8 @@ var parts = []part{
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
 	{"name the relays", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Relays) }},
 	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
-	{"set the access rules to version", func(s *trust.Summary) string { return rules.Version(&s.Extension.Settings) }},
+	{"set the access rules whose hash is", func(s *trust.Summary) string {
+		return fmt.Sprintf("%x", codec.Encode(&s.Extension.Settings.AccessRules))
+	}},
 	{"set the expiry to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.ExpireAfter) }},
 }

@@ -173,8 +173,7 @@ func (b *Builder) SetAnnex(a Annex) error {
 		}
 		b.run.pending = nil
 	}
-	b.annex = a
-	if !a.Empty() {
+	if b.annex = a; !a.Empty() {
 		b.size += len(codec.Encode(&a))
 	}
 	return nil

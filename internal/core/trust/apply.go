@@ -19,14 +19,10 @@ type run struct {
 	effects   []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
-	// voidDenial says that the sealed denial which was opened last found no budget or is of a machine to come, and so revokes nobody.
+	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
 	voidDenial bool
-	// toCome has the sealed denials of machines that have yet to join, by ID.
-	toCome map[signerInBlock]map[Hash]*Denial
 	// enoughApprovals says that the revocation which was opened last has the approvals of enough current signers.
 	enoughApprovals bool
-	// handsOver says that the change which was opened last removes a signer, or corrects a removal.
-	handsOver bool
 }
 
 func (s *State) run() *run {
@@ -45,7 +41,7 @@ func (r *run) finish() (Hash, roster.Roster) {
 // authorize checks that an update may come next, and adds its signatures to
 // pending. It changes nothing else.
 func (r *run) authorize(u *Update) error {
-	if authority := &r.summary.Authority; authority.Policy.Rules > Rules || u.needsRecords() && !authority.HasRecords() {
+	if authority := &r.summary.Authority; authority.Policy.Rules > Rules || u.Kind > KindRestore && !authority.HasRecords() {
 		return ErrUnknownRule
 	}
 	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange || len(u.Approvals) > MaxActiveSigners {
@@ -78,12 +74,6 @@ func (r *run) authorize(u *Update) error {
 	return nil
 }
 
-// needsRecords reports whether an update has bytes that came with version 3 of the rules. Nodes of 0.8.0
-// cannot decode a block that holds it, so it is not enough to refuse its items.
-func (u *Update) needsRecords() bool {
-	return u.Kind > KindRestore || len(u.Leases) > 0 || slices.ContainsFunc(u.Admissions, func(a Admission) bool { return a.Tags != "" })
-}
-
 func (r *run) authorizeSequenced(u *Update) error {
 	sequence, sequenced := u.Kind.Sequence()
 	signer := r.summary.Authority.Active(u.Signer)
@@ -93,8 +83,6 @@ func (r *run) authorizeSequenced(u *Update) error {
 	case signer == nil:
 		return ErrNotSigner
 	case slices.ContainsFunc(u.Revouches, func(item Revouch) bool { return item.Voucher != u.Signer }):
-		return ErrMalformed
-	case len(u.Leases) > 0 && len(u.Leases) != len(u.Approvals):
 		return ErrMalformed
 	case u.Kind.IsRecord() && (u.Record == nil || u.Record.Kind() != u.Kind || codec.Decode(codec.Encode(u), new(Update)) != nil):
 		return ErrMalformed
@@ -109,7 +97,7 @@ func (r *run) authorizeSequenced(u *Update) error {
 	}
 	r.pending = append(r.pending, bySigner(signer.SigningKey, u.statement(r.network), u.Signature))
 	if len(u.Approvals) > 0 {
-		r.authorizeApprovals(u)
+		r.pending, _ = r.summary.Authority.approved(r.pending, RevokeStatement(r.network, u.Targets), u.Approvals)
 	}
 	return nil
 }
@@ -123,12 +111,12 @@ func (r *run) authorizeChange(u *Update) error {
 		return err
 	}
 	if u.Recovers() {
-		if err := u.Change.checkRecovery(&r.summary, r.height-1); err != nil {
+		if err := u.Change.checkRecovery(current, r.height-1); err != nil {
 			return err
 		}
 	}
 	if u.Change.Settings != nil {
-		if err := u.Change.CheckSettings(&r.summary); err != nil {
+		if err := u.Change.checkSettings(&r.summary); err != nil {
 			return err
 		}
 	}
@@ -159,18 +147,14 @@ func (r *run) open(u *Update) {
 		r.chargeDenial(u.Denial)
 	}
 	if u.Kind == KindRevoke {
-		_, r.enoughApprovals = r.summary.Authority.approved(nil, nil, r.standingApprovals(u))
+		_, r.enoughApprovals = r.summary.Authority.approved(nil, nil, u.Approvals)
 	}
 	if u.Kind != KindChange {
 		return
 	}
 	if u.Change.Settings != nil {
 		r.summary.Extension.Settings = *u.Change.Settings
-		if len(u.Change.Retags) > 0 {
-			r.retag(roster.Approvers, u.Change.Retags...)
-		}
 	}
-	r.handsOver = len(r.summary.Authority.NewHandOvers(&u.Change.Authority)) > 0
 	r.summary.Authority = u.Change.Authority
 	r.authority = r.summary.Authority.Hash()
 	added := len(r.summary.Authority.Signers) - len(r.summary.Tallies)
@@ -180,13 +164,6 @@ func (r *run) open(u *Update) {
 	}
 	if u.Recovers() {
 		r.recover(u)
-	}
-}
-
-// close makes the changes of an update that come after its items.
-func (r *run) close(u *Update) {
-	if u.Kind == KindChange && r.handsOver {
-		r.endStolenGrants()
 	}
 }
 
@@ -204,8 +181,6 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return r.reclaim(u.Credential)
 	case KindBind:
 		return r.bind(u.Bound)
-	case KindRetag:
-		return r.retagAlone(u.Signer, &u.Retags[item])
 	case KindRelease:
 		r.endDenials(u.Release.Signer, u.Release.Before)
 		r.effects = append(r.effects, Effect{Kind: KindRelease})
@@ -261,9 +236,6 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	if refusal := a.form(); refusal != 0 {
 		return refusal
 	}
-	if !r.mayGrant(signer, a.Tags, "") {
-		return ErrTagNotGranted
-	}
 	if slot >= roster.MaxSlots {
 		return ErrRosterFull
 	}
@@ -278,7 +250,7 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	r.summary.Admissions++
 	r.summary.Machines++
 	r.summary.Tallies[signer].LastVouch = r.height
-	r.replace(Effect{Kind: KindAdmit, New: admitted, Token: a.Token, Tags: a.Tags})
+	r.replace(Effect{Kind: KindAdmit, New: admitted, Token: a.Token})
 	return 0
 }
 
@@ -320,9 +292,6 @@ func (r *run) revouch(old *Credential, item *Revouch) Refusal {
 	if r.summary.Authority.honours(old) == 0 {
 		return ErrVouchStillGood
 	}
-	if !r.mayGrant(item.Voucher, r.summary.Authority.HonouredTags(r.roster.Entry(old.Slot).Binding), "") {
-		return ErrTagNotGranted
-	}
 	vouched := *old
 	vouched.Vouched, vouched.Voucher, vouched.Vouch = r.height, item.Voucher, item.Vouch
 	r.summary.Tallies[item.Voucher].LastVouch = r.height
@@ -334,13 +303,13 @@ func (r *run) replace(e Effect) {
 	entry := r.roster.Entry(e.New.Slot)
 	if e.Old == nil {
 		target := e.New.Target()
-		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot), Binding: roster.Binding{Tags: e.Tags}}
+		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
 	}
 	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
 	if r.binds() && (e.Kind != KindRotate || !entry.Binding.Bound()) {
-		before := entry.Binding
+		tags := entry.Binding.Tags
 		entry.Binding = e.New.binding()
-		entry.Binding.Tags, entry.Binding.Grants = before.Tags, before.Grants
+		entry.Binding.Tags = tags
 	}
 	r.roster.Set(e.New.Slot, entry)
 	r.effects = append(r.effects, e)
@@ -352,6 +321,5 @@ func (r *run) vacate(kind Kind, old *Credential) {
 	vacancy.Binding = r.roster.Entry(old.Slot).Binding
 	r.roster.Set(old.Slot, vacancy)
 	r.summary.Machines--
-	lost := lostTags(vacancy.Binding, "", always)
-	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt, Lost: lost})
+	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt})
 }

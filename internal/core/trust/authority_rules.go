@@ -70,8 +70,7 @@ func (a *Authority) endsAtActiveSuccessor(s *Signer) bool {
 		if int(s.HandOver.Successor) >= len(a.Signers) {
 			return false
 		}
-		s = &a.Signers[s.HandOver.Successor]
-		if s.HandOver == nil {
+		if s = &a.Signers[s.HandOver.Successor]; s.HandOver == nil {
 			return true
 		}
 	}

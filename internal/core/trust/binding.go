@@ -46,7 +46,7 @@ func (k *Credential) binding() roster.Binding {
 // Owns reports whether an entry is bound to the credential's machine and vouch, whatever key the machine has now.
 func (k *Credential) Owns(entry roster.Entry) bool {
 	bound := entry.Binding
-	bound.Tags, bound.Grants = "", ""
+	bound.Tags = ""
 	return !k.StandsIn() && bound == k.binding() && k.Target().occupies(entry) && entry.Depot == DepotOf(k.Depot)
 }
 

@@ -135,7 +135,7 @@ func (o *Outcome) Code(c *codec.Coder) {
 	codec.Optional(c, &o.Old)
 }
 
-// An Effect is what one accepted item did. What a change does to tags has no outcomes, and is one more effect at the block's end.
+// An Effect is what one accepted item did.
 type Effect struct {
 	// Kind is KindRevoke for a sealed denial too, and KindRestore for a reclaim.
 	Kind Kind
@@ -149,12 +149,8 @@ type Effect struct {
 	ReusableAt uint64
 	// Logged is set for a record.
 	Logged *Logged
-	// Bound is the slots whose bindings alone have changed, by a binding or a retag.
+	// Bound is the slots whose machines a binding has bound.
 	Bound []uint32
-	// Tags are those of an admission.
-	Tags roster.Tags
-	// Lost is the tags that machines have lost, by a departure or a retag.
-	Lost []KeptTag
 }
 
 // Applied is a verified block with what it held and did.
@@ -162,7 +158,6 @@ type Applied struct {
 	SealedBlock
 	Hash    Hash
 	Entries []Entry
-	Annex   Annex
 	Effects []Effect
 	// Recovery is the state after the block if that is a recovery. A directory begins again from it.
 	Recovery *State

@@ -77,8 +77,7 @@ func (r *run) authorizeDenial(u *Update) error {
 	case r.summary.Postdated(d):
 	case r.summary.budget(d.Signer) == 0:
 		return ErrBudgetSpent
-	case d.Targets[0].Since() >= r.height:
-	case !d.Targets[0].occupies(r.roster.Entry(d.Targets[0].Slot)):
+	case d.Targets[0].Since() >= r.height || !d.Targets[0].occupies(r.roster.Entry(d.Targets[0].Slot)):
 		return ErrNoSuchMachine
 	case r.summary.Extension.Settings.IsRelay(d.Targets[0]):
 		return ErrRelay
@@ -96,43 +95,7 @@ func (r *run) chargeDenial(d *Denial) {
 		r.voidDenial = true
 		return
 	}
-	if d.Targets[0].Since() >= r.height {
-		r.chargeToCome(d)
-		r.voidDenial = true
-		return
-	}
 	r.voidDenial = r.spend(d.Signer) != 0
-}
-
-type signerInBlock struct {
-	signer SignerID
-	height uint64
-}
-
-// chargeToCome is for a denial of a machine that has yet to join. A node cannot tell that from a denial which has overtaken
-// its machine's block, and gives it room. So a block that has as many different ones as the signer has budget left spends all of it.
-// Fewer cost nothing: such a denial is never settled, so an honest one from a lost branch could be charged again in each block.
-func (r *run) chargeToCome(d *Denial) {
-	key := signerInBlock{d.Signer, r.height}
-	if r.toCome == nil {
-		r.toCome = map[signerInBlock]map[Hash]*Denial{}
-	}
-	if r.toCome[key] == nil {
-		r.toCome[key] = map[Hash]*Denial{}
-	}
-	r.toCome[key][d.ID()] = d
-	left := r.summary.budget(d.Signer)
-	if len(r.toCome[key]) < left {
-		return
-	}
-	for range left {
-		_ = r.spend(d.Signer) // there is that much left
-	}
-	for _, charged := range r.toCome[key] {
-		if r.summary.Postdated(charged) { // it would otherwise keep its room, and be sealed again
-			r.endDenials(d.Signer, AllEpochs)
-		}
-	}
 }
 
 // Postdated reports whether a denial names an epoch that has not begun, though its signer has spent its whole budget.

@@ -83,7 +83,6 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 	for item := range outcomes {
 		outcomes[item] = b.decide(u, item)
 	}
-	b.run.close(u)
 	if optional && outcomes[0].Refusal != 0 {
 		return nil, outcomes[0].Refusal
 	}
@@ -99,9 +98,6 @@ func (b *Builder) authorizeItems(u *Update) error {
 		r.pending = append(r.pending,
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
-	}
-	if u.Kind == KindDenial && b.parent.MayMistake(u.Denial, b.directory) {
-		return ErrCredentialUnknown // the denial may well be true, so it must not be charged for nothing
 	}
 	if u.Kind == KindChange {
 		if b.restsOnDiscard(u) {
@@ -140,7 +136,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	switch u.Kind {
 	case KindWithdraw, KindRelease:
 	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote:
-		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u), b.refusesTokenTags(u))
+		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u))
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)
 	case KindReclaim:
@@ -149,8 +145,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		o.Refusal = b.directory.refusesBinding(u.Bound)
 	case KindAdmit:
 		o = b.place()
-		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]),
-			b.refusesName(u.Signer, u.Admissions[item].Name), o.Refusal)
+		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]), o.Refusal)
 	case KindRevoke:
 		o.Old = b.directory.Holder(u.target(item))
 	case KindDenial:
@@ -192,14 +187,6 @@ func (b *Builder) refusesPermit(u *Update) Refusal {
 		return ErrNotSigner
 	case b.directory.Token(batch.Permit).Withdrawn:
 		return ErrTokenWithdrawn
-	}
-	return 0
-}
-
-// refusesTokenTags keeps a signer from recording tokens with tags that it may not grant, on which an adopter that may would admit.
-func (b *Builder) refusesTokenTags(u *Update) Refusal {
-	if batch, isBatch := u.Record.(*TokenBatch); isBatch && !b.run.mayGrant(u.Signer, TagSet(batch.Tags...), "") {
-		return ErrTagNotGranted
 	}
 	return 0
 }
@@ -276,5 +263,5 @@ func (p *Proposal) Adopt(seal Certificate) (*State, []Applied) {
 	if len(next.Epochs) > len(p.parent.Epochs) {
 		next.Epochs = append(slices.Clip(p.parent.Epochs), next.Checkpoint)
 	}
-	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Annex, p.Effects, next.recovery()}}
+	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects, next.recovery()}}
 }

@@ -14,8 +14,8 @@ type Change struct {
 	Recovery *Recovery
 	// Settings replace the network's, unless they are nil. A change that has them removes no signer.
 	Settings *Settings
-	// Retags replace machines' tags. A change that has any also has Settings, and no re-vouches.
-	Retags []Retag
+	// AccessRules are the rules that the Settings name, if those are new.
+	AccessRules []byte
 }
 
 // Code implements codec.Value. It leaves the Recovery and the Settings to CodeChange.
@@ -33,16 +33,12 @@ const (
 	plainChange
 	recoveryChange
 	settingsChange
-	// recoveryWithNames leaves other recoveries the bytes that they had before there were tags.
-	recoveryWithNames
 )
 
 func (k *Change) form() changeForm {
 	switch {
 	case k == nil:
 		return noChange
-	case k.Recovery != nil && len(k.Recovery.Kept) > 0:
-		return recoveryWithNames
 	case k.Recovery != nil:
 		return recoveryChange
 	case k.Settings != nil:
@@ -56,7 +52,7 @@ func (k *Change) form() changeForm {
 func CodeChange(c *codec.Coder, change **Change) {
 	form := (*change).form()
 	codec.Uint(c, &form)
-	if form > recoveryWithNames {
+	if form > settingsChange {
 		c.Reject("unknown kind of change")
 		return
 	} else if form == noChange {
@@ -67,15 +63,9 @@ func CodeChange(c *codec.Coder, change **Change) {
 	switch form {
 	case recoveryChange:
 		codec.Uint(c, &filled(&k.Recovery).From)
-	case recoveryWithNames:
-		codec.Uint(c, &filled(&k.Recovery).From)
-		codec.List(c, &k.Recovery.Kept, MaxTags)
-		if k.form() != form {
-			c.Reject("a recovery's names are not in their one form")
-		}
 	case settingsChange:
 		filled(&k.Settings).Code(c)
-		codec.List(c, &k.Retags, MaxRetags)
+		c.Bytes(&k.AccessRules, MaxAccessRules)
 	}
 }
 
@@ -91,7 +81,7 @@ func filled[T any](p **T) *T {
 func (k *Change) Statement(network Hash) Statement {
 	whole := codec.Func(func(c *codec.Coder) { CodeChange(c, &k) })
 	switch k.form() {
-	case recoveryChange, recoveryWithNames:
+	case recoveryChange:
 		return NewStatement("approve recovery", network, whole)
 	case settingsChange:
 		return NewStatement("approve settings", network, whole)

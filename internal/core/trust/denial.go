@@ -104,8 +104,7 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 	case DenySingleSigner, DenyUndated:
 		codec.Uint(c, &d.Signer)
 		codec.List(c, &d.Targets, 1)
-		codec.Uint(c, &d.Issued)
-		if d.Kind == DenySingleSigner {
+		if codec.Uint(c, &d.Issued); d.Kind == DenySingleSigner {
 			codec.Uint(c, &d.Epoch)
 		}
 	case DenyApproved:
@@ -124,8 +123,7 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 		codec.Uint(c, &d.Round)
 	case noticePardon, noticeLaterPardon:
 		codec.Uint(c, &d.Signer)
-		codec.List(c, &d.Targets, 1)
-		if d.Kind == noticeLaterPardon {
+		if codec.List(c, &d.Targets, 1); d.Kind == noticeLaterPardon {
 			codec.Uint(c, &d.Round)
 		}
 	default:

@@ -49,8 +49,6 @@ type Directory struct {
 
 	identities map[PublicKey]uint32
 	names      map[roster.NameHash]uint32
-	// keptTags guards the names of machines that had tags.
-	keptTags map[roster.NameHash]roster.Tags
 	// hosts has the machines whose addresses are not those of their slots.
 	hosts    map[roster.Host]uint32
 	nodeKeys map[NodeKey]uint32
@@ -89,7 +87,7 @@ func NewDirectory(s *State, sealed func(Head) bool) *Directory {
 func emptyDirectory(size int) *Directory {
 	return &Directory{
 		identities: make(map[PublicKey]uint32, size), names: make(map[roster.NameHash]uint32, size), hosts: map[roster.Host]uint32{},
-		nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{}, keptTags: map[roster.NameHash]roster.Tags{},
+		nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{},
 	}
 }
 
@@ -126,9 +124,6 @@ func (d *Directory) Record(effects []Effect) {
 				use.Uses++
 			}
 			d.tokens[e.Token] = use
-		}
-		for _, k := range e.Lost {
-			d.LoadKeptTag(k)
 		}
 		if e.Old != nil {
 			delete(d.names, e.Old.NameHash())
@@ -298,8 +293,6 @@ func (d *Directory) Token(key PublicKey) TokenUse {
 	use, known := d.tokens[key]
 	if !known && d.under != nil {
 		return d.under.Token(key)
-	} else if !known && d.Registry.archive != nil {
-		return d.Registry.archive.Use(key)
 	}
 	return use
 }

@@ -32,8 +32,7 @@ func (d *Directory) LoadCredentials(current []*Credential) {
 			}
 		})
 	}
-	indexing.Wait()
-	if len(d.names) < len(current) || len(d.nodeKeys) < len(current) {
+	if indexing.Wait(); len(d.names) < len(current) || len(d.nodeKeys) < len(current) {
 		for _, k := range current {
 			d.noteTwins(k)
 		}

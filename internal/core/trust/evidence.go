@@ -76,9 +76,7 @@ func fits(layers []Sight, at int, t *Trail) bool {
 
 // trailTo verifies the way to the last of some checkpoints. Below the newest, it must keep to the known epochs.
 func (s *Sight) trailTo(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
-	last := &checkpoints[len(checkpoints)-1]
-	from := s.Back(last.Header.Height)
-	from.Settings().restoreRules(&last.Summary.Extension.Settings) // the last may be the very one that opened an earlier epoch
+	from := s.Back(checkpoints[len(checkpoints)-1].Header.Height)
 	trail, err := from.Follow(v, Above(checkpoints, from.Height()))
 	if err == nil && trail.Height() < s.Height() && len(trail.Epochs) != len(from.Epochs) {
 		return Trail{}, ErrWrongEpoch
@@ -117,7 +115,7 @@ func partsOf(layers []Sight) (parts []roster.Part) {
 const maxSuperseded = 64
 
 // stack joins layers, of which one has changed. The newer ones get those of its pages that
-// still stand, and any between the newest and the whole head goes if no slot is judged by it, and no pair by its rules.
+// still stand, and any between the newest and the whole head goes if no slot is judged by it.
 func stack(layers []Sight, changed int) *Sight {
 	for i := range changed {
 		layers[i].Known = layers[i].Known.With(nil, layers[changed].Known)
@@ -128,7 +126,7 @@ func stack(layers []Sight, changed int) *Sight {
 	}
 	var top *Sight
 	for i, layer := range slices.Backward(layers) {
-		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 || layer.hasLastRulesFor(top, &layers[i-1]) {
+		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 {
 			layer.earlier, top = top, &layer
 		}
 	}
@@ -165,12 +163,8 @@ func (s *Sight) EvidenceBeyond(other *Sight) (news []Evidence) {
 			if len(missing) == 0 && !first {
 				break
 			}
-			proof, complete := layer.Known.ProveTo(held, missing)
-			news = append(news, Evidence{layer.proofAfter(other.Height()), proof})
-			if complete {
-				break
-			}
-			sent = sent.With(&proof, held...)
+			proof := layer.Known.Prove(roster.Wants(missing, held...))
+			sent, news = sent.With(&proof, held...), append(news, Evidence{layer.proofAfter(other.Height()), proof})
 		}
 	}
 	slices.Reverse(news) // the oldest first, so that no page is dropped before its hash is named

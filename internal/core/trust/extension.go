@@ -43,8 +43,6 @@ type Extension struct {
 	NextAddress uint32
 	// Later is room for later versions.
 	Later []byte
-	// Retagged is the height of the latest change of a member's tags, or 0.
-	Retagged uint64
 }
 
 func (e *Extension) codeRecords(c *codec.Coder) {
@@ -53,9 +51,6 @@ func (e *Extension) codeRecords(c *codec.Coder) {
 	e.Lineage.Code(c)
 	codec.Uint(c, &e.NextAddress)
 	c.Bytes(&e.Later, maxExtension)
-	if e.Retagged > 0 || c.Decoding() && !c.AtEnd() { // states from before tags keep their bytes
-		codec.Uint(c, &e.Retagged)
-	}
 }
 
 var noRecords = codec.Encode(codec.Func(new(Extension).codeRecords))

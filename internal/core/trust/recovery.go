@@ -10,13 +10,11 @@ import (
 type Recovery struct {
 	// From is the highest sealed head that the approvers knew. Any later one of its epoch will do too.
 	From uint64
-	// Kept is all that the new directory takes over from the approvers' own: the tags that free names keep.
-	Kept []NamesOfTag
 }
 
 // NewRecovery returns the change that continues the log from a head.
 func NewRecovery(from *Trail) *Change {
-	return &Change{Authority: from.Authority().recovered(), Recovery: &Recovery{From: from.Height()}}
+	return &Change{Authority: from.Authority().recovered(), Recovery: &Recovery{from.Height()}}
 }
 
 func (a *Authority) recovered() Authority {
@@ -30,17 +28,14 @@ func (u *Update) Recovers() bool { return u.Change != nil && u.Change.Recovery !
 
 // CheckRecovery refuses a change that is not a recovery, and no more than that, from this head or one below it.
 func (t *Trail) CheckRecovery(change *Change) error {
-	return change.checkRecovery(&t.Summary, t.Height())
+	return change.checkRecovery(t.Authority(), t.Height())
 }
 
-func (k *Change) checkRecovery(current *Summary, height uint64) error {
-	unknownTag := func(t NamesOfTag) bool { return int(t.Tag) >= len(current.Extension.Settings.Tags) }
-	switch want := current.Authority.recovered(); {
+func (k *Change) checkRecovery(current *Authority, height uint64) error {
+	switch want := current.recovered(); {
 	case k.Authority.Epoch != want.Epoch:
 		return ErrWrongEpoch
 	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Revouches) > 0 || k.Settings != nil:
-		return ErrMalformed
-	case k.Recovery.countCarried() > MaxCarriedNames || slices.ContainsFunc(k.Recovery.Kept, unknownTag):
 		return ErrMalformed
 	case k.Recovery.From > height:
 		return ErrBrokenChain
@@ -100,6 +95,6 @@ func (r *run) restore(k *Credential) Refusal {
 // Fulfils reports whether the checkpoint that opens an epoch has all that a change asks for. It is for when its block is lost.
 func (k *Checkpoint) Fulfils(change *Change) bool {
 	return k.Summary.Authority.Hash() == change.Authority.Hash() && (change.Recovery == nil || k.Summary.Recovered() == k.Header.Height) &&
-		len(change.Retags) == 0 && (len(change.Revouches) == 0 || k.keptAny()) && (change.Settings == nil || change.Settings.Equal(&k.Summary.Extension.Settings)) &&
+		(len(change.Revouches) == 0 || k.keptAny()) && (change.Settings == nil || change.Settings.Equal(&k.Summary.Extension.Settings)) &&
 		!slices.ContainsFunc(change.Refill, func(id SignerID) bool { return k.Summary.Tallies[id].Spent > 0 })
 }

@@ -56,9 +56,6 @@ const (
 	ErrDiscarded
 	ErrDenialEnded
 	ErrRelay
-	ErrUnknownTag
-	ErrTagNotGranted
-	ErrNameHadTags
 )
 
 var reasons = [...]string{
@@ -110,9 +107,6 @@ var reasons = [...]string{
 	ErrDiscarded:          "an approval that the change needs was taken back",
 	ErrDenialEnded:        "the denial has ended: its signer has spent its budget since, or approvers have released it",
 	ErrRelay:              "revoking a relay takes approvals",
-	ErrUnknownTag:         "the access rules define no such tag",
-	ErrTagNotGranted:      "the access rules do not let this signer grant the tag",
-	ErrNameHadTags:        "that name belonged to a machine with tags, and taking it over needs the right to grant them",
 }
 
 func (r Refusal) Error() string {

@@ -7,8 +7,6 @@ import "slices"
 type Registry struct {
 	// under is set in a Builder's layer, which holds only its own records.
 	under *Registry
-	// archive has the tokens that byKey has let go of. It is nil in a layer, and may be otherwise.
-	archive TokenArchive
 
 	// byKey holds each token with its batch, and the record of each permit, which has no terms.
 	byKey map[PublicKey]RecordedToken
@@ -75,8 +73,6 @@ func (g *Registry) Token(key PublicKey) (_ RecordedToken, isToken bool) {
 	for ; g != nil; g = g.under {
 		if t, found := g.byKey[key]; found {
 			return t, t.TokenTerms != nil
-		} else if g.archive != nil {
-			return g.archive.Token(key)
 		}
 	}
 	return RecordedToken{}, false
@@ -122,7 +118,7 @@ func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admiss
 	switch {
 	case !recorded:
 		return ErrTokenUnrecorded
-	case admission.TokenUses != t.Uses || admission.Tags != TagSet(t.Batch().Tags...):
+	case admission.TokenUses != t.Uses:
 		return ErrTokenForged
 	case !g.Serves(a, signer, t.Logged):
 		return ErrNotSigner

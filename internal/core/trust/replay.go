@@ -18,7 +18,7 @@ func (s *State) Replay(v *Verifier, blocks []SealedBlock) (*State, []Applied, er
 	applied := make([]Applied, 0, len(blocks))
 	for len(applied) < len(blocks) {
 		var err error
-		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied, nil); err != nil {
+		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied, v.all); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -32,24 +32,11 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 }
 
 // replayEpoch replays blocks until they or the epoch end. It hands check the signatures of their updates and of the last seal.
-// If check is nil it checks them itself, on all cores if there are many.
 func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied, check func([]signed) bool) (*State, []Applied, error) {
-	epoch, ofEpoch := s.Authority().Epoch, blocks
-	if end := slices.IndexFunc(blocks, func(b SealedBlock) bool { return b.Header.Epoch != epoch }); end >= 0 {
-		ofEpoch = blocks[:end]
-	}
-	if err := s.screen(v, ofEpoch); err != nil {
+	if err := s.screen(v, blocks); err != nil {
 		return nil, nil, err
 	}
-	var others *crew
-	if check == nil {
-		check, others = v.all, newCrew(v, ofEpoch)
-	}
-	if others != nil {
-		check = others.check
-		defer others.wait()
-	}
-	r, parent := s.run(), s.hash
+	r, parent, epoch := s.run(), s.hash, s.Authority().Epoch
 	r.pending = make([]signed, 0, len(blocks)+len(blocks[len(blocks)-1].Seal.Votes))
 	var last *SealedBlock
 	for i := 0; i < len(blocks) && r.summary.Authority.Epoch == epoch; i++ {
@@ -57,24 +44,15 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 		if header := &last.Header; header.Height != r.height+1 || header.Parent != parent || header.Epoch != epoch {
 			return nil, nil, fmt.Errorf("block %d: %w", header.Height, ErrBrokenChain)
 		}
-		decoded, err := r.replay(last.Header.Parent, func() (body, error) { return others.open(blocks, i) })
+		entries, err := r.replay(&last.Block)
 		if err != nil {
 			return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 		}
-		r.pending = others.relieve(r.pending)
 		parent = last.Header.Hash()
-		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, decoded.entries, decoded.annex, r.effects, nil})
+		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects, nil})
 	}
 	applied[len(applied)-1].Seal = last.Seal
-	if others != nil {
-		others.check(r.pending)
-		r.pending = nil
-		r.roster.HashOnAllCores()
-	}
 	next, err := s.conclude(check, r, SealedHeader{last.Header, last.Seal}, parent)
-	if !others.wait() {
-		err = ErrBadSignature
-	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 	}
@@ -85,31 +63,28 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 // screenAbove is the bytes of bodies that are dearer to replay than a seal is to check twice.
 const screenAbove = 64 << 10
 
-// screen checks the chain and seal of a large run of one epoch before its bodies are read, so
+// screen checks the chain and seal of a large run before its bodies are read, so
 // that a forgery costs little to refuse.
 func (s *State) screen(v *Verifier, blocks []SealedBlock) error {
-	if bodyBytes(blocks) <= screenAbove {
+	size, count := 0, 0
+	for ; count < len(blocks) && blocks[count].Header.Epoch == s.Authority().Epoch; count++ {
+		size += len(blocks[count].Body)
+	}
+	if size <= screenAbove {
 		return nil
 	}
 	head := s.Head()
-	for i := range blocks {
+	for i := range count {
 		if blocks[i].Header.Parent != head.Hash {
 			return fmt.Errorf("block %d: %w", blocks[i].Header.Height, ErrBrokenChain)
 		}
 		head = blocks[i].Head()
 	}
-	seal := &blocks[len(blocks)-1].Seal
+	seal := &blocks[count-1].Seal
 	if err := s.Authority().CheckQuorum(v, CommitStatement(s.Network, head, seal.Round), seal.Votes); err != nil {
 		return fmt.Errorf("block %d: %w", head.Height, err)
 	}
 	return nil
-}
-
-func bodyBytes(blocks []SealedBlock) (size int) {
-	for i := range blocks {
-		size += len(blocks[i].Body)
-	}
-	return size
 }
 
 // conclude checks a run's signatures and its result against a sealed header.
@@ -130,26 +105,26 @@ func (s *State) conclude(check func([]signed) bool, r *run, sealed SealedHeader,
 }
 
 // replay applies one block's entries as the block says they went.
-func (r *run) replay(parent Hash, open func() (body, error)) (body, error) {
+func (r *run) replay(b *Block) ([]Entry, error) {
 	if r.summary.Authority.Policy.Rules > Rules {
-		return body{}, ErrUnknownRule
+		return nil, ErrUnknownRule
 	}
-	decoded, err := open()
+	decoded, err := b.open()
 	if err != nil {
-		return body{}, err
+		return nil, err
 	}
 	r.height, r.effects = r.height+1, nil
-	if err := r.annex(&decoded.annex, parent); err != nil {
-		return body{}, err
+	if err := r.annex(&decoded.annex, b.Header.Parent); err != nil {
+		return nil, err
 	}
 	entries := decoded.entries
 	for i := range entries {
 		u, outcomes := &entries[i].Update, entries[i].Outcomes
 		if len(outcomes) != u.Items() || u.Kind == KindChange && i != len(entries)-1 || u.Recovers() && i > 0 {
-			return body{}, ErrMalformed
+			return nil, ErrMalformed
 		}
 		if err := r.authorize(u); err != nil {
-			return body{}, err
+			return nil, err
 		}
 		r.open(u)
 		for item, outcome := range outcomes {
@@ -157,12 +132,11 @@ func (r *run) replay(parent Hash, open func() (body, error)) (body, error) {
 				continue
 			}
 			if refusal := r.enact(u, item, outcome); refusal != 0 {
-				return body{}, refusal
+				return nil, refusal
 			}
 		}
-		r.close(u)
 	}
-	return decoded, nil
+	return entries, nil
 }
 
 func (s *State) successor(r *run, sealed SealedHeader, hash Hash, table roster.Roster) *State {

@@ -15,8 +15,7 @@ const (
 	MaxRelayAddresses = 4
 	MaxTags           = 1024
 	MaxMachineTags    = 16
-	// MaxAccessRules is in bytes. The rules share that room with the other settings.
-	MaxAccessRules = maxSettings
+	MaxAccessRules    = 512 << 10 // bytes
 	// maxSettings, in bytes, leaves half of the extension to its other parts.
 	maxSettings = maxExtension / 2
 )
@@ -32,8 +31,8 @@ type Settings struct {
 	Relays []Relay
 	// Tags is indexed by TagID. A tag keeps its number and its name for good.
 	Tags []Tag
-	// AccessRules is the encoded rules.Set, or empty if there has never been one. In an old checkpoint it may be abridged.
-	AccessRules string
+	// AccessRules is the ObjectHash of the access rules, or zero if there have never been any.
+	AccessRules Hash
 	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
 	// Only signers read it.
 	ExpireAfter uint64
@@ -45,21 +44,8 @@ func (s *Settings) Code(c *codec.Coder) {
 	codec.ListOf(c, &s.Reserved, MaxReserved, codeRange)
 	codec.List(c, &s.Relays, MaxRelays)
 	codec.List(c, &s.Tags, MaxTags)
-	s.codeAccessRules(c)
+	s.AccessRules.Code(c)
 	codec.Uint(c, &s.ExpireAfter)
-}
-
-// codeAccessRules pads the absence of rules to 32 zero bytes, which is how version 3 has always written it.
-func (s *Settings) codeAccessRules(c *codec.Coder) {
-	c.String(&s.AccessRules, MaxAccessRules)
-	if s.AccessRules != "" {
-		return
-	}
-	var padding [31]byte
-	c.Fixed(padding[:])
-	if padding != [31]byte{} {
-		c.Reject("bytes in place of absent access rules")
-	}
 }
 
 // codeRange codes an IPv4 prefix as its address and its length.
@@ -129,19 +115,15 @@ func (t *Tag) Code(c *codec.Coder) {
 func (s *Settings) CheckSuccessor(next *Settings) error {
 	encoded := codec.Encode(next)
 	switch {
-	case len(encoded) > maxSettings:
-		return ErrBadSettings.with("with the tags and access rules they take %d bytes, and the cap is %d", len(encoded), maxSettings)
-	case codec.Decode(encoded, new(Settings)) != nil:
+	case len(encoded) > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
 		return ErrBadSettings.with("they are over a cap")
-	case next.IsAbridged():
-		return ErrBadSettings.with("they have only the hash of their access rules")
 	case s.OldAgentsEnded && !next.OldAgentsEnded:
 		return ErrBadSettings.with("support for agents of 0.8.0 cannot begin again")
-	case next.AccessRules != "" && !next.OldAgentsEnded:
+	case next.AccessRules != Hash{} && !next.OldAgentsEnded:
 		return ErrBadSettings.with("agents of 0.8.0 would not enforce access rules")
 	case len(next.Reserved) > 0 && !next.OldAgentsEnded:
 		return ErrBadSettings.with("no range can be reserved while agents of 0.8.0 are supported, since each machine then has its slot's address")
-	case s.AccessRules != "" && next.AccessRules == "":
+	case s.AccessRules != Hash{} && next.AccessRules == Hash{}:
 		return ErrBadSettings.with("a network that has had access rules cannot be opened again")
 	}
 	for _, reserved := range next.Reserved {
@@ -184,8 +166,8 @@ func (s *Settings) checkTags(earlier []Tag) error {
 	return nil
 }
 
-// CheckSettings refuses a change whose settings may not follow a state's.
-func (k *Change) CheckSettings(current *Summary) error {
+// checkSettings refuses a change whose settings may not follow a state's.
+func (k *Change) checkSettings(current *Summary) error {
 	now := &current.Extension.Settings
 	switch {
 	case !current.Authority.HasRecords():
@@ -193,10 +175,10 @@ func (k *Change) CheckSettings(current *Summary) error {
 	case k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0:
 		// The formats of a recovery and of a removal's denial have no room for settings.
 		return ErrMalformed
-	case len(k.Retags) > MaxRetags || len(k.Retags) > 0 && len(k.Revouches) > 0:
+	case k.Settings.AccessRules == now.AccessRules && len(k.AccessRules) > 0:
 		return ErrMalformed
-	case slices.ContainsFunc(k.Retags, func(t Retag) bool { return len(k.Settings.TagNames(t.Tags)) != len(t.Tags.Numbers()) }):
-		return ErrUnknownTag
+	case k.Settings.AccessRules != now.AccessRules && k.Settings.AccessRules != ObjectHash(k.AccessRules):
+		return ErrBadSettings.with("the change does not carry the access rules that it names")
 	}
 	return now.CheckSuccessor(k.Settings)
 }

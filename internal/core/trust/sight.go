@@ -52,9 +52,6 @@ func (t Trail) Sighted(proof *roster.Proof) (*Sight, error) {
 	if err != nil {
 		return nil, ErrWrongState
 	}
-	if err := t.requireRules(); err != nil {
-		return nil, err
-	}
 	return &Sight{Trail: t, Known: outline.With(proof)}, nil
 }
 

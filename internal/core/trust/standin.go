@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strings"
 
 	"meshlock/internal/core/roster"
 )
@@ -51,6 +52,9 @@ func (k *Credential) HasName(name string) bool {
 // UnknownDepot is what a depot is called when only the roster's short form of its name is known.
 func UnknownDepot(depot roster.Depot) string { return fmt.Sprintf("%s%06x", unknown, uint32(depot)) }
 
+// DepotUnknown reports whether k is a stand-in that has an UnknownDepot.
+func (k *Credential) DepotUnknown() bool { return k.StandsIn() && strings.HasPrefix(k.Depot, unknown) }
+
 // StandsIn reports whether the target is a stand-in's. No machine is admitted at height 0.
 func (t Target) StandsIn() bool { return t.Admitted == 0 }
 
@@ -78,17 +82,6 @@ func (t Target) Names(holder Target) bool {
 // For an entry without a binding, that is wrong for 1 in 65,536 machines that took over the slot in the lost blocks.
 func (t Target) MayName(holder Target) bool {
 	return t.Names(holder) || holder.StandsIn() && t.resembles(holder)
-}
-
-// MayMistake reports whether sealing a single signer's denial might revoke another machine than its own. A denial from before
-// the latest recovery may have been sealed long ago, and anyone can send it again. Two bytes are too few to tell its
-// machine from a later holder of the slot, so the log takes it only for a machine whose identity it knows.
-func (t *Trail) MayMistake(d *Denial, directory *Directory) bool {
-	k := directory.Meant(d.Targets[0])
-	if k == nil || d.Targets[0].Since() > t.Height() || k.Target().HasIdentity() || d.Targets[0].Names(k.Target()) {
-		return false
-	}
-	return int64(d.Epoch) < int64(len(t.Epochs)) && t.Epochs[d.Epoch].Header.Height < t.Summary.Recovered()
 }
 
 // StandsIn reports whether k is a StandIn.

@@ -3,7 +3,6 @@ package trust
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
@@ -57,10 +56,6 @@ func (s *Summary) Code(c *codec.Coder) {
 
 // hash takes the authority's hash, which changes only with the epoch.
 func (s *Summary) hash(authority Hash) Hash {
-	if settings := &s.Extension.Settings; settings.AccessRules != "" {
-		s = new(*s)
-		s.Extension.Settings.AccessRules = settings.AbridgedRules()
-	}
 	return HashOf("state", codec.Func(func(c *codec.Coder) {
 		authority.Code(c)
 		s.codeRest(c)
@@ -183,11 +178,10 @@ func Assemble(v *Verifier, network Hash, proof []Checkpoint, pages [][]byte, poo
 		return nil, err
 	}
 	draft := first.Roster.Edit()
-	if slices.ContainsFunc(pages, func(page []byte) bool { return len(page) == 0 }) {
-		return nil, ErrWrongState.with("%v", roster.ErrBadPage)
-	}
-	if err := draft.SetPages(0, pages); err != nil {
-		return nil, ErrWrongState.with("%v", err)
+	for i, page := range pages {
+		if err := draft.SetPage(uint32(i), page); err != nil {
+			return nil, ErrWrongState.with("%v", err)
+		}
 	}
 	return trail.Complete(draft)
 }

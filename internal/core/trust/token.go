@@ -180,21 +180,14 @@ func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
 	if t.Authority().Active(j.Grant.Issuer) == nil {
 		return ErrNotSigner
 	}
-	if _, genuine := t.GrantedAfter(v, &j.Grant); !genuine {
-		return ErrTokenForged
-	}
-	return j.CheckHolder(v, t.Network)
-}
-
-// CheckHolder is CheckJoin without the issuer's signature. It is for a caller that has found the grant's terms in the log.
-func (j *JoinRequest) CheckHolder(v *Verifier, network Hash) error {
-	if j.Grant.Key.Weak() || !v.Verify(j.Grant.Key, NewStatement("join", network, &j.Application), j.Signature) {
+	if _, genuine := t.GrantedAfter(v, &j.Grant); !genuine || j.Grant.Key.Weak() ||
+		!v.Verify(j.Grant.Key, NewStatement("join", t.Network, &j.Application), j.Signature) {
 		return ErrTokenForged
 	}
 	if j.Grant.Depot != "" && FoldName(j.Grant.Depot) != FoldName(j.Application.Depot) {
 		return ErrTokenDepot
 	}
-	return j.Application.Check(v, network)
+	return j.Application.Check(v, t.Network)
 }
 
 // IssuedBy reports whether a key is that of the token's issuer. It needs no head, so it tries each epoch that the grant may name.

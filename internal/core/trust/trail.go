@@ -28,13 +28,13 @@ func (t *Trail) Head() Head { return Head{t.Header.Height, t.hash} }
 // Authority returns the authority in force, which seals the next block.
 func (t *Trail) Authority() *Authority { return &t.Summary.Authority }
 
-// Proof returns the checkpoints from the genesis to the head. Only the head has its access rules.
+// Proof returns the checkpoints from the genesis to the head.
 func (t *Trail) Proof() []Checkpoint {
-	proof := t.Epochs
+	proof := slices.Clone(t.Epochs)
 	if proof[len(proof)-1].Header.Height < t.Height() {
-		proof = append(slices.Clip(proof), t.Checkpoint)
+		proof = append(proof, t.Checkpoint)
 	}
-	return Abridged(proof)
+	return proof
 }
 
 // CheckSeal verifies a header's seal against the signers of its epoch.
@@ -80,9 +80,6 @@ func (t Trail) Complete(pages *roster.Draft) (*State, error) {
 	table, err := pages.FinishPages(t.Summary.Slots)
 	if err != nil || table.Root() != t.Summary.Roster {
 		return nil, ErrWrongState
-	}
-	if err := t.requireRules(); err != nil {
-		return nil, err
 	}
 	return t.with(table), nil
 }

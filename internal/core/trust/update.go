@@ -5,7 +5,6 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/roster"
 )
 
 // MaxItems is the most machines or tokens that one update may name.
@@ -37,14 +36,13 @@ const (
 	KindRelease
 	KindBind
 	KindReclaim
-	KindRetag
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
-		"bind", "reclaim", "retag",
+		"bind", "reclaim",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -67,7 +65,7 @@ func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
 	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindRetag:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -105,15 +103,12 @@ type Update struct {
 	Recovered  uint64      // restore, reclaim: the height of the latest recovery
 	Credential *Credential // restore, which has no signature, and reclaim
 	Bound      []Bound     // bind, which has no signature
-	Retags     []Retag     // retag
 	Record     Record      // the kinds that are records
 	Denial     *Denial     // sealed denial, which has no other signature; Signer and Targets repeat its own
 	Release    *Release    // release, which has only approvals
 
 	// Approvals are optional on a revocation, which then spends no budget.
 	Approvals []Vote
-	// Leases make a revocation an expiry. There is then one for each approval.
-	Leases    []Lease
 	Signature Signature
 }
 
@@ -130,7 +125,7 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		u.Machine.Code(c)
 		u.Claim.Code(c)
 	case KindRevoke:
-		u.codeTargets(c)
+		codec.List(c, &u.Targets, MaxItems)
 		CodeVotes(c, &u.Approvals)
 	case KindLeave:
 		u.Machine.Code(c)
@@ -144,8 +139,6 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		if u.Change == nil {
 			c.Reject("authority change without a change")
 		}
-	case KindRetag:
-		codec.List(c, &u.Retags, MaxItems)
 	case KindBind:
 		codec.List(c, &u.Bound, MaxItems)
 	case KindRestore, KindReclaim:
@@ -190,8 +183,6 @@ func (u *Update) Items() int {
 		return len(u.revouches())
 	case KindWithdraw:
 		return len(u.Tokens)
-	case KindRetag:
-		return len(u.Retags)
 	default:
 		return 1
 	}
@@ -246,8 +237,6 @@ type Admission struct {
 	// They are zero for a machine that was signed by hand.
 	Token     PublicKey
 	TokenUses uint32
-	// Tags are those of the token's record, if there is a token.
-	Tags roster.Tags
 }
 
 // Code implements codec.Value.
@@ -255,7 +244,7 @@ func (a *Admission) Code(c *codec.Coder) {
 	a.Application.Code(c)
 	a.Vouch.Code(c)
 	a.Token.Code(c)
-	a.codeUses(c)
+	codec.Uint(c, &a.TokenUses)
 }
 
 // Credential returns what the machine holds once it is admitted.

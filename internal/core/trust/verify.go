@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
@@ -92,7 +91,6 @@ func (v *Verifier) batch(signatures []signed) bool {
 		batch.ForceNoPublicKeyExpansion() // the library's large-batch method uses no tables
 	}
 	transcript := sha256.New()
-	var digest [sha256.Size]byte
 	for i := range signatures {
 		s := &signatures[i]
 		if table := v.table(s); table != nil {
@@ -100,9 +98,7 @@ func (v *Verifier) batch(signatures []signed) bool {
 		} else {
 			batch.AddWithOptions(s.key[:], s.statement, s.signature[:], zip215)
 		}
-		if i == 0 || !bytes.Equal(s.statement, signatures[i-1].statement) { // approvals share a statement, which may be long
-			digest = sha256.Sum256(s.statement)
-		}
+		digest := sha256.Sum256(s.statement)
 		transcript.Write(s.key[:])
 		transcript.Write(s.signature[:])
 		transcript.Write(digest[:])

@@ -184,7 +184,7 @@ func TestSettingsChangeOnlyAsApproved(t *testing.T) {
 		"a range outside the mesh": func(s *trust.Settings) { s.Reserved[0] = netip.MustParsePrefix("10.0.0.0/16") },
 		"a relay twice":            func(s *trust.Settings) { s.Relays = append(s.Relays, relay) },
 		"a renamed tag":            func(s *trust.Settings) { s.Tags[0].Name = "payroll" },
-		"rules that do not fit":    func(s *trust.Settings) { s.AccessRules = string(make([]byte, trust.MaxAccessRules)) },
+		"rules that are not there": func(s *trust.Settings) { s.AccessRules = trust.Hash{1} },
 	} {
 		refused(t, n, what, n.Set(edit), trust.ErrBadSettings)
 	}

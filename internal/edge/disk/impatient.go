@@ -40,8 +40,7 @@ func (d *Impatient) Do(call func() error) error {
 	}
 	d.mu.Lock()
 	if last := d.last; d.relaxed {
-		d.mu.Unlock()
-		if last != nil {
+		if d.mu.Unlock(); last != nil {
 			<-last
 		}
 		return call()

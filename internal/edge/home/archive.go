@@ -55,8 +55,7 @@ func (d Dir) packAll(file io.Writer, store Dir, files []string, withKeys bool) e
 func publish(path string, fill func(io.Writer) error) error {
 	folder, prefix := filepath.Dir(path), "."+filepath.Base(path)+".partial-"
 	taken := &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
-	sweep(folder, prefix)
-	if exists(path) {
+	if sweep(folder, prefix); exists(path) {
 		return taken
 	}
 	file, err := os.CreateTemp(folder, prefix)

@@ -105,8 +105,6 @@ type Mesh struct {
 	RelayLimit uint16 `json:"relay_limit,omitempty"`
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool `json:"direct,omitempty"`
-	// DNS is a loopback ip:port on which to answer for the mesh's names too, or "off" to answer DNS nowhere.
-	DNS string `json:"dns,omitempty"`
 	// SOCKS is the host:port of a SOCKS5 proxy into the mesh.
 	SOCKS string `json:"socks,omitempty"`
 	// Forward holds LOCAL_ADDRESS=MESH_ADDRESS:PORT pairs.

@@ -18,8 +18,7 @@ func (h *Host) addChore(lane *[]chore, c chore) {
 	if h.err != nil {
 		return
 	}
-	*lane = append(*lane, c)
-	if len(*lane) == 1 {
+	if *lane = append(*lane, c); len(*lane) == 1 {
 		spawn(func() { h.runChores(lane) })
 	}
 }

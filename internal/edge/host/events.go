@@ -138,8 +138,7 @@ func (h *Host) handle(e *event, until time.Duration) bool {
 		h.asker = e.link
 		e.link.handler.Received(e.link, e.messages[0])
 		h.asker = nil
-		e.messages = e.messages[1:]
-		if len(e.messages) > 0 && h.Uptime() > until {
+		if e.messages = e.messages[1:]; len(e.messages) > 0 && h.Uptime() > until {
 			return false
 		}
 	}

@@ -83,13 +83,13 @@ type Host struct {
 	err          error
 	queue, spare []event
 	// arrived are the datagrams that wait for the node. Each has an event in the queue, but may be handled sooner.
-	arrived datagrams
+	arrived []datagram
 	running bool
 	closed  bool // it has ended, and its sockets are closed
 	// afterProbes belongs to callbacks.
 	afterProbes []afterProbes
 	probes      sockets.PacketConn
-	timers      timerHeap
+	timers      timers
 	links       linkTable
 	lobby       lobby
 	shedBy      recent

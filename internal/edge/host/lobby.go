@@ -141,8 +141,7 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	default:
 		g, answer = b.takeAside(), true
 	}
-	b.room++
-	if answer {
+	if b.room++; answer {
 		b.turns--
 	}
 	return g, answer, true
@@ -155,8 +154,7 @@ func (b *lobby) takeWaiting() (g greeting) {
 	if b.aside.has(source) {
 		others--
 	}
-	b.round = min(b.round, others)
-	if b.round == 0 {
+	if b.round = min(b.round, others); b.round == 0 {
 		b.round, b.had = others, map[netip.Addr]int{}
 	}
 	if b.had[source] == roundShare {

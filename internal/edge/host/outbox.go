@@ -71,8 +71,7 @@ func (o *outbox) next(now time.Duration, everything bool) (parts [][]byte, size 
 			n = min(n, room-ordinary)
 		}
 		parts, ordinary = append(parts, p.rest[:n]), ordinary+n
-		p.rest = p.rest[n:]
-		if len(p.rest) == 0 {
+		if p.rest = p.rest[n:]; len(p.rest) == 0 {
 			settled, *p, o.ordinary = settled.plus(p.debt), parcel{}, o.ordinary[1:]
 		}
 	}

@@ -46,8 +46,7 @@ func (r *reader) paceSmall(size int) error {
 	if size > pacedFrame {
 		return nil
 	}
-	r.unpaced += size + frameOverhead
-	if r.unpaced < pacedFrame {
+	if r.unpaced += size + frameOverhead; r.unpaced < pacedFrame {
 		return nil
 	}
 	defer func() { r.unpaced = 0 }()

@@ -86,11 +86,12 @@ func (h *Host) readProbes() {
 // takeProbes queues one datagram and those that wait behind it, and only then runs the loop. So work that the first posts covers them all.
 func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	const mostAtOnce = 64
-	var burst datagrams
+	var room [4]datagram
+	burst := room[:0]
 	for read, more := 1, true; more; read++ {
 		h.received.Add(uint64(size))
-		if size <= node.MaxProbe && h.probesIn.Load()+burst.count < maxProbes {
-			burst.add(sockets.Unmap(from), buffer[:size])
+		if size <= node.MaxProbe && int(h.probesIn.Load())+len(burst) < maxProbes {
+			burst = append(burst, datagram{sockets.Unmap(from), slices.Clone(buffer[:size])})
 		}
 		if read == mostAtOnce {
 			break
@@ -102,11 +103,16 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	if h.borrowLoopLocked() {
 		defer h.runBorrowedLocked()
 	}
-	h.arrived.join(burst)
-	h.probesIn.Add(burst.count)
-	for range burst.count {
+	h.arrived = append(h.arrived, burst...)
+	h.probesIn.Add(int32(len(burst)))
+	for range burst {
 		h.enqueueLocked(event{})
 	}
+}
+
+type datagram struct {
+	from netip.AddrPort
+	data []byte
 }
 
 // handleProbe handles the oldest datagram that waits, if any. One for each other event lets a flood starve nothing.
@@ -115,11 +121,11 @@ func (h *Host) handleProbe() {
 		return
 	}
 	h.mu.Lock()
-	next := h.arrived.take()
+	next := h.arrived[0]
+	h.arrived[0], h.arrived = datagram{}, h.arrived[1:]
 	h.probesIn.Add(-1)
 	h.mu.Unlock()
-	h.onProbe(next.from, next.data[:next.size])
-	spareDatagrams.Put(next)
+	h.onProbe(next.from, next.data)
 	for i := range h.afterProbes {
 		h.afterProbes[i].ahead--
 	}

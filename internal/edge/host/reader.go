@@ -154,8 +154,7 @@ func (r *reader) awaitRoom() (waited bool) {
 		if l.waiting <= linkIntake && (!full || l.waiting == 0 && r.expected <= recordSize) {
 			break
 		}
-		waited = true
-		if l.waiting == 0 {
+		if waited = true; l.waiting == 0 {
 			h.intake.room.Wait()
 		} else { // it is woken alone
 			l.handled.L = &h.mu
@@ -205,8 +204,7 @@ func (in *intake) charge(l *link, cost int) {
 	l.waiting += cost
 	in.waiting += cost
 	in.shared += min(before+cost, l.share()) - min(before, l.share())
-	in.bySource[l.source] = before + cost
-	if before+cost == 0 {
+	if in.bySource[l.source] = before + cost; before+cost == 0 {
 		delete(in.bySource, l.source)
 	}
 }

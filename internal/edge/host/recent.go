@@ -20,8 +20,7 @@ func (r *recent) age(now, span time.Duration) {
 }
 
 func (r *recent) add(address netip.AddrPort, now, span time.Duration) {
-	r.age(now, span)
-	if r.newer == nil {
+	if r.age(now, span); r.newer == nil {
 		r.newer = map[netip.AddrPort]bool{}
 	}
 	r.newer[address] = true

@@ -44,8 +44,7 @@ func (t *linkTable) endTrial(l *link) {
 func (h *Host) mayStay(l *link, peer trust.PublicKey) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l.favoured = h.links.favourite != nil && h.links.favourite(peer)
-	if l.favoured {
+	if l.favoured = h.links.favourite != nil && h.links.favourite(peer); l.favoured {
 		h.links.endTrial(l)
 		h.lobby.claimed.remove(netip.AddrPortFrom(l.source, 0))
 	}

@@ -1,9 +1,6 @@
 package host
 
-import (
-	"runtime"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // Callbacks, handshakes and writes need deep stacks. All Hosts share a few
 // goroutines whose stacks have already grown, so those that wait on sockets
@@ -39,13 +36,4 @@ func work(task func()) {
 		idleCount.Add(-1)
 		task()
 	}
-}
-
-// growStack gives a new goroutine the stack that most callbacks need. The runtime would otherwise double it
-// several times on the way down, and adjust every frame each time.
-//
-//go:noinline
-func growStack() {
-	var room [8 << 10]byte
-	runtime.KeepAlive(&room)
 }

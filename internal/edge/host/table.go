@@ -50,8 +50,7 @@ func (t *linkTable) remove(l *link) {
 	t.endTrial(l)
 	if l.accepted {
 		t.accepted--
-		t.bySource[l.source]--
-		if t.bySource[l.source] == 0 {
+		if t.bySource[l.source]--; t.bySource[l.source] == 0 {
 			delete(t.bySource, l.source)
 			delete(t.owed, l.source)
 		}
@@ -95,8 +94,7 @@ func (t *linkTable) victimFor(newcomer *link, now time.Duration) *link {
 		if n := t.bySource[l.source]; n > crowd || n == crowd && l.heard.Load() < worst.heard.Load() {
 			worst, crowd = l, n
 		}
-		samples--
-		if samples == 0 {
+		if samples--; samples == 0 {
 			break
 		}
 	}

@@ -8,14 +8,19 @@ import (
 	"meshlock/internal/protocol/node"
 )
 
-// A timer is one of a Host's pending calls. Most are stopped before they are due, so a timer gets
-// an alarm of the runtime's only once it is the earliest. It keeps that alarm while earlier timers come and go.
+// timers are a Host's pending calls. Most are stopped before they are due, so only the earliest has a timer of the runtime's.
+type timers struct {
+	pending timerHeap
+	alarm   *time.Timer
+	// alarmAt is the uptime for which the alarm is set, or 0.
+	alarmAt time.Duration
+}
+
 type timer struct {
 	host *Host
 	due  time.Duration
 	// index is the timer's place in the heap, or -1.
 	index int
-	alarm *time.Timer
 	// call is nil once the timer is stopped. It belongs to callbacks.
 	call func()
 }
@@ -27,7 +32,7 @@ func (h *Host) After(d time.Duration, f func()) node.Timer {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.err == nil {
-		heap.Push(&h.timers, t)
+		heap.Push(&h.timers.pending, t)
 		h.setAlarmLocked()
 	}
 	return t
@@ -38,30 +43,45 @@ func (t *timer) Stop() {
 	h := t.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if t.index >= 0 {
-		heap.Remove(&h.timers, t.index)
+	if t.index >= 0 && h.err == nil {
+		heap.Remove(&h.timers.pending, t.index)
 		h.setAlarmLocked()
 	}
 }
 
 func (h *Host) setAlarmLocked() {
-	if len(h.timers) > 0 && h.timers[0].alarm == nil {
-		h.timers[0].alarm = time.AfterFunc(h.timers[0].due-h.Uptime(), h.ring)
+	t := &h.timers
+	if len(t.pending) == 0 || t.pending[0].due == t.alarmAt {
+		return
+	}
+	t.alarmAt = t.pending[0].due
+	if wait := t.alarmAt - h.Uptime(); t.alarm == nil {
+		t.alarm = time.AfterFunc(wait, h.ring)
+	} else {
+		t.alarm.Reset(wait)
 	}
 }
 
 // ring queues the timers that are due.
 func (h *Host) ring() {
-	growStack()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.borrowLoopLocked() {
 		defer h.runBorrowedLocked()
 	}
-	for now := h.Uptime(); len(h.timers) > 0 && h.timers[0].due <= now; {
-		h.enqueueLocked(event{timer: heap.Pop(&h.timers).(*timer)})
+	t := &h.timers
+	for now := h.Uptime(); len(t.pending) > 0 && t.pending[0].due <= now; {
+		h.enqueueLocked(event{timer: heap.Pop(&t.pending).(*timer)})
 	}
+	t.alarmAt = 0
 	h.setAlarmLocked()
+}
+
+func (t *timers) clear() {
+	if t.alarm != nil {
+		t.alarm.Stop()
+	}
+	*t = timers{}
 }
 
 // A timerHeap has the earliest timer first.
@@ -80,19 +100,9 @@ func (h *timerHeap) Push(added any) {
 	t.index, *h = len(*h), append(*h, t)
 }
 
-// Pop also stops the timer's alarm.
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
 	t := (*h)[last]
 	(*h)[last], t.index, *h = nil, -1, (*h)[:last]
-	if t.alarm != nil {
-		t.alarm.Stop()
-	}
 	return t
-}
-
-func (h *timerHeap) clear() {
-	for len(*h) > 0 {
-		h.Pop()
-	}
 }

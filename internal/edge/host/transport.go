@@ -45,8 +45,7 @@ var errLongHandshake = errors.New("the other end's handshake is too long")
 func (t *transport) Read(p []byte) (int, error) {
 	if t.greeting != nil {
 		n := copy(p, t.greeting)
-		t.greeting = t.greeting[n:]
-		if len(t.greeting) == 0 {
+		if t.greeting = t.greeting[n:]; len(t.greeting) == 0 {
 			t.greeting = nil
 		}
 		return n, nil
@@ -54,20 +53,15 @@ func (t *transport) Read(p []byte) (int, error) {
 	t.endTurn()
 	if t.reader != nil {
 		t.reader.beforeWaiting()
-	} else {
-		p = p[:min(len(p), maxHandshake-t.shaken)]
-		if len(p) == 0 {
-			return 0, errLongHandshake
-		}
+	} else if p = p[:min(len(p), maxHandshake-t.shaken)]; len(p) == 0 {
+		return 0, errLongHandshake
 	}
 	n, err := t.Conn.Read(p)
-	t.host.received.Add(uint64(n))
-	if n > 0 {
+	if t.host.received.Add(uint64(n)); n > 0 {
 		t.stir()
 	}
 	if t.reader == nil {
-		t.shaken += n
-		if string(p[:n]) == busyAlert {
+		if t.shaken += n; string(p[:n]) == busyAlert {
 			return 0, node.ErrBusy
 		}
 	}
@@ -76,8 +70,7 @@ func (t *transport) Read(p []byte) (int, error) {
 
 // stir notes a sign of life, which gives a handshake more time.
 func (t *transport) stir() {
-	t.link.stir()
-	if t.reader == nil {
+	if t.link.stir(); t.reader == nil {
 		_ = t.SetDeadline(time.Now().Add(min(t.host.config.Limits.Handshake, time.Until(t.latest)))) // a broken socket fails its next use
 	}
 }

@@ -50,11 +50,8 @@ func (w *waitingRooms) add(e event, now time.Duration) {
 	l := e.link
 	if !l.isNew(now) {
 		w.roomOf(l).add(l.source, e)
-	} else {
-		l.early = append(l.early, e)
-		if len(l.early) == 1 {
-			w.newcomers = append(w.newcomers, l)
-		}
+	} else if l.early = append(l.early, e); len(l.early) == 1 {
+		w.newcomers = append(w.newcomers, l)
 	}
 }
 
@@ -95,8 +92,7 @@ func (w *waitingRoom[T]) first() T { return w.bySource[w.order[0]][0] }
 func (w *waitingRoom[T]) takeOldest(source netip.Addr) (oldest T) {
 	queue := w.bySource[source]
 	oldest, queue[0] = queue[0], oldest
-	w.bySource[source] = queue[1:]
-	if len(queue) == 1 {
+	if w.bySource[source] = queue[1:]; len(queue) == 1 {
 		w.pop()
 	}
 	return oldest
@@ -112,8 +108,7 @@ func (w *waitingRoom[T]) putBack(source netip.Addr, rest []T) {
 func (w *waitingRoom[T]) pop() (source netip.Addr, queue []T) {
 	source, w.order = w.order[0], w.order[1:]
 	queue = w.bySource[source]
-	delete(w.bySource, source)
-	if len(w.order) == 0 {
+	if delete(w.bySource, source); len(w.order) == 0 {
 		*w = waitingRoom[T]{}
 	}
 	return source, queue
@@ -148,8 +143,7 @@ func (h *Host) serveNewcomers(finished []event) []event {
 	for end := h.Uptime() + slice; len(w.newcomers) > 0 && h.Uptime() < end; {
 		l := w.newcomers[0]
 		w.newcomers[0], w.newcomers = nil, w.newcomers[1:]
-		l.early, finished = h.takeTurn(l.early, h.Uptime()+turn, finished)
-		if len(l.early) > 0 {
+		if l.early, finished = h.takeTurn(l.early, h.Uptime()+turn, finished); len(l.early) > 0 {
 			w.roomOf(l).add(l.source, l.early...)
 			l.newUntil = 0
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -26,8 +25,6 @@ const (
 	// Pebble doubles each memtable that fills, however slowly, so a quiet node would grow
 	// for days. One that has taken trickleBytes in small writes is flushed before it fills.
 	trickleBytes, smallWriteBytes = 3 << 19, 32 << 10
-	// Merging new tables into the older ones rewrites every index, so it waits for mergedWrites of them. Pebble would merge each two.
-	mergedWrites = 8
 )
 
 var (
@@ -41,13 +38,9 @@ func IsCorrupt(err error) bool { return errors.Is(err, errUnreadable) || pebble.
 
 // Disk is a Store in a pebble directory.
 type Disk struct {
-	fuse    *fuse
-	dir     string
-	options *pebble.Options
-	mu      sync.RWMutex // Close takes it to write
-	db      *pebble.DB   // nil once closed
-	// ingesting keeps tables from being taken in during a Checkpoint, which could lack them and yet have later writes.
-	ingesting sync.Mutex
+	fuse *fuse
+	mu   sync.RWMutex // Close takes it to write
+	db   *pebble.DB   // nil once closed
 	// trickled counts the bytes of small writes since they last caused a flush.
 	trickled atomic.Int64
 }
@@ -57,43 +50,37 @@ func Open(dir string) (*Disk, error) { return OpenOn(vfs.Default, dir) }
 
 // OpenOn is Open on any file system.
 func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
-	if err := errors.Join(renameStrays(fs, dir), removeIncoming(fs, dir)); err != nil {
+	if err := renameStrays(fs, dir); err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	return open(fs, dir, false)
+	d, _, err := open(fs, dir, false)
+	return d, err
 }
 
-func open(fs vfs.FS, dir string, readOnly bool) (*Disk, error) {
+func open(fs vfs.FS, dir string, readOnly bool) (*Disk, *pebble.Options, error) {
 	f := &fuse{FS: noting{fs, dir}}
 	options := &pebble.Options{
-		FS:                    f,
-		ReadOnly:              readOnly,
-		Logger:                fuseLogger{f},
-		CacheSize:             cacheBytes,
-		MemTableSize:          memtableBytes,
-		L0CompactionThreshold: 2 * mergedWrites, // pebble counts each twice
-		L0StopWritesThreshold: 4 * mergedWrites,
-		FormatMajorVersion:    pebble.FormatValueSeparation,
+		FS:                 f,
+		ReadOnly:           readOnly,
+		Logger:             fuseLogger{f},
+		CacheSize:          cacheBytes,
+		MemTableSize:       memtableBytes,
+		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			BackgroundError: f.blow,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { f.blow(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
-	compression := *sstable.SnappyCompression
-	compression.MinReductionPercent = 4 // blocks and credentials shrink by a few percent, which pebble would not think worth keeping
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression }
-	// An ingested table is then never recorded in a write-ahead log alone, which a store that is opened to read could not replay.
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err == nil && f.failure() != nil {
 		_ = db.Close() // the failure says more
 	}
 	if err := f.check(err); err != nil {
-		return nil, fmt.Errorf("open %s: %w", dir, blame(err))
+		return nil, nil, fmt.Errorf("open %s: %w", dir, blame(err))
 	}
-	return &Disk{fuse: f, dir: dir, options: options, db: db}, nil
+	return &Disk{fuse: f, db: db}, options, nil
 }
 
 // blame marks what is no fault of the system as damage. Pebble does not mark all of that: a table that is missing or cut short, for one.
@@ -107,8 +94,7 @@ func blame(err error) error {
 // OnFailure has failed called, from any goroutine, when the store fails. So a failure
 // that a reader or a compaction meets need not wait for the owner's next write.
 func (d *Disk) OnFailure(failed func(error)) {
-	d.fuse.failed.Store(&failed)
-	if d.fuse.failure() != nil {
+	if d.fuse.failed.Store(&failed); d.fuse.failure() != nil {
 		failed(d.fuse.failure())
 	}
 }
@@ -187,9 +173,6 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 // Write implements Store.
 func (d *Disk) Write(batch *Batch) error {
 	return d.use(func(db *pebble.DB) error {
-		if tables := asTables(batch.changes); tables != nil {
-			return d.ingest(db, tables)
-		}
 		b := db.NewBatch()
 		for _, c := range batch.changes {
 			var err error
@@ -224,8 +207,6 @@ func (d *Disk) flushTrickle(db *pebble.DB, written int) error {
 func (d *Disk) Checkpoint(dir string) error {
 	var copyErr error
 	err := d.use(func(db *pebble.DB) error {
-		d.ingesting.Lock()
-		defer d.ingesting.Unlock()
 		defer d.fuse.exempt(dir)()
 		copyErr = db.Checkpoint(dir, pebble.WithFlushedWAL())
 		return nil

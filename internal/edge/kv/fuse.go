@@ -130,14 +130,6 @@ func (f *fuse) Rename(old, name string) error {
 	return f.change(name, func() error { return f.FS.Rename(old, name) })
 }
 
-// Link reports its own errors, since pebble copies a file that it cannot link.
-func (f *fuse) Link(old, name string) error {
-	if f.failure() != nil && !f.isExempt(name) {
-		return nil
-	}
-	return f.FS.Link(old, name)
-}
-
 func (f *fuse) Remove(name string) error {
 	return f.change(name, func() error {
 		if err := f.FS.Remove(name); !os.IsNotExist(err) {

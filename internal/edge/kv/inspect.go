@@ -29,7 +29,7 @@ func Inspect(dir string, read func(Map) error) error {
 		return err
 	}
 	files := still{vfs.Default, names}
-	d, err := open(files, dir, true)
+	d, options, err := open(files, dir, true)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func Inspect(dir string, read func(Map) error) error {
 	}
 	for _, table := range slices.Concat(levels...) {
 		path := files.PathJoin(dir, table.BackingSSTNum.String()+".sst")
-		if err := checkTable(path, d.options); err != nil {
+		if err := checkTable(path, options); err != nil {
 			return fmt.Errorf("%s: %w", path, blame(err))
 		}
 	}

@@ -13,7 +13,6 @@ package kv
 import (
 	"bytes"
 	"errors"
-	"slices"
 )
 
 // ErrNotFound reports a key that has no value.
@@ -62,9 +61,6 @@ func (b *Batch) Set(key, value []byte) { b.changes = append(b.changes, change{ke
 
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.changes = append(b.changes, change{key: key, deleted: true}) }
-
-// Grow makes room for more changes.
-func (b *Batch) Grow(changes int) { b.changes = slices.Grow(b.changes, changes) }
 
 // Each visits the changes in the order in which they were made.
 func (b *Batch) Each(visit func(key, value []byte, deleted bool)) {

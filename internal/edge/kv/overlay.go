@@ -2,30 +2,15 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/google/btree"
 )
 
 // changes is the latest change of each key, in order.
-type changes = btree.BTreeG[ordered]
-
-// An ordered is a change with the first eight bytes of its key. Most comparisons need no more, and so miss no cache.
-type ordered struct {
-	start uint64
-	*change
-}
-
-func order(c *change) ordered {
-	var start [8]byte
-	copy(start[:], c.key)
-	return ordered{binary.BigEndian.Uint64(start[:]), c}
-}
+type changes = btree.BTreeG[change]
 
 func newChanges() *changes {
-	return btree.NewG(16, func(a, b ordered) bool {
-		return a.start < b.start || a.start == b.start && bytes.Compare(a.key, b.key) < 0
-	})
+	return btree.NewG(16, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })
 }
 
 // An overlay reads a map as it will be after some changes.
@@ -35,7 +20,7 @@ type overlay struct {
 }
 
 func (o overlay) Get(key []byte) ([]byte, error) {
-	if c, changed := o.changes.Get(order(&change{key: key})); changed {
+	if c, changed := o.changes.Get(change{key: key}); changed {
 		return c.read()
 	}
 	return o.under.Get(key)
@@ -59,8 +44,7 @@ func (o overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error
 		}
 	}
 	err := o.under.Scan(from, to, func(key, value []byte) bool {
-		visitBefore(key)
-		if more && (!pending || !bytes.Equal(next.key, key)) {
+		if visitBefore(key); more && (!pending || !bytes.Equal(next.key, key)) {
 			more = visit(key, value)
 		}
 		return more
@@ -73,8 +57,8 @@ func (o overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error
 
 // first returns the first change at a key or, if after is set, beyond it.
 func (o overlay) first(key []byte, after bool) (found change, ok bool) {
-	o.changes.AscendGreaterOrEqual(order(&change{key: key}), func(c ordered) bool {
-		found, ok = *c.change, !after || !bytes.Equal(c.key, key)
+	o.changes.AscendGreaterOrEqual(change{key: key}, func(c change) bool {
+		found, ok = c, !after || !bytes.Equal(c.key, key)
 		return !ok
 	})
 	return found, ok

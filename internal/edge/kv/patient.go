@@ -24,7 +24,8 @@ func OpenToRead(files vfs.FS, dir string) (*Disk, error) {
 		return nil, err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(strays, name) })
-	return open(still{files, names}, dir, true)
+	d, _, err := open(still{files, names}, dir, true)
+	return d, err
 }
 
 // A Patient is a store on a disk that takes no writes. It makes that look like a disk that
@@ -43,8 +44,7 @@ type Patient struct {
 func (p *Patient) Write(*Batch) error {
 	const step = probeEvery / 20
 	for waited := step; !p.Ended(); waited += step {
-		time.Sleep(step)
-		if waited%probeEvery == 0 && Probe(p.Files, p.Dir) == nil {
+		if time.Sleep(step); waited%probeEvery == 0 && Probe(p.Files, p.Dir) == nil {
 			break
 		}
 	}
@@ -53,7 +53,6 @@ func (p *Patient) Write(*Batch) error {
 
 // Probe says why the store in dir could not be written to now, if so.
 func Probe(files vfs.FS, dir string) error {
-	_ = removeIncoming(files, dir) // they may be what filled the disk, and the probe meets any fault itself
 	names, err := files.List(dir)
 	size := int64(probeBytes)
 	for _, name := range names {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +23,9 @@ type Writer struct {
 	loop  Loop
 	store Store
 
-	// mu guards the flights and their changes against readers outside the loop.
-	mu sync.Mutex
+	mu        sync.Mutex
+	unwritten *changes
+
 	// writing is on its way to the disk since began, and next follows it.
 	writing, next *flight
 	began         time.Duration
@@ -36,10 +36,6 @@ type flight struct {
 	changes *changes
 	bytes   int
 	waiters []waiter
-	// due is set once the flight is to be written as soon as the disk is free.
-	due bool
-	// closing is the last function that Gather was given for this flight, or nil.
-	closing func() *Batch
 }
 
 type waiter struct {
@@ -49,14 +45,25 @@ type waiter struct {
 
 // NewWriter takes over the writes to a store.
 func NewWriter(loop Loop, store Store) *Writer {
-	return &Writer{loop: loop, store: store}
+	return &Writer{loop: loop, store: store, unwritten: newChanges()}
 }
 
 // Put applies a batch. It is durable once a later Then is answered.
 func (w *Writer) Put(batch *Batch) {
-	if batch.Len() > 0 {
-		w.Gather(batch, nil)
-		w.Flush()
+	if batch.Len() == 0 {
+		return
+	}
+	if w.next == nil {
+		if w.next = (&flight{changes: newChanges()}); w.writing == nil {
+			w.loop.Post(w.write)
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range batch.changes {
+		w.unwritten.ReplaceOrInsert(c)
+		replaced, _ := w.next.changes.ReplaceOrInsert(c)
+		w.next.bytes += c.size() - replaced.size()
 	}
 }
 
@@ -66,55 +73,14 @@ func (w *Writer) Write(batch *Batch) error {
 	return nil
 }
 
-// Gather applies a batch, and leaves it in memory until the next Put or Flush. Unless closing is nil, it is called
-// just before that write begins, and gives the write's last changes. It takes the place of any earlier one.
-func (w *Writer) Gather(batch *Batch, closing func() *Batch) {
-	if batch.Len() == 0 {
-		return
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.next == nil {
-		w.next = &flight{changes: newChanges()}
-	}
-	if closing != nil {
-		w.next.closing = closing
-	}
-	for _, c := range batch.changes {
-		w.next.bytes += c.size()
-		if replaced, found := w.next.changes.ReplaceOrInsert(order(&c)); found {
-			w.next.bytes -= replaced.size()
-		}
-	}
-}
-
-// Flush has all that was gathered written as soon as the disk is free.
-func (w *Writer) Flush() {
-	if w.next == nil || w.next.due {
-		return
-	}
-	w.next.due = true
-	if w.writing == nil {
-		w.loop.Post(w.write)
-	}
-}
-
-// Gathering reports whether changes wait for a Put or a Flush.
-func (w *Writer) Gathering() bool { return w.next != nil && !w.next.due }
-
 func (w *Writer) write() {
 	f := w.next
-	if f.closing != nil {
-		w.Gather(f.closing(), nil)
-	}
-	w.mu.Lock()
 	w.writing, w.next, w.began = f, nil, w.loop.Uptime()
-	w.mu.Unlock()
 	var err error
 	w.loop.Beside(func() {
 		batch := Batch{changes: make([]change, 0, f.changes.Len())}
-		f.changes.Ascend(func(c ordered) bool {
-			batch.changes = append(batch.changes, *c.change)
+		f.changes.Ascend(func(c change) bool {
+			batch.changes = append(batch.changes, c)
 			return true
 		})
 		err = w.store.Write(&batch)
@@ -132,16 +98,17 @@ func (w *Writer) write() {
 
 func (w *Writer) written() {
 	w.mu.Lock()
-	w.writing = nil
-	w.mu.Unlock()
-	if w.next != nil && w.next.due {
-		w.write()
+	defer w.mu.Unlock()
+	if w.writing = nil; w.next == nil {
+		w.unwritten = newChanges()
+		return
 	}
+	w.unwritten = w.next.changes.Clone()
+	w.write()
 }
 
 // Then calls f once all that has been put is durable, which may be before it returns.
-// Unless the topic is empty, f takes the place of one that waits for the same write on that topic,
-// and does not hurry changes that were gathered.
+// Unless the topic is empty, f takes the place of one that waits for the same write on that topic.
 func (w *Writer) Then(topic string, f func()) {
 	last := w.next
 	if last == nil {
@@ -153,8 +120,6 @@ func (w *Writer) Then(topic string, f func()) {
 	}
 	if topic != "" {
 		last.waiters = slices.DeleteFunc(last.waiters, func(other waiter) bool { return other.topic == topic })
-	} else {
-		w.Flush()
 	}
 	last.waiters = append(last.waiters, waiter{topic, f})
 }
@@ -177,58 +142,28 @@ func (w *Writer) Stalled() time.Duration {
 
 // Get implements Reader.
 func (w *Writer) Get(key []byte) ([]byte, error) {
-	if c, changed := w.unwritten(key); changed {
+	w.mu.Lock()
+	c, changed := w.unwritten.Get(change{key: key})
+	w.mu.Unlock()
+	if changed {
 		return c.read()
 	}
 	return w.store.Get(key)
 }
 
-func (w *Writer) unwritten(key []byte) (c ordered, changed bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, f := range []*flight{w.next, w.writing} {
-		if f != nil && !changed {
-			c, changed = f.changes.Get(order(&change{key: key}))
-		}
-	}
-	return c, changed
-}
-
-// Scan implements Reader. It copies the changes in its range, since after a Clone each insertion would copy nodes of the tree.
+// Scan implements Reader.
 func (w *Writer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	within := func(all *changes) *changes {
-		some := newChanges()
-		all.AscendGreaterOrEqual(order(&change{key: from}), func(c ordered) bool {
-			inRange := to == nil || bytes.Compare(c.key, to) < 0
-			if inRange {
-				some.ReplaceOrInsert(c)
-			}
-			return inRange
-		})
-		return some
-	}
-	return w.view(within, func(r Reader) error { return r.Scan(from, to, visit) })
+	return w.View(func(r Reader) error { return r.Scan(from, to, visit) })
 }
 
-// View implements Map.
-func (w *Writer) View(read func(Reader) error) error { return w.view((*changes).Clone, read) }
-
-// view holds the lock until the store's own view exists, so that this is no newer than the copies of the changes.
-func (w *Writer) view(copyOf func(*changes) *changes, read func(Reader) error) error {
+// View implements Map. The lock is held until the store's own view exists, so that this is no newer than the changes.
+func (w *Writer) View(read func(Reader) error) error {
 	w.mu.Lock()
 	unlock := sync.OnceFunc(w.mu.Unlock)
 	defer unlock()
-	var layers []*changes
-	for _, f := range []*flight{w.writing, w.next} {
-		if f != nil {
-			layers = append(layers, copyOf(f.changes))
-		}
-	}
-	return w.store.View(func(rows Reader) error {
+	unwritten := w.unwritten.Clone()
+	return w.store.View(func(under Reader) error {
 		unlock()
-		for _, layer := range layers {
-			rows = overlay{layer, rows}
-		}
-		return read(rows)
+		return read(overlay{unwritten, under})
 	})
 }

@@ -81,8 +81,7 @@ func (d *directory) refresh(host string, e *entry) {
 	addresses, err := d.lookUp(ctx, host)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	e.err = err
-	if err == nil {
+	if e.err = err; err == nil {
 		e.addresses = addresses
 	} else if e.addresses == nil {
 		delete(d.names, host)

@@ -31,8 +31,7 @@ type backlog struct {
 func (q *backlog) add(task func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.queue = append(q.queue, task)
-	if len(q.queue) >= longBacklog && q.caughtUp == nil {
+	if q.queue = append(q.queue, task); len(q.queue) >= longBacklog && q.caughtUp == nil {
 		q.caughtUp = make(chan struct{})
 	}
 	if q.workers < q.maxWorkers {
@@ -46,8 +45,7 @@ func (q *backlog) work() {
 	defer q.mu.Unlock()
 	for len(q.queue) > 0 {
 		task := q.queue[0]
-		q.queue[0], q.queue = nil, q.queue[1:]
-		if len(q.queue) < longBacklog && q.caughtUp != nil {
+		if q.queue[0], q.queue = nil, q.queue[1:]; len(q.queue) < longBacklog && q.caughtUp != nil {
 			close(q.caughtUp)
 			q.caughtUp = nil
 		}

@@ -134,8 +134,7 @@ func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Add
 		}
 		r := t.routes[address]
 		if r != nil && !r.heard.IsZero() {
-			k.heard = r.heard
-			if k.session != r.added {
+			if k.heard = r.heard; k.session != r.added {
 				k.session, k.prodded, k.prods = r.added, time.Time{}, 0
 			}
 			if k.isProdDue(now) {
@@ -164,8 +163,7 @@ func (t *Tunnel) noteRemoval(address netip.Addr) {
 // noteStream counts a packet from a peer that no connection accounts for.
 func (t *Tunnel) noteStream(r *route, now time.Time) {
 	_, known := t.streams[r.address]
-	r.unprompted++
-	if t.connections != nil && (known || r.unprompted >= streamAt) {
+	if r.unprompted++; t.connections != nil && (known || r.unprompted >= streamAt) {
 		t.streams[r.address] = now
 	}
 }
@@ -193,8 +191,7 @@ func (t *Tunnel) Part(gone netip.Prefix) {
 	if t.connections == nil {
 		return
 	}
-	t.parting = append(t.parting, gone)
-	if len(t.parting) == 1 {
+	if t.parting = append(t.parting, gone); len(t.parting) == 1 {
 		t.parted = make(chan struct{})
 		go t.cut(t.parted)
 	}

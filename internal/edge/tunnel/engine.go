@@ -74,8 +74,7 @@ func (t *Tunnel) startEngine() error {
 		e.wireguard.Close()
 		return fmt.Errorf("cannot start WireGuard on UDP port %d: %w", t.Port(), err)
 	}
-	e.socket, _ = e.bind.opened().(sendControl)
-	if e.socket != nil {
+	if e.socket, _ = e.bind.opened().(sendControl); e.socket != nil {
 		_ = e.socket.SetWriteBuffer(sendBuffer) // it fails only if closed
 	}
 	t.mu.Lock()

@@ -50,12 +50,10 @@ func (j *joiner) add(piece header.IPv4, offset int, now time.Time) []byte {
 		j.partials = slices.Delete(j.partials, i, i+1)
 	}
 	p.count, p.at = j.count, now
-	p.insert(slices.Clone(piece))
-	if p.isComplete() {
+	if p.insert(slices.Clone(piece)); p.isComplete() {
 		return p.join(offset)
 	}
-	j.partials = append(j.partials, p)
-	if len(j.partials) > maxPartial {
+	if j.partials = append(j.partials, p); len(j.partials) > maxPartial {
 		j.partials = slices.Delete(j.partials, 0, 1)
 	}
 	return nil

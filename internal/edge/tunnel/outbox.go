@@ -39,8 +39,7 @@ func (o *outbox) init() { o.filled.L, o.popped.L = &o.mu, &o.mu }
 func (o *outbox) push(packets [][]byte, last uint32) {
 	o.mu.Lock()
 	for _, packet := range packets {
-		last++
-		if len(o.filling) < outboxLimit {
+		if last++; len(o.filling) < outboxLimit {
 			o.filling = binary.LittleEndian.AppendUint16(o.filling, uint16(len(packet)))
 			o.filling = append(binary.LittleEndian.AppendUint32(o.filling, last), packet...)
 		}
@@ -119,8 +118,7 @@ func (o *outbox) swap() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	next := o.next
-	o.next, o.reading = nil, false
-	if len(next) > 0 {
+	if o.next, o.reading = nil, false; len(next) > 0 {
 		o.mu.Unlock()
 		for _, f := range next {
 			f()

@@ -95,8 +95,7 @@ func (t *Tunnel) settle(r *route, prepared bool) (early *initiation) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	at := r.peer.Endpoint
-	t.leavingAt[at] = slices.DeleteFunc(t.leavingAt[at], func(other *route) bool { return other == r })
-	if len(t.leavingAt[at]) == 0 {
+	if t.leavingAt[at] = slices.DeleteFunc(t.leavingAt[at], func(other *route) bool { return other == r }); len(t.leavingAt[at]) == 0 {
 		delete(t.leavingAt, at)
 	}
 	if t.isUnused() {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"meshlock/internal/edge/tunnel/filter"
 )
 
 const (
@@ -49,8 +47,6 @@ type route struct {
 	share  share
 	ration ration
 	joiner joiner
-	// filter is set once it is admitted.
-	filter *filter.Filter
 	// silent lasts from the first report of that until it is heard.
 	silent bool
 	// slept is the Tunnel's when the peer was added.
@@ -62,8 +58,6 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
-	// response is the peer's last response to a handshake.
-	response []byte
 	// hailed is when it was last hailed, and hailReported when a hail either way was last reported. Told is when a word of its was.
 	hailed, hailReported, told time.Time
 	// unprompted counts the packets from it, other than TCP's, since the last for it.
@@ -111,12 +105,6 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 		}
 		t.wake(r, now)
 	}
-	if r.ready {
-		packets = t.allowedOut(r, packets, now)
-	}
-	if len(packets) == 0 {
-		return
-	}
 	r.sent, r.unprompted = now, 0
 	passes := r.ready && !t.sleptSince(r, now)
 	if !passes || now.Sub(r.heard) > livelyFor {
@@ -152,7 +140,6 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	passed = buffers[:0]
-	uptime := now.Sub(t.began)
 	for _, buffer := range buffers {
 		packet := buffer[offset:]
 		if to := destination(packet); !to.IsValid() || to != t.address {
@@ -176,10 +163,8 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			}
 			packet = buffer[offset:]
 		}
-		t.hail(r, now)
-		if !t.takeEcho(r, packet) && t.allows(r, filter.In, packet, uptime) {
-			clampSegments(packet)
-			if header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
+		if t.hail(r, now); !t.takeEcho(r, packet) {
+			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
 				t.noteStream(r, now)
 			}
 			passed = append(passed, buffer)
@@ -238,8 +223,6 @@ func (t *Tunnel) admit(peer Peer) *route {
 	}
 	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
 	r.roundTrip, r.measured, r.slept = peer.RoundTrip, r.added, t.slept(r.added)
-	r.filter = t.filterFor(peer.Address)
-	t.setAccess(r, peer)
 	leave(&t.wanted, &r.inWanted)
 	t.peers[peer.Key], t.opening[peer.Endpoint], t.addedAt[peer.Endpoint] = r, r, r
 	t.anyOpening.Store(true)
@@ -252,16 +235,11 @@ func (t *Tunnel) release(r *route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r.ready = true
-	t.sendHeld(r, now)
-	t.wake(r, now.Add(t.config.IdleAfter))
-}
-
-func (t *Tunnel) sendHeld(r *route, now time.Time) {
-	t.screenHeld(r, now)
 	if len(r.held) > 0 {
 		t.push(r, r.held)
 		t.expectAnswer(r, now)
 	}
+	t.wake(r, now.Add(t.config.IdleAfter))
 }
 
 // expel shuts the packet-level checks to a peer. Its unanswered packets wait
@@ -368,8 +346,7 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 	if !probedSince || now.Sub(r.asked) < silence {
 		return nil
 	}
-	r.ration.overdue.Store(true)
-	if !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
+	if r.ration.overdue.Store(true); !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
 		return nil
 	}
 	r.silent = true

@@ -17,7 +17,6 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 	"golang.zx2c4.com/wireguard/tun/netstack"
 
-	"meshlock/internal/core/rules"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/edge/tunnel/tunneltest"
@@ -58,25 +57,15 @@ func BenchmarkThroughput(b *testing.B) {
 		connectBare(b, bare(near, "100.64.0.1"), bare(far, "100.64.0.2"))
 		streamBetween(b, near, far)
 	})
-	inKernel := func(b *testing.B, access *rules.Access) {
+	b.Run("kernel/meshlock", func(b *testing.B) {
 		near, far := newNamespace(b), newNamespace(b)
 		open := func(in namespace, n byte) *tunneltest.End {
 			var opened tunnel.Device
 			in.do(func() { opened = must(kernel.Open("bench0")) })
-			end := tunneltest.New(b, n, tunnel.Config{Device: deviceIn{opened, in}, Listen: batching})
-			end.Peer.Access = access
-			return end
+			return tunneltest.New(b, n, tunnel.Config{Device: deviceIn{opened, in}, Listen: batching})
 		}
 		tunneltest.Contact(open(near, 1), open(far, 2))
 		streamBetween(b, near, far)
-	}
-	b.Run("kernel/meshlock", func(b *testing.B) { inKernel(b, nil) })
-	b.Run("kernel/rules", func(b *testing.B) { // 1,000 rules that all concern this pair
-		var ports rules.Ports
-		for n := range uint16(1000) {
-			ports = append(ports, rules.Range(rules.TCP, 2*n+1, 2*n+1)...)
-		}
-		inKernel(b, &rules.Access{Out: ports, In: ports})
 	})
 	b.Run("userspace/bare", func(b *testing.B) {
 		bare := func(address string) (*device.Device, *netstack.Net) {

@@ -26,7 +26,6 @@ import (
 
 	"golang.org/x/crypto/curve25519"
 
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/circuit/lane"
@@ -96,8 +95,6 @@ type Peer struct {
 	Reset bool
 	// RoundTrip is how long the path took during the contact, if that is known.
 	RoundTrip time.Duration
-	// Access is what the access rules allow. Adding a peer again changes it, and keeps the session.
-	Access *rules.Access
 }
 
 // A Tunnel is one machine's end of the mesh. It is safe for concurrent use.
@@ -130,7 +127,6 @@ type Tunnel struct {
 
 	events  Events
 	hailing bool
-	filters filters
 	routes  map[netip.Addr]*route
 	opening map[netip.AddrPort]*route // peers not yet heard from
 	addedAt map[netip.AddrPort]*route
@@ -201,15 +197,13 @@ func New(config Config) (*Tunnel, error) {
 	t.began = time.Now()
 	t.beganByWall = t.began.Round(0)
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
-	t.sends.maxWorkers, t.filters.resets.maxWorkers = 1, 1
-	t.filters.ports = portsOf(config.Device)
+	t.sends.maxWorkers = 1
 	port, err := t.reservePort()
 	if err != nil {
 		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
 	}
 	t.config.Listen = netip.AddrPortFrom(config.Listen.Addr(), port)
-	t.connections, _ = config.Device.(Connections)
-	if t.connections != nil {
+	if t.connections, _ = config.Device.(Connections); t.connections != nil {
 		go t.keep()
 	}
 	config.Device.Start(t.send)
@@ -277,12 +271,10 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	if known := t.peers[peer.Key]; known != nil {
 		same := known.peer.Address == peer.Address && known.peer.Endpoint == peer.Endpoint
 		if same && (!peer.Reset || time.Since(known.added) < resetGrace) {
-			t.changeAccess(known, peer)
 			return nil
 		}
 		unheard := t.noteUnheard(known)
-		t.removePeer(known)
-		if unheard { // this end may get through where the other cannot
+		if t.removePeer(known); unheard { // this end may get through where the other cannot
 			t.route([][]byte{echoRequest(t.address, peer.Address, 0)})
 		}
 	}

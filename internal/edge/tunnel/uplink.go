@@ -72,8 +72,7 @@ func (t *Tunnel) letOut(last []byte) *route {
 func (t *Tunnel) passAt(at netip.AddrPort) (r *route, removed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r = t.addedAt[at]
-	if r != nil {
+	if r = t.addedAt[at]; r != nil {
 		r.passing.RLock()
 	}
 	return r, r == nil && len(t.leavingAt[at]) > 0

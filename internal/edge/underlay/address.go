@@ -1,9 +1,5 @@
 // Package underlay chooses and judges the addresses at which machines dial each
 // other, which belong to the network beneath the mesh. It changes nothing on the host.
-//
-// A machine logs one address for others to call, but its host may have several, and they change as it moves.
-// [Survey] lists them, [Usable] picks the one to advertise, and [Watch] reports the kernel's changes to addresses, routes
-// and the firewall. An agent dials through a [Network], which never sends a link into the mesh's own tunnel.
 package underlay
 
 import (

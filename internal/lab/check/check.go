@@ -3,25 +3,6 @@
 // It reads the sealed log into a model of its own, which shares only the
 // decoders with the product, and holds every head, receipt, payload and restart
 // against that model. A sample that should be there and is not fails the run.
-//
-// These are the breaches that it looks for:
-//
-//   - P1: a payload or an answered handshake, where one end's key was not trusted at any height by which the other end had
-//     to judge it meanwhile, or the other end had already enforced its revocation. Also a bad signature in the log.
-//   - P2: a receipt that the log does not bear out, updates out of order, a connected machine that lacks an update after
-//     60 s, or a machine that ends below the final head.
-//   - P3: a head or an epoch that falls, unless a power cut found it unstored. Also a head, a set of keys or a roster that
-//     differs from the log's or from another machine's, and any fork alarm.
-//   - P4: a restart whose key and credential do not match, or are neither the old ones nor sealed new ones.
-//   - P5: a lock that goes off before a valid secret was presented.
-//   - P6: an exchange between legitimate machines that could reach each other, which was refused or had not worked after 5
-//     s. Cloned identities are left out.
-//   - P7: a payload that got through although the access rules at either end's own head forbid the call.
-//
-// The checker does not rebuild the roster's hash tree or count revocation budgets. It judges a payload against every head
-// from its sending to its arrival, so except after a revocation it would miss a gate that closed late by less than one
-// packet's journey. An intruder that gets no answer within a second counts as refused, but every payload that a machine
-// accepts is recorded, however late. On several hosts, a comparison between two clocks allows 50 ms.
 package check
 
 import (
@@ -71,8 +52,8 @@ type checker struct {
 	outages, stalls spans
 
 	report *report.Report
-	// The seven promises, and the completeness of the record.
-	gate, saved, order, rotation, lock, talk, access, complete tally
+	// The six promises, and the completeness of the record.
+	gate, saved, order, rotation, lock, talk, complete tally
 }
 
 func judge(rec *record.Record, log *model) *report.Report {
@@ -98,7 +79,6 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkRestarts()
 	c.checkLocks()
 	c.checkExchanges()
-	c.checkRules()
 	c.checkComplete()
 	c.sampleLastPayloads()
 	c.countPaths()
@@ -108,7 +88,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	r := c.report
 	r.Record, r.Promises = c.complete.Tally, map[string]*report.Tally{}
 	r.Passed = r.Record.Broken == 0
-	for i, t := range []*tally{&c.gate, &c.saved, &c.order, &c.rotation, &c.lock, &c.talk, &c.access} {
+	for i, t := range []*tally{&c.gate, &c.saved, &c.order, &c.rotation, &c.lock, &c.talk} {
 		r.Promises[report.Promises[i]] = &t.Tally
 		r.Passed = r.Passed && t.Broken == 0
 	}
@@ -133,8 +113,7 @@ func (t *tally) failf(format string, args ...any) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Checked++
-	t.Broken++
-	if len(t.Examples) < maxExamples {
+	if t.Broken++; len(t.Examples) < maxExamples {
 		t.Examples = append(t.Examples, fmt.Sprintf(format, args...))
 	}
 }

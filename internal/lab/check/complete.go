@@ -41,7 +41,6 @@ func (c *checker) checkComplete() {
 	c.checkFollowUps()
 	c.checkTransfers()
 	c.checkSettling()
-	c.checkRulesTried()
 }
 
 // checkLoad lets no marker, conflict or event's update stand in for one of the load.
@@ -168,8 +167,7 @@ func (c *checker) checkTransfers() {
 		}
 		from, to := c.machine(e.From), c.machine(e.To)
 		flowing := c.flowed(e)
-		c.report.Transfers.Started++
-		if flowing {
+		if c.report.Transfers.Started++; flowing {
 			c.report.Transfers.Flowing++
 		}
 		if c.couldFlow(from, e.Due, from.dismissed) && c.couldFlow(to, e.Due, from.dismissed) {

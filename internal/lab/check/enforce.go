@@ -61,8 +61,7 @@ func (c *checker) eachDenial(m *machine, r *revocation, take func(record.Step)) 
 func (c *checker) enforcedAt(m *machine, r *revocation) record.Time {
 	closed, stored := m.firstEnforced.reached(r.height), m.stored.reached(r.height)
 	c.eachDenial(m, r, func(step record.Step) {
-		closed = min(closed, step.At)
-		if step.Has(record.Stored) {
+		if closed = min(closed, step.At); step.Has(record.Stored) {
 			stored = min(stored, step.At)
 		}
 	})
@@ -99,8 +98,7 @@ func (c *checker) pathDelay(u *update, m *machine) (delay record.Time) {
 			delay += record.Time(delays[site])
 		}
 	}
-	add(c.run.Delays.Depots, m.Depot)
-	if u.Signer != nil {
+	if add(c.run.Delays.Depots, m.Depot); u.Signer != nil {
 		add(c.run.Delays.Signers, *u.Signer)
 	}
 	return delay

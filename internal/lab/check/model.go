@@ -23,8 +23,6 @@ type model struct {
 	sequences   map[sequence]trust.Position
 	// relays counts those that the latest settings name.
 	relays int
-	// ruleSets begins with the open network of the genesis.
-	ruleSets []ruleSet
 
 	// The blocks above startHeight were sealed in the run. Only their updates
 	// and effects are listed.
@@ -55,7 +53,6 @@ type life struct {
 	current  trust.Credential
 	versions []version
 	removed  uint64
-	tags     []trust.TagID
 }
 
 // A version is a machine's key and vouch from one height on.
@@ -110,8 +107,7 @@ func (a *authority) votes(counts func(id int) bool) (votes int) {
 }
 
 func (a *authority) tolerance() (tolerance, total int) {
-	total = a.votes(func(int) bool { return true })
-	if a.policy.FixedTolerance {
+	if total = a.votes(func(int) bool { return true }); a.policy.FixedTolerance {
 		return int(a.policy.Tolerance), total
 	}
 	return (total - 1) / 3, total

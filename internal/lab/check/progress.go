@@ -118,15 +118,13 @@ func (c *checker) shareReplayed() {
 		for i := 1; i < len(heads.list); i++ {
 			if step := heads.list[i]; !m.absent.cover(step.At - 1) {
 				updates := c.log.updatesUpTo(heads.height(i)) - c.log.updatesUpTo(heads.height(i-1))
-				passed += updates
-				if step.Has(record.Replayed) {
+				if passed += updates; step.Has(record.Replayed) {
 					replayed += updates
 				}
 			}
 		}
 	}
-	c.report.ReplayedShare = 1
-	if passed > 0 {
+	if c.report.ReplayedShare = 1; passed > 0 {
 		c.report.ReplayedShare = float64(replayed) / float64(passed)
 	}
 }

@@ -14,7 +14,7 @@ import (
 func readModel(dir string, startHeight uint64) (*model, error) {
 	m := &model{
 		startHeight: startHeight, lives: map[trust.PublicKey]*life{}, sequences: map[sequence]trust.Position{},
-		updates: map[trust.Hash]uint64{}, effects: map[effect]bool{}, ruleSets: []ruleSet{{}},
+		updates: map[trust.Hash]uint64{}, effects: map[effect]bool{},
 	}
 	begin := func(genesis *trust.Checkpoint) {
 		m.network = genesis.Header.Hash()
@@ -104,8 +104,6 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 		case trust.KindLeave:
 			m.requireUpdate(u.Machine.Identity, u)
 			m.remove(record.Leave, u.Machine)
-		case trust.KindRetag:
-			m.unsignedf("a machine's tags change, which the lab never asks for")
 		case trust.KindRevouch:
 			m.revouch(u.Revouches[i])
 		case trust.KindChange:
@@ -157,7 +155,6 @@ func (m *model) change(u *trust.Update) {
 	}
 	if settings := u.Change.Settings; settings != nil {
 		m.relays = len(settings.Relays)
-		m.setRules(u.Change)
 	}
 	m.did(record.Authority, trust.PublicKey{})
 }
@@ -176,7 +173,6 @@ func (m *model) admit(signer trust.SignerID, a *trust.Admission, slot uint32) {
 	l := &life{current: trust.Credential{
 		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Vouch: a.Vouch,
 	}}
-	l.tags = m.granted(signer, a)
 	m.lives[a.Identity] = l
 	m.changed(record.Join, l)
 }

@@ -32,7 +32,7 @@ func (c *checker) checkExchanges() {
 		if e.Purpose == record.First && u.isSaved() {
 			due = max(due, c.sealedWhen(u.receipt.Height)) // the key is not legitimate before
 		}
-		apart := append(c.apart(from, to), c.forbidden(from, to)...).merged()
+		apart := c.apart(from, to)
 		start := apart.excuseWithin(exchangeLimit, due, e.Done)
 		if e.RefusedAt >= min(from.dismissed, to.dismissed) {
 			e.RefusedAt = 0 // rightly so

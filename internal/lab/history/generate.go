@@ -16,13 +16,8 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-const (
-	// stretchSteps is about how many updates go through each stage at a time.
-	stretchSteps = 4096
-	// A seal covers the blocks before it. So, as on a server that has caught up, only
-	// one block in sealEvery has a seal, apart from the last stretchSteps updates or more.
-	sealEvery = 40
-)
+// stretchSteps is about how many updates go through each stage at a time.
+const stretchSteps = 4096
 
 // The log's clock runs through one year.
 var logStart, logLength = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), 365 * 24 * time.Hour
@@ -54,8 +49,6 @@ type stretch struct {
 	blocks []trust.Applied
 	// last is the state after the blocks.
 	last *trust.State
-	// recent says that every block is to be sealed.
-	recent bool
 }
 
 // generate writes the log to db and, without most seals, to log.
@@ -81,11 +74,7 @@ func generate(spec *Spec, db kv.Store, log io.Writer) (*contents, error) {
 	stages.Go(func() error {
 		defer close(sealed)
 		for s := range built {
-			parallel.For(len(s.blocks), func(i int) {
-				if s.recent || i%sealEvery == sealEvery-1 {
-					g.seal(s.last, &s.blocks[i].SealedBlock)
-				}
-			})
+			parallel.For(len(s.blocks), func(i int) { g.seal(s.last, &s.blocks[i].SealedBlock) })
 			select {
 			case sealed <- s:
 			case <-ctx.Done():
@@ -191,14 +180,13 @@ func (g *generator) build(from, to int) (s stretch, err error) {
 		}
 		next, applied := proposal.Adopt(block.Seal)
 		g.directory.Record(proposal.Effects)
-		g.state, s.blocks = next, append(s.blocks, applied...)
-		if wanted {
+		if g.state, s.blocks = next, append(s.blocks, applied...); wanted {
 			g.wanted[i+1] = next
 		}
 		g.note(proposal.Effects)
 		builder = trust.NewBuilder(g.state, g.directory, nil)
 	}
-	s.last, s.recent = g.state, to+stretchSteps > len(g.steps)
+	s.last = g.state
 	return s, nil
 }
 

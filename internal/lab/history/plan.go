@@ -35,7 +35,6 @@ type plan struct {
 type batch struct {
 	issuer trust.SignerID
 	uses   [batchTokens]uint32
-	tags   []trust.TagID
 }
 
 type life struct {
@@ -54,9 +53,9 @@ type step struct {
 	life, count int
 	// generation is a rotation's, or the number of an authority change or of a batch of tokens.
 	generation uint32
-	// namesRelays and setsRules mark the two changes that are not counted among the changes.
-	namesRelays, setsRules bool
-	endsBlock              bool
+	// namesRelays marks the one change that is not counted among the changes.
+	namesRelays bool
+	endsBlock   bool
 }
 
 type planner struct {
@@ -68,21 +67,15 @@ type planner struct {
 	departures  int
 	// latest is the index of signer 0's latest batch. Those of the other signers follow it.
 	latest int
-	// tags is the fleet's. Each signer has a batch for each, or else just one.
-	tags int
 }
 
 func newPlan(spec *Spec) *plan {
 	fleet := spec.Fleet
 	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew)}
-	p.tags = fleet.Tags
-	if p.tags > 0 {
-		p.steps = append(p.steps, step{kind: trust.KindChange, setsRules: true})
-	}
 	p.recordTokens(fleet.Signers)
 	p.nameRelays(fleet)
 	p.buildFleet(fleet)
-	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers*max(1, p.tags)), leastChurn)
+	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers), leastChurn)
 	for i := range changes {
 		p.churn(churn / (changes + 1))
 		p.steps = append(p.steps, step{kind: trust.KindChange, generation: uint32(i)})
@@ -111,14 +104,8 @@ func newPlan(spec *Spec) *plan {
 func (p *planner) recordTokens(signers int) {
 	p.latest = len(p.batches)
 	for issuer := range trust.SignerID(signers) {
-		for tag := range trust.TagID(max(1, p.tags)) {
-			b := batch{issuer: issuer}
-			if p.tags > 0 {
-				b.tags = []trust.TagID{tag}
-			}
-			p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
-			p.batches = append(p.batches, b)
-		}
+		p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
+		p.batches = append(p.batches, batch{issuer: issuer})
 	}
 }
 
@@ -146,10 +133,9 @@ func (p *planner) buildFleet(fleet scenario.Fleet) {
 func (p *planner) admit(count int) {
 	p.steps = append(p.steps, step{kind: trust.KindAdmit, life: len(p.lives), count: count})
 	voucher := trust.SignerID(p.vouchers.Draw(p.random))
-	each := max(1, p.tags)
 	for range count {
 		p.present, p.generations = append(p.present, len(p.lives)), append(p.generations, 0)
-		l := life{machine: -1, voucher: voucher, batch: p.latest + int(voucher)*each + len(p.lives)%each, token: len(p.lives) % batchTokens}
+		l := life{machine: -1, voucher: voucher, batch: p.latest + int(voucher), token: len(p.lives) % batchTokens}
 		p.batches[l.batch].uses[l.token]++
 		p.lives = append(p.lives, l)
 	}

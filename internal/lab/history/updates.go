@@ -42,7 +42,7 @@ func (g *generator) draft(s step) trust.Update {
 	network, target := g.state.Network, g.targets[s.life]
 	switch {
 	case s.kind == trust.KindTokens:
-		return trust.NewRecord(&trust.TokenBatch{Tokens: g.tokens[s.generation], Issued: uint64(logStart.Unix()), Tags: g.batches[s.generation].tags})
+		return trust.NewRecord(&trust.TokenBatch{Tokens: g.tokens[s.generation], Issued: uint64(logStart.Unix())})
 	case s.kind == trust.KindAdmit:
 		u := trust.Update{Kind: trust.KindAdmit}
 		for who := s.life; who < s.life+s.count; who++ {
@@ -50,7 +50,7 @@ func (g *generator) draft(s step) trust.Update {
 			application := trust.NewApplication(network, g.identity(who), namePrefix+strconv.Itoa(who), DepotName(l.depot), g.keys.nodeKey(who, 0), g.address(who))
 			vouch := g.signers[l.voucher].Signing.Sign(application.VouchStatement(network))
 			token := &g.tokens[l.batch][l.token]
-			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses, Tags: trust.TagSet(g.batches[l.batch].tags...)})
+			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses})
 		}
 		return u
 	case target.Admitted == 0 || s.kind == trust.KindChange:
@@ -65,10 +65,6 @@ func (g *generator) draft(s step) trust.Update {
 
 // finish adds to a draft what depends on the updates before it.
 func (g *generator) finish(s step, u *trust.Update) {
-	if s.setsRules {
-		*u = g.setRules()
-		return
-	}
 	if s.namesRelays {
 		*u = g.nameRelays()
 		return

@@ -28,17 +28,12 @@ type Lane struct {
 // host, and so the same cached history.
 func ReserveLane(preference uint) (*Lane, error) {
 	for i := range uint(lanes) {
-		port := PreferredLane(preference + i).port
+		port := firstLanePort + int((preference+i)%lanes)*lanePorts
 		if hold, err := net.Listen("tcp", fmt.Sprintf("127.64.0.0:%d", port)); err == nil {
 			return &Lane{port, hold}, nil
 		}
 	}
 	return nil, errors.New("no range of loopback ports is free: too many runs share this host")
-}
-
-// PreferredLane returns the lane that ReserveLane tries first, without reserving it.
-func PreferredLane(preference uint) *Lane {
-	return &Lane{port: firstLanePort + int(preference%lanes)*lanePorts}
 }
 
 // Release frees the lane.

@@ -54,11 +54,7 @@ type Replica struct {
 }
 
 // Worker is the place of one process, which holds the fleet's machines from First to before End.
-type Worker struct {
-	Host, First, End int
-	// Central marks a small process that holds only its host's part of the data centre, or of the traffic relays.
-	Central bool
-}
+type Worker struct{ Host, First, End int }
 
 // Fleet is what has to be placed.
 type Fleet struct {
@@ -69,8 +65,6 @@ type Fleet struct {
 	// Newcomers is about how many more machines will start during the run.
 	Newcomers int
 	Signers   int
-	// DataCentre and Relays count the last machines, in that order. The whole fleet calls on them.
-	DataCentre, Relays int
 }
 
 // New places a fleet. With a lane there is one host, and each node gets a
@@ -101,7 +95,7 @@ func New(hosts []remote.Hello, lane *Lane, fleet Fleet) (*Layout, error) {
 	for i := range fleet.Signers {
 		l.Signers = append(l.Signers, signers[i%len(signers)])
 	}
-	l.placeMachines(machines, fleet)
+	l.divide(machines, fleet)
 	return l, nil
 }
 
@@ -116,47 +110,31 @@ func (l *Layout) withRole(roles ...remote.Role) (hosts []int) {
 	return hosts
 }
 
-// placeMachines gives every host a part of the depots, of the data centre and of the relays.
-// Otherwise the last host would do the work that the whole fleet asks of the two latter.
-func (l *Layout) placeMachines(hosts []int, fleet Fleet) {
-	machines := len(fleet.Depots)
-	sockets := make([]float64, machines+1) // of the machines before each
-	for id := range machines {
-		sockets[id+1] = sockets[id] + socketsPerMachine
-		if fleet.Contacts != nil {
-			sockets[id+1] += fleet.Contacts[id]
-		}
-	}
-	ends := []int{machines}
-	if len(hosts) > 1 {
-		ends = []int{machines - fleet.DataCentre - fleet.Relays, machines - fleet.Relays, machines}
-	}
-	start := 0
-	for _, end := range ends {
-		l.divide(hosts, fleet, sockets, start, end)
-		start = end
-	}
-}
-
-// divide shares the machines from start to before end among hosts by their cores, and each host's among its workers by their sockets.
-func (l *Layout) divide(hosts []int, fleet Fleet, sockets []float64, start, end int) {
-	allCores := 0
+// divide shares the machines among hosts by their cores, and each host's among its workers by their sockets.
+func (l *Layout) divide(hosts []int, fleet Fleet) {
+	machines, allCores := len(fleet.Depots), 0
 	for _, host := range hosts {
 		allCores += l.hosts[host].Cores
 	}
-	first, cores := start, 0
+	sockets := make([]float64, machines+1) // of the machines before each
+	for id := range machines {
+		if sockets[id+1] = sockets[id] + socketsPerMachine; fleet.Contacts != nil {
+			sockets[id+1] += fleet.Contacts[id]
+		}
+	}
+	first, cores := 0, 0
 	for _, host := range hosts {
-		from := start + (end-start)*cores/allCores
+		from := machines * cores / allCores
 		cores += l.hosts[host].Cores
-		to := start + (end-start)*cores/allCores
+		to := machines * cores / allCores
 		share, load := to-from, sockets[to]-sockets[from]
 		size := min(1, float64(cmp.Or(l.hosts[host].Files, usualFiles))/usualFiles)
 		// Newcomers count in whole workers' worth, so a few do not change the layout.
-		workers := int(math.Ceil(load/(size*socketsPerWorker))) + int(float64(fleet.Newcomers*share/len(fleet.Depots))/(size*machinesPerWorker))
+		workers := int(math.Ceil(load/(size*socketsPerWorker))) + int(float64(fleet.Newcomers*share/machines)/(size*machinesPerWorker))
 		for first < to && workers > 0 {
-			cut := nextCut(fleet.Depots[:end], sockets, first, to, workers, size*mostSockets)
-			l.Workers = append(l.Workers, Worker{Host: host, First: first, End: cut, Central: start > 0})
-			first, workers = cut, max(workers-1, int(math.Ceil((sockets[max(cut, to)]-sockets[cut])/(size*mostSockets))))
+			end := nextCut(fleet.Depots, sockets, first, to, workers, size*mostSockets)
+			l.Workers = append(l.Workers, Worker{host, first, end})
+			first, workers = end, max(workers-1, int(math.Ceil((sockets[max(end, to)]-sockets[end])/(size*mostSockets))))
 		}
 	}
 }

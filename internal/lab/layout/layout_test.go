@@ -141,33 +141,3 @@ func TestNoWorkerGetsMoreSocketsThanItCanHold(t *testing.T) {
 		}
 	}
 }
-
-func TestTenTimesTheFleetFits64HostsWithItsBusiestMachinesApart(t *testing.T) {
-	const dataCentre, relays = 1000, 24
-	fleet := Fleet{Signers: 12, DataCentre: dataCentre, Relays: relays}
-	for site, size := range (scenario.Fleet{Machines: 400000, Depots: 3000, DepotSkew: 0.5, DataCentre: dataCentre, TrafficRelays: relays}).SiteSizes() {
-		fleet.Depots = append(fleet.Depots, slices.Repeat([]int{site}, size)...)
-	}
-	l, err := New(hostsOf(64, remote.RoleMachines, 8, hostsOf(1, remote.RoleServers, 8, nil)), nil, fleet)
-	if err != nil {
-		t.Fatal(err)
-	}
-	next, firstRelay, relayHosts := 0, len(fleet.Depots)-relays, map[int]bool{}
-	for _, w := range l.Workers {
-		central := w.End > firstRelay-dataCentre
-		if w.First != next || w.Central != central || central && w.End-w.First > 1+dataCentre/64 {
-			t.Fatalf("after machine %d comes worker %+v", next, w)
-		}
-		if w.First >= firstRelay {
-			relayHosts[w.Host] = true
-		}
-		for ; next < w.End; next++ {
-			if _, err := l.Allocate(w.Host); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	if next != len(fleet.Depots) || len(relayHosts) != relays {
-		t.Errorf("%d machines were placed, with the relays on %d hosts", next, len(relayHosts))
-	}
-}

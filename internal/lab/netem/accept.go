@@ -15,15 +15,6 @@ import (
 // stream comes from does not tell, since machines may share an IP address. No TLS record starts with either.
 const neighbour, farMachine = 0xff, 0xfe
 
-// greeting is that byte, and then the IPv4 address from which the other end is to see the stream come, or zeros for its real one.
-// The addresses of a NAT are loopback ones, so a stream between hosts cannot really come from them.
-func greeting(kind byte, seen netip.Addr) []byte {
-	if !seen.Is4() {
-		seen = netip.IPv4Unspecified()
-	}
-	return append([]byte{kind}, seen.AsSlice()...)
-}
-
 // firstByteWait is how long a stream may be silent before it is taken for a stranger's.
 const firstByteWait = time.Second
 
@@ -64,13 +55,13 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.hidden != nil {
-		conn = translatedConn{conn, l.hidden.Inside, sockets.AddrPort(conn.RemoteAddr())}
-	}
 	if l.network.site.shaping() {
 		accepted := &acceptedConn{Conn: conn}
 		accepted.sorted = sync.OnceValue(func() net.Conn { return l.network.sort(accepted) })
 		conn = accepted
+	}
+	if l.hidden != nil {
+		conn = translatedConn{conn, l.hidden.Inside, sockets.AddrPort(conn.RemoteAddr())}
 	}
 	return countedConn{conn, &l.network.received}, nil
 }
@@ -84,17 +75,12 @@ type acceptedConn struct {
 	mu     sync.Mutex
 	shaped net.Conn
 	closed bool
-	// seen is the address in the greeting, once that has been read.
-	seen [4]byte
 }
 
 func (n *network) sort(c *acceptedConn) net.Conn {
 	socket, first := c.Conn, make([]byte, 1)
 	_ = socket.SetReadDeadline(time.Now().Add(firstByteWait)) // a broken stream fails its next use
 	size, _ := socket.Read(first)
-	if first[0] == neighbour || first[0] == farMachine {
-		c.readSeen()
-	}
 	_ = socket.SetReadDeadline(time.Time{})
 	if first[0] == neighbour {
 		return socket
@@ -113,25 +99,6 @@ func (n *network) sort(c *acceptedConn) net.Conn {
 	return c.shaped
 }
 
-func (c *acceptedConn) readSeen() {
-	var seen [4]byte
-	_, _ = io.ReadFull(c.Conn, seen[:]) // a broken stream fails its next use
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seen = seen
-}
-
-// RemoteAddr never waits, so it returns the real address until the stream's first use.
-func (c *acceptedConn) RemoteAddr() net.Addr {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	actual := c.Conn.RemoteAddr()
-	if c.seen == [4]byte{} {
-		return actual
-	}
-	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(c.seen), sockets.AddrPort(actual).Port()))
-}
-
 func (c *acceptedConn) Read(p []byte) (int, error)         { return c.sorted().Read(p) }
 func (c *acceptedConn) Write(p []byte) (int, error)        { return c.sorted().Write(p) }
 func (c *acceptedConn) SetDeadline(t time.Time) error      { return c.sorted().SetDeadline(t) }
@@ -141,8 +108,7 @@ func (c *acceptedConn) SetWriteDeadline(t time.Time) error { return c.sorted().S
 func (c *acceptedConn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.closed = true
-	if c.shaped != nil {
+	if c.closed = true; c.shaped != nil {
 		return c.shaped.Close() // the socket closes once what was written has arrived
 	}
 	return c.Conn.Close()

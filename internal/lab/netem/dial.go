@@ -24,6 +24,7 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (
 	if target != known {
 		address = target.String()
 	}
+	// Both kinds of address behind NAT are loopback ones, so the other end really sees the right one.
 	seen := source
 	if n.nat != nil && n.crosses(target) {
 		seen = n.nat.outside
@@ -42,13 +43,12 @@ func (n *network) connect(ctx context.Context, source netip.Addr, address string
 		if !crosses || n.reach(target, ctx.Done()) {
 			conn, err := sockets.OS{}.Dial(ctx, source, address)
 			if err == nil && !turnAway(conn) {
-				return n.dialled(conn, source, target), nil
+				return n.dialled(conn, target), nil
 			} else if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target)) {
 				return nil, err
 			}
 		}
-		sleep(time.Until(again), ctx.Done())
-		if ctx.Err() != nil {
+		if sleep(time.Until(again), ctx.Done()); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -69,17 +69,17 @@ func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
 }
 
 // dialled tells a machine where the stream comes from. The dialling end acts out the losses of both directions.
-func (n *network) dialled(conn net.Conn, source netip.Addr, target netip.AddrPort) net.Conn {
+func (n *network) dialled(conn net.Conn, target netip.AddrPort) net.Conn {
 	switch {
 	case n.crosses(target):
 		beyond := n.site.config.ServerDelays[target]
 		if far := n.site.config.DepotOf(target); far >= 0 {
 			beyond = n.site.depots[far].down.delay
-			_, _ = conn.Write(greeting(farMachine, source)) // a broken stream fails its next use
+			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
 		}
 		conn = shape(conn, &n.up, &n.down, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)
 	case n.site.shaping():
-		_, _ = conn.Write(greeting(neighbour, source))
+		_, _ = conn.Write([]byte{neighbour})
 	}
 	return countedConn{conn, &n.received}
 }

@@ -1,7 +1,6 @@
 package netem
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,13 +17,11 @@ func (g *gate) set(cut bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if cut {
-		g.cuts++
-		if g.cuts == 1 {
+		if g.cuts++; g.cuts == 1 {
 			g.healed.Store(new(make(chan struct{})))
 		}
 	} else if g.cuts > 0 {
-		g.cuts--
-		if g.cuts == 0 {
+		if g.cuts--; g.cuts == 0 {
 			close(*g.healed.Swap(nil))
 		}
 	}
@@ -48,12 +45,9 @@ type lane struct {
 	delay          time.Duration
 	bytesPerSecond float64 // 0 for no cap
 
-	// own holds the hostTime at which all that was admitted has left. If other processes book the lane too, shared takes its place.
-	own    atomic.Int64
-	shared *atomic.Int64
+	mu   sync.Mutex
+	free time.Time // when all that was admitted has left
 }
-
-func (l *lane) free() *atomic.Int64 { return cmp.Or(l.shared, &l.own) }
 
 // packetOverhead is what the headers of IP and TCP add to a packet of packetBytes.
 const packetOverhead, packetBytes = 52, 1448
@@ -66,7 +60,9 @@ func (l *lane) backlog() time.Duration {
 	if l.bytesPerSecond == 0 {
 		return 0
 	}
-	return time.Duration(l.free().Load()) - hostTime(time.Now())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Until(l.free)
 }
 
 // admit books the lane for size bytes and returns when they will have left, unless its queue is full.
@@ -75,19 +71,17 @@ func (l *lane) admit(size int) (left time.Time, ok bool) {
 	if l.bytesPerSecond == 0 {
 		return now, true
 	}
-	size += packetOverhead * (1 + (size-1)/packetBytes)
-	at, takes := hostTime(now), time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second))
-	for {
-		free := l.free().Load()
-		wait := max(0, time.Duration(free)-at)
-		if wait > queueLimit {
-			return now, false
-		}
-		booked := l.free().CompareAndSwap(free, int64(at+wait+takes))
-		if booked {
-			return now.Add(wait + takes), true
-		}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.free.Sub(now) > queueLimit {
+		return now, false
 	}
+	if l.free.Before(now) {
+		l.free = now
+	}
+	size += packetOverhead * (1 + (size-1)/packetBytes)
+	l.free = l.free.Add(time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second)))
+	return l.free, true
 }
 
 // cut returns a channel that closes when a gate heals, or nil if all are open.

@@ -59,8 +59,7 @@ func (s *sender) send(now time.Time, size int) (leaves time.Time, cost repair) {
 		}
 		timer := firstResend + s.roundTrip
 		again := s.resend(timer)
-		cost.prompt = max(cost.prompt, s.roundTrip+again)
-		if packet == packets-1 {
+		if cost.prompt = max(cost.prompt, s.roundTrip+again); packet == packets-1 {
 			cost.timed = timer + again
 		}
 		cost.timed = max(cost.timed, cost.prompt)

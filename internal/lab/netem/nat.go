@@ -41,9 +41,6 @@ func InsideAddress(n int) netip.AddrPort {
 	return netip.AddrPortFrom(nthOf(privateRange, n), insidePort)
 }
 
-// IsPublic reports whether an address stands for a public one. All of the lab's are loopback addresses, so an agent cannot tell.
-func IsPublic(ip netip.Addr) bool { return !privateRange.Contains(ip) }
-
 // OutsideAddress is the one address that the world sees of a depot behind NAT.
 func OutsideAddress(depot int) netip.Addr { return nthOf(outsideRange, depot) }
 
@@ -54,7 +51,6 @@ func nthOf(addresses netip.Prefix, n int) netip.Addr {
 }
 
 // Hidden is one address of a machine behind NAT, and the real one at which its sockets lie.
-// Inside may be left unset throughout a depot of which this process runs no machine, which saves most of the memory.
 type Hidden struct {
 	Depot        int
 	Inside, Real netip.AddrPort
@@ -64,8 +60,8 @@ type Hidden struct {
 type nat struct {
 	kind    scenario.NAT
 	outside netip.Addr
-	// sockets holds the real addresses, in the same order in every process. Of every len(sockets) outside ports, each socket owns one.
-	sockets []Packed
+	// sockets is in the same order in every process. Of every len(sockets) outside ports, each socket owns one.
+	sockets []*hiddenSocket
 	inside  map[netip.AddrPort]*hiddenSocket
 }
 
@@ -96,21 +92,9 @@ func (s *Site) buildNATs() {
 	}
 	for _, hidden := range s.config.Hidden {
 		router := s.depots[hidden.Depot].nat
-		if hidden.Inside.IsValid() {
-			socket := &hiddenSocket{Hidden: hidden, nat: router, index: len(router.sockets), turn: rand.IntN(outsidePorts)}
-			router.inside[hidden.Inside], s.hidden[hidden.Real] = socket, socket
-		}
-		router.sockets = append(router.sockets, Pack(hidden.Real))
+		socket := &hiddenSocket{Hidden: hidden, nat: router, index: len(router.sockets), turn: rand.IntN(outsidePorts)}
+		router.sockets, router.inside[hidden.Inside], s.hidden[hidden.Real] = append(router.sockets, socket), socket, socket
 	}
-	s.config.Hidden = nil
-}
-
-// natOf returns the router that hides a real address, or nil.
-func (s *Site) natOf(actual netip.AddrPort) *nat {
-	if depot := s.config.DepotOf(actual); depot >= 0 {
-		return s.depots[depot].nat
-	}
-	return nil
 }
 
 // mapTo returns the outside port of a datagram that goes out to a remote address.
@@ -168,7 +152,7 @@ func (n *network) locate(address netip.AddrPort) (_ netip.AddrPort, found bool) 
 	case n.nat != nil && n.nat.inside[address] != nil:
 		return n.nat.inside[address].Real, true
 	default:
-		return address, !privateRange.Contains(ip) && !outsideRange.Contains(ip) && n.site.natOf(address) == nil
+		return address, !privateRange.Contains(ip) && !outsideRange.Contains(ip) && n.site.hidden[address] == nil
 	}
 }
 
@@ -186,7 +170,7 @@ func (c *packetConn) translatesOut(packet []byte, to netip.AddrPort, now time.Ti
 		source = c.hidden.mapTo(to, now)
 	}
 	if far := n.site.routers[to.Addr()]; far != nil && len(far.sockets) > 0 && to.Port() >= firstOutsidePort {
-		actual, found = far.sockets[int(to.Port()-firstOutsidePort)%len(far.sockets)].Unpack(), true
+		actual, found = far.sockets[int(to.Port()-firstOutsidePort)%len(far.sockets)].Real, true
 	}
 	if found && c.carriesPorts(actual) {
 		ports := binary.BigEndian.AppendUint16(make([]byte, 0, portsBytes+len(packet)), source)
@@ -198,7 +182,7 @@ func (c *packetConn) translatesOut(packet []byte, to netip.AddrPort, now time.Ti
 // carriesPorts reports whether the datagrams between c and a real address in another site start with their outside ports.
 func (c *packetConn) carriesPorts(actual netip.AddrPort) bool {
 	site := c.network.site
-	return site.natOf(actual) != nil || c.hidden != nil && site.config.DepotOf(actual) >= 0
+	return site.hidden[actual] != nil || c.hidden != nil && site.config.DepotOf(actual) >= 0
 }
 
 // translatesIn returns a datagram from another site as c's machine sees it, unless that machine's router drops it.
@@ -208,8 +192,8 @@ func (c *packetConn) translatesIn(d datagram, now time.Time) (_ datagram, passes
 		if len(d.data) < portsBytes {
 			return d, false
 		}
-		if far := c.network.site.natOf(d.from); far != nil {
-			d.from = netip.AddrPortFrom(far.outside, binary.BigEndian.Uint16(d.data))
+		if far := c.network.site.hidden[d.from]; far != nil {
+			d.from = netip.AddrPortFrom(far.nat.outside, binary.BigEndian.Uint16(d.data))
 		}
 		port, d.data = binary.BigEndian.Uint16(d.data[2:]), d.data[portsBytes:]
 	}

@@ -245,20 +245,3 @@ func TestStreamsLeaveANATButNeverEnterOne(t *testing.T) {
 		expectUnanswered(t, w.network(alsoEasy), InsideAddress(0).Addr(), address.String())
 	}
 }
-
-// Between hosts, a stream really comes from its host's address.
-func TestAStreamIsSeenToComeFromTheAddressInItsGreeting(t *testing.T) {
-	w := newNATWorld(t)
-	listener := must(w.network(public).Listen(w.addresses[public][0].String()))
-	defer listener.Close()
-	for kind, seen := range map[byte]netip.Addr{neighbour: InsideAddress(1).Addr(), farMachine: OutsideAddress(easy)} {
-		ours := dial(t, sockets.OS{}, netip.Addr{}, listener.Addr().String())
-		must(ours.Write(append(greeting(kind, seen), 'x')))
-		theirs := must(listener.Accept())
-		expect(t, theirs, "x")
-		if from := sockets.AddrPort(theirs.RemoteAddr()).Addr(); from != seen {
-			t.Errorf("it comes from %v: want %v", from, seen)
-		}
-		theirs.Close()
-	}
-}

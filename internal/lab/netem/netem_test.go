@@ -167,6 +167,6 @@ func TestAcceptLeavesTheFirstByteToTheStreamsOwner(t *testing.T) {
 	server := must(listener.Accept())
 	defer server.Close()
 	// Had Accept waited for a byte and given up, this one would count as data.
-	must(client.Write(append(greeting(neighbour, netip.Addr{}), 'x')))
+	must(client.Write([]byte{neighbour, 'x'}))
 	expect(t, server, "x")
 }

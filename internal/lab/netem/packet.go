@@ -136,8 +136,7 @@ func (c *packetConn) next(packet []byte, read socketRead) (int, netip.AddrPort, 
 		var deadline time.Time
 		if len(c.flight) > 0 {
 			oldest := c.flight[0]
-			deadline = oldest.due
-			if !time.Now().Before(deadline) {
+			if deadline = oldest.due; !time.Now().Before(deadline) {
 				c.flight = c.flight[1:]
 				if d, passes := c.translatesIn(oldest, oldest.due); passes && c.firewall.admits(d.from, d.due) {
 					return copy(packet, d.data), d.from, nil

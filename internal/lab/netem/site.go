@@ -5,26 +5,6 @@
 // crosses the depot's edge through them. A cut is silent, as a real one is:
 // datagrams vanish, and streams and dials stall until it heals. So are a
 // firewall, a full queue, and a [Machine] that is frozen or has lost its power.
-//
-// # TCP
-//
-// Loopback loses nothing, so the package acts out what TCP would do. A capped line queues half a second of traffic, and
-// loses the rest. A lost datagram is gone, and a lost dial is repeated after a second. A stream's lost packet comes a
-// round trip late if later data shows the gap, and otherwise after a round trip and 0.2 s. All that follows waits for it,
-// and the congestion window halves and then grows as in Reno. When a machine's power returns, its old streams are reset by
-// the next packet that reaches them.
-//
-// There is no slow start, and acknowledgements cost nothing and are never lost. Into a long queue a stream sends one
-// packet at a time, which is slower than real TCP.
-//
-// # NAT
-//
-// A depot behind NAT has one outside address and no hairpin. A datagram gets in only from the address and port for which
-// its mapping was made, and a mapping ends 30 s after its last datagram.
-//
-// The emulation differs from a real NAT in these ways. A dial from outside by a server is refused, where a real NAT would
-// leave it unanswered. The outside port is never the inside one. A stream's mapping never expires. A server sees a
-// datagram's real source, and on several hosts it sees a stream come from the host's address.
 package netem
 
 import (

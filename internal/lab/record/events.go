@@ -2,16 +2,7 @@
 // adopted, exchanged and broken, and when. Each process of the lab writes files
 // of its own into one directory, and the checker needs nothing else.
 //
-// The record holds observations, not verdicts.
-//
-//   - NAME.jsonl has the events that one process saw, in no particular order. Each line is an object with one key, which
-//     names one of the types in this file. The last line, "closed", counts the events and steps, and has the tables of
-//     heads and denials. A file that lacks it, or has other counts, is refused.
-//   - NAME.steps has each head, checkpoint and denial that the process's machines enforced or stored. A [Step] is 16
-//     bytes, little-endian: the machine in 3, the [Flags] in 1, an index into a table in 4, and the time in 8. One
-//     machine's steps are in one file, in order.
-//   - [PastLog] and [RunLog] have the log. Each item is its length as a varint and then the product's own encoding: a
-//     checkpoint for the genesis, and a sealed block for each height.
+// The record holds observations, not verdicts. docs/record.md gives the format.
 package record
 
 import (
@@ -63,28 +54,19 @@ type Delays struct {
 
 // Setup says what the run stood on.
 type Setup struct {
-	// Seconds is how long the run took to set up.
-	Seconds float64 `json:"seconds"`
-	// Hosts is the number of hosts.
-	Hosts int `json:"hosts"`
-	// Cores is the number of their cores.
-	Cores int `json:"cores"`
-	// Disk is the machines' kind of disk.
-	Disk string `json:"disk"`
-	// SharedPages is true if equal roster pages shared memory.
-	SharedPages bool `json:"shared_pages"`
+	Seconds     float64 `json:"seconds"`
+	Hosts       int     `json:"hosts"`
+	Cores       int     `json:"cores"`
+	Disk        string  `json:"disk"`
+	SharedPages bool    `json:"shared_pages"`
 }
 
 // Coordinator is what the replicas used in the timed part.
 type Coordinator struct {
-	// CPUSeconds is the processor time of all replicas.
-	CPUSeconds float64 `json:"cpu_s"`
-	// MaxRSSMB is the most resident memory of any one replica.
-	MaxRSSMB float64 `json:"max_rss_mb"`
-	// SentMB is what all replicas sent.
-	SentMB float64 `json:"sent_mb"`
-	// MaxConnections is the most connections of any one replica.
-	MaxConnections int `json:"max_connections"`
+	CPUSeconds     float64 `json:"cpu_s"`
+	MaxRSSMB       float64 `json:"max_rss_mb"`
+	SentMB         float64 `json:"sent_mb"`
+	MaxConnections int     `json:"max_connections"`
 }
 
 // Usage is the total that the machines of one process used.
@@ -226,10 +208,6 @@ const (
 	First    Purpose = "first"    // by a new key, after a join or a rotation
 	Transfer Purpose = "transfer" // the stream of a machine that is to be revoked
 	Settle   Purpose = "settle"   // after settling, by a machine that a fault touched
-
-	Forbidden  Purpose = "forbidden"  // between machines that the access rules keep apart
-	Restricted Purpose = "restricted" // a stream that a change of rules is to forbid
-	Granted    Purpose = "granted"    // what a change of rules has just allowed
 )
 
 // Exchange is the outcome of a payload and its reply, retries included,
@@ -308,9 +286,6 @@ type Fault struct {
 	Machines []MachineID `json:"machines,omitempty"`
 	// Marker is the submission made at End, for an event with for_s and for StartingLag.
 	Marker uint64 `json:"marker,omitempty"`
-	// Change is the submission of a change of rules, and Approved is when its last approvals were asked for.
-	Change   uint64 `json:"change,omitempty"`
-	Approved Time   `json:"approved,omitempty"`
 	// RivalVotes counts the signers' votes for rival blocks in a split view.
 	RivalVotes int `json:"rival_votes,omitempty"`
 	// Lies counts the false messages sent, or true ones held back, in a lie.

@@ -34,7 +34,7 @@ type Record struct {
 	Faults      []Fault
 	// Heads lists the distinct heads that machines held.
 	Heads []Head
-	// Denials lists the identities that each unsealed revocation shuts out.
+	// Denials lists the identities that each unsealed revocation shuts out. It may repeat one.
 	Denials [][]trust.PublicKey
 	// Progress is indexed by machine.
 	Progress []Progress
@@ -68,9 +68,9 @@ func Read(dir string) (*Record, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	record, heads, denials := new(Record), map[Head]uint32{}, map[trust.Hash]uint32{}
+	record, indexes := new(Record), map[Head]uint32{}
 	for i := range parts {
-		if err := record.merge(&parts[i], heads, denials); err != nil {
+		if err := record.merge(&parts[i], indexes); err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[i], err)
 		}
 		parts[i] = part{}
@@ -160,26 +160,18 @@ func (p *part) readEvents(path string) (*closed, error) {
 	}
 }
 
-// renumber adds to a table those of a part's items that it lacks, and returns each item's index there.
-func renumber[T any, K comparable](table *[]T, indexes map[K]uint32, items []T, keyOf func(T) K) []uint32 {
-	renumbered := make([]uint32, len(items))
-	for i, item := range items {
-		key := keyOf(item)
-		if _, known := indexes[key]; !known {
-			indexes[key] = uint32(len(*table))
-			*table = append(*table, item)
-		}
-		renumbered[i] = indexes[key]
-	}
-	return renumbered
-}
-
-func (r *Record) merge(p *part, headIndexes map[Head]uint32, denialIndexes map[trust.Hash]uint32) error {
+func (r *Record) merge(p *part, indexes map[Head]uint32) error {
 	for _, l := range p.lines {
 		r.add(l)
 	}
-	heads := renumber(&r.Heads, headIndexes, p.Heads, func(head Head) Head { return head })
-	denials := renumber(&r.Denials, denialIndexes, p.Denials, KeysDigest)
+	renumbered := make([]uint32, len(p.Heads))
+	for i, head := range p.Heads {
+		if _, known := indexes[head]; !known {
+			indexes[head] = uint32(len(r.Heads))
+			r.Heads = append(r.Heads, head)
+		}
+		renumbered[i] = indexes[head]
+	}
 	for machine, progress := range p.progress {
 		if short := int(machine) + 1 - len(r.Progress); short > 0 {
 			r.Progress = append(r.Progress, make([]Progress, short)...)
@@ -189,14 +181,15 @@ func (r *Record) merge(p *part, headIndexes map[Head]uint32, denialIndexes map[t
 		}
 		for _, steps := range [][]Step{progress.Adopted, progress.Enforced, progress.Sighted} {
 			for i := range steps {
-				steps[i].Subject = heads[steps[i].Subject]
+				steps[i].Subject = renumbered[steps[i].Subject]
 			}
 		}
 		for i := range progress.Denied {
-			progress.Denied[i].Subject = denials[progress.Denied[i].Subject]
+			progress.Denied[i].Subject += uint32(len(r.Denials))
 		}
 		r.Progress[machine] = *progress
 	}
+	r.Denials = append(r.Denials, p.Denials...)
 	return nil
 }
 

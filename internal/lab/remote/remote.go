@@ -33,7 +33,6 @@ type Hello struct {
 	Role    Role
 	Address netip.Addr // at which the other hosts reach this one
 	Cores   int
-	Memory  int // in bytes
 	Files   int // the most that one of its processes may have open, if known
 	Worker  int // the number that the conductor gave a worker
 	// Taken lists the ports that the host's other programs use, in ascending order.

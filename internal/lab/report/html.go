@@ -130,8 +130,7 @@ func (c *chart) addBands(faults []Fault) {
 		c.Height += faultRow
 		b := band{X: c.x(f.StartSeconds), LabelY: c.Height - 6, Anchor: "start", Label: f.Name}
 		b.Width = max(c.x(f.EndSeconds)-b.X, 2)
-		b.LabelX = b.X + 4
-		if b.X > (plotLeft+plotRight)*0.7 {
+		if b.LabelX = b.X + 4; b.X > (plotLeft+plotRight)*0.7 {
 			b.LabelX, b.Anchor = b.X-4, "end"
 		}
 		c.Bands = append(c.Bands, b)

@@ -14,54 +14,28 @@ type Action string
 
 // The actions.
 const (
-	// KillReplica kills the replica with SIGKILL, and starts it again at the end.
-	KillReplica Action = "kill_replica"
-	// PauseReplica freezes the replica, with its sockets open.
-	PauseReplica Action = "pause_replica"
-	// IsolateReplica stalls every stream to and from the replica.
-	IsolateReplica Action = "isolate_replica"
-	// WipeReplica restarts the replica with an empty data directory.
-	WipeReplica Action = "wipe_replica"
-	// RollbackReplica restarts the replica with the disk that it had at an earlier time.
-	RollbackReplica Action = "rollback_replica"
-	// KillSigners kills signers with SIGKILL, and starts them again at the end.
-	KillSigners Action = "kill_signers"
-	// WipeSigners restarts signers with their keys and no data.
-	WipeSigners Action = "wipe_signers"
-	// RollbackSigners restarts signers with the disks that they had at an earlier time.
-	RollbackSigners Action = "rollback_signers"
-	// CutDepots silently cuts depots off from everything outside them.
-	CutDepots Action = "cut_depots"
-	// CrashMachines cuts the power of machines, and tells their peers nothing. It may also be given "who", to strike
-	// "traffic_relays".
-	CrashMachines Action = "crash_machines"
-	// FreezeMachines stops the agents, tunnels and disks of machines, with their sockets open.
-	FreezeMachines Action = "freeze_machines"
-	// SlowDisks delays each sync. On a server that needs Linux 5.8.
-	SlowDisks Action = "slow_disks"
-	// FullDisks fails every write on machines with ENOSPC, even a write in place.
-	FullDisks Action = "full_disks"
-	// CloneMachines boots a copy of each machine's disk at another address, and has both copies rotate.
-	CloneMachines Action = "clone_machines"
-	// SkewClocks makes the wall clocks of agents jump. WireGuard's own timestamps keep the host's time.
-	SkewClocks Action = "skew_clocks"
-	// ConcurrentSigners has signers submit conflicting revocations and admissions at one instant.
+	KillReplica       Action = "kill_replica"
+	PauseReplica      Action = "pause_replica"
+	IsolateReplica    Action = "isolate_replica"
+	WipeReplica       Action = "wipe_replica"
+	RollbackReplica   Action = "rollback_replica"
+	KillSigners       Action = "kill_signers"
+	WipeSigners       Action = "wipe_signers"
+	RollbackSigners   Action = "rollback_signers"
+	CutDepots         Action = "cut_depots"
+	CrashMachines     Action = "crash_machines"
+	FreezeMachines    Action = "freeze_machines"
+	SlowDisks         Action = "slow_disks"
+	FullDisks         Action = "full_disks"
+	CloneMachines     Action = "clone_machines"
+	SkewClocks        Action = "skew_clocks"
 	ConcurrentSigners Action = "concurrent_signers"
-	// RemoveSigner removes a signer. A compromised key first admits intruders, and goes on signing after its removal.
-	RemoveSigner Action = "remove_signer"
-	// RevokeMachines revokes machines all at once, with approvals if the policy needs them.
-	RevokeMachines Action = "revoke_machines"
-	// BurstJoins has new machines join all at once.
-	BurstJoins Action = "burst_joins"
-	// Lie has an attacker with the replicas' keys serve some machines, whole depots first. Submitted updates are still sealed.
-	Lie Action = "lie"
-	// Intruders has unsigned, revoked and rotated-out keys try to reach members. Half of them go straight to a WireGuard
-	// handshake.
-	Intruders Action = "intruders"
-	// ChangeRules forbids calls between some pairs of tags while they have a transfer under way, and allows as many new pairs.
-	ChangeRules Action = "change_rules"
-	// Disable presents a valid disablement secret at one signer, or a wrong one at every server and 100 machines.
-	Disable Action = "disable"
+	RemoveSigner      Action = "remove_signer"
+	RevokeMachines    Action = "revoke_machines"
+	BurstJoins        Action = "burst_joins"
+	Lie               Action = "lie"
+	Intruders         Action = "intruders"
+	Disable           Action = "disable"
 )
 
 // The values of Event.Who, Event.During, Event.Mode and Event.Secret.
@@ -111,46 +85,32 @@ var arguments = map[Action][]string{
 	BurstJoins:        {"count"},
 	Lie:               {"mode", "machines", "for_s"},
 	Intruders:         {"count"},
-	ChangeRules:       {"count"},
 	Disable:           {"secret"},
 }
 
+// changeRules is an event of the format that the lab refuses, for the reason in noAccessRules.
+const changeRules Action = "change_rules"
+
+const noAccessRules = "needs access rules, which meshlock does not have yet"
+
 // An Event is one scheduled action. It sets only the fields that its action takes.
 type Event struct {
-	// At is when the event begins.
-	At Seconds `json:"at_s"`
-	// Do is the event's action, which decides the other keys that it needs.
-	Do Action `json:"do"`
-	// Replica is 0 to 2, "all", or "leader" for whichever replica leads when the event begins.
-	Replica Replica `json:"replica"`
-	// For is how long the fault lasts.
-	For Seconds `json:"for_s"`
-	// To is the earlier time whose disk a rolled-back server gets.
-	To Seconds `json:"to_s"`
-	// By is how far the clocks jump, and may be negative.
-	By Seconds `json:"by_s"`
-	// Count is how many machines, signers, depots or pairs of tags the action takes.
-	Count int `json:"count"`
-	// Who is the kind of victim. "machines" are drawn at random, "relays" are the machines at the top of the depots' trees,
-	// and "traffic_relays" are those that the log names. Slow disks can also strike "signers" or the "leader".
-	Who string `json:"who"`
-	// SyncMS is how many milliseconds each sync is delayed.
-	SyncMS float64 `json:"sync_ms"`
-	// During is "any" to cut the power at once, or "rotation" to cut it at a random step of a rotation.
-	During string `json:"during"`
-	// Signers is how many signers act at once.
-	Signers int `json:"signers"`
-	// UpdatesEach is how many updates each of those signers submits.
-	UpdatesEach int `json:"updates_each"`
-	// Signer is the number of the signer to remove, from 0.
-	Signer int `json:"signer"`
-	// Mode is "retire" or "compromised" for a removal. For a lie it is "withhold", "rollback", "forge", "split_view" or
-	// "fake_disable".
-	Mode string `json:"mode"`
-	// Machines is how many machines are lied to.
-	Machines int `json:"machines"`
-	// Secret is "valid" or "wrong".
-	Secret string `json:"secret"`
+	At          Seconds `json:"at_s"`
+	Do          Action  `json:"do"`
+	Replica     Replica `json:"replica"`
+	For         Seconds `json:"for_s"`
+	To          Seconds `json:"to_s"`
+	By          Seconds `json:"by_s"`
+	Count       int     `json:"count"`
+	Who         string  `json:"who"`
+	SyncMS      float64 `json:"sync_ms"`
+	During      string  `json:"during"`
+	Signers     int     `json:"signers"`
+	UpdatesEach int     `json:"updates_each"`
+	Signer      int     `json:"signer"`
+	Mode        string  `json:"mode"`
+	Machines    int     `json:"machines"`
+	Secret      string  `json:"secret"`
 }
 
 // SyncTime is how long each sync of a slow disk takes.
@@ -172,6 +132,9 @@ func (e Event) keys() []string {
 func (a Action) Takes(key string) bool { return slices.Contains(arguments[a], key) }
 
 func (a Action) check() error {
+	if a == changeRules {
+		return fmt.Errorf("the event %s %s", a, noAccessRules)
+	}
 	if _, known := arguments[a]; !known {
 		return fmt.Errorf("unknown event %q: want one of %v", a, slices.Sorted(maps.Keys(arguments)))
 	}

@@ -31,10 +31,6 @@ func Random(seed int64, machines int) *Scenario {
 			d.Events = append(d.Events, event)
 		}
 	}
-	if seed >= firstFullSeed {
-		d.drawRules()
-		d.drawNAT()
-	}
 	slices.SortStableFunc(d.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return d.Scenario
 }
@@ -80,32 +76,6 @@ func (d *draft) drawSites(random *rand.Rand) {
 	if d.Network != nil && random.IntN(2) == 0 {
 		d.Network.Loss = float64(1+random.IntN(10)) / 1000
 	}
-}
-
-// firstFullSeed is the first that may draw access rules and NAT. The lower seeds keep the schedules on which earlier results rest.
-const firstFullSeed = 400
-
-// drawRules gives half of the schedules access rules, and one change of them.
-func (d *draft) drawRules() {
-	if d.random.IntN(2) == 0 {
-		d.Fleet.Tags = d.between(minTags, 6)
-		d.Events = append(d.Events, Event{At: Seconds(d.tenths(6, float64(d.Duration)-2)), Do: ChangeRules, Count: d.between(1, 3)})
-	}
-}
-
-// drawNAT puts most depots of half of the schedules behind NAT. Some of their traffic relays then crash or freeze, but never all.
-func (d *draft) drawNAT() {
-	if d.random.IntN(2) == 0 {
-		return
-	}
-	d.Fleet.NAT = NATShares{Easy: d.tenths(0.2, 0.5), Random: d.tenths(0.1, 0.3), NoUDP: d.tenths(0, 0.2)}
-	d.Fleet.TrafficRelays = d.between(2, 4)
-	e := Event{At: Seconds(d.tenths(1, float64(d.Duration)-2)), Do: oneOf(d, CrashMachines, FreezeMachines), Who: WhoTrafficRelays}
-	e.For, e.Count = Seconds(d.tenths(0.5, float64(d.Duration)/2)), d.between(1, d.Fleet.TrafficRelays/2)
-	if e.Do == CrashMachines {
-		e.During = DuringAny
-	}
-	d.Events = append(d.Events, e)
 }
 
 // randomActions repeats those that are drawn more often.

@@ -24,95 +24,64 @@ const (
 
 const maxFileBytes = 4 << 20
 
-// A Scenario is one run of the lab. Times are seconds, and count from the start of the load. A skew is a Zipf exponent: 0
-// spreads things evenly, and a higher value gives more to the first few.
+// A Scenario is one run of the lab.
 type Scenario struct {
-	// Name is the title of the report.
 	Name string `json:"name"`
-	// Seed decides the fleet, its history, the load and the victims of each event.
-	Seed int64 `json:"seed"`
-	// Disk is "real" for files and fsyncs, or "memory" for disks that drop unsynced writes at a crash. By default the fleet's
-	// size decides.
-	Disk string `json:"disk,omitempty"`
-	// Fleet is what exists before the run.
-	Fleet Fleet `json:"fleet"`
-	// Lag lists shares of the machines that start behind the head. They boot at time 0, and the others are connected before
-	// then.
-	Lag []Lag `json:"lag"`
-	// Duration is how long the load lasts. The fleet then gets 10 s to settle, or up to 120 s while updates are unsaved or
-	// still spreading.
-	Duration Seconds `json:"duration_s"`
-	// Load is the steady work. Each kind of work arrives as a Poisson stream.
-	Load Load `json:"load"`
-	// Network puts delay, a bandwidth cap and loss between the sites. Without it, nothing is slowed.
-	Network *Network `json:"network,omitempty"`
-	// Events lists the faults and bursts, which may overlap.
-	Events []Event `json:"events"`
+	Seed int64  `json:"seed"`
+	// Disk is RealDisk, MemoryDisk, or empty to choose by the fleet's size.
+	Disk     string   `json:"disk,omitempty"`
+	Fleet    Fleet    `json:"fleet"`
+	Lag      []Lag    `json:"lag"`
+	Duration Seconds  `json:"duration_s"`
+	Load     Load     `json:"load"`
+	Network  *Network `json:"network,omitempty"`
+	Events   []Event  `json:"events"`
 }
 
 // Fleet is what exists before the run. A skew is a Zipf exponent.
 type Fleet struct {
-	// Machines is the number of machines in the roster, apart from the traffic relays.
-	Machines int `json:"machines"`
-	// Depots is the number of depots.
-	Depots int `json:"depots"`
-	// DepotSkew is the skew of the depots' sizes.
-	DepotSkew float64 `json:"depot_skew"`
-	// Signers is the number of signers. There are always three replicas.
-	Signers int `json:"signers"`
-	// SignerSkew is the skew of admissions among the signers.
+	Machines   int     `json:"machines"`
+	Depots     int     `json:"depots"`
+	DepotSkew  float64 `json:"depot_skew"`
+	Signers    int     `json:"signers"`
 	SignerSkew float64 `json:"signer_skew"`
-	// History is the number of updates that are already in the log.
+	// History counts the updates already in the log.
 	History int `json:"history"`
-	// OutboundOnly is the share of the depots that cannot be dialled from outside. The load then goes only where it can dial.
+	// OutboundOnly is the share of the depots that cannot be dialled from outside.
 	OutboundOnly float64 `json:"outbound_only,omitempty"`
-	// Running is how many of the machines boot, in whole depots where possible. The rest are switched off. By default all
-	// boot.
+	// Running, unless it is 0, is how many of the machines boot. The rest are only in the roster.
 	Running int `json:"running,omitempty"`
-	// DataCentre is how many of the running machines form a data centre, with no cap, no NAT and the least delay. They are the
-	// busiest callees, and are spared from revocations and random faults.
-	DataCentre int `json:"data_centre,omitempty"`
-	// NAT puts shares of the depots behind each kind of NAT. Those depots all use the same private range.
-	NAT NATShares `json:"nat,omitzero"`
-	// TrafficRelays is how many further machines the log names as relays. Pairs that cannot dial each other need at least one.
+	// DataCentre is how many of the machines, and of those that run, stand in the data centre and in no depot.
+	DataCentre int       `json:"data_centre,omitempty"`
+	NAT        NATShares `json:"nat,omitzero"`
+	// TrafficRelays is how many further machines the log names as relays.
 	TrafficRelays int `json:"traffic_relays,omitempty"`
-	// Tags gives the network access rules, and each machine one of that many tags. The load then also tries some forbidden
-	// exchanges.
+	// Tags is read only so that Validate can say why it is refused.
 	Tags int `json:"tags,omitempty"`
 }
 
 // Lag starts a share of the machines behind the head.
 type Lag struct {
-	// Share is the share of the machines, from 0 to 1.
-	Share float64 `json:"share"`
-	// Behind is a number of updates, or "all" to leave a machine only its keys, its credential and the genesis. A machine that
-	// has joined or rotated since starts less far behind.
-	Behind Behind `json:"behind"`
+	Share  float64 `json:"share"`
+	Behind Behind  `json:"behind"`
 }
 
 // Load is the open-loop work of the timed part.
 type Load struct {
-	// Joins is the rate at which blank machines boot with a token. Each then makes an exchange.
-	Joins float64 `json:"joins_per_s"`
-	// Rotations is the rate of key rotations. Each is followed by an exchange with the new key.
-	Rotations float64 `json:"rotations_per_s"`
-	// Revocations is the rate of revocations. The signers take turns, and gather approvals once a budget is spent.
-	Revocations float64 `json:"revocations_per_s"`
-	// Exchanges is the rate of exchanges. A payload is sent again every 200 ms, for up to 10 s.
-	Exchanges float64 `json:"peer_exchanges_per_s"`
-	// PeerSkew is the skew of exchanges among the callees.
-	PeerSkew float64 `json:"peer_skew"`
-	// RotationSkew is the skew of rotations among the machines.
+	Joins        float64 `json:"joins_per_s"`
+	Rotations    float64 `json:"rotations_per_s"`
+	Revocations  float64 `json:"revocations_per_s"`
+	Exchanges    float64 `json:"peer_exchanges_per_s"`
+	PeerSkew     float64 `json:"peer_skew"`
 	RotationSkew float64 `json:"rotation_skew"`
 }
 
 // Network slows each depot's way to everything outside it.
 type Network struct {
-	// RTT is the range, low and high, from which each depot's round trip to the outside is drawn.
-	RTT []float64 `json:"rtt_ms"`
-	// DepotMbit is the bandwidth of each depot's line, in Mbit/s each way.
-	DepotMbit float64 `json:"depot_mbit"`
-	// ServersRTT is the same kind of range for each replica and each signer. The delays of two sites add up.
+	// RTT is the range, low and high, of a depot's round trip in milliseconds.
+	RTT       []float64 `json:"rtt_ms"`
+	DepotMbit float64   `json:"depot_mbit"`
+	// ServersRTT, if given, is the same range for each replica and each signer.
 	ServersRTT []float64 `json:"servers_rtt_ms,omitempty"`
 	// Loss is the share of packets lost between any two sites, each way.
 	Loss float64 `json:"loss,omitempty"`

@@ -12,12 +12,9 @@ import (
 
 // NATShares gives the share of the depots that is behind each kind of NAT.
 type NATShares struct {
-	// Easy is the share whose NAT gives a socket one outside port for every destination.
-	Easy float64 `json:"easy"`
-	// Random is the share whose NAT gives a socket another outside port for each destination.
+	Easy   float64 `json:"easy"`
 	Random float64 `json:"random"`
-	// NoUDP is the share that can only make outgoing TCP connections.
-	NoUDP float64 `json:"no_udp"`
+	NoUDP  float64 `json:"no_udp"`
 }
 
 // NAT is the kind of translation at a depot's edge.

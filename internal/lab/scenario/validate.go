@@ -70,8 +70,7 @@ func (s *Scenario) Validate() error {
 			if removed[event.Signer] {
 				p.addf("signer %d is removed twice", event.Signer)
 			}
-			removed[event.Signer] = true
-			if len(removed) == s.Fleet.Signers {
+			if removed[event.Signer] = true; len(removed) == s.Fleet.Signers {
 				p.addf("no signer would be left")
 			}
 		}
@@ -99,7 +98,7 @@ func (f Fleet) validate(p *problems) {
 		p.addf("the shares in fleet.nat and fleet.outbound_only add up to %.4g: want at most 1", hidden+f.OutboundOnly)
 	}
 	if f.Tags != 0 {
-		within(p, "fleet.tags", f.Tags, minTags, maxTags)
+		p.addf("fleet.tags %s", noAccessRules)
 	}
 }
 
@@ -183,8 +182,6 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 	case Lie:
 		p.oneOf("mode", e.Mode, Withhold, Rollback, Forge, SplitView, FakeDisable)
 		within(p, "machines", e.Machines, 1, s.Fleet.Drawable())
-	case ChangeRules:
-		s.validateRulesChange(p, e)
 	case Disable:
 		p.oneOf("secret", e.Secret, ValidSecret, WrongSecret)
 	}

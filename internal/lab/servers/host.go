@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"meshlock/internal/lab/child"
-	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/liar"
 	"meshlock/internal/lab/netem"
@@ -41,7 +40,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := os.Mkdir(data, 0o700); err != nil {
 		return fmt.Errorf("%s is in use, or was left by a run that was killed: %w", config.Dir, err)
 	}
-	hello := remote.Hello{Role: config.Role, Address: config.Address, Cores: runtime.NumCPU(), Memory: heap.HostMemory(), Files: netem.MostFiles()}
+	hello := remote.Hello{Role: config.Role, Address: config.Address, Cores: runtime.NumCPU(), Files: netem.MostFiles()}
 	if !config.Address.IsLoopback() || config.Role != remote.RoleAll { // a run on one host has a lane instead
 		hello.Taken = layout.TakenPorts(config.Address)
 	}

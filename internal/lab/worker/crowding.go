@@ -74,8 +74,7 @@ func (t *turns) take(change time.Duration) (next *crowdedHost, awaited bool) {
 		t.arrived.Wait()
 	}
 	queue := &t.others
-	awaited = len(t.others) == 0 || len(t.awaited) > 0 && t.owed >= 0
-	if awaited {
+	if awaited = len(t.others) == 0 || len(t.awaited) > 0 && t.owed >= 0; awaited {
 		queue = &t.awaited
 	}
 	next = (*queue)[0]
@@ -99,8 +98,7 @@ func (t *turns) serve() {
 		if replaced := next.stalls.leave(stall); replaced {
 			return
 		}
-		change = time.Since(began)
-		if awaited {
+		if change = time.Since(began); awaited {
 			change = -change
 		}
 	}

@@ -40,8 +40,7 @@ type fusedDisk struct {
 
 func (d *fusedDisk) blow() {
 	already := d.blown.Swap(true)
-	d.power.PowerOff()
-	if !already {
+	if d.power.PowerOff(); !already {
 		d.onBlow()
 	}
 }

@@ -84,8 +84,7 @@ type life struct {
 func (m *machine) powerOn() error {
 	m.power.Lock()
 	defer m.power.Unlock()
-	m.cuts--
-	if m.cuts > 0 {
+	if m.cuts--; m.cuts > 0 {
 		return nil
 	}
 	err := m.boot()
@@ -99,8 +98,7 @@ func (m *machine) powerOn() error {
 func (m *machine) powerOff() {
 	m.power.Lock()
 	defer m.power.Unlock()
-	m.cuts++
-	if m.cuts > 1 {
+	if m.cuts++; m.cuts > 1 {
 		return
 	}
 	m.halt()
@@ -187,7 +185,7 @@ func (l *life) startAgent() (err error) {
 	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
 	config := agent.Config{
 		Disk: l.fuse, Volatile: l.volatile, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l},
-		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(), IsPublic: netem.IsPublic,
+		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	}
 	if l.Relaying.IsValid() {
 		l.forwarder = forwarder.New(l.host)
@@ -200,8 +198,7 @@ func (l *life) startAgent() (err error) {
 	status := l.agent.Status()
 	start.Key = *l.key.Load()
 	if head := l.agent.Head(); head != nil { // the status has none while the disk cannot sync
-		start.Height = head.Whole().Height()
-		if head.Height() > start.Height {
+		if start.Height = head.Whole().Height(); head.Height() > start.Height {
 			start.Proved = head.Height()
 		}
 	}

@@ -24,13 +24,13 @@ func provisionOne(t *testing.T) *machine {
 	w := &Worker{
 		ctx: t.Context(), clock: remote.NewClock(), genesis: network.Genesis, network: network.ID, turns: new(turns),
 		log: slog.New(slog.DiscardHandler), record: trusttest.Must(record.Create(t.TempDir(), "worker")), machines: map[record.MachineID]*machine{},
-		site: newSite(Setup{Depots: 1, NATs: []scenario.NAT{scenario.NoUDP}, Shares: map[int]float64{0: 1}}, []Place{place}),
+		site: newSite(Setup{Depots: 1, NATs: []scenario.NAT{scenario.NoUDP}, Places: []Place{place}}),
 	}
 	w.site.Cut(0, true)
 	w.turns.arrived.L = &w.turns.mu
 	go w.turns.serve()
 	member := Member{Place: place, Keys: Keys{keys.Identity.Seed(), keys.NodeSecret, *network.Credential(keys)}}
-	if err := w.provision(network.State, []Member{member}); err != nil {
+	if err := w.Provision(Batch{network.State.Snapshot(), []Member{member}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	return w.machine(0)

@@ -8,9 +8,7 @@ import (
 	"runtime/pprof"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
@@ -25,7 +23,7 @@ type meter struct {
 
 // Begin answers the order of that name.
 func (w *Worker) Begin(remote.None, *remote.None) (err error) {
-	heap.Warm()
+	warmHeap()
 	w.warmDisks()
 	w.meter.begun.Store(true)
 	w.meter.before = w.usedSoFar()
@@ -42,16 +40,7 @@ func (w *Worker) Begin(remote.None, *remote.None) (err error) {
 func (w *Worker) Finish(_ remote.None, turnedAway *int) error {
 	*turnedAway = netem.TurnedAway()
 	w.callOff()
-	recorded := make(chan struct{})
-	go func() {
-		w.work.Lock() // never unlocked: no more work starts
-		close(recorded)
-	}()
-	select {
-	case <-recorded:
-	case <-time.After(patience):
-		w.log.Warn("closing the record without some work that is stuck") // the checker misses its samples
-	}
+	w.work.Lock() // never unlocked: no more work starts
 	usage := w.usedSoFar()
 	pprof.StopCPUProfile()
 	runtime.GC()
@@ -85,11 +74,11 @@ func (w *Worker) finishProfiles() error {
 	if !w.setup.Profile {
 		return nil
 	}
-	profile, err := w.createProfile("heap")
+	heap, err := w.createProfile("heap")
 	if err != nil {
 		return err
 	}
-	return errors.Join(pprof.WriteHeapProfile(profile), profile.Close(), w.meter.cpuProfile.Close())
+	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), w.meter.cpuProfile.Close())
 }
 
 func (w *Worker) createProfile(kind string) (*os.File, error) {

@@ -60,8 +60,7 @@ func (l *life) noteEnforced(e agent.Enforcement) {
 	l.worker.record.Enforce(l.ID, l.worker.clock.Now(), record.HeadOf(e.Head), flags)
 	l.enforced.Store(e.Head.Height())
 	l.news++
-	l.provedPages.cover(e.Head.Height())
-	if l.provedPages.newest > 0 && l.agent != nil && l.agent.Head().Known.Whole() {
+	if l.provedPages.cover(e.Head.Height()); l.provedPages.newest > 0 && l.agent != nil && l.agent.Head().Known.Whole() {
 		l.noteEvidence(e.Head, false) // it has dropped evidence above this head, which it does not tell
 	}
 }

@@ -3,17 +3,6 @@
 // Each machine is the shipped agent on a host of its own, with its own keys,
 // disk, sockets, timers and WireGuard device. The worker only switches them on
 // and off, asks them for what the conductor orders, and writes down what they do.
-//
-// A lab machine differs from one that "meshlock agent run" starts:
-//
-//   - Its device is one UDP port with no IP stack. WireGuard has three workers, and sends one packet with each call.
-//   - It drops an idle peer after 10 s, and not after two minutes.
-//   - It waits its turn to verify among the process's machines. Those that others follow, or that are joining, rotating or
-//     holding traffic, get up to half of the time. A timer waits behind its machine's queued work, so it can fire late.
-//   - A contact starts when the lab asks for it, beside the first packet, so that a refusal can be recorded.
-//   - It has no control socket or metrics, and never notices that its address has gone.
-//   - Its tmpfs copy is in memory. A power cut empties the copy, and no slow or full disk touches it.
-//   - It shares one heap with the process's other machines, whose collection package heap paces.
 package worker
 
 import (
@@ -22,7 +11,6 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
@@ -41,8 +29,7 @@ const (
 	Provision = remote.Order[Batch, remote.None]("Worker.Provision")
 	// Boot gives machines their power, or ends one PowerCut.
 	Boot = remote.Order[[]record.MachineID, remote.None]("Worker.Boot")
-	// Survey counts the running members that are below a height. For height 0 it counts those without a source,
-	// which takes a turn on each machine's loop. In a fleet that has collapsed, those turns would add up to hours.
+	// Survey counts the running members that are not yet where they should be.
 	Survey = remote.Order[uint64, Stragglers]("Worker.Survey")
 	// Begin marks the start of the timed part, and Finish closes the record and returns netem.TurnedAway.
 	Begin  = remote.Order[remote.None, remote.None]("Worker.Begin")
@@ -80,7 +67,10 @@ type Setup struct {
 	Genesis []byte
 	// Processors is the worker's share of its host.
 	Processors int
-	Heap       heap.Plan
+	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
+	HeapBytes, HostHeapBytes int
+	// RosterBytes is the part of HeapBytes that is rosters.
+	RosterBytes int
 	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
 	RealDisks, SharePages bool
 	// Direct switches relaying off.
@@ -101,8 +91,10 @@ type Setup struct {
 	NATs          []scenario.NAT
 	// SignerDelays holds the same for the signers, by the addresses from which they send.
 	SignerDelays map[netip.Addr]time.Duration
-	// Shares holds this host's part of each depot of which it runs a machine.
+	// Shares holds this worker's part of each depot that it shares with another.
 	Shares map[int]float64
+	// Places lists every machine of the run, if depots can be slow, cut off, outbound only or behind NAT.
+	Places []Place
 }
 
 // Place is a machine's number and where it stands.
@@ -125,8 +117,8 @@ func (p Place) tunnelSeen() netip.AddrPort {
 
 // Batch is machines that start from one head.
 type Batch struct {
-	// Behind names one of the heads that SaveStart was given.
-	Behind   scenario.Behind
+	// State is a trust.State's snapshot.
+	State    []byte
 	Machines []Member
 }
 
@@ -190,8 +182,6 @@ type Talk struct {
 type Stream struct {
 	Talk
 	Interval time.Duration
-	// Until, if set, is when the peer may fall silent without a revocation.
-	Until record.Time
 }
 
 // PowerCut stops a machine at once, or at a random step of a rotation.

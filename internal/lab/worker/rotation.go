@@ -94,8 +94,7 @@ func (m *machine) rotate(ctx context.Context, mayFail bool) (*trust.Credential, 
 			return m.credential.Load(), nil
 		}
 		rotating := l.isRotating()
-		wanted = m.credential.Load().Generation + 1
-		if rotating {
+		if wanted = m.credential.Load().Generation + 1; rotating {
 			wanted++ // the next is an earlier submission's
 		}
 		credential, err := l.rotateOnce(ctx)

@@ -60,11 +60,7 @@ func (w *Worker) newEndpoint(config tunnel.Config, describe func() record.End) (
 }
 
 func (e *endpoint) send(to netip.Addr, exchange uint64, reply bool) {
-	send := e.port.Send
-	if reply {
-		send = e.port.Answer
-	}
-	_ = send(to, codec.Encode(&payload{exchange, reply, e.describe()})) // like any loss, it is sent again
+	_ = e.port.Send(to, codec.Encode(&payload{exchange, reply, e.describe()})) // like any loss, it is sent again
 }
 
 func (e *endpoint) receive(by session, from netip.Addr, data []byte) {
@@ -122,24 +118,18 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		if talk.Purpose == record.First {
 			m.awaitLife(w.ctx)
 		}
-		limit := patience
-		if talk.Purpose == record.Forbidden {
-			limit = silence
-		}
-		ctx, cancel := context.WithTimeout(w.ctx, limit)
+		ctx, cancel := context.WithTimeout(w.ctx, patience)
 		defer cancel()
 		var refusedAt atomic.Int64
 		m.watchForRefusal(talk.To, &refusedAt)
 		sent := 0
 		send := func() {
-			sent++
-			if sent > sendsBeforeHurry {
+			if sent++; sent > sendsBeforeHurry {
 				m.hurry()
 			}
 			m.send(talk)
 		}
-		outcome.Done = repeatUntil(ctx, replies, resendAfter, send)
-		if outcome.Done == 0 {
+		if outcome.Done = repeatUntil(ctx, replies, resendAfter, send); outcome.Done == 0 {
 			outcome.Done, outcome.Error = w.clock.Now(), "no reply"
 		}
 		outcome.RefusedAt = record.Time(refusedAt.Load())
@@ -192,9 +182,7 @@ func (w *Worker) Transfer(stream Stream, _ *remote.None) error {
 		for lastHope := w.clock.Now(); w.clock.Since(lastHope) < silence && w.ctx.Err() == nil; {
 			m.send(stream.Talk)
 			remote.Sleep(w.ctx, stream.Interval)
-			if stream.Until != 0 && w.clock.Since(stream.Until) > patience {
-				break
-			} else if !m.dismissed.Load() && (stream.Until == 0 || w.clock.Now() < stream.Until) {
+			if !m.dismissed.Load() {
 				lastHope = w.clock.Now()
 			}
 			select {

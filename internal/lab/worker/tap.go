@@ -164,8 +164,7 @@ func (t *tappedTunnel) forgetOld() {
 	}
 	t.ownKeys = recent(t.ownKeys)
 	for endpoint, keys := range t.peerKeys {
-		t.peerKeys[endpoint] = recent(keys)
-		if len(t.peerKeys[endpoint]) == 0 {
+		if t.peerKeys[endpoint] = recent(keys); len(t.peerKeys[endpoint]) == 0 {
 			delete(t.peerKeys, endpoint)
 		}
 	}
@@ -191,8 +190,7 @@ func addresseeOf(message []byte, candidates []givenKey) (trust.NodeKey, bool) {
 	}
 	for _, k := range slices.Backward(candidates) {
 		var checker device.CookieChecker
-		checker.Init(device.NoisePublicKey(k.key))
-		if checker.CheckMAC1(message) {
+		if checker.Init(device.NoisePublicKey(k.key)); checker.CheckMAC1(message) {
 			return k.key, true
 		}
 	}

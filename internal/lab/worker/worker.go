@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +22,10 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/child"
-	"meshlock/internal/lab/heap"
+	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/lab/servers"
 	"meshlock/internal/role/agent"
 )
 
@@ -93,7 +93,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	// WireGuard's pools count as live for two collections, so rare collections would
 	// make a gauge measure the lab's own pacing. It gets Go's default, as an agent does.
 	if !w.gauged {
-		heap.Prepare(setup.Heap)
+		prepareHeap(setup)
 	}
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
@@ -108,14 +108,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 		level = slog.LevelDebug
 	}
 	w.log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-	places, err := w.readPlaces()
-	if err != nil {
-		return err
-	}
-	w.site = newSite(setup, places)
-	if err := w.site.ShareLines(filepath.Join(w.session.Dir, servers.DataFolder, "lines")); err != nil {
-		return err
-	}
+	w.site = newSite(setup)
 	dir := filepath.Join(w.session.Dir, record.Dir)
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(filepath.Join(w.session.Dir, ProfilesFolder), 0o755)); err != nil {
 		return err
@@ -124,21 +117,44 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	return err
 }
 
+func newSite(setup Setup) *netem.Site {
+	depots := map[netip.AddrPort]int{}
+	var hidden []netem.Hidden
+	for _, place := range setup.Places {
+		depots[place.Socket], depots[layout.Second(place.Socket)] = place.Depot, place.Depot
+		if place.Relaying.IsValid() {
+			depots[place.Relaying] = place.Depot
+		}
+		if place.Address != place.Socket {
+			hidden = append(hidden,
+				netem.Hidden{Depot: place.Depot, Inside: place.Address, Real: place.Socket},
+				netem.Hidden{Depot: place.Depot, Inside: layout.Second(place.Address), Real: layout.Second(place.Socket)})
+		}
+	}
+	return netem.NewSite(netem.Config{
+		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
+		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays, SignerDelays: setup.SignerDelays,
+		DepotOf: func(address netip.AddrPort) int {
+			if depot, found := depots[address]; found {
+				return depot
+			}
+			return -1
+		},
+		Share: func(depot int) float64 { return cmp.Or(setup.Shares[depot], 1) },
+	})
+}
+
 // Provision answers the order of that name.
 func (w *Worker) Provision(batch Batch, _ *remote.None) error {
-	state, err := w.readHead(batch.Behind)
+	state, err := trust.Restore(new(trust.Verifier), w.network, batch.State, nil)
 	if err != nil {
 		return err
 	}
-	return w.provision(state, batch.Machines)
-}
-
-func (w *Worker) provision(state *trust.State, members []Member) error {
 	template := disktest.NewMemory()
 	if err := agent.ProvisionHead(template, state); err != nil {
 		return err
 	}
-	return inParallel(w, members, func(member Member) error {
+	return inParallel(w, batch.Machines, func(member Member) error {
 		var d disk.Disk = template.Clone()
 		if w.setup.RealDisks {
 			var err error
@@ -157,16 +173,10 @@ func (w *Worker) provision(state *trust.State, members []Member) error {
 
 // inParallel calls f on each item, with enough calls under way to keep a disk busy. In the timed
 // part it leaves half of the processors to the running machines, which no real neighbour holds up.
-// Disks in memory never wait, and each further boot under way would only hold another copy of the roster.
 func inParallel[T any](w *Worker, items []T, f func(T) error) error {
 	var group errgroup.Group
-	switch {
-	case w.meter.begun.Load():
+	if group.SetLimit(4 * runtime.GOMAXPROCS(0)); w.meter.begun.Load() {
 		group.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
-	case w.setup.RealDisks:
-		group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	default:
-		group.SetLimit(max(1, w.setup.Processors))
 	}
 	for _, item := range items {
 		group.Go(func() error { return f(item) })
@@ -231,14 +241,9 @@ func (w *Worker) Survey(height uint64, found *Stragglers) error {
 		if l.stored.Load() < height {
 			found.Behind++
 		}
-		connected, err := true, l.host.Err()
-		if height == 0 {
-			connected, err = l.hasSource()
-		}
-		if err != nil && !l.fuse.blown.Load() {
+		if has, err := l.hasSource(); err != nil {
 			return fmt.Errorf("machine %d has stopped by itself: %w", m.ID, err)
-		}
-		if !connected {
+		} else if !has {
 			found.Unconnected++
 		}
 	}

@@ -90,8 +90,7 @@ func (list List) Denials(s *trust.Sight) (denials []*trust.Denial) {
 // removedApprover names the signer whose release ends a notice that has lost its approvals.
 func removedApprover(a *trust.Authority, approvals []trust.Vote) (id trust.SignerID) {
 	for _, v := range approvals {
-		id = v.Signer
-		if a.Active(id) == nil {
+		if id = v.Signer; a.Active(id) == nil {
 			break
 		}
 	}

@@ -74,12 +74,6 @@ paths:
           in: query
           description: By default, machines that have gone are listed only for a whole name.
           schema: {type: string, enum: [trusted, cut-off, blocked, unknown, revoked, left, any]}
-        - name: idle_seconds
-          in: query
-          description: |
-            Only machines in the roster that the signer has not seen for this long, each with `seen`. Give 0 for all of them, or at least 10.
-            Unless it is 0, the signer asks every machine for a sign of life before the first page, which takes about 6 s.
-          schema: {type: integer, minimum: 0}
         - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
         - $ref: "#/components/parameters/local"
@@ -124,10 +118,6 @@ paths:
       summary: Revoke machines. Within the signer's budget the denial leaves at once, with no quorum asked.
       security: [{permit: [revoke]}]
       parameters:
-        - name: wait
-          in: query
-          description: Wait for the machines to confirm, and add `enforcement`. If they do and no quorum can seal, answer 503 with it at once.
-          schema: {type: boolean}
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
@@ -136,13 +126,8 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              oneOf: [{required: [machines]}, {required: [idle_seconds]}]
+              required: [machines]
               properties:
-                idle_seconds:
-                  description: Propose to revoke the machines that the signer has not seen for this long, and that do not answer now. That spends no budget.
-                  type: integer
-                  minimum: 10
-                depot: {type: string, description: "With idle_seconds, only the machines of this depot."}
                 machines:
                   description: Identities, names or mesh addresses. A name or address that an earlier revoked machine had is refused.
                   type: array
@@ -245,7 +230,6 @@ components:
       type: object
       required: [error]
       properties:
-        enforcement: {$ref: "#/components/schemas/Enforcement", description: "Only for a revocation with wait=true."}
         error:
           type: object
           required: [code, message]
@@ -277,7 +261,6 @@ components:
         per_day: {type: integer, description: "The most machines that one UTC day's tokens may admit."}
         spent: {type: integer, description: "How many those of `day` admit."}
         day: {$ref: "#/components/schemas/Time"}
-        tags: {$ref: "#/components/schemas/Texts"}
         token_lifetime_ns: {type: integer}
 
     Token:
@@ -289,7 +272,6 @@ components:
         label: {type: string}
         depot: {type: string}
         uses: {type: integer}
-        tags: {$ref: "#/components/schemas/Texts"}
         used: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
         state: {type: string, enum: [valid, used-up, expired, withdrawn]}
@@ -318,15 +300,7 @@ components:
         admitted: {type: integer, description: "A height."}
         voucher: {type: string}
         vouched: {type: integer, description: "A height."}
-        tags: {$ref: "#/components/schemas/Texts"}
         chain: {$ref: "#/components/schemas/Texts"}
-        seen:
-          description: This signer's own knowledge. A machine in the roster has it when it is shown alone, or listed by idle_seconds.
-          type: object
-          required: [idle_seconds]
-          properties:
-            last: {$ref: "#/components/schemas/Time", description: "Missing if the signer cannot date any sign of life."}
-            idle_seconds: {type: integer, description: "The time since, less any during which the signer was off."}
         revoked:
           type: object
           required: [height, time, by]
@@ -362,7 +336,6 @@ components:
             height: {type: integer}
             head: {$ref: "#/components/schemas/Key"}
         proposals: {$ref: "#/components/schemas/Proposals"}
-        enforcement: {$ref: "#/components/schemas/Enforcement"}
         signers_with_budget: {$ref: "#/components/schemas/Texts", description: "Other signers that could revoke the machines at once."}
 
     Proposals:

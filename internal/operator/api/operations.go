@@ -3,14 +3,9 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
 	_ "embed"
-	"encoding/hex"
 	"net/http"
 	"slices"
-	"strconv"
-	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -40,9 +35,9 @@ var (
 		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
 		{"GET /v1/permit", nil, nil, (*call).showPermit},
 		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
-		{"GET /v1/machines", reads, []string{"name", "depot", "state", "idle_seconds", "after", "limit", "local", "timeout"}, (*call).listMachines},
+		{"GET /v1/machines", reads, []string{"name", "depot", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
-		{"POST /v1/revocations", revokes, []string{"wait", "timeout"}, (*call).revoke},
+		{"POST /v1/revocations", revokes, []string{"timeout"}, (*call).revoke},
 		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, (*call).showProgress},
 		{"GET /v1/proposals", reads, []string{"timeout"}, (*call).listProposals},
 		{"GET /v1/events", reads, []string{"after", "follow", "kind", "depot", "machine", "local", "timeout"}, (*call).streamEvents},
@@ -75,19 +70,9 @@ func (c *call) issueToken() error {
 	if key == "" || len(key) > maxIdempotencyKey {
 		return invalid("send an Idempotency-Key header of at most %d bytes: a new one for each token, and the same one for each retry", maxIdempotencyKey)
 	}
-	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: c.unguessable(key), Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
+	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
 	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
 	return c.answer(http.StatusOK, token, err)
-}
-
-// unguessable mixes the permit's secret, which the signer does not store, into an idempotency key. Such keys are often
-// order numbers, so a thief with the signer's key could otherwise work out the tokens, and use them where they are adopted.
-func (c *call) unguessable(idempotency string) string {
-	key, _ := bearerOf(c.r) // the call has been authenticated
-	secret := key.Seed()
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write([]byte(idempotency))
-	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // machinePage is part of a listing, in the order of identities.
@@ -106,15 +91,7 @@ func (c *call) listMachines() error {
 	if err := c.requireCurrent(); err != nil {
 		return err
 	}
-	search := service.Search{Query: control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state")}, After: after, Enough: limit + 1}
-	if c.query.Has("idle_seconds") {
-		seconds, err := strconv.ParseUint(c.query.Get("idle_seconds"), 10, 32)
-		if err != nil {
-			return invalid(`the parameter "idle_seconds" must be a whole number of seconds`)
-		}
-		search.Idle = new(time.Duration(seconds) * time.Second)
-	}
-	list, err := c.service.List(c.r.Context(), search)
+	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state")})
 	return c.answer(http.StatusOK, pageOf(list, after, limit), err)
 }
 
@@ -179,37 +156,20 @@ type revocation struct {
 	Proposals []proposal `json:"proposals,omitempty"`
 }
 
-// enforcedUnsealed is the failure of a request that waited for the machines, and that no quorum has sealed or saved.
-type enforcedUnsealed struct {
-	Error       *control.Error       `json:"error"`
-	Enforcement *control.Enforcement `json:"enforcement"`
-}
-
 func (c *call) revoke() error {
 	var body struct {
 		Machines []string `json:"machines"`
 		Reason   string   `json:"reason"`
 		Actor    string   `json:"actor"`
-		Idle     uint32   `json:"idle_seconds"`
-		Depot    string   `json:"depot"`
 	}
 	if err := c.readBody(&body); err != nil {
 		return err
 	}
-	order := service.Order{Machines: selection.Of(body.Machines...), Motive: control.Motive{Reason: body.Reason, Actor: body.Actor, Permit: c.permit.Key}}
-	var result control.Revocation
-	var err error
-	if order.Wait, err = c.flag("wait"); err != nil {
-		return err
+	if len(body.Machines) == 0 || len(body.Machines) > trust.MaxItems {
+		return invalid("give between 1 and %d machines", trust.MaxItems)
 	}
-	switch named := len(body.Machines); {
-	case named == 0 && body.Idle > 0:
-		result, err = c.service.RevokeIdle(c.r.Context(), body.Depot, time.Duration(body.Idle)*time.Second, order)
-	case named > 0 && named <= trust.MaxItems && body.Idle == 0 && body.Depot == "":
-		result, err = c.service.Revoke(c.r.Context(), order)
-	default:
-		return invalid("give between 1 and %d machines, or else idle_seconds and perhaps a depot", trust.MaxItems)
-	}
+	motive := control.Motive{Reason: body.Reason, Actor: body.Actor, Permit: c.permit.Key}
+	result, err := c.service.Revoke(c.r.Context(), service.Order{Machines: selection.Of(body.Machines...), Motive: motive})
 	var pending []control.Review
 	for _, outcome := range result.Proposals {
 		if !outcome.Done {
@@ -217,10 +177,7 @@ func (c *call) revoke() error {
 		}
 	}
 	c.record("a permit asked for a revocation", err, "machines", body.Machines[:min(len(body.Machines), service.MaxShown)], "count", len(body.Machines),
-		"idle_seconds", body.Idle, "reason", body.Reason, "actor", body.Actor, "proposals", len(pending))
-	if err != nil && result.Enforcement != nil {
-		return c.answer(http.StatusServiceUnavailable, enforcedUnsealed{control.AsError(err), result.Enforcement}, nil)
-	}
+		"reason", body.Reason, "actor", body.Actor, "proposals", len(pending))
 	if len(pending) > 0 {
 		return c.answer(http.StatusAccepted, revocation{service.StageProposed, result, proposalsOf(pending)}, err)
 	}

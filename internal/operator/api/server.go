@@ -129,17 +129,12 @@ func (s *server) serve(op operation, w http.ResponseWriter, r *http.Request) err
 
 // authenticate asks the signer each time, so a withdrawal takes effect at the next request.
 func (s *server) authenticate(r *http.Request) (control.Permit, error) {
-	key, shown := bearerOf(r)
-	if !shown {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	key, err := permit.ParseBearer(secret)
+	if err != nil || !strings.EqualFold(scheme, "Bearer") {
 		return control.Permit{}, control.Errorf(unauthenticated, "the request shows no permit").WithHint("send the Authorization line of the permit's file as a header")
 	}
 	return s.checkPermit(r.Context(), key.Public())
-}
-
-func bearerOf(r *http.Request) (key trust.PrivateKey, shown bool) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	key, err := permit.ParseBearer(secret)
-	return key, err == nil && strings.EqualFold(scheme, "Bearer")
 }
 
 // checkPermit tells a stranger nothing about the signer's state.

@@ -8,8 +8,8 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
-	polls "meshlock/internal/protocol/poll"
 )
 
 const (
@@ -19,15 +19,15 @@ const (
 	maxCalls, callsAtOnce = 1024, 256
 )
 
-var callNames = map[polls.CallResult]string{
-	polls.CallUnanswered: control.CallUnanswered, polls.CallRefused: control.CallRefused, polls.CallAnswered: control.CallAnswered,
+var callNames = map[feed.CallResult]string{
+	feed.CallUnanswered: control.CallUnanswered, feed.CallRefused: control.CallRefused, feed.CallAnswered: control.CallAnswered,
 }
 
 // A call is the latest attempt to poll a machine directly.
 type call struct {
 	// begun is the stamp of the latest poll that has called the machine, and ended is that of the poll which gave the result.
 	begun, ended time.Time
-	result       polls.CallResult
+	result       feed.CallResult
 }
 
 // A Caller follows each poll with direct calls to the machines that gave no report. It belongs to one run of a
@@ -37,8 +37,8 @@ type Caller struct {
 	Env    node.Env
 	// Machines gives those of the server's head, in the order of their slots.
 	Machines func() iter.Seq[*trust.Credential]
-	// Call is poll.Census.PollDirectly.
-	Call func(nonce [16]byte, k *trust.Credential, done func(polls.CallResult)) bool
+	// Call is feed.Feed.PollDirectly.
+	Call func(nonce [16]byte, k *trust.Credential, done func(feed.CallResult)) bool
 
 	poll Poll
 	// owed is set from a poll until its calls are queued, and lastReport is when the tree last brought anything.
@@ -73,7 +73,7 @@ func (c *Caller) callMore() {
 	for len(c.queue) > 0 && c.underWay < callsAtOnce {
 		poll, k := c.poll, c.queue[0]
 		c.queue = c.queue[1:]
-		begun := c.Call(poll.Nonce, k, func(result polls.CallResult) {
+		begun := c.Call(poll.Nonce, k, func(result feed.CallResult) {
 			c.Census.noteCall(k, func(latest *call) { latest.ended, latest.result = poll.Asked, result })
 			c.underWay--
 			c.callMore()

@@ -33,8 +33,6 @@ type Census struct {
 	stamp time.Time
 	sent  Poll
 	held  holdings
-	// inquiries has the latest last.
-	inquiries []*refusals
 }
 
 type answer struct {
@@ -76,9 +74,7 @@ func (c *Census) Stamp(now time.Time) time.Time {
 func (c *Census) Sent(poll Poll) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !poll.Asked.Before(c.sent.Asked) { // the repeat of an inquiry has an old stamp
-		c.sent = poll
-	}
+	c.sent = poll
 }
 
 // Take looks up who should have signed each report, and verifies them in the
@@ -109,30 +105,25 @@ func (c *Census) take(poll Poll, reports []wire.Report, directory *trust.Directo
 
 func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Credential, statement statementOf, keep keeper) {
 	c.cores <- struct{}{}
-	signed, known := make([]trust.SignedStatement, 0, len(reports)), make([]int, 0, len(reports))
+	var v trust.Verifier
 	for i, author := range authors {
-		if author != nil {
-			signed = append(signed, trust.SignedStatement{Key: author.Identity, Statement: statement(&reports[i], poll.Network, poll.Nonce), Signature: reports[i].Signature})
-			known = append(known, i)
+		if author != nil && !v.Verify(author.Identity, statement(&reports[i], poll.Network, poll.Nonce), reports[i].Signature) {
+			authors[i] = nil
 		}
 	}
-	genuine := new(trust.Verifier).VerifyEach(signed)
 	<-c.cores
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.waiting -= len(reports)
-	for at, i := range known {
-		if genuine[at] {
-			keep(poll, authors[i], reports[i])
+	for i, author := range authors {
+		if author != nil {
+			keep(poll, author, reports[i])
 		}
 	}
 }
 
 func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 	old, release := c.latest[author.Identity], report.TakeRelease()
-	if report.TakeRefuses() {
-		c.refusalsOf(poll.Asked).add(author)
-	}
 	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
 		c.latest[author.Identity] = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}
 	}
@@ -199,24 +190,22 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	c.forgetDeparted(s.Machines)
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
-	fleet.Verifying = c.waiting > 0
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
-	trees, refusing := map[string]*tree{}, c.refusalsOf(q.Since)
-	var listed shortlist
+	trees := map[string]*tree{}
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
 		}
 		depot := trust.FoldName(k.Depot)
-		report := c.describe(k, q, &s, log, refusing.has(k))
+		report := c.describe(k, q, &s, log)
 		if report.Answer == control.Silent && !report.Reached() && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
 		if trees[depot] == nil {
-			trees[depot] = &tree{replicaUnheard: s.ReplicaUnheard, broods: map[int]brood{}}
+			trees[depot] = &tree{replicaUnheard: s.ReplicaUnheard}
 		}
-		trees[depot].place(&report, refusing.hasCalled(k))
+		trees[depot].place(&report)
 		if q.Denials && report.Refused == control.StateBlocked {
 			continue
 		}
@@ -237,12 +226,15 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Release != "" {
 			fleet.Releases[report.Release]++
 		}
-		listed.offer(&report, &q)
+		switch {
+		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
+		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
+		case len(fleet.Listed) < q.Limit:
+			fleet.Listed = append(fleet.Listed, report)
+		default:
+			fleet.Unlisted++
+		}
 	}
-	for _, t := range trees {
-		fleet.Orphans = fleet.Orphans || t.hasOrphans()
-	}
-	fleet.Listed, fleet.Unlisted = append(fleet.Listed, listed.chosen()...), listed.leftOut
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet
 }
@@ -260,7 +252,7 @@ func (c *Census) forgetDeparted(machines []*trust.Credential) {
 	c.latest = kept
 }
 
-func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain, refuses bool) control.MachineReport {
+func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain) control.MachineReport {
 	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent, Refused: s.Refused(k)}
 	latest := c.latest[k.Identity]
 	if latest.asked.IsZero() || latest.asked.Before(q.Since) {
@@ -281,7 +273,7 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, 
 	}
 	lockOff := latest.conditions&(wire.LockOff|wire.LockUnstored) == wire.LockOff
 	switch {
-	case doubt != "", q.LockOff && !lockOff, !refuses && (latest.Height < q.Height || q.Denials && latest.Denials != s.Denials):
+	case doubt != "", latest.Height < q.Height, q.LockOff && !lockOff, q.Denials && latest.Denials != s.Denials:
 		report.Answer = control.Behind
 	case report.Refused != "":
 		report.Answer = control.ShutOut

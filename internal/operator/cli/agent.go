@@ -26,26 +26,21 @@ type meshFlags struct {
 func (f *meshFlags) bind(cmd *cobra.Command) {
 	f.cmd = cmd
 	flags, c := cmd.Flags(), &f.given
-	flags.StringVar(&c.Listen, "listen", daemon.DefaultListen, "listen for other machines on this `ip:port`, with TCP and UDP")
-	flags.StringVar(&c.Advertise, "advertise", "", "the `ip:port` at which other machines reach this one (default: the local address that it uses to reach a replica)")
+	flags.StringVar(&c.Listen, "listen", daemon.DefaultListen, "the `ip:port` for other machines, TCP and UDP")
+	flags.StringVar(&c.Advertise, "advertise", "", "the `ip:port` that they dial (default: the address from which a replica is reached)")
 	flags.Uint16Var(&c.WireGuardPort, "wireguard-port", 0, "WireGuard's UDP `port` (default: the one after --listen's)")
 	flags.StringVar(&c.TUN, "tun", "", "the network `device` (default meshlock0, if this user may make one)")
-	flags.StringSliceVar(&c.Exclude, "exclude", nil, "leave this `range` within 100.64.0.0/10 to the host's own network, unencrypted (repeatable)")
-	flags.StringSliceVar(&c.MustLetIn, "must-let-in", nil, "report \"not ready\" while the host's firewall drops connections from this mesh `address or range` (repeatable)")
-	// A port for DNS gives a userspace machine's programs its names. It is off because no port is free on every host, and a TUN device
-	// and the proxy need none. Turn it on for a local forwarder, or a program that resolves before it uses the proxy. See journal/verified-names.md.
-	flags.StringVar(&c.DNS, "dns", "", "also answer DNS for mesh.internal on this loopback `ip:port`, or \"off\" to turn DNS off")
-	flags.BoolVar(&c.Userspace, "userspace", false, "use no TUN device, so that programs need --socks, --forward or --expose")
+	flags.StringSliceVar(&c.Exclude, "exclude", nil, "leave this `range` within 100.64.0.0/10 to the host's own network, in clear (repeatable)")
+	flags.StringSliceVar(&c.MustLetIn, "must-let-in", nil, "say \"not ready\" while the host's firewall drops calls from this mesh `address or range` (repeatable)")
+	flags.BoolVar(&c.Userspace, "userspace", false, "make no device: programs use --socks, --forward and --expose")
 	flags.StringVar(&c.SOCKS, "socks", "", "in userspace, run a SOCKS5 proxy into the mesh on this `host:port`")
-	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, forward a local port to a peer, as in `127.0.0.1:8080=web1:80` (repeatable)")
+	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, relay a local port to a peer, by name or mesh address: `127.0.0.1:8080=web1:80` (repeatable)")
 	flags.StringArrayVar(&c.Expose, "expose", nil, "in userspace, let peers reach a local port: `80=127.0.0.1:8080` (repeatable)")
-	// A limit keeps one machine from filling a relay's line. It is off because no figure suits every line, and it slows a transfer
-	// even while the relay is idle. Turn it on where that line is thin, shared or paid for by volume. See journal/relays-for-nat.md.
 	flags.Uint16Var(&c.RelayLimit, "relay-limit", 0, "on a relay, the `Mbit/s` that any one machine may send through it (default: no limit)")
-	flags.BoolVar(&c.Direct, "direct", false, "fetch the log straight from a replica, and not from other machines in the depot")
+	flags.BoolVar(&c.Direct, "direct", false, "follow a replica directly, and not through the depot's relays")
 }
 
-func override[T any](f *meshFlags, flag string, into *T, given T) {
+func overlay[T any](f *meshFlags, flag string, into *T, given T) {
 	if f.cmd.Flags().Changed(flag) {
 		*into = given
 	}
@@ -64,19 +59,18 @@ func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
 	} else if f.given.Userspace {
 		c.TUN = ""
 	}
-	override(f, "listen", &c.Listen, f.given.Listen)
-	override(f, "advertise", &c.Advertise, f.given.Advertise)
-	override(f, "wireguard-port", &c.WireGuardPort, f.given.WireGuardPort)
-	override(f, "tun", &c.TUN, f.given.TUN)
-	override(f, "exclude", &c.Exclude, f.given.Exclude)
-	override(f, "must-let-in", &c.MustLetIn, f.given.MustLetIn)
-	override(f, "userspace", &c.Userspace, f.given.Userspace)
-	override(f, "dns", &c.DNS, f.given.DNS)
-	override(f, "socks", &c.SOCKS, f.given.SOCKS)
-	override(f, "forward", &c.Forward, f.given.Forward)
-	override(f, "expose", &c.Expose, f.given.Expose)
-	override(f, "relay-limit", &c.RelayLimit, f.given.RelayLimit)
-	override(f, "direct", &c.Direct, f.given.Direct)
+	overlay(f, "listen", &c.Listen, f.given.Listen)
+	overlay(f, "advertise", &c.Advertise, f.given.Advertise)
+	overlay(f, "wireguard-port", &c.WireGuardPort, f.given.WireGuardPort)
+	overlay(f, "tun", &c.TUN, f.given.TUN)
+	overlay(f, "exclude", &c.Exclude, f.given.Exclude)
+	overlay(f, "must-let-in", &c.MustLetIn, f.given.MustLetIn)
+	overlay(f, "userspace", &c.Userspace, f.given.Userspace)
+	overlay(f, "socks", &c.SOCKS, f.given.SOCKS)
+	overlay(f, "forward", &c.Forward, f.given.Forward)
+	overlay(f, "expose", &c.Expose, f.given.Expose)
+	overlay(f, "relay-limit", &c.RelayLimit, f.given.RelayLimit)
+	overlay(f, "direct", &c.Direct, f.given.Direct)
 	if err := daemon.CheckAgentConfig(c); err != nil {
 		return c, invalid("%v", err)
 	}
@@ -101,9 +95,8 @@ func (a *app) agentRun() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run the agent until it is stopped",
-		Long: `Run the agent until it is stopped. On a machine that has not joined, the agent waits
-for ` + "`meshlock join`" + `. The flags apply to this run only. To save them, use
-` + "`meshlock agent configure`" + `.`,
+		Long: `Run the agent until it is stopped. On a machine that has not joined, it waits for
+` + "`meshlock join`" + `. Flags hold for this run; ` + "`meshlock agent configure`" + ` saves them.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			dir := a.dir(home.Agent)
@@ -154,7 +147,7 @@ func (a *app) agentConfigure() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().StringVar(&rebind, "rebind", "", "point each --forward to this `name or address` at the machine that has it now")
+	cmd.Flags().StringVar(&rebind, "rebind", "", "let the forwards to this `name or address` take the machine that has it now")
 	mesh.bind(cmd)
 	return cmd
 }

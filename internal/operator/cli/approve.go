@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,8 +19,12 @@ import (
 	"meshlock/internal/operator/terminal"
 )
 
-// maxShown is how many lines of a long list are shown before a question.
-const maxShown = service.MaxShown
+const (
+	// maxShown is how many lines of a long list are shown before a question.
+	maxShown = service.MaxShown
+	// mailDelay is how long a proposal that was just made may take to reach another signer.
+	mailDelay = 3 * time.Second
+)
 
 func init() { register(groupTrust, (*app).approveCommand, (*app).proposalCommand) }
 
@@ -34,8 +40,16 @@ type proposalSteps struct {
 }
 
 func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
-	signer := a.service(a.signer())
-	preview, err := signer.Preview(a.ctx, draft)
+	client := a.signer()
+	preview, err := call(a, client, control.PreviewRoute, draft)
+	if err == nil && preview.Done {
+		if err = a.catchUp(); err == nil {
+			preview, err = call(a, client, control.PreviewRoute, draft)
+		}
+		if err == nil && preview.Done {
+			err = a.awaitSaved()
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -62,7 +76,14 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 			return err
 		}
 	}
-	result, err := signer.Propose(a.ctx, draft, preview)
+	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
+		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown
+	}
+	review, err := call(a, client, control.ProposeRoute, draft)
+	if err != nil {
+		return mayHaveLeft(err)
+	}
+	result, err := a.service(client).Settle(a.ctx, review)
 	if err != nil {
 		return err
 	}
@@ -119,14 +140,8 @@ func describeReview(line func(string, ...any), review control.Review) {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
 		}
 	}
-	for _, loss := range review.Losses {
-		line("%s", loss)
-	}
 	describeNote(line, review.Note)
 	describeEnds(line, review.Ends)
-	if review.CutOff != nil && review.TokensEnded.Count > 0 {
-		line("To keep the tokens of a signer that is not stolen, first run `meshlock token adopt` on one that stays.")
-	}
 	listDenied(line, review)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
@@ -145,10 +160,6 @@ func listDenied(line func(string, ...any), review control.Review) {
 		for _, m := range machines {
 			line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
 		}
-	}
-	if count := len(review.OnAdoptedTokens); count > 0 {
-		line("It REVOKES %s that other signers admitted on tokens from after the cut-off. --keep spares those that you know:", terminal.Count(count, "machine"))
-		service.ListSome(line, review.OnAdoptedTokens)
 	}
 	if count := len(review.RevokedFirst); count > 0 {
 		line("It first REVOKES %s whose unsealed revocations could not be sealed after it.", terminal.Count(count, "machine"))
@@ -182,13 +193,13 @@ func (a *app) approveCommand() *cobra.Command {
 		Use:     "approve ID|FILE...",
 		Aliases: []string{"cosign"},
 		Short:   "Read what a proposal would do, and add this signer's approval",
-		Long: `Show what a proposal would do, and add this signer's approval. The proposal takes
-effect when it has enough approvals. ` + "`meshlock proposal list`" + ` shows what is waiting.
+		Long: `Read what a proposal would do, and add this signer's approval. The last approval
+that it needs sends it to be sealed. ` + "`meshlock proposal list`" + ` shows what is waiting.
 
 A cold signer approves by file, with no network and no running process:
 
   on a running signer:  meshlock proposal export ID > change.proposal
-  on the cold signer:   meshlock approve --offline change.proposal
+  on the cold one:      meshlock approve --offline change.proposal
   on a running signer:  meshlock proposal import change.proposal`,
 		RunE: a.run(func(args []string) error {
 			if len(args) == 0 {
@@ -258,9 +269,6 @@ func (a *app) eachProposal(client *control.Client, args []string, act func(arg s
 
 func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	review, err := a.review(client, control.ReviewRoute, arg)
-	if err == nil {
-		err = a.service(client).AddLosses(a.ctx, &review)
-	}
 	if err != nil || review.Done {
 		return taken{review, true}, err
 	}
@@ -268,8 +276,32 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return taken{}, err
 	}
-	approved, err := a.service(client).Approve(a.ctx, review)
-	return taken{Review: approved}, err
+	approved, err := call(a, client, control.ApproveRoute, review.Proposal)
+	if control.Is(err, control.Unavailable) && a.tookEffect(client, review.Proposal) {
+		approved, err = call(a, client, control.ReviewRoute, review.Proposal)
+	}
+	return taken{Review: approved}, mayHaveLeft(err)
+}
+
+// tookEffect reports whether a proposal is sealed or enforced, and so needs nothing of the signer's disk. The signer may be starting again.
+func (a *app) tookEffect(client *control.Client, text string) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, mailDelay)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(mailDelay / 40) {
+		if review, err := control.ReviewRoute.Call(ctx, client, text); err == nil && (review.Done || review.Denied) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveLeft words the failure of a call that approves. An approval leaves at once, and the answer waits for the disk.
+func mayHaveLeft(err error) error {
+	if !control.Is(err, control.Unavailable) || control.IsOtherRelease(err) {
+		return err
+	}
+	return control.Errorf(control.Unavailable, "%v; the approval may have left this signer, and then it counts", err).
+		WithHint("`meshlock proposal list` on another signer shows that; repeat the command, or take it back with `meshlock proposal discard`")
 }
 
 func (a *app) review(client *control.Client, route control.Route[string, control.Review], arg string) (control.Review, error) {
@@ -277,7 +309,12 @@ func (a *app) review(client *control.Client, route control.Route[string, control
 	if err != nil {
 		return control.Review{}, err
 	}
-	return a.service(client).Review(a.ctx, route, text)
+	for deadline := time.Now().Add(mailDelay); ; time.Sleep(mailDelay / 40) {
+		review, err := call(a, client, route, text)
+		if !control.Is(err, control.NotFound) || time.Now().After(deadline) {
+			return review, err
+		}
+	}
 }
 
 func (a *app) approveOffline(path, genesisFile, passphraseFile string) (control.Outcome, error) {
@@ -307,8 +344,7 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (control.
 	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
 	shown := review
 	shown.CutOff = nil // the counts take a log
-	describeReview(a.note, shown)
-	if review.CutOff != nil {
+	if describeReview(a.note, shown); review.CutOff != nil {
 		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which are released. `meshlock proposal show` on a running signer lists them.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {

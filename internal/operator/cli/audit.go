@@ -58,15 +58,12 @@ func (a *app) auditCommand() *cobra.Command {
 		Use:   "audit FILE --network HASH",
 		Short: "Verify an exported log offline, and say who was trusted when",
 		Long: `Verify every seal, signature, hash and rule of a log that ` + "`meshlock export`" + ` wrote.
-The command works offline. It needs only the network's hash, which init and status
-print.
+It needs no daemon and no network, only the genesis hash that init printed.
 
-With --at, the command answers for an earlier height or time. It finds the height
-for a time from the signers' timestamps. If too few of those agree, it refuses the
-time and suggests heights.
-
-A file cannot prove that it is complete, so compare its last block with the head
-that ` + "`meshlock status`" + ` shows.`,
+With --at it answers for an earlier height or time. A time is turned into a height
+by stamps that the signers made with their own clocks. If too few of them agree,
+the time is refused and heights are offered. A file cannot show that no later
+block exists: compare its head with ` + "`meshlock status`" + `.`,
 		Example: "  meshlock audit mesh.log --network 3f2a... --at 2027-03-01T12:00:00Z --machine laptop-17",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "at", "machine") },
@@ -87,7 +84,7 @@ that ` + "`meshlock status`" + ` shows.`,
 			return cmp.Or(a.print(report, func() { a.printAudit(&report) }), none)
 		}),
 	}
-	cmd.Flags().StringVar(&network, "network", "", "the network's `hash`, which init and status print")
+	cmd.Flags().StringVar(&network, "network", "", "the genesis `hash`")
 	cmd.Flags().StringVar(&at, "at", "", "a `height`, or a time such as 2027-03-01T12:00:00Z (default: the end)")
 	cmd.Flags().BoolVar(&list, "list", false, "list the machines, and who vouched for each")
 	cmd.Flags().StringVar(&machine, "machine", "", "list only the `machine` of this name, mesh address or key")

@@ -17,14 +17,23 @@ func init() {
 	register(groupTrust, (*app).signerAdd, (*app).signerRemove, (*app).revokeKeys, (*app).policyCommand)
 }
 
+// authority asks the local node who is trusted at its head.
+func (a *app) authority() (*control.Authority, error) {
+	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	if err == nil && status.Enforced().Authority == nil {
+		err = noHead(&status)
+	}
+	return status.Enforced().Authority, err
+}
+
 func (a *app) signerAdd() *cobra.Command {
 	var votes uint16
 	cmd := &cobra.Command{
 		Use:   "add CARD...",
 		Short: "Propose to trust more signers",
-		Long: `Propose to add signers, from the cards that ` + "`signer keygen`" + ` printed on their hosts.
-Run it on a current signer. Start the new signers before the last approval, so that
-they have the log by the time their votes are needed.`,
+		Long: `Propose to trust more signers, from the cards that ` + "`signer keygen`" + ` printed on
+their machines. Run it on a current signer. Start the new ones first, so that
+they hold the log by the time their votes are needed.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Uint16Var(&votes, "votes", 1, "each new signer's votes (a cold one has 0)")
@@ -57,22 +66,21 @@ type removalFlags struct {
 func (f *removalFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.cutOff, "cut-off", "", "for a stolen key, a moment before the theft: a height, a `time` such as 2027-01-31T09:00:00Z, or how long ago, such as 36h")
-	flags.StringSliceVar(&f.keep, "keep", nil, "keep the machine with this `identity`, although it was admitted after the cut-off (repeatable)")
-	flags.BoolVar(&f.release, "release", false, "cancel the signer's unsealed revocations, which lets those machines back in")
+	flags.StringSliceVar(&f.keep, "keep", nil, "the `identity` of a machine vouched for after the cut-off that is known to be good (repeatable)")
+	flags.BoolVar(&f.release, "release", false, "let back in the machines that its unsealed revocations block, instead of revoking them")
 	f.keepCSV.bind(cmd, "keep-csv", "a CSV `file` of such identities")
 }
 
-const removalHelp = `Run it on the signer that will take over the removed signer's machines. Those
-machines need not be online. The command shows who is affected before it proposes
-anything, and it is safe to repeat.
+const removalHelp = `Run it on the signer that is to adopt the removed one's machines: one signature
+of its key covers them all, online or not. The command shows who is affected
+before it proposes anything, and is safe to repeat.
 
-If you retire a signer, all its machines stay in. If the signer was stolen, the
-machines that it admitted after --cut-off are shut out, except those that you name
-with --keep. ` + "`meshlock list --state cut-off`" + ` lists them afterwards, and
-` + "`meshlock sign --again`" + ` lets a machine back in.
+A retired signer first stops admitting, and all its machines stay in. Those that
+a stolen one vouched for after --cut-off are shut out, unless they are kept;
+` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
 
-The removal makes the signer's unsealed revocations permanent, up to one budget of
-them. If a thief made those revocations, pass --release to cancel them instead.
+The machines that its unsealed revocations block are revoked first, one budget of
+them at most. If a thief made those revocations, --release lets them back in.
 
 ` + identitiesHelp
 
@@ -88,7 +96,7 @@ func (a *app) signerRemove() *cobra.Command {
 		RunE:    a.run(func(args []string) error { return a.removeSigner(args[0], &flags) }),
 	}
 	flags.bind(cmd)
-	cmd.Flags().BoolVar(&flags.stolen, "stolen", false, "treat the signer's key as stolen")
+	cmd.Flags().BoolVar(&flags.stolen, "stolen", false, "the key may be in other hands")
 	return a.withDryRun(cmd)
 }
 
@@ -168,7 +176,12 @@ func (a *app) signerRefill() *cobra.Command {
 		RunE: a.run(func(names []string) error {
 			var err error
 			if len(names) == 0 {
-				names, err = a.service(a.signer()).NeedingRefill(a.ctx)
+				names, err = a.spenders()
+			}
+			if err == nil && len(names) == 0 {
+				if err = a.catchUp(); err == nil {
+					names, err = a.spenders()
+				}
 			}
 			if err != nil {
 				return err
@@ -176,6 +189,20 @@ func (a *app) signerRefill() *cobra.Command {
 			return a.propose(control.Draft{Edit: control.Edit{Refill: names}})
 		}),
 	})
+}
+
+// spenders returns the keys of the signers whose budgets are not full.
+func (a *app) spenders() (keys []string, err error) {
+	authority, err := a.authority()
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range authority.Signers {
+		if s.State == control.SignerCurrent && s.Budget < int(authority.Budget) {
+			keys = append(keys, s.SigningKey.String())
+		}
+	}
+	return keys, nil
 }
 
 // policyFlags are the settings that init and `policy set` share.
@@ -188,9 +215,9 @@ type policyFlags struct {
 func (f *policyFlags) bind(cmd *cobra.Command) {
 	defaults, flags := trust.DefaultPolicy(), cmd.Flags()
 	f.cmd = cmd
-	flags.IntVar(&f.tolerance, "tolerance", -1, "how many dishonest votes the network tolerates; -1 means just under a third")
-	flags.IntVar(&f.approvals, "approvals", -1, "how many signers must approve a change; -1 means one more than the dishonest signers tolerated")
-	flags.Uint32Var(&f.budget, "budget", defaults.Budget, "how many machines one signer may revoke alone between refills")
+	flags.IntVar(&f.tolerance, "tolerance", -1, "the votes that may lie; -1 means just under a third")
+	flags.IntVar(&f.approvals, "approvals", -1, "the signers that must approve a change; -1 means one more than may lie")
+	flags.Uint32Var(&f.budget, "budget", defaults.Budget, "the machines that one signer may revoke alone between refills")
 }
 
 // edit holds only the settings that were given.
@@ -212,14 +239,12 @@ func (a *app) policyCommand() *cobra.Command {
 	var policy policyFlags
 	var upgrade upgradeFlags
 	var ranges rangeFlags
-	var expireAfter span
 	set := &cobra.Command{
 		Use:   "set",
 		Short: "Propose to change the settings that are given",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			edit := policy.edit()
-			a.editExpiry(policy.cmd, &edit, expireAfter.value())
 			if err := a.editRanges(&edit, &ranges); err != nil {
 				return err
 			}
@@ -229,10 +254,7 @@ func (a *app) policyCommand() *cobra.Command {
 	policy.bind(set)
 	upgrade.bind(set)
 	ranges.bind(set)
-	// Expiry ends the trust in scrapped machines and frees their names, at no cost to budgets. It is off because it also revokes, for good,
-	// a machine that was only switched off. Turn it on where machines go without `leave`, with a period beyond the longest holiday. See journal/expiry.md.
-	set.Flags().Var(&expireAfter, "expire-after", "have the signers revoke each machine that they have not seen for this long, such as 30d, or never")
-	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "expire-after", "reserve", "unreserve", "rules", "end-old-agents")
+	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "reserve", "unreserve", "rules", "end-old-agents")
 	cmd := &cobra.Command{
 		Use:   "policy",
 		Short: "Show or change what it takes to seal, approve and revoke",
@@ -248,9 +270,6 @@ func (a *app) policyCommand() *cobra.Command {
 				table.Row("tolerance", authority.Tolerance, "votes may lie")
 				table.Row("approvals", authority.Approvals, "signers approve a change")
 				table.Row("budget", authority.Budget, "machines that one signer may revoke alone")
-				if authority.ExpireAfter > 0 {
-					table.Row("expire-after", &span{duration(time.Duration(authority.ExpireAfter) * time.Second)}, "without a sign of life, and signers revoke a machine")
-				}
 				for _, reserved := range authority.Reserved {
 					table.Row("reserved", reserved, "has no address for a new machine")
 				}

@@ -39,8 +39,7 @@ func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
 		return nil, err
 	}
 	_, err = mesh.save(dir)
-	unlock()
-	if err != nil {
+	if unlock(); err != nil {
 		return nil, err
 	}
 	cmd, err := startAgent(dir)

@@ -46,13 +46,13 @@ func (a *app) backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a replica's or signer's log to a file, while it runs or not",
-		Long: `Copy a replica's or signer's log and settings to a new file. The server may be
-running or stopped. The command verifies everything that it copies, and the file
-appears only when it is complete.
+		Long: `Copy a replica's or signer's log and settings to a new file, while it runs or not.
 
-Every server holds the whole log, so you need a backup of the log only if you lose
-all the servers. A server's private keys exist nowhere else, so back up each server
-once with --with-keys.`,
+Private keys are left out unless --with-keys is given. Every signer and replica
+holds the whole log, so a backup matters when all of them are lost, and a backup
+of the keys when one machine is.
+
+Every block and every file is verified first, and the file appears only once it is whole.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			passphrase, err := a.givenPassphrase(passphraseFile)
@@ -78,7 +78,7 @@ once with --with-keys.`,
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&withKeys, "with-keys", false, "include the private keys, which stay encrypted if they have a passphrase")
+	cmd.Flags().BoolVar(&withKeys, "with-keys", false, "include the private keys, encrypted if they are here")
 	bindPassphraseCheck(cmd, &passphraseFile)
 	return cmd
 }
@@ -249,12 +249,9 @@ func verifyNode(dir, store home.Dir, withKeys bool, passphrase string) (result b
 		return result, nil, err
 	}
 	genesis, err := dir.Genesis()
-	result.NoLog = len(files) == 0
-	if result.NoLog && errors.Is(err, home.ErrNoGenesis) {
+	if result.NoLog = len(files) == 0; result.NoLog && errors.Is(err, home.ErrNoGenesis) {
 		return result, nil, nil
-	}
-	result.Network = genesis.Header.Hash()
-	if err != nil || result.NoLog {
+	} else if result.Network = genesis.Header.Hash(); err != nil || result.NoLog {
 		return result, nil, err
 	}
 	err = kv.Inspect(store.Data(), func(db kv.Map) error {

@@ -1,9 +1,8 @@
 // Package cli is the meshlock command.
 //
 // Each file holds one family of commands and registers them. A command reads
-// its input, asks the operator, and hands its result to app.print, which writes
-// either JSON or text. In between it works on files, makes a call through package
-// control, or runs a workflow of package service.
+// its input, calls a daemon through package control or works on files, and
+// hands its result to app.print, which writes either JSON or text.
 package cli
 
 import (

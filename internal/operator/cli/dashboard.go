@@ -22,10 +22,9 @@ func (a *app) dashboardCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Serve a read-only view of the network on this machine (on a signer or replica)",
-		Long: `Serve a read-only web page about the network, and print its address. The address
-contains a secret, and works only from this host. On a signer, the page shows what
-that signer has verified, so a hijacked coordinator cannot make an intruder look
-trusted.`,
+		Long: `Serve a read-only view of the network, and print its address. It shows what the
+local signer has verified, so a hijacked coordinator cannot change who it says
+is trusted. The address holds a secret, and works only from this machine.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			client := a.ledger()

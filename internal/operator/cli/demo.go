@@ -29,7 +29,6 @@ func (a *app) demoCommand() *cobra.Command {
 		Long: `Start 3 replicas, 12 signers and 3 machines as separate processes on loopback.
 Join the machines, pass traffic over WireGuard, turn an intruder away, rotate a
 key, revoke a machine in mid-transfer, and print how long enforcement took.
-Without --keep, also set access rules and show a connection being refused.
 It needs no root, and fails if any step does.`,
 		Example: "  meshlock demo\n  meshlock demo --keep --dir /tmp/mesh\n  meshlock demo --stop --dir /tmp/mesh",
 		Args:    cobra.NoArgs,

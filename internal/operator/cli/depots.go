@@ -2,6 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,14 +36,15 @@ func (a *app) depotClose() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "close DEPOT...",
 		Short: "End a depot's tokens, and then revoke its machines",
-		Long: `Withdraw a depot's tokens, and then revoke its machines. Run it on a signer.
+		Long: `End a depot's tokens, and then revoke its machines. Run it on a signer.
 
-The command first withdraws the tokens that any signer has issued for the depot,
-which needs a quorum of signers. It then revokes the depot's machines. If there are
-more of them than this signer's budget allows, it makes proposals and exits with
-code 7. If the command is interrupted, run it again.
+It first seals the depot's closure, which ends the tokens that any signer has
+issued for the depot so far. That needs a quorum of signers. It then revokes the
+machines that the depot had at that height, as "meshlock revoke" does: beyond the
+signer's budget it makes proposals, and exits with code 7.
 
-Permits, tokens that name no depot, and tokens that you issue later still work.`,
+Tokens that name no depot are not touched, nor are permits, and tokens that are
+issued afterwards work. An interrupted run is finished by running it again.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.run(func(depots []string) error {
@@ -63,32 +67,83 @@ Permits, tokens that name no depot, and tokens that you issue later still work.`
 	return a.withDryRun(cmd)
 }
 
+// closeAndRevoke ends the tokens first, so that no machine can join with one and escape the revocation.
 func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosure, error) {
-	if err := checkDepotNames(depots); err != nil {
-		return depotClosure{}, err
+	client, result := a.signer(), depotClosure{Depots: depots}
+	err := cmp.Or(checkDepotNames(depots), service.CheckMotive(motive))
+	if err == nil {
+		err = a.catchUp()
 	}
-	confirm := func(machines []control.Machine) error {
-		if !a.yes {
-			service.ListSome(a.note, machines)
+	if err == nil {
+		result.Machines, err = a.machinesIn(client, depots)
+	}
+	if err != nil || a.dryRun {
+		return result, err
+	}
+	if !a.yes {
+		service.ListSome(a.note, result.Machines)
+	}
+	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
+		return result, err
+	}
+	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
+	if err != nil {
+		return result, fmt.Errorf("nothing was revoked: %w", err)
+	}
+	result.Closure = &receipt
+	if err := a.revokePresent(client, &result, motive); err != nil {
+		return result, fmt.Errorf("the tokens for %s were withdrawn at height %d, but the revocation is not finished: %w", depotNames(depots), receipt.Height, err)
+	}
+	result.LiveTokens = a.tokensThatReadmit(result.Machines)
+	return result, nil
+}
+
+// revokePresent revokes the machines that some depots had when they were closed.
+func (a *app) revokePresent(client *control.Client, closed *depotClosure, motive control.Motive) error {
+	machines, err := a.machinesIn(client, closed.Depots)
+	if err != nil {
+		return err
+	}
+	closed.Machines = []control.Machine{}
+	for _, m := range machines {
+		if m.Admitted <= closed.Closure.Height {
+			closed.Machines = append(closed.Machines, m)
+		} else {
+			closed.Later = append(closed.Later, m)
 		}
-		return a.confirm("Withdraw every token for %s, and revoke %s for good?", service.DepotNames(depots), terminal.Count(len(machines), "machine"))
 	}
-	closed, err := a.service(a.signer()).CloseDepots(a.ctx, service.Closing{Depots: depots, Motive: motive, DryRun: a.dryRun, Confirm: confirm})
-	result := depotClosure{Depots: depots, Closure: closed.Closure, revocation: revocation{Revocation: closed.Revocation}, Later: closed.Later}
-	if err == nil && !a.dryRun {
-		result.LiveTokens = a.tokensThatReadmit(result.Machines)
+	if len(closed.Machines) == 0 {
+		return nil
 	}
-	return result, err
+	closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines, motive)
+	return err
+}
+
+// machinesIn lists the machines of some depots that are in the roster, once each.
+func (a *app) machinesIn(client *control.Client, depots []string) ([]control.Machine, error) {
+	machines, seen := []control.Machine{}, map[uint32]bool{}
+	for _, depot := range depots {
+		found, err := call(a, client, control.MachinesRoute, control.Query{Depot: depot})
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range found {
+			if !seen[m.Slot] {
+				machines, seen[m.Slot] = append(machines, m), true
+			}
+		}
+	}
+	return machines, nil
 }
 
 func (a *app) printDepotClosure(closed depotClosure) {
 	if a.dryRun {
-		a.say("Would withdraw every token for %s.", service.DepotNames(closed.Depots))
+		a.say("Would withdraw every token for %s.", depotNames(closed.Depots))
 	} else {
-		a.say("Withdrew every token for %s at height %d.", service.DepotNames(closed.Depots), closed.Closure.Height)
+		a.say("Withdrew every token for %s at height %d.", depotNames(closed.Depots), closed.Closure.Height)
 	}
 	if len(closed.Machines)+len(closed.AlreadyGone) == 0 {
-		a.say("There is no machine in %s to revoke.", service.DepotNames(closed.Depots))
+		a.say("There is no machine in %s to revoke.", depotNames(closed.Depots))
 	}
 	a.printRevocation(closed.revocation)
 	if len(closed.Later) > 0 {
@@ -116,13 +171,28 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err := checkDepotNames(depots); err != nil {
 		return err
 	}
-	if err := a.confirm("Withdraw every signer's tokens for %s?", service.DepotNames(depots)); err != nil {
+	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {
 		return err
 	}
-	receipt, err := a.service(a.signer()).Withdraw(a.ctx, control.Withdrawal{Depots: depots})
+	receipt, err := a.withdraw(a.signer(), control.Withdrawal{Depots: depots})
 	if err != nil {
 		return err
 	}
 	closed := control.Closed{Receipt: receipt, Depots: depots}
-	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", service.DepotNames(depots), receipt.Height) })
+	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
+}
+
+func depotNames(depots []string) string {
+	const shown = 5
+	var names []string
+	for _, depot := range depots[:min(len(depots), shown)] {
+		names = append(names, strconv.Quote(depot))
+	}
+	switch {
+	case len(depots) == 1:
+		return "depot " + names[0]
+	case len(depots) > shown:
+		names = append(names, "...")
+	}
+	return terminal.Count(len(depots), "depot") + " (" + strings.Join(names, ", ") + ")"
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -33,26 +34,25 @@ func (a *app) disableCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "disable",
 		Short: "Switch the lock off everywhere, with a disablement secret",
-		Long: `Switch the lock off, so that every machine also accepts the peers that the
-coordinator lists. Run it on any machine, signer or replica. No server needs to be
-up. The secret is sent to every node, so it is no longer a secret afterwards.
+		Long: `Switch the lock off on every machine, which then also accepts the peers that the
+coordinator lists. Run it on any machine, signer or replica; it needs none of
+the others to be up. The secret spreads from there, so it is spent.
 
-` + "`meshlock enable`" + ` switches the lock on again, with new secrets.`,
+` + "`meshlock enable` switches the lock on again.",
 		Args: noSecretArgument,
 		RunE: a.run(func([]string) error {
 			secret, err := a.readDisablement(secretFile)
-			node := a.service(a.client(anyRole...))
 			if err == nil && wait {
-				err = node.CheckCanPoll(a.ctx)
+				err = a.checkCanPoll()
 			}
 			if err == nil {
-				err = node.CheckSpendable(a.ctx, secret)
+				err = a.checkSpendable(secret)
 			}
 			if err == nil {
 				err = a.confirm("Spend this secret and switch the lock off on every machine?")
 			}
 			if err == nil {
-				err = node.Spend(a.ctx, secret)
+				err = a.spend(secret)
 			}
 			if err != nil {
 				return err
@@ -65,6 +65,47 @@ up. The secret is sent to every node, so it is no longer a secret afterwards.
 	return cmd
 }
 
+// spend hands the secret only to a node that has just answered. A node that is paused, as it may have
+// been while the operator read the question, would act on the secret long after the command had failed.
+func (a *app) spend(secret trust.Secret) error {
+	client := a.client(anyRole...)
+	if _, err := call(a, client, control.StatusRoute, control.None{}); err != nil {
+		return err
+	}
+	_, err := call(a, client, control.DisableRoute, secret)
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(err).WithHint("the node may have the secret and still spend it; `meshlock disablement replace` makes the secret harmless")
+	}
+	return err
+}
+
+func (a *app) checkCanPoll() error {
+	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	if err == nil && status.Role == string(home.Agent) {
+		return invalid("only a signer or replica can ask the others, so --wait does not work on a machine; nothing was changed").
+			WithHint("leave --wait out, and run `meshlock fleet` on a signer or replica")
+	}
+	return err
+}
+
+// checkSpendable needs no quorum to accept a secret. It asks one before it calls a
+// secret wrong, because an old head does not list a new set.
+func (a *app) checkSpendable(secret trust.Secret) error {
+	unlisted := a.checkListed(secret, "")
+	if !control.Is(unlisted, control.Refused) {
+		return unlisted
+	}
+	_, err := call(a, a.client(anyRole...), control.ConfirmRoute, min(service.Briefly, a.timeout*3/4))
+	switch {
+	case err == nil:
+		return a.checkListed(secret, "")
+	case control.Is(err, control.Unavailable):
+		return control.Errorf(control.Unavailable, "this node's head does not list that secret, and may be old: %v", err).
+			WithHint("give it on the node whose `meshlock status` shows the highest head")
+	}
+	return control.AsError(unlisted).WithHint("that is by this node's own head; `meshlock disablement check` on a signer answers for the network")
+}
+
 func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 	result := secretResult{Hash: secret.Hash()}
 	if wait {
@@ -75,8 +116,7 @@ func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 		}
 	}
 	err = a.print(result, func() {
-		a.say("The lock is off on this node, and the secret is spreading.")
-		if !wait {
+		if a.say("The lock is off on this node, and the secret is spreading."); !wait {
 			a.say("Other machines have not confirmed it yet; `meshlock fleet` asks them.")
 		}
 		a.printEnforcement(result.Enforcement)
@@ -121,7 +161,7 @@ func (a *app) disablementGenerate() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().IntVar(&count, "count", 2, "how many secrets to make")
+	cmd.Flags().IntVar(&count, "count", 2, "how many to make")
 	return cmd
 }
 
@@ -154,12 +194,10 @@ func (a *app) disablementCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Check a secret without spending it",
-		Long: `Check that a secret would switch the lock off, without using it up. The command
-compares the secret's hash with the hashes in the log, and sends the secret nowhere.
-
-On a signer or replica, it first asks a quorum whether the local log is current.
-On a machine, it uses that machine's head, which may be old. With --genesis, it
-uses the hashes in a genesis file and needs no network.`,
+		Long: `Check that a secret would switch the lock off. The secret never leaves this
+process: its hash is compared with those that the log lists. A signer or replica
+first has a quorum confirm its head. A machine tells only what it enforces itself.
+With --genesis it is compared with those in a genesis file, which needs no network.`,
 		Args: noSecretArgument,
 		RunE: a.run(func([]string) error {
 			secret, err := a.readDisablement(secretFile)
@@ -190,14 +228,24 @@ uses the hashes in a genesis file and needs no network.`,
 }
 
 func (a *app) checkListed(secret trust.Secret, genesisFile string) error {
-	if genesisFile == "" {
-		return a.service(a.client(anyRole...)).CheckListed(a.ctx, secret)
+	var listed []trust.Hash
+	if genesisFile != "" {
+		genesis, err := home.ReadGenesis(genesisFile)
+		if err != nil {
+			return err
+		}
+		listed = genesis.Summary.Authority.Disablements
+	} else {
+		authority, err := a.authority()
+		if err != nil {
+			return err
+		}
+		listed = authority.Disablements
 	}
-	genesis, err := home.ReadGenesis(genesisFile)
-	if err != nil {
-		return err
+	if !slices.Contains(listed, secret.Hash()) {
+		return control.Errorf(control.Refused, "that is %v", trust.ErrWrongSecret)
 	}
-	return service.CheckSecret(secret, genesis.Summary.Authority.Disablements)
+	return nil
 }
 
 func (a *app) disablementReplace() *cobra.Command {
@@ -205,8 +253,8 @@ func (a *app) disablementReplace() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replace",
 		Short: "Propose a new set of secrets in place of the old (on a signer)",
-		Long: `Propose to replace the disablement secrets, and to switch the lock on if it is off.
-Run it on a signer. The old secrets stop working when the change is sealed.
+		Long: `Propose a new set of disablement secrets in place of the old. Run it on a signer.
+Once it is sealed the old secrets do nothing, and a lock that was off is on again.
 
 ` + secretsHelp,
 		Args: noSecretArgument,

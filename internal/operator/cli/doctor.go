@@ -16,10 +16,9 @@ func (a *app) doctorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "doctor",
 		Short: "Check this node's disk, permissions, clock, links and quorum, and say what to do",
-		Long: `Check this node's permissions, settings, keys, disk, process and clock. Also check
-that it can reach the replicas and that enough signers are up. The command says
-what to do about each problem, and changes nothing. It exits with code 1 if a check
-fails, but not for a warning.`,
+		Long: `Check this node's permissions, settings, keys, disk, process, clock, its way to the
+replicas and the quorum's margin, and say what to do about each problem. It changes nothing.
+It exits with code 1 if a check fails; warnings do not count.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			findings, err := doctor.Examine(a.ctx, a.dir(anyRole...), a.timeout)

@@ -23,13 +23,13 @@ func (a *app) fleetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fleet",
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
-		Long: `Ask every machine for its head, lock state and alarms. List the machines that are
-behind, silent, shut out, in trouble, or on release 0.8.0 or older. Run it on a
-signer or a replica.
+		Long: `Ask every machine for its head, lock state and alarms, and list those that are
+behind, silent, shut out, in trouble or on a release of 0.8.0 or older. Run it on
+a signer or a replica.
 
-The list of machines comes from this node's verified log. Their health comes from
-their own signed answers. A node that carries those answers can make a machine
-look silent, but cannot make it look healthy.`,
+Who belongs to the fleet is verified from this node's log. How a machine is
+doing is only reported: each answer is signed by that machine, so nobody else can
+make it look well, but a relay or the coordinator can make it look silent.`,
 		Args:    cobra.NoArgs,
 		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
@@ -88,7 +88,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 
 var callFindings = map[string]string{
 	control.CallAnswered:   "none, though its agent took a call",
-	control.CallRefused:    "none, and a call was refused",
+	control.CallRefused:    "none, and no agent listens at its address",
 	control.CallUnanswered: "none, and a call went unanswered",
 }
 

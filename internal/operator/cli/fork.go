@@ -58,7 +58,7 @@ func (a *app) forkCheck() *cobra.Command {
 			return a.print(report, func() { a.printFork(report) })
 		}),
 	}
-	cmd.Flags().StringVar(&networkText, "network", "", "the network's `hash`, which init and status print")
+	cmd.Flags().StringVar(&networkText, "network", "", "the genesis `hash`")
 	return cmd
 }
 

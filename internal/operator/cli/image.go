@@ -29,7 +29,7 @@ func (a *app) prepareImageCommand() *cobra.Command {
 		Short: "Prepare this disk for cloning, so that each copy joins as a machine of its own",
 		Long: `Prepare this disk for cloning. It erases any identity that is here, and stores a
 token. Each copy makes its own keys when its agent first starts, and joins under
---name followed by the first ten digits of its identity.
+--name with ten digits added.
 
 Run it last, with the agent's service stopped but enabled. Give the token as many
 uses as there will be copies; it is a secret that every copy holds until it joins.`,

@@ -25,7 +25,7 @@ type enrolFlags struct {
 
 func (f *enrolFlags) bind(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.name, "name", "", "the machine's name (default: the host's)")
-	cmd.Flags().StringVar(&f.depot, "depot", "", "the machine's depot (default: the token's, else \""+defaultDepot+"\")")
+	cmd.Flags().StringVar(&f.depot, "depot", "", "its depot (default: the token's, else \""+defaultDepot+"\")")
 	f.mesh.bind(cmd)
 }
 
@@ -52,12 +52,10 @@ func (a *app) joinCommand() *cobra.Command {
 		Use:   "join",
 		Short: "Put this machine on the mesh, with a token",
 		Long: `Put this machine on the mesh, with a token from ` + "`meshlock token create`" + `. The token
-says which network to trust and where its replicas are. The settings that you give
-here are saved. An interrupted join is safe to repeat, and uses the token only once.
+says which network to trust and where its replicas are.
 
-If no agent is running, the command starts one in the background, which lasts until
-the next reboot. With the Debian package, enable and start the meshlock-agent
-service first.`,
+If no agent is running, one is started in the background. The settings given
+here are saved. An interrupted join is safe to repeat, and uses the token once.`,
 		Example: "  meshlock join --token-file leeds.token\n  meshlock join --name laptop-17 --socks 127.0.0.1:1080 < token",
 		Args:    noSecretArgument,
 		RunE:    a.run(func([]string) error { return a.join(&flags, tokenFile) }),
@@ -117,7 +115,7 @@ func unfinishedJoin(status *control.Status) error {
 			WithHint("repeat the command if this machine is still to join")
 	}
 	return control.Errorf(control.Unavailable, "not joined yet: %s", status.Problem).
-		WithHint("the agent keeps trying; it needs a replica and the token's signer, and if that signer is lost, `meshlock token adopt SIGNER` on another takes over")
+		WithHint("the agent keeps trying; the signer that issued the token must be running, and a replica reachable")
 }
 
 // enrol makes a request of the agent, which it starts if none is running. After

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -18,7 +17,7 @@ const jsonIndent = "  "
 
 func (a *app) printJSON(e envelope) error {
 	if machines, isList := e.Result.(control.Machines); isList && len(machines) > 0 {
-		return cmp.Or(printPageJSON(a.out, machines, true), endListJSON(a.out))
+		return printMachinesJSON(a.out, machines)
 	}
 	data, err := json.MarshalIndent(e, "", jsonIndent)
 	if err != nil {
@@ -28,23 +27,16 @@ func (a *app) printJSON(e envelope) error {
 	return err
 }
 
-// printPageJSON writes some machines of a list that may be long. It puts each
+// printMachinesJSON writes a list that may be the whole fleet. It puts each
 // machine on one line, since indenting costs more than encoding.
-func printPageJSON(out io.Writer, machines control.Machines, first bool) error {
+func printMachinesJSON(out io.Writer, machines control.Machines) error {
 	texts, err := encodeInParts(machines, machineLines)
 	if err != nil {
 		return err
 	}
-	if first {
-		texts[0] = texts[0][len(","):]
-		texts = slices.Insert(texts, 0, fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"result\": [", jsonVersion))
-	}
-	return writeAll(out, texts)
-}
-
-func endListJSON(out io.Writer) error {
-	_, err := io.WriteString(out, "\n  ]\n}\n")
-	return err
+	texts[0] = texts[0][len(","):]
+	opening := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"result\": [", jsonVersion)
+	return writeAll(out, slices.Concat([][]byte{opening}, texts, [][]byte{[]byte("\n  ]\n}\n")}))
 }
 
 // machineLines puts a comma and a new line before each machine.

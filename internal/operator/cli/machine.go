@@ -20,10 +20,10 @@ func (a *app) pingCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ping MACHINE",
 		Short: "Reach a peer through WireGuard, or say why not (on a machine)",
-		Long: `Send a ping to a peer through WireGuard, and explain any failure. Run it on a
-machine. It needs no signer or replica. The result depends on what the two machines
-know, which may be out of date. To learn what the current log says, run
-` + "`meshlock why`" + ` on a signer or replica.`,
+		Long: `Reach a peer through WireGuard, or say why not. Run it on a machine. It tells what
+this machine and the peer enforce at their own heads, and needs no signer or replica.
+
+` + "`meshlock why` on a signer or replica answers for the network.",
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			if count < 1 {
@@ -41,21 +41,17 @@ know, which may be out of date. To learn what the current log says, run
 				if err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
-				pongs = append(pongs, pong)
-				if !a.json {
+				if pongs = append(pongs, pong); !a.json {
 					a.say("answer from %s (%s) in %v, %s", pong.Peer.Name, pong.Peer.MeshIP, pong.RoundTrip.Round(10*time.Microsecond), describePath(pong.Relay))
 				}
 				if len(pongs) < count {
 					time.Sleep(200 * time.Millisecond)
 				}
 			}
-			return a.print(pongs, func() {
-				a.note("Note: %s.", enforcedHere)
-				a.notePingIsExempt()
-			})
+			return a.print(pongs, func() { a.note("Note: %s.", enforcedHere) })
 		}),
 	}
-	cmd.Flags().IntVarP(&count, "count", "c", 1, "how many pings to send")
+	cmd.Flags().IntVarP(&count, "count", "c", 1, "how many times")
 	return cmd
 }
 

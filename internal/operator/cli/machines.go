@@ -13,7 +13,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
-	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/sheet"
@@ -25,7 +24,6 @@ func init() { register(groupAnswers, (*app).listCommand, (*app).showCommand, (*a
 func (a *app) listCommand() *cobra.Command {
 	var q control.Query
 	var asCSV bool
-	var idle span
 	var token, tokenFile string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
@@ -38,7 +36,7 @@ func (a *app) listCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			if err := refuseEmpty(cmd, "name", "depot", "tag", "key", "signer", "state"); err != nil {
+			if err := refuseEmpty(cmd, "name", "depot", "key", "signer", "state"); err != nil {
 				return err
 			}
 			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
@@ -46,19 +44,31 @@ func (a *app) listCommand() *cobra.Command {
 					return err
 				}
 			}
-			return a.list(service.Search{Query: q, Idle: ifGiven(cmd, "idle", new(idle.value()))}, asCSV)
+			list, err := a.service(a.ledger()).List(a.ctx, q)
+			if err != nil {
+				return err
+			}
+			machines, incomplete := list.Machines, a.checkComplete(list.Unsure)
+			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
+				defer a.noteUnheard(list.Vantage)
+			}
+			if asCSV && !a.json {
+				return cmp.Or(printMachinesCSV(a.out, machines), incomplete)
+			}
+			if len(machines) == 0 && !a.json && incomplete == nil {
+				a.note("No machine matches.")
+			}
+			return cmp.Or(a.print(machines, func() { a.printMachines(machines) }), incomplete)
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&q.Name, "name", "", "only machines with this name, which may have the wildcards * and ?")
-	flags.StringVar(&q.Depot, "depot", "", "only machines in this depot")
-	flags.StringVar(&q.Tag, "tag", "", "only machines with this tag")
-	flags.StringVar(&q.Key, "key", "", "only the machine with this identity or node key, or its first digits")
-	flags.StringVar(&q.Signer, "signer", "", "only machines that this signer vouched for")
+	flags.StringVar(&q.Name, "name", "", "a name, which may hold the wildcards * and ?")
+	flags.StringVar(&q.Depot, "depot", "", "a depot")
+	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
+	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, unknown, revoked, left or any (default: all that are in the roster)")
-	flags.StringVar(&token, "token", "", "only machines admitted by the token with this `ID`; a signer also takes a label or the ID's first digits")
-	flags.StringVar(&tokenFile, "token-file", "", "only machines admitted by the token in this `file`")
-	flags.Var(&idle, "idle", "on a signer, only machines not seen for this long, such as 30d; 0 shows when each machine was last seen")
+	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
+	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
 	return a.withLocal(cmd)
@@ -88,7 +98,7 @@ func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64
 	}
 	const elsewhere = "a replica takes a token's whole ID, or --token-file; a signer also takes its label"
 	found, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
-	switch id := service.WholeID(name); {
+	switch id := wholeID(name); {
 	case len(found) == 0 && id != trust.PublicKey{}:
 		return []trust.PublicKey{id}, 0, nil
 	case control.Is(err, control.Invalid):
@@ -102,53 +112,25 @@ func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64
 	for i, t := range found {
 		ids[i], issued = t.ID, min(issued, t.Issued)
 	}
-	if service.WholeID(name) == (trust.PublicKey{}) {
+	if wholeID(name) == (trust.PublicKey{}) {
 		a.note("That is %s.", terminal.Count(len(ids), "token"))
 	}
 	return ids, issued, nil
 }
 
-func (a *app) printMachines(machines []control.Machine) { a.printPage(machines, true) }
-
-func (a *app) printPage(machines []control.Machine, first bool) {
-	headings := []any{"NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY"}
-	if len(machines) > 0 && machines[0].Seen != nil {
-		headings = append(headings, "LAST SEEN")
-	}
-	if !first {
-		headings = nil
-	}
-	withTags := slices.ContainsFunc(machines, hasTags)
-	if withTags {
-		headings = append(headings, "TAGS")
-	}
-	table := a.table(headings...)
+func (a *app) printMachines(machines []control.Machine) {
+	table := a.table("NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")
 	for _, m := range machines {
-		cells := []any{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity)}
-		if m.Seen != nil {
-			cells = append(cells, describeSeen(m.Seen))
-		}
-		if withTags {
-			cells = append(cells, strings.Join(m.Tags, ","))
-		}
-		table.Row(cells...)
+		table.Row(m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))
 	}
 	table.Flush()
 }
 
-func printPageCSV(out io.Writer, machines control.Machines, first, withSeen bool) error {
-	headings := []string{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
-		"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason"}
-	if withSeen {
-		headings = append(headings, "last seen", "idle seconds")
-	}
-	withTags := slices.ContainsFunc(machines, hasTags)
-	if withTags {
-		headings = append(headings, "tags")
-	}
-	texts, err := encodeInParts(machines, func(part control.Machines) ([]byte, error) { return machineRows(part, withTags) })
-	if err == nil && first {
-		err = sheet.Write(out, [][]string{headings})
+func printMachinesCSV(out io.Writer, machines control.Machines) error {
+	texts, err := encodeInParts(machines, machineRows)
+	if err == nil {
+		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
+			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason"}})
 	}
 	if err != nil {
 		return err
@@ -156,18 +138,12 @@ func printPageCSV(out io.Writer, machines control.Machines, first, withSeen bool
 	return writeAll(out, texts)
 }
 
-func hasTags(m control.Machine) bool { return len(m.Tags) > 0 }
-
-func machineRows(machines control.Machines, withTags bool) ([]byte, error) {
+func machineRows(machines control.Machines) ([]byte, error) {
 	var rows [][]string
 	for _, m := range machines {
 		row := []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
 			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()}
-		row = slices.Concat(row, revokedCells(m.Revoked), seenCells(m.Seen))
-		if withTags {
-			row = append(row, strings.Join(m.Tags, ","))
-		}
-		rows = append(rows, row)
+		rows = append(rows, append(row, revokedCells(m.Revoked)...))
 	}
 	var text bytes.Buffer
 	err := sheet.Write(&text, rows)
@@ -200,14 +176,8 @@ func (a *app) showCommand() *cobra.Command {
 				table := a.table()
 				table.Row("name", m.Name)
 				table.Row("depot", m.Depot)
-				if len(m.Tags) > 0 {
-					table.Row("tags", tagsText(m.Tags))
-				}
 				table.Row("state", state)
 				table.Row("mesh address", m.MeshIP)
-				if !m.Target().StandsIn() { // whose name may be unknown
-					table.Row("DNS name", meshdns.NameOf(m.Name))
-				}
 				table.Row("reached at", m.Address)
 				if m.Target().StandsIn() {
 					table.Row("roster entry", m.Identity)
@@ -216,9 +186,6 @@ func (a *app) showCommand() *cobra.Command {
 					table.Row("node key", fmt.Sprintf("%s (generation %d)", m.NodeKey, m.Generation))
 					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
 					table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
-				}
-				if m.Seen != nil {
-					table.Row("last seen", describeSeen(m.Seen))
 				}
 				revokedRows(table, m.Revoked)
 				table.Flush()
@@ -250,8 +217,6 @@ type verdict struct {
 	Height  uint64               `json:"height"`
 	LockOff bool                 `json:"lock_off"`
 	Ends    []control.Resolution `json:"machines"`
-	// Access is what the access rules say, if there are any or a port was given.
-	Access *control.Access `json:"access,omitempty"`
 	// Obstacles is what a poll found that may keep them from talking. Polled says that there was one.
 	Polled    bool     `json:"polled,omitempty"`
 	Obstacles []string `json:"obstacles,omitempty"`
@@ -259,22 +224,18 @@ type verdict struct {
 
 func (a *app) whyCommand() *cobra.Command {
 	var poll bool
-	var port string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
 		Use:   "why MACHINE MACHINE",
 		Short: "Say whether two machines may talk, with the signatures or the reason",
-		Long: `Say whether two machines may talk. For each machine, show the signatures that admit
-it or the reason why it is refused. Also name the access rules that let either
-machine connect to the other. With --port, ask only whether the first machine may
-connect to that port on the second. Run it on a signer or replica.
+		Long: `Say whether two machines may talk, with each one's chain of signatures or the
+reason for its refusal. Run it on a signer or replica. It exits with code 3 if
+they may not, and with 5 if no quorum confirms that this node's head is current,
+or if the log has lacked a machine's credential since a recovery.
 
-If the machines may talk, the command polls the fleet for other obstacles, such as
-a machine that is off, or NAT without relays. To test the path itself, run
-` + "`meshlock ping`" + ` on one of the machines.
-
-The exit code is 3 if the machines may not talk. It is 5 if no quorum confirms that
-this node's log is current, or if a machine is still unknown after a recovery.`,
+If they may, it polls the fleet, and names what else stands in the way, such as a
+machine that is off, or NAT without relays. To see more, run ` + "`meshlock ping`" + ` on one
+of them: that tries the network, and shows what those two enforce at their own heads.`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.run(func(args []string) error {
 			client := a.ledger()
@@ -299,20 +260,16 @@ this node's log is current, or if a machine is still unknown after a recovery.`,
 			}
 			v := verdict{CanTalk: trusted(ends[0]) && trusted(ends[1]), Height: status.Height, LockOff: status.LockOff, Ends: ends}
 			v.Unknown = !v.CanTalk && mayPass(ends[0]) && mayPass(ends[1])
-			if err := cmp.Or(refuseEmpty(cmd, "port"), a.askRules(&v, port, status.Authority)); err != nil {
-				return err
-			}
 			if v.CanTalk {
 				defer a.noteUnheard(service.VantageOf(&status))
 			}
 			if v.CanTalk && poll && (!a.json || cmd.Flags().Changed("poll")) {
-				v.Polled, v.Obstacles = true, a.service(client).FindObstacles(a.ctx, &status, ends)
+				v.Polled, v.Obstacles = true, a.findObstacles(client, &status, ends)
 			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
 	}
-	cmd.Flags().StringVar(&port, "port", "", "a `port` of the second machine, such as 443, udp:53 or icmp")
-	cmd.Flags().BoolVar(&poll, "poll", true, "also poll the machines; with --json, this is off unless you pass it")
+	cmd.Flags().BoolVar(&poll, "poll", true, "ask the machines too; with --json, only if this flag is given")
 	return a.withLocal(cmd)
 }
 
@@ -333,11 +290,6 @@ func (a *app) printVerdict(v verdict, names []string) {
 		a.say("It cannot be told at height %d.", v.Height)
 	} else {
 		a.say("No, not at height %d.", v.Height)
-	}
-	if v.Access != nil {
-		for _, reason := range v.Access.Reasons {
-			a.say("%s", reason)
-		}
 	}
 	for _, end := range v.Ends {
 		if end.Machine == nil {

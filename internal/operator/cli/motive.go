@@ -14,8 +14,8 @@ import (
 )
 
 func motiveFlags(cmd *cobra.Command, motive *control.Motive) {
-	cmd.Flags().StringVar(&motive.Reason, "reason", "", "the reason, such as a ticket's number; it goes into the log, which every member can read")
-	cmd.Flags().StringVar(&motive.Actor, "actor", "", "who asked for the revocation, such as a user's name; it goes into the log too")
+	cmd.Flags().StringVar(&motive.Reason, "reason", "", "why, such as a ticket's number; it is signed into the log, which every member can read")
+	cmd.Flags().StringVar(&motive.Actor, "actor", "", "for whom, such as a user's name; it is signed into the log too")
 }
 
 // describeNote gives a note its line, unless it is nil.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -70,9 +72,8 @@ func (a *app) permitCreate() *cobra.Command {
 		return a.print(made, func() { a.say("%s", made.Secret) })
 	})
 	flags := cmd.Flags()
-	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "the permit's `scopes`: any of tokens, read and revoke")
-	flags.StringArrayVar(&terms.Depots, "depot", nil, "limit the permit to this `depot` (repeatable)")
-	flags.Var((*tagList)(&terms.Tags), "tag", "the `tags` of every machine that its tokens admit")
+	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read and revoke")
+	flags.StringArrayVar(&terms.Depots, "depot", nil, "a `depot` to which it is limited (repeatable)")
 	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")
 	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke in one day")
 	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
@@ -95,8 +96,6 @@ func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
 		return invalid("a permit needs a label, and must allow at least one machine a day")
 	case scopes&trust.ScopeRevoke == 0 && cmd.Flags().Changed("revocations-per-day"):
 		return invalid("--revocations-per-day goes with --may revoke")
-	case scopes&trust.ScopeTokens == 0 && len(terms.Tags) > 0:
-		return invalid("--tag goes with --may tokens")
 	case scopes&trust.ScopeTokens == 0 && cmd.Flags().Changed("per-day"):
 		return invalid("--per-day goes with --may tokens").WithHint("--revocations-per-day limits revocations")
 	}
@@ -185,9 +184,6 @@ func scopesText(p control.Permit) string {
 	if p.RevocationsPerDay > 0 {
 		text += fmt.Sprintf(" (%d a day)", p.RevocationsPerDay)
 	}
-	if len(p.Tags) > 0 {
-		text += ", with the tags " + tagsText(p.Tags)
-	}
 	return text
 }
 
@@ -196,18 +192,17 @@ func (a *app) permitWithdraw() *cobra.Command {
 		Use:     "withdraw LABEL|KEY",
 		Aliases: []string{"revoke"},
 		Short:   "End a permit",
-		Long: `End a permit. Give the label of one of this signer's permits, or the first digits of
-the key of any signer's permit. The command succeeds when the withdrawal is sealed.
-Otherwise it exits with code 5, and the signer keeps trying.`,
+		Long: `End a permit. A label names one of this signer's permits, and the start of a key
+names any signer's. The command succeeds once the log holds the withdrawal. If that
+cannot be sealed it exits with 5, and the signer keeps trying.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			signer := a.service(a.signer())
-			p, err := signer.FindPermit(a.ctx, args[0])
+			p, err := a.findPermit(args[0])
 			if err == nil {
 				err = a.confirm("Withdraw the permit %q of %s?", p.Label, p.Issuer)
 			}
 			if err == nil {
-				err = signer.WithdrawPermit(a.ctx, p)
+				err = a.withdrawPermit(p)
 			}
 			if err != nil {
 				return err
@@ -219,22 +214,42 @@ Otherwise it exits with code 5, and the signer keeps trying.`,
 	}
 }
 
-func (a *app) readPermits(files []string) ([]permit.Permit, error) {
-	held := make([]permit.Permit, len(files))
-	for i, file := range files {
-		text, err := a.readFile(file)
-		if err != nil {
-			return nil, err
-		}
-		if held[i], err = permit.Parse(text); err != nil {
-			return nil, invalid("%s: %v", file, err)
-		}
+// findPermit turns a name into a key before anything changes, so a withdrawal that is read late cannot end a later permit
+// with the same label. It needs a quorum only to say that there is none.
+func (a *app) findPermit(name string) (control.Permit, error) {
+	named := func() ([]control.Permit, error) {
+		held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+		return slices.DeleteFunc(held.Permits, func(p control.Permit) bool {
+			return (!p.Own || composed(p.Label) != composed(name)) && !proposal.NamesKey(name, p.Key)
+		}), err
 	}
-	return held, nil
+	behind := a.catchUpWithin(service.Briefly)
+	found, err := named()
+	switch {
+	case err != nil:
+		return control.Permit{}, err
+	case len(found) == 0 && behind != nil:
+		return control.Permit{}, fmt.Errorf("this signer knows no such permit, but %w", behind)
+	case len(found) == 0:
+		return control.Permit{}, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
+			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
+	case len(found) > 1:
+		return control.Permit{}, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
+	}
+	return found[0], nil
+}
+
+func (a *app) withdrawPermit(p control.Permit) error {
+	_, err := call(a, a.signer(), control.WithdrawRoute, control.Withdrawal{IDs: []trust.PublicKey{p.Key}})
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(fmt.Errorf("the permit may work again until the log holds its withdrawal: %w", err)).
+			WithHint("repeat the command once a quorum is up; `meshlock permit list` shows the permit until then")
+	}
+	return err
 }
 
 func (a *app) tokenFetch() *cobra.Command {
-	var permitFiles []string
+	var permitFile string
 	var wanted wire.TokenWanted
 	var lifetime duration
 	cmd := &cobra.Command{
@@ -246,13 +261,19 @@ func (a *app) tokenFetch() *cobra.Command {
 			if err := service.CheckTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)
 			}
-			held, err := a.readPermits(permitFiles)
+			text, err := a.readFile(permitFile)
 			if err != nil {
 				return err
 			}
+			held, err := permit.Parse(text)
+			if err != nil {
+				return invalid("%s: %v", permitFile, err)
+			}
+			ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
+			defer cancel()
 			wanted.Depot = composed(wanted.Depot)
 			wanted.Seconds = uint32(min((time.Duration(lifetime)+time.Second-1)/time.Second, 1<<31))
-			token, err := permit.FetchAny(a.ctx, held, wanted, a.timeout)
+			token, err := held.Fetch(ctx, wanted)
 			if errors.Is(err, permit.ErrRefused) {
 				return control.Errorf(control.Refused, "%v", err)
 			} else if err != nil {
@@ -262,10 +283,10 @@ func (a *app) tokenFetch() *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&permitFiles, "permit", nil, "the `file` that permit create printed; repeat it with other signers' permits, which are tried in turn")
-	flags.Uint32Var(&wanted.Uses, "uses", 1, "how many machines may join with the token")
-	flags.StringVar(&wanted.Depot, "depot", "", "the depot that the token's machines join (default: the permit's)")
-	flags.Var(&lifetime, "expires", "how long the token lasts; 0 means the longest that the permit allows")
+	flags.StringVar(&permitFile, "permit", "", "the `file` that permit create printed")
+	flags.Uint32Var(&wanted.Uses, "uses", 1, "how many machines may join with it")
+	flags.StringVar(&wanted.Depot, "depot", "", "the only depot that they may join (default: the permit's)")
+	flags.Var(&lifetime, "expires", "how long it lasts (default: the longest that the permit allows)")
 	cobra.CheckErr(cmd.MarkFlagRequired("permit"))
 	return cmd
 }

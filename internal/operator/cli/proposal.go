@@ -56,9 +56,6 @@ func (a *app) proposalReader(use, help string, route control.Route[string, contr
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			review, err := a.review(a.signer(), route, args[0])
-			if err == nil {
-				err = a.service(a.signer()).AddLosses(a.ctx, &review)
-			}
 			if err != nil {
 				return err
 			}
@@ -105,7 +102,13 @@ func (a *app) proposalWait() *cobra.Command {
 			return a.eachProposal(client, args, func(arg string) (taken, error) {
 				review, err := a.review(client, control.ReviewRoute, arg)
 				if err == nil {
-					review, err = a.service(client).AwaitApprovals(a.ctx, review)
+					err = a.poll("approvals", func() (_ bool, err error) {
+						review, err = call(a, client, control.ReviewRoute, review.Proposal)
+						return review.Missing == 0 || review.Done || review.Problem != "", err
+					})
+				}
+				if err == nil && !review.Done && review.Missing > 0 {
+					err = control.Errorf(control.Refused, "%s", review.Problem)
 				}
 				return taken{review, review.Done}, err
 			})
@@ -117,17 +120,12 @@ func (a *app) proposalDiscard() *cobra.Command {
 	return &cobra.Command{
 		Use:   "discard ID|FILE",
 		Short: "Drop a proposal from this signer, and take back this signer's approval",
-		Long: `Drop a proposal from this signer's list, and take back this signer's approval of it.
-The command records that in the log, so it needs a quorum. It works even if the
-signer was restored from a backup and has forgotten the approval. You can still
-approve the proposal again later.`,
+		Long: `Drop a proposal from this signer's list. Any approval that this signer has given is
+withdrawn for good, in the log, even one that its disk has forgotten. So this needs
+a quorum. Approving again makes a new approval.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			text, err := a.proposalArgument(args[0])
-			if err != nil {
-				return err
-			}
-			result, err := a.service(a.signer()).Discard(a.ctx, text)
+			result, err := a.discard(args[0])
 			if err != nil {
 				return err
 			}
@@ -136,12 +134,34 @@ approve the proposal again later.`,
 	}
 }
 
+// discard first asks for a plan, which changes nothing and names the very approval to take back. So a
+// paused signer does nothing later for a command that has given up, and a late request spares a later approval.
+func (a *app) discard(arg string) (control.Discarded, error) {
+	client := a.signer()
+	text, err := a.proposalArgument(arg)
+	if err != nil {
+		return control.Discarded{}, err
+	}
+	plan, err := call(a, client, control.PlanDiscardRoute, text)
+	if err == nil && len(plan.Records) > 0 {
+		// An old head may lack a discard, and then the plan would miss the approval that followed it.
+		if behind := a.catchUp(); behind != nil {
+			return control.Discarded{}, fmt.Errorf("nothing was discarded, and the approval still counts: %w", behind)
+		}
+		plan, err = call(a, client, control.PlanDiscardRoute, plan.Proposal)
+	}
+	if err != nil {
+		return control.Discarded{}, err
+	}
+	return call(a, client, control.DiscardRoute, plan)
+}
+
 func (a *app) printDiscarded(d control.Discarded) {
 	switch {
 	case d.TooLate:
 		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
 	case d.Retracted:
-		a.say("Discarded, and recorded in the log. Once another signer has that block, it stops counting this signer's approval, even from an exported file.")
+		a.say("Discarded, in the log. Each signer stops counting any approval of this signer's, in files too, as soon as it has that block.")
 	default:
 		a.say("Discarded on this signer only. The others can still approve it.")
 	}

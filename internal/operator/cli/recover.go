@@ -22,25 +22,25 @@ func (a *app) recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue the log when no server has its latest blocks (on a signer; needs approvals)",
-		Long: `Propose to continue the log from the latest head that a machine holds, when no
-signer or replica has the blocks that lead to that head. First start every server
-that may still have its data. If one has the blocks, you need no recovery.
+		Long: `Continue the log from the highest sealed head that a machine holds, when no signer
+or replica has the blocks that lead to it. First start every server that may still
+have its disk: if one has the blocks, no recovery is needed.
 
-The command asks machines in every depot, and lists the depots that did not answer.
-Reconnect those depots if you can. If one of them holds a later head, the recovery
-will fork the log.
+It also ends the wait of signers that have just started and cannot hear the
+machines. If nobody has shown a higher head, that is all it does, and tokens and
+permits go on working.
 
-Machines need not join again, and revoked machines stay out. Every token and permit
-ends. Each machine is listed as unknown until the servers have its credential again,
-which happens automatically. If a crash interrupts the recovery, run it again.
+It asks machines in every depot, and lists the depots that did not answer. If one
+of those holds a later head, the recovery forks the log, so reach them if you can.
 
-You can also use this command when signers that have just started are waiting for
-machines that they cannot reach. If no machine has shown a later head, it only ends
-that wait, and tokens and permits stay valid.`,
+Nobody joins again, and no revoked machine returns. If blocks are lost, every join
+token and permit ends. Each machine then gives its credential again by itself, and
+until then it is in ` + "`meshlock list --state unknown`" + `. If a crash interrupts it, run
+it again.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error { return a.recover(endTokens) }),
 	}
-	cmd.Flags().BoolVar(&endTokens, "end-tokens", false, "end every token and permit even if no later head is found; use it if you know that the servers' data is old")
+	cmd.Flags().BoolVar(&endTokens, "end-tokens", false, "recover in full though no higher head is found, as when the disks are known to be old")
 	return a.withDryRun(cmd)
 }
 

@@ -29,13 +29,11 @@ func (a *app) relayAdd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add MACHINE",
 		Short: "Propose a member as a relay, or change its addresses (on a signer)",
-		Long: `Propose to make a machine a relay, or to change a relay's addresses. Run it on a
-signer.
+		Long: `Propose a member as a relay, or change its addresses. Run it on a signer.
 
 Once the change is sealed, the machine's agent opens each port for TCP, and the
-first port for UDP too. Every site must be able to reach one of the addresses.
-A relay can delay or drop traffic, and sees who talks to whom. It cannot read the
-traffic or admit a machine.`,
+first for UDP too. Every site must be able to reach one of the addresses. A relay
+can delay or drop traffic and sees who calls whom, but cannot read or admit anything.`,
 		Example: "  meshlock relay add hub1\n  meshlock relay add hub2 --address 203.0.113.9:7413 --address 203.0.113.9:443",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
@@ -136,8 +134,7 @@ func (a *app) relayList() *cobra.Command {
 			for i, relay := range authority.Relays {
 				chosen := selection.Of(relay.Identity.String())
 				machines, err := a.service(a.ledger()).Find(a.ctx, chosen)
-				listed[i].Relay = relay
-				if err == nil {
+				if listed[i].Relay = relay; err == nil {
 					listed[i].Name, listed[i].State = machines[0].Name, machines[0].State
 				} else if !control.Is(err, control.NotFound) {
 					return err

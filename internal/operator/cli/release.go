@@ -14,14 +14,13 @@ func (a *app) signerRelease() *cobra.Command {
 	return a.withDryRun(&cobra.Command{
 		Use:   "release SIGNER",
 		Short: "Propose to let back in the machines that a signer's unsealed revocations block",
-		Long: `Propose to cancel all of one signer's unsealed revocations, which lets those machines
-back in. Use it when a thief made the revocations, or when they are left over from
-a removed signer. If any of the machines must stay out, first revoke them on
-another signer.
+		Long: `Propose to end all of one signer's revocations that the log does not have. Use it
+when a thief made them, or when they are left over from a signer that was removed.
+Revoke first, on another signer, any of those machines that must stay out.
 
-An approved release reaches the machines even if the coordinator is down. The signer
-then cannot revoke a machine alone until its budget is refilled. To stop a stolen
-key permanently, use ` + "`meshlock signer remove --stolen --release`" + `.`,
+An approved release reaches machines without the coordinator, and is sealed when
+it can be. A current signer can then revoke nothing alone until its budget is
+refilled. To stop a stolen key for good, remove it with --stolen --release.`,
 		Example: "  meshlock fleet\n  meshlock signer release bob --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE:    a.run(func(args []string) error { return a.propose(control.Draft{Release: args[0]}) }),

@@ -30,17 +30,16 @@ func (a *app) restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Put a backup into a stopped replica's or signer's directory",
-		Long: `Restore a backup into the directory of a stopped replica or signer. The command
-verifies the backup first. It moves the old data aside, along with any damaged keys
-or settings, and erases nothing. On a new host, you need a backup that was made
-with --with-keys.
+		Long: `Put a backup into a stopped replica's or signer's directory. The backup is verified
+first, and the store that it replaces is moved aside, not erased. So are keys and
+settings that are damaged. A new directory needs a backup that was made --with-keys.
 
-When you start the server, it catches up with the others before it votes or answers.
-Never run a restored signer while the original is running.
+Permits are in the log. Releases up to 0.8.0 kept them in a file, which is restored
+only with --with-permits, because one whose withdrawal never reached the log would
+work again. A directory that has that file keeps its own.
 
-Releases up to 0.8.0 kept permits in a file. That file is restored only if you pass
---with-permits and the directory has no such file, because restoring it can bring
-a withdrawn permit back.`,
+The node catches up with the others before it votes or answers. Never run a
+restored signer beside the original.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			passphrase, err := a.givenPassphrase(passphraseFile)
@@ -167,8 +166,7 @@ func (a *app) adoptBackup(dir home.Dir, file *home.Backup, withPermits bool, pas
 	}
 	result.File, result.Keys = file.Path(), adoption.Keys
 	if _, damage := migrate.ReadPermits(dir.Permits()); damage != nil || !dir.HasPermits() {
-		result.PermitsLeft = backup.HasPermits() && !withPermits
-		if result.PermitsLeft {
+		if result.PermitsLeft = backup.HasPermits() && !withPermits; result.PermitsLeft {
 			os.Remove(backup.Permits())
 		}
 		adoption.TakePermits()

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
@@ -19,7 +19,8 @@ func init() { register(groupMachines, (*app).revokeCommand) }
 type revocation struct {
 	control.Revocation
 	// LiveTokens are those with which the machines could join again. Revoking ends no token.
-	LiveTokens control.SomeTokens `json:"live_tokens,omitzero"`
+	LiveTokens  control.SomeTokens   `json:"live_tokens,omitzero"`
+	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
 	// Effect is set if the revocation is enforced, but is not sealed or not saved.
 	Effect control.Effect `json:"effect,omitempty"`
 }
@@ -27,97 +28,98 @@ type revocation struct {
 func (a *app) revokeCommand() *cobra.Command {
 	var file machineFile
 	var wait bool
-	var idle duration
-	var depot string
 	var motive control.Motive
 	cmd := &cobra.Command{
-		Use:   "revoke MACHINE... | --csv FILE | --idle TIME",
+		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
-		Long: `Shut machines out of the mesh permanently. Run it on a signer. A revocation takes
-effect at once and cannot be undone, so a machine that you revoke by mistake must
-join again.
+		Long: `Cut machines off for good. Run it on a signer. A machine is given by its name,
+mesh address or key. With --yes, a name or address that an earlier revoked machine
+had is refused, so that a late repeat spares the replacement. Scripts should give
+identities.
 
-Give each machine's name, mesh address or key. Scripts should give identities.
-With --yes, the command refuses a name or address that a revoked machine had before,
-so that a repeated command cannot revoke that machine's replacement.
+It takes effect at once and cannot be undone: a machine that was revoked by
+mistake joins again.
 
-One signer can revoke as many machines as its budget allows, even while all the
-other servers are down. Beyond the budget, the command makes proposals for other
-signers to approve, and exits with code 7.
+One signer may revoke a few machines alone, and that works even with the
+coordinator and the other signers down. Beyond its budget the command makes
+proposals for other signers to approve, and exits with code 7.
 
-With --idle, the command polls the fleet and selects the machines that have not been
-seen for that long. It always makes proposals for those, and uses no budget.
+It ends no token. It lists the tokens with which the machines could join again,
+and "meshlock depot close" ends a depot's tokens and machines together.
 
-Revoking a machine does not withdraw any token. The command lists the tokens with
-which the machines could join again.
-
-` + machinesCSVHelp + `
-It skips machines that have already gone, so an interrupted run is safe to repeat.`,
+` + machinesCSVHelp + ` Machines that have
+already gone are passed over, so an interrupted run is safe to repeat.`,
 		Example: "  meshlock revoke laptop-17 --reason INC-42 --actor jsmith\n  meshlock revoke --csv lost-tills.csv --dry-run",
+		RunE: a.run(func(args []string) error {
+			chosen, err := a.readSelection(args, file)
+			if err != nil {
+				return err
+			}
+			done, err := a.revoke(args, chosen, motive)
+			if wait && isInForce(err) {
+				return a.awaitUnsaved(chosen, control.AsError(err))
+			}
+			result := revocation{Revocation: done}
+			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
+				result.Enforcement, err = a.service(a.signer()).AwaitRefusal(a.ctx, result.Machines)
+			}
+			if err != nil {
+				return err
+			}
+			result.LiveTokens = a.tokensThatReadmit(slices.Concat(result.Machines, result.AlreadyGone))
+			if err := a.print(result, func() {
+				a.printRevocation(result)
+				a.printEnforcement(result.Enforcement)
+			}); err != nil {
+				return err
+			}
+			a.noteLiveTokens(result.LiveTokens)
+			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
+		}),
 	}
-	cmd.RunE = a.run(func(args []string) error {
-		if err := refuseEmpty(cmd, "depot"); err != nil {
-			return err
-		}
-		order := service.Order{Motive: motive, DryRun: a.dryRun, Wait: wait}
-		if !a.yes {
-			order.Confirm = a.confirmRevocation
-		}
-		switch {
-		case idle != 0 && (len(args) > 0 || file.given()):
-			return invalid("--idle chooses the machines itself, so give no others")
-		case idle != 0:
-			return a.reportRevocation(a.revokeIdle(depot, time.Duration(idle), order))
-		case depot != "":
-			return invalid("--depot goes with --idle").WithHint("`meshlock depot close` revokes a whole depot")
-		}
-		chosen, err := a.readSelection(args, file)
-		if err != nil {
-			return err
-		}
-		order.Machines = chosen
-		return a.reportRevocation(a.revoke(args, order))
-	})
-	cmd.Flags().Var(&idle, "idle", "select the machines that this signer has not seen for this long, such as 30d")
-	cmd.Flags().StringVar(&depot, "depot", "", "with --idle, select only machines in this depot")
 	file.bind(cmd, "csv", "read the machines from this `file`")
 	motiveFlags(cmd, &motive)
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
-// reportRevocation prints a revocation's result unless it failed. If machines enforce one that no quorum has sealed
-// or saved, it says which. The command still fails then, because only the log makes a revocation final.
-func (a *app) reportRevocation(done control.Revocation, err error) error {
-	result := revocation{Revocation: done}
-	if err != nil && done.Enforcement != nil {
-		result.Effect = control.AsError(err).Effect
-		return cmp.Or(a.print(result, func() { a.printEnforcement(result.Enforcement) }), err)
-	} else if err != nil {
-		return err
-	}
-	result.LiveTokens = a.tokensThatReadmit(slices.Concat(result.Machines, result.AlreadyGone))
-	if err := a.print(result, func() {
-		a.printRevocation(result)
-		a.printEnforcement(result.Enforcement)
-	}); err != nil {
-		return err
-	}
-	a.noteLiveTokens(result.LiveTokens)
-	return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
-}
-
-// revoke leaves the whole workflow to the signer if it needs no person, no file and no wait, so that one call precedes the denial.
-func (a *app) revoke(names []string, order service.Order) (control.Revocation, error) {
+// revoke leaves the whole workflow to the signer if it needs no person and no file, so that one call precedes the denial.
+func (a *app) revoke(names []string, chosen *selection.Selection, motive control.Motive) (control.Revocation, error) {
 	client := a.signer()
-	if a.yes && !a.dryRun && !order.Wait && len(names) > 0 {
-		request := control.RevokeRequest{Machines: names, Motive: order.Motive, Timeout: a.timeout}
+	if a.yes && !a.dryRun && len(names) > 0 {
+		request := control.RevokeRequest{Machines: names, Motive: motive, Timeout: a.timeout}
 		result, err := control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
 		if !control.IsOtherRelease(err) { // a signer that is yet to be restarted after an upgrade still takes the steps one by one
 			return result, err
 		}
 	}
+	order := service.Order{Machines: chosen, Motive: motive, DryRun: a.dryRun}
+	if !a.yes {
+		order.Confirm = a.confirmRevocation
+	}
 	return a.service(client).Revoke(a.ctx, order)
+}
+
+// isInForce reports whether machines enforce a revocation that has failed.
+func isInForce(err error) bool {
+	return err != nil && slices.Contains([]control.Effect{control.EffectSpreading, control.EffectSealed}, control.AsError(err).Effect)
+}
+
+// awaitUnsaved is --wait for a revocation that no quorum has sealed or saved. The command
+// still fails, because only the log makes a revocation final, but it says which machines enforce it.
+func (a *app) awaitUnsaved(chosen *selection.Selection, unsaved *control.Error) error {
+	result := revocation{Effect: unsaved.Effect}
+	var err error
+	signer := a.service(a.signer())
+	result.Machines, err = signer.Find(a.ctx, chosen)
+	if err == nil {
+		result.Enforcement, err = signer.AwaitRefusal(a.ctx, result.Machines)
+	}
+	if err != nil {
+		a.note("The machines could not be asked whether they enforce it: %v.", err)
+		return unsaved
+	}
+	return cmp.Or(a.print(result, func() { a.printEnforcement(result.Enforcement) }), error(unsaved))
 }
 
 func (a *app) confirmRevocation(machines []control.Machine) error {

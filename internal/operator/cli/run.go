@@ -33,7 +33,7 @@ func (f *runFlags) bind(cmd *cobra.Command, role home.Role) {
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.metrics, "metrics", "", "serve /metrics, /healthz and /readyz on this `host:port` (default: \"metrics\" in config.json, if set)")
 	flags.StringArrayVar(&f.coordinators, "coordinator", nil,
-		"use these replicas when those in the log are lost or hijacked: a `file` of cards, or ADDRESS=KEY (repeatable)")
+		"replicas to use when those in the log are gone: a `file` of cards, or ADDRESS=KEY (repeatable)")
 	if role != home.Agent {
 		flags.StringVar(&f.genesis, "genesis", "", "the `file` that init wrote; needed only the first time")
 	}

@@ -28,15 +28,15 @@ const (
 	clearScreen = "\x1b[H\x1b[2J\x1b[3J"
 )
 
-const secretsHelp = `Only a disablement secret can switch the lock off, and it needs no signer or replica.
-To be sure that you have stored the secrets, the command reads one back. Choose one
-of three ways to store them:
+const secretsHelp = `A disablement secret switches the lock off, with no signer or replica, and
+nothing else can. The command does not finish until one has been read back
+from where it was stored. There are three ways:
 
-  on a terminal   The secrets are shown once, and you type one back.
-  --secrets-dir   Each secret is written to a file in this directory, such as on a
-                  removable drive. The directory must hold no other secrets.
-  --hash          You made the secrets with ` + "`meshlock disablement generate`" + `. Give
-                  their hashes, and give one of the secrets with --read-back.`
+  on a terminal   the secrets are shown once, and you type one back
+  --secrets-dir   each is written to a file there, such as on a removable drive,
+                  and read back from it; the directory must hold no other secrets
+  --hash          they were made elsewhere by ` + "`meshlock disablement generate`" + `;
+                  give their hashes, and one of the secrets with --read-back`
 
 func revealSecret(s trust.Secret) string { return secretPrefix + hex.EncodeToString(s[:]) }
 

@@ -9,12 +9,12 @@ import (
 )
 
 const machinesCSVHelp = `A CSV file needs a heading row with a column called name, machine, hostname,
-identity or key. ` + "`meshlock list --csv`" + ` writes such a file. If two columns could name
-the machine, choose one with --column. If the file has a depot column, it must match
-each machine's depot. The command reports every bad row before it changes anything.`
+identity or key; ` + "`meshlock list --csv`" + ` writes one. If two columns could give the
+machine, --column says which does. A depot column must match. Every bad row is
+named before anything is done.`
 
-const identitiesHelp = `Give each machine's whole identity, which ` + "`meshlock status`" + ` prints on the machine
-itself. Names and node keys are not accepted, because a thief can copy them.`
+const identitiesHelp = `Give each machine by its whole identity, which ` + "`meshlock status`" + ` prints on the
+machine itself. A thief can give a machine of his own any name or node key.`
 
 // A machineFile is the flags that give machines in a CSV file.
 type machineFile struct{ path, column string }
@@ -26,7 +26,7 @@ func (f *machineFile) bind(cmd *cobra.Command, flag, usage string) {
 
 func (f machineFile) given() bool { return f != machineFile{} }
 
-func (a *app) readSelection(names []string, file machineFile, moreColumns ...string) (*selection.Selection, error) {
+func (a *app) readSelection(names []string, file machineFile) (*selection.Selection, error) {
 	switch {
 	case file.path == "" && file.column != "":
 		return nil, invalid("--column goes with a CSV file")
@@ -35,9 +35,7 @@ func (a *app) readSelection(names []string, file machineFile, moreColumns ...str
 	case file.path == "":
 		return selection.Of(names...), nil
 	}
-	return selection.InFile(file.path, file.column, func(columns []string) (*sheet.Table, error) {
-		return a.readSheet(file.path, columns, append([]string{"depot"}, moreColumns...)...)
-	})
+	return selection.InFile(file.path, file.column, func(columns []string) (*sheet.Table, error) { return a.readSheet(file.path, columns, "depot") })
 }
 
 // findIdentities finds the machines that a command is to vouch for, each of which must be given by its whole identity.

@@ -26,10 +26,9 @@ func (a *app) applyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "apply --genesis FILE",
 		Short: "Ask to join without a token: print an application for a signer to sign",
-		Long: `Ask to join without a token. The command prints an application, which holds no
-secret. Take the application to a signer and pass it to ` + "`meshlock sign`" + `. The machine
-joins as soon as its admission is sealed. If no agent is running, the command starts
-one in the background.`,
+		Long: `Ask to join without a token. This prints an application, which holds no secret.
+Take it to a signer and run ` + "`meshlock sign`" + ` on it. The agent, which is started in
+the background if none is running, joins as soon as that is sealed.`,
 		Example: "  meshlock apply --genesis genesis --advertise 192.0.2.7:7411 > laptop.application",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
@@ -60,15 +59,14 @@ one in the background.`,
 
 func (a *app) signCommand() *cobra.Command {
 	var again bool
-	var tags tagList
 	var file machineFile
 	cmd := &cobra.Command{
 		Use:   "sign APPLICATION... | --again IDENTITY...",
 		Short: "Admit a machine by hand, or vouch again for one that was cut off (on a signer)",
-		Long: `Admit machines by hand, from the applications that ` + "`meshlock apply`" + ` printed on them.
+		Long: `Admit machines by hand, from the files that ` + "`meshlock apply`" + ` printed on them.
 
-With --again, let in machines that were cut off when a stolen signer was removed,
-once you have checked that they are yours. ` + "`meshlock list --state cut-off`" + ` lists them.
+With --again, vouch for machines that were cut off with a stolen signer and have
+been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait.
 
 ` + identitiesHelp,
 		RunE: a.run(func(args []string) error {
@@ -78,17 +76,15 @@ once you have checked that they are yours. ` + "`meshlock list --state cut-off`"
 			if len(args) == 0 || file.given() {
 				return invalid("give the files of applications, or --again with machines")
 			}
-			return a.admit(args, tags)
+			return a.admit(args)
 		}),
 	}
 	cmd.Flags().BoolVar(&again, "again", false, "vouch again for machines that are cut off")
-	cmd.Flags().Var(&tags, "tag", "the `tags` that the machines get")
-	cmd.MarkFlagsMutuallyExclusive("again", "tag")
 	file.bind(cmd, "csv", "with --again, read the identities from this `file`")
 	return cmd
 }
 
-func (a *app) admit(paths, tags []string) error {
+func (a *app) admit(paths []string) error {
 	applications := make([]trust.Application, len(paths))
 	for i, path := range paths {
 		text, err := a.readArmored(path)
@@ -102,16 +98,13 @@ func (a *app) admit(paths, tags []string) error {
 	for _, k := range applications {
 		a.note("  %q in %q, at %s, with identity %s", k.Name, k.Depot, k.Address, k.Identity)
 	}
-	if len(tags) > 0 {
-		a.note("Each gets the tags %s.", tagsText(tags))
-	}
 	if err := a.confirm("Admit %s?", terminal.Count(len(applications), "machine")); err != nil {
 		return err
 	}
 	if err := a.catchUp(); err != nil {
 		return err // an old head may still hold a machine that has been revoked
 	}
-	receipt, err := a.callAdmit(control.TaggedApplications{Applications: applications, Tags: tags})
+	receipt, err := call(a, a.signer(), control.AdmitRoute, applications)
 	if err != nil {
 		return err
 	}
@@ -128,14 +121,6 @@ func (a *app) admit(paths, tags []string) error {
 		err = control.Errorf(control.Refused, "some machines were not admitted")
 	}
 	return err
-}
-
-// callAdmit keeps to the older route where it can, since the signer may not have been restarted after an upgrade.
-func (a *app) callAdmit(wanted control.TaggedApplications) (control.Receipt, error) {
-	if len(wanted.Tags) == 0 {
-		return call(a, a.signer(), control.AdmitRoute, wanted.Applications)
-	}
-	return call(a, a.signer(), control.AdmitTaggedRoute, wanted)
 }
 
 func (a *app) vouchAgain(identities []string, file machineFile) error {

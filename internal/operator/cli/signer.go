@@ -134,8 +134,6 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 	flags.bind(cmd, home.Signer)
 	passphraseFlag(cmd, &passphraseFile)
 	cmd.Flags().StringVar(&provision, "permit-listen", "", "issue tokens to the holders of permits, on this `host:port`")
-	// The API lets a program revoke without root on a signer, and about twenty times as often as the command can. It is off because a signer
-	// otherwise needs no open port. Turn it on for the few signers that device management or a SIEM must call. See journal/http-api.md.
 	cmd.Flags().StringVar(&api, "api", "", "serve the HTTP API to the holders of permits, at this `host:port` (default: \"api\" in config.json, if set)")
 	cmd.Flags().StringVar(&certificate, "api-certificate", "", "a PEM `file` with the API's certificate chain and key (default: a certificate of the signer's own)")
 	return cmd

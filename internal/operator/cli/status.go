@@ -11,7 +11,7 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 )
 
 func init() { register(groupAnswers, (*app).statusCommand, (*app).logCommand) }
@@ -30,8 +30,7 @@ func (a *app) statusCommand() *cobra.Command {
 				status, err = call(a, client, control.StatusRoute, control.None{})
 				return !wait || err == nil && status.Ready, nil
 			}
-			late = a.poll("the node to be ready", ready)
-			if err != nil {
+			if late = a.poll("the node to be ready", ready); err != nil {
 				return err
 			}
 			return cmp.Or(a.print(status, func() { a.printStatus(&status) }), late)
@@ -104,11 +103,9 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("machine", fmt.Sprintf("%s in %s, at %s", r.Machine.Name, r.Machine.Depot, r.Machine.MeshIP))
 		table.Row("identity", r.Machine.Identity)
 		table.Row("node key", fmt.Sprintf("%s (generation %d)", r.Machine.NodeKey, r.Machine.Generation))
-		accessRows(table, r)
-		table.Row("names", namesText(r.Names))
 		table.Row("tunnels", r.Peers)
 		links := fmt.Sprintf("follows %s, with %s", cmp.Or(r.Source, "nobody"), terminal.Count(r.Spares, "spare"))
-		if r.Reach == overlay.DialsOutOnly {
+		if r.Reach == relay.DialsOutOnly {
 			links += "; it can only dial out"
 		}
 		table.Row("links", links)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ func init() { register(groupMachines, (*app).tokenCommand) }
 func (a *app) tokenCommand() *cobra.Command {
 	cmd := a.tokenCreate()
 	cmd.Use, cmd.Aliases, cmd.Short = "token", nil, "Issue, list and withdraw join tokens (on a signer)"
-	cmd.AddCommand(a.tokenCreate(), a.tokenList(), a.tokenWithdraw(), a.tokenFetch(), a.tokenAdopt())
+	cmd.AddCommand(a.tokenCreate(), a.tokenList(), a.tokenWithdraw(), a.tokenFetch())
 	return cmd
 }
 
@@ -59,10 +60,10 @@ func (d *duration) Set(text string) error {
 func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 	flags := cmd.Flags()
 	request.Lifetime = 24 * time.Hour
-	flags.Uint32Var(&request.Uses, "uses", 1, "how many machines may join with the token")
-	flags.StringVar(&request.Depot, "depot", "", "the depot that the token's machines join (default: each machine chooses)")
-	flags.Var((*duration)(&request.Lifetime), "expires", "how long the token lasts, such as 90m or 7d")
-	flags.StringVar(&request.Label, "label", "", "a name for the token, which every member can read")
+	flags.Uint32Var(&request.Uses, "uses", 1, "how many machines may join with it")
+	flags.StringVar(&request.Depot, "depot", "", "the only depot that they may join")
+	flags.Var((*duration)(&request.Lifetime), "expires", "how long it lasts, such as 90m or 7d")
+	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists; every member can read it")
 }
 
 func (a *app) tokenCreate() *cobra.Command {
@@ -73,17 +74,15 @@ func (a *app) tokenCreate() *cobra.Command {
 		Aliases: []string{"issue", "new"},
 		Short:   "Issue a join token, or one for each row of a CSV file",
 		Long: `Issue a join token and print it. Run it on a signer, which must be running when a
-machine joins with the token. A token is a secret, and is shown only once. Its limits
-and its label go into the log, so issuing it needs a quorum of signers.
+machine joins with it. A token is a secret, and is shown only once. Its terms and
+its label go into the log, so issuing needs a quorum of signers.
 
-With --csv, the command issues a token for each row and writes them to the CSV file
---out. The input needs a column called name, and may have depot, uses, expires and
-tags. The flags supply the values for empty cells. The command reports every bad row
-before it issues any token.
-
-It is safe to repeat the command with the same --out. It keeps the tokens there that
-still work or are used up. It replaces the tokens that expired, were withdrawn or
-came from a signer that has since been removed.`,
+With --csv it issues a token for each row, into the CSV file --out. The heading
+row needs a column called name, and may have depot, uses and expires; the flags
+fill what a row leaves empty. Every bad row is named before any token is issued.
+A run is safe to repeat: it keeps the tokens in --out that still work or are
+used up, and replaces those that have expired, were withdrawn or came from a signer
+since removed.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
 		PreRunE: refuseEmptyDepot,
@@ -108,7 +107,6 @@ came from a signer that has since been removed.`,
 		}),
 	}
 	tokenFlags(cmd, &request)
-	cmd.Flags().Var((*tagList)(&request.Tags), "tag", "the `tags` that the token's machines get")
 	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
 	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
 	return a.withDryRun(cmd)
@@ -132,24 +130,63 @@ func (a *app) tokenList() *cobra.Command {
 			if err := a.requireCurrent(a.signer()); err != nil {
 				return err
 			}
-			tokens, hidden, err := a.service(a.signer()).ListTokens(a.ctx, all)
+			issued, err := call(a, a.signer(), control.TokenListRoute, control.None{})
+			if err == nil && all {
+				err = a.countEarlierUses(issued)
+			}
 			if err != nil {
 				return err
 			}
+			tokens := []control.Token{}
+			for _, token := range issued {
+				if all || token.State == control.TokenValid {
+					tokens = append(tokens, token)
+				}
+			}
 			return a.print(tokens, func() {
-				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL", "TAGS")
+				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
 				for _, t := range tokens {
-					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), strings.Join(append([]string{t.Issuer}, t.Adopters...), ","), t.Label, strings.Join(t.Tags, ","))
+					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
 				}
 				table.Flush()
-				if hidden > 0 {
+				if hidden := len(issued) - len(tokens); hidden > 0 {
 					a.note("--all adds %s: used up, expired or withdrawn.", terminal.Count(hidden, "token"))
 				}
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "also list tokens that are used up, expired or withdrawn")
+	cmd.Flags().BoolVar(&all, "all", false, "also those that are used up, expired or withdrawn")
 	return a.withLocal(cmd)
+}
+
+// countEarlierUses adds those from before a recovery, which only the blocks have.
+func (a *app) countEarlierUses(tokens []control.Token) error {
+	var grants []control.Grant
+	for _, t := range tokens {
+		if t.State == control.TokenWithdrawn && t.Used == 0 {
+			grants = append(grants, control.Grant{ID: t.ID, Uses: t.Uses, Depot: t.Depot, Issued: t.Issued})
+		}
+	}
+	fates, err := a.judgeTokens(grants)
+	for i := range tokens {
+		tokens[i].Used = max(tokens[i].Used, fates[tokens[i].ID].Used)
+	}
+	return err
+}
+
+func (a *app) judgeTokens(grants []control.Grant) (map[trust.PublicKey]control.Token, error) {
+	const mostAtOnce = 50_000 // as many as fit in a request, since each call reads the log
+	fates := make(map[trust.PublicKey]control.Token, len(grants))
+	for batch := range slices.Chunk(grants, mostAtOnce) {
+		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range tokens {
+			fates[t.ID] = t
+		}
+	}
+	return fates, nil
 }
 
 func (a *app) readToken(path string) (*trust.Token, error) {
@@ -180,7 +217,7 @@ func (a *app) readOwnToken(client *control.Client, path string) (*trust.Token, e
 func (a *app) networkOf(client *control.Client) (trust.Hash, error) {
 	status, err := call(a, client, control.StatusRoute, control.None{})
 	if err == nil && status.Authority == nil {
-		err = service.NoHead(&status)
+		err = noHead(&status)
 	}
 	return status.Network, err
 }

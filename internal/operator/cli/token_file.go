@@ -61,8 +61,7 @@ func (a *app) lockTokenFile(path string) (unlock func(), err error) {
 			}
 			return true, nil
 		}
-		file.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
+		if file.Close(); errors.Is(err, unix.EWOULDBLOCK) {
 			err = nil
 		}
 		return false, err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -52,14 +51,13 @@ func describeEnds(line func(string, ...any), ends control.Ends) {
 	}
 }
 
-func listTokens(line func(string, ...any), some control.SomeTokens) { listFirstTokens(line, some, 10) }
-
-func listFirstTokens(line func(string, ...any), some control.SomeTokens, shown int) {
+func listTokens(line func(string, ...any), some control.SomeTokens) {
+	const shown = 10
 	listed := some.Tokens[:min(len(some.Tokens), shown)]
 	for _, t := range listed {
 		depot, label := "any depot", ""
 		if t.Depot != "" {
-			depot = service.DepotNames([]string{t.Depot})
+			depot = depotNames([]string{t.Depot})
 		}
 		if t.Label != "" {
 			label = ", labelled " + strconv.Quote(t.Label)

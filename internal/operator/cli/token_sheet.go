@@ -74,9 +74,9 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 	if a.dryRun {
 		return a.print(result, func() {
 			a.say("Would issue %s:", terminal.Count(len(missing), "token"))
-			table := a.table("NAME", "DEPOT", "USES", "EXPIRES", "TAGS")
+			table := a.table("NAME", "DEPOT", "USES", "EXPIRES")
 			for _, request := range missing {
-				table.Row(request.Label, request.Depot, request.Uses, (*duration)(&request.Lifetime), strings.Join(request.Tags, ","))
+				table.Row(request.Label, request.Depot, request.Uses, (*duration)(&request.Lifetime))
 			}
 			table.Flush()
 		})
@@ -90,11 +90,7 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 }
 
 func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]control.TokenRequest, error) {
-	table, err := a.readSheet(csvFile, labelColumns, append([]string{"depot", "uses", "expires"}, tagColumns...)...)
-	if err != nil {
-		return nil, err
-	}
-	readTags, err := a.tagReader(table)
+	table, err := a.readSheet(csvFile, labelColumns, "depot", "uses", "expires")
 	if err != nil {
 		return nil, err
 	}
@@ -104,9 +100,6 @@ func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]co
 	labelColumn := table.Has(labelColumns...)[0]
 	for _, row := range table.Rows {
 		request, err := tokenRequestOf(row, labelColumn, defaults)
-		if err == nil {
-			err = readTags(row, &request)
-		}
 		if name := trust.FoldName(request.Label); err != nil {
 			bad.Add(row.Line, "%v", err)
 		} else if first := lines[name]; first > 0 {
@@ -118,33 +111,11 @@ func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]co
 	return requests, bad.In(csvFile)
 }
 
-// tagReader returns the function that gives a request its row's tags. In a network without tags, such a column is another program's.
-func (a *app) tagReader(table *sheet.Table) (func(sheet.Row, *control.TokenRequest) error, error) {
-	passOver := func(sheet.Row, *control.TokenRequest) error { return nil }
-	if len(table.Has(tagColumns...)) == 0 {
-		return passOver, nil
-	}
-	check, exist, err := a.definedTags()
-	if err != nil {
-		return nil, err
-	} else if !exist {
-		a.note("Passing over the column of tags, since the network defines none.")
-		return passOver, nil
-	}
-	return func(row sheet.Row, request *control.TokenRequest) error {
-		if tags := tagsInRow(row); len(tags) > 0 {
-			request.Tags = tags
-		}
-		return check(request.Tags)
-	}, nil
-}
-
 func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequest) (_ control.TokenRequest, err error) {
 	if row.Problem != "" {
 		return request, errors.New(row.Problem)
 	}
-	request.Label = row.Get(labelColumn)
-	if request.Label == "" {
+	if request.Label = row.Get(labelColumn); request.Label == "" {
 		return request, fmt.Errorf("it has no %s", labelColumn)
 	}
 	request.Depot = cmp.Or(row.Get("depot"), request.Depot)
@@ -189,8 +160,8 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			missing, replaced = append(missing, request), replaced+1
 			continue
 		}
-		if fate := fates[earlier.ID]; !earlier.fits(request) || fate.State == control.TokenValid && !slices.Equal(fate.Tags, request.Tags) {
-			return nil, 0, invalid("%s already holds a token for %q, with another depot or number of uses, or other tags", out.path, request.Label).
+		if !earlier.fits(request) {
+			return nil, 0, invalid("%s already holds a token for %q, with another depot or number of uses", out.path, request.Label).
 				WithHint("withdraw that token and delete its row, or choose another --out")
 		}
 	}
@@ -220,7 +191,7 @@ func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[
 	for i, row := range out.rows {
 		grants[i] = row.Grant
 	}
-	return a.service(a.signer()).JudgeTokens(a.ctx, grants)
+	return a.judgeTokens(grants)
 }
 
 // withdrawUnsaved ends tokens that nobody will hold, so that they are not listed as valid.

@@ -17,7 +17,7 @@ type upgradeFlags struct {
 
 func (f *upgradeFlags) bind(cmd *cobra.Command) {
 	f.cmd = cmd
-	cmd.Flags().Uint32Var(&f.rules, "rules", 0, "switch the log to this `version` of its format, without waiting until every server is upgraded")
+	cmd.Flags().Uint32Var(&f.rules, "rules", 0, "switch to this `version` of the log's rules, without waiting until every server is upgraded")
 	cmd.Flags().BoolVar(&f.endOldAgents, "end-old-agents", false, "end support for agents of 0.8.0, for good")
 }
 

@@ -43,7 +43,7 @@ func version() versionInfo {
 func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the version of this program",
+		Short: "Say what was built",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			v := version()

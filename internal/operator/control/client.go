@@ -127,8 +127,6 @@ func binaryReply[R any](reply *R) (codec.Value, bool) {
 	switch list := any(reply).(type) {
 	case *Machines:
 		return list, true
-	case *Page:
-		return list, true
 	case *Events:
 		return list, true
 	case *Blocks:

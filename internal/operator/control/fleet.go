@@ -12,8 +12,6 @@ var (
 	// height. It returns the stamp for a FleetQuery's Since, once a poll has begun
 	// that is newer than the call. Stamps rise, whatever the clock does. It gives FleetBusy if none can begin soon.
 	PollRoute = Route[uint64, time.Time]{Path: "/v1/fleet/poll"}
-	// InquireRoute is PollRoute for an Inquiry. It gives FleetBusy at once, since requests that wait for a turn cannot share an inquiry.
-	InquireRoute = Route[Inquiry, time.Time]{Path: "/v1/fleet/inquire"}
 	// HeldRoute asks the machines that have reported a DenialAlarm since a stamp for the revocations behind it.
 	// It returns once they have answered, or after a few seconds. It gives FleetBusy as PollRoute does.
 	HeldRoute = Route[time.Time, None]{Path: "/v1/fleet/held"}
@@ -22,15 +20,6 @@ var (
 	// GenesisRoute returns the encoded genesis checkpoint.
 	GenesisRoute = Route[None, []byte]{Path: "/v1/genesis"}
 )
-
-// An Inquiry asks the machines whether they refuse some others. A FleetQuery with its stamp counts those that do as confirmed, whatever their heights and other denials.
-type Inquiry struct {
-	// Height is for machines that do not understand the question.
-	Height  uint64         `json:"height"`
-	Refused []trust.Target `json:"refused"`
-	// Repeats is zero, or the stamp of the same inquiry. The machines that have confirmed that are not asked again.
-	Repeats time.Time `json:"repeats,omitzero"`
-}
 
 const fleetBusy = "busy: the fleet is being polled too often"
 
@@ -56,7 +45,7 @@ type FleetQuery struct {
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
 	// Limit is the most machines to list. Unless All is set, they are those
-	// that are not confirmed, have something to report or run an OldRelease. If not all fit, the worst come first.
+	// that are not confirmed, have something to report or run an OldRelease.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
 	// Only, unless it is empty, holds the identities of the machines that may be listed. All are counted.
@@ -68,12 +57,6 @@ type FleetQuery struct {
 type Fleet struct {
 	// Busy says that the silent machines may only have been polled too often.
 	Busy bool `json:"busy,omitempty"`
-	// Verifying says that some reports have come and are not counted yet.
-	Verifying bool `json:"verifying,omitempty"`
-	// ReplicaHangs says that a replica has been silent since the poll, so its machines may be moving to another.
-	ReplicaHangs bool `json:"replica_hangs,omitempty"`
-	// Orphans says that children of a silent machine are silent too, so they may be moving to another parent.
-	Orphans bool `json:"orphans,omitempty"`
 	// Polled says that a poll has gone out since the query's stamp, and that its answers can come back.
 	Polled bool `json:"polled"`
 
@@ -141,7 +124,7 @@ const (
 const (
 	// CallAnswered means that the machine proved its key: its agent runs, and has not reported.
 	CallAnswered = "answered"
-	// CallRefused means that the call was refused: no agent listens at the machine's address, or a router on the way rejects calls.
+	// CallRefused means that no agent listens at the machine's address. Anyone on the path can claim that.
 	CallRefused = "refused"
 	// CallUnanswered means that the machine did not answer at its address: it is off, hung, or behind NAT or a firewall.
 	CallUnanswered = "unanswered"

@@ -39,7 +39,6 @@ type Query struct {
 	// Name may hold the wildcards * and ?.
 	Name  string `json:"name,omitempty"`
 	Depot string `json:"depot,omitempty"`
-	Tag   string `json:"tag,omitempty"`
 	// Key is the start of an identity or node key.
 	Key    string `json:"key,omitempty"`
 	Signer string `json:"signer,omitempty"`
@@ -79,7 +78,6 @@ const MaxExplained = 16
 type Machine struct {
 	Name       string          `json:"name"`
 	Depot      string          `json:"depot"`
-	Tags       []string        `json:"tags,omitempty"`
 	State      string          `json:"state"`
 	Reason     string          `json:"reason,omitempty"`
 	MeshIP     netip.Addr      `json:"mesh_ip"`
@@ -93,8 +91,6 @@ type Machine struct {
 	Vouched    uint64          `json:"vouched"`
 	// Revoked is set for a machine whose revocation the log has.
 	Revoked *Revoked `json:"revoked,omitempty"`
-	// Seen is set by SeenRoute, for a machine in the roster.
-	Seen *Seen `json:"seen,omitempty"`
 	// Chain is the signatures from the node key to a current signer. Lists leave it out.
 	Chain []string `json:"chain,omitempty"`
 }
@@ -106,8 +102,7 @@ type Machines []Machine
 // Code implements codec.Value.
 func (list *Machines) Code(c *codec.Coder) {
 	count := uint32(len(*list))
-	codec.Uint(c, &count)
-	if count > maxListed {
+	if codec.Uint(c, &count); count > maxListed {
 		c.Reject("a list of %d machines", count)
 	} else if int(count) != len(*list) {
 		*list = make(Machines, count) // at once: growing it costs more than decoding does
@@ -115,27 +110,12 @@ func (list *Machines) Code(c *codec.Coder) {
 	for i := range *list {
 		(*list)[i].code(c)
 	}
-	// The revocations and sightings come last, as tags do, and only if there are any, so that other lists keep the form that 0.8.0 has.
-	ends := func(more func(Machine) bool) bool {
-		return c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, more)
-	}
-	if ends(func(m Machine) bool { return m.Revoked != nil || m.Seen != nil || len(m.Tags) > 0 }) {
+	// The revocations come last and only if there are any, so that other lists keep the form that 0.8.0 has.
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil }) {
 		return
 	}
 	for i := range *list {
 		codec.Optional(c, &(*list)[i].Revoked)
-	}
-	if ends(func(m Machine) bool { return m.Seen != nil || len(m.Tags) > 0 }) {
-		return
-	}
-	for i := range *list {
-		codec.Optional(c, &(*list)[i].Seen)
-	}
-	if ends(func(m Machine) bool { return len(m.Tags) > 0 }) {
-		return
-	}
-	for i := range *list {
-		codec.ListOf(c, &(*list)[i].Tags, trust.MaxMachineTags, func(c *codec.Coder, tag *string) { c.String(tag, trust.MaxName) })
 	}
 }
 

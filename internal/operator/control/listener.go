@@ -54,8 +54,7 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 	if l.spare {
 		labelled.Conn = &spareConn{UnixConn: conn}
 	}
-	labelled.operator = l.isOperator(caller.Uid)
-	if labelled.operator {
+	if labelled.operator = l.isOperator(caller.Uid); labelled.operator {
 		return labelled
 	}
 	select {

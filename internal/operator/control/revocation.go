@@ -30,8 +30,6 @@ type Revocation struct {
 	Proposals []Outcome `json:"proposals,omitempty"`
 	// OtherSigners could each revoke the machines alone, by this signer's log. They are named while proposals are pending.
 	OtherSigners []string `json:"signers_with_budget,omitempty"`
-	// Enforcement is set if the machines were asked.
-	Enforcement *Enforcement `json:"enforcement,omitempty"`
 }
 
 // Outcome is the result of proposing or approving.

@@ -11,8 +11,6 @@ var (
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
 	// TokenFindRoute takes a label or the start of an ID, and finds even tokens too old to be listed.
 	TokenFindRoute = Route[string, []Token]{Path: "/v1/tokens/named"}
-	// TokenFindAnyRoute is that search for many names at once. It lists each token once.
-	TokenFindAnyRoute = Route[[]string, []Token]{Path: "/v1/tokens/named-any"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
@@ -97,9 +95,6 @@ type Review struct {
 	Does     []string `json:"does"`
 	Approved []string `json:"approved_by"`
 	Missing  int      `json:"approvals_missing"`
-	// ChangesAccess says that it changes access rules or tags. Losses is then the answer of LossesRoute, if that was asked.
-	ChangesAccess bool     `json:"changes_access,omitempty"`
-	Losses        []string `json:"access_lost,omitempty"`
 	// Note is what an approver has logged about the first machine of a revocation.
 	Note *Note `json:"note,omitempty"`
 	// Retracted are the signers that have discarded it, with any approval that they had given.
@@ -124,8 +119,6 @@ type Review struct {
 	Ends
 	// Released are the machines that this signer blocks and that the proposal lets back in.
 	Released []Machine `json:"notices_ended,omitempty"`
-	// OnAdoptedTokens are the machines that a stolen signer's removal revokes, because others admitted them on its later tokens.
-	OnAdoptedTokens []Machine `json:"revoked_on_adopted_tokens,omitempty"`
 	// RevokedFirst are the machines that a change revokes, because their denials could not be sealed after it.
 	RevokedFirst []Machine `json:"notices_sealed,omitempty"`
 	// LeftOver are the machines that stay blocked and unsealed after a change.

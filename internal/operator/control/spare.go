@@ -84,8 +84,7 @@ type spareConn struct {
 }
 
 func (c *spareConn) Read(p []byte) (int, error) {
-	c.shown = c.shown || c.takeHandle()
-	if !c.shown {
+	if c.shown = c.shown || c.takeHandle(); !c.shown {
 		return 0, &net.OpError{Op: "read", Net: "unix", Err: os.ErrPermission}
 	}
 	return c.UnixConn.Read(p)

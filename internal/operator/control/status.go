@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -115,14 +115,10 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
-	// Relinked is set for some seconds after a link to a replica has opened or ended.
-	Relinked bool `json:"relinked,omitempty"`
 	// Leaderless is set while it reaches no replica that has a leader.
 	Leaderless bool `json:"leaderless,omitempty"`
 	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
 	Unswitched string `json:"unswitched,omitempty"`
-	// Spared are the depots whose long-silent machines it does not expire.
-	Spared []Spared `json:"spared_from_expiry,omitempty"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`
 	// Signers are the names of those that have lately proved to be up and can vote, or are Starting. Votes is the sum of the former.
@@ -147,17 +143,13 @@ type AgentStatus struct {
 	// RelayLinks counts a root's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
 	RelayLinks    int  `json:"relay_links,omitempty"`
 	ShortOfRelays bool `json:"short_of_relays,omitempty"`
-	// Access is nil in a network without access rules.
-	Access *AccessStatus `json:"access_rules,omitempty"`
-	// Names is how programs can resolve the mesh's names.
-	Names NamesStatus `json:"names,omitzero"`
 	// Relaying is nil unless the log names this machine as a relay.
 	Relaying *Relaying `json:"relaying,omitempty"`
 	// Source is the address that it follows, and Spares counts its other standing links.
 	Source string `json:"source,omitempty"`
 	Spares int    `json:"spares"`
 	// Reach is reachable or dials-out-only, once the machine has found out.
-	Reach overlay.Reach `json:"reach,omitempty"`
+	Reach relay.Reach `json:"reach,omitempty"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
 	// Behind says that it knows its head to be an old one, so it answers nothing from that.
@@ -205,9 +197,6 @@ type Trouble struct {
 
 // Authority is a trust.Authority with what follows from it.
 type Authority struct {
-	// AccessRules is their version, or empty if there are none.
-	AccessRules string `json:"access_rules,omitempty"`
-
 	Epoch        uint32       `json:"epoch"`
 	Votes        int          `json:"votes"`
 	Quorum       int          `json:"quorum"`
@@ -221,8 +210,6 @@ type Authority struct {
 	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.8.0 are no longer supported.
 	Rules          uint32 `json:"rules"`
 	OldAgentsEnded bool   `json:"old_agents_ended"`
-	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
-	ExpireAfter uint64 `json:"expire_after_seconds,omitempty"`
 	// Reserved are the ranges from which no new machine gets its mesh address.
 	Reserved []netip.Prefix `json:"reserved,omitempty"`
 	// Relays carry traffic for machines that cannot reach each other.

@@ -12,8 +12,7 @@ type TokenRequest struct {
 	Depot    string        `json:"depot,omitempty"`
 	Lifetime time.Duration `json:"lifetime"`
 	// Label says what the token is for.
-	Label string   `json:"label,omitempty"`
-	Tags  []string `json:"tags,omitempty"`
+	Label string `json:"label,omitempty"`
 }
 
 // Token is a join token.
@@ -25,13 +24,10 @@ type Token struct {
 	Issuer  string    `json:"issuer,omitempty"`
 	Label   string    `json:"label,omitempty"`
 	Depot   string    `json:"depot,omitempty"`
-	Tags    []string  `json:"tags,omitempty"`
 	Uses    uint32    `json:"uses"`
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
 	State   string    `json:"state"`
-	// Adopters name the other signers that admit on it.
-	Adopters []string `json:"adopted_by,omitempty"`
 	// Issued is the height at which it was issued, if that is known.
 	Issued uint64 `json:"issued_at_height,omitempty"`
 }

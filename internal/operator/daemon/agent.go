@@ -144,8 +144,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8,
 		})
-		store.Relax()
-		if err == nil {
+		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
 		}
 		return m, err
@@ -169,15 +168,12 @@ func reportAgent(m *machine, status *control.Status) {
 	}
 	own := m.agent.Status()
 	reportRole(m, &own, status)
-	m.reportHost(status)
-	if own.RotationLate && own.Standing != agent.StandingDeparted {
+	if m.reportHost(status); own.RotationLate && own.Standing != agent.StandingDeparted {
 		status.Agent.Troubles = append(status.Agent.Troubles, control.Trouble{Check: "rotation",
 			Detail: "the weekly rotation is late: the node key is over nine days old", Next: "meshlock rotate, which says what holds it up"})
 	}
 	reportLoss(&own, status)
 	m.reportRelaying(status)
-	m.reportAccess(status.Agent)
-	m.reportNames(status.Agent)
 }
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
@@ -279,7 +275,7 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 	address := c.peer.MeshIP
 	patience, cancel := context.WithTimeout(ctx, pingLimit)
 	defer cancel()
-	roundTrip, err := firstEcho(patience, func(ctx context.Context) (time.Duration, error) { return c.mesh.Ping(ctx, address) })
+	roundTrip, err := c.mesh.Ping(patience, address)
 	if err != nil {
 		if _, err := d.reachOrExplain(ctx, address.String()); err != nil { // the silence has prompted a new contact
 			return control.Pong{}, err
@@ -288,8 +284,5 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 			WithHint("check that UDP gets through between the two machines")
 	}
 	via, err := d.via(ctx, address)
-	if errors.Is(err, errPeerGone) {
-		return d.ping(ctx, name)
-	}
 	return control.Pong{Peer: c.peer, RoundTrip: roundTrip, Relay: via}, err
 }

@@ -41,7 +41,7 @@ func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 	live := &f.State().Trail
 	for _, rival := range f.Rivals() {
 		remedy := "The signers repeat its revocations and supersede it unasked; approve a proposal of theirs if it stays open"
-		if changes := append(supersede.Unrepeated(live, &rival.Trail), supersede.UnrepeatedTags(f.State(), rival)...); len(changes) > 0 {
+		if changes := supersede.Unrepeated(live, &rival.Trail); len(changes) > 0 {
 			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
 		} else if undecided := supersede.Undecided(f.State(), rival, directory.Slot); len(undecided) > 0 {
 			var names []string

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
@@ -84,11 +83,6 @@ var classes = []struct {
 	{trust.ErrBudgetSpent, control.NeedsApprovals, ""},
 	{trust.ErrRelay, control.NeedsApprovals, ""},
 	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
-	{trust.ErrUnknownTag, control.Invalid, "`meshlock rules show` lists the tags"},
-	{trust.ErrTagNotGranted, control.Refused, "`meshlock rules show` says which signers may grant each tag"},
-	{rules.ErrStale, control.Refused, "compare the file with `meshlock rules show`, and copy its \"replaces\""},
-	{proposal.ErrUnbound, control.Refused, "approve `meshlock policy set --end-old-agents`; the log then makes room for tags within a minute"},
-	{trust.ErrNameHadTags, control.Refused, "pass another --name, or use a token that has the earlier machine's tags"},
 	{trust.ErrNameTaken, control.Refused, "pass another --name, or revoke the machine that has it"},
 	{trust.ErrIdentityUsed, control.Refused, "on the machine, run `meshlock leave`, and then join or apply again"},
 	{agent.ErrUnconfirmed, control.Unavailable, "its traffic does not wait for that; repeat the command when the replicas can be reached"},
@@ -103,13 +97,11 @@ var classes = []struct {
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrNothingLost, control.Refused, ""},
-	{signer.ErrNamesLeftOut, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{admit.ErrNoPermit, control.NotFound, "`meshlock permit list` shows them"},
 	{admit.ErrNotPermitted, control.Forbidden, ""},
-	{admit.ErrNotAdoptable, control.Refused, ""},
 	{admit.ErrOtherTerms, control.Refused, "use a new idempotency key for each new token"},
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
 	{ledger.ErrNotFound, control.NotFound, ""},

@@ -183,8 +183,7 @@ func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
 			return
 		case <-ended:
 			s.end(current)
-			current = nil
-			if time.Since(born) > settled {
+			if current = nil; time.Since(born) > settled {
 				pause = firstPause
 			}
 		case <-retry:

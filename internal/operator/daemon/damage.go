@@ -33,8 +33,7 @@ func (s *supervisor[T]) mending(start func() (*life[T], error)) func() (*life[T]
 		damage := s.failure
 		if !isDamage(damage) {
 			l, err := start()
-			damage = err
-			if !isDamage(damage) {
+			if damage = err; !isDamage(damage) {
 				return l, err
 			}
 		}

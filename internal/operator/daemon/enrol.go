@@ -56,8 +56,6 @@ func (d *agentDaemon) joinOnce(ctx context.Context, token *trust.Token, who cont
 	if errors.Is(o.err, trust.ErrVouchCutOff) || errors.Is(o.err, trust.ErrSignerSuspended) {
 		o.err = control.Errorf(control.Refused, "%v", o.err).
 			WithHint("`meshlock sign --again` on a signer lets it back in; `meshlock leave` and then `join` make it a new machine")
-	} else if errors.Is(o.err, trust.ErrNotSigner) {
-		o.err = control.Errorf(control.Refused, "%v, so the token has ended with the signer that issued it", o.err).WithHint(newToken)
 	}
 	return o.machine, errors.Is(o.err, agent.ErrDeparted), cmp.Or(err, classify(o.err))
 }

@@ -34,11 +34,10 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	reports := census.New()
 	polls := &poller[T]{s: s, reports: reports}
 	control.Handle(server, control.PollRoute, polls.poll)
-	control.Handle(server, control.InquireRoute, polls.inquire)
 	control.Handle(server, control.HeldRoute, polls.askHolders)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var own census.Server
-		var crowded, hangs bool
+		var crowded bool
 		var unsealed []control.UnsealedRevocation
 		var holdings []census.Holding
 		if q.Limit > 0 { // a command that only counts asks many times a second
@@ -47,8 +46,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
-				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k) || k.feed().LinkedToRelay(), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
-			hangs = k.feed().ReplicaHangs(polls.age(q.Since))
+				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})
@@ -57,7 +55,6 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		}
 		own.Machines = slices.Collect(machines)
 		fleet := reports.Sum(q, own)
-		fleet.ReplicaHangs = hangs && fleet.Unanswered() > 0
 		fleet.Busy, fleet.Unsealed = crowded && fleet.Unanswered() > 0, unsealed
 		return fleet, nil
 	})
@@ -105,8 +102,6 @@ func (p *poller[T]) age(stamp time.Time) time.Duration {
 type sentPoll struct {
 	at, stamp time.Time
 	height    uint64
-	// inquires says that no other request can share it.
-	inquires bool
 }
 
 func (p *poller[T]) poll(ctx context.Context, height uint64) (time.Time, error) {
@@ -153,24 +148,13 @@ func (p *poller[T]) askHolders(ctx context.Context, since time.Time) (control.No
 
 // try never settles for a poll that is older than the request.
 func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Time, error) {
-	if last := p.last.Load(); last != nil && !last.inquires && last.at.After(wanted) && last.height >= height {
+	if last := p.last.Load(); last != nil && last.at.After(wanted) && last.height >= height {
 		return last.stamp, nil
 	}
 	log, now := k.view().Ledger, time.Now()
 	poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(now), Height: log.State().Height()}
 	_, _ = rand.Read(poll.Nonce[:]) // it never fails
 	wire.AskReleases(&poll.Nonce)
-	question := wire.Poll{Nonce: poll.Nonce, Height: height}
-	if !p.send(k, poll, func(take func([]wire.Report)) bool { return k.feed().Poll(question, take) }) {
-		return time.Time{}, control.FleetBusy()
-	}
-	p.last.Store(&sentPoll{at: now, stamp: poll.Asked, height: height})
-	return poll.Asked, nil
-}
-
-// send has the census take the answers to a poll, and has the silent machines called. It reports whether open found a turn.
-func (p *poller[T]) send(k *keeper[T], poll census.Poll, open func(take func([]wire.Report)) bool) bool {
-	log := k.view().Ledger
 	if p.caller == nil || p.caller.Env != k.env {
 		p.caller = &census.Caller{Census: p.reports, Env: k.env}
 	}
@@ -179,13 +163,13 @@ func (p *poller[T]) send(k *keeper[T], poll census.Poll, open func(take func([]w
 		p.caller.Reported()
 		p.reports.Take(poll, answers, log.Directory())
 	}
-	if !open(take) {
-		return false
+	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
+		return time.Time{}, control.FleetBusy()
 	}
-	sent := reachesFleet(p.s, k) || k.feed().PollThroughRelays(poll.Nonce)
-	if sent {
+	if reachesFleet(p.s, k) {
 		p.reports.Sent(poll)
 	}
 	p.caller.Polled(poll)
-	return true
+	p.last.Store(&sentPoll{now, poll.Asked, height})
+	return poll.Asked, nil
 }

@@ -85,8 +85,7 @@ func (d *agentDaemon) loadTarget(host string) *target {
 		return t
 	}
 	var damaged bool
-	t.bound, t.stored, damaged = d.bindings.load(host)
-	if damaged {
+	if t.bound, t.stored, damaged = d.bindings.load(host); damaged {
 		t.bound, t.stored = binding{Occupant: nobody}, binding{Occupant: nobody}
 		t.refuse("the record of its machine is damaged")
 	}
@@ -102,8 +101,7 @@ func (t *target) state() (bound binding, alarm string) {
 func (t *target) noteStored(durable bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.unstored = ""
-	if !durable && !t.stored.isSet() {
+	if t.unstored = ""; !durable && !t.stored.isSet() {
 		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart of the host it would take whichever is there: %v; "+
 			"give --forward the machine as NAME@IDENTITY, which needs no storing", t.host, err)
 	}
@@ -217,8 +215,7 @@ func (t *target) settle(ctx context.Context) {
 		}
 		if bound != t.stored {
 			durable, err := t.daemon.bindings.store(t.host, bound)
-			t.noteStored(durable, err)
-			if err == nil {
+			if t.noteStored(durable, err); err == nil {
 				t.stored = bound
 			} else if pause < lastLook {
 				t.daemon.Log.Warn("cannot yet store which machine a forward leads to", "to", t.host, "error", err)

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -20,7 +20,6 @@ const (
 	checkRange     = "range"
 	checkPeers     = "peers"
 	checkFirewall  = "firewall"
-	checkMode      = "mode"
 )
 
 var conditionOf = map[string]wire.Condition{checkInterface: wire.InterfaceDamaged, checkAddress: wire.BadAddress, checkRange: wire.RangeClash}
@@ -38,7 +37,7 @@ func (m *machine) conditions() (conditions wire.Condition) {
 // reportHost adds what is wrong with the host's network to a status.
 func (m *machine) reportHost(status *control.Status) {
 	if m.agent == nil {
-		status.Agent.Troubles = append(m.plan.clashesAhead(), m.plan.modeTroubles()...)
+		status.Agent.Troubles = m.plan.clashesAhead()
 		return
 	}
 	health := m.health() // once, so that the verdict comes with its cause
@@ -58,7 +57,7 @@ func (m *machine) health() kernel.Health {
 }
 
 func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
-	troubles := append(describeClashes(health.Clashes), m.plan.modeTroubles()...)
+	troubles := describeClashes(health.Clashes)
 	if health.Damage != nil {
 		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
@@ -86,23 +85,13 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 	return troubles
 }
 
-// modeTroubles warns of userspace networking that nobody has asked for. With no proxy and no ports, it serves no program.
-func (p *meshPlan) modeTroubles() []control.Trouble {
-	if !p.fellBack {
-		return nil
-	}
-	return []control.Trouble{{Check: checkMode,
-		Detail: "the agent lacks CAP_NET_ADMIN, so it is in userspace mode and programs on this host cannot use the mesh",
-		Next:   "give the agent that capability, or choose --socks, --forward, --expose or --userspace with `meshlock agent configure`"}}
-}
-
 // inRangeTroubles judges a machine whose own address lies in the mesh's range. That works behind NAT, once relays are named.
 // With no NAT on the way, other machines' fences drop its packets.
-func inRangeTroubles(own netip.AddrPort, reach overlay.Reach, relays int) []control.Trouble {
+func inRangeTroubles(own netip.AddrPort, reach relay.Reach, relays int) []control.Trouble {
 	const exclude = "pass --exclude with its network, here and on the machines that it talks to"
 	detail := fmt.Sprintf("this machine's address %s lies in the mesh's range, %s", own, trust.MeshPrefix)
 	switch {
-	case reach == overlay.Reachable:
+	case reach == relay.Reachable:
 		return []control.Trouble{{Check: checkRange, Detail: detail + ", and no NAT hides it", Next: exclude}}
 	case relays == 0:
 		return []control.Trouble{{Check: checkRange, Detail: detail + ", and no relay is named",

@@ -138,9 +138,6 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 		return control.Stamps{List: stamps, Next: next}, nil
 	})
 	handleQuery(server, s, control.MachinesRoute, query.View.Machines)
-	handleQuery(server, s, control.PageRoute, query.View.Page)
-	handleQuery(server, s, control.RulesRoute, query.View.Rules)
-	handleQuery(server, s, control.AccessRoute, query.View.Access)
 	handleQuery(server, s, control.UnsureRoute, query.View.Unsure)
 	handleQuery(server, s, control.LostAdmissionsRoute, query.View.LostAdmissions)
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)

@@ -29,13 +29,10 @@ const (
 type meshPlan struct {
 	listen, advertise, wireGuard netip.AddrPort
 	// tun is empty for userspace networking.
-	tun string
-	// fellBack says that no setting asks for userspace networking, but the agent may not make a device.
-	fellBack bool
-	exclude  []netip.Prefix
+	tun     string
+	exclude []netip.Prefix
 	// mustLetIn holds the peers without whose calls the machine is not ready.
 	mustLetIn []netip.Prefix
-	dns       dnsPlan
 	relayPlan
 }
 
@@ -68,10 +65,6 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 	if plan.mustLetIn, err = parsePeers(config.MustLetIn); err != nil {
 		return plan, err
 	}
-	plan.dns, err = planDNS(config.DNS)
-	if err != nil {
-		return plan, err
-	}
 	switch {
 	case wantsUserspace(config) && config.TUN != "":
 		return plan, errors.New("socks, forward and expose are for userspace networking; with a TUN device programs use mesh addresses directly")
@@ -79,8 +72,6 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 		return plan, plan.planUserspace(config.Mesh)
 	case config.TUN != "" || mayMakeDevices():
 		plan.tun = cmp.Or(config.TUN, defaultTUN)
-	default:
-		plan.fellBack = true
 	}
 	return plan, nil
 }
@@ -105,36 +96,23 @@ type mesh struct {
 	relays                 *relays
 	resolvers, dhcpServers addressCache
 	met                    metFile
-	names                  *nameService
 }
 
-func (p *meshPlan) open(d *agentDaemon) (_ *mesh, err error) {
+func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	log := d.Log
 	device, err := p.device(d)
 	if err != nil {
 		return nil, err
 	}
-	names := &nameService{plan: p.dns}
-	defer func() {
-		if err != nil {
-			names.close()
-		}
-	}()
-	tapped, err := names.start(d, p, device)
-	if err != nil {
-		device.Close()
-		return nil, fmt.Errorf("dns: %w", err)
-	}
-	t, err := tunnel.New(tunnel.Config{Device: tapped, Listen: p.wireGuard, Log: log})
+	t, err := tunnel.New(tunnel.Config{Device: device, Listen: p.wireGuard, Log: log})
 	if err != nil {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, names: names, met: metFile{path: runPath(d.Dir, "met")}}
+	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}}
 	m.resolvers.list(hostResolvers)
 	m.dhcpServers.list(hostDHCPServers)
-	m.device, _ = device.(*kernel.Device)
-	if m.device != nil {
+	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if len(p.mustLetIn) > 0 {
 			m.device.WatchCallers()
 		}
@@ -162,9 +140,6 @@ func (m *mesh) observer() agent.Observer {
 // resume leaves a departed machine's interface as it was before the restart. A container's connection is reset only by sending into it.
 func (m *mesh) resume(own agent.Status) {
 	if _, err := os.Stat(m.met.path); err == nil && m.device != nil && own.Standing == agent.StandingDeparted && own.Credential != nil {
-		if m.names.tap != nil {
-			m.names.tap.Allow(own.Credential.MeshAddress()) // silence would hold up the host's other names
-		}
 		_ = m.device.SetAddress(own.Credential.MeshAddress()) // it leaves a failure to Health
 	}
 }
@@ -174,7 +149,6 @@ func (m *mesh) close() {
 		m.wgStatus.Close()
 	}
 	m.Close()
-	m.names.close()
 }
 
 func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {
@@ -185,9 +159,6 @@ func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {
 		}
 		device.Recall(runPath(d.Dir, "flows"))
 		return device, nil
-	}
-	for _, trouble := range p.modeTroubles() {
-		d.Log.Warn(trouble.Detail, "next", trouble.Next)
 	}
 	return d.openRelays(p.relayPlan)
 }

@@ -108,8 +108,7 @@ func (f *metFile) write() {
 	for {
 		f.mu.Lock()
 		batch := maps.Clone(f.pending)
-		clear(f.pending)
-		if len(batch) == 0 {
+		if clear(f.pending); len(batch) == 0 {
 			f.pending = nil
 			f.mu.Unlock()
 			return

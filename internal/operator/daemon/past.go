@@ -50,8 +50,7 @@ func (m *memory) remember(past signer.Past) {
 	case <-m.news:
 	default:
 	}
-	m.news <- past
-	if past.Epoch != m.epoch {
+	if m.news <- past; past.Epoch != m.epoch {
 		m.epoch = past.Epoch
 		select {
 		case m.hurry <- struct{}{}:

@@ -78,7 +78,7 @@ func (d *permitDesk) routes(server *control.Server) {
 
 func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
 	described := control.Permit{
-		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depots: p.Depots, Tags: p.Tags,
+		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depots: p.Depots,
 		Scopes: control.ScopeNames(cmp.Or(p.Scopes, trust.ScopeTokens)), RevocationsPerDay: p.RevocationsPerDay,
 		PerDay: p.PerDay, TokenLifetime: p.TokenLifetime, Expires: p.Expires, Height: p.Height, Day: p.Day, Spent: p.Spent, Withdrawn: p.Withdrawn,
 	}
@@ -100,7 +100,7 @@ func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (control
 		wanted.Depots = []string{wanted.Depot}
 	}
 	spec := admit.PermitSpec{
-		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots, Tags: wanted.Tags,
+		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots,
 		PerDay: wanted.PerDay, RevocationsPerDay: wanted.RevocationsPerDay, TokenLifetime: wanted.TokenLifetime,
 	}
 	return await(ctx, d.signer, func(k signerRole, done func(control.Permit, error)) {

@@ -156,13 +156,6 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 	review := describeReview(k, r)
 	if !r.Done {
 		review.Ends = endedBy(k, r.Proposal)
-		setApartAdopted(&review, k.role.OnAdoptedTokens(r.Proposal))
-	}
-	if review.CutOff != nil && !r.Done {
-		review.Does = slices.Concat(review.Does, k.view().TagsOfKept(r.Proposal.Change), k.view().StolenTags(r.Proposal.Change))
-	}
-	if review.ChangesAccess {
-		k.view().NameRetagged(review.Does, r.Proposal.Change)
 	}
 	return review
 }
@@ -170,8 +163,7 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	review.Done, review.Adopted, review.Unknown = r.Done, r.Adopted, r.Unknown
-	review.Denied = r.Denied
-	if review.CutOff != nil && !r.Done {
+	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
 		review.MayLack = k.role.MayLack()
 	}
 	for _, id := range r.Retracted {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/netip"
 
 	"meshlock/internal/operator/control"
@@ -28,16 +27,9 @@ func (m *machine) reportRelaying(status *control.Status) {
 	}
 }
 
-// errPeerGone reports a machine that is no longer a peer, as after either end has rotated. It then has no path.
-var errPeerGone = errors.New("the peer has gone")
-
 // via returns the relay through which a peer is reached, or nil.
 func (d *agentDaemon) via(ctx context.Context, address netip.Addr) (*control.Via, error) {
 	return awaitEnrolled(ctx, d, func(m *machine, done func(*control.Via, error)) {
-		if _, live := m.agent.PeerAt(address); !live {
-			done(nil, errPeerGone)
-			return
-		}
 		via, relayed := m.agent.Via(address)
 		if !relayed {
 			done(nil, nil)

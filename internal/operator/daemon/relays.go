@@ -11,7 +11,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
-	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/userspace"
 	"meshlock/internal/role/agent"
@@ -35,20 +34,16 @@ type exposure struct {
 }
 
 func (p *relayPlan) planUserspace(mesh home.Mesh) error {
-	p.socks = mesh.SOCKS
-	if p.socks != "" && !isHostPort(p.socks) {
+	if p.socks = mesh.SOCKS; p.socks != "" && !isHostPort(p.socks) {
 		return fmt.Errorf("socks %q is not a host and a port, such as 127.0.0.1:1080", p.socks)
 	}
 	for _, text := range mesh.Forward {
 		local, remote, _ := strings.Cut(text, "=")
 		host, digits, _ := net.SplitHostPort(remote) // an error leaves both empty
 		port, err := strconv.ParseUint(digits, 10, 16)
-		name, _, pinned := cutIdentity(host)
+		name, _, _ := cutIdentity(host)
 		if err != nil || !isHostPort(local) || !isMachine(name) {
 			return fmt.Errorf("forward %q is not a local address and a machine's name or mesh address with a port, such as 127.0.0.1:8080=web1:80", text)
-		}
-		if _, inDomain := meshdns.CutDomain(name); inDomain && !pinned { // any member could take that as its own name
-			return fmt.Errorf("forward %q has a DNS name; give the machine's own name, such as web1 for web1.%s", text, meshdns.Domain)
 		}
 		p.forwards = append(p.forwards, forward{local, host, uint16(port)})
 	}
@@ -109,13 +104,7 @@ func (r *relays) listen(d *agentDaemon, plan relayPlan) error {
 		if err != nil {
 			return fmt.Errorf("socks: %w", err)
 		}
-		names := meshdns.NewServer(nameSource{d})
-		r.ServeSOCKS(listener, func(ctx context.Context, name string) (netip.Addr, error) {
-			if label, inDomain := meshdns.CutDomain(name); inDomain {
-				return names.Resolve(ctx, label)
-			}
-			return d.meetByName(ctx, name)
-		})
+		r.ServeSOCKS(listener, d.meetByName)
 	}
 	for _, f := range plan.forwards {
 		listener, err := net.Listen("tcp", f.local)

@@ -39,13 +39,12 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	dials := min(startup.MostDials, host.RoomForDials()) // for asking machines, which must leave its other dials a turn
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
-		o.lostWrites() // for the alarm only, since a signer always doubts its store
-		recalled := past.recall()
+		lostWrites, recalled := o.lostWrites(), past.recall()
 		l, err := keep(&o, host.Config{Key: keys.Sealing, Source: o.Config.Source, Server: true, Network: sockets.WithProxy(sockets.OS{}), Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, OldPermits: oldPermits,
+				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
 			})
 			if err != nil {
 				return nil, err
@@ -86,7 +85,6 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			k.role.Revouch(targets, receipting(k, done))
 		})
 		revokeRoutes(server, s)
-		seenRoutes(server, s)
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})
@@ -108,7 +106,7 @@ func reportSigner(k signerRole, status *control.Status) {
 		}
 	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
-		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Relinked: own.Relinked, Unswitched: own.Unswitched, Spared: k.role.Watch().Spared()}
+		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Unswitched: own.Unswitched}
 	status.Signer.Signers, status.Signer.Votes = tallySigners(status, own.Heard, own.Starting, own.Unable)
 	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {

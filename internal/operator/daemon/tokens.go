@@ -19,18 +19,8 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.TokenListRoute, func(k signerRole, _ control.None) ([]control.Token, error) {
 		return describeTokens(authorityOf(k), k.role.Book().Tokens()), nil
 	})
-	handle(server, s, control.TokenPageRoute, func(k signerRole, after uint64) (control.TokenPage, error) {
-		tokens, last := k.role.Book().TokenPage(after, control.TokensPerPage)
-		if after > k.role.Ledger().State().Height() { // it has started again, on an older store
-			return control.TokenPage{}, signer.ErrBehind
-		}
-		return control.TokenPage{Tokens: describeTokens(authorityOf(k), tokens), Last: last}, nil
-	})
-	control.Handle(server, control.TokenFindRoute, func(ctx context.Context, name string) ([]control.Token, error) {
-		return findTokens(ctx, s, name)
-	})
-	control.Handle(server, control.TokenFindAnyRoute, func(ctx context.Context, names []string) ([]control.Token, error) {
-		return findTokens(ctx, s, names...)
+	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]control.Token, error) {
+		return describeTokens(authorityOf(k), k.role.Book().FindTokens(name)), nil
 	})
 	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
 		return judgeTokens(ctx, s, asked)
@@ -39,19 +29,13 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through}, receipting(k, done))
 	})
-	handleLater(server, s, control.AdmitTaggedRoute, admitByHand)
-	handleLater(server, s, control.AdmitRoute, func(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
-		admitByHand(k, control.TaggedApplications{Applications: applications}, done)
-	})
-	tagRoutes(server, s)
-	adoptionRoutes(server, s)
+	handleLater(server, s, control.AdmitRoute, admitByHand)
 }
 
 func authorityOf(k signerRole) *trust.Authority { return k.role.Ledger().State().Authority() }
 
 // admitByHand answers once every application has. It fails only if all of them do.
-func admitByHand(k signerRole, wanted control.TaggedApplications, done func(control.Receipt, error)) {
-	applications := wanted.Applications
+func admitByHand(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
 	if len(applications) == 0 {
 		done(control.Receipt{}, control.Errorf(control.Invalid, "no application was given"))
 		return
@@ -66,13 +50,12 @@ func admitByHand(k signerRole, wanted control.TaggedApplications, done func(cont
 			} else if admitted.Head.Height >= receipt.Height {
 				receipt.Update, receipt.Height, receipt.Head = admitted.Update, admitted.Head.Height, admitted.Head.Hash
 			}
-			left--
-			if failed == len(applications) {
+			if left--; failed == len(applications) {
 				done(receipt, err)
 			} else if left == 0 {
 				k.role.AwaitSaved(receipt.Height, func(err error) { done(receipt, err) })
 			}
-		}, wanted.Tags...)
+		})
 	}
 }
 
@@ -95,40 +78,10 @@ func issueTokens(k signerRole, requests []control.TokenRequest, done func([]cont
 		tokens := make([]control.Token, len(issued))
 		for i, t := range issued {
 			tokens[i] = query.NewToken(t, requests[i].Label)
-			tokens[i].Tags = requests[i].Tags
 			tokens[i].Issuer = query.SignerName(authorityOf(k), t.Grant.Issuer)
 		}
 		onceSaved(k, tokens, receipt, err, done)
 	})
-}
-
-// findTokens searches the archived tokens apart from the signer's own thread.
-func findTokens(ctx context.Context, s *supervisor[signerRole], names ...string) ([]control.Token, error) {
-	type search struct {
-		recent  []control.Token
-		findOld func() ([]ledger.OldToken, error)
-	}
-	begun, err := ask(ctx, s, func(k signerRole) (search, error) {
-		return search{describeTokens(authorityOf(k), k.role.Book().FindTokens(names...)), k.role.Book().FindOldTokens(names...)}, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	old, err := begun.findOld()
-	if err != nil {
-		return nil, classify(s.met(err))
-	}
-	var found []control.Token
-	for part := range slices.Chunk(old, trust.MaxItems) {
-		described, err := ask(ctx, s, func(k signerRole) ([]control.Token, error) {
-			return describeTokens(authorityOf(k), k.role.Book().DescribeOldTokens(part)), nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, described...)
-	}
-	return slices.Insert(begun.recent, 0, found...), nil
 }
 
 func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control.Grant) ([]control.Token, error) {
@@ -167,10 +120,10 @@ func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
 		return ends
 	}
 	ended := func(issuer trust.SignerID) bool { return p.Recovers() || p.Change.Authority.Active(issuer) == nil }
-	if !p.Recovers() && (p.Change.Authority.Epoch != authorityOf(k).Epoch+1 || len(authorityOf(k).NewHandOvers(&p.Change.Authority)) == 0) {
+	if !slices.ContainsFunc(authorityOf(k).ActiveIDs(), ended) {
 		return ends
 	}
-	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return p.Recovers() || t.EndsUnder(&p.Change.Authority) })
+	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return ended(t.Issuer) })
 	for _, permit := range k.role.Book().Permits() {
 		if ended(permit.Issuer) && !permit.Withdrawn {
 			ends.PermitsEnded = append(ends.PermitsEnded, describePermit(k, permit))
@@ -199,11 +152,8 @@ func describeTokens(authority *trust.Authority, list []admit.TokenInfo) []contro
 	tokens := make([]control.Token, len(list))
 	for i, t := range list {
 		tokens[i] = control.Token{
-			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot, Tags: t.Tags,
+			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot,
 			Uses: t.Uses, Used: t.Used, Expires: t.Expires, State: tokenStates[t.Refusal], Issued: t.Issued,
-		}
-		for _, id := range t.Adopters {
-			tokens[i].Adopters = append(tokens[i].Adopters, query.SignerName(authority, id))
 		}
 	}
 	return tokens

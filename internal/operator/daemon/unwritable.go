@@ -20,8 +20,7 @@ type opening struct {
 }
 
 func (o *opening) open(dir string) (db *kv.Disk, err error) {
-	o.dir = dir
-	if isDiskFault(o.last) {
+	if o.dir = dir; isDiskFault(o.last) {
 		err = kv.Probe(vfs.Default, dir) // there may be just room enough to open it, and fail again
 	}
 	if err == nil {

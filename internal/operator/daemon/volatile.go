@@ -22,8 +22,7 @@ func VolatileDirs(dir home.Dir) []string {
 func makeVolatile(dir home.Dir) string {
 	_ = os.Mkdir(metDir, 0o755) // as WireGuard makes it
 	for _, path := range VolatileDirs(dir) {
-		_ = os.Mkdir(path, 0o700)
-		if unix.Access(path, unix.W_OK) == nil {
+		if _ = os.Mkdir(path, 0o700); unix.Access(path, unix.W_OK) == nil {
 			return path
 		}
 	}

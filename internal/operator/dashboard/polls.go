@@ -16,7 +16,7 @@ const (
 	// answerTime is how long machines have to answer the first poll before they show as silent.
 	answerTime = 3 * time.Second
 
-	troubledShown, lackingShown = 25, 8
+	troubledShown = 25
 )
 
 // polls keeps the machines' answers fresh.
@@ -42,7 +42,7 @@ func (p *polls) fill(ctx context.Context, client *control.Client, o *overview) (
 	if o.Fleet, err = control.FleetRoute.Call(ctx, client, control.FleetQuery{Since: p.since, Height: p.height, Limit: troubledShown}); err != nil {
 		return err
 	}
-	if err := p.spread(ctx, client, o); err != nil {
+	if o.Spread, err = spread(ctx, client, o); err != nil {
 		return err
 	}
 	o.Asking = o.Fleet.Busy || o.Fleet.Unanswered() > 0 && time.Since(p.opened) < answerTime
@@ -74,26 +74,13 @@ func (p *polls) poll(ctx context.Context, client *control.Client, o *overview) e
 	return err
 }
 
-// spread finds who enforces the latest revocation, and names the first few that are not known to.
-func (p *polls) spread(ctx context.Context, client *control.Client, o *overview) error {
-	query := control.FleetQuery{Denials: len(o.Denied) > 0, Limit: troubledShown}
+func spread(ctx context.Context, client *control.Client, o *overview) (control.Tally, error) {
+	query := control.FleetQuery{Denials: len(o.Denied) > 0}
 	if o.Revocation != nil {
 		query.Height = o.Revocation.Height
 	} else if !query.Denials {
-		return nil
+		return control.Tally{}, nil
 	}
 	fleet, err := control.FleetRoute.Call(ctx, client, query)
-	o.Spread = fleet.Tally
-	// A machine that joined after such a poll began at a head that has the revocation.
-	laterJoined := fleet.Polled && !query.Denials && p.height >= query.Height
-	if laterJoined {
-		o.Spread.Machines -= fleet.Unasked
-	}
-	for _, m := range fleet.Listed {
-		excused := m.Answer == control.Confirmed || m.Answer == control.ShutOut || m.Answer == control.Unasked && laterJoined
-		if !excused && len(o.Lacking) < lackingShown {
-			o.Lacking = append(o.Lacking, m)
-		}
-	}
-	return err
+	return fleet.Tally, err
 }

@@ -45,8 +45,7 @@ func (r *revocations) take(page []control.LogEntry) {
 	if i >= 0 {
 		r.newest = &page[i]
 	}
-	r.before = page[len(page)-1].Height
-	if i >= 0 || r.before <= r.read {
+	if r.before = page[len(page)-1].Height; i >= 0 || r.before <= r.read {
 		r.read, r.before = r.top+1, 0
 	}
 }

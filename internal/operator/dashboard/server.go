@@ -1,8 +1,7 @@
 // Package dashboard serves a read-only view of a network to one operator.
 //
 // All that it shows comes through the control socket of a local signer or
-// replica, which verified it, except that it dials the replicas to see which are up. It holds no key.
-// It listens on loopback only, and
+// replica, which verified it. It holds no key. It listens on loopback only, and
 // answers only under a secret path and its own host name, so neither other
 // users of the machine nor other web pages can read it.
 package dashboard
@@ -46,8 +45,6 @@ var pageFuncs = template.FuncMap{
 	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1") },
 	"joinItems": joinItems,
 	"shorten":   shorten,
-	"headline":  headline,
-	"when":      func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	"add":       func(a, b int) int { return a + b },
 	"sub":       func(a, b int) int { return a - b },
 }
@@ -55,14 +52,6 @@ var pageFuncs = template.FuncMap{
 // joinItems puts commas between names, and only spaces between sentences.
 func joinItems(items []string) string {
 	return strings.ReplaceAll(strings.Join(items, ", "), "., ", ". ")
-}
-
-// headline sums up a proposal that only revokes several machines. It is empty for any other.
-func headline(does []string) string {
-	if len(does) < 2 || slices.ContainsFunc(does, func(line string) bool { return !strings.HasPrefix(line, "Revoke ") }) {
-		return ""
-	}
-	return fmt.Sprintf("Revoke %d machines", len(does))
 }
 
 const (
@@ -134,13 +123,13 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	switch q := questionIn(r.URL); {
 	case max(len(q.text), len(q.depot), len(q.signer)) > maxSearch:
-		render(w, http.StatusBadRequest, view{Err: fmt.Errorf("a search is at most %d bytes, and no name is that long", maxSearch)})
+		http.Error(w, fmt.Sprintf("a search is at most %d bytes", maxSearch), http.StatusBadRequest)
 	case page == "style.css" || page == "live.js":
 		http.ServeFileFS(w, r, assets, page)
 	case page == "":
-		render(w, http.StatusOK, s.view(ctx, question{}))
+		render(w, s.view(ctx, question{}))
 	case page == "search":
-		render(w, http.StatusOK, s.view(ctx, q))
+		render(w, s.view(ctx, q))
 	default:
 		http.NotFound(w, r)
 	}
@@ -170,13 +159,12 @@ func (s *Server) view(ctx context.Context, q question) view {
 	return v
 }
 
-func render(w http.ResponseWriter, status int, v view) {
+func render(w http.ResponseWriter, v view) {
 	var page bytes.Buffer
 	if err := pages().ExecuteTemplate(&page, "page.html", v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.WriteHeader(status)
 	_, _ = w.Write(page.Bytes()) // it fails only if the browser has gone
 }

@@ -24,7 +24,6 @@ type source struct {
 	started     time.Time
 	polls       polls
 	revocations revocations
-	replicas    replicas
 }
 
 type overview struct {
@@ -39,40 +38,10 @@ type overview struct {
 	Revocation *control.LogEntry
 	Searching  bool
 	Denied     []string
-	// Spread counts who enforces them, and Lacking has the first few of the others.
+	// Spread counts who enforces them.
 	Spread    control.Tally
-	Lacking   []control.MachineReport
-	Replicas  []replica
 	Proposals []control.Review
 	Log       []control.LogEntry
-}
-
-// Unsealed counts the node's denials, but for the one that has switched the lock off: that is never sealed.
-func (o *overview) Unsealed() int {
-	if o.Status.LockOff {
-		return max(0, o.Status.Denials-1)
-	}
-	return o.Status.Denials
-}
-
-// Deniers names the signers behind the node's unsealed revocations.
-func (o *overview) Deniers() (names []string) {
-	for _, r := range o.Fleet.Unsealed {
-		if r.HeldHere && r.State != control.RevocationLapsed {
-			names = append(names, r.By...)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// AtTheBrink reports whether some signers are down, and the loss of one more could stop sealing.
-func (o *overview) AtTheBrink() bool {
-	authority := o.Status.Authority
-	needed := func(s control.Signer) bool {
-		return slices.Contains(o.Heard, s.Name) && o.Votes-int(s.Votes) < authority.Quorum
-	}
-	return o.Status.ReachesFleet() && o.Votes >= authority.Quorum && o.Votes < authority.Votes && slices.ContainsFunc(authority.Signers, needed)
 }
 
 func (s *source) status(ctx context.Context) (control.Status, error) {
@@ -92,7 +61,7 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 	if !status.Started.Equal(s.started) {
 		s.started, s.polls, s.revocations = status.Started, polls{}, revocations{}
 	}
-	o = &overview{Status: &status, Replicas: s.replicas.states(&status)}
+	o = &overview{Status: &status}
 	if o.Log, err = readLog(ctx, s.client, control.LogRequest{Limit: logShown}); err != nil {
 		return nil, err
 	}

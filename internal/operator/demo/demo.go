@@ -19,7 +19,6 @@ const (
 	signers  = 12
 
 	socksPort = 1080
-	dnsPort   = 5300
 	// streamPort is the mesh port on which the server offers an endless download.
 	streamPort = 9000
 )
@@ -87,9 +86,7 @@ func (d *demo) steps(ctx context.Context) (err error) {
 		{"turning an intruder away", d.intrude},
 		{"rotating a key", d.rotate},
 		{"revoking a machine", d.revoke},
-		{"resolving names", d.resolve},
 		{"calling through a relay", d.relay},
-		{"enforcing access rules", d.restrict},
 	} {
 		if err := step.run(ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
@@ -105,7 +102,7 @@ func (d *demo) join(ctx context.Context) error {
 	}
 	d.server, d.till, d.laptop = d.network.NewNode(home.Agent, "server"), d.network.NewNode(home.Agent, "till"), d.network.NewNode(home.Agent, "laptop")
 	for _, node := range []*localnet.Node{d.server, d.till, d.laptop} {
-		flags := []string{"--socks", node.At(socksPort), "--dns", node.At(dnsPort)}
+		flags := []string{"--socks", node.At(socksPort)}
 		if node == d.server {
 			flags = []string{"--expose", fmt.Sprintf("%d=%s", streamPort, d.source.address())}
 		}

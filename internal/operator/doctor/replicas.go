@@ -24,7 +24,7 @@ func (e *exam) checkReplicas(ctx context.Context) {
 	errs := make([]error, len(replicas))
 	var group sync.WaitGroup
 	for i, replica := range replicas {
-		group.Go(func() { errs[i] = Reach(ctx, replica) })
+		group.Go(func() { errs[i] = reach(ctx, replica) })
 	}
 	group.Wait()
 	if !known && slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
@@ -81,8 +81,7 @@ func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 // errUnproved does not say whether the replica hangs, has been replaced, or is well behind something that intercepts connections.
 var errUnproved = errors.New("something accepts connections there, and did not prove the replica's key")
 
-// Reach says why a replica does not prove its key to this host, if so.
-func Reach(ctx context.Context, replica trust.Coordinator) error {
+func reach(ctx context.Context, replica trust.Coordinator) error {
 	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: trust.GenerateKey(rand.Reader)})
 	if err != nil {
 		return err

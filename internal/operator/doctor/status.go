@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 )
 
 // maxSkew is well above the age of a fresh block or beacon, against which a clock is judged.
@@ -39,7 +39,7 @@ func (e *exam) checkStatus(s *control.Status) {
 			}
 			e.found(level, trouble.Check, trouble.Next, "%s", trouble.Detail)
 		}
-		if s.Agent.Reach == overlay.DialsOutOnly && (s.Authority == nil || len(s.Authority.Relays) == 0) {
+		if s.Agent.Reach == relay.DialsOutOnly && (s.Authority == nil || len(s.Authority.Relays) == 0) {
 			e.found(Warning, "reach", "if others are to dial it, name a relay with `meshlock relay add`, or forward its ports and give it --advertise",
 				"this machine can only dial out: it hears every revocation, but must open each tunnel to another depot itself")
 		} else if s.Agent.ShortOfRelays {
@@ -63,7 +63,6 @@ func (e *exam) checkStatus(s *control.Status) {
 	if r := s.Signer; r != nil && r.Trusted {
 		e.checkQuorum(s, r.Signers, r.Votes)
 		e.checkUpgrade(s)
-		e.checkExpiry(s)
 		if r.Budget == 0 {
 			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
 		}
@@ -97,7 +96,7 @@ func adviceFor(s *control.Status) string {
 	case s.Signer != nil && !s.Signer.Trusted:
 		return "on a current signer: meshlock signer add, with a new key if this one was removed"
 	}
-	return "if it has just started, try again in a few seconds; otherwise start what it waits for, and any replica or signer that is missing below"
+	return "start what it waits for, and any replica or signer that is missing below"
 }
 
 func (e *exam) checkClock(s *control.Status) {

@@ -92,8 +92,7 @@ func (node *Node) Start(flags ...string) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := start()
-		started <- err
-		if err == nil {
+		if started <- err; err == nil {
 			_ = cmd.Wait() // its log says why
 			close(exited)
 		}

@@ -114,9 +114,6 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
 		e.counter("peers_refused_total", "Peers that the gate turned away.", float64(agent.Refused))
 		e.flag("short_of_relays", "Whether this is a root behind NAT with links to fewer than two relays.", agent.ShortOfRelays)
-		if agent.Access != nil {
-			e.filtered(agent.Access.Refused)
-		}
 		if agent.Relaying != nil {
 			e.relaying(agent.Relaying)
 		}
@@ -156,14 +153,6 @@ func (e emitter) node(s *control.Status) {
 	e.gauge("links", "Open links.", float64(s.Links.Open))
 	e.counter("sent_bytes_total", "Bytes sent on links.", float64(s.Links.SentBytes))
 	e.counter("received_bytes_total", "Bytes received on links.", float64(s.Links.ReceivedBytes))
-}
-
-func (e emitter) filtered(f control.Filtered) {
-	e.counter("access_refused_outgoing_packets_total", "Packets for peers that the access rules stopped.", float64(f.PacketsOut))
-	e.counter("access_refused_incoming_packets_total", "Packets from peers that the access rules stopped.", float64(f.PacketsIn))
-	e.counter("access_refused_outgoing_connections_total", "TCP connections to peers that the access rules refused.", float64(f.ConnectionsOut))
-	e.counter("access_refused_incoming_connections_total", "TCP connections from peers that the access rules refused.", float64(f.ConnectionsIn))
-	e.counter("access_reset_connections_total", "Open TCP connections that a change of rules or tags has ended.", float64(f.ConnectionsReset))
 }
 
 func (e emitter) relaying(r *control.Relaying) {

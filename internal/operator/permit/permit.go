@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"meshlock/internal/core/armor"
 	"meshlock/internal/core/codec"
@@ -74,25 +73,6 @@ func (p Permit) Fetch(ctx context.Context, wanted wire.TokenWanted) (*trust.Toke
 		}
 		return trust.ParseToken(answer.Token)
 	}
-}
-
-// FetchAny tries some permits in turn, each for its share of a timeout. Its error wraps ErrRefused only if every signer refused.
-func FetchAny(ctx context.Context, permits []Permit, wanted wire.TokenWanted, timeout time.Duration) (*trust.Token, error) {
-	var failures []error
-	allRefused := true
-	for _, p := range permits {
-		turn, cancel := context.WithTimeout(ctx, timeout/time.Duration(len(permits)))
-		token, err := p.Fetch(turn, wanted)
-		cancel()
-		if err == nil {
-			return token, nil
-		}
-		failures, allRefused = append(failures, err), allRefused && errors.Is(err, ErrRefused)
-	}
-	if !allRefused {
-		return nil, errors.New(errors.Join(failures...).Error())
-	}
-	return nil, errors.Join(failures...)
 }
 
 // fetcher passes on one answer, or one failure in its place.

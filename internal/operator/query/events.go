@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -13,9 +12,6 @@ import (
 
 // eventPageBytes is about how much of the log one page of events reads.
 const eventPageBytes = 512 << 10
-
-// gapIndex puts a gap after every event of its last block, so a follower that had read part of that block is told too.
-const gapIndex = math.MaxUint32 - 1
 
 // EventKinds lists every kind of event.
 func EventKinds() []string {
@@ -60,7 +56,7 @@ func (v View) allEvents(after uint64) (control.Events, error) {
 	}
 	if gap := v.Ledger.GapAt(after + 1); gap != nil {
 		page.List, page.Through = []control.Event{otherEvent(v.gapEntry(gap))}, gap.End()
-		page.List[0].ID = control.EventID{Height: gap.End(), Index: gapIndex}
+		page.List[0].ID.Height = gap.End()
 		return page, nil
 	}
 	blocks, err := v.Ledger.Blocks(after, eventPageBytes)

@@ -57,18 +57,3 @@ func TestOnlyTheSignerThatRevokedAMachineSaysWhy(t *testing.T) {
 		t.Errorf("the note is %+v", note)
 	}
 }
-
-func TestAFollowerThatStoppedInsideTheLastLostBlockIsToldOfTheGap(t *testing.T) {
-	f := newFleet()
-	f.admit(t, "till")
-	f.Commit(f.Admit(0, f.NewMachine("leeds"), f.NewMachine("york")))
-	read := control.EventID{Height: f.State.Height()} // the first of that block's two events
-	f.recoverWith(t)
-	rest := f.events(control.EventQuery{After: read})
-	if len(rest) == 0 || rest[0].Kind != "gap" {
-		t.Fatalf("after %v come %+v", read, rest)
-	}
-	if again := f.events(control.EventQuery{After: rest[0].ID}); len(again) > 0 && again[0].Kind == "gap" {
-		t.Errorf("the gap comes again after its own ID, %v", rest[0].ID)
-	}
-}

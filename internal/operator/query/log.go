@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -112,7 +111,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
 			continue
 		}
-		item := describeItem(v.head.Settings(), u, i, v.named(outcome.Old))
+		item := describeItem(u, i, v.named(outcome.Old))
 		if outcome.Refusal != 0 {
 			item += " (refused: " + outcome.Refusal.Error() + ")"
 		} else if u.Revokes() {
@@ -141,13 +140,8 @@ func (v View) named(k *trust.Credential) *trust.Credential {
 	return k
 }
 
-func describeItem(settings *trust.Settings, u *trust.Update, item int, old *trust.Credential) string {
+func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch {
-	case u.Kind == trust.KindRetag:
-		return proposal.DescribeRetag(settings, &u.Retags[item])
-	case u.Kind == trust.KindAdmit && u.Admissions[item].Tags != "":
-		a := &u.Admissions[item]
-		return fmt.Sprintf("%s in %s, tagged %s", a.Name, a.Depot, strings.Join(settings.TagNames(a.Tags), ", "))
 	case u.Kind == trust.KindAdmit:
 		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
 	case u.Kind == trust.KindBind:

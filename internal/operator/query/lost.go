@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,28 @@ import (
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
 )
+
+// A loss is what a ledger cannot know, for want of blocks. An answer that
+// rests on finding no machine must first rule these out.
+type loss struct {
+	gaps []ledger.Gap
+	// all is every machine, current or former, that has a record.
+	all []ledger.Machine
+	// forgotten counts, for each gap, the machines that went in it and have none.
+	forgotten []int
+}
+
+func (v View) loss() Answer[loss] {
+	gaps := v.Ledger.Gaps()
+	if len(gaps) == 0 {
+		return func() (loss, error) { return loss{}, nil }
+	}
+	find := v.Ledger.Search(ledger.Filter{Former: true})
+	return func() (loss, error) {
+		all, err := find()
+		return loss{gaps, all, ledger.Forgotten(gaps, all)}, err
+	}
+}
 
 // lastLost returns the height of the latest lost block, or 0.
 func (v View) lastLost() uint64 {
@@ -56,23 +77,20 @@ func admittedInGap(gaps []ledger.Gap, m ledger.Machine, earlier *trust.Credentia
 
 // LostAdmissions describes the admissions above a height that are in lost blocks, so that nothing says on which tokens they were made.
 func (v View) LostAdmissions(after uint64) (Answer[control.LostAdmissions], error) {
-	gaps, earlier := v.Ledger.Gaps(), v.Ledger.Earlier()
-	if len(gaps) == 0 {
-		return func() (control.LostAdmissions, error) { return control.LostAdmissions{}, nil }, nil
-	}
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return admittedInGap(gaps, m, earlierOf(earlier, m), after) }})
+	find, earlier := v.loss(), v.Ledger.Earlier()
 	return func() (lost control.LostAdmissions, _ error) {
-		found, findErr := find()
-		for _, m := range found {
-			lost.Machines = append(lost.Machines, Credential(v.head.Authority(), m.Credential))
-		}
-		forgotten, countErr := v.Ledger.Forgotten(gaps)
-		for i := range gaps {
-			if gaps[i].End() > after {
-				lost.Forgotten += forgotten[i]
+		l, err := find()
+		for _, m := range l.all {
+			if admittedInGap(l.gaps, m, earlierOf(earlier, m), after) {
+				lost.Machines = append(lost.Machines, Credential(v.head.Authority(), m.Credential))
 			}
 		}
-		return lost, errors.Join(findErr, countErr)
+		for i := range l.gaps {
+			if l.gaps[i].End() > after {
+				lost.Forgotten += l.forgotten[i]
+			}
+		}
+		return lost, err
 	}, nil
 }
 

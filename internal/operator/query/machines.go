@@ -4,11 +4,9 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
 
-	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -19,59 +17,41 @@ const (
 	// minKeyDigits is the shortest start of a key that may stand for it.
 	minKeyDigits = 8
 	hexDigits    = "0123456789abcdef"
-	// unpaged is a limit that no list reaches.
-	unpaged = 1 << 30
 )
 
-// Machines lists the machines that match, all at once. Those that have gone are included
+// Machines lists the machines that match. Those that have gone are included
 // only for a state that asks for them, or for a whole name or a key.
 func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
-	find, err := v.page(control.PageQuery{Query: q, Limit: unpaged}, nil)
-	return func() (control.Machines, error) {
-		page, err := find()
-		return page.Machines, err
-	}, err
-}
-
-// Page is Machines for a part of the list, whose size is bounded.
-func (v View) Page(q control.PageQuery) (Answer[control.Page], error) {
-	if q.Limit < 1 || q.Limit > control.MaxPage {
-		return nil, control.Errorf(control.Invalid, "a page holds between 1 and %d machines", control.MaxPage)
-	}
-	if v.Height() < q.Height {
-		return nil, control.Errorf(control.Unavailable, "the server has started again during the listing, and has yet to catch up").WithHint("repeat the command")
-	}
-	return v.page(q, nil)
-}
-
-// page takes a further test of each machine, or nil.
-func (v View) page(q control.PageQuery, also func(ledger.Machine) bool) (Answer[control.Page], error) {
-	filter, err := v.plan(q.Query)
+	find, err := v.matching(q)
 	if err != nil {
 		return nil, err
 	}
-	if planned := filter.Also; also != nil {
-		filter.Also = func(m ledger.Machine) bool { return also(m) && planned(m) }
-	}
-	find, earlier := v.Ledger.SearchPage(filter, q.After, q.Limit), v.Ledger.Earlier()
-	return func() (control.Page, error) {
-		page, err := find()
+	earlier := v.Ledger.Earlier()
+	return func() (control.Machines, error) {
+		found, err := find()
 		if err == nil && len(q.Tokens) > 0 {
-			page.Machines, err = v.Ledger.AdmittedBy(q.Tokens, page.Machines, earlier)
+			found, err = v.Ledger.AdmittedBy(q.Tokens, found, earlier)
 		}
-		return control.Page{Machines: v.describeAll(page.Machines, q.State), Last: page.Last, Height: v.Height()}, err
+		return v.describeAll(found, q.State), err
 	}, nil
 }
 
-// describeAll takes half of the cores, since it reads a block for each machine that was revoked.
+func (v View) matching(q control.Query) (func() ([]ledger.Machine, error), error) {
+	filter, err := v.plan(q)
+	if err != nil {
+		return nil, err
+	}
+	return v.Ledger.Search(filter), nil
+}
+
 func (v View) describeAll(found []ledger.Machine, state string) control.Machines {
-	machines, parts := make(control.Machines, len(found)), max(1, runtime.GOMAXPROCS(0)/2)
-	parallel.For(min(parts, len(found)), func(part int) {
-		for i := part; i < len(found); i += parts {
-			machines[i] = v.Describe(found[i])
+	machines := make(control.Machines, 0, len(found))
+	for _, m := range found {
+		if described := v.Describe(m); state == "" || state == control.StateAny || state == described.State {
+			machines = append(machines, described)
 		}
-	})
-	return slices.DeleteFunc(machines, func(m control.Machine) bool { return state != "" && state != control.StateAny && state != m.State })
+	}
+	return machines
 }
 
 // Unsure lists the machines that Machines leaves out although they may match, because blocks were lost.
@@ -88,17 +68,12 @@ func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
 	if !slices.ContainsFunc(q.Tokens, func(token trust.PublicKey) bool { return v.Ledger.Directory().Token(token).Uses == 0 }) {
 		q.Issued = v.head.Height()
 	}
-	// The log can tell of all other machines whether they match.
-	doubtful := func(m ledger.Machine) bool {
-		return m.StandsIn() || admittedInGap(gaps, m, earlierOf(earlier, m), q.Issued)
-	}
-	oneHolder := q.Key != "" || q.Name != "" && !isPattern(q.Name)
-	findSure, _ := v.page(control.PageQuery{Query: q, Limit: unpaged}, func(m ledger.Machine) bool { return oneHolder || doubtful(m) }) // it has the same plan
-	findAll := v.Ledger.Search(ledger.Filter{Depot: q.Depot, Former: filter.Former, Also: doubtful})
+	findSure, _ := v.Machines(q) // it has the same plan
+	findAll := v.Ledger.Search(ledger.Filter{Depot: q.Depot, Former: filter.Former})
 	signer, _ := proposal.FindSigner(v.head.Authority(), q.Signer)
 	return func() (control.Machines, error) {
-		page, err := findSure()
-		sure := page.Machines
+		sure, err := findSure()
+		oneHolder := q.Key != "" || q.Name != "" && !isPattern(q.Name)
 		if err != nil || oneHolder && slices.ContainsFunc(sure, func(m control.Machine) bool { return q.Key != "" || !m.Gone() }) {
 			return nil, err
 		}
@@ -146,10 +121,6 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 	} else if prefix = strings.ToLower(q.Key); q.Key != "" && !isKeyPrefix(prefix) {
 		return filter, control.Errorf(control.Invalid, "a key is %d to 64 hexadecimal digits, or WireGuard's base64", minKeyDigits)
 	}
-	if prefix != "" {
-		start, _ := hex.DecodeString(prefix[:minKeyDigits]) // they were just checked
-		filter.Clues = &ledger.Clues{KeyStarts: [][]byte{start}}
-	}
 	var signer *trust.SignerID
 	if q.Signer != "" {
 		id, err := proposal.FindSigner(v.head.Authority(), q.Signer)
@@ -162,24 +133,14 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 	case "":
 		filter.Former = filter.Name != "" || q.Key != ""
 	case control.StateAny, control.StateRevoked, control.StateLeft:
-		filter.Former, filter.OnlyFormer = true, q.State != control.StateAny
+		filter.Former = true
 	case control.StateTrusted, control.StateCutOff, control.StateBlocked, control.StateUnknown:
 	default:
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
 	}
 	earlier := v.Ledger.Earlier()
-	tag, defined := v.head.Settings().FindTag(q.Tag)
-	if q.Tag != "" && !defined {
-		return filter, trust.ErrUnknownTag
-	}
 	filter.Also = func(m ledger.Machine) bool {
-		if defined && (m.End != nil || !v.head.Entry(m.Slot).Binding.Tags.Has(uint16(tag))) {
-			return false
-		}
-		if m.End != nil && filter.OnlyFormer && (m.End.Kind == trust.KindLeave) != (q.State == control.StateLeft) {
-			return false
-		}
 		k := earlierOf(earlier, m)
 		if signer != nil {
 			if voucher, known := v.voucherOf(m, k); !known || voucher != *signer {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -75,12 +76,10 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 
 // describeRevoked says in words and in fields when a machine was revoked, by whom and why.
 func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
-	var u *trust.Update
+	block, blockErr := v.Ledger.Decoded(m.End.Height)
+	u, err := v.Ledger.Ending(m)
 	var note *control.Note
-	block, err := v.Ledger.Decoded(m.End.Height)
-	if err == nil {
-		u, err = ledger.EndingIn(block, m)
-	}
+	err = cmp.Or(blockErr, err)
 	if err == nil {
 		note, err = v.noteOn(u, m.Identity)
 	}

@@ -1,9 +1,6 @@
 // Package query answers an operator's questions from a node's verified log:
-// who is trusted and why, and what happened. It changes nothing.
-//
-// A node's ledger may be used only on the goroutine that also votes or orders blocks. So a question is asked of a [View],
-// in one turn of that goroutine. A question that may be slow returns an [Answer], which any other goroutine works out.
-// The results are the types of package control, which the commands and the API print.
+// who is trusted and why, and what happened.
+// It changes nothing.
 package query
 
 import (
@@ -14,7 +11,6 @@ import (
 
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
@@ -55,10 +51,6 @@ func Authority(state *trust.Sight) *control.Authority {
 		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
-		ExpireAfter: state.Settings().ExpireAfter,
-	}
-	if state.Settings().AccessRules != "" {
-		out.AccessRules = rules.Version(state.Settings())
 	}
 	for _, r := range state.Settings().Relays {
 		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses})
@@ -118,7 +110,6 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 func (v View) Describe(m ledger.Machine) control.Machine {
 	a := v.head.Authority()
 	out := Credential(a, m.Credential)
-	out.Tags = Tags(&v.head.Sight, m.Credential)
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
 		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
@@ -168,7 +159,7 @@ func Chain(a *trust.Authority, k *trust.Credential) []string {
 
 // Summarize describes a verified proposal from its own content.
 func Summarize(p *proposal.Proposal) control.Review {
-	review := control.Review{ID: p.ID(), Proposal: p.Text(), Does: p.Describe(), Approved: []string{}, Missing: p.Missing(), ChangesAccess: ChangesAccess(p)}
+	review := control.Review{ID: p.ID(), Proposal: p.Text(), Does: p.Describe(), Approved: []string{}, Missing: p.Missing()}
 	for _, approval := range p.Approvals {
 		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
 	}

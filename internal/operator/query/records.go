@@ -11,7 +11,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/protocol/ledger"
 )
 
 // describeRecord returns the items of an update that holds a record.
@@ -42,9 +41,6 @@ func describeRecord(authority *trust.Authority, record trust.Record) (items []st
 	case *trust.Adoption:
 		items = append(items, fmt.Sprintf("the tokens that %s issued up to height %d", SignerName(authority, r.Issuer), r.Through))
 	case *trust.Discard:
-		if r.Statement == (trust.Hash{}) {
-			return []string{"any approval of an expiry that it has given"}
-		}
 		items = append(items, fmt.Sprintf("its approval of statement %.16s", r.Statement))
 	}
 	return items
@@ -77,7 +73,6 @@ func dateText(seconds uint64) string {
 // A withdrawalReader says what the withdrawals in one page of the log ended. In blocks of the first rules a
 // withdrawn key may be one of 0.8.0's marks, which the reader recognises by the other updates in the page.
 type withdrawalReader struct {
-	ledger  *ledger.Ledger
 	records []*trust.Logged
 	marks   *migrate.Marks
 	pending []pendingWithdrawal
@@ -90,7 +85,7 @@ type pendingWithdrawal struct {
 }
 
 func (v View) newWithdrawalReader() *withdrawalReader {
-	return &withdrawalReader{ledger: v.Ledger, records: v.records, marks: migrate.NewMarks(v.head.Authority())}
+	return &withdrawalReader{records: v.records, marks: migrate.NewMarks(v.head.Authority())}
 }
 
 // note takes the update that is at a place in the page, and the authority that sealed it.
@@ -140,14 +135,6 @@ func (r *withdrawalReader) recordedNames() map[trust.PublicKey]string {
 			}
 		case *trust.Permit:
 			names[record.Key] = permitName(record)
-		}
-	}
-	for key, name := range names {
-		if name != "" {
-			continue
-		}
-		if token, _ := r.ledger.ArchivedToken(key); token.Logged != nil { // after a failure the key stands for the name
-			names[key] = tokenName(token.TokenTerms)
 		}
 	}
 	return names

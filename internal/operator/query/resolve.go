@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -108,8 +107,7 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity, others)
 		}
 		if _, isAddress := hostIn(s.text); isAddress && v.Shown > v.Furthest.Height() {
-			resolutions[i].Early = true
-			if len(s.found) == 0 {
+			if resolutions[i].Early = true; len(s.found) == 0 {
 				resolutions[i].Problem = fmt.Sprintf("this server cannot tell yet who has %s: height %d is sealed, and no node has given its roster", s.text, v.Shown)
 			}
 		}
@@ -170,20 +168,13 @@ func (v View) acrossGap(m ledger.Machine) ledger.Machine {
 	return m
 }
 
-// scan returns a search for the starts of keys, and for the names and addresses of machines that have gone.
+// scan returns a pass over every machine, for the starts of keys, and the names and addresses of those that have gone.
 func (v View) scan(searches []*search) (finish func() error) {
 	if len(searches) == 0 {
 		return func() error { return nil }
 	}
 	w := newWanted(searches, v.Ledger.Earlier())
-	clues := cluesOf(w.byName, w.byHost)
-	for start := range w.byStart {
-		clues.KeyStarts = append(clues.KeyStarts, start[:])
-	}
-	find := v.Ledger.Search(ledger.Filter{
-		Former: true, OnlyFormer: len(w.byStart) == 0, Clues: clues,
-		Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.byHost[m.Host()]) > 0 },
-	})
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.byHost[m.Host()]) > 0 }})
 	return func() error {
 		found, err := find()
 		for _, m := range found {
@@ -209,7 +200,7 @@ func (v View) scan(searches []*search) (finish func() error) {
 	}
 }
 
-// predecessors returns a search among the former machines, for searches that have each found one current machine.
+// predecessors returns a pass over the former machines, for searches that have each found one current machine.
 // It is needed only for a name or address that the ledger knows to have had a revoked holder.
 func (v View) predecessors(searches []*search) (finish func() error) {
 	byName, byHost := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}
@@ -225,9 +216,12 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	concerned := func(m ledger.Machine) []*search {
+		if m.End == nil {
+			return nil
+		}
 		return slices.Concat(byName[m.NameHash()], byHost[m.Host()])
 	}
-	find := v.Ledger.Search(ledger.Filter{Former: true, OnlyFormer: true, Clues: cluesOf(byName, byHost), Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
 	return func() error {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
@@ -244,10 +238,6 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		}
 		return err
 	}
-}
-
-func cluesOf(byName map[roster.NameHash][]*search, byHost map[roster.Host][]*search) *ledger.Clues {
-	return &ledger.Clues{Names: slices.Collect(maps.Keys(byName)), Hosts: slices.Collect(maps.Keys(byHost))}
 }
 
 func hostIn(text string) (host roster.Host, ok bool) {

@@ -27,8 +27,7 @@ func (p Problems) String() string {
 	slices.SortStableFunc(p, func(x, y problem) int { return x.line - y.line })
 	texts := make([]string, len(p))
 	for i, one := range p {
-		texts[i] = one.text
-		if one.line > 0 {
+		if texts[i] = one.text; one.line > 0 {
 			texts[i] = fmt.Sprintf("line %d: %s", one.line, one.text)
 		}
 	}

@@ -73,7 +73,7 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 			blocked = append(blocked, m.Identity.String())
 		}
 	}
-	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0}, control.Targets(refused), true)
+	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0}, true)
 	if err != nil || len(blocked) == 0 {
 		return enforcement, err
 	}
@@ -90,42 +90,36 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 
 // AwaitLockOff waits until every machine has its lock off. It excuses none, since a machine that is off would start with its lock on.
 func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error) {
-	return s.await(ctx, control.FleetQuery{LockOff: true}, nil, false)
+	return s.await(ctx, control.FleetQuery{LockOff: true}, false)
 }
 
-// await waits for the machines to reach the node's head, and to have what else the query asks for. It is also enough that they refuse some others.
-func (s Service) await(ctx context.Context, query control.FleetQuery, refused []trust.Target, excuseOff bool) (*control.Enforcement, error) {
+// await waits for the machines to reach the node's head, and to have what else the query asks for.
+func (s Service) await(ctx context.Context, query control.FleetQuery, excuseOff bool) (*control.Enforcement, error) {
 	started := time.Now()
 	status, err := call(ctx, s, control.StatusRoute, control.None{})
 	if err != nil {
 		return nil, err
 	}
 	var fleet control.Fleet
-	settled := false
 	query.Height, query.Limit = status.Height, math.MaxInt32
-	var inquired []trust.Target
-	query.Since, inquired, err = s.firstAsk(ctx, status.Height, refused)
+	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
-		fleet, err = s.watchFleet(ctx, query, inquired, brisk, func(quiet *control.Fleet) bool {
-			settled = true
-			return sortOut(quiet, excuseOff).Complete
-		})
+		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return sortOut(quiet, excuseOff).Complete })
 	}
 	if control.IsFleetBusy(err) {
 		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
 	} else if err != nil {
 		return nil, err
 	}
-	e, unseen := sortOut(&fleet, excuseOff && settled), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
+	e, unseen := sortOut(&fleet, excuseOff && time.Since(started) > pollAgain+quietFleet), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
 	e.Off, e.Unconfirmed, e.Seconds = slices.DeleteFunc(e.Off, unseen), slices.DeleteFunc(e.Unconfirmed, unseen), time.Since(started).Seconds()
 	return e, nil
 }
 
 // sortOut tells the machines that seem to be off from the others that have not confirmed.
 //
-// A machine seems off if it is silent while its depot answers.
+// A machine seems off if no agent listens at its address, or if it is silent while its depot answers.
 // The machines of a depot that is silent as a whole may be running behind a broken uplink, with the revoked machine among them.
-// A refused call does not rule that out, since a router may have refused it.
 func sortOut(fleet *control.Fleet, excuseOff bool) *control.Enforcement {
 	answers := map[string]bool{}
 	for _, depot := range fleet.Depots {
@@ -135,7 +129,7 @@ func sortOut(fleet *control.Fleet, excuseOff bool) *control.Enforcement {
 	for _, m := range fleet.Listed {
 		switch {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case excuseOff && m.Answer == control.Silent && m.Call != control.CallAnswered && answers[trust.FoldName(m.Depot)]:
+		case excuseOff && m.Answer == control.Silent && m.Call != control.CallAnswered && (m.Call == control.CallRefused || answers[trust.FoldName(m.Depot)]):
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)

@@ -19,8 +19,7 @@ func TestOnlyAMachineThatSeemsOffIsExcusedFromConfirming(t *testing.T) {
 		{"leeds", control.Unreached, control.CallUnanswered, false},
 		{"leeds", control.Unasked, "", false},
 		{"york", control.Silent, control.CallUnanswered, false},
-		{"york", control.Silent, control.CallRefused, false},
-		{"leeds", control.Silent, control.CallRefused, true},
+		{"york", control.Silent, control.CallRefused, true},
 	} {
 		fleet := &control.Fleet{Depots: depots, Listed: []control.MachineReport{{Depot: c.depot, Answer: c.answer, Call: c.call}}}
 		if e := sortOut(fleet, true); e.Complete != c.off || len(e.Off)+len(e.Unconfirmed) != 1 || sortOut(fleet, false).Complete {

@@ -103,6 +103,34 @@ func (s Service) vantage(ctx context.Context) (Vantage, error) {
 	return VantageOf(&status), err
 }
 
+// A Listing is the machines that match a query.
+type Listing struct {
+	Machines control.Machines `json:"machines"`
+	// Unsure are left out although they may match, because blocks were lost.
+	Unsure control.Machines `json:"unsure,omitempty"`
+	Vantage
+}
+
+// List answers from the node's own head. Call CatchUp first to answer for the network.
+func (s Service) List(ctx context.Context, q control.Query) (list Listing, err error) {
+	q.Name, q.Depot = selection.Composed(q.Name), selection.Composed(q.Depot)
+	if err := s.requireDepot(q.Depot); err != nil {
+		return list, err
+	}
+	if list.Vantage, err = s.vantage(ctx); err != nil {
+		return list, err
+	}
+	list.Machines, err = call(ctx, s, control.MachinesRoute, q)
+	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0) {
+		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
+	}
+	list.Machines, list.Unsure = s.seenOf(list.Machines), s.seenOf(list.Unsure)
+	if list.Machines == nil {
+		list.Machines = control.Machines{}
+	}
+	return list, err
+}
+
 // Shown is one machine, with its chain of trust.
 type Shown struct {
 	control.Machine
@@ -113,7 +141,7 @@ type Shown struct {
 
 // Show finds a machine by name, mesh address or key. Like List, it answers from the node's own head.
 func (s Service) Show(ctx context.Context, text string) (Shown, error) {
-	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	from, err := s.vantage(ctx)
 	if err != nil {
 		return Shown{}, err
 	}
@@ -122,16 +150,5 @@ func (s Service) Show(ctx context.Context, text string) (Shown, error) {
 	if err != nil {
 		return Shown{}, err
 	}
-	shown := Shown{machines[0], VantageOf(&status), chosen.DoubtAbout(text)}
-	if status.Signer == nil || shown.Gone() {
-		return shown, nil
-	}
-	page, err := call(ctx, s, control.SeenRoute, control.PageQuery{Query: control.Query{Key: shown.Identity.String()}, Limit: control.MaxPage})
-	seen := page.Machines
-	if err != nil && !control.IsOtherRelease(err) {
-		return Shown{}, err
-	} else if len(seen) > 0 {
-		shown.Seen = seen[0].Seen
-	}
-	return shown, nil
+	return Shown{machines[0], from, chosen.DoubtAbout(text)}, nil
 }

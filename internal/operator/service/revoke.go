@@ -25,8 +25,6 @@ type Order struct {
 	Confirm func([]control.Machine) error
 	// DryRun returns the plan, and changes nothing.
 	DryRun bool
-	// Wait asks the machines whether they enforce it. The result then has the Enforcement, also beside an error that says that it is not sealed.
-	Wait bool
 }
 
 // CheckMotive refuses a motive that the log could not hold.
@@ -81,7 +79,6 @@ func (s Service) Revoke(ctx context.Context, order Order) (control.Revocation, e
 	if err == nil {
 		err = r.noteGone(ctx)
 	}
-	err = r.awaitFleet(ctx, err)
 	return r.Revocation, err
 }
 
@@ -149,11 +146,6 @@ func (r *revocation) carryOut(ctx context.Context) error {
 	if control.Is(err, control.NeedsApprovals) {
 		err = r.revokeTogether(ctx)
 	}
-	return r.conclude(ctx, err)
-}
-
-// conclude brings the result up to date after an attempt, unless that failed.
-func (r *revocation) conclude(ctx context.Context, err error) error {
 	if err == nil {
 		err = r.setAsideOvertaken(ctx)
 	}
@@ -171,7 +163,7 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 	s, targets := r.service, control.Targets(r.Machines)
 	var noted sync.Once
 	slow := time.AfterFunc(slowSeal, func() { noted.Do(func() { s.noteUnsealed(ctx) }) })
-	receipt, err := r.revokeAndWatch(ctx, control.Motivated{Machines: targets, Motive: r.order.Motive})
+	receipt, err := s.revokeFor(ctx, control.Motivated{Machines: targets, Motive: r.order.Motive})
 	slow.Stop()
 	noted.Do(func() {}) // waits for a note that is under way
 	r.take(receipt, targets)

@@ -98,8 +98,7 @@ func ReadUpTo(r io.Reader, maxBytes int64, names []string, others ...string) (*T
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
 	l := layout{names: names, columns: slices.Concat(names, others), damaged: !utf8.Valid(data)}
-	l.findHeading(text)
-	if l.heading == nil {
+	if l.findHeading(text); l.heading == nil {
 		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(names, ", "))
 	}
 	for _, column := range l.columns {
@@ -144,8 +143,7 @@ func (l *layout) others(record []string) (cells []string) {
 		if slices.Contains(l.columns, column) {
 			continue
 		}
-		cells = append(cells, "")
-		if i < len(record) {
+		if cells = append(cells, ""); i < len(record) {
 			cells[len(cells)-1] = record[i]
 		}
 	}

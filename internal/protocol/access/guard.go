@@ -82,8 +82,7 @@ func (g *Guard) Dial(address string, peer trust.PublicKey, h node.Handler) node.
 	l := g.newLink(h)
 	l.Link, l.dialled = g.Env.Dial(address, peer, (*events)(l)), true
 	l.introduce()
-	l.key = peer
-	if peer != (trust.PublicKey{}) {
+	if l.key = peer; peer != (trust.PublicKey{}) {
 		l.judge(g.cfg.Head())
 	}
 	return l

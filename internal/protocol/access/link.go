@@ -10,9 +10,8 @@ import (
 )
 
 // maxWithheld and maxWithheldBytes bound the frames that wait for a link's other end to become a reader.
-// The first has room for a burst of small denials, or a parent that is a block behind would hang up on all its newcomers.
 const (
-	maxWithheld      = 512
+	maxWithheld      = 64
 	maxWithheldBytes = 64 << 10
 )
 
@@ -85,7 +84,7 @@ func (l *link) SendFirst(frame wire.Frame) {
 
 // passes reports whether a frame may leave now. If not, it keeps the frame for later.
 func (l *link) passes(frame wire.Frame) bool {
-	if head := l.guard.settled; head != nil && l.standing.reader && l.standing.yieldsTo(head) {
+	if head := l.guard.settled; head != nil && head.Height() >= l.standing.height && l.standing.reader {
 		l.judge(head)
 		l.wait()
 	}
@@ -171,8 +170,7 @@ func (l *link) show(credentials []trust.Credential) {
 	l.shown, l.signed = slices.DeleteFunc(credentials, func(k trust.Credential) bool {
 		return k.Identity != l.key || l.guard.cfg.Ended != nil && l.guard.cfg.Ended(&k)
 	}), false
-	l.reconsider()
-	if l.unproved() && l.guard.cfg.Unproved != nil {
+	if l.reconsider(); l.unproved() && l.guard.cfg.Unproved != nil {
 		l.guard.cfg.Unproved()
 	}
 }
@@ -218,8 +216,7 @@ func (l *link) outsidersSummary(m *wire.Have) wire.Message {
 		return nil
 	}
 	l.tellOutside(m.Height, false)
-	l.hold(m)
-	if l.early() {
+	if l.hold(m); l.early() {
 		return m
 	}
 	return &wire.Have{SyncSummary: m.SyncSummary}
@@ -231,8 +228,7 @@ type events link
 func (e *events) Opened(raw node.Link) {
 	l := (*link)(e)
 	l.key = raw.Peer()
-	l.reconsider()
-	if !l.closed {
+	if l.reconsider(); !l.closed {
 		l.handler.Opened(l)
 	}
 }
@@ -286,8 +282,7 @@ func (l *link) sponsor(guests []trust.PublicKey) {
 	if head := g.cfg.Head(); head == nil || g.cfg.Register == nil || !head.Authority().Lists(l.key) {
 		return
 	}
-	l.guests = guests
-	if len(guests) > 0 && !slices.Contains(g.sponsors, l) {
+	if l.guests = guests; len(guests) > 0 && !slices.Contains(g.sponsors, l) {
 		g.sponsors = append(g.sponsors, l)
 	}
 	g.Review()

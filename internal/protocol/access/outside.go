@@ -45,8 +45,7 @@ func (l *link) tellOutside(after uint64, callee bool) {
 	l.toldEpochs = len(head.Epochs)
 	for after < head.Height() {
 		m := wire.Outside{Checkpoints: feed.CheckpointsAfter(&head.Trail, after).Checkpoints}
-		after = m.Checkpoints[len(m.Checkpoints)-1].Header.Height
-		if after == head.Height() {
+		if after = m.Checkpoints[len(m.Checkpoints)-1].Header.Height; after == head.Height() {
 			m.Page = page
 		}
 		node.Send(l.Link, &m)
@@ -66,8 +65,7 @@ func (l *link) takeEndVote(vote trust.Vote) {
 	if trail.Authority().Weight(vote.Signer) == 0 || trail.Authority().CheckVote(g.verifier, statement, vote) != nil {
 		return
 	}
-	l.endVotes = append(l.endVotes, vote)
-	if trail.Authority().CheckQuorum(g.verifier, statement, l.endVotes) == nil {
+	if l.endVotes = append(l.endVotes, vote); trail.Authority().CheckQuorum(g.verifier, statement, l.endVotes) == nil {
 		g.cfg.VotedOut(trail)
 	}
 }

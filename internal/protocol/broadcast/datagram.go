@@ -166,7 +166,6 @@ func (b *Board) TakeHeard() {
 	if len(news) > 0 {
 		b.spread(news)
 	}
-	b.keepPromoted()
 }
 
 // refuseDatagrams asks the machine's parents, once on each link, to use the link instead.

@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -51,11 +51,11 @@ func newFleet(t *testing.T, seed uint64, edits []func(*trust.Authority)) *fleet 
 		f.slots[k.Identity] = k.Slot
 		f.machines = append(f.machines, feedtest.Add(f.World, k.Address, k.Identity, f.State, func(n *feedtest.Node, env node.Env) {
 			env.Accept(memberHandler{n, f})
-			overlay.Start(memberEnv{env, f}, n.Feed, overlay.Config{Slot: k.Slot, Depot: k.Depot})
+			relay.Start(memberEnv{env, f}, n.Feed, relay.Config{Slot: k.Slot, Depot: k.Depot})
 		}))
 		f.Run(time.Millisecond)
 	}
-	f.signer = f.addServer("127.0.2.1:1", f.Signers[0].Sealing.Public(), func(n *feedtest.Node, env node.Env) { overlay.ForSigner(env, n.Feed) })
+	f.signer = f.addServer("127.0.2.1:1", f.Signers[0].Sealing.Public(), func(n *feedtest.Node, env node.Env) { relay.ForSigner(env, n.Feed) })
 	f.Run(8 * time.Second)
 	return f
 }

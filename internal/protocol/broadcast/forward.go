@@ -15,9 +15,6 @@ import (
 // Nothing is acknowledged or sent again, so a slow host is sent no more than a quick one.
 const repairAfter = 250 * time.Millisecond
 
-// AfterLull calls f after d, or a little later if another denial is on its way then.
-func (b *Board) AfterLull(d time.Duration, f func()) { b.table.AfterLull(d, f) }
-
 // SetDepot tells a machine's Board where it is.
 func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
@@ -45,9 +42,8 @@ func (b *Board) forward(a arrival) {
 		if b.passing(p) {
 			l := b.links.Of(p)
 			l.passed++
-			// It has links of its own. Signers that have just started may be visiting hundreds of a depot's machines.
-			if l.passed > fewDenials || a.cameDown() && b.table.InAuthority(p) && !p.Chosen {
-				continue
+			if l.passed > fewDenials {
+				continue // it has links of its own
 			}
 		}
 		hasDatagram := quick && b.datagramAddress(p).IsValid()
@@ -59,7 +55,7 @@ func (b *Board) forward(a arrival) {
 			if frames.whole == nil {
 				frames = b.framesOf(a.Denial)
 			}
-			b.passNews(p, frames)
+			b.pass(p, frames)
 		}
 	}
 }
@@ -107,7 +103,7 @@ func (b *Board) owe(p *neighbour.Peer, d *trust.Denial) {
 	l.owed = append(l.owed, d)
 	if !b.repairDue {
 		b.repairDue = true
-		b.table.AfterLull(node.Jitter(b.table.Env, repairAfter, 2*repairAfter), b.repair)
+		b.table.Env.After(node.Jitter(b.table.Env, repairAfter, 2*repairAfter), b.repair)
 	}
 }
 
@@ -144,14 +140,6 @@ func (b *Board) framesOf(d *trust.Denial) denialFrames {
 func (b *Board) announcementOf(d *trust.Denial) denialFrames {
 	whole := wire.Encode(wire.Deny(d))
 	return denialFrames{whole, b.feed.Announce(d, whole)}
-}
-
-// passNews sends a follower in the depot even a large denial whole. No uplink lies between, and the follower would fetch it from here.
-func (b *Board) passNews(p *neighbour.Peer, frames denialFrames) {
-	if p.Follower != 0 && b.usesDatagrams() && b.datagramAddress(p).IsValid() {
-		frames.announcement = nil
-	}
-	b.pass(p, frames)
 }
 
 // pass puts a denial on a link, ahead of whatever a slow line is holding up.

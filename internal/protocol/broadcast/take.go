@@ -40,7 +40,6 @@ func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
 		b.noteShared(from, d, news)
 	}
 	if !news {
-		b.keepPromoted()
 		b.decline(from, d, err)
 		return err
 	}
@@ -57,7 +56,6 @@ func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
 // spread passes new denials on, has them enforced, and only then stores them. A whole depot may be waiting for the first step.
 func (b *Board) spread(news []arrival) {
 	b.sendDatagrams(news)
-	b.table.BeginLull()
 	for _, a := range news {
 		b.forward(a)
 	}
@@ -116,17 +114,15 @@ func (b *Board) enforce(news *trust.Denial) {
 
 // keep stores the news, if any, and has the store forget what the set has. It also takes up the denials that a head has brought into force.
 func (b *Board) keep(news *trust.Denial) {
-	forgotten := b.denials.Forgotten()
+	forgotten, crowdedOut := b.denials.Forgotten(), b.denials.CrowdedOut()
 	for _, id := range forgotten {
-		b.spend(id)
+		if !slices.Contains(crowdedOut, id) {
+			b.spend(id)
+		}
 	}
 	if err := b.store.KeepDenials(news, forgotten); err != nil {
 		b.config.StoreFailed(err)
 	}
-	b.keepPromoted()
-}
-
-func (b *Board) keepPromoted() {
 	for _, d := range b.denials.Promoted() {
 		b.enforce(d)
 		b.keep(d)

@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -78,8 +77,6 @@ type Ends struct {
 	made uint64
 	// byLocal finds an end by the Local address of its nested link.
 	byLocal map[netip.AddrPort]*end
-	// calling holds the ends that this machine has dialled, by callee.
-	calling map[uint32][]*end
 	// paths holds each relayed peer's ends, the newest last.
 	paths map[uint32][]*end
 	// relays is what has been learnt of each, by its slot.
@@ -90,13 +87,12 @@ type record struct {
 	// worked is the address at which it last answered.
 	worked       netip.AddrPort
 	shunnedUntil time.Duration
-	// answering holds the tickets of the rings for which an end waits to be joined.
-	answering map[uint64]bool
+	answering    int
 }
 
 // New wraps an Env.
 func New(env node.Env, cfg Config) *Ends {
-	return &Ends{Env: env, cfg: cfg, byLocal: map[netip.AddrPort]*end{}, calling: map[uint32][]*end{}, paths: map[uint32][]*end{}, relays: map[uint32]*record{}}
+	return &Ends{Env: env, cfg: cfg, byLocal: map[netip.AddrPort]*end{}, paths: map[uint32][]*end{}, relays: map[uint32]*record{}}
 }
 
 // Address returns what to dial for the machine in the slot callee, through the relay in another slot.
@@ -116,7 +112,6 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 	}
 	relay, _ := Named(s.cfg.Head(), slot)
 	e := s.newEnd(relay, wire.Call{Callee: callee})
-	s.calling[callee] = append(s.calling[callee], e)
 	link := e.nest(peer, h)
 	e.dialNext()
 	return link
@@ -125,18 +120,17 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 // Answer goes to the relay at which a call waits for this machine.
 func (s *Ends) Answer(ring *wire.Ring) {
 	relay, named := Named(s.cfg.Head(), ring.Relay)
-	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil || len(s.recordOf(ring.Relay).answering) >= maxAnswering {
+	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil || s.recordOf(ring.Relay).answering >= maxAnswering {
 		return
 	}
-	if answering := s.recordOf(ring.Relay).answering; !answering[ring.Ticket] { // a relay repeats a ring until the callee has come
-		answering[ring.Ticket] = true
-		s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket}).dialNext()
-	}
+	e := s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket})
+	e.record.answering++
+	e.dialNext()
 }
 
 func (s *Ends) recordOf(relay uint32) *record {
 	if s.relays[relay] == nil {
-		s.relays[relay] = &record{answering: map[uint64]bool{}}
+		s.relays[relay] = new(record)
 	}
 	return s.relays[relay]
 }
@@ -153,14 +147,6 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 		slices.SortStableFunc(group, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
 	}
 	return relays
-}
-
-// Progress returns when a call of this machine's to a callee last reached a relay, or was joined there. It is zero if none has.
-func (s *Ends) Progress(callee uint32) (last time.Duration) {
-	for _, e := range s.calling[callee] {
-		last = max(last, e.advanced)
-	}
-	return last
 }
 
 // Shun puts last the relay through which a peer has gone silent.
@@ -223,14 +209,6 @@ func (s *Ends) Release(slot uint32) {
 	}
 }
 
-// Retire gives up each of a peer's circuits as soon as its nested link has ended. The peer sends on a circuit for as long as that is open.
-func (s *Ends) Retire(slot uint32) {
-	for _, e := range slices.Clone(s.paths[slot]) {
-		e.retired = true
-		e.closeIfUnneeded()
-	}
-}
-
 // setPaths keeps the newest of a peer's ends, lets its others go, and tells the tunnel.
 func (s *Ends) setPaths(slot uint32, ends []*end) {
 	old := s.paths[slot]
@@ -249,16 +227,6 @@ func (s *Ends) setPaths(slot uint32, ends []*end) {
 			e.used = false
 			e.knocks.stop()
 			e.closeIfUnneeded()
-		}
-	}
-}
-
-// Show follows a change of the machine's credential. Each relay that has yet to join an end is sent the new one.
-func (s *Ends) Show(own *trust.Credential) {
-	for _, local := range slices.SortedFunc(maps.Keys(s.byLocal), netip.AddrPort.Compare) {
-		if e := s.byLocal[local]; e.state == waiting {
-			e.call.Credential = *own
-			node.Send(e.link, &e.call)
 		}
 	}
 }

@@ -47,8 +47,7 @@ type end struct {
 	call   wire.Call
 	local  netip.AddrPort
 	state  state
-	// advanced is when it began to wait or was joined, and zero before that.
-	began, advanced time.Duration
+	began  time.Duration
 
 	untried []netip.AddrPort
 	dials   []dial
@@ -64,10 +63,9 @@ type end struct {
 	early []*wire.Spliced
 
 	// used says that the end is one of the paths to the slot peer.
-	// retired says that the peer has a better one.
-	used, retired bool
-	peer          uint32
-	knocks        knocks
+	used   bool
+	peer   uint32
+	knocks knocks
 }
 
 type dial struct {
@@ -135,7 +133,7 @@ func (e *end) Opened(link node.Link) {
 			d.link.Close()
 		}
 	}
-	e.dials, e.state, e.advanced = nil, waiting, e.ends.Uptime()
+	e.dials, e.state = nil, waiting
 	own := e.ends.cfg.Own()
 	if own == nil {
 		e.close(errNotJoined)
@@ -173,7 +171,7 @@ func (e *end) Received(link node.Link, message wire.Message) {
 
 func (e *end) join(m *wire.Joined) {
 	e.stopWaiting()
-	e.state, e.advanced = joined, e.ends.Uptime()
+	e.state = joined
 	if m.Relay.Target() == e.relay.Machine && e.ends.cfg.Head().Showing(&m.Relay) != nil {
 		e.name = m.Relay.Name
 	}
@@ -196,7 +194,9 @@ func (e *end) stopWaiting() {
 	if e.link != nil {
 		e.ends.cfg.Feed().Detach(e.link)
 	}
-	delete(e.record.answering, e.call.Ticket)
+	if e.call.Ticket != 0 {
+		e.record.answering--
+	}
 }
 
 // Closed implements node.Handler.
@@ -210,7 +210,7 @@ func (e *end) Closed(link node.Link, cause error) {
 }
 
 func (e *end) closeIfUnneeded() {
-	if e.inlet == nil && (!e.used || e.retired) {
+	if e.inlet == nil && !e.used {
 		e.close(errEnded)
 	}
 }
@@ -222,10 +222,6 @@ func (e *end) close(cause error) {
 	}
 	e.state = closed
 	delete(s.byLocal, e.local)
-	s.calling[e.call.Callee] = slices.DeleteFunc(s.calling[e.call.Callee], func(other *end) bool { return other == e })
-	if len(s.calling[e.call.Callee]) == 0 {
-		delete(s.calling, e.call.Callee)
-	}
 	if was != joined {
 		e.stopWaiting()
 	}

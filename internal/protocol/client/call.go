@@ -26,8 +26,6 @@ type Call struct {
 	pause   time.Duration      // before the next round
 	timer   node.Timer
 	problem error
-	// explainer is the replica whose Pushback is the problem. That stands until the replica is asked again, since the others' failures say less.
-	explainer *replica
 
 	// roundTrip is the line's, once that is sounded. hedging is set while the timer is hedge's.
 	sounding  sounding
@@ -91,12 +89,6 @@ func (call *Call) Cancel() {
 // Problem says why the call has not ended, for a caller that gives up.
 func (call *Call) Problem() error { return call.problem }
 
-func (call *Call) noteFailure(err error) {
-	if call.explainer == nil {
-		call.problem = err
-	}
-}
-
 func (call *Call) ended() bool { return call.client.calls[call.tag] == nil }
 
 func (call *Call) after(d time.Duration, f func()) {
@@ -137,19 +129,12 @@ func (call *Call) backOff() {
 
 func (call *Call) send(r *replica) {
 	r.dial()
-	if r == call.explainer {
-		call.explainer = nil
-	}
 	call.asked, call.askedAt = append(call.asked, r), call.client.env.Uptime()
-	call.counting = false
-	if !call.paced {
+	if call.counting = false; !call.paced {
 		call.client.repeater.Send(r.link, call.frame)
-	} else {
-		call.turnOf = r
-		if r.open {
-			call.awaitTurn(r)
-			return
-		}
+	} else if call.turnOf = r; r.open {
+		call.awaitTurn(r)
+		return
 	}
 	call.hedge()
 }
@@ -172,7 +157,7 @@ func (call *Call) unlinked(r *replica, cause error) {
 	if at < 0 {
 		return
 	}
-	call.noteFailure(fmt.Errorf("replica at %s: %w", r.Address, cause))
+	call.problem = fmt.Errorf("replica at %s: %w", r.Address, cause)
 	// Replicas share their load, so after one that is busy the next gets a pause too. The end of a round has its own.
 	if last := at == len(call.asked)-1; last && errors.Is(cause, node.ErrBusy) && len(call.asked) < len(call.client.replicas) {
 		call.backOff()
@@ -185,7 +170,7 @@ func (call *Call) answered(r *replica, reply wire.Reply) {
 	call.client.repeater.Answered(r.link, call.frame)
 	if pushback, ok := reply.(*wire.Pushback); ok {
 		// Replicas share their load, so the next is asked in its turn and no sooner.
-		call.problem, call.explainer = fmt.Errorf("replica at %s asks to wait: %q", r.Address, pushback.Reason), r
+		call.problem = fmt.Errorf("replica at %s asks to wait: %q", r.Address, pushback.Reason)
 		return
 	}
 	c, before := call.client, call.client.preferred
@@ -195,7 +180,7 @@ func (call *Call) answered(r *replica, reply wire.Reply) {
 	c.preferred = max(slices.Index(c.replicas, r), 0) // for the requests that accepting leads to
 	if !call.accept(r, reply) {
 		c.preferred = before % len(c.replicas)
-		call.noteFailure(fmt.Errorf("replica at %s gave no usable answer", r.Address))
+		call.problem = fmt.Errorf("replica at %s gave no usable answer", r.Address)
 		call.moveOn(r)
 		return
 	}

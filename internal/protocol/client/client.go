@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -50,7 +49,6 @@ type Client struct {
 	repeater  *node.Repeater
 	upkeeping bool
 	crowded   bool
-	depot     roster.Depot
 }
 
 // A replica is one coordinator address. It handles its own link's events.
@@ -138,8 +136,7 @@ func (c *Client) upkeep() {
 		if r.link == nil {
 			continue
 		}
-		r.silent += upkeepInterval
-		if r.link.Silence() < upkeepInterval {
+		if r.silent += upkeepInterval; r.link.Silence() < upkeepInterval {
 			r.silent, r.pinged = upkeepInterval, false
 		}
 		quiet := quietFor

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -14,9 +13,6 @@ import (
 func (c *Client) AskPaced(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool)) *Call {
 	return c.ask(build, accept, true)
 }
-
-// JoinIn names the depot whose uplink the paced requests cross.
-func (c *Client) JoinIn(depot roster.Depot) { c.depot = depot }
 
 // Crowded reports whether a paced request has had to wait its turn since the links were last idle.
 func (c *Client) Crowded() bool { return c.crowded }
@@ -40,12 +36,11 @@ func (call *Call) opened(r *replica) {
 
 // awaitTurn sends a paced request on a link that is open.
 func (call *Call) awaitTurn(r *replica) {
-	call.counting = true
-	if r.lag <= slowLag {
+	if call.counting = true; r.lag <= slowLag {
 		call.takeTurn(r, 0)
 		return
 	}
-	node.Send(r.link, &wire.Crowd{Size: uint32(call.client.depot)})
+	node.Send(r.link, &wire.Crowd{})
 	call.after(2*longestPatience, func() { call.takeTurn(r, uint32(laterSpread/turnEach)) }) // silence speaks of a crowd too
 }
 
@@ -59,8 +54,7 @@ func (call *Call) takeTurn(r *replica, crowd uint32) {
 		link.Send(call.frame)
 		call.hedge()
 	}
-	call.counting = false
-	if crowd <= fewJoins {
+	if call.counting = false; crowd <= fewJoins {
 		send()
 		return
 	}
@@ -68,5 +62,5 @@ func (call *Call) takeTurn(r *replica, crowd uint32) {
 		spread = laterSpread
 	}
 	c.crowded = true
-	call.after(node.Jitter(c.env, 0, min(time.Duration(crowd-fewJoins)*turnEach, spread, time.Duration(spreadPerLag*r.lag.Seconds()*float64(r.lag)))), send)
+	call.after(node.Jitter(c.env, 0, min(time.Duration(crowd-fewJoins)*turnEach, spread)), send)
 }

@@ -70,8 +70,7 @@ func (c *Client) SubmitUnlessProved(update *trust.Update, proved func() bool, do
 			if refusal == nil {
 				refusedAt = c.env.Uptime()
 			}
-			refusal = (&RefusedError{m.Reason, m.Detail})
-			if !slices.Contains(refusers, r) {
+			if refusal = (&RefusedError{m.Reason, m.Detail}); !slices.Contains(refusers, r) {
 				refusers = append(refusers, r)
 			}
 			return len(refusers) > len(c.replicas)/2 && refuse()

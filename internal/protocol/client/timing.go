@@ -19,9 +19,6 @@ const (
 	// 7 kB, and a replica sees a third of them, so that leaves room on 1 Mbit/s. The waits end within P2's minute.
 	turnEach, fewJoins       = 450 * time.Millisecond, 8
 	firstSpread, laterSpread = 35 * time.Second, 8 * time.Second
-	// A line that was only a little slow is soon free. A full one drops packets, and so its lag grows far less than its crowd.
-	// No wait is longer than spreadPerLag times the square of the slow step, in seconds.
-	spreadPerLag = 10
 )
 
 // Links.

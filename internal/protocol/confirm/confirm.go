@@ -67,8 +67,7 @@ func (r *Roll) begin() {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	r.call = nil
-	if len(r.waiting) == 0 {
+	if r.call = nil; len(r.waiting) == 0 {
 		return
 	}
 	r.call, r.began = sealing.NewBriefRollCall(r.env.Entropy(), r.cfg.Verifier), r.env.Uptime()

@@ -18,8 +18,7 @@ type Starters map[trust.SignerID]time.Duration
 
 // Note takes a signer's word.
 func (s Starters) Note(id trust.SignerID, m *wire.Starting, uptime time.Duration) {
-	s[id] = uptime
-	if m.Over {
+	if s[id] = uptime; m.Over {
 		delete(s, id)
 	}
 }

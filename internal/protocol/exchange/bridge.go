@@ -16,8 +16,6 @@ const (
 	bridgeLife = 3 * circuit.KeepAlive
 	// maxUnproved bounds the datagrams for an end that has not yet shown that it gets what is sent to its address.
 	maxUnproved = 16
-	// A busy callee declines a Call, and responds again when its turn has come.
-	maxDeclines = 2
 )
 
 // A bridge is a circuit between two ends that made their contact in datagrams. It has no links. It rings
@@ -28,10 +26,9 @@ type bridge struct {
 	request  *greeting.Request
 	caller   *caller
 	// ends has the caller's and then the callee's, which is unset until the bridge is joined.
-	ends     [2]bridgeEnd
-	declines int
-	until    time.Duration
-	timer    node.Timer
+	ends  [2]bridgeEnd
+	until time.Duration
+	timer node.Timer
 }
 
 type bridgeEnd struct {
@@ -84,7 +81,6 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 		b.reply(&greeting.Reply{})
 		return false
 	}
-	x.outlooks.noteDatagram(x.depotOf(r.Credential.Slot), x.env.Uptime())
 	b.caller = x.callerIn(r.Credential.Slot)
 	b.caller.circuits++
 	for b.ticket == 0 || x.bridges[b.ticket] != nil {
@@ -95,9 +91,7 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	if !x.ring(&wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.origin.From, Call: r.Datagram}) {
 		b.reply(&greeting.Reply{})
 		b.close()
-		return true
 	}
-	b.reply(&greeting.Reply{Outlook: x.outlooks.of(x.depotOf(r.Callee))})
 	return true
 }
 
@@ -113,16 +107,10 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	x := b.exchange
 	if callee.gate() != nil {
 		response = nil
-	} else {
-		x.outlooks.noteDatagram(x.depotOf(b.request.Callee), x.env.Uptime())
 	}
 	if lane.TypeOf(response) != lane.Answer {
-		b.declines++
-		if b.declines > maxDeclines {
-			b.close()
-			return
-		}
 		b.reply(&greeting.Reply{Datagram: response})
+		b.close()
 		return
 	}
 	b.ends[1], b.until = callee, x.env.Uptime()+bridgeLife

@@ -8,7 +8,6 @@
 //	line.go       one end's link, from its Call to its close
 //	bridge.go     a circuit that was set up by datagrams, and has no links
 //	datagrams.go  routes, knocks, and ends without UDP
-//	outlook.go    which depots have UDP
 //	roots.go      where to ring
 package exchange
 
@@ -88,7 +87,6 @@ type Exchange struct {
 	callers               map[uint32]*caller // by slot
 	unjudged              map[netip.Addr]int
 	roots                 rootIndex
-	outlooks              outlooks
 	totals                lane.Totals
 	calls, callsOverLimit uint64
 
@@ -110,7 +108,7 @@ type caller struct {
 // New returns an Exchange. The machine must call Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
-		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}, outlooks: outlooks{}}
+		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}}
 }
 
 // Status describes a relay's work.

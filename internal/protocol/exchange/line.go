@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
@@ -113,15 +112,6 @@ func (l *line) judge() {
 	}
 }
 
-// renew takes the credential of an end that has rotated while it waited. No later head would pass its old one.
-func (l *line) renew(credential *trust.Credential) {
-	if l.state == unjudged && credential.Identity == l.link.Peer() {
-		l.call.Credential = *credential
-		l.gate = l.exchange.cfg.Gate(&l.call.Credential)
-		l.judge()
-	}
-}
-
 func (l *line) begin() {
 	x := l.exchange
 	caller := x.callerIn(l.call.Credential.Slot)
@@ -178,7 +168,6 @@ func (x *Exchange) join(caller, callee *line) {
 		callee.decline(wire.NotRelaying)
 		return
 	}
-	x.outlooks.noteLink(x.depotOf(callee.call.Credential.Slot), x.env.Uptime())
 	caller.other, callee.other = callee, caller
 	for _, l := range []*line{caller, callee} {
 		l.become(joined)
@@ -195,10 +184,6 @@ func (*line) Opened(node.Link) {}
 
 // Received implements node.Handler.
 func (l *line) Received(link node.Link, message wire.Message) {
-	if call, again := message.(*wire.Call); again {
-		l.renew(&call.Credential)
-		return
-	}
 	if l.state != joined {
 		l.exchange.cfg.Feed.Handle(link, message)
 		return

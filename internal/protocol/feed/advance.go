@@ -49,7 +49,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		return err
 	}
 	before := f.State().Head()
-	if err := f.take(from, next, applied); err != nil {
+	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
 	}
@@ -66,8 +66,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	}
 	f.guess = next.Roster
 	hadEvidence, haste := f.evidence != nil, wave.HasteOf(f.denials, applied)
-	f.caughtUp(next)
-	if hadEvidence {
+	if f.caughtUp(next); hadEvidence {
 		f.denials.Follow(f.Sight(), nil)
 	} else {
 		f.denials.Follow(f.Sight(), applied)
@@ -108,19 +107,11 @@ func (f *Feed) learned(last *trust.Sight) {
 	}
 }
 
-// A Gatherer is a Store that writes less if it is told that many more blocks are about to follow.
-type Gatherer interface {
-	Gather(next *trust.State, applied []trust.Applied) error
-}
-
-func (f *Feed) take(from *peer, next *trust.State, applied []trust.Applied) error {
+func (f *Feed) take(next *trust.State, applied []trust.Applied) error {
 	if next == f.State() {
 		return nil
 	} else if applied == nil {
 		return f.store.(Jumper).Jump(next)
-	}
-	if store, gathers := f.store.(Gatherer); gathers && from != nil && from.Height > next.Height()+maxReplay {
-		return store.Gather(next, applied)
 	}
 	return f.store.Append(next, applied)
 }

@@ -5,7 +5,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/fetch"
-	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -118,13 +117,13 @@ func (pl *puller) checkDenial(o *offer) error {
 	return nil
 }
 
+// takeDenial leaves a shared denial alone. Its sender has not verified it, and announces it once that is done.
 func (pl *puller) takeDenial(o *offer) {
-	from := &o.Source.Peer
-	if o.Shared { // its sender had yet to verify it, and is not to blame for a forgery
-		from = &neighbour.Peer{Link: from.Link}
+	if o.Shared {
+		return
 	}
 	if message, err := wire.Read(bytes.NewReader(o.Bytes(0, len(o.Chunks)))); err == nil {
-		pl.board.Handle(from, message)
+		pl.board.Handle(&o.Source.Peer, message)
 	}
 }
 

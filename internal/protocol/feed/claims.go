@@ -78,14 +78,8 @@ func (pl *puller) claimOf(p *peer) fetch.Claim[*peer] {
 	}
 	c.AskedAt, c.Asked = pl.owes(p)
 	c.NotBefore = max(p.restUntil, p.pullAt, pl.graceEnd(p, c.Way))
-	if heardAt, owes := pl.plan.Owes(p); owes && c.Way == fetch.Near { // its chunks may be the very blocks
-		c.NotBefore = max(c.NotBefore, heardAt+fetch.Patience+pl.plan.Slack)
-	}
 	if far(own, p.Height) {
 		c.NotBefore = max(c.NotBefore, pl.fillAt)
-	}
-	if c.Way == fetch.Standby && !p.Patient && !c.Asked && c.NotBefore <= now+fetch.Hedge && pl.waves.WaitsForTurns() {
-		pl.waves.CatchUp() // its parent may be holding the blocks for its turn
 	}
 	if pl.leftToTree(p) || pl.deferred(p) {
 		c.NotBefore = max(c.NotBefore, now+fetch.Hedge)
@@ -107,7 +101,7 @@ func (pl *puller) graceEnd(p *peer, way fetch.Way) time.Duration {
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
 	if pl.inAuthority(p) && !p.Chosen && !far(own, p.Height) && slices.ContainsFunc(pl.peers, pl.inDepot) {
-		return min(max(p.aheadSince, pl.waves.Due())+scaled(wave.TreeFirst, p.luck), p.aheadSince+fetch.LongestGrace)
+		return min(max(p.aheadSince, pl.waves.Due())+scaled(wave.TreeFirst, p.luck), p.aheadSince+longestGrace)
 	}
 	return 0
 }
@@ -121,7 +115,7 @@ func (st *station) standbyGrace(p *peer, luck float64) time.Duration {
 	case !st.hasParent():
 		return others
 	}
-	return others + scaled(fetch.LongestGrace-others, luck)
+	return others + scaled(longestGrace-others, luck)
 }
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.

@@ -21,9 +21,6 @@ func (st *station) Deny(d *trust.Denial) error { return st.board.Deny(d) }
 // WatchDenials calls news with each new denial, once it is on the links.
 func (st *station) WatchDenials(news func(*trust.Denial)) { st.board.WatchDenials(news) }
 
-// FromOutside tells such a watcher whether the denial has come on a link from outside the depot.
-func (f *Feed) FromOutside() bool { return f.fromOutside }
-
 // RestoreDenials puts back denials that this node verified and stored earlier.
 func (st *station) RestoreDenials(denials []*trust.Denial) { st.board.RestoreDenials(denials) }
 

@@ -22,8 +22,6 @@ const (
 	fillYieldLimit = 2 * time.Second
 	// A look at what is needed passes over every peer, so they are seekGap apart, and more where there are many.
 	seekGap, seekGapPerSlot = 5 * time.Millisecond, 10 * time.Microsecond
-	// After freeMisses answers in vain, the questions thin out.
-	freeMisses = 3
 	// pageBlocks small blocks are about as many bytes as a page with its checkpoint.
 	pageBlocks = 12
 	// smallRoster is the most slots that are as quickly fetched whole.
@@ -51,11 +49,6 @@ type scout struct {
 
 	again, soon node.Timer
 	nextSeekAt  time.Duration
-	// renewAt is when evidence that lacks no page is next brought up to a newer checkpoint.
-	renewAt time.Duration
-	// inVain counts the answers since the last that had what was asked for. Until retryAt, only a peer with the whole roster is asked.
-	inVain  int
-	retryAt time.Duration
 	// missing holds the pages that the last look found lacking, and round counts the looks that found a new one.
 	missing map[uint32]bool
 	round   int
@@ -67,8 +60,6 @@ type lookout struct {
 	toldAhead uint64
 	// question is unset unless it owes a wire.Front.
 	question *question
-	// willAsk is set while AskProof puts one off.
-	willAsk bool
 	// missed is the last that it could not answer. It is not asked the same before nextAskAt.
 	missed    question
 	misses    int
@@ -138,23 +129,15 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 	return &wire.Front{Checkpoints: CheckpointsAfter(&from.Trail, after).Checkpoints, Proof: from.Known.Prove(wants)}
 }
 
-// onAskFront takes no turn, since its answer is small and traffic waits for it. If the asker is also fetching
-// its roster, which comes in frames of most of a megabyte, the answer goes ahead of those.
+// onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
-	if p.Link.Backlog() > maxUnread {
-		return
-	}
-	frame := wire.Encode(FrontOf(sc.Sight(), m))
-	if p.pinned != nil && len(frame) <= node.MaxUrgent {
-		p.Link.SendFirst(frame)
-	} else {
-		sc.send(p, frame)
+	if p.Link.Backlog() <= maxUnread {
+		sc.send(p, wire.Encode(FrontOf(sc.Sight(), m)))
 	}
 }
 
 func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
-	p.Ahead = m.Height
-	if sc.evidence == nil {
+	if p.Ahead = m.Height; sc.evidence == nil {
 		sc.seek() // before the mark that follows starts a jump
 	} else {
 		sc.Seek()
@@ -191,14 +174,12 @@ func (sc *scout) seek() {
 	useful, answering := false, false
 	for _, p := range sc.peers {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
-		mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim()))
-		useful = useful || mayHavePages || sc.leads(p)
-		if !mayHavePages && (!sc.leads(p) || sc.evidence != nil && now < sc.renewAt) {
+		if mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
-		if p.question != nil {
-			answering = answering || now-p.question.at < fetch.Hedge+sc.slack()
-		} else if sc.mayAsk(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
+		if useful = true; p.question != nil {
+			answering = answering || now-p.question.at < fetch.Hedge+sc.plan.Slack
+		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
 	}
@@ -213,15 +194,6 @@ func (sc *scout) seek() {
 	}
 }
 
-// slack is how much longer a missing page is waited for on a slow host. It is short, since traffic waits only five seconds.
-func (sc *scout) slack() time.Duration { return min(sc.plan.Slack, fetch.Hedge) }
-
-func (sc *scout) mayAsk(p *peer) bool {
-	now := sc.env.Uptime()
-	rested := now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1
-	return rested && (now >= sc.retryAt || p.Height >= sc.Sight().Height()) && !sc.deferred(p) && !sc.leavesLine(p)
-}
-
 // leavesLine reports whether a page for which no traffic waits is left to the depot's download, which will bring it too.
 func (sc *scout) leavesLine(p *peer) bool {
 	return sc.crosses(p) && !far(sc.State().Height(), p.Claim()) && sc.Yielding()
@@ -229,8 +201,7 @@ func (sc *scout) leavesLine(p *peer) bool {
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
 func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
-	oldest = sight.Height()
-	if sc.evidence == nil {
+	if oldest = sight.Height(); sc.evidence == nil {
 		sc.missing = nil
 		return oldest
 	}
@@ -244,8 +215,7 @@ func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
 			oldest, missing[page], news = min(oldest, at.Height()), true, news || !sc.missing[page]
 		}
 	}
-	sc.missing = missing
-	if news {
+	if sc.missing = missing; news {
 		sc.round++
 	}
 	sc.nextSeekAt = sc.env.Uptime() + seekGap + time.Duration(len(needs))*seekGapPerSlot
@@ -260,8 +230,7 @@ func (sc *scout) leads(p *peer) bool {
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
 func (sc *scout) worth(p *peer) (worth int) {
 	for _, merit := range []bool{p.Chosen || sc.inAuthority(p), p.Ahead > 0, p.Height >= sc.Sight().Height(), p.misses == 0, sc.inDepot(p)} {
-		worth *= 2
-		if merit {
+		if worth *= 2; merit {
 			worth++
 		}
 	}
@@ -287,34 +256,17 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 	sc.send(p, wire.Encode(&wire.AskFront{After: sight.Height(), Wants: roster.Wants(slots, sight.Parts()...)}))
 }
 
-// AskProof asks the other end of a contact for one slot's page. A late depot has many contacts waiting, and their proofs can
-// fill its line. So if that has a queue, a page that another contact owes gets some time to come first.
+// AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	p := sc.byLink[link]
-	if p == nil || sc.Asking(link) {
-		return
-	}
-	onPage := func(other uint32) bool { return other/roster.PageSlots == slot/roster.PageSlots }
-	owed := slices.ContainsFunc(sc.peers, func(other *peer) bool {
-		return other.question != nil && slices.ContainsFunc(other.question.slots, onPage)
-	})
-	if !owed || !sc.Queued(link) {
+	if p := sc.byLink[link]; p != nil && p.question == nil {
 		sc.askFor(p, []uint32{slot})
-		return
 	}
-	p.willAsk = true
-	sc.env.After(fetch.Patience, func() {
-		p.willAsk = false
-		if p.Attached() && !p.admitted && p.question == nil {
-			sc.askFor(p, []uint32{slot})
-		}
-	})
 }
 
-// Asking reports whether the other end of a link owes an answer to that, or is about to be asked.
+// Asking reports whether the other end of a link owes an answer to that.
 func (st *station) Asking(link node.Link) bool {
 	p := st.byLink[link]
-	return p != nil && (p.question != nil || p.willAsk)
+	return p != nil && p.question != nil
 }
 
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.
@@ -333,8 +285,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	if errors.Is(err, trust.ErrBrokenChain) {
 		sc.showBranch(p)
 	}
-	p.question = nil
-	if err == nil && sight != before && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
+	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
 		if sc.evidence == nil {
 			sc.evidenceSince = now
 		}
@@ -344,22 +295,14 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	if asked == nil {
 		return
 	}
-	// Slow answers show an overloaded host or a full line. Evidence may then take only a small share, or the roster would never come.
-	pause := min(fillYields*(now-asked.at), maxRest) + sc.plan.Slack
-	if sc.Sight() != before {
-		sc.renewAt = now + pause
-	}
 	// A full answer may have had no room for all.
 	sight = sc.Sight()
 	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !knowsNewest(sight, slot) })
 	if full := len(m.Pages) == roster.MaxProofPages && sight != before; sight.Height() < asked.height || lacking && !full {
 		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), fetch.Patience)
 		p.misses++
-		// A parent would otherwise go round its children without end, each of which lacks the page too.
-		sc.inVain++
-		sc.retryAt = now + min(time.Duration(max(0, sc.inVain-freeMisses))*(now-asked.at), fetch.Patience) + sc.slack()
 	} else {
-		p.misses, p.nextAskAt, sc.inVain, sc.retryAt = 0, 0, 0, 0
+		p.misses, p.nextAskAt = 0, 0
 	}
 	if at := now + fillYields*(now-asked.at); at < sc.fillAt {
 		sc.fillAt = at
@@ -380,8 +323,7 @@ func knowsNewest(sight *trust.Sight, slot uint32) bool {
 // caughtUp follows each new State, which takes the place of the evidence that it has reached.
 func (sc *scout) caughtUp(next *trust.State) {
 	if sc.evidence != nil {
-		sc.evidence = sc.evidence.Over(next)
-		if sc.evidence.Known.Whole() {
+		if sc.evidence = sc.evidence.Over(next); sc.evidence.Known.Whole() {
 			sc.evidence = nil
 		}
 	}

@@ -20,8 +20,6 @@ import (
 	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/poll"
-	"meshlock/internal/protocol/summons"
 	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
@@ -98,16 +96,13 @@ type Feed struct {
 	server
 	*monitor.Witness
 	*monitor.Freshness
-	*poll.Census
+	census
 	guide
 	scout
 	rivals
 	attesting attesting
-	summonses *summons.Router
 	watchers  []func()
 	furthest  *trust.State
-	// fromOutside is set while the board handles a message that has crossed the uplink.
-	fromOutside bool
 	// pingAnswers is a server's.
 	pingAnswers *rate.Limiter
 }
@@ -117,7 +112,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}}
 	_, machine := store.(Jumper)
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
-	f := &Feed{station: st, server: server{station: st}, guide: guide{station: st}}
+	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
 	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
@@ -128,8 +123,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	st.forks = f.Witness
 	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout}
 	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
-	f.guess = store.State().Roster
-	if config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
+	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
 	f.startAttesting()
@@ -143,8 +137,6 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	}
 	st.denials = denial.NewSet(st.Sight())
 	st.denials.Restore(notices.Sift(store.Denials(), st.Sight()))
-	f.Census = poll.New(st.table, st.denials)
-	f.summonses = summons.NewRouter(st.table, f.AnswerSummons)
 	st.board = broadcast.New(st.table, st.denials, forBoard{f}, store, broadcast.Config{Denied: config.Denied, Learnt: config.Learnt, StoreFailed: st.storeFailed})
 	st.board.Settle()
 	return f
@@ -200,75 +192,69 @@ func (f *Feed) Detach(link node.Link) {
 func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Have:
-		f.onHave(f.peer(link), m)
+		f.onHave(f.hear(link), m)
 	case *wire.Pull:
-		f.onPull(f.peer(link), m)
+		f.onPull(f.hear(link), m)
 	case *wire.Allow:
-		f.onAllow(f.peer(link), m)
+		f.onAllow(f.hear(link), m)
 	case *wire.Manifest:
-		if m.Class == wire.ClassPages && !m.Shared { // it must not overtake the checkpoints that it follows
-			f.takeAnswer(f.peer(link), func(p *peer) { f.onManifest(p, m) })
-		} else {
-			f.onManifest(f.peer(link), m)
-		}
+		f.onManifest(f.hear(link), m)
 	case *wire.Get:
-		f.onGet(f.peer(link), m)
+		f.onGet(f.hear(link), m)
 	case *wire.Piece:
-		f.onPiece(f.peer(link), m)
+		f.onPiece(f.hear(link), m)
 	case *wire.DenialPiece:
-		f.onPiece(f.peer(link), &m.Piece)
+		f.onPiece(f.hear(link), &m.Piece)
 	case *wire.Leaf, *wire.InTurns:
-		f.pacer.Handle(&f.peer(link).Peer, m)
+		f.pacer.Handle(&f.hear(link).Peer, m)
 	case *wire.Watch:
-		f.onWatch(f.peer(link))
-	case *wire.HaveChunks:
-		f.onHaveChunks(f.peer(link), m)
+		f.onWatch(f.hear(link))
+	case *wire.SharedChunk:
+		f.onSharedChunk(f.hear(link), m)
 	case *wire.PullManifest:
-		f.servePages(f.peer(link), &pageRequest{0, m})
+		f.servePages(f.hear(link), &pageRequest{0, m})
 	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
-		f.fromOutside = f.crosses(f.peer(link))
-		f.board.Handle(&f.peer(link).Peer, m)
-		f.fromOutside = false
+		f.board.Handle(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)
 	case *wire.Unsure:
-		f.peer(link).isUnsure = m.Still
+		f.hear(link).isUnsure = m.Still
 	case *wire.Announcement:
-		f.onAnnouncement(f.peer(link), m)
+		f.onAnnouncement(f.hear(link), m)
 	case *wire.Coming:
 		if m.Bytes > 0 { // an agent of 0.8.0 also tells of blocks that it has yet to get
-			f.peer(link).largeUpTo = m.Height
+			f.hear(link).largeUpTo = m.Height
 		}
 	case *wire.Blocks:
-		f.onBlocks(f.peer(link), m)
+		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
 		if f.isServer() {
-			f.OnCheckpoints(&f.peer(link).Peer, m)
+			f.OnCheckpoints(&f.hear(link).Peer, m)
 		} else {
-			f.takeAnswer(f.peer(link), func(p *peer) { f.onCheckpoints(p, m) })
+			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
 	case *wire.Upgraded:
-		f.onUpgraded(f.peer(link))
+		f.onUpgraded(f.hear(link))
 	case *wire.Ahead:
-		f.onAhead(f.peer(link), m)
+		f.onAhead(f.hear(link), m)
 	case *wire.AskFront:
-		f.onAskFront(f.peer(link), m)
+		f.onAskFront(f.hear(link), m)
 	case *wire.Front:
-		f.onFront(f.peer(link), m)
+		f.onFront(f.hear(link), m)
 	case *wire.PullPages:
-		f.servePages(f.peer(link), &pageRequest{m.First, m})
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullRun:
-		f.servePages(f.peer(link), &pageRequest{m.First, m})
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullChanges:
-		f.servePages(f.peer(link), &pageRequest{m.First, m})
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.Pages, *wire.Run:
-		f.takeAnswer(f.peer(link), func(p *peer) { f.onRoster(p, m) })
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
-		f.onRevouched(f.peer(link), m)
+		f.onRevouched(f.hear(link), m)
 	case *wire.AskOwn:
-		f.onAskOwn(f.peer(link))
+		f.onAskOwn(f.hear(link))
 	case *wire.Fresh:
-		_ = f.TakeBeacon(&f.peer(link).Peer, &m.Beacon) // a bad beacon only fails to refresh us
+		_ = f.TakeBeacon(&f.hear(link).Peer, &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:
 		f.OnWitness(&m.SealedHeader)
 	case *wire.Forked:
@@ -278,23 +264,17 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Attestation:
 		f.onAttestation(m)
 	case *wire.Branch:
-		f.onBranch(f.peer(link), m)
+		f.onBranch(f.hear(link), m)
 	case *wire.AskBranch:
-		f.onAskBranch(f.peer(link), m)
+		f.onAskBranch(f.hear(link), m)
 	case *wire.BranchPart:
-		f.onBranchPart(f.peer(link), m)
+		f.onBranchPart(f.hear(link), m)
 	case *wire.Poll:
-		f.OnPoll(&f.peer(link).Peer, m)
-	case *wire.Inquiry:
-		f.OnInquiry(&f.peer(link).Peer, m)
-	case *wire.Summons:
-		f.summonses.Summoned(&f.peer(link).Peer, m)
-	case *wire.Here:
-		f.summonses.Answered(m)
+		f.onPoll(f.hear(link), m)
 	case *wire.Reports:
-		f.OnReports(m)
+		f.onReports(m)
 	case *wire.Spare:
-		f.peer(link).standBy(m.Twin)
+		f.hear(link).standBy(m.Twin)
 		f.noteVisitor(f.peer(link), false)
 	case *wire.DialBack:
 		f.dialBack(link, m.Slot)
@@ -309,7 +289,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 // onSaved makes one replica a source for the block that it has named, in case the tree does not bring that.
 func (f *Feed) onSaved(link node.Link) {
 	if !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.Link == link || p.Patient && !p.Contact }) {
-		p := f.peer(link)
+		p := f.hear(link)
 		p.Patient = true
 		f.sendHave(p)
 	}
@@ -331,8 +311,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.gauge(p)
 	}
 	f.noteVisitor(p, !p.Chosen && !p.Standing() && !f.inAuthority(p))
-	f.offerFront(p)
-	if f.leads(p) || f.evidence != nil && p.Claim() > f.State().Height() {
+	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.Claim() > f.State().Height() {
 		f.seekSoon()
 	}
 	if !p.Introduced {
@@ -346,7 +325,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.SendFork(&p.Peer)
 	}
 	f.board.Reconcile(&p.Peer, m.SyncSummary)
-	if m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 && !f.pacer.WaitsForTurns() {
+	if m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {
 		f.pullSoon()

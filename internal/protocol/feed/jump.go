@@ -218,9 +218,6 @@ func (pl *puller) checkPages(o *offer) error {
 		o.Trail = &trail
 	case j == nil || j.request == nil:
 		return errUnwanted
-	case j.trail.Height() <= own.Height():
-		pl.endJump(o.Source, true)
-		return errUnwanted
 	default:
 		o.Trail, j.request = new(j.trail), nil
 	}
@@ -230,11 +227,11 @@ func (pl *puller) checkPages(o *offer) error {
 
 // takePages ends a jump. Shared pages only make the next jump free, since they come without the re-vouches.
 func (pl *puller) takePages(o *offer) {
-	draft, pages, hashes := o.Base.Edit(), make([][]byte, len(o.Chunks)), make([][32]byte, len(o.Chunks))
+	draft, pages := o.Base.Edit(), make([][]byte, len(o.Chunks))
 	for i := range pages {
-		pages[i], hashes[i] = o.Chunk(i), o.Chunks[i].Hash
+		pages[i] = o.Chunk(i)
 	}
-	_ = draft.SetHashedPages(0, pages, hashes) // each page was hashed when it came
+	_ = draft.SetPages(0, pages) // each has been verified
 	table, err := draft.FinishPages(o.Trail.Summary.Slots)
 	switch p := o.Source; {
 	case err != nil:
@@ -252,8 +249,7 @@ func (pl *puller) endJump(p *peer, overtaken bool) {
 	p.asked, p.jump, p.unreadable, p.parted, p.revouched = false, nil, false, false, nil
 	if !overtaken {
 		next, err := j.trail.Complete(j.table.Edit())
-		p.misled = err != nil
-		if !p.misled {
+		if p.misled = err != nil; !p.misled {
 			if len(revouched) > 0 {
 				pl.config.Revouches.KeepRevouched(next, revouched)
 			}

@@ -1,13 +1,12 @@
 package feed_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
 )
 
 // A node that is ahead is offered only the names of many denials, as a contact is.
@@ -33,15 +32,16 @@ func TestG3ADenialThatFoundNoRoomIsAskedForAtTheNextOffer(t *testing.T) {
 	}
 }
 
-func TestG3ADenialOfANewcomerThatFoundNoRoomIsAskedForAtTheNextOffer(t *testing.T) {
+func TestG3AWaitingDenialThatWasCrowdedOutIsAskedForAtTheNextOffer(t *testing.T) {
 	w := newWorld(t, 40)
 	full, holder := w.source(), w.source()
 	w.fill(full, 0)
 	newcomer := w.Credential(w.Enrol(0, "oslo", 1)[0]).Target()
 	w.offer(holder)
-	d := trust.NewDenial(w.ID, 1, w.Signers[1].Signing, newcomer, 1)
-	if refusal, err := full.Feed.Deny(d), holder.Feed.Deny(d); !errors.Is(refusal, denial.ErrNoRoom) || err != nil {
-		t.Fatalf("the full node says %v, and the other %v", refusal, err)
+	for _, n := range []*feedtest.Node{full, holder} {
+		if err := n.Feed.Deny(trust.NewDenial(w.ID, 1, w.Signers[1].Signing, newcomer, 1)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, d := range full.Feed.Denials().Open()[:8] {
 		if err := holder.Feed.Deny(d); err != nil {
@@ -52,7 +52,7 @@ func TestG3ADenialOfANewcomerThatFoundNoRoomIsAskedForAtTheNextOffer(t *testing.
 	w.Commit(w.Revoke(0, w.machines[0]))
 	w.offer(full)
 	if full.Feed.Denials().Blocks(newcomer) {
-		t.Fatal("the node has kept a denial that it refused")
+		t.Fatal("the denial was not crowded out")
 	}
 	holder.Link(full, feed.Upstream)
 	w.Run(500 * time.Millisecond)

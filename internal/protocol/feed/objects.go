@@ -25,6 +25,7 @@ func (pl *puller) onManifest(p *peer, m *wire.Manifest) {
 	}
 	now := pl.env.Uptime()
 	o := &offer{Manifest: m, Source: p, Way: pl.wayOf(p), Preferred: pl.preferred(p), RoundTrip: pl.freeTrip(p), Since: now}
+	o.Queued = now < pl.queuedUntil
 	if m.Shared {
 		o.Way = fetch.Shared
 	}
@@ -61,11 +62,8 @@ func (pl *puller) check(o *offer) error {
 
 func (pl *puller) checkBlocks(o *offer) error {
 	p, own := o.Source, pl.State()
-	o.Height, o.Held = o.After.Height+uint64(len(o.Blocks)), own.Height()
+	o.Height = o.After.Height + uint64(len(o.Blocks))
 	if !o.Shared && !pl.noteBlocksOffer(o) || o.Height <= own.Height() {
-		return errUnwanted
-	}
-	if o.Shared && o.Detached() && p.failures > 0 { // it could not give the blocks that come first
 		return errUnwanted
 	}
 	blocks, err := fetch.Outlined(o.Manifest)
@@ -95,16 +93,17 @@ func (pl *puller) noteBlocksOffer(o *offer) bool {
 		pl.pulled(p)
 	} else if !p.asked && o.Height == own {
 		pl.waves.Arrived()
-		pl.sendHave(p) // or the source would take this node to be behind, and push nothing
 	}
 	return p.offer == nil && p.jump == nil && o.After.Height <= own && pl.env.Uptime() >= p.restUntil
 }
 
 func (pl *puller) onPiece(p *peer, piece *wire.Piece) {
-	failed, err := pl.plan.Receive(pl.env.Uptime(), p, piece)
+	arrival, err := pl.plan.Receive(pl.env.Uptime(), p, piece)
 	if err != nil {
-		pl.offerFailed(failed, err)
-	} else if _, owes := pl.plan.Owes(p); !owes || len(piece.Bytes) == 0 { // a claim may have waited for its last piece, or for a probe
+		pl.offerFailed(arrival.Offer, err)
+	} else if arrival.Chunk != nil && arrival.Offer.Crossing() {
+		pl.shareChunk(p, arrival.Chunk)
+	} else if len(piece.Bytes) == 0 { // the answer to a probe
 		pl.pullSoon()
 	}
 	pl.pump()
@@ -116,7 +115,6 @@ func (pl *puller) pump() {
 		return
 	}
 	for o := pl.plan.Complete(); o != nil; o = pl.plan.Complete() {
-		pl.shareOffers()
 		pl.takeObject(o)
 	}
 	now := pl.env.Uptime()
@@ -175,7 +173,7 @@ func (pl *puller) takeBlocks(o *offer) {
 		first += int(outline.Chunks)
 	}
 	if o.After.Height <= pl.State().Height() {
-		pl.replayInTurn(o.Source, blocksAbove(blocks, o.Held))
+		pl.replayInTurn(o.Source, blocks)
 	}
 	pl.pullSoon()
 }
@@ -185,8 +183,10 @@ func (pl *puller) dropOffer(o *offer) {
 	if o.Source.offer == o {
 		o.Source.offer = nil
 	}
-	if o.Crossing() {
-		pl.forgetShared(o.Name())
+	if o.Crossing() && !pl.isOpen(o.Name()) {
+		for _, p := range pl.peers {
+			p.knows = slices.DeleteFunc(p.knows, func(name wire.ObjectName) bool { return name == o.Name() })
+		}
 	}
 }
 
@@ -219,7 +219,6 @@ func (pl *puller) dropOffersOf(p *peer) {
 // dropOvertaken follows each new head.
 func (pl *puller) dropOvertaken() {
 	for _, o := range pl.plan.Offers() {
-		o.Reached(pl.State().Height())
 		if o.Class == wire.ClassDenial && pl.board.Wants(&o.Source.Peer, o.Denial) || o.Height > pl.State().Height() {
 			continue
 		}
@@ -247,12 +246,12 @@ func (pl *puller) outrun(p *peer) bool {
 	return pl.env.Uptime()-p.aheadSince+pl.plan.Left(o)+pl.plan.TimeFor(int(min(p.Height-o.Height, maxReplay))*routineBytes) > fetch.Limit
 }
 
-// wakeAt has pull run at some uptime, or after fetch.Hedge if that is 0. While an offer is open, it waits no longer than that.
+// wakeAt has pull run at some uptime, if that is not 0, and after fetch.Hedge at the latest.
 // A timer that is late shows that the host is overloaded. Other nodes are then likely to be slow too, and get more time.
 func (pl *puller) wakeAt(at time.Duration) {
 	const lateFactor = 8
 	now := pl.env.Uptime()
-	if at == 0 || at > now+fetch.Hedge && len(pl.plan.Offers()) > 0 {
+	if at == 0 || at > now+fetch.Hedge {
 		at = now + fetch.Hedge
 	}
 	if pl.timer != nil && pl.timerAt <= at {
@@ -264,7 +263,7 @@ func (pl *puller) wakeAt(at time.Duration) {
 	pl.timerAt = at
 	pl.timer = pl.env.After(at-now, func() {
 		pl.timer = nil
-		pl.plan.Slack = min(max(pl.plan.Slack*3/4, lateFactor*(pl.env.Uptime()-at)), fetch.Limit)
+		pl.plan.Slack = min(max(pl.plan.Slack*3/4, lateFactor*(pl.env.Uptime()-at)), maxRest)
 		pl.pull()
 		if pl.timer == nil {
 			pl.plan.Slack = 0

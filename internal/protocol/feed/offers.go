@@ -20,24 +20,20 @@ type lastOffer struct {
 }
 
 // offer shelves an object, and returns its manifest.
-func (st *station) offer(o *fetch.Object) wire.Frame {
-	st.shelve(o)
+func (sv *server) offer(o *fetch.Object) wire.Frame {
+	sv.shelf.Put(sv.env.Uptime(), o)
+	if sv.shelfTimer == nil {
+		sv.tidyShelf()
+	}
 	return wire.Encode(o.Manifest)
 }
 
-func (st *station) shelve(o *fetch.Object) {
-	st.shelf.Put(st.env.Uptime(), o)
-	if st.shelfTimer == nil {
-		st.tidyShelf()
-	}
-}
-
-func (st *station) tidyShelf() {
-	st.shelfTimer = nil
-	if st.shelf.Expire(st.env.Uptime()) {
-		st.shelfTimer = st.env.After(fetch.Limit, st.tidyShelf)
+func (sv *server) tidyShelf() {
+	sv.shelfTimer = nil
+	if sv.shelf.Expire(sv.env.Uptime()) {
+		sv.shelfTimer = sv.env.After(fetch.Limit, sv.tidyShelf)
 	} else {
-		st.lastBlocks, st.lastRoster = lastOffer{}, lastOffer{}
+		sv.lastBlocks, sv.lastRoster = lastOffer{}, lastOffer{}
 	}
 }
 

@@ -14,10 +14,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// ErrOffPin is how a Store refuses a head outside the epoch that its machine has pinned. True blocks can
-// end below that epoch too, so their source is asked for checkpoints next, which lead to its latest head.
-var ErrOffPin = errors.New("the head does not descend from the one that this machine has pinned")
-
 // A mover takes what a source has brought.
 type mover interface {
 	replay(from *peer, blocks []trust.SealedBlock) error
@@ -106,8 +102,6 @@ func (pl *puller) pull() {
 	pl.fillFromDepot()
 	now, own := pl.env.Uptime(), pl.State().Height()
 	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
-	// A pull would bring the blocks again that wait for the processor.
-	waiting := slices.ContainsFunc(pl.peers, func(p *peer) bool { return len(p.inbox) > 0 })
 	var claims []fetch.Claim[*peer]
 	for _, p := range pl.peers {
 		pl.review(p)
@@ -120,9 +114,6 @@ func (pl *puller) pull() {
 		if mate, _ := pl.mate(p); arriving && !mate && now < c.Since+fetch.Limit-fetch.Hedge {
 			c.NotBefore = max(c.NotBefore, now+fetch.Hedge)
 		}
-		if waiting && now < c.Since+fetch.Patience/2+pl.plan.Slack {
-			c.NotBefore = max(c.NotBefore, now+fetch.Hedge/10)
-		}
 		claims = append(claims, c)
 	}
 	chosen, wake := pl.plan.Choose(now, claims)
@@ -130,9 +121,6 @@ func (pl *puller) pull() {
 		pl.askForMore(chosen.Source)
 	}
 	pl.pump()
-	if chosen != nil || slices.ContainsFunc(claims, func(c fetch.Claim[*peer]) bool { return c.Asked || c.Way != fetch.Near }) {
-		pl.wakeAt(0)
-	}
 	if len(claims) > 0 {
 		pl.wakeAt(wake)
 	}
@@ -140,7 +128,7 @@ func (pl *puller) pull() {
 
 // review gives up what a peer has failed to send in time, and ends its claim once this node has caught up.
 func (pl *puller) review(p *peer) {
-	if p.asked && pl.env.Uptime()-p.askedAt > fetch.Limit+pl.plan.Slack && !arrives(p.Link) {
+	if p.asked && pl.env.Uptime()-p.askedAt > fetch.Limit && !arrives(p.Link) {
 		pl.rest(p)
 	} else if pl.outrun(p) {
 		pl.dropOffer(p.offer)
@@ -156,11 +144,8 @@ func (pl *puller) review(p *peer) {
 }
 
 // sendsWhole reports whether a chosen source is in the middle of something that does not come in chunks:
-// blocks for a server, the start of a jump, or anything from an agent of 0.8.0. So is a chunk, for a short while.
+// blocks for a server, the start of a jump, or anything from an agent of 0.8.0.
 func (pl *puller) sendsWhole(p *peer) bool {
-	if heardAt, owes := pl.plan.Owes(p); owes && p.offer != nil {
-		return p.Link.Arriving() && pl.env.Uptime()-heardAt < fetch.Patience
-	}
 	chosen := p.Follow != 0 || p.asked && pl.preferred(p)
 	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && p.jump != nil || !pl.takesChunks(p))
 }
@@ -222,14 +207,12 @@ func (pl *puller) failed(p *peer, err error) {
 }
 
 func (pl *puller) onBlocks(p *peer, m *wire.Blocks) {
-	if m.Pulled {
-		// Blocks that answer a ping count as pushed, since the peer will not send them again.
-		answersPing := p.pinged && (len(m.Blocks) == 0 || !p.asked)
-		p.pinged = false
-		if !answersPing {
-			pl.onPulledBlocks(p, m.Blocks)
+	if pinged := p.pinged; m.Pulled {
+		if p.pinged = false; pinged && len(m.Blocks) == 0 {
 			return
 		}
+		pl.onPulledBlocks(p, m.Blocks)
+		return
 	}
 	if len(m.Blocks) == 0 {
 		return
@@ -270,7 +253,7 @@ func (pl *puller) drain(p *peer) {
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
 	err := pl.head.replay(p, blocks)
 	if err != nil {
-		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed) || errors.Is(err, ErrOffPin)
+		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
 		pl.failed(p, err)
 	}
 	return err == nil
@@ -288,8 +271,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	} else {
 		pl.rest(p)
 	}
-	pl.pulled(p)
-	if !helped {
+	if pl.pulled(p); !helped {
 		pl.witness.AskCheckpoints(&p.Peer, 0) // the earlier epochs show where a rival chain parted
 	}
 }

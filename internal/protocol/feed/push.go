@@ -46,10 +46,6 @@ func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
 		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(&p.Peer) {
 			continue
 		}
-		// Blocks that a peer has been pulling in chunks count as sent. If it lacks them after all, it asks, unless they end it.
-		if shared := min(p.sharedUpTo, height); shared > p.Height && !ps.isOut(p) {
-			p.Height, p.sharedUpTo = shared, 0
-		}
 		var b *batch
 		if p.Follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
 			if _, read := batches[p.Height]; !read && len(batches) < smallGap {
@@ -83,7 +79,7 @@ func (ps *pusher) pushTo(p *peer, b *batch) {
 	case b != nil && needsChunks(b.blocks) && ps.isSigner(p):
 		ps.sendHave(p)
 	// A peer that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
-	case b == nil, large && (ps.pacer.Missed(&p.Peer) || ps.isServer() && ps.isOut(p)):
+	case b == nil, large && (ps.pacer.Missed(&p.Peer) || ps.isOut(p)):
 		ps.sendHave(p)
 	case !large || !ps.isServer() && !ps.crosses(p):
 		p.Height = ps.State().Height()
@@ -117,17 +113,10 @@ func (st *station) isSigner(p *peer) bool {
 	return st.inAuthority(p) && !slices.ContainsFunc(st.State().Authority().Coordinators, isReplica)
 }
 
-// isOut reports whether a peer is known to be no machine of the head.
+// isOut reports whether a server knows that a peer is no machine of its head.
 func (st *station) isOut(p *peer) bool {
-	if directory := st.directory(); directory != nil {
-		return directory.ByIdentity(p.Link.Peer()) == nil
-	}
-	link, guarded := p.Link.(memberLink)
-	if !guarded {
-		return false
-	}
-	slot, proved := link.Member()
-	return proved && !st.State().Roster.Entry(slot).Occupied()
+	directory := st.directory()
+	return directory != nil && directory.ByIdentity(p.Link.Peer()) == nil
 }
 
 // batchAfter returns all the blocks after a height, or nil if they are too many.

@@ -196,8 +196,7 @@ func (r *rivals) hold(rival *trust.State) {
 
 // offer repeats the rival heads to the other servers, and to this one's role, until the log has superseded them.
 func (r *rivals) offer() {
-	r.offering = len(r.Rivals()) > 0
-	if !r.offering {
+	if r.offering = len(r.Rivals()) > 0; !r.offering {
 		return
 	}
 	r.env.After(branchGap, r.offer)

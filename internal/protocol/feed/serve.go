@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -39,7 +40,10 @@ type server struct {
 	*station
 	revouchCache revouchCache
 
-	announced map[trust.Hash]announced
+	shelf                  fetch.Shelf
+	shelfTimer             node.Timer
+	lastBlocks, lastRoster lastOffer
+	announced              map[trust.Hash]announced
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
@@ -200,8 +204,7 @@ func (sv *server) othersHaveBlocks(after uint64) bool {
 // putOff takes back the turn that a jump has just been given, until the directory has loaded.
 func (sv *server) putOff(p *peer, m *wire.Pull) {
 	p.transfer, sv.transfers = transfer{waiting: m}, sv.transfers[:len(sv.transfers)-1]
-	sv.jumps = append(sv.jumps, p)
-	if sv.jumpTimer == nil {
+	if sv.jumps = append(sv.jumps, p); sv.jumpTimer == nil {
 		sv.jumpTimer = sv.env.After(loadingPause, sv.resumeJumps)
 	}
 }

@@ -18,21 +18,16 @@ type replay struct {
 	from   *peer
 	blocks []trust.SealedBlock
 	bytes  int
-	// verifying is set on a server.
-	verifying *verifying
 }
 
 // replayInTurn replays blocks at once if they are small and no others wait. It reports false if they have failed already.
 // A stranger's are replayed at once too, so that the time is counted against its link.
 func (pl *puller) replayInTurn(p *peer, blocks []trust.SealedBlock) bool {
-	if pl.isServer() {
-		return pl.replayAsServer(p, blocks)
-	}
 	next, waiting := replay{from: p, blocks: blocks}, 0
 	for _, block := range blocksAbove(blocks, pl.State().Height()) {
 		next.bytes += len(block.Body)
 	}
-	if !pl.preferred(p) || len(pl.replays) == 0 && next.bytes <= sliceBytes {
+	if pl.isServer() || !pl.preferred(p) || len(pl.replays) == 0 && next.bytes <= sliceBytes {
 		return pl.replayFrom(p, blocks)
 	}
 	for _, r := range pl.replays {

@@ -31,6 +31,13 @@ type standby struct {
 // Twin names two links that lead up to nodes with other sources. What comes down one is not sent up the other.
 func (st *station) Twin(links [2]node.Link) { st.table.SetTwins(links) }
 
+func (st *station) twinOf(p *peer) *peer {
+	if twin := st.table.TwinOf(p.shared()); twin != nil {
+		return st.byLink[twin.Link]
+	}
+	return nil
+}
+
 func (p *peer) standBy(twin bool) { p.Spare, p.kept, p.Lazy, p.Follower = true, true, twin, 0 }
 
 // Spare attaches a link as a spare, or makes one of a link that was followed.
@@ -50,16 +57,8 @@ func (st *station) Far(link node.Link) { st.peer(link).far = true }
 // It reports false if that would disturb a catch-up.
 func (f *Feed) Ping(link node.Link) bool {
 	p, height := f.byLink[link], f.State().Height()
-	if p == nil || p.asked || p.offer != nil || height == 0 {
+	if p == nil || p.asked || height == 0 || p.Height > height {
 		return false
-	}
-	// A leaf is nearly always a little behind its parent's twin, and must still find out when that has died.
-	if p.Height > height {
-		twin := p.Spare && f.leadsUp(p) && !far(height, p.Height) && len(f.replays) == 0
-		if twin {
-			f.askForMore(p)
-		}
-		return twin
 	}
 	p.pinged = true
 	f.send(p, wire.Encode(&wire.Pull{After: height, Mode: wire.PullBlocks}))

@@ -30,10 +30,7 @@ type station struct {
 	evidence              *trust.Sight
 	fillAt, evidenceSince time.Duration
 
-	plan                   fetch.Scheduler[*peer]
-	shelf                  fetch.Shelf
-	shelfTimer             node.Timer
-	lastBlocks, lastRoster lastOffer
+	plan fetch.Scheduler[*peer]
 	// replays wait for their turn, and the first is under way.
 	replays []replay
 	// bulk is the newest run of large blocks, of which peers are told until bulkUntil.
@@ -41,6 +38,8 @@ type station struct {
 	bulkUntil time.Duration
 	// usualTrip is the quickest round trip across the uplink, or 0.
 	usualTrip time.Duration
+	// queuedUntil is how long the last handshake that stood in a queue counts as a sign of other traffic.
+	queuedUntil time.Duration
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
@@ -61,7 +60,7 @@ type peer struct {
 	neighbour.Peer
 	// depot is where it was last proved to be. It is still there when a block ends it.
 	depot          roster.Depot
-	since          time.Duration
+	since, heard   time.Duration
 	quick, hurried bool
 	// admitted marks one that has let the other end in, and so owes it no more marks.
 	admitted bool
@@ -144,10 +143,16 @@ func (st *station) inAuthority(p *peer) bool { return st.Sight().Authority().Lis
 func (st *station) peer(link node.Link) *peer {
 	p := st.byLink[link]
 	if p == nil {
-		p = &peer{Peer: neighbour.Peer{Link: link}, since: st.env.Uptime()}
+		p = &peer{Peer: neighbour.Peer{Link: link}, since: st.env.Uptime(), heard: st.env.Uptime()}
 		st.peers, st.byLink[link] = append(st.peers, p), p
 		st.table.Add(&p.Peer)
 	}
+	return p
+}
+
+func (st *station) hear(link node.Link) *peer {
+	p := st.peer(link)
+	p.heard = st.env.Uptime()
 	return p
 }
 
@@ -181,6 +186,20 @@ func (st *station) Level(link node.Link) bool {
 	return p != nil && p.Height > 0 && max(p.Height, p.Ahead) <= st.Sight().Height() && st.board.HoldsAllOf(&p.Peer)
 }
 
+// Oldest returns the longest-standing link whose other end has a head, or nil.
+func (st *station) Oldest() node.Link {
+	var oldest *peer
+	for _, p := range st.peers {
+		if p.Height > 0 && (oldest == nil || p.since < oldest.since) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return oldest.Link
+}
+
 // Activity returns how long no bytes have come on a link, how many new heads
 // it has brought, and whether a catch-up is under way on it.
 func (st *station) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {
@@ -189,7 +208,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 		return 0, 0, false
 	}
 	_, owes := st.plan.Owes(p)
-	return link.Silence(), p.delivered, owes || p.aheadSince != 0 && slices.ContainsFunc(st.plan.Offers(), (*offer).Crossing) || p.offer != nil || st.env.Uptime() < p.servedUntil || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, owes || p.aheadSince != 0 && st.Dragging() || p.offer != nil || st.env.Uptime() < p.servedUntil || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of

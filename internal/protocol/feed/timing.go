@@ -1,10 +1,16 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"meshlock/internal/protocol/fetch"
+)
 
 const (
 	// A node expects the next wave to bring up to waveBlocks.
 	waveBlocks = 32
+	// longestGrace is as long as a source is left to the tree with no sign of progress. It leaves a round trip of fetch.Patience.
+	longestGrace = fetch.Patience - fetch.Hedge/2
 	// A source that failed is left alone for a time that doubles between these.
 	minRest, maxRest = 250 * time.Millisecond, 8 * time.Second
 	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.

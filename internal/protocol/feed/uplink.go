@@ -22,12 +22,10 @@ func (st *station) needsOver(d time.Duration) bool {
 
 // Supplied reports whether a newer head is on its way, so that a new link would bring it no sooner.
 // A source that this node chose and has only just asked counts, and for longer while this node's host is overloaded.
-// So does one whose blocks or pages have come, and wait for the processor.
 func (st *station) Supplied() bool {
 	return st.Downloading() || len(st.replays) > 0 || slices.ContainsFunc(st.peers, func(p *peer) bool {
 		heardAt, owes := st.owes(p)
-		unread := len(p.inbox) > 0 || p.answersPosted > 0
-		return p.failures == 0 && st.preferred(p) && (unread || owes && st.env.Uptime()-heardAt < fetch.Hedge+st.plan.Slack)
+		return owes && p.failures == 0 && st.preferred(p) && st.env.Uptime()-heardAt < fetch.Hedge+st.plan.Slack
 	})
 }
 
@@ -70,6 +68,9 @@ func (st *station) freeTrip(p *peer) time.Duration {
 func (st *station) gauge(p *peer) {
 	if trip := p.Link.RoundTrip(); st.crosses(p) && (st.usualTrip == 0 || trip < st.usualTrip) {
 		st.usualTrip = trip
+	}
+	if st.crosses(p) && (st.Queued(p.Link) || p.Contact && p.Link.RoundTrip() >= longPath) {
+		st.queuedUntil = st.env.Uptime() + fetch.Limit/2
 	}
 }
 

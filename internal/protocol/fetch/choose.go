@@ -34,7 +34,7 @@ func (s *Scheduler[S]) Choose(now time.Duration, claims []Claim[S]) (chosen *Cla
 		}
 	}
 	// Strangers who crowd in with claims, and sources that drip small answers, keep a preferred source waiting for passedOver at most.
-	hedgeUntil, passedOver := time.Duration(0), LongestGrace
+	hedgeUntil, passedOver := time.Duration(0), Patience-Hedge/2
 	for i := range claims {
 		c, hedge := &claims[i], Hedge
 		if c.Dear {
@@ -52,17 +52,14 @@ func (s *Scheduler[S]) Choose(now time.Duration, claims []Claim[S]) (chosen *Cla
 		if c.Preferred {
 			at = min(at, c.Since+passedOver+s.Slack)
 		}
-		switch head := s.goals[headGoal]; {
-		case c.Way == Near && head != nil:
-			at = max(at, min(head.nearUntil, c.Since+passedOver+s.Slack))
-		case c.Way == Standby, c.Way == Lead && !s.leads(headGoal, false):
-			at = max(at, min(s.heldUntil(headGoal, wire.ClassPages, c.Way, c.Since), s.trialAt(c.Since)))
+		if c.Way != Near {
+			at = max(at, min(s.heldUntil(headGoal, wire.ClassPages, c.Way), s.trialAt(c.Since)))
 		}
 		switch at = max(at, c.NotBefore); {
 		case c.Asked:
 		case at > now:
 			wake = earlier(wake, at)
-		case c.Way == Standby && !s.mayJoin(now, c.Source, c.RoundTrip, c.Since, c.Dear):
+		case c.Way == Standby && !s.mayJoin(now, c.Source, c.RoundTrip, c.Since):
 		case chosen == nil || c.compare(chosen) < 0:
 			chosen = c
 		}

@@ -6,7 +6,7 @@
 // goes on from any other source, even one whose object only overlaps.
 //
 // Many machines of a depot may have a source outside it, and they share one thin uplink. The top of the depot's
-// tree starts at once, and the machines that stand by pull each verified chunk from it. They wait for as long as
+// tree starts at once, and passes each verified chunk to the machines that stand by. They wait for as long as
 // chunks arrive, and no message can make them wait otherwise. When the chunks stop, those machines start in the
 // order of their ranks. Now and then one starts although chunks do arrive, in case the first source only drips.
 // A later stream begins elsewhere in the object, so that little crosses twice, and a stream that is outpaced stops.
@@ -14,10 +14,7 @@
 //	choose.go     which source to ask for a newer head
 //	scheduler.go  which offers to fetch, and in what order
 //	requests.go   asking for pieces, and verifying the chunks that they make
-//	shared.go     pulling the chunks that others of the depot have fetched
-//	stream.go     the requests that one source has yet to answer
-//	path.go       round trip and rate, and the window that keeps a router's queue short
-//	probe.go      whether the uplink has room for another stream
+//	stream.go     the window that keeps a router's queue short
 //	object.go     making and reading manifests
 //	shelf.go      the objects that a node has offered, and its answers
 //
@@ -25,13 +22,6 @@
 // round trip each. They never wait for a download, and the window is what lets them pass one.
 //
 // The package has no I/O, clock or randomness. Package feed passes in the time, and sends the requests that come out.
-//
-// # Limits
-//
-// A line that needs over about 30 s for one copy of a block can miss the minute of promise P2. While other traffic alone
-// fills a line, a depot gets little more than the log grows by. A machine waits only briefly for a small object, which can
-// therefore cross a full line more than twice. Servers take answers whole, and so does a machine whose source is an agent
-// of 0.8.0.
 package fetch
 
 import "time"
@@ -41,8 +31,6 @@ const (
 	Hedge = 300 * time.Millisecond
 	// Patience is how long the first machines of a depot wait for a download's next verified chunk.
 	Patience = 2 * time.Second
-	// LongestGrace is as long as a source is left waiting with no sign of progress. It leaves a round trip of Patience.
-	LongestGrace = Patience - Hedge/2
 	// Limit is the longest that anything is waited for without a sign of progress: a third of P2's minute.
 	Limit = 20 * time.Second
 	// keepFor is how long an object is kept for which nobody asks, or of which nothing comes.

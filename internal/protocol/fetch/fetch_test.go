@@ -37,19 +37,15 @@ func (r *rig) exchange(spoil func([]byte)) (err error) {
 	requests, _ := r.Next(r.now)
 	r.now += 10 * time.Millisecond
 	for _, request := range requests {
-		err = errors.Join(err, r.answer(request, spoil))
+		piece := new(wire.Piece)
+		trusttest.Must(piece, codec.Decode(codec.Encode(r.shelf.Answer(r.now, &request.Get)), piece))
+		if spoil != nil {
+			spoil(piece.Bytes)
+		}
+		r.received[request.To] += len(piece.Bytes)
+		_, failure := r.Receive(r.now, request.To, piece)
+		err = errors.Join(err, failure)
 	}
-	return err
-}
-
-func (r *rig) answer(request fetch.Request[string], spoil func([]byte)) error {
-	piece := new(wire.Piece)
-	trusttest.Must(piece, codec.Decode(codec.Encode(r.shelf.Answer(r.now, &request.Get)), piece))
-	if spoil != nil {
-		spoil(piece.Bytes)
-	}
-	r.received[request.To] += len(piece.Bytes)
-	_, err := r.Receive(r.now, request.To, piece)
 	return err
 }
 
@@ -75,22 +71,8 @@ func largeBlock() trust.SealedBlock {
 	return n.Blocks[len(n.Blocks)-1]
 }
 
-// share has a machine of the depot say that it holds some chunks, and answer the requests for them. It returns the other requests.
-func (r *rig) share(holder string, o *fetch.Offer[string], spoil func([]byte), chunks ...int) (others []fetch.Request[string]) {
-	var have wire.HaveChunks
-	for _, chunk := range chunks {
-		have.Add(chunk)
-	}
-	o.HeldBy(holder, &have)
-	requests, _ := r.Next(r.now)
-	for _, request := range requests {
-		if request.To == holder {
-			trusttest.Must(r, r.answer(request, spoil))
-		} else {
-			others = append(others, request)
-		}
-	}
-	return others
+func chunkOf(block trust.SealedBlock, object *fetch.Object, i int) *wire.SharedChunk {
+	return &wire.SharedChunk{Hash: object.Manifest.Chunks[i].Hash, Bytes: bytes.Clone(block.Body[i*trust.ChunkSize:][:trust.ChunkSize])}
 }
 
 func TestF1ADownloadGoesOnFromAnotherSourceAndOnlyTheLiarIsBlamed(t *testing.T) {
@@ -132,34 +114,36 @@ func TestF2ADenialTakesTheWindowBeforeBlocks(t *testing.T) {
 }
 
 func TestF3OnlyNewVerifiedChunksKeepAMachineWaiting(t *testing.T) {
-	type offer = *fetch.Offer[string]
-	type requests = []fetch.Request[string]
-	object := fetch.OfBlocks([]trust.SealedBlock{largeBlock()})
+	block := largeBlock()
+	object := fetch.OfBlocks([]trust.SealedBlock{block})
 	for name, c := range map[string]struct {
-		everySecond func(r *rig, shared offer, second int) requests
+		everySecond func(r *rig, second int)
 		least, most time.Duration
 	}{
-		"silence": {func(*rig, offer, int) requests { return nil }, fetch.Patience, fetch.Patience},
-		"more manifests": {func(r *rig, _ offer, _ int) requests {
-			return r.share("parent", r.offer("parent", fetch.Shared, object), nil)
+		"silence":        {func(*rig, int) {}, fetch.Patience, fetch.Patience},
+		"more manifests": {func(r *rig, _ int) { r.offer("parent", fetch.Shared, object) }, fetch.Patience, fetch.Patience},
+		"the same chunk": {func(r *rig, _ int) { r.Take(r.now, chunkOf(block, object, 0)) }, fetch.Patience, 2 * fetch.Patience},
+		"false chunks": {func(r *rig, i int) {
+			chunk := chunkOf(block, object, i)
+			flip(chunk.Bytes)
+			r.Take(r.now, chunk)
 		}, fetch.Patience, fetch.Patience},
-		"the same chunk": {func(r *rig, o offer, _ int) requests { return r.share("parent", o, nil, 0) }, fetch.Patience, 2 * fetch.Patience},
-		"false chunks":   {func(r *rig, o offer, i int) requests { return r.share("parent", o, flip, i) }, fetch.Patience, fetch.Patience},
-		"made-up denials": {func(r *rig, _ offer, i int) requests {
-			return r.share("parent", r.offer("parent", fetch.Shared, fetch.OfDenial(trust.Hash{1}, []byte{byte(i)})), nil, 0)
+		"made-up denials": {func(r *rig, i int) {
+			o := r.offer("parent", fetch.Shared, fetch.OfDenial(trust.Hash{1}, []byte{byte(i)}))
+			r.Take(r.now, &wire.SharedChunk{Hash: o.Chunks[0].Hash, Bytes: []byte{byte(i)}})
 		}, fetch.Patience, fetch.Patience},
-		"a drip of true chunks": {func(r *rig, o offer, i int) requests { return r.share("parent", o, nil, i) }, fetch.Limit / 2, fetch.Limit},
+		"a drip of true chunks": {func(r *rig, i int) { r.Take(r.now, chunkOf(block, object, i)) }, fetch.Limit / 2, fetch.Limit},
 	} {
 		r := newRig(t)
-		began, shared := r.now, r.offer("parent", fetch.Shared, object)
+		began := r.now
+		r.offer("parent", fetch.Shared, object)
 		r.offer("replica", fetch.Standby, object)
-		var asked requests
-		for second := 0; r.now-began <= fetch.Limit && len(asked) == 0; second++ {
-			asked, _ = r.Next(r.now)
-			if len(asked) == 0 {
-				r.now += time.Second
-				asked = c.everySecond(r, shared, second)
+		for second := 0; r.now-began <= fetch.Limit; second++ {
+			if requests, _ := r.Next(r.now); len(requests) > 0 {
+				break
 			}
+			r.now += time.Second
+			c.everySecond(r, second)
 		}
 		if waited := r.now - began; waited < c.least || waited > c.most {
 			t.Errorf("%s held the machine for %v", name, waited)

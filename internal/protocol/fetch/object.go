@@ -19,15 +19,13 @@ const manifestBlocks = 48
 // maxDenial is more than the frame of the largest denial, a removal that keeps trust.MaxItems machines.
 const maxDenial = 256 << 10
 
-// An Object is something that this node holds, and can offer.
+// An Object is something that this node holds whole, and can offer.
 type Object struct {
 	Manifest *wire.Manifest
 	// chunk returns the bytes of one of the manifest's chunks.
 	chunk func(index uint32) []byte
 	// weight is the memory that the object alone keeps in use.
 	weight int
-	// partial marks an object that is still arriving. Its missing chunks are nil.
-	partial bool
 }
 
 func objectOf(m *wire.Manifest, chunks [][]byte) *Object {

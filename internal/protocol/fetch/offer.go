@@ -20,7 +20,7 @@ const (
 	Lead
 	// Standby sources are outside the depot, and another machine is likely to fetch the same.
 	Standby
-	// Shared sources are in the depot, and hold some chunks of an object that is still crossing the uplink.
+	// Shared sources are in the depot, and pass on what is crossing the uplink. They are never asked.
 	Shared
 )
 
@@ -31,21 +31,20 @@ type Offer[S comparable] struct {
 	Way    Way
 	// Preferred marks a source that is more than somebody who dialled this node.
 	Preferred bool
-	// RoundTrip is the link's on a free line.
+	// RoundTrip is the link's on a free line. Queued says that a handshake across the line has just stood in a queue.
 	RoundTrip time.Duration
+	Queued    bool
 	// Since is when the source was found to have more. It is asked for nothing before NotBefore.
 	Since, NotBefore time.Duration
 
 	// Height is that of the head which blocks or pages make.
 	Height uint64
-	// Held is the height of this node's own head.
-	Held uint64
 	// Trail is that head, for pages. Base is the roster that the node has, of which only the differences are fetched.
 	Trail *trust.Trail
 	Base  roster.Roster
 
 	name wire.ObjectName
-	// parts has one for each chunk, or nil where the node has that page or block. All before the index firstMissing are here.
+	// parts has one for each chunk, or nil where Base has the same page. All before the index firstMissing are here.
 	parts        []*part
 	firstMissing int
 	// cost is about the bytes that were missing at first.
@@ -53,8 +52,6 @@ type Offer[S comparable] struct {
 	// order lists the chunks that the source has yet to be asked for, once the offer has been started.
 	order   []uint32
 	started bool
-	// holders are the sources of a Shared offer.
-	holders []holder[S]
 	// lag rises with each chunk that comes from elsewhere, and falls with each from this source.
 	lag int
 	// job is the chunk of which only some bytes have been asked for, or nil.
@@ -85,24 +82,6 @@ func (o *Offer[S]) race(own bool) {
 // Crossing reports whether the object is coming over the uplink, to this machine or another.
 func (o *Offer[S]) Crossing() bool { return o.Way == Shared || o.Way != Near && o.started }
 
-// Detached reports whether the offer is of blocks that do not continue this node's head. They only show that the depot is downloading.
-func (o *Offer[S]) Detached() bool { return o.After.Height > o.Held }
-
-// Reached follows the node's head. The chunks of the blocks up to that height are no longer needed.
-func (o *Offer[S]) Reached(height uint64) {
-	o.Held, o.parts = height, slices.Clone(o.parts) // a Partial object may still be serving them
-	chunks := 0
-	for i, block := range o.Blocks {
-		if o.After.Height+uint64(i) < height {
-			chunks += int(block.Chunks)
-		}
-	}
-	clear(o.parts[:chunks])
-}
-
-// Age returns how long ago the offer was made.
-func (o *Offer[S]) Age(now time.Duration) time.Duration { return now - o.madeAt }
-
 // Name returns the name of the object.
 func (o *Offer[S]) Name() wire.ObjectName { return o.name }
 
@@ -119,7 +98,12 @@ func (o *Offer[S]) goal() wire.ObjectName {
 var headGoal wire.ObjectName
 
 // Chunk returns a verified chunk, or nil if that has not come or Base has it.
-func (o *Offer[S]) Chunk(index int) []byte { return o.parts[index].verified() }
+func (o *Offer[S]) Chunk(index int) []byte {
+	if o.parts[index] == nil {
+		return nil
+	}
+	return o.parts[index].bytes
+}
 
 // Bytes joins consecutive chunks of a complete object.
 func (o *Offer[S]) Bytes(first, count int) []byte {
@@ -144,8 +128,7 @@ func (o *Offer[S]) costOf(index uint32) int {
 
 func (o *Offer[S]) lacks(index int) bool { return o.parts[index] != nil && o.parts[index].bytes == nil }
 
-// Whole reports whether no chunk is missing.
-func (o *Offer[S]) Whole() bool {
+func (o *Offer[S]) complete() bool {
 	for o.firstMissing < len(o.parts) && !o.lacks(o.firstMissing) {
 		o.firstMissing++
 	}
@@ -177,15 +160,6 @@ type part struct {
 	draft []byte
 	// afresh is set once a draft or a patch has come out wrong. The chunk is then fetched whole from one source, which answers for it.
 	afresh bool
-	// dueAt is when the holder that was last asked for it should have answered, or 0.
-	dueAt time.Duration
-}
-
-func (p *part) verified() []byte {
-	if p == nil {
-		return nil
-	}
-	return p.bytes
 }
 
 func (p *part) fits(bytes []byte) bool {

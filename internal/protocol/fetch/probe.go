@@ -23,12 +23,10 @@ type probe struct {
 }
 
 // mayJoin reports whether a source outside the depot may be used now that its wait is over. If not, a probe is under way.
-// A roster is large before any manifest says so. Its checkpoints and its manifest alone would fill a line, if every machine asked for them.
-func (s *Scheduler[S]) mayJoin(now time.Duration, source S, roundTrip, since time.Duration, roster bool) bool {
+func (s *Scheduler[S]) mayJoin(now time.Duration, source S, roundTrip, since time.Duration) bool {
 	busy := slices.ContainsFunc(s.offers, (*Offer[S]).Crossing)
 	fetching := slices.ContainsFunc(s.offers, func(o *Offer[S]) bool { return o.Way != Near && o.running() })
-	large := busy && !s.allSmall() || roster && now < since+Limit
-	if !large || s.Rank == 0 && !fetching || now >= s.trialAt(since) {
+	if !busy || s.allSmall() || s.Rank == 0 && !fetching || now >= s.trialAt(since) {
 		return true
 	}
 	p := s.probes[source]

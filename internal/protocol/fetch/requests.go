@@ -27,22 +27,21 @@ type Request[S comparable] struct {
 func (s *Scheduler[S]) Next(now time.Duration) (requests []Request[S], wake time.Duration) {
 	for _, o := range s.offers {
 		if o.Way == Shared {
-			s.askHolders(now, o)
 			continue
 		}
 		if !o.running() {
 			if at := s.startsAt(o); at > now {
 				wake = earlier(wake, at)
-			} else if o.Way != Standby || s.mayJoin(now, o.Source, o.RoundTrip, o.Since, false) {
+			} else if o.Way != Standby || s.mayJoin(now, o.Source, o.RoundTrip, o.Since) {
 				s.start(now, o)
 			}
 		}
 		if !o.started {
 			continue
 		}
-		st := s.streamOf(now, o.Source, o)
-		if n := len(st.asked); n > 0 && st.asked[n-1].job.offer.Class < o.Class {
-			continue
+		st := s.streamOf(now, o)
+		if o.Queued && s.allSmall() {
+			st.window = max(st.window, eagerWindow)
 		}
 		atOnce := o.Class == wire.ClassDenial && o.Way == Lead
 		for (st.hasRoom(now) || atOnce && st.inFlight < denialWindow) && o.nextJob() {
@@ -61,19 +60,19 @@ func earlier(wake, at time.Duration) time.Duration {
 }
 
 // streamOf starts a window afresh after a pause, in which other traffic may have taken the line.
-func (s *Scheduler[S]) streamOf(now time.Duration, source S, o *Offer[S]) *stream[S] {
-	st := s.streams[source]
+func (s *Scheduler[S]) streamOf(now time.Duration, o *Offer[S]) *stream[S] {
+	st := s.streams[o.Source]
 	if st != nil && (len(st.asked) > 0 || now-st.heardAt < Patience) {
 		return st
 	}
-	st = &stream[S]{heardAt: now, patchBytes: leastPiece}
-	if o.Way == Lead || o.Way == Standby {
-		st.path = &path{small: s.allSmall()}
+	st = &stream[S]{window: firstWindow, quickest: o.RoundTrip, free: o.RoundTrip, contested: o.Queued, measuredAt: now, heardAt: now, patchBytes: leastPiece}
+	if o.Way == Near {
+		st.window, st.near = nearWindow, true
 	}
 	if s.streams == nil {
 		s.streams = map[S]*stream[S]{}
 	}
-	s.streams[source] = st
+	s.streams[o.Source] = st
 	return st
 }
 
@@ -102,7 +101,7 @@ func (s *Scheduler[S]) request(now time.Duration, st *stream[S], j *job[S]) wire
 	o, size := j.offer, j.offer.Chunks[j.index].Size
 	s.tag++
 	get := wire.Get{Tag: s.tag, Object: o.name, Chunk: j.index, Offset: j.asked, Length: min(size-j.asked, uint32(st.pieceBytes()), wire.MaxPiece)}
-	if size <= 2*leastPiece || o.Way == Shared { // a small block is not worth cutting
+	if size <= 2*leastPiece { // a small block is not worth cutting
 		get.Length = size - j.asked
 	}
 	expected := int(get.Length)
@@ -115,62 +114,66 @@ func (s *Scheduler[S]) request(now time.Duration, st *stream[S], j *job[S]) wire
 	return get
 }
 
-// Receive takes the answer to a request. With an error it returns the offer that has failed, which the caller drops.
-func (s *Scheduler[S]) Receive(now time.Duration, from S, piece *wire.Piece) (failed *Offer[S], err error) {
-	st := s.streams[from]
-	if s.takeProbe(now, from, piece.Tag) || st == nil || len(st.asked) == 0 || st.asked[0].tag != piece.Tag {
-		return nil, nil
-	}
-	a := st.answered(now)
-	o := a.job.offer
-	if !o.lacks(int(a.job.index)) || !slices.Contains(s.offers, o) {
-		return nil, nil
-	}
-	if a.job.base != nil {
-		st.patchBytes = max(len(piece.Bytes), roster.PageSumsBytes) // the requests must not fill the line either
-	}
-	err = s.take(now, a, piece.Bytes)
-	if err != nil && o.Way == Shared { // the offer has other holders
-		o.dropHolder(from)
-		return nil, nil
-	}
-	return o, err
+// An Arrival is what a piece has led to.
+type Arrival[S comparable] struct {
+	// Offer is the one that the piece was asked for, or nil if it is of no more use.
+	Offer *Offer[S]
+	// Chunk is set if the piece has completed one.
+	Chunk *wire.SharedChunk
 }
 
-// take adds a piece to its job, and verifies the chunk if that is then whole.
-func (s *Scheduler[S]) take(now time.Duration, a ask[S], piece []byte) error {
+// Receive takes the answer to a request. After an error, the caller drops the Arrival's offer.
+func (s *Scheduler[S]) Receive(now time.Duration, from S, piece *wire.Piece) (Arrival[S], error) {
+	st := s.streams[from]
+	if s.takeProbe(now, from, piece.Tag) || st == nil || len(st.asked) == 0 || st.asked[0].tag != piece.Tag {
+		return Arrival[S]{}, nil
+	}
+	a := st.asked[0]
+	st.asked[0], st.asked = ask[S]{}, st.asked[1:]
+	st.answered(now, a)
 	j, o := a.job, a.job.offer
+	if !o.lacks(int(j.index)) || !slices.Contains(s.offers, o) {
+		return Arrival[S]{}, nil
+	}
+	arrival, p := Arrival[S]{Offer: o}, o.parts[j.index]
 	switch {
-	case len(piece) == 0:
-		return ErrGone
+	case len(piece.Bytes) == 0:
+		return arrival, ErrGone
 	case j.base != nil:
-		page, err := roster.Patched(j.base, piece)
+		st.patchBytes = max(len(piece.Bytes), roster.PageSumsBytes) // the requests must not fill the line either
+		page, err := roster.Patched(j.base, piece.Bytes)
 		if err != nil {
-			return err
+			return arrival, err
 		}
 		j.bytes = page
-	case len(piece) != a.bytes:
-		return ErrBadChunk
+	case len(piece.Bytes) != a.bytes:
+		return arrival, ErrBadChunk
 	default:
-		j.bytes = append(j.bytes, piece...)
+		j.bytes = append(j.bytes, piece.Bytes...)
 	}
-	switch p := o.parts[j.index]; {
+	switch {
 	case len(j.bytes) < int(o.Chunks[j.index].Size):
 		if len(j.bytes) > len(p.draft) {
 			p.draft = j.bytes
 		}
-		g := s.goals[o.goal()]
-		g.until = max(g.until, g.firstDue) // a first chunk that is arriving gets its whole time
 	case p.fits(j.bytes):
-		p.bytes, p.draft = j.bytes, nil
-		if o.Class == wire.ClassPages {
-			p.bytes = o.Base.SharePage(j.index, j.bytes)
-		}
+		p.bytes, arrival.Chunk = j.bytes, &wire.SharedChunk{Hash: p.hash, Bytes: j.bytes}
 		s.progressed(now, p, o)
 	case j.base != nil, j.resumed: // two entries had the same checksum, or an earlier source lied
 		p.afresh, o.order = true, append(o.order, j.index)
 	default:
-		return ErrBadChunk
+		return arrival, ErrBadChunk
 	}
-	return nil
+	return arrival, nil
+}
+
+// Take takes a chunk that a machine of the depot has shared, and reports whether it was wanted and right.
+func (s *Scheduler[S]) Take(now time.Duration, chunk *wire.SharedChunk) (taken bool) {
+	for class := range wire.ClassPages + 1 {
+		if p := s.parts[partKey{chunk.Hash, class}]; p != nil && p.bytes == nil && p.fits(chunk.Bytes) {
+			p.bytes, taken = chunk.Bytes, true
+			s.progressed(now, p, nil)
+		}
+	}
+	return taken
 }

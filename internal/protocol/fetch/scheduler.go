@@ -24,8 +24,6 @@ type Scheduler[S comparable] struct {
 	streams  map[S]*stream[S]
 	probes   map[S]*probe
 	probedAt time.Duration
-	// proofDue is when the next chunk of a Detached offer is asked for.
-	proofDue time.Duration
 	// unsent are the requests that Next has yet to return, and tag is that of the last.
 	unsent []Request[S]
 	tag    uint32
@@ -34,19 +32,15 @@ type Scheduler[S comparable] struct {
 	lineUntil [wire.ClassPages + 1]time.Duration
 	// fullUntil does the same after a probe has found the uplink full.
 	fullUntil time.Duration
-	// startedAt is when a new source outside the depot was last started, and busySince when the uplink last stopped being idle.
+	// startedAt is when a source outside the depot was last started, and busySince when the uplink last stopped being idle.
 	startedAt, busySince time.Duration
 	pace                 pace
 }
 
 // A goal is the state of the offers that are alternatives to each other.
 type goal struct {
-	// Chunks that cross the uplink keep sources outside the depot waiting until that time, and chunks from a Near source until suppliedUntil.
-	until, suppliedUntil time.Duration
-	// No other Near source is started before nearUntil.
-	nearUntil time.Duration
-	// firstDue is when the last stream to begin across the uplink should have brought a chunk, and firstNearDue the last Near one.
-	firstDue, firstNearDue time.Duration
+	// No other source is started before until, and no other Near one before nearUntil.
+	until, nearUntil time.Duration
 	// streams counts those that this node has started. shared says that another machine of the depot has started one.
 	streams  int
 	shared   bool
@@ -83,7 +77,6 @@ func (s *Scheduler[S]) Add(now time.Duration, o *Offer[S]) {
 		}
 		o.parts[i], o.cost = s.parts[key], o.cost+o.costOf(uint32(i))
 	}
-	o.Reached(o.Held)
 	s.offers = append(s.offers, o)
 	g := s.goals[o.goal()]
 	if g == nil {
@@ -118,7 +111,7 @@ func (s *Scheduler[S]) Offers() []*Offer[S] { return s.offers }
 func (s *Scheduler[S]) Drop(now time.Duration, o *Offer[S]) {
 	s.offers = slices.DeleteFunc(slices.Clone(s.offers), func(other *Offer[S]) bool { return other == o })
 	if g := s.goals[o.goal()]; g != nil && o.running() && !g.shared {
-		*g = goal{streams: g.streams}
+		g.until, g.nearUntil = 0, 0
 	}
 	if o.Class == wire.ClassDenial && !slices.ContainsFunc(s.offers, func(other *Offer[S]) bool { return other.name == o.name }) {
 		delete(s.goals, o.name)
@@ -130,9 +123,6 @@ func (s *Scheduler[S]) Drop(now time.Duration, o *Offer[S]) {
 func (s *Scheduler[S]) Forget(source S) {
 	delete(s.streams, source)
 	delete(s.probes, source)
-	for _, o := range s.offers {
-		o.dropHolder(source)
-	}
 }
 
 // Advanced follows a new head, here or at a parent, once the offers that it has overtaken are dropped.
@@ -195,25 +185,22 @@ func (s *Scheduler[S]) begin(now time.Duration, g *goal) {
 	if !s.Downloading(now) {
 		s.pace, s.busySince = pace{lastAt: now}, now
 	}
-	g.firstDue = now + s.patience()
+	g.until = now + s.patience()
 }
 
-// heldUntil returns when a source outside the depot, which has had more since some time, takes the chunks to have stopped.
-// A stream that has only begun proves nothing, and so holds the source for LongestGrace at most.
-func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way, since time.Duration) time.Duration {
-	var until, begun time.Duration
+// heldUntil returns when a source outside the depot takes the chunks to have stopped.
+func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way) time.Duration {
+	var until time.Duration
 	if g := s.goals[name]; g != nil {
-		until, begun = max(g.until, g.suppliedUntil), max(g.firstDue, g.firstNearDue)
-	}
-	if way == Standby {
-		until = max(until, s.lineUntil[class], s.fullUntil)
-		for _, o := range s.offers {
-			if o.Class < class { // the more urgent object has the line first
-				begun = max(begun, s.goals[o.goal()].firstDue)
-			}
+		until = g.until
+		if g.nearUntil > 0 {
+			until = max(until, g.nearUntil-Hedge+Patience)
 		}
 	}
-	return max(until, min(begun, since+LongestGrace+s.Slack))
+	if way == Standby {
+		until = max(until, s.lineUntil[class], s.fullUntil, s.denialsFirstUntil(class))
+	}
+	return until
 }
 
 // trialAt returns when a source is tried whatever else goes on. Later ranks make fewer trials, so that a depot of any size makes few.
@@ -224,10 +211,15 @@ func (s *Scheduler[S]) trialAt(since time.Duration) time.Duration {
 	return max(since, s.startedAt) + time.Duration(1+s.Rank)*trialEvery + s.Slack
 }
 
-// leads reports whether the top of the tree starts at once. It leaves no denial to another machine, nor anything small.
-func (s *Scheduler[S]) leads(name wire.ObjectName, denial bool) bool {
-	begun := slices.ContainsFunc(s.offers, func(o *Offer[S]) bool { return o.goal() == name && o.started && (denial || o.Way != Standby) })
-	return !begun && (denial || s.allSmall())
+// denialsFirstUntil keeps less urgent classes off the line until the first chunk of a denial is due,
+// if the depot has begun on that denial and a preferred source has offered the same.
+func (s *Scheduler[S]) denialsFirstUntil(class wire.Class) (until time.Duration) {
+	for _, o := range s.offers {
+		if g := s.goals[o.goal()]; o.Class == wire.ClassDenial && class > o.Class && o.Preferred && o.Way != Shared && g.shared {
+			until = max(until, g.until)
+		}
+	}
+	return until
 }
 
 func (s *Scheduler[S]) startsAt(o *Offer[S]) time.Duration {
@@ -240,14 +232,15 @@ func (s *Scheduler[S]) startsAt(o *Offer[S]) time.Duration {
 	}) {
 		return o.NotBefore
 	}
-	if o.Way == Lead && s.leads(o.goal(), o.Class == wire.ClassDenial) {
+	// The top of the tree never leaves a denial to another machine.
+	if o.Class == wire.ClassDenial && o.Way == Lead && s.goals[o.name].streams == 0 {
 		return o.NotBefore
 	}
 	trial := s.trialAt(o.Since)
 	if o.started { // it has lost a race, so any source that is yet to be tried goes first
-		trial = max(trial, o.Since+time.Duration(1+s.Rank)*trialEvery) + trialEvery/2
+		trial += trialEvery / 2
 	}
-	return max(o.NotBefore, min(s.heldUntil(o.goal(), o.Class, o.Way, o.Since), trial))
+	return max(o.NotBefore, min(s.heldUntil(o.goal(), o.Class, o.Way), trial))
 }
 
 func (s *Scheduler[S]) start(now time.Duration, o *Offer[S]) {
@@ -261,20 +254,17 @@ func (s *Scheduler[S]) start(now time.Duration, o *Offer[S]) {
 		g.streams++
 	}
 	if o.Way == Near {
-		g.nearUntil, g.firstNearDue = now+Hedge+s.Slack, now+Patience+s.Slack
+		g.nearUntil = now + Hedge + s.Slack
 	} else {
 		s.begin(now, g)
-	}
-	// A slow source that goes on to its next object puts off no other source's trial.
-	if st := s.streams[o.Source]; o.Way != Near && !o.started && (st == nil || now-st.heardAt > 2*Patience) {
 		s.startedAt = now
 	}
 	o.started, o.lag, o.Since = true, 0, now
 }
 
-// progressed follows each verified chunk. By is the offer for which it was asked.
+// progressed follows each verified chunk. By is the offer whose source was asked for it, or nil if it was shared.
 func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
-	near := by.Way == Near
+	near := by != nil && by.Way == Near
 	if !near {
 		s.pace.add(now, len(p.bytes))
 	}
@@ -284,11 +274,11 @@ func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
 			continue
 		}
 		o.movedAt = now
-		if o.Class == p.class && !s.eager() && (by.Way != Shared || o.Way != Lead) { // no other machine can stop the top of the tree
+		if o.Class == p.class && !s.eager() && (by != nil || o.Way != Lead) { // no other machine can stop the top of the tree
 			o.race(o == by)
 		}
 		if g := s.goals[o.goal()]; near {
-			g.nearUntil, g.suppliedUntil = now+Hedge+s.Slack, now+Patience+s.Slack
+			g.nearUntil = now + Hedge + s.Slack
 		} else {
 			g.until = until
 		}
@@ -301,16 +291,22 @@ func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
 	for class := p.class; class <= wire.ClassPages; class++ {
 		s.lineUntil[class] = until
 	}
-	if head := s.goals[headGoal]; head != nil && max(head.until, head.firstDue) > now { // its download stands behind the denial
+	if head := s.goals[headGoal]; head != nil && head.until > now { // its download stands behind the denial
 		head.until = until
 	}
 }
 
 // Complete returns an offer that has all its chunks, or nil. The caller takes the object and drops the offer.
 // Of several, it returns one whose source was still being asked.
+//
+// A shared denial cannot be taken, since its sender has not verified it. If it has several chunks it stays open, so that they
+// complete the sender's own offer as soon as that comes.
 func (s *Scheduler[S]) Complete() (found *Offer[S]) {
 	for _, o := range s.offers {
-		if o.Whole() && (found == nil || o.Class == found.Class && o.running()) {
+		if o.Class == wire.ClassDenial && o.Way == Shared && len(o.Chunks) > 1 {
+			continue
+		}
+		if o.complete() && (found == nil || o.Class == found.Class && o.running()) {
 			found = o
 		}
 	}
@@ -321,6 +317,9 @@ func (s *Scheduler[S]) Complete() (found *Offer[S]) {
 func (s *Scheduler[S]) Abandoned(now time.Duration) *Offer[S] {
 	for _, o := range s.offers {
 		if heardAt, owes := s.Owes(o.Source); o.Way != Shared && owes && now-heardAt >= keepFor || o.Way == Shared && now-o.movedAt >= keepFor {
+			return o
+		}
+		if o.Way == Shared && o.complete() && now-o.movedAt >= Patience+s.Slack { // no sender has vouched for this denial
 			return o
 		}
 	}
@@ -338,7 +337,7 @@ func (s *Scheduler[S]) Owes(source S) (heardAt time.Duration, owes bool) {
 // Downloading reports whether verified chunks are crossing the uplink, or the first of a sealed head's are due.
 func (s *Scheduler[S]) Downloading(now time.Duration) bool {
 	head := s.goals[headGoal]
-	return now < max(s.lineUntil[wire.ClassPages], s.fullUntil) || head != nil && (now < max(head.until, head.firstDue) || head.shared && now < head.sharedAt+Limit)
+	return now < max(s.lineUntil[wire.ClassPages], s.fullUntil) || head != nil && (now < head.until || head.shared && now < head.sharedAt+Limit)
 }
 
 // Left returns how long the rest of an offer will take at the uplink's present pace.
@@ -359,3 +358,8 @@ func (s *Scheduler[S]) Drags(now time.Duration, o *Offer[S]) bool {
 
 // TimeFor returns how long some bytes take at that pace.
 func (s *Scheduler[S]) TimeFor(bytes int) time.Duration { return s.pace.timeFor(bytes) }
+
+// Lasting reports whether one object has been crossing for so long that the whole depot should know, and spare the uplink.
+func (s *Scheduler[S]) Lasting(now time.Duration) bool {
+	return slices.ContainsFunc(s.offers, func(o *Offer[S]) bool { return o.Crossing() && now-o.madeAt > Patience+s.Slack })
+}

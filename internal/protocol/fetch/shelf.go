@@ -27,13 +27,10 @@ type shelved struct {
 // Put keeps an object until nobody has asked for it for keepFor, or the shelf overflows.
 func (s *Shelf) Put(now time.Duration, o *Object) {
 	name := o.Manifest.Name()
-	switch known := s.use(now, name); {
-	case known == nil:
+	if s.use(now, name) == nil {
 		s.items, s.weight = append(s.items, shelved{o, name, now}), s.weight+o.weight
-	case known.partial:
-		s.items[len(s.items)-1].Object, s.weight = o, s.weight+o.weight-known.weight
+		s.Expire(now)
 	}
-	s.Expire(now)
 }
 
 // Expire drops what is no longer to be kept, and reports whether anything is left.
@@ -63,7 +60,7 @@ func (s *Shelf) Answer(now time.Duration, get *wire.Get) wire.Message {
 		return &piece
 	}
 	chunk := o.chunk(get.Chunk)
-	if chunk != nil && o.Manifest.Class == wire.ClassPages && len(get.Sums) == roster.PageSumsBytes {
+	if o.Manifest.Class == wire.ClassPages && len(get.Sums) == roster.PageSumsBytes {
 		piece.Bytes = roster.PatchFor(chunk, (*[roster.PageSumsBytes]byte)(get.Sums))
 		return &piece
 	}

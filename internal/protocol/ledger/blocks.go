@@ -1,16 +1,14 @@
 package ledger
 
 import (
-	"cmp"
-	"errors"
+	"bytes"
 	"fmt"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
 )
 
 // Block returns the block at a height from 1 to the head's. Its seal is empty
-// if it arrived in a run of blocks under a later one's seal, and may be once it is old.
+// if it arrived in a run of blocks under a later one's seal.
 func (l *Ledger) Block(height uint64) (*trust.SealedBlock, error) {
 	if height == 0 || height > l.State().Height() {
 		return nil, fmt.Errorf("block %d is %w", height, ErrNotFound)
@@ -18,24 +16,13 @@ func (l *Ledger) Block(height uint64) (*trust.SealedBlock, error) {
 	if l.GapAt(height) != nil {
 		return nil, fmt.Errorf("block %d is %w", height, ErrLost)
 	}
-	var blocks []trust.SealedBlock
-	key := blockRows.at(height)
-	row, err := l.rows.Get(key)
-	if err == nil {
-		blocks, err = decodeBlocks(key, row)
-	} else if errors.Is(err, kv.ErrNotFound) {
-		err = l.scan(key, func(key, row []byte) (err error) {
-			blocks, err = decodeBlocksThrough(key, row, height)
-			return cmp.Or(err, errStop)
-		})
-	}
-	if err != nil {
+	block := new(trust.SealedBlock)
+	if found, err := l.get(blockRows.at(height), block); err != nil {
 		return nil, err
-	}
-	if len(blocks) == 0 || blocks[len(blocks)-1].Header.Height != height {
+	} else if !found {
 		return nil, damaged("block %d is missing", height)
 	}
-	return new(blocks[len(blocks)-1]), nil
+	return block, nil
 }
 
 // HeadAt returns the head at a height, the genesis included.
@@ -70,31 +57,25 @@ func (l *Ledger) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	var blocks []trust.SealedBlock
 	size, sealed := 0, 0
 	reached := after
-	take := func(block *trust.SealedBlock) error {
+	err := l.scan(blockRows.at(after+1), func(key, row []byte) error {
+		var block trust.SealedBlock
+		if err := decode(key, bytes.Clone(row), &block); err != nil {
+			return err
+		}
 		if block.Header.Height != reached+1 {
 			return damaged("block %d is missing", reached+1)
 		}
-		size += sizeOf(block)
-		if size > maxBytes && sealed > 0 {
+		if size += len(row); size > maxBytes && sealed > 0 {
 			return errStop
 		}
-		blocks, reached = append(blocks, *block), reached+1
+		blocks, reached = append(blocks, block), reached+1
 		if !block.Seal.Empty() {
 			sealed = len(blocks)
 		}
-		if reached == head || size > maxBytes && sealed > 0 {
+		if reached == head {
 			return errStop
 		}
 		return nil
-	}
-	err := l.scan(blockRows.at(after+1), func(key, row []byte) error {
-		stored, err := decodeBlocks(key, row)
-		for i := 0; i < len(stored) && err == nil; i++ {
-			if stored[i].Header.Height > after {
-				err = take(&stored[i])
-			}
-		}
-		return err
 	})
 	if err != nil {
 		return nil, err
@@ -105,17 +86,17 @@ func (l *Ledger) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	return blocks[:sealed], nil
 }
 
-// sizeOf is about the size of a block's encoding.
-func sizeOf(block *trust.SealedBlock) int {
-	const headerBytes, voteBytes = 112, 65
-	return headerBytes + len(block.Body) + voteBytes*len(block.Seal.Votes)
-}
-
 // A Receipt says where an update is in the log and what became of its items.
 type Receipt struct {
 	Update   trust.Hash
 	Head     trust.Head
 	Outcomes []trust.Outcome
+}
+
+// HeightOf returns the height of the block that holds an update, or 0.
+func (l *Ledger) HeightOf(update trust.Hash) (height uint64, err error) {
+	_, err = l.get(updateRows.key(update[:]...), number(&height))
+	return height, err
 }
 
 // Receipt finds an update by its hash, or returns ErrNotFound.

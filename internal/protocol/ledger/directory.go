@@ -15,11 +15,7 @@ type Loaded struct {
 	earlier   earlier
 	began     uint64 // the height at which the directory did
 	tokens    uint64 // rows
-	heldRecords
-	recordRows uint64
-	archive    *archive
-	// keepsAll says that no token is to be archived.
-	keepsAll bool
+	records   []*trust.Logged
 }
 
 // A missed is what one block did, while the ledger had no directory to record it in.
@@ -52,31 +48,18 @@ func (l *Ledger) SetDirectory(loaded *Loaded) {
 	if l.directory != nil {
 		return // it has begun again meanwhile
 	}
-	l.directory, l.earlier, l.tokens, l.began = loaded.directory, loaded.earlier, max(l.tokens, loaded.tokens), loaded.began
-	l.heldRecords, l.tokensLeft, l.keepsAll = loaded.heldRecords, loaded.tokensHeld, false
-	l.archive.Store(loaded.archive)
-	l.directory.LoadArchive((*directoryArchive)(l))
+	l.directory, l.earlier, l.tokens, l.records = loaded.directory, loaded.earlier, loaded.tokens, loaded.records
 	for _, block := range l.missed {
 		if block.height > loaded.height {
+			changed := newChanges()
+			changed.note(block.effects, l.directory)
 			l.directory.Record(block.effects)
 			l.earlier.follow(block.effects)
-			for _, record := range recordsOf(block.effects) {
-				l.hold(record, loaded.recordRows)
-				loaded.recordRows++
-			}
-			l.rereadUses(block.effects)
+			l.tokens += changed.newTokens
+			l.records = append(l.records, recordsOf(block.effects)...)
 		}
 	}
 	l.missed = nil
-}
-
-// rereadUses follows a missed block. The rows have its uses already, so the directory has counted those of an archived token twice.
-func (l *Ledger) rereadUses(effects []trust.Effect) {
-	for _, e := range effects {
-		if e.Token != (trust.PublicKey{}) && l.archive.Load().mayHave(e.Token) {
-			l.directory.LoadToken(e.Token, (*directoryArchive)(l).Use(e.Token))
-		}
-	}
 }
 
 // Excerpt reads as much of the directory as it takes to revoke the targets.
@@ -130,9 +113,9 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 		return nil, err
 	}
 	began := beginning(head, gaps)
-	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height, archive: l.newArchive()}
+	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height}
 	loaded.directory.LoadBeginning(began)
-	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadRecordsAndTokens, loaded.loadKeptTags}
+	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens, loaded.loadRecords}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
 	if err := parallel.Each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err
@@ -198,15 +181,13 @@ func (d *Loaded) sortFormer(r reader, head *trust.State) error {
 	return err
 }
 
-func (d *Loaded) loadTokens(r reader) error {
+func (d *Loaded) loadTokens(r reader, _ *trust.State) error {
 	scanErr := r.scan(tokenRows.key(), func(key, row []byte) error {
 		var use trust.TokenUse
 		if err := decode(key, row, &use); err != nil {
 			return err
 		}
-		if token := trust.PublicKey(key[2:]); !d.archive.mayHave(token) {
-			d.directory.LoadToken(token, use)
-		}
+		d.directory.LoadToken(trust.PublicKey(key[2:]), use)
 		d.tokens++
 		return nil
 	})

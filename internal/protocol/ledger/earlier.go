@@ -49,8 +49,7 @@ func (e earlier) noteDepot(k *trust.Credential) {
 // follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
 	for _, effect := range effects {
-		e.noteDepot(effect.New)
-		if effect.Old == nil {
+		if e.noteDepot(effect.New); effect.Old == nil {
 			continue
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
@@ -68,8 +67,7 @@ func (e earlier) named(k *trust.Credential) *trust.Credential {
 		return k
 	}
 	shown := *k
-	shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot)
-	if e.bySlot[k.Slot] != nil {
+	if shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot); e.bySlot[k.Slot] != nil {
 		shown.Name = e.bySlot[k.Slot].Name
 	}
 	return &shown

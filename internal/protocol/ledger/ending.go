@@ -13,11 +13,6 @@ func (l *Ledger) Ending(m Machine) (*trust.Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	return EndingIn(block, m)
-}
-
-// EndingIn is Ending for a caller that has the block at the height of the machine's End.
-func EndingIn(block *trust.Applied, m Machine) (*trust.Update, error) {
 	i := slices.IndexFunc(block.Entries, func(e trust.Entry) bool { return caused(&e, m.End.Kind, m.Identity) })
 	if i < 0 {
 		return nil, damaged("block %d does not end machine %s", m.End.Height, m.Identity)

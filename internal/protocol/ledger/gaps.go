@@ -83,9 +83,6 @@ func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 	if !head.Leads(&next.Trail) {
 		return fmt.Errorf("cross from height %d: %w", head.Height(), trust.ErrBrokenChain)
 	}
-	if err := l.writeGathered(); err != nil {
-		return err
-	}
 	var w writer
 	gap := Gap{head.Height(), next.Checkpoint, *order}
 	w.put(gapRows.at(gap.End()), &gap)
@@ -93,28 +90,21 @@ func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 	for index := range next.Roster.Pages() {
 		w.put(pageRows.at(uint64(index)), pageBytes(new(next.Roster.Page(index))))
 	}
-	return l.beginAgain(&w, next, append(slices.Clip(l.Gaps()), gap), nil, order.Change.Recovery)
+	return l.beginAgain(&w, next, append(slices.Clip(l.Gaps()), gap), nil)
 }
 
 // beginAgain ends a write that moves the head and leaves a directory of stand-ins.
 // Unwritten has the slots that the same write changes.
-func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten map[uint32]*trust.Credential, by *trust.Recovery) error {
-	err := errors.Join(w.clear(credentialRows, l.reader), w.clear(tokenRows, l.reader), w.clear(keptTagRows, l.reader),
-		w.clear(earlierRows, l.reader), l.setAside(w, next, unwritten))
+func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten map[uint32]*trust.Credential) error {
+	err := errors.Join(w.clear(credentialRows, l.reader), w.clear(tokenRows, l.reader), w.clear(earlierRows, l.reader), l.setAside(w, next, unwritten))
 	if err != nil {
 		return err
 	}
 	for _, k := range next.StandIns() {
 		w.put(credentialRows.at(uint64(k.Slot)), k)
 	}
-	kept := map[nameTag]bool{}
-	for _, k := range by.KeptAt(next) {
-		kept[nameTag{k.Name, k.Tag}] = true
-	}
-	w.putKeptTags(kept)
 	w.put(countRow.key(), number(new(uint64)))
 	w.putHead(next, len(l.State().Epochs))
-	l.followRules(w, next)
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store the head at height %d: %w", next.Height(), err)
 	}
@@ -124,7 +114,7 @@ func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten 
 	}
 	l.gaps.Store(&gaps)
 	l.moveHead(next)
-	l.directory, l.missed, l.tokens = nil, nil, 0
+	l.directory, l.missed = nil, nil
 	l.SetDirectory(loaded)
 	return nil
 }
@@ -150,7 +140,7 @@ func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*tr
 			w.put(stoodInRows.key(k.Identity[:]...), went[k.Slot])
 		default:
 			went[k.Slot] = &k.Identity
-			w.putFormer(Machine{k, &End{Kind: EndLost, Height: next.Height()}})
+			w.put(formerRows.key(k.Identity[:]...), &Machine{k, &End{Kind: EndLost, Height: next.Height()}})
 		}
 	}
 	for _, k := range unwritten {

@@ -47,7 +47,7 @@ func TestG7AStandInsIdentityResolvesAfterASecondGap(t *testing.T) {
 			}
 		}
 		all := trusttest.Must(l.Search(Filter{Former: true})())
-		if forgotten := trusttest.Must(l.Forgotten(l.Gaps())); len(all) != 7 || slices.Max(forgotten) != 0 {
+		if forgotten := Forgotten(l.Gaps(), all); len(all) != 7 || slices.Max(forgotten) != 0 {
 			t.Errorf("it lists %d machines of 7, and has forgotten %v", len(all), forgotten)
 		}
 	}

@@ -45,22 +45,10 @@ type Ledger struct {
 	denials   storedDenials
 	fork      *trust.Fork
 	tokens    uint64 // rows
-	format    format
-	packedTo  uint64 // as in packedRow
-	// gathered names the rows that have yet to follow the head, while a Live ledger gathers blocks. It is nil otherwise.
-	gathered *changes
-	// The records are held once the directory is set. RecordRows counts their rows before that too.
-	heldRecords
+	vacatedTo uint64 // as in vacatedRow
+	// records are those of the rows, once the directory is set. RecordRows counts the rows before that too.
+	records    []*trust.Logged
 	recordRows uint64
-	// began is the height at which the directory did.
-	began   uint64
-	archive atomic.Pointer[archive]
-	// tokensLeft is how many stayed in memory when old ones were last archived. KeepsAll says that no more are to be.
-	tokensLeft int
-	keepsAll   bool
-	// fault is the error that noteFault was given, and onFault is told of it unless that is nil.
-	fault   error
-	onFault func(error)
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
 	// grown is the channel that Grown has given out for this head, if any.
@@ -91,11 +79,10 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	if len(applied) == 0 {
 		return nil
 	}
-	if err := l.checkChain(next, applied); err != nil {
-		return err
-	}
-	if err := l.writeGathered(); err != nil {
-		return err
+	head, last := l.State(), &applied[len(applied)-1]
+	if applied[0].Header.Parent != head.Head().Hash || last.Hash != next.Head().Hash ||
+		head.Height()+uint64(len(applied)) != next.Height() || last.Seal.Empty() {
+		return fmt.Errorf("append at height %d: %w", head.Height(), trust.ErrBrokenChain)
 	}
 	// A recovery ends a write, since the directory begins again there.
 	for len(applied) > 0 {
@@ -111,96 +98,44 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	return nil
 }
 
-func (l *Ledger) checkChain(next *trust.State, applied []trust.Applied) error {
-	head, last := l.State(), &applied[len(applied)-1]
-	if applied[0].Header.Parent != head.Head().Hash || last.Hash != next.Head().Hash ||
-		head.Height()+uint64(len(applied)) != next.Height() || last.Seal.Empty() {
-		return fmt.Errorf("append at height %d: %w", head.Height(), trust.ErrBrokenChain)
-	}
-	return nil
-}
-
 func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	directory, err := l.recorder(applied)
 	if err != nil {
 		return err
 	}
+	var w writer
 	changed := newChanges()
-	w := l.rowsOf(applied)
-	l.record(w, applied, directory, changed)
-	if l.fault != nil {
-		return l.fault
-	}
-	if last := &applied[len(applied)-1]; last.Recovery != nil {
-		clear(changed.tokens)
-		clear(changed.keptTags)
-		w.putChanges(changed, next, directory)
-		unwritten := map[uint32]*trust.Credential{}
-		for slot := range changed.slots {
-			unwritten[slot] = directory.Slot(slot)
-		}
-		return l.beginAgain(w, next, l.Gaps(), unwritten, last.Entries[0].Update.Change.Recovery)
-	}
-	w.putChanges(changed, next, directory)
-	l.countTokens(w, changed)
-	w.putHead(next, len(l.State().Epochs))
-	l.followRules(w, next)
-	if err := l.db.Write(&w.batch); err != nil {
-		return fmt.Errorf("store block %d: %w", next.Height(), err)
-	}
-	l.moveHead(next)
-	l.archiveOld()
-	return nil
-}
-
-// rowsOf returns a writer with the rows that some blocks add, and that never change. It does not touch the directory.
-func (l *Ledger) rowsOf(applied []trust.Applied) *writer {
-	const usualRows = 3 // of a block
-	w := &writer{format: l.format}
-	w.batch.Grow(usualRows * len(applied))
-	l.putBlocks(w, applied)
 	for i := range applied {
-		w.indexBlock(&applied[i], l.reader)
-	}
-	return w
-}
-
-// record follows some blocks in a directory, writes their records, and notes the rows that they change.
-func (l *Ledger) record(w *writer, applied []trust.Applied, directory *trust.Directory, changed *changes) {
-	for i := range applied {
-		l.putRecords(w, applied[i].Effects)
+		w.putBlock(&applied[i], l.reader)
+		l.putRecords(&w, applied[i].Effects)
 		changed.note(applied[i].Effects, directory)
 		directory.Record(applied[i].Effects)
 		l.earlier.follow(applied[i].Effects)
 	}
-}
-
-// putBlocks bundles a long run at once if most of its blocks have no seal to keep, as when a server catches up.
-func (l *Ledger) putBlocks(w *writer, applied []trust.Applied) {
-	seals := 0
-	for i := range applied {
-		if !applied[i].Seal.Empty() {
-			seals++
+	recovers := applied[len(applied)-1].Recovery != nil
+	if recovers {
+		clear(changed.tokens)
+	}
+	if w.putChanges(changed, next, directory); recovers {
+		unwritten := map[uint32]*trust.Credential{}
+		for slot := range changed.slots {
+			unwritten[slot] = directory.Slot(slot)
 		}
+		return l.beginAgain(&w, next, l.Gaps(), unwritten)
 	}
-	if l.format == plainFormat || uint64(len(applied)) < packing.leastBlocks || 2*seals > len(applied) {
-		for i := range applied {
-			w.put(blockRows.at(applied[i].Header.Height), &applied[i].SealedBlock)
-		}
-		return
-	}
-	w.putBundles(trust.SealedBlocks(applied))
-	if l.packedTo == l.State().Height() {
-		l.packedTo += uint64(len(applied))
-		w.put(packedRow.key(), number(&l.packedTo))
-	}
-}
-
-func (l *Ledger) countTokens(w *writer, changed *changes) {
 	if changed.newTokens > 0 {
 		l.tokens += changed.newTokens
 		w.put(countRow.key(), number(&l.tokens))
 	}
+	if err := l.completeVacated(&w, next.Height()); err != nil {
+		return err
+	}
+	w.putHead(next, len(l.State().Epochs))
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store block %d: %w", next.Height(), err)
+	}
+	l.moveHead(next)
+	return nil
 }
 
 // Fork returns the evidence that was saved, or nil.

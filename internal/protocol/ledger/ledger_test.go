@@ -215,7 +215,7 @@ func TestDamageToAnyRowIsReported(t *testing.T) {
 			if err == nil {
 				got, err = answers(reopened, n)
 			}
-			switch index := table(key[1]) == shortUpdateRows || table(key[1]) == shortOldKeyRows; {
+			switch index := table(key[1]) == updateRows || table(key[1]) == oldKeyRows; {
 			case errors.Is(err, ErrDamaged), err == nil && bytes.Equal(got, want):
 			case index && replacement == nil: // only the storage engine can tell that an index lacks a row
 			default:
@@ -328,7 +328,7 @@ func TestAnOldKeysRowFromAnOlderStoreIsStillFound(t *testing.T) {
 	old := n.Credential(m)
 	commit(n.Rotate(m))
 	var w writer
-	w.batch.Delete(shortOldKeyRows.shortKey((*[32]byte)(&old.NodeKey), n.State.Height()))
+	w.batch.Delete(oldKeyRow(old))
 	w.put(oldKeyRows.key(old.NodeKey[:]...), &old.Identity)
 	if err := db.Write(&w.batch); err != nil {
 		t.Fatal(err)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// At least leastBacklog bytes may wait in memory for a disk: about a week of a large fleet's blocks.
-	leastBacklog = 64 << 20
+	// maxBacklog bounds the blocks that wait in memory for a disk: about a week of a large fleet's.
+	maxBacklog = 64 << 20
 	// hungAfter is how long a write may take before the disk counts as failing.
 	hungAfter = 5 * time.Second
 )
@@ -26,10 +26,6 @@ type Live struct {
 	Disk   *kv.Writer
 	loop   kv.Loop
 	stored uint64
-	// packing is set while old blocks are being read for that.
-	packing bool
-	// filled says that gathered blocks have started a write since the last Probe.
-	filled bool
 }
 
 // Start opens a store by Open or OpenHead.
@@ -39,19 +35,16 @@ func Start(loop kv.Loop, db kv.Store, open func(kv.Map) (*Ledger, error)) (*Live
 	if err != nil {
 		return nil, err
 	}
-	l.onFault = loop.Fail
 	return &Live{Ledger: l, Disk: disk, loop: loop, stored: l.State().Height()}, nil
 }
 
 // Append refuses blocks while the disk is far behind. They are fetched again later.
 func (l *Live) Append(next *trust.State, applied []trust.Applied) error {
-	if l.backlogged() {
+	if l.Disk.Backlog() > maxBacklog {
 		return ErrBacklog
 	}
 	return l.Ledger.Append(next, applied)
 }
-
-func (l *Live) backlogged() bool { return l.Disk.Backlog() > l.gatherBytes()/3*4 }
 
 // Failed ends the server on an error of its store, unless that will pass.
 func (l *Live) Failed(err error) {
@@ -65,8 +58,7 @@ func (l *Live) Failed(err error) {
 func (l *Live) StoreHead(stored func()) {
 	height := l.State().Height()
 	l.Disk.Then("head", func() {
-		l.stored = height
-		if stored != nil {
+		if l.stored = height; stored != nil {
 			stored()
 		}
 	})

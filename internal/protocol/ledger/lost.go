@@ -6,12 +6,10 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-const namelessPrefix = "unknown-"
-
 // Nameless reports whether the machine has a stand-in, and the ledger never had its credential.
 // It may have any name, identity and voucher.
 func (m Machine) Nameless() bool {
-	return m.StandsIn() && m.Name == namelessPrefix+m.MeshAddress().String()
+	return m.StandsIn() && m.Name == "unknown-"+m.MeshAddress().String()
 }
 
 // Identified is Machine, and also finds one that has or went with a stand-in, by the
@@ -34,26 +32,20 @@ func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
 func (l *Ledger) Earlier() map[uint32]*trust.Credential { return maps.Clone(l.earlier.bySlot) }
 
 // Forgotten counts, for each of some gaps, the machines that went in it without leaving a record:
-// they were admitted in lost blocks too. Any goroutine may call it.
-func (l *Ledger) Forgotten(gaps []Gap) ([]int, error) {
-	recorded := make([]int, len(gaps))
-	var m Machine
-	err := l.scan(formerRows.key(), func(key, row []byte) error {
-		err := decodeFormer(key, row, &m)
-		for i := 0; i < len(gaps) && err == nil; i++ {
-			if m.End.Height <= gaps[i].End() {
-				recorded[i]++
-			}
-		}
-		return err
-	})
+// they were admitted in lost blocks too. Former is every machine that has gone.
+func Forgotten(gaps []Gap, former []Machine) []int {
 	counts, before := make([]int, len(gaps)), 0
 	for i := range gaps {
 		summary := &gaps[i].Landing.Summary
-		missing := int(summary.Admissions) - int(summary.Machines) - recorded[i]
+		missing := int(summary.Admissions) - int(summary.Machines)
+		for _, m := range former {
+			if m.End != nil && m.End.Height <= gaps[i].End() {
+				missing--
+			}
+		}
 		counts[i], before = missing-before, missing
 	}
-	return counts, err
+	return counts
 }
 
 // walkBytes is about how much of the log one call of Walk reads.

@@ -24,7 +24,7 @@ func (w *writer) putNote(logged *trust.Logged, stored reader) {
 			w.put(append(askedFrom(logged.Signer, note.Permit, logged.Height), m.Identity[:]...), &m.Identity)
 		}
 		if k := w.leaver(m.Identity, stored); k != nil {
-			w.putVacated(k)
+			w.putVacated(k, trust.KindRevoke)
 		}
 	}
 }

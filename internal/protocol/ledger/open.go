@@ -33,12 +33,7 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	l := &Ledger{reader: reader{db}, db: db}
-	l.archive.Store(l.newArchive())
 	if err := l.createIfEmpty(first); err != nil {
-		return nil, err
-	}
-	l.format, err = l.loadFormat()
-	if err != nil {
 		return nil, err
 	}
 	state, err := l.loadState(first.Network, v)
@@ -57,7 +52,7 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 	if _, err := l.get(countRow.key(), number(&l.tokens)); err != nil {
 		return nil, err
 	}
-	if _, err := l.get(packedRow.key(), number(&l.packedTo)); err != nil {
+	if _, err := l.get(vacatedRow.key(), number(&l.vacatedTo)); err != nil {
 		return nil, err
 	}
 	if _, err := l.get(recordCountRow.key(), number(&l.recordRows)); err != nil {
@@ -71,9 +66,6 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 		return nil, err
 	} else if found {
 		l.fork = &fork
-	}
-	if err := l.takeOver(); err != nil {
-		return nil, err
 	}
 	return l, nil
 }
@@ -89,7 +81,6 @@ func (l *Ledger) createIfEmpty(first *trust.State) error {
 	}
 	var w writer
 	w.putHead(first, 0)
-	w.putFormat(first, packedFormat)
 	w.put(noticesRow.key(), new(notices.List))
 	return l.db.Write(&w.batch)
 }
@@ -115,7 +106,6 @@ func (r reader) loadState(network trust.Hash, v *trust.Verifier) (*trust.State, 
 	if !found || len(proof) != int(head.Summary.Authority.Epoch)+1 {
 		return nil, damaged("the head or one of its epochs is missing")
 	}
-	proof[0].Header.Height = 0 // the row has the store's format there
 	if stored := proof[0].Header.Hash(); stored != network {
 		return nil, fmt.Errorf("the stored log %w: %s, not %s", trust.ErrWrongNetwork, stored, network)
 	}

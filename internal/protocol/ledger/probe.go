@@ -14,14 +14,8 @@ const (
 )
 
 // Probe makes a write that changes nothing, so that a disk which hangs or fails is found while the log is quiet.
-// That write also takes whatever has been gathered. Probe then packs some old blocks.
 func (l *Live) Probe() {
-	if l.filled {
-		l.filled = false
-		return // that write was probe enough, and another would cut the next one short
-	}
 	var batch kv.Batch
 	batch.Delete(probeRow.key())
 	l.Disk.Put(&batch)
-	l.packSome()
 }

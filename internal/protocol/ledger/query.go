@@ -3,13 +3,13 @@ package ledger
 import (
 	"encoding/hex"
 	"iter"
-	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 )
 
 // A Machine is one that was ever admitted, with its latest credential.
@@ -52,25 +52,10 @@ type Filter struct {
 	Name, Depot string
 	// Key is an identity key, or any node key that the machine has had.
 	Key [32]byte
-	// Former includes machines that were revoked or left, and OnlyFormer leaves out the others.
-	Former, OnlyFormer bool
+	// Former includes machines that were revoked or left.
+	Former bool
 	// Also is a further test, which several goroutines may call at once.
 	Also func(Machine) bool
-	// Clues, if set, lead to every former machine that Also accepts, and so spare reading the others.
-	Clues *Clues
-}
-
-func (f *Filter) clues() *Clues {
-	if f.Clues != nil || f.Name == "" {
-		return f.Clues
-	}
-	clues := &Clues{Names: []roster.NameHash{trust.NameHashOf(f.Name)}}
-	// A machine that is Nameless is called after its mesh address, and indexed by the hash of the name that it really had.
-	if address, err := netip.ParseAddr(strings.TrimPrefix(trust.FoldName(f.Name), namelessPrefix)); err == nil {
-		host, _ := trust.HostOf(address)
-		clues.Hosts = []roster.Host{host}
-	}
-	return clues
 }
 
 // Matcher leaves the key to the caller.
@@ -78,7 +63,7 @@ func (f *Filter) Matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
 	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
-		return (f.Former || m.End == nil) && (!f.OnlyFormer || m.End != nil) &&
+		return (f.Former || m.End == nil) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name)) &&
 			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
@@ -102,7 +87,7 @@ func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 			return found, err
 		}
 	}
-	candidates := l.candidates(&f)
+	candidates := l.candidates(f.Name)
 	return func() (current []Machine, _ error) {
 		for k := range candidates {
 			if m := (Machine{Credential: k}); k != nil && matches(m) {
@@ -112,20 +97,39 @@ func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 		if !f.Former {
 			return current, nil
 		}
-		former, err := l.former(head, f.clues(), matches)
+		former, err := l.former(head, matches)
 		return append(current, former...), err
 	}
 }
 
-func (l *Ledger) candidates(f *Filter) iter.Seq[*trust.Credential] {
-	if f.Name == "" && !f.OnlyFormer {
+func (l *Ledger) candidates(name string) iter.Seq[*trust.Credential] {
+	if name == "" {
 		return l.Credentials()
 	}
 	var found []*trust.Credential
-	for _, m := range l.Named(f.Name) {
+	for _, m := range l.Named(name) {
 		found = append(found, m.Credential)
 	}
 	return slices.Values(found)
+}
+
+// former relies on a former machine's row never changing.
+func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machine, error) {
+	spare := sync.Pool{New: func() any { return new(Machine) }} // most rows do not match
+	former, err := gather(l.reader, formerBounds(head), func(found *[]Machine, key, row []byte) error {
+		m := spare.Get().(*Machine)
+		if err := decode(key, row, m); err != nil {
+			return err
+		}
+		if m.End.Height <= head.Height() && matches(*m) {
+			*found = append(*found, *m)
+		} else {
+			spare.Put(m)
+		}
+		return nil
+	})
+	slices.SortStableFunc(former, func(a, b Machine) int { return int(b.End.Height) - int(a.End.Height) })
+	return former, err
 }
 
 // Machine returns the machine with an identity. Its Credential is nil if that
@@ -163,7 +167,7 @@ func (l *Ledger) Machines(targets []trust.Target) (found []Machine, err error) {
 	if len(sought) == 0 {
 		return found, nil
 	}
-	former, err := l.former(l.State(), nil, func(m Machine) bool { return sought[m.Slot] != nil })
+	former, err := l.former(l.State(), func(m Machine) bool { return sought[m.Slot] != nil })
 	for _, m := range former {
 		for _, i := range sought[m.Slot] {
 			if found[i].Credential == nil && targets[i].Names(m.Target()) {
@@ -195,21 +199,28 @@ func (l *Ledger) ByKey(key [32]byte) ([]Machine, error) {
 // ByOldKey returns the machines that have given up a node key which starts with some lower-case hexadecimal digits,
 // and those with such an identity that went as stand-ins.
 func (l *Ledger) ByOldKey(digits string) (holders []Machine, _ error) {
-	identities, err := l.gaveUpKey(digits)
-	if err == nil && l.earlier.depots != nil {
-		var stoodIn []trust.PublicKey
-		stoodIn, err = l.identitiesUnder(stoodInRows, digits)
-		identities = append(identities, stoodIn...)
+	start, err := hex.DecodeString(digits[:len(digits)/2*2])
+	if err != nil {
+		return nil, err
+	}
+	var identities []trust.PublicKey
+	visit := func(key, row []byte) error {
+		var identity trust.PublicKey
+		err := decode(key, row, &identity)
+		if strings.HasPrefix(hex.EncodeToString(key[len(oldKeyRows.key()):]), digits) && !slices.Contains(identities, identity) {
+			identities = append(identities, identity)
+		}
+		return err
+	}
+	for _, t := range []table{oldKeyRows, stoodInRows} {
+		if from := t.key(start...); err == nil && (t == oldKeyRows || l.earlier.depots != nil) {
+			err = l.scanTo(from, kv.PrefixEnd(from), visit)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	seen := map[trust.PublicKey]bool{}
 	for _, identity := range identities {
-		if seen[identity] {
-			continue
-		}
-		seen[identity] = true
 		m, err := l.Identified(identity)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -10,24 +11,9 @@ import (
 // only those since the latest recovery, because only they decide anything. The rows keep the earlier ones too, so that
 // an operator can still ask about a token that a recovery ended.
 
-// Records returns the records in the ledger's blocks, in the log's order, without the notes and the archived batches of tokens.
-// Any goroutine may read the list later. It is empty until the directory is set.
+// Records returns the records in the ledger's blocks, in the log's order, without the notes. The list only grows,
+// and any goroutine may read it later. It is empty until the directory is set.
 func (l *Ledger) Records() []*trust.Logged { return slices.Clip(l.records) }
-
-// heldRecords are the records that are in memory. Its lists are only appended to, or replaced.
-type heldRecords struct {
-	records []*trust.Logged
-	// numbers has each record's, and tokensHeld counts the tokens in them all.
-	numbers    []uint64
-	tokensHeld int
-}
-
-func (h *heldRecords) hold(record *trust.Logged, number uint64) {
-	h.records, h.numbers = append(h.records, record), append(h.numbers, number)
-	if batch, isBatch := record.Record.(*trust.TokenBatch); isBatch {
-		h.tokensHeld += len(batch.Tokens)
-	}
-}
 
 // recordsOf returns the records among some effects that the ledger keeps rows for.
 func recordsOf(effects []trust.Effect) (records []*trust.Logged) {
@@ -47,37 +33,32 @@ func (l *Ledger) putRecords(w *writer, effects []trust.Effect) {
 	}
 	for _, record := range records {
 		w.put(recordRows.at(l.recordRows), record)
-		if !l.Loading() {
-			l.hold(record, l.recordRows)
-		}
 		l.recordRows++
 	}
 	w.put(recordCountRow.key(), number(&l.recordRows))
+	if !l.Loading() {
+		l.records = append(l.records, records...)
+	}
 }
 
-// loadRecordsAndTokens reads the records first, since they say which tokens' uses are archived.
-func (d *Loaded) loadRecordsAndTokens(r reader, head *trust.State) error {
+func (d *Loaded) loadRecords(r reader, _ *trust.State) error {
 	var written uint64
 	if _, err := r.get(recordCountRow.key(), number(&written)); err != nil {
 		return err
 	}
-	err := r.scanRecords(func(record *trust.Logged, number uint64) error {
-		d.recordRows++
-		if !d.keepsAll && d.archive.take(record, number, head) {
-			return nil
+	err := r.scan(recordRows.key(), func(key, row []byte) error {
+		record := new(trust.Logged)
+		if err := decode(key, bytes.Clone(row), record); err != nil {
+			return err
 		}
-		d.hold(record, number)
+		d.records = append(d.records, record)
 		if record.Height > d.began {
 			d.directory.Registry.Add(record)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil && uint64(len(d.records)) != written {
+		return damaged("it has %d of %d records", len(d.records), written)
 	}
-	if d.recordRows != written {
-		return damaged("it has %d of %d records", d.recordRows, written)
-	}
-	slices.Sort(d.archive.entries)
-	return d.loadTokens(r)
+	return err
 }

@@ -23,16 +23,10 @@ const (
 	deniedRow  table = 'N' // how many denial rows there are, or missing for none
 	forkRow    table = 'x' // the evidence of a fork, if one was seen
 	countRow   table = 'm' // how many token rows there are, which the head does not say
-	packedRow  table = 'P' // the height up to which blocks have been packed, or missing for none
+	vacatedRow table = 'v' // the height up to which the next two tables are complete
 
 	vacatedNameRows table = 'V' // by folded name: a machine that had it was revoked
 	vacatedHostRows table = 'A' // by mesh address: the same
-	nameHolderRows  table = 'H' // by folded name and the start of an identity: that former machine had the name
-	hostHolderRows  table = 'J' // by mesh address and the start of an identity: the same
-	keptTagRows     table = 'T' // by folded name and tag: the name keeps that tag
-
-	shortUpdateRows table = 'U' // by the start of an update's hash, and the height that holds it: nothing
-	shortOldKeyRows table = 'O' // by the start of a node key, and the height that gave it up: nothing
 
 	recordCountRow table = 'R' // how many record rows there are, or missing for none
 	recordRows     table = 'r' // by number: a record, with its place in the log
@@ -42,7 +36,7 @@ const (
 
 	denialRows     table = 'D' // by ID: a denial
 	arrivalRows    table = 'q' // by the same: its number in the order of arrival
-	blockRows      table = 'b' // by height: the block, with its seal if that is held, or a bundle that ends there
+	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it
 	pageRows       table = 'p' // by index: a page of the roster
 	credentialRows table = 'c' // by slot: the current credential
@@ -81,9 +75,7 @@ func damaged(format string, args ...any) error {
 
 // A writer gathers the rows of one write.
 type writer struct {
-	batch kv.Batch
-	// format is that of the indexes of blocks.
-	format  format
+	batch   kv.Batch
 	scratch []byte
 	// leavers holds, by identity, the machines whose departures are in the batch.
 	leavers map[trust.PublicKey]*trust.Credential

@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/edge/kv/kvtest"
 )
 
@@ -20,20 +21,20 @@ func TestARevokedNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
 	name, host := revoked.Application.Name, n.Credential(revoked).Host()
 	commit(n.Revoke(0, revoked))
 	commit(n.Leave(left))
-	check := func(when string) {
+	check := func(when string, exact bool) {
 		t.Helper()
 		l = trusttest.Must(Open(db, n.Genesis, n.Verifier))
-		if !l.MayHaveRevokedName(trust.NameHashOf(name)) || !l.MayHaveRevokedHost(host) || l.MayHaveRevokedName(trust.NameHashOf(left.Application.Name)) {
+		if !l.MayHaveRevokedName(trust.NameHashOf(name)) || !l.MayHaveRevokedHost(host) || l.MayHaveRevokedName(trust.NameHashOf(left.Application.Name)) == exact {
 			t.Errorf("wrong %s", when)
 		}
 	}
-	check("at first")
-	var older writer
-	older.putFormat(n.State, plainFormat)
-	older.batch.Delete(vacatedNameRows.ofName(trust.NameHashOf(name)))
-	older.batch.Delete(vacatedHostRows.ofHost(host))
-	trusttest.Must(0, db.Write(&older.batch))
-	check("without the rows")
+	check("at first", true)
+	var older kv.Batch
+	for _, key := range [][]byte{vacatedRow.key(), vacatedName(trust.NameHashOf(name)), vacatedHost(host)} {
+		older.Delete(key)
+	}
+	trusttest.Must(0, db.Write(&older))
+	check("without the rows", false)
 	commit(n.Admit(0, n.NewMachine("hq")))
-	check("after the next block")
+	check("after the next block", true)
 }

@@ -30,19 +30,17 @@ func (l *Ledger) Verify(v *trust.Verifier) error {
 			_, err := checked(key, row)
 			return err
 		}
+		var block trust.SealedBlock
 		if err := crossGaps(); err != nil {
 			return err
+		} else if err := decode(key, bytes.Clone(row), &block); err != nil {
+			return err
 		}
-		blocks, err := decodeBlocks(key, row)
-		for i := 0; i < len(blocks) && err == nil; i++ {
-			// The headers in a bundle were made from its bodies, so the chain alone proves those.
-			block := &blocks[i]
-			if block.Header.Height != parent.Height+1 || block.Header.Parent != parent.Hash || !isBundle(row) && !block.Intact() {
-				return damaged("block %d is missing, or is not the one that was sealed", parent.Height+1)
-			}
-			last, parent = trust.SealedHeader{Header: block.Header, Seal: block.Seal}, block.Head()
+		if block.Header.Height != parent.Height+1 || block.Header.Parent != parent.Hash || !block.Intact() {
+			return damaged("block %d is missing, or is not the one that was sealed", parent.Height+1)
 		}
-		return err
+		last, parent = trust.SealedHeader{Header: block.Header, Seal: block.Seal}, block.Head()
+		return nil
 	})
 	if err == nil {
 		err = crossGaps()

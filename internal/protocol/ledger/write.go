@@ -2,20 +2,21 @@ package ledger
 
 import (
 	"maps"
-	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
-// indexBlock writes the rows that a block gives rise to, and that are never changed again.
-func (w *writer) indexBlock(block *trust.Applied, stored reader) {
+// putBlock writes the rows that are never changed again.
+func (w *writer) putBlock(block *trust.Applied, stored reader) {
 	height := block.Header.Height
+	w.put(blockRows.at(height), &block.SealedBlock)
 	effects := block.Effects
 	for i := range block.Entries {
 		entry := &block.Entries[i]
-		w.indexUpdate(entry.Update.Hash(), height)
+		hash := entry.Update.Hash()
+		w.put(updateRows.key(hash[:]...), number(&height))
 		for _, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
 				w.putPast(effects[0], &entry.Update, height, stored)
@@ -47,15 +48,16 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 				w.put(stoodInRows.key(before.Identity[:]...), &e.Old.Identity)
 			}
 		}
-		w.batch.Delete(key)
-		if e.New != nil {
+		if w.batch.Delete(key); e.New != nil {
 			w.put(stoodInRows.key(e.Old.Identity[:]...), &e.New.Identity)
 		}
 	} else {
-		w.indexOldKey(e.Old, height)
+		w.put(oldKeyRow(e.Old), &e.Old.Identity)
 	}
 	if e.New == nil {
-		w.putFormer(Machine{e.Old, &End{Kind: e.Kind, Height: height, Revoker: cause.Signer}})
+		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
+		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
+		w.putVacated(e.Old, e.Kind)
 	}
 	if e.Kind == trust.KindLeave {
 		if w.leavers == nil {
@@ -73,11 +75,10 @@ type changes struct {
 	bound     map[uint32]bool
 	tokens    map[trust.PublicKey]bool
 	newTokens uint64
-	keptTags  map[nameTag]bool
 }
 
 func newChanges() *changes {
-	return &changes{slots: map[uint32]bool{}, bound: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}, keptTags: map[nameTag]bool{}}
+	return &changes{slots: map[uint32]bool{}, bound: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
 }
 
 // note takes the effects of a block, and the directory from before it.
@@ -88,9 +89,6 @@ func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 			c.slots[e.New.Slot] = true
 		case e.Old != nil:
 			c.slots[e.Old.Slot] = true
-		}
-		for _, k := range e.Lost {
-			c.keptTags[nameTag{k.Name, k.Tag}] = k.Kept
 		}
 		for _, slot := range e.Bound {
 			c.bound[slot/roster.PageSlots] = true
@@ -104,11 +102,10 @@ func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 	}
 }
 
-// putChanges ranges over maps, but no two rows share a key, so only its speed depends on their order.
+// putChanges ranges over maps, but no two rows share a key, so order is of no account.
 func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Directory) {
 	pages := maps.Clone(c.bound)
-	w.batch.Grow(len(c.slots))
-	for _, slot := range slices.Sorted(maps.Keys(c.slots)) {
+	for slot := range c.slots {
 		pages[slot/roster.PageSlots] = true
 		if k := directory.Slot(slot); k != nil {
 			w.put(credentialRows.at(uint64(slot)), k)
@@ -119,7 +116,6 @@ func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Dire
 	for index := range pages {
 		w.put(pageRows.at(uint64(index)), pageBytes(new(next.Roster.Page(index))))
 	}
-	w.putKeptTags(c.keptTags)
 	for key := range c.tokens {
 		w.put(tokenRows.key(key[:]...), new(directory.Token(key)))
 	}

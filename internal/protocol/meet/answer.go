@@ -16,6 +16,9 @@ const (
 	answerLife = 2 * circuit.KeepAlive
 	// maxAnswers bounds the unconfirmed answers of one answerLife, and maxRings the rings that one Call is answered for.
 	maxAnswers, maxRings = 1 << 14, 2 * circuit.PerDepot
+	// Callers must leave the machine's other work one part of time for every restShare that they take.
+	// While they owe more than maxRestOwed, Confirms wait and Calls are declined. So no denial waits long behind them.
+	restShare, maxRestOwed = 16, 2 * time.Millisecond
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -39,6 +42,10 @@ type ring struct {
 // answers are kept in two generations, so that one timer forgets them all.
 type answers struct {
 	recent, older map[greeting.ID]*answer
+	// restUntil is when callers will have left the machine as much time as they owe it.
+	restUntil time.Duration
+	// waiting are the Confirms that wait for that, in order.
+	waiting []func()
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -67,80 +74,90 @@ func (m *Meetings) forgetAnswers() {
 	}
 }
 
+// charge follows work for a caller that began at an uptime.
+func (m *Meetings) charge(began time.Duration) {
+	took := m.Uptime() - began
+	m.answers.restUntil = max(m.answers.restUntil, began) + took + took/restShare
+}
+
+func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
+
+func (m *Meetings) busy() bool {
+	return m.owesRest() || len(m.answers.waiting) > 0 || len(m.answers.recent) >= maxAnswers
+}
+
+// inTurn does a caller's work now, or after the machine has had its rest.
+func (m *Meetings) inTurn(work func()) {
+	m.answers.waiting = append(m.answers.waiting, work)
+	if len(m.answers.waiting) == 1 {
+		m.serveWaiting()
+	}
+}
+
+func (m *Meetings) serveWaiting() {
+	s := &m.answers
+	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
+		if m.owesRest() {
+			m.After(maxRestOwed, m.serveWaiting)
+			return
+		}
+		s.waiting[0]()
+	}
+	s.waiting = nil
+}
+
 // called answers a Call that came to the machine's roster address.
 func (m *Meetings) called(from netip.AddrPort, call []byte) {
-	m.takeCall(call, from, func(response []byte, a *answer) {
-		if a != nil {
-			m.cfg.Tunnel.Listen()
-		}
+	defer m.charge(m.Uptime())
+	response, a := m.respond(call)
+	if a != nil {
+		m.cfg.Tunnel.Listen()
+	}
+	if response != nil {
 		m.SendProbe(from, response)
-	})
-	m.queue.serveAfterProbes()
+	}
 }
 
 // Rung answers a Call that came down the tree. It sends to the relay first, as a caller does.
 func (m *Meetings) Rung(r *wire.DatagramRing) {
+	defer m.charge(m.Uptime())
 	relay, named := circuit.Named(m.cfg.Head(), r.Relay)
 	if !named || r.Ticket == 0 || !usable(r.From) {
 		return
 	}
-	m.takeCall(r.Call, relay.Addresses[0], func(response []byte, a *answer) {
-		if a != nil && len(a.rings) >= maxRings {
-			return
-		}
-		m.request(relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
-		if a != nil {
-			a.rings = append(a.rings, ring{relay, r.Name, r.From})
-			m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))
-		}
-	})
-	m.queue.serve()
-}
-
-// takeCall has send called with the response to a Call, which has come by some way, when its turn comes.
-// A caller that will wait long is first told that the machine is busy, so that it dials no link.
-func (m *Meetings) takeCall(call []byte, way netip.AddrPort, send func(response []byte, a *answer)) {
-	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
+	response, a := m.respond(r.Call)
+	if response == nil || a != nil && len(a.rings) >= maxRings {
 		return
 	}
-	// Opening and declining Calls would otherwise use up the machine's rest, and the Confirms among its other work would never be read.
-	defer m.queue.charge(m.Uptime())
-	id := greeting.IDOf(call)
-	in := m.party.ReadCall(call, m.fingerprint)
-	outdated := in == nil // the caller's roster may be from before this machine's last rotation
-	if outdated && m.previous != [16]byte{} {
-		in = m.party.ReadCall(call, m.previous)
+	m.request(relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
+	if a != nil {
+		a.rings = append(a.rings, ring{relay, r.Name, r.From})
+		m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))
 	}
-	if in == nil {
-		return
-	}
-	if m.queue.long() || len(m.answers.recent) >= maxAnswers {
-		send(in.Decline(greeting.Busy), nil)
-	}
-	opened := m.fingerprint
-	m.queue.addCall(waitingCall{id, way}, func() {
-		if outdated || opened != m.fingerprint {
-			send(in.Decline(greeting.UseLink), nil)
-		} else if response, a := m.respond(in); response != nil {
-			send(response, a)
-		}
-	})
 }
 
 // respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
-func (m *Meetings) respond(in *greeting.Incoming) ([]byte, *answer) {
+func (m *Meetings) respond(call []byte) ([]byte, *answer) {
+	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
+		return nil, nil
+	}
+	// A busy machine does not open the Call. Opening all the copies of a rush could leave it no time to serve any.
+	if id := greeting.IDOf(call); m.busy() && m.answers.find(id) == nil {
+		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
+	}
+	in := m.party.ReadCall(call, m.fingerprint)
+	if in == nil {
+		return m.declineOutdated(call), nil
+	}
 	if a := m.answers.find(in.ID); a != nil {
 		return a.datagram, a
 	}
-	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) || len(m.answers.recent) >= maxAnswers {
+	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) {
 		return nil, nil
 	}
 	own := m.cfg.Gate.Greeting()
-	if own == nil {
+	if own == nil || !m.cfg.Gate.Expects(in.Caller) {
 		return in.Decline(greeting.UseLink), nil
-	}
-	if reason := m.cfg.Gate.Screen(in.Caller); reason != 0 {
-		return in.Decline(reason), nil
 	}
 	a := &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
 	a.datagram, a.channel = in.Answer(own)
@@ -154,7 +171,7 @@ func (m *Meetings) respond(in *greeting.Incoming) ([]byte, *answer) {
 // confirming reports whether this machine's own Confirm is on its way to a slot. A Call from there has crossed it.
 func (m *Meetings) confirming(slot uint32) bool {
 	c := m.calling[slot]
-	return c != nil && c.stage == confirming && c.Lead() > 0
+	return c != nil && c.session != nil && c.Lead() > 0
 }
 
 // supersedes reports whether a session stands against the Confirm of an answer. It does if it is the later contact.
@@ -166,8 +183,20 @@ func (s *Session) supersedes(a *answer) bool {
 	return s.began > a.at
 }
 
+// declineOutdated spares a caller its wait, if its roster is from before this machine's last rotation.
+func (m *Meetings) declineOutdated(call []byte) []byte {
+	if m.previous == [16]byte{} {
+		return nil
+	}
+	if in := m.party.ReadCall(call, m.previous); in != nil {
+		return in.Decline(greeting.UseLink)
+	}
+	return nil
+}
+
 // confirmed lets a caller in if it passes the gate. An answer is spent by its first genuine Confirm.
 func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
+	defer m.charge(m.Uptime())
 	a := m.answers.find(greeting.IDOf(confirm))
 	if a == nil {
 		return

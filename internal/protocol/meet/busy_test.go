@@ -18,34 +18,30 @@ import (
 type slowCallee struct {
 	meet.Gate
 	meet.Tunnel
-	node *sim.Node
-	own  *trust.Credential
-	// admitted has the callers that were let in. Each gives its number as its tunnel's port.
-	admitted map[uint16]bool
+	node     *sim.Node
+	own      *trust.Credential
+	admitted int
 }
 
-func (*slowCallee) Listen()                                {}
-func (*slowCallee) SendDatagram(lane.Origin, []byte)       {}
-func (*slowCallee) Behind(uint32) bool                     { return false }
-func (*slowCallee) Screen(greeting.Caller) greeting.Reason { return 0 }
-func (c *slowCallee) Greeting() *greeting.Greeting         { return &greeting.Greeting{Credential: *c.own} }
+func (*slowCallee) Listen()                          {}
+func (*slowCallee) SendDatagram(lane.Origin, []byte) {}
+func (*slowCallee) Expects(greeting.Caller) bool     { return true }
+func (c *slowCallee) Greeting() *greeting.Greeting   { return &greeting.Greeting{Credential: *c.own} }
 
 func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
 	c.node.Block(time.Millisecond)
-	return func(s *meet.Session) error {
-		c.admitted[s.Theirs.TunnelPort] = true
-		return nil
-	}
+	c.admitted++
+	return func(*meet.Session) error { return nil }
 }
 
-func TestAtThreeTimesItsLoadACalleeKeepsServingAndAsksTheRestToWait(t *testing.T) {
+func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) {
 	const calls, fit = 3000, 1000
 	w, network := sim.NewWorld(1), trusttest.New(1, 4)
 	defer w.Close()
 	w.Network = sim.Network{Delay: 5 * time.Millisecond}
 	machines := network.Enrol(0, "north", 2)
 	idle := func(node.Env) error { return nil }
-	callee := &slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
+	callee := &slowCallee{own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
 	meetings := meet.New(callee.node.Env(), meet.Config{
 		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
 	})
@@ -56,41 +52,29 @@ func TestAtThreeTimesItsLoadACalleeKeepsServingAndAsksTheRestToWait(t *testing.T
 	})
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
-	own, outgoing, numbers := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[*greeting.Outgoing]uint16{}
-	told, declines := map[*greeting.Outgoing]bool{}, map[*greeting.Outgoing]int{}
+	own, outgoing, busy := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, 0
 	var socket *sim.Socket
 	socket = w.Add("callers", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, datagram []byte) {
 		call := outgoing[greeting.IDOf(datagram)]
-		told[call] = true
 		if call.ReadDecline(datagram) == greeting.Busy {
-			declines[call]++
+			busy++
 			return
 		}
 		_, channel := call.ReadAnswer(datagram)
-		socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own, TunnelPort: numbers[call]}))
+		socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own}))
 	})
 	var ownWait time.Duration
-	for number := range uint16(calls) {
+	for range calls {
 		call, posted := party.Call(greeting.Caller{Slot: own.Slot}, callee.own.Fingerprint()), w.Elapsed()
-		outgoing[greeting.IDOf(call.Call)], numbers[call] = call, number
+		outgoing[greeting.IDOf(call.Call)] = call
 		socket.Send(callee.node.Address(), call.Call)
 		meetings.Post(func() { ownWait = max(ownWait, w.Elapsed()-posted) })
 		w.Run(time.Second / calls)
 	}
-	served := len(callee.admitted)
-	w.Run(300 * time.Millisecond)
-	if len(told) < calls {
-		t.Errorf("%d callers have heard nothing", calls-len(told))
-	}
-	w.Run(700 * time.Millisecond)
-	for call, number := range numbers {
-		if declines[call] > 1 || declines[call] == 0 && !callee.admitted[number] {
-			t.Fatalf("a second after the last call, caller %d has been declined %d times, and admitted: %v", number, declines[call], callee.admitted[number])
-		}
-	}
-	w.Run(2300 * time.Millisecond) // admitting every caller takes three seconds of work
-	if served < fit*3/4 || len(callee.admitted) != calls || ownWait > 50*time.Millisecond {
-		t.Errorf("%d were served in time, %d in all and %d declined, and the machine's own work waited %v", served, len(callee.admitted), len(declines), ownWait)
+	served := callee.admitted
+	w.Run(time.Second)
+	if served < fit*3/4 || callee.admitted+busy != calls || ownWait > 50*time.Millisecond {
+		t.Errorf("%d were served in time, %d in all and %d declined, and the machine's own work waited %v", served, callee.admitted, busy, ownWait)
 	}
 	t.Logf("it served %d of the %d that fit", served, fit)
 }

@@ -17,12 +17,8 @@ import (
 const (
 	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Links are due after two such waits.
 	resendAfter = 200 * time.Millisecond
-	// longestLead is how long an unanswered Call holds links back if the path is slow, or both ends are known to have UDP.
+	// longestLead is the most that an unanswered Call holds links back, however slow the path or busy the callee.
 	longestLead = 2 * time.Second
-	// busyLead is that for a busy callee. A link costs it more than the Call does, but gets through a flood of Calls within P6's five seconds.
-	busyLead = 2 * longestLead
-	// An answer through a relay may take answerTrips times as long as the relay's own reply.
-	answerTrips = 4
 	// maxResent is how many more Calls a machine may send again than it gets answers. Datagrams have
 	// no congestion control, and on a full line the copies would only queue behind their originals.
 	maxResent = 2 * circuit.PerDepot
@@ -37,25 +33,19 @@ type Callee struct {
 	Addresses []netip.AddrPort
 	// Keep says that it is a peer on a circuit, for which a better path is wanted.
 	Keep bool
-	// NoLead says that the callee may not know this machine's credential yet, so links are due at once.
-	NoLead bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
-	// Done is called with the session, or with nil when links have become due. A Call through relays goes on after that.
+	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
 	Done func(*Session)
 }
 
-// A Call is an attempt to make a peer with datagrams. Its states and their invariants are those of a stage.
+// A Call is an attempt to make a peer with datagrams. It is calling until an answer has passed the gate, and has a
+// session from then on. It is in Meetings.calls until the callee acknowledges or refuses that, or its owner cancels it.
 type Call struct {
 	m        *Meetings
 	callee   Callee
 	outgoing *greeting.Outgoing
 	record   record
-
-	stage    stage
-	response response
-	// linksAt is the uptime at which the lead ends.
-	linksAt time.Duration
 
 	// untried are the relays of this round that have not been asked.
 	untried []trust.Relay
@@ -65,19 +55,15 @@ type Call struct {
 	confirm []byte
 
 	// sends counts those of the present datagram, the first of which was at sentAt.
-	sends         int
-	began, sentAt time.Duration
-	// unechoed counts the sends since a datagram last came back.
-	unechoed int
-	timer    node.Timer
+	sends                  int
+	began, sentAt, linksAt time.Duration
+	heard                  bool
+	timer                  node.Timer
 }
 
 type asked struct {
 	relay trust.Relay
 	key   [32]byte
-	at    time.Duration
-	// rings is set once the relay has said that it is ringing the callee.
-	rings bool
 }
 
 // Call begins a contact. It returns nil if only a link can make one.
@@ -88,7 +74,7 @@ func (m *Meetings) Call(callee Callee) *Call {
 	}
 	m.calling[callee.Slot].Cancel()
 	now := m.Uptime()
-	c := &Call{m: m, callee: callee, began: now, sentAt: now}
+	c := &Call{m: m, callee: callee, began: now, sentAt: now, linksAt: now}
 	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint}, entry.Fingerprint)
 	if old := m.bySlot[callee.Slot]; old != nil { // it has gone silent
 		c.record = old.failed()
@@ -96,54 +82,75 @@ func (m *Meetings) Call(callee Callee) *Call {
 			m.cfg.Shun(old.relay.Relay.Slot)
 		}
 	}
-	if callee.NoLead {
-		c.wantLinks(0)
-	} else if !m.mute {
-		c.holdLinks(c.shortLead())
+	if !m.mute {
+		c.linksAt += min(2*c.pause(), longestLead)
 	}
 	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
 	c.send()
 	return c
 }
 
+// Lead returns how much longer links should wait for the Call. A nil Call has none.
+func (c *Call) Lead() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return max(0, c.linksAt-c.m.Uptime())
+}
+
+// Unheard reports whether the Call was made, and not one datagram has come back.
+func (c *Call) Unheard() bool { return c != nil && !c.heard }
+
+// Overtaken says that a link has made the contact. If the Call is unheard, this machine may have no UDP, and its next Call has no lead.
+func (c *Call) Overtaken() {
+	if c.Unheard() {
+		c.m.mute = true
+	}
+}
+
+// Mute reports whether no datagram has come back since a Call was overtaken.
+func (m *Meetings) Mute() bool { return m.mute }
+
+// Cancel ends the Call, and leaves any peer that it has made. It does nothing to a Call that is nil or over.
+func (c *Call) Cancel() {
+	if c != nil && c.m.calling[c.callee.Slot] == c {
+		c.timer.Stop()
+		c.linksAt = 0
+		delete(c.m.calls, greeting.IDOf(c.outgoing.Call))
+		delete(c.m.calling, c.callee.Slot)
+	}
+}
+
+// giveUp tells the owner in a later callback, since the cause may be the owner's own removal of the peer.
+func (c *Call) giveUp() {
+	if c.m.calling[c.callee.Slot] == c {
+		c.Cancel()
+		c.m.After(0, func() { c.callee.Done(nil) })
+	}
+}
+
 func (c *Call) pause() time.Duration {
 	if c.session != nil {
 		return max(resendAfter, c.session.RoundTrip*5/4)
 	}
-	pause := max(resendAfter, c.m.roundTrip*5/4)
-	if c.m.cfg.Slack != nil {
-		pause = max(pause, min(c.m.cfg.Slack(), longestLead/2))
-	}
-	return pause
+	return max(resendAfter, c.m.roundTrip*5/4)
 }
 
-func (c *Call) shortLead() time.Duration { return min(2*c.pause(), longestLead) }
-
-// send sends the Call or the Confirm, once for each of the relays that a depot uses. A first Call through relays
-// then goes on, less and less often, since the callee or its depot may soon be able to take it.
+// send sends the Call or the Confirm, once for each of the relays that a depot uses.
 func (c *Call) send() {
-	if c.stage == confirming {
+	if c.session != nil {
 		c.session.sendEverywhere(c.confirm)
 	} else {
 		c.sendCall()
 	}
 	c.sends++
-	c.unechoed++
-	if c.sends > circuit.PerDepot {
-		c.sentAt = c.asked[max(0, len(c.asked)-2)].at
-	}
 	if c.sends < circuit.PerDepot {
 		c.timer = c.m.After(c.pause(), c.resend)
-	} else if c.stage < confirming && len(c.asked) > 0 && !c.callee.Keep {
-		c.timer = c.m.After(c.pause()*time.Duration(c.unechoed), c.resend)
 	}
 }
 
 func (c *Call) resend() {
-	if s := c.session; s != nil {
-		if s.relay.tag != 0 { // it may have failed since it brought the Answer, so a link is to go by another
-			c.m.cfg.Shun(s.relay.Relay.Slot)
-		}
+	if c.session != nil {
 		c.send()
 	} else if c.m.resent < maxResent {
 		c.m.resent++
@@ -156,17 +163,13 @@ func (c *Call) sendCall() {
 	m := c.m
 	if len(c.untried) == 0 {
 		c.untried = m.cfg.Toward(c.callee.Slot)
-		c.untried = c.untried[:min(len(c.untried), circuit.PerDepot)]
 	}
 	onlyRelays := len(c.untried) > 0 && (c.callee.Keep || c.record.holds(m.Uptime()))
 	if len(c.untried) > 0 && (onlyRelays || c.sends > 0 || !c.looksDirect()) {
-		next := asked{relay: c.untried[0], at: m.Uptime()}
+		next := asked{relay: c.untried[0]}
 		_, _ = io.ReadFull(m.Entropy(), next.key[:]) // it never fails
 		c.untried, c.asked = c.untried[1:], append(c.asked, next)
 		m.request(next.relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: c.outgoing.Call})
-		if m.HasUDP() {
-			c.expectAnswer(longestLead)
-		}
 	}
 	for _, address := range c.callee.Addresses {
 		if !onlyRelays {
@@ -179,21 +182,15 @@ func (c *Call) sendCall() {
 func (c *Call) looksDirect() bool {
 	head := c.m.cfg.Head()
 	entry := head.Entry(c.callee.Slot)
-	return entry.Depot == head.Entry(c.m.own.Slot).Depot || c.m.isPublic(entry.Address.Addr())
-}
-
-func (m *Meetings) isPublic(ip netip.Addr) bool {
-	if m.cfg.IsPublic != nil {
-		return m.cfg.IsPublic(ip)
-	}
-	return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && !trust.MeshPrefix.Contains(ip)
+	ip := entry.Address.Addr()
+	return entry.Depot == head.Entry(c.m.own.Slot).Depot || ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && !trust.MeshPrefix.Contains(ip)
 }
 
 func (c *Call) take(from lane.Origin, datagram []byte) {
 	switch kind := lane.TypeOf(datagram); {
 	case kind == lane.Reply:
 		c.takeReply(from, datagram)
-	case c.stage == confirming:
+	case c.session != nil:
 	case kind == lane.Decline:
 		c.declined(c.outgoing.ReadDecline(datagram))
 	case kind == lane.Answer && slices.Contains(c.callee.Addresses, from.From):
@@ -206,54 +203,22 @@ func (c *Call) take(from lane.Origin, datagram []byte) {
 }
 
 func (c *Call) takeReply(from lane.Origin, datagram []byte) {
-	for i, a := range c.asked {
+	for _, a := range c.asked {
 		if !slices.Contains(a.relay.Addresses, from.From) {
 			continue
 		}
-		if reply := greeting.OpenReply(datagram, &a.key); reply != nil && reply.Outlook != 0 {
-			c.ringing(&c.asked[i], reply.Outlook)
-			return
-		} else if reply != nil {
-			c.sentAt = max(c.sentAt, a.at)
+		if reply := greeting.OpenReply(datagram, &a.key); reply != nil {
 			c.replied(relayPath{c.m.describe(a.relay, reply.Name, from.From), reply.Tag}, reply)
 			return
 		}
 	}
 }
 
-// ringing takes a relay's word that it has passed the Call on. That shows that this machine has UDP, and how slow the way is.
-func (c *Call) ringing(a *asked, outlook greeting.Outlook) {
-	m, now := c.m, c.m.Uptime()
-	if a.rings || c.stage == confirming {
-		return
-	}
-	a.rings, m.relayHeard = true, true
-	c.hear(relayRings)
-	for _, earlier := range c.asked {
-		if earlier.at < a.at && !earlier.rings {
-			m.cfg.Shun(earlier.relay.Machine.Slot)
-		}
-	}
-	wait := min(max(2*c.pause(), answerTrips*(now-a.at)), longestLead)
-	switch outlook {
-	case greeting.HasUDP:
-		c.expectAnswer(max(longestLead, 2*wait))
-	case greeting.LacksUDP:
-		c.wantLinks(0)
-	case greeting.Unknown:
-		c.wantLinks(c.shortLead())
-	}
-	if latest := a == &c.asked[len(c.asked)-1]; latest && c.sends > 0 && (c.sends < circuit.PerDepot || !c.callee.Keep) {
-		c.timer.Stop()
-		c.timer = m.After(max(a.at+wait-now, (now-c.began)/4), c.resend)
-	}
-}
-
 func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 	switch s := c.session; {
 	case s == nil && len(reply.Datagram) == 0: // another relay may yet do better
-		c.hear(calleeHeard)
-		c.wantLinks(0)
+		c.hear()
+		c.linksAt = 0
 	case s == nil && path.tag == 0:
 		c.declined(c.outgoing.ReadDecline(reply.Datagram))
 	case s == nil:
@@ -281,27 +246,20 @@ func (c *Call) shunSlower(answerer uint32) {
 	}
 }
 
-func (c *Call) declined(reason greeting.Reason) {
-	switch {
-	case reason == greeting.Busy:
-		c.hear(calleeBusy)
-		c.postpone()
-	case reason != 0 && len(c.asked) > 0:
-		c.hear(calleeHeard)
-		c.wantLinks(0)
-	case reason != 0:
-		c.hear(calleeHeard)
-		c.Cancel()
-		c.callee.Done(nil) // at once, since a timer would wait behind any blocks that are to be replayed
-	}
-}
+func (c *Call) hear() { c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1) }
 
-// postpone sends the Call to a busy callee again later, and holds links back meanwhile.
-func (c *Call) postpone() {
-	c.holdLinks(busyLead)
-	c.sends = 0
-	c.timer.Stop()
-	c.timer = c.m.After(node.Jitter(c.m, resendAfter, 2*resendAfter)+(c.m.Uptime()-c.began)/4, c.send)
+func (c *Call) declined(reason greeting.Reason) {
+	switch now := c.m.Uptime(); {
+	case reason == greeting.Busy && now-c.began < longestLead:
+		c.hear()
+		wait := node.Jitter(c.m, resendAfter/2, resendAfter+now-c.began)
+		c.sends, c.sentAt, c.linksAt = 0, now+wait, min(now+wait+2*c.pause(), c.began+longestLead)
+		c.timer.Stop()
+		c.timer = c.m.After(wait, c.send)
+	case reason != 0:
+		c.hear()
+		c.giveUp()
+	}
 }
 
 // answered lets the callee in if it passes the gate. Route gives the new session the path on which the answer came.
@@ -311,17 +269,11 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	if channel == nil || theirs.Credential.Slot != c.callee.Slot {
 		return
 	}
-	c.hear(calleeHeard)
+	c.hear()
 	now := m.Uptime()
 	took := max(0, now-c.sentAt)
-	if c.response != calleeBusy {
-		m.roundTrip = (m.roundTrip + took) / 2
-	}
+	m.roundTrip = (m.roundTrip + took) / 2
 	own, admit := m.cfg.Gate.Greeting(), m.cfg.Gate.Judge(&theirs.Credential)
-	if own != nil && admit == nil && c.response == calleeBusy && now < c.began+busyLead && m.cfg.Gate.Behind(c.callee.Slot) {
-		c.postpone() // a busy callee is the worst source to catch up from
-		return
-	}
 	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim(took) {
 		c.giveUp()
 		return
@@ -331,12 +283,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	route(s)
 	own.Relayed, own.Keep = s.relayed(), s.Keep
 	c.session, c.confirm = s, channel.Confirm(own)
-	lead := 2 * c.pause()
-	if c.response == calleeBusy {
-		lead += longestLead
-	}
-	c.enter(confirming, now+lead)
-	c.sends = 0
+	c.sends, c.linksAt = 0, now+2*c.pause()
 	c.timer.Stop()
 	c.send()
 	if admit(s) != nil {

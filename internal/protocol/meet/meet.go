@@ -8,9 +8,7 @@
 // tells its owner when to dial a link instead. Package greeting has the formats, and package exchange the relay's side.
 //
 //	call.go     the caller, until it knows that it has been let in
-//	stage.go    a Call's states, and when they let its owner dial
 //	answer.go   the callee, until the Confirm
-//	queue.go    the order in which a busy callee serves its callers
 //	session.go  the paths to a peer
 package meet
 
@@ -41,10 +39,8 @@ type Tunnel interface {
 type Gate interface {
 	// Greeting returns what the machine says of itself, or nil while it can have no peer.
 	Greeting() *greeting.Greeting
-	// Screen returns zero if a caller is likely to pass, provided that it is who it claims to be, and otherwise what to tell it.
-	Screen(greeting.Caller) greeting.Reason
-	// Behind reports whether the machine cannot judge a slot yet, and is catching up from its own sources.
-	Behind(slot uint32) bool
+	// Expects reports whether a caller is likely to pass, if it is who it claims to be.
+	Expects(greeting.Caller) bool
 	// Judge runs the gate on a machine that has proved its identity key. It returns nil if the machine
 	// fails. Otherwise admit, which must be called at once, makes it a peer and calls Use.
 	Judge(theirs *trust.Credential) (admit func(*Session) error)
@@ -65,10 +61,6 @@ type Config struct {
 	// Toward returns the relays through which to call a machine, best first. Shun puts the relay in a slot last.
 	Toward func(callee uint32) []trust.Relay
 	Shun   func(relay uint32)
-	// IsPublic, if set, replaces the usual test of whether an address can be called from anywhere.
-	IsPublic func(netip.Addr) bool
-	// Slack, if set, returns how much longer an answer may take because the host is short of processor time.
-	Slack func() time.Duration
 }
 
 // Meetings holds a machine's contacts in datagrams. It is an Env that takes the Calls out of its probes.
@@ -87,11 +79,8 @@ type Meetings struct {
 	roundTrip time.Duration
 	mute      bool
 	resent    int
-	// relayHeard says that a relay's datagram has come at some time.
-	relayHeard bool
 
 	answers answers
-	queue   queue
 
 	sessions map[greeting.ID]*Session
 	bySlot   map[uint32]*Session
@@ -102,7 +91,7 @@ type Meetings struct {
 // New wraps an Env. The machine must call Review after each head.
 func New(env node.Env, cfg Config) *Meetings {
 	return &Meetings{
-		Env: env, cfg: cfg, queue: queue{env: env}, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
+		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
 		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
 		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, linked: map[netip.AddrPort][]lane.Path{},
 	}
@@ -126,7 +115,7 @@ func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
 		done()
 	}
 	if lane.TypeOf(datagram) == lane.Confirm {
-		m.queue.addConfirm(take)
+		m.inTurn(take)
 	} else {
 		take()
 	}

@@ -73,11 +73,11 @@ type Table struct {
 	Verifier *trust.Verifier
 	// Server says that the node is a replica or a signer.
 	Server bool
+	// CrowdedUntil is an uptime. Until then, a parent counts as short of processor time. Package wave sets it.
+	CrowdedUntil time.Duration
 
 	peers []*Peer
 	twins [2]node.Link
-	// lullUntil is an uptime: see Lull.
-	lullUntil time.Duration
 }
 
 // Add lists a peer last.

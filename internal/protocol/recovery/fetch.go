@@ -43,8 +43,7 @@ func (b *Bridge) addSource(s source) {
 	case isServer(s):
 		b.sources = slices.Insert(b.sources, 0, s)
 	default:
-		b.sources = append(b.sources, s)
-		if len(b.sources) > maxSources {
+		if b.sources = append(b.sources, s); len(b.sources) > maxSources {
 			oldest := slices.IndexFunc(b.sources, func(s source) bool { return !isServer(s) })
 			b.sources = slices.Delete(b.sources, oldest, oldest+1)
 		}
@@ -101,8 +100,7 @@ func (b *Bridge) onCheckpoints(link node.Link, m *wire.Checkpoints) {
 	if err != nil || f.offer != nil && (trail.Height() > f.offer.Height || trail.Height() < f.offer.Height && !m.More) {
 		return
 	}
-	f.trail = trail
-	if !m.More {
+	if f.trail = trail; !m.More {
 		f.draft = roster.Roster{}.Edit()
 	}
 	b.proceed()
@@ -117,8 +115,7 @@ func (b *Bridge) onPages(link node.Link, m *wire.Pages) {
 	for i := 0; whole && i < len(m.Pages); i++ {
 		whole = f.draft.SetPage(f.next+uint32(i), m.Pages[i]) == nil
 	}
-	f.next += uint32(len(m.Pages))
-	if !whole {
+	if f.next += uint32(len(m.Pages)); !whole {
 		b.fetch = nil
 		return
 	}

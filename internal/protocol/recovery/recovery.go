@@ -4,18 +4,6 @@
 // a machine or another server, and holds it in memory. That changes nothing. Only an order,
 // which is a recovery with all its approvals, lets the ledger cross to it. The ledger keeps
 // the order and the roster with the gap, so a server that comes later crosses in the same way.
-//
-// # Limits
-//
-// If the only machine with the highest head shows its seal and withholds its roster, there can be no recovery. The
-// operator must keep that machine from the servers and restart them, which leaves it on another branch.
-//
-// Servers know of the gap only what the roster tells. So they cannot refuse an unknown machine's node key to another
-// machine, nor the identity of a machine that both joined and was revoked in the gap. Until they have crossed, a signer
-// that was added in the gap can deny nobody.
-//
-// A machine must be revoked and join again if no server has its credential and it never heard the answer to its join. So
-// must a machine whose own disk is from before a re-vouch, or from before a rotation if its entry has no binding.
 package recovery
 
 import (

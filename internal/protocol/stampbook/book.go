@@ -145,7 +145,7 @@ func (b *Book) write() {
 	for at, r := range b.unwritten {
 		batch.Set(at.key(), codec.Encode(&r))
 	}
-	b.ledger.PutWithBlocks(&batch)
+	b.ledger.Disk.Put(&batch)
 	clear(b.unwritten)
 }
 
@@ -176,7 +176,7 @@ func (b *Book) thin(from, to uint64) {
 		}
 		return true
 	})
-	b.ledger.PutWithBlocks(&stale)
+	b.ledger.Disk.Put(&stale)
 	b.write()
 }
 

@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -23,11 +22,10 @@ const (
 	Round = 4 * Every
 	// turnsPerRound is the number of groups into which a parent divides its leaves.
 	turnsPerRound = 16
-	turnGap       = Round / turnsPerRound
 	// A parent of up to fewLeaves sends them each wave at once.
 	fewLeaves = 8
-	// Up to lateWaves that have been held up wait for no turn, and after that one in each Round.
-	lateWaves = 16
+	// Once work has waited for longer than crowdedWait, the host counts as crowded for crowdedFor.
+	crowdedWait, crowdedFor = 30 * time.Millisecond, 4 * Round
 	// blocksPerWave is the most that a node expects one wave to bring. A node that lacks more has missed some.
 	blocksPerWave = 32
 )
@@ -152,11 +150,21 @@ func (w *Pacer) tellLeaves(inTurns bool) {
 }
 
 // heldUp reports whether blocks have already spent half a Round on their way, as behind a full uplink, and so are to wait for no turn.
-// Blocks are late too on a host that is short of processor time, which needs the turns most. So such waves have a budget.
+// Blocks are late too on a host that is short of processor time, but that needs the turns most.
 func (w *Pacer) heldUp(applied []trust.Applied) bool {
 	// The date is only a replica's word, so one that is far off says nothing.
 	age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
-	return age > Round/2 && age < time.Minute && w.late.AllowN(time.Time{}.Add(w.table.Env.Uptime()), 1)
+	return age > Round/2 && age < time.Minute && w.table.Env.Uptime() >= w.table.CrowdedUntil
+}
+
+// gaugeHost finds out whether work has to wait for the processor.
+func (w *Pacer) gaugeHost() {
+	posted := w.table.Env.Uptime()
+	w.table.Env.Post(func() {
+		if now := w.table.Env.Uptime(); now-posted > crowdedWait {
+			w.table.CrowdedUntil = now + crowdedFor
+		}
+	})
 }
 
 // releaseToLeaves passes a wave to the leaves: at once if it is urgent or changes the leaf's own entry, and otherwise in turns.
@@ -164,6 +172,7 @@ func (w *Pacer) releaseToLeaves(urgent bool) {
 	if len(w.leaves) == 0 {
 		return
 	}
+	w.gaugeHost()
 	many, concerned := len(w.leaves) > fewLeaves, map[*leaf]bool{}
 	for p, l := range w.leaves {
 		l.owed = true
@@ -175,9 +184,7 @@ func (w *Pacer) releaseToLeaves(urgent bool) {
 	w.tellLeaves(many && !urgent)
 	w.serve(func(l *leaf) bool { return urgent || !many || concerned[l] })
 	w.tellLeaves(many)
-	if many && w.nextTurn == nil { // all parents get a wave together, and must not all serve their leaves together
-		w.planTurn(node.Jitter(w.table.Env, 0, turnGap))
-	}
+	w.planTurn()
 }
 
 // serve passes the head to the chosen leaves that are owed it.
@@ -192,22 +199,16 @@ func (w *Pacer) serve(chosen func(*leaf) bool) {
 }
 
 // planTurn keeps the turns going while any leaf is owed a head.
-func (w *Pacer) planTurn(after time.Duration) {
+func (w *Pacer) planTurn() {
 	for _, l := range w.leaves {
 		if l.owed && w.nextTurn == nil {
-			w.nextTurn = w.table.Env.After(after, w.takeTurn)
+			w.nextTurn = w.table.Env.After(Round/turnsPerRound, w.takeTurn)
 		}
 	}
 }
 
-// takeTurn serves the group whose turn it is. A turn that falls in a lull is served with a later one, so a Round gets no longer.
 func (w *Pacer) takeTurn() {
 	w.nextTurn, w.turn = nil, (w.turn+1)%turnsPerRound
-	if w.table.InLull() && w.turnsPutOff < neighbour.MostLulls {
-		w.turnsPutOff++
-	} else {
-		w.serve(func(l *leaf) bool { return (w.turn-l.turn+turnsPerRound)%turnsPerRound <= w.turnsPutOff })
-		w.turnsPutOff = 0
-	}
-	w.planTurn(turnGap)
+	w.serve(func(l *leaf) bool { return l.turn == w.turn })
+	w.planTurn()
 }

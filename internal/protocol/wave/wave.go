@@ -7,9 +7,8 @@
 package wave
 
 import (
+	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
@@ -50,15 +49,13 @@ type Pacer struct {
 	next node.Timer
 	// urgent says that the next wave waits for no leaf's turn.
 	urgent bool
-	// late is the budget of heldUp.
-	late *rate.Limiter
 
 	// leaves are the peers that take turns, and enrolled counts all that ever have.
 	leaves   map[*neighbour.Peer]*leaf
 	enrolled int
-	// turn is the last that was due, and the last turnsPutOff are yet to be served. nextTurn is set while a leaf is owed a head.
-	turn, turnsPutOff int
-	nextTurn          node.Timer
+	// turn is the last that was served. nextTurn is set while a leaf is owed a head.
+	turn     int
+	nextTurn node.Timer
 
 	// isLeaf is about this machine, and saidLeaf is what it has told each peer. inTurns is its parents' last word.
 	isLeaf, inTurns bool
@@ -78,14 +75,14 @@ type lead struct {
 
 // New returns a Pacer that takes the node's head as released.
 func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool)) *Pacer {
-	return &Pacer{
-		table: table, push: push, released: table.State().Head(), late: rate.NewLimiter(rate.Every(Round), lateWaves),
-		leaves: map[*neighbour.Peer]*leaf{}, saidLeaf: map[*neighbour.Peer]bool{},
-	}
+	return &Pacer{table: table, push: push, released: table.State().Head(), leaves: map[*neighbour.Peer]*leaf{}, saidLeaf: map[*neighbour.Peer]bool{}}
 }
 
 // Released returns the head of the last wave.
 func (w *Pacer) Released() trust.Head { return w.released }
+
+// Previous returns the height of the wave before that.
+func (w *Pacer) Previous() uint64 { return w.previous }
 
 // Missed reports whether a peer lacks a wave that it should have been sent before the last.
 func (w *Pacer) Missed(p *neighbour.Peer) bool { return p.Height < w.previous && w.leaves[p] == nil }
@@ -163,9 +160,10 @@ func (w *Pacer) mayLead(p *neighbour.Peer) bool {
 
 // HasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
 func HasteOf(denials *denial.Set, applied []trust.Applied) (haste time.Duration) {
+	unheralded := func(t trust.Target) bool { return !denials.Blocks(t) }
 	for _, block := range applied {
 		for _, e := range block.Entries {
-			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRetag || e.Update.Kind == trust.KindRelease || e.Update.Revokes() && !denials.Covers(e.Update.Targets) {
+			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRelease || e.Update.Revokes() && slices.ContainsFunc(e.Update.Targets, unheralded) {
 				return Every
 			} else if e.Update.Revokes() {
 				haste = heraldedHaste

@@ -68,11 +68,8 @@ func (m *TurnedAway) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Height)
 	if m.NotReady {
 		codec.Uint(c, new(notReady))
-	} else {
-		codec.Uint(c, &m.Refusal)
-		if m.Refusal == notReady {
-			m.Refusal, m.NotReady = 0, true
-		}
+	} else if codec.Uint(c, &m.Refusal); m.Refusal == notReady {
+		m.Refusal, m.NotReady = 0, true
 	}
 	c.String(&m.Reason, MaxReason)
 }

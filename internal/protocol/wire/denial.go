@@ -58,8 +58,7 @@ func (*Decree) Kind() Kind { return 7 }
 // Code implements codec.Value. On the wire it is a list of one.
 func (m *Decree) Code(c *codec.Coder) {
 	count := uint8(1)
-	codec.Uint(c, &count)
-	if count != 1 {
+	if codec.Uint(c, &count); count != 1 {
 		c.Reject("a decree of %d denials", count)
 	}
 	m.Denial.Code(c)

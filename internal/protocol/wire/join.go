@@ -71,7 +71,7 @@ func (m *JoinReply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Refusal)
 }
 
-// Crowd asks a replica how many machines of a depot are joining through it on a slow line, and is its answer. In the question, Size is the depot.
+// Crowd asks a replica how many machines are joining through it, and is its answer.
 type Crowd struct{ Size uint32 }
 
 // Kind implements Message.

@@ -8,7 +8,7 @@ import (
 
 // These messages carry immutable objects in chunks. Package fetch explains them.
 
-// MaxPiece is the most bytes in a Piece. It holds a chunk of any object, and the patch of any page.
+// MaxPiece is the most bytes in a Piece or a SharedChunk. It holds a chunk of any object, and the patch of any page.
 const MaxPiece = 32 << 10
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 	define[DenialPiece](MaxPiece + 16)
 	define[PullManifest](0)
 	define[Watch](0)
-	define[HaveChunks](maxBitmapBytes + 32)
+	define[SharedChunk](MaxPiece + 48)
 }
 
 // A Class is a kind of object. A lower class is more urgent.
@@ -65,7 +65,7 @@ func (b *BlockOutline) Code(c *codec.Coder) {
 type Manifest struct {
 	Class  Class
 	Chunks []Chunk
-	// Shared says that the sender is still receiving the object, and will send a HaveChunks as its chunks come.
+	// Shared says that the sender is still receiving the object, and will pass each chunk on unasked.
 	Shared bool
 
 	// Denial is the ID of a denial.
@@ -178,33 +178,19 @@ func (*Watch) Kind() Kind { return 195 }
 // Code implements codec.Value.
 func (*Watch) Code(*codec.Coder) {}
 
-// HaveChunks says which chunks the sender has verified so far, of an object whose Manifest was Shared. Kind 196 is no longer sent.
-type HaveChunks struct {
-	Object ObjectName
-	// Bits has one for each chunk, starting with the lowest of the first byte. Those beyond its end are 0.
-	Bits []byte
+// A SharedChunk is a verified chunk of an object whose Manifest was Shared.
+type SharedChunk struct {
+	Hash  trust.Hash
+	Bytes []byte
 }
-
-const maxBitmapBytes = (roster.MaxPages + 7) / 8
 
 // Kind implements Message.
-func (*HaveChunks) Kind() Kind { return 197 }
+func (*SharedChunk) Kind() Kind { return 196 }
+
+func (m *SharedChunk) size() int { return len(m.Bytes) }
 
 // Code implements codec.Value.
-func (m *HaveChunks) Code(c *codec.Coder) {
-	c.Fixed(m.Object[:])
-	c.Bytes(&m.Bits, maxBitmapBytes)
-}
-
-// Has reports whether the sender holds a chunk.
-func (m *HaveChunks) Has(chunk int) bool {
-	return chunk/8 < len(m.Bits) && m.Bits[chunk/8]>>(chunk%8)&1 == 1
-}
-
-// Add says that the sender holds a chunk.
-func (m *HaveChunks) Add(chunk int) {
-	for len(m.Bits) <= chunk/8 {
-		m.Bits = append(m.Bits, 0)
-	}
-	m.Bits[chunk/8] |= 1 << (chunk % 8)
+func (m *SharedChunk) Code(c *codec.Coder) {
+	m.Hash.Code(c)
+	c.Bytes(&m.Bytes, MaxPiece)
 }

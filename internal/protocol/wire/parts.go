@@ -34,8 +34,7 @@ func (m *Allow) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Answer)
 	codec.Uint(c, &m.First)
 	codec.Uint(c, &m.Count)
-	codec.Uint(c, &m.Kept.Slices)
-	if m.Kept.Slices > 0 {
+	if codec.Uint(c, &m.Kept.Slices); m.Kept.Slices > 0 {
 		c.Fixed(m.Kept.Digest[:])
 	}
 }

@@ -27,7 +27,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/role/agent/gate"
 	"meshlock/internal/role/agent/store"
 )
@@ -46,7 +46,7 @@ type Agent struct {
 	// The view's head, feed, relay and chain are unset until the genesis is known.
 	view
 	feed     *feed.Feed
-	overlay  *overlay.Member
+	relay    *relay.Relay
 	exchange *exchange.Exchange
 
 	self     self
@@ -162,20 +162,18 @@ func (a *Agent) open() error {
 		Revouches:  revouchKeeper{a},
 		Evidence:   evidenceKeeper{a},
 	})
-	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need overlay.Need, waits func() bool) { a.overlay.Seek(need, waits) }}
+	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need relay.Need, waits func() bool) { a.relay.Seek(need, waits) }}
 	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
 	a.feed.WatchDenials(func(*trust.Denial) { a.wake.noteRunning() })
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
-	a.feed.AnswerInquiries(a.kept.refuses)
-	a.feed.HurryForPolls(a.feed.Waves())
 	a.feed.ReportRelease(a.cfg.Release)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)
-		a.overlay.Survey(a.reconsider)
+		a.relay.Survey(a.reconsider)
 	} else {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, a.client.Answerer())
 	}
@@ -199,10 +197,10 @@ func (a *Agent) open() error {
 
 // follow takes a place in a depot's relay tree. A link to a replica, if one is open, saves it dialling one to ask where.
 func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
-	if a.overlay != nil {
-		a.overlay.Stop()
+	if a.relay != nil {
+		a.relay.Stop()
 	}
-	a.overlay = overlay.Start(a.env, a.feed, overlay.Config{
+	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
 		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Heard: a.wake.noteRunning,
 	})

@@ -5,7 +5,7 @@ import (
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -16,7 +16,7 @@ type await struct {
 	client *client.Client
 	feed   *feed.Feed
 	// seek has the search look for other sources while the machine waits.
-	seek func(need overlay.Need, waits func() bool)
+	seek func(need relay.Need, waits func() bool)
 
 	wanted uint64
 	// blocks are a receipt's, which apply once the head has come up to them.
@@ -25,8 +25,6 @@ type await struct {
 	hold *client.Call
 	// seeking is unset until the machine has a roster, which is left to its depot.
 	seeking bool
-	// pagesFrom is the link to a replica from which a newcomer takes pages, and no roster.
-	pagesFrom node.Link
 }
 
 // receipt also puts a receipt's block into the feed, so that a coordinator
@@ -37,31 +35,10 @@ func (w *await) receipt(receipt client.Receipt) {
 }
 
 func (w *await) height(wanted uint64, blocks []trust.SealedBlock) {
-	w.wanted, w.blocks = wanted, blocks
-	if w.hold == nil {
+	if w.wanted, w.blocks = wanted, blocks; w.hold == nil {
 		w.hold = w.client.Hold()
 	}
 	w.review()
-}
-
-// admission is height for a newcomer. Its depot serves it only once that has the same block, and may be behind or mostly off.
-// So after a while it also asks the replica that admitted it, for the few pages that its traffic needs.
-func (w *await) admission(wanted uint64, slot uint32) {
-	w.height(wanted, nil)
-	w.env.After(contactLinger, func() {
-		link := w.client.Answerer()
-		if link != nil && link != w.pagesFrom && w.feed.State().Height() == 0 && w.feed.Sight().Height() < wanted && !w.client.Crowded() {
-			w.pagesFrom = link
-			w.feed.Attach(link, feed.Visit)
-			w.feed.AskProof(link, slot) // a replica offers no pages of a small roster unasked
-		}
-	})
-}
-
-// ignores reports whether a message would make that replica a source of the roster.
-func (w *await) ignores(link node.Link, message wire.Message) bool {
-	_, offersHead := message.(*wire.Have)
-	return offersHead && link == w.pagesFrom && w.feed.State().Height() == 0
 }
 
 // review follows each verified head, and each new height to wait for.
@@ -73,12 +50,12 @@ func (w *await) review() {
 	case !w.seeking:
 		w.seeking = true
 		w.feed.Waves().CatchUp()
-		need := overlay.OwnBlock
+		need := relay.OwnBlock
 		if w.client.Crowded() {
-			need = overlay.OwnBlockInCrowd
+			need = relay.OwnBlockInCrowd
 		}
 		w.seek(need, func() bool { return w.seeking })
-		if link := w.client.Answerer(); link != nil && need == overlay.OwnBlock {
+		if link := w.client.Answerer(); link != nil && need == relay.OwnBlock {
 			w.feed.Attach(link, feed.Visit)
 		}
 	case len(w.blocks) > 0 && height+1 == w.blocks[0].Header.Height:
@@ -99,14 +76,13 @@ func (a replicaLinks) Opened(link node.Link) {
 }
 
 func (a replicaLinks) Received(link node.Link, message wire.Message) {
-	if sources, named := message.(*wire.Sources); named && a.overlay != nil {
-		a.overlay.Direct(sources)
-		if len(sources.Addresses) > 0 && a.client.Crowded() {
+	if sources, named := message.(*wire.Sources); named && a.relay != nil {
+		if a.relay.Direct(sources); len(sources.Addresses) > 0 && a.client.Crowded() {
 			a.feed.LeaveToDepot()
 		}
 	} else if ended, is := message.(*wire.Ended); is {
 		a.joining.ended(ended)
-	} else if a.feed != nil && !a.await.ignores(link, message) {
+	} else if a.feed != nil {
 		a.feed.Handle(link, message)
 	}
 }

@@ -59,7 +59,7 @@ func (c *checkIn) step() {
 	switch notReady := a.ready(); {
 	case a.keys.departed || errors.Is(notReady, ErrCloned):
 		c.end(notReady)
-	case notReady == nil && level > len(replicas)/2 && a.overlay.Surveyed(a.identity.Public()):
+	case notReady == nil && level > len(replicas)/2 && a.relay.Surveyed(a.identity.Public()):
 		c.end(a.objection(a.self.credential))
 	case a.env.Uptime()-c.began >= checkInLimit:
 		c.end(cmp.Or(notReady, ErrUnconfirmed))
@@ -73,8 +73,7 @@ func (c *checkIn) visit(replica trust.Coordinator) *visit {
 	if at >= 0 {
 		v := c.visits[at]
 		_, _, busy := a.feed.Activity(v.link)
-		v.level = v.level || a.feed.Level(v.link)
-		if v.level || busy || a.env.Uptime()-v.dialled < checkInRedial {
+		if v.level = v.level || a.feed.Level(v.link); v.level || busy || a.env.Uptime()-v.dialled < checkInRedial {
 			return v
 		}
 		v.hangUp(v.link)

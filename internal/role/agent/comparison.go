@@ -23,13 +23,13 @@ func (a *Agent) compare(s *meet.Session) {
 	level := theirs.Height == own.Height
 	otherDenials := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials
 	otherBranch := level && theirs.Head != own.Head || theirs.Forked && !own.Forked
-	cutOff := (a.overlay.Source() == nil || a.feed.Overdue()) && !a.catchingUp()
+	cutOff := (a.relay.Source() == nil || a.feed.Overdue()) && !a.catchingUp()
 	if otherBranch || cutOff && (otherDenials || theirs.Height > own.Height) {
 		a.linkToCompare(s)
 	}
 	switch {
 	case theirs.Height > own.Height:
-		a.env.After(max(contactLinger, a.feed.AwaitWave(theirs.Height))+a.overlay.Patience(), func() {
+		a.env.After(max(contactLinger, a.feed.AwaitWave(theirs.Height))+a.relay.Patience(), func() {
 			if a.feed.SyncSummary().Height < theirs.Height && !a.catchingUp() && (otherDenials || !a.feed.Downloading()) {
 				a.linkToCompare(s)
 			}
@@ -45,9 +45,7 @@ func (a *Agent) compare(s *meet.Session) {
 }
 
 // catchingUp reports whether the machine is behind only for want of processor time, of which another link would take more.
-func (a *Agent) catchingUp() bool {
-	return a.feed.Supplied() && !a.feed.Downloading() || a.overlay.Source() != nil && a.overlay.Slack() > contactLinger
-}
+func (a *Agent) catchingUp() bool { return a.feed.Supplied() && !a.feed.Downloading() }
 
 // linkToCompare opens a link to a session's peer, or asks the peer to.
 func (a *Agent) linkToCompare(s *meet.Session) {

@@ -32,8 +32,6 @@ type Config struct {
 	Direct bool
 	// OnMesh, if set, reports whether the host routes an IP address into the tunnel. No machine is called at such an address.
 	OnMesh func(netip.Addr) bool
-	// IsPublic, if set, replaces the usual test of whether an address can be called from anywhere. A simulated network has its own ranges.
-	IsPublic func(netip.Addr) bool
 	// RelayLimit is the bytes a second that this machine relays for any one other, or zero for no limit.
 	RelayLimit int64
 	// Forwarder, if set, has the sockets on which the machine relays, should the log name it.

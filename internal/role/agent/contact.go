@@ -81,12 +81,6 @@ type contact struct {
 	timer                     node.Timer
 }
 
-// dial notes the time only afterwards. On a busy host the link's own clock would otherwise start later, which looks like an answer.
-func (c *contact) dial(address string) {
-	c.link = c.agent.env.Dial(address, trust.PublicKey{}, c)
-	c.began = c.agent.env.Uptime()
-}
-
 // startOver follows a change of this machine's own credential.
 func (c *contact) startOver() {
 	if c.want != nil {
@@ -110,8 +104,7 @@ func (c *contact) Opened(link node.Link) {
 	c.open, c.dialTime = true, now-c.began
 	c.heardAt = now
 	c.agent.rotation.rest.dialled(now, c.dialTime)
-	c.want.endIfHeard()
-	if c.want.met && c.agent.peers.At(c.want.slot) != nil {
+	if c.want.endIfHeard(); c.want.met && c.agent.peers.At(c.want.slot) != nil {
 		c.close(nil) // another link was quicker or none is needed, and a second greeting would reset its session
 		return
 	}
@@ -134,8 +127,7 @@ func (c *contact) Opened(link node.Link) {
 func (c *contact) Received(link node.Link, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Hello:
-		c.hellos++
-		if c.hellos > maxHellos {
+		if c.hellos++; c.hellos > maxHellos {
 			c.close(errors.New("the other side keeps changing its credential"))
 			return
 		}
@@ -151,8 +143,7 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 		c.agent.refusals.keep(Refusal{From: link.Remote(), Height: m.Height, Cause: &TurnedAwayError{m.Refusal, m.NotReady, m.Reason, m.Height}})
 		c.advance()
 	case *wire.Have:
-		c.agent.feed.Handle(link, m)
-		if c.objection != nil {
+		if c.agent.feed.Handle(link, m); c.objection != nil {
 			c.advance()
 		}
 	default:
@@ -187,10 +178,8 @@ func (c *contact) close(cause error) {
 
 // tick ends a contact that has nothing left to wait for.
 func (c *contact) tick() {
-	c.swapped = false
-	if c.open && c.theirs != nil && !c.admitted {
-		c.advance()
-		if c.closed {
+	if c.swapped = false; c.open && c.theirs != nil && !c.admitted {
+		if c.advance(); c.closed {
 			return
 		}
 	}
@@ -199,19 +188,17 @@ func (c *contact) tick() {
 	// A slow line is no reason to start again: that would only be slower.
 	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
 	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
-		decided = true
-		if c.objection != nil {
+		if decided = true; c.objection != nil {
 			c.refuse()
 		} else if err := c.agent.denied(); err != nil && c.want != nil && c.want.soleContact(c) {
 			c.want.end(err) // their patience began later
 		}
 	}
 	if !decided && gate.ByDenial(c.objection) {
-		c.agent.overlay.AskLinks()
+		c.agent.relay.AskLinks()
 	}
 	_, _, busy := c.agent.feed.Activity(c.link)
-	busy = busy || c.admitted && !c.agent.feed.Even(c.link)
-	if decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
+	if busy = busy || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -234,8 +221,7 @@ func (c *contact) advance() {
 		c.judge()
 	}
 	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
-		a.noteWaiting()
-		if c.needsHeads() {
+		if a.noteWaiting(); c.needsHeads() {
 			a.feed.Hurry(c.link)
 		}
 		a.feed.Seek()
@@ -303,14 +289,6 @@ func (c *contact) greet() {
 	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.At(a.ownSlot()).Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.moving.addressOn(c.link)})
 }
 
-// roundTrip estimates the path's. A dial takes two of those, or at least four through a relay.
-func (c *contact) roundTrip() time.Duration {
-	if c.relayed {
-		return c.dialTime / 4
-	}
-	return max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))
-}
-
 // judge runs the gate on their Hello, and adds the peer if it passes.
 func (c *contact) judge() {
 	a, credential := c.agent, &c.theirs.Credential
@@ -318,20 +296,17 @@ func (c *contact) judge() {
 		c.close(errOtherAnswers)
 		return
 	}
-	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: c.roundTrip()}
-	peer.Pass, c.objection = c.check(credential)
-	if c.objection == nil {
+	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
+	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.admitByLink(peer, c.link)
 	}
 	if c.objection != nil {
 		if c.want != nil {
-			c.want.problem = c.objection
-			if gate.ByDenial(c.objection) && a.head.Showing(credential) != nil {
+			if c.want.problem = c.objection; gate.ByDenial(c.objection) && a.head.Showing(credential) != nil {
 				c.want.shown = credential
 			}
 		}
-		c.swapProofs()
-		if c.hopeless() {
+		if c.swapProofs(); c.hopeless() {
 			c.refuse()
 		} else if c.want != nil {
 			c.want.advance()
@@ -379,8 +354,7 @@ func (c *contact) swapProofs() {
 	if c.swapped || gate.ByDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
-	c.swapped = true
-	if ours < theirs {
+	if c.swapped = true; ours < theirs {
 		a.feed.AskProof(c.link, slot)
 	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true

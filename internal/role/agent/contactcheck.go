@@ -18,18 +18,10 @@ func (a *Agent) readyToJudge(other trust.PublicKey) error {
 		return err
 	}
 	a.wake.look()
-	if !a.overlay.Surveyed(other) {
+	if !a.relay.Surveyed(other) {
 		return errSurveying
 	}
 	return nil
-}
-
-// knowsLately reports whether the machine may judge a slot without first asking for its newest page. It may if it has that page,
-// or if it follows the log and has only seen a checkpoint a few blocks ahead. One caller's proof would otherwise hold up all later callers.
-func (a *Agent) knowsLately(slot uint32) bool {
-	const fewBlocks = 256
-	whole := a.State().Height()
-	return a.head.Known.Knows(slot) || whole > 0 && a.head.Height() <= whole+fewBlocks && a.overlay.WasLevel() && !a.feed.Overdue()
 }
 
 func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
@@ -44,7 +36,7 @@ func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 	if errors.Is(err, trust.ErrUnproved) {
 		err = gate.ErrUnproved
 	}
-	if err == nil && !a.knowsLately(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
+	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
 		return gate.Pass{}, errPageDue
 	}
 	if err == nil || !a.lockOff {

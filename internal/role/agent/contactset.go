@@ -53,19 +53,15 @@ func (a *Agent) advanceContacts() {
 	s := &a.contacts
 	for judged := 0; len(s.due) > 0 && judged < judgedAtOnce; {
 		c := s.due[0]
-		s.due = s.due[1:]
-		if c.theirs != nil && !c.admitted {
+		if s.due = s.due[1:]; c.theirs != nil && !c.admitted {
 			judged++
 		}
 		c.advance()
 	}
 	if len(s.due) > 0 {
 		a.env.Post(a.advanceContacts)
-	} else {
-		s.due = nil
-		if s.again {
-			s.again = false
-			a.reconsider()
-		}
+	} else if s.due = nil; s.again {
+		s.again = false
+		a.reconsider()
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 )
 
 // A denial stops traffic at once, but it may be void: released, or ended by a spent budget, in news that a liar
@@ -41,24 +41,24 @@ func (w *want) parted() error {
 func (w *want) doubt(waits bool) {
 	a, now := w.agent, w.agent.env.Uptime()
 	if !w.doubting {
-		w.doubting, w.dialAt = true, now+overlay.DoubtAfter
-		a.env.After(overlay.DoubtAfter/2, func() {
+		w.doubting, w.dialAt = true, now+relay.DoubtAfter
+		a.env.After(relay.DoubtAfter/2, func() {
 			if w.parted() != nil {
-				a.overlay.AskLinks()
+				a.relay.AskLinks()
 			}
 		})
 	}
 	if !waits {
 		return
 	}
-	a.overlay.Urge(overlay.Release)
+	a.relay.Urge(relay.Release)
 	if now < w.dialAt {
 		return
 	}
-	pause := min(max(now-w.began, overlay.DoubtAfter), feed.StaleAfter/2)
+	pause := min(max(now-w.began, relay.DoubtAfter), feed.StaleAfter/2)
 	w.dialAt = now + node.Jitter(a.env, pause, 2*pause)
 	a.noteWaiting()
-	if len(w.contacts) == 0 && !a.feed.Yielding() && a.overlay.Afford(overlay.Waiting) {
+	if len(w.contacts) == 0 && !a.feed.Yielding() && a.relay.Afford(relay.Waiting) {
 		w.dial()
 	}
 }

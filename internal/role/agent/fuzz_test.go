@@ -25,7 +25,7 @@ func FuzzSmallFiles(f *testing.F) {
 		m, name := fleet.machines[0], fleet.machines[1].keys.Application.Name
 		m.node.Crash()
 		m.beforeTheJournal()
-		must(store.SaveMarked(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) }), 0))
+		must(store.Save(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) })))
 		m.node.Restart()
 		fleet.await(20*time.Second, "the start", func() bool { return m.is(agent.StandingMember) })
 		if _, err := fleet.find(m, name); err != nil {
@@ -46,13 +46,13 @@ func FuzzDisplacements(f *testing.F) {
 		m := fleet.machines[0]
 		backup := m.disk.Clone()
 		fleet.rotate(m)
-		must(store.SaveMarked(backup, "displacements", codec.Func(func(c *codec.Coder) {
+		must(store.Save(backup, "displacements", codec.Func(func(c *codec.Coder) {
 			if own { // or the count is another machine's, and ignored
 				identity := m.Status().Identity
 				identity.Code(c)
 			}
 			c.Fixed(body)
-		}), 0))
+		})))
 		fleet.takeTurn(m, backup)
 	})
 }

@@ -20,24 +20,24 @@ func (a *Agent) setHailing(on bool) {
 }
 
 func (a *Agent) hailed(slot uint32) {
-	if a.overlay != nil {
-		a.overlay.Hailed(slot, a.addressOf(slot))
+	if a.relay != nil {
+		a.relay.Hailed(slot, a.addressOf(slot))
 	}
 }
 
 // hailedInTunnel answers there too, since the datagrams outside it may be dropped.
 func (a *Agent) hailedInTunnel(host roster.Host) {
 	a.hailed(a.slotOf(host))
-	if tunnel, can := a.cfg.Tunnel.(hailer); can && a.overlay != nil {
-		tunnel.Tell(trust.HostAddress(host), a.overlay.Word())
+	if tunnel, can := a.cfg.Tunnel.(hailer); can && a.relay != nil {
+		tunnel.Tell(trust.HostAddress(host), a.relay.Word())
 	}
 }
 
 // told is called on the tunnel's goroutines.
 func (a *Agent) told(from netip.Addr, word uint64) {
 	a.posted(func(host roster.Host) {
-		if a.overlay != nil {
-			a.overlay.Told(a.slotOf(host), word)
+		if a.relay != nil {
+			a.relay.Told(a.slotOf(host), word)
 		}
 	})(from)
 }

@@ -23,8 +23,6 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		a.answer(link, m)
 	case *wire.Call:
 		a.exchange.Take(link, m)
-	case wire.Ringer:
-		a.overlay.RungDirectly(link, m)
 	case *wire.Compare:
 		a.takeComparison(link, m.Slot)
 	case *wire.WhereIs:

@@ -68,8 +68,7 @@ func (a *Agent) StopJoining() bool {
 		return false
 	}
 	refused := j.refusal != nil && (j.call == nil || j.offer.Credential != nil)
-	j.stopped = refused || len(a.keys.nodeKeys) == 0 || a.keys.enrolment.Token == nil
-	if j.stopped {
+	if j.stopped = refused || len(a.keys.nodeKeys) == 0 || a.keys.enrolment.Token == nil; j.stopped {
 		j.genesisCall.Cancel()
 		j.call.Cancel()
 	}
@@ -86,7 +85,6 @@ func (j *joining) tell(admission Admission, err error) {
 
 func (j *joining) start() {
 	a := j.agent
-	a.client.JoinIn(trust.DepotOf(a.keys.enrolment.Depot))
 	if a.keys.genesis != nil {
 		j.pursue()
 		return
@@ -177,7 +175,7 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 	if !placed && a.head.Height() == 0 {
 		a.follow(offered.Slot, a.keys.enrolment.Depot, a.client.Answerer())
 	}
-	a.await.admission(offered.Admitted, offered.Slot)
+	a.await.height(offered.Admitted, nil)
 	a.feed.Seek()
 	a.locate(nil)
 	a.settle()
@@ -218,7 +216,7 @@ func (j *joining) admitted() bool {
 	}
 	a.show(offered)
 	// A page is enough to be admitted by, so its roster may yet have to come from the parent that it has.
-	if !a.overlay.Placed(offered.Slot, offered.Depot) {
+	if !a.relay.Placed(offered.Slot, offered.Depot) {
 		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, a.client.Answerer()) })
 	}
 	return true

@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -96,7 +96,7 @@ func (w *want) askKeepers() {
 		for _, keeper := range s.asked {
 			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
 		}
-	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.overlay.Afford(overlay.LongShot):
+	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.relay.Afford(relay.LongShot):
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
 	}
@@ -112,8 +112,7 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 		s := &w.search
 		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return w.slot == probe.Slot && a.addressOf(keeper) == from }); i >= 0 {
 			keeper := s.asked[i]
-			s.asked = slices.Delete(s.asked, i, i+1)
-			if probe.Held {
+			if s.asked = slices.Delete(s.asked, i, i+1); probe.Held {
 				s.visited, s.holding = true, append(s.holding, keeper)
 				if len(s.holding) == 1 && !s.fetched {
 					w.visitHolder()
@@ -125,7 +124,7 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 
 // visitHolder dials one at a time, since the first usually serves.
 func (w *want) visitHolder() {
-	if s := &w.search; w.agent.overlay.Afford(overlay.Waiting) {
+	if s := &w.search; w.agent.relay.Afford(relay.Waiting) {
 		w.fetchHint(s.holding[0])
 		s.holding, s.fetched = s.holding[1:], true
 	}
@@ -142,7 +141,7 @@ func (w *want) fetchHint(keeper uint32) {
 
 // ask is an errand that looks for news, which the budget for that may not allow.
 func (a *Agent) ask(slot uint32, question wire.Message, answer func(wire.Message)) {
-	if a.overlay.Afford(overlay.Waiting) {
+	if a.relay.Afford(relay.Waiting) {
 		a.runErrand(slot, func(node.Link) wire.Message { return question }, answer)
 	}
 }

@@ -47,8 +47,7 @@ func (k *keptDenials) resume() {
 
 // KeepDenials implements feed.Store. What the view forgets stays on the disk until that has a head as high.
 func (k *keptDenials) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
-	k.journal.End(forgotten, k.agent.head.Height())
-	if news != nil {
+	if k.journal.End(forgotten, k.agent.head.Height()); news != nil {
 		k.add(news)
 	}
 	k.note()
@@ -68,13 +67,4 @@ func (k *keptDenials) note() {
 	if set := k.agent.denials; k.resumed && k.journal.HasDenials() {
 		k.digest, k.inForce, k.lockOff = set.Digest(), set.InForce(), set.LockOff()
 	}
-}
-
-// refuses reports whether the disk has a head without a machine, or a denial in force against it.
-func (k *keptDenials) refuses(machine trust.Target) bool {
-	stored, set := k.agent.Stored(), k.agent.denials
-	if stored == nil || stored.Height() < machine.Since() { // such a denial still waits, and may find no room
-		return false
-	}
-	return stored.Gone(machine) || set.Blocks(machine) && k.resumed && k.journal.HasDenials() && k.digest == set.Digest()
 }

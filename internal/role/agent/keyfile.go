@@ -24,8 +24,7 @@ type keyFile struct {
 // failed or was killed may have left it only in the cache.
 func newKeyFile(w *store.Writer, loaded *keyring, synced bool) *keyFile {
 	k := &keyFile{keyring: *loaded}
-	k.file = w.Add(k.prepare)
-	if synced {
+	if k.file = w.Add(k.prepare); synced {
 		k.durable = k.copy()
 	} else {
 		k.file.Save()

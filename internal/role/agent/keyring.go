@@ -108,8 +108,7 @@ func (k *keyring) onPinnedPath(next *trust.Trail) bool {
 }
 
 func (k *keyring) makeIdentity(entropy io.Reader) (made bool) {
-	made = k.identity == nil
-	if made {
+	if made = k.identity == nil; made {
 		k.identity = new(seed(randomSecret(entropy)))
 	}
 	return made

@@ -30,8 +30,7 @@ func (a *Agent) Leave(done func(error)) {
 		done(ErrBusy)
 		return
 	}
-	l.waiters = append(l.waiters, done)
-	if l.call != nil {
+	if l.waiters = append(l.waiters, done); l.call != nil {
 		return
 	}
 	update := trust.NewLeave(a.keys.network, a.identity, a.self.credential.Target())

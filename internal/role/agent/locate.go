@@ -17,11 +17,7 @@ func (a *Agent) slotOf(host roster.Host) uint32 {
 	if a.head == nil || !a.head.Settings().OldAgentsEnded {
 		return uint32(host - 1) // which an agent of 0.8.0 can be asked for
 	}
-	if slot, known := a.room.located[host]; known && a.holds(slot, host) {
-		return slot
-	}
 	if slot, found := a.head.Locate(host); found {
-		a.room.noteLocated(host, slot)
 		return slot
 	}
 	return roster.Unlocated(host)
@@ -29,20 +25,8 @@ func (a *Agent) slotOf(host roster.Host) uint32 {
 
 // locates reports whether slotOf would still give a slot for an address.
 func (a *Agent) locates(host roster.Host, slot uint32) bool {
-	return a.holds(slot, host) || a.slotOf(host) == slot
-}
-
-func (a *Agent) holds(slot uint32, host roster.Host) bool {
 	entry := a.head.Entry(slot)
-	return entry.Occupied() && entry.HostIn(slot) == host
-}
-
-// noteLocated remembers a few recent searches, since each reads the whole roster and the tunnel asks again every second.
-func (r *wantRoom) noteLocated(host roster.Host, slot uint32) {
-	if r.located == nil || len(r.located) > 64+2*len(r.bySlot) {
-		r.located = map[roster.Host]uint32{}
-	}
-	r.located[host] = slot
+	return entry.Occupied() && entry.HostIn(slot) == host || a.slotOf(host) == slot
 }
 
 // relocate hands a want's traffic and waiters to the want of the slot that its address now leads to.

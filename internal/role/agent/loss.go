@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/attest"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
@@ -77,7 +77,7 @@ func (w *lossWait) start() {
 		w.agent.env.Log().Warn("no traffic passes until signers have confirmed what this machine must enforce", "cause", cmp.Or(w.cause, errEarlierLoss))
 		w.tally = attest.NewTally(w.agent.env.Entropy())
 		w.ask(firstAskPause)
-		w.agent.overlay.Seek(overlay.Signers, func() bool { return w.tally != nil })
+		w.agent.relay.Seek(relay.Signers, func() bool { return w.tally != nil })
 	}
 }
 

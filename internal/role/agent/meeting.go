@@ -26,9 +26,8 @@ var (
 func (a *Agent) wrapMeetings() node.Env {
 	tunnel, _ := a.cfg.Tunnel.(meet.Tunnel)
 	a.meetings = meet.New(a.env, meet.Config{
-		Identity: a.identity, Verifier: a.verifier, Head: a.Head, Gate: meetingGate{a}, Tunnel: tunnel, IsPublic: a.cfg.IsPublic,
+		Identity: a.identity, Verifier: a.verifier, Head: a.Head, Gate: meetingGate{a}, Tunnel: tunnel,
 		Toward: func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
-		Slack:  func() time.Duration { return a.overlay.Slack() },
 		Shun:   func(relay uint32) { a.circuits.ShunRelay(relay) },
 	})
 	return a.meetings
@@ -42,16 +41,14 @@ func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
 // callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.
 func (w *want) callFirst() {
 	a := w.agent
-	if w.call != nil || len(w.contacts) > 0 || !a.knowsLately(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+	if w.call != nil || len(w.contacts) > 0 || !a.head.Known.Knows(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
 		return
 	}
-	// The callee will need the head that has a new key. A direct link brings that soonest, but one through a relay may be slower than the callee's own tree.
-	newKey := a.env.Uptime() < a.rotation.rest.latest
-	if newKey && len(a.head.Settings().Relays) == 0 {
+	if a.env.Uptime() < a.rotation.rest.latest { // the callee will need the head that has this machine's new key
 		return
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), NoLead: newKey, Claim: w.claim, Done: w.called})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.claim, Done: w.called})
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins
@@ -90,7 +87,7 @@ func (w *want) called(s *meet.Session) {
 func (a *Agent) leaveCircuit(slot uint32) {
 	call := a.meetings.Call(meet.Callee{Slot: slot, Keep: true, Done: func(s *meet.Session) {
 		if s != nil {
-			a.circuits.Retire(slot)
+			a.circuits.Release(slot)
 		}
 	}})
 	if call != nil {
@@ -121,33 +118,19 @@ func (g meetingGate) Greeting() *greeting.Greeting {
 	}
 }
 
-// enoughLinks is how many callers a machine that is catching up sends to links. Each can bring it what it lacks, and more would only slow it.
-const enoughLinks = 16
-
-func (g meetingGate) Screen(caller greeting.Caller) greeting.Reason {
+func (g meetingGate) Expects(caller greeting.Caller) bool {
 	a := g.agent
-	entry := a.head.Entry(caller.Slot)
-	if entry.Fingerprint != caller.Fingerprint {
+	if a.head.Entry(caller.Slot).Fingerprint != caller.Fingerprint {
 		a.CatchUp() // before the caller's link arrives
 	}
-	switch behind := g.Behind(caller.Slot); {
-	case behind && a.contacts.open >= enoughLinks:
-		return greeting.Busy
-	case behind || !a.knowsLately(caller.Slot) || entry.Fingerprint != caller.Fingerprint || !entry.Occupied() || a.denials.BlocksSlot(caller.Slot):
-		return greeting.UseLink
-	}
-	return 0
-}
-
-func (g meetingGate) Behind(slot uint32) bool {
-	a := g.agent
-	return errors.Is(a.readyToJudge(trust.PublicKey{}), errSurveying) || !a.knowsLately(slot) && a.feed.Jumping()
+	return a.head.Known.Knows(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
+		a.head.Entry(caller.Slot).Occupied() && !a.denials.BlocksSlot(caller.Slot) && a.readyToJudge(trust.PublicKey{}) == nil
 }
 
 // Judge is contact.check without its ways of waiting or asking. Whatever needs those is left to a link.
 func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
 	a := g.agent
-	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.knowsLately(theirs.Slot) || theirs.Slot == a.ownSlot() {
+	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.head.Known.Knows(theirs.Slot) || theirs.Slot == a.ownSlot() {
 		return nil
 	}
 	given, err := a.gateView().Judge(theirs)

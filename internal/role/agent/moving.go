@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -102,15 +102,14 @@ func (m *moving) check() {
 // a replica only if it has lost that one before or cannot be dialled, since a new uplink may be behind NAT.
 func (m *moving) lookForBetter() {
 	a, listed := m.agent, m.agent.self.credential.Address.Addr()
-	m.better = (netip.Addr{})
-	if a.cfg.Usable == nil {
+	if m.better = (netip.Addr{}); a.cfg.Usable == nil {
 		return
 	}
 	if !m.usable(listed).IsValid() {
 		m.lost = listed
 		return
 	}
-	if hidden := a.overlay.Status().Reach == overlay.DialsOutOnly; hidden || m.lost.IsValid() {
+	if hidden := a.relay.Status().Reach == relay.DialsOutOnly; hidden || m.lost.IsValid() {
 		version := netip.IPv6Unspecified()
 		if listed.Is4() {
 			version = netip.IPv4Unspecified()

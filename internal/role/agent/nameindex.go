@@ -91,21 +91,17 @@ func (a inbound) tellSlot(link node.Link, name string) {
 
 // indexersOf picks machines that may know a name: some with its share, and some of this depot.
 func indexersOf(table roster.Roster, own uint32, name string, random *rand.Rand) (slots []uint32) {
-	// Each is drawn by itself. Machines in neighbouring slots were often admitted together, and so have missed the same blocks.
-	draw := func(suits func(slot uint32) bool) {
-		start := random.Uint32N(max(1, table.Slots()))
-		for step := range table.Slots() {
-			slot := (start + step) % table.Slots()
-			if slot != own && suits(slot) && table.Entry(slot).Occupied() && !slices.Contains(slots, slot) {
-				slots = append(slots, slot)
-				return
-			}
+	tag := nameTag(name)
+	start, depot, sharing, near := random.Uint32N(max(1, table.Slots())), table.Entry(own).Depot, 0, 0
+	for step := uint32(0); step < table.Slots() && sharing+near < 2*keepersEach; step++ {
+		slot := (start + step) % table.Slots()
+		switch entry := table.Entry(slot); {
+		case !entry.Occupied() || slot == own:
+		case entry.Depot == depot && near < keepersEach:
+			near, slots = near+1, append(slots, slot)
+		case shares(table, slot, tag) && sharing < keepersEach:
+			sharing, slots = sharing+1, append(slots, slot)
 		}
-	}
-	tag, depot := nameTag(name), table.Entry(own).Depot
-	for range keepersEach {
-		draw(func(slot uint32) bool { return table.Entry(slot).Depot == depot })
-		draw(func(slot uint32) bool { return shares(table, slot, tag) })
 	}
 	return slots
 }

@@ -89,9 +89,9 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 // InTouchWithin reports whether the machine has all the heads of its source, and that is
 // a replica or the signers have been heard from within some time. A stored head shows neither.
 func (a *Agent) InTouchWithin(d time.Duration) bool {
-	if a.overlay == nil {
+	if a.relay == nil {
 		return false
 	}
-	source := a.overlay.Source()
+	source := a.relay.Source()
 	return source != nil && a.feed.Level(source) && a.feed.Height(source) <= a.head.Height() && (a.head.Authority().Lists(source.Peer()) || a.feed.Age() < d)
 }

@@ -60,8 +60,7 @@ func (s *nameSearch) answered(found *trust.Credential) bool {
 		return false
 	}
 	deniedBefore := errors.Is(s.problem, ErrUnknownName)
-	s.problem = ErrUnknownName
-	if found != nil && hasName(found, s.name) {
+	if s.problem = ErrUnknownName; found != nil && hasName(found, s.name) {
 		s.problem = s.agent.objection(found)
 	}
 	switch {
@@ -121,8 +120,7 @@ func (s *nameSearch) try(slot uint32) {
 
 // settled lets the replicas' denial stand once no machine has done better.
 func (s *nameSearch) settled() {
-	s.pending--
-	if s.pending == 0 && s.denied {
+	if s.pending--; s.pending == 0 && s.denied {
 		s.end(nil, s.problem)
 	}
 }

@@ -42,8 +42,7 @@ func (n *neighbours) review(env node.Env, head *trust.State, own *trust.Credenti
 		n.addresses = found
 		n.file.SaveIn(cacheDelay)
 	}
-	n.due = env.Uptime()
-	if len(found) >= keepersEach {
+	if n.due = env.Uptime(); len(found) >= keepersEach {
 		n.due += neighboursInterval
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/role/agent/gate"
 )
 
@@ -204,7 +204,7 @@ func (w *want) plan() {
 	switch parted := w.parted() != nil; {
 	case w.over:
 		return
-	case !waits && !w.underWay() && (w.until > 0 || !parted || now-w.began >= overlay.DoubtAfter):
+	case !waits && !w.underWay() && (w.until > 0 || !parted || now-w.began >= relay.DoubtAfter):
 		w.finish(Peer{})
 		return
 	case parted:
@@ -233,7 +233,7 @@ func (w *want) pursue() time.Duration {
 		}
 		if a.mayBeFarBehind() {
 			a.noteWaiting()
-			a.overlay.Urge(overlay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
+			a.relay.Urge(relay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
 		}
 	}
 	w.planDetour()
@@ -251,19 +251,17 @@ func (w *want) dial() bool {
 	a := w.agent
 	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
-		w.problem = trust.ErrNoSuchMachine
-		if !proved {
+		if w.problem = trust.ErrNoSuchMachine; !proved {
 			w.problem = gate.ErrUnproved
 		}
 		a.noteWaiting()
-		if a.overlay != nil {
-			a.overlay.Hurry()
+		if a.relay != nil {
+			a.relay.Hurry()
 		}
 	} else if w.vacant {
 		w.problem = nil
 	}
-	w.vacant, w.guessed = !entry.Occupied(), !proved
-	if w.guessed {
+	if w.vacant, w.guessed = !entry.Occupied(), !proved; w.guessed {
 		a.noteWaiting()
 		a.feed.Seek()
 	}
@@ -275,7 +273,7 @@ func (w *want) dial() bool {
 			c := a.newContact(w)
 			w.contacts[address] = c
 			a.contacts.dialled++
-			c.dial(address.String())
+			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
 		}
 	}
 	return true
@@ -284,7 +282,7 @@ func (w *want) dial() bool {
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
 // A machine that has only just lost a source with which it was level is not far behind.
 func (a *Agent) mayBeFarBehind() bool {
-	return a.State().Height() == a.firstHeight && (a.overlay.Source() == nil && (!a.overlay.WasLevel() || a.feed.Stale()) || !a.self.inRoster)
+	return a.State().Height() == a.firstHeight && (a.relay.Source() == nil && (!a.relay.WasLevel() || a.feed.Stale()) || !a.self.inRoster)
 }
 
 // answered reports whether some address has a machine at it.
@@ -378,8 +376,7 @@ func (a *Agent) reached(peer Peer) {
 // end answers those that wait, after a refusal. Whoever refused may have been a stranger
 // at the machine's old address, so the keepers are asked for the sake of the next dial.
 func (w *want) end(cause error) {
-	w.problem = cause
-	if !gate.ByDenial(cause) && !w.over {
+	if w.problem = cause; !gate.ByDenial(cause) && !w.over {
 		w.askKeepers()
 	}
 	w.tell(Peer{}, cause)

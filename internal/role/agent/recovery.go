@@ -41,8 +41,7 @@ func (a *Agent) offerIfDue() {
 }
 
 func (a *Agent) offerCredential() {
-	a.offer.call.Cancel()
-	if a.self.inRoster {
+	if a.offer.call.Cancel(); a.self.inRoster {
 		a.offer.call = a.client.Submit(new(trust.NewRestoration(a.head.Summary.Recovered(), a.self.credential)), func(client.Receipt, error) {})
 	}
 }
@@ -83,8 +82,7 @@ func (a *Agent) reclaim() {
 			return
 		}
 		a.client.Submit(new(trust.NewReclaim(a.keys.network, a.identity, recovered, &reclaimed)), func(receipt client.Receipt, err error) {
-			a.offer.reclaiming = false
-			if err == nil {
+			if a.offer.reclaiming = false; err == nil {
 				a.await.receipt(receipt)
 			}
 		})

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -75,7 +74,7 @@ func (a *Agent) startExchange() {
 				return err
 			}
 		},
-		Rung: func(ring wire.Ringer) { a.overlay.Ring(ring) },
+		Rung: func(ring wire.Ringer) { a.relay.Ring(ring) },
 	})
 }
 
@@ -156,8 +155,6 @@ type detour struct {
 	relays []trust.Relay
 	// The next relay is due at dueAt, or at soonAt if no contact shows signs of life. None is dialled directly before directAt.
 	dueAt, soonAt, directAt time.Duration
-	// dialledAt is when the last relay was.
-	dialledAt time.Duration
 }
 
 // planDetour decides, when a want first dials, whether the direct path or the relays go first.
@@ -189,44 +186,25 @@ func (w *want) pursueDetour() time.Duration {
 	if !d.planned {
 		return nextRelayAfter
 	}
-	lively, underWay := false, 0
+	lively := false
 	for _, c := range w.contacts {
 		if c.reachedMachine() {
 			return nextRelayAfter // the gate decides the rest
 		}
-		if c.relayed {
-			underWay++
-		}
-		lively = lively || !c.relayed && c.answered() && !c.reachedOther()
-	}
-	if progress := a.circuits.Progress(w.slot); progress > 0 {
-		lively, d.dueAt = true, max(d.dueAt, progress+nextRelayAfter)
+		lively = lively || c.relayed || c.answered()
 	}
 	if now < d.dueAt && (lively || now < d.soonAt) {
 		return min(d.dueAt-now, directLead)
 	}
-	most := circuit.PerDepot
-	if w.call.OnlySlow() {
-		most = 1
+	if len(d.relays) == 0 {
+		d.relays = a.circuits.Toward(w.slot)
 	}
-	if wait := d.dialledAt + lastRedialDelay - now; underWay >= most && wait > 0 { // slow relays get no quicker by more handshakes
-		return min(wait, nextRelayAfter/2)
-	}
-	d.dialledAt = now
-	ranked := a.circuits.Toward(w.slot) // the call in datagrams may have shown meanwhile which of them answer
-	if len(d.relays) > 0 {
-		ranked = slices.DeleteFunc(ranked, func(r trust.Relay) bool {
-			return !slices.ContainsFunc(d.relays, func(untried trust.Relay) bool { return untried.Machine == r.Machine })
-		})
-	}
-	d.relays = ranked
-	d.soonAt, d.dueAt = now+directLead*time.Duration(2+underWay), now+nextRelayAfter
+	d.soonAt, d.dueAt = now+directLead, now+nextRelayAfter
 	if len(d.relays) == 0 {
 		return nextRelayAfter
 	}
 	relay := d.relays[0]
-	d.relays = d.relays[1:]
-	if len(d.relays) == 0 {
+	if d.relays = d.relays[1:]; len(d.relays) == 0 {
 		d.soonAt = now + max(nextRelayAfter, w.pause) // between rounds, it backs off as direct dials do
 		d.dueAt = d.soonAt
 	}
@@ -234,7 +212,7 @@ func (w *want) pursueDetour() time.Duration {
 		c := a.newContact(w)
 		c.relayed, w.contacts[address] = true, c
 		a.contacts.dialled++
-		c.dial(circuit.Address(relay.Machine.Slot, w.slot))
+		c.link = a.env.Dial(circuit.Address(relay.Machine.Slot, w.slot), trust.PublicKey{}, c)
 	}
 	return directLead
 }
@@ -246,12 +224,6 @@ func (c *contact) reachedMachine() bool {
 	}
 	k := &c.theirs.Credential
 	return k.Slot == c.want.slot && k.Identity == c.link.Peer() && c.agent.head.Showing(k) != nil
-}
-
-// reachedOther reports whether the roster shows that the link's other end is not the machine that is wanted. Depots share private addresses.
-func (c *contact) reachedOther() bool {
-	binding, key := c.agent.head.Entry(c.want.slot).Binding, c.link.Peer()
-	return c.open && binding.Bound() && binding.Identity != [8]byte(key[:])
 }
 
 // decidesDetour reports whether a contact through a relay speaks for the want, although other dials are under way.

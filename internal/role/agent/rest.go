@@ -32,8 +32,7 @@ func (r *keyRest) switched(now time.Duration, hadPeers bool) {
 	if r.held {
 		r.held, r.runUntil = false, now+r.room()
 	}
-	r.latest = now + longestRest
-	if hadPeers {
+	if r.latest = now + longestRest; hadPeers {
 		r.usedUntil = max(r.usedUntil, now+restStep)
 	}
 }

@@ -29,8 +29,6 @@ var errGaveWay = errors.New("no answer before other machines' turn")
 type wantRoom struct {
 	bySlot map[uint32]*want
 	vacant int
-	// located holds the slots to which addresses have lately led. They may have changed since.
-	located map[roster.Host]uint32
 	// failed holds when a dial to each slot last came to nothing.
 	failed   map[uint32]time.Duration
 	prunedAt time.Duration
@@ -40,8 +38,7 @@ func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {
 	if r.failed == nil {
 		r.failed = map[uint32]time.Duration{}
 	}
-	r.failed[slot] = now
-	if now-r.prunedAt >= failureLife {
+	if r.failed[slot] = now; now-r.prunedAt >= failureLife {
 		r.prunedAt = now
 		maps.DeleteFunc(r.failed, func(_ uint32, at time.Duration) bool { return now-at >= failureLife })
 	}
@@ -81,8 +78,7 @@ func (a *Agent) addWant(w *want) error {
 	if r.bySlot == nil {
 		r.bySlot = map[uint32]*want{}
 	}
-	w.beganVacant = a.provedVacant(w.slot)
-	if w.beganVacant {
+	if w.beganVacant = a.provedVacant(w.slot); w.beganVacant {
 		r.vacant++
 	}
 	a.wants, r.bySlot[w.slot] = append(a.wants, w), w
@@ -94,8 +90,7 @@ func (a *Agent) dropWant(w *want) {
 	if r.bySlot[w.slot] != w {
 		return
 	}
-	delete(r.bySlot, w.slot)
-	if w.beganVacant {
+	if delete(r.bySlot, w.slot); w.beganVacant {
 		r.vacant--
 	}
 	i := slices.Index(a.wants, w)

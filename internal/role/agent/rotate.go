@@ -160,8 +160,7 @@ func (r *rotation) stop() {
 func (r *rotation) record() {
 	a := r.agent
 	own, rotated := a.self.credential, a.self.credential.Generation > a.keys.credential.Generation
-	a.keys.adopt(own)
-	if rotated {
+	if a.keys.adopt(own); rotated {
 		r.stop()
 		a.keys.rotated = r.now()
 	}

@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/gate"
 )
@@ -114,7 +114,6 @@ func (a *Agent) show(credential *trust.Credential) {
 		}
 	}
 	a.meetings.Show(credential)
-	a.circuits.Show(credential)
 	for _, c := range a.contacts.list() {
 		c.startOver()
 	}
@@ -127,8 +126,7 @@ func (a *Agent) locate(applied []trust.Applied) {
 		return
 	}
 	own := a.self.credential
-	a.self.inRoster = a.head.Entry(own.Slot).Fingerprint == a.self.fingerprint
-	if a.self.inRoster {
+	if a.self.inRoster = a.head.Entry(own.Slot).Fingerprint == a.self.fingerprint; a.self.inRoster {
 		a.self.stopLookup()
 		return
 	}
@@ -144,8 +142,7 @@ func (a *Agent) locate(applied []trust.Applied) {
 			return
 		}
 	}
-	a.self.inRoster = a.head.Current(a.self.credential) == nil
-	if !a.self.inRoster {
+	if a.self.inRoster = a.head.Current(a.self.credential) == nil; !a.self.inRoster {
 		a.peers.Clear(errOwnKeyChanged)
 	}
 	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
@@ -233,7 +230,7 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
-		a.overlay.Urge(overlay.AnyHead)
+		a.relay.Urge(relay.AnyHead)
 	}
 	a.feed.AskOwn()
 	later(a.env, &a.self.lookupTimer, keepersDelay, a.lookUpSelf)
@@ -245,12 +242,10 @@ func (a *Agent) foundSelf(found *trust.Credential) bool {
 	if found == nil || a.self.credential == nil || a.self.gone {
 		return false
 	}
-	a.self.offered = found
-	if a.located() {
+	if a.self.offered = found; a.located() {
 		return false
 	}
-	a.locate(nil)
-	if !a.located() {
+	if a.locate(nil); !a.located() {
 		return false
 	}
 	a.reconsider()
@@ -274,7 +269,7 @@ func (a *Agent) depart() {
 // withdraw stops following the log. Nobody serves a machine that is out, and it would dial for ever.
 func (a *Agent) withdraw() {
 	a.await.stop()
-	a.env.Post(func() { a.overlay.Leave() })
+	a.env.Post(func() { a.relay.Leave() })
 }
 
 // settle brings the keyring up to the machine's place in the roster, and does what that calls for.

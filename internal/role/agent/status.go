@@ -10,12 +10,13 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
 const (
 	keptRefusals = 16
+	refusalQuiet = time.Second // between two in the log
 	// notableSkew is the error of a clock that fleet status mentions.
 	notableSkew = time.Minute
 )
@@ -42,15 +43,18 @@ type Refusal struct {
 }
 
 type refusals struct {
-	latest []Refusal
-	count  uint64
-	log    refusalLog
+	latest     []Refusal
+	count      uint64
+	quietUntil time.Duration
 }
 
 func (r *refusals) add(env node.Env, tell func(Refusal), refusal Refusal) {
 	r.count++
 	r.keep(refusal)
-	r.log.write(env, refusal)
+	if now := env.Uptime(); now >= r.quietUntil {
+		r.quietUntil = now + refusalQuiet
+		env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
+	}
 	if tell != nil {
 		tell(refusal)
 	}
@@ -96,7 +100,7 @@ type Status struct {
 	// Stale says that nothing has lately shown the head to be the newest.
 	Stale bool
 	// Relay is the machine's place in its depot's tree.
-	Relay overlay.Status
+	Relay relay.Status
 	// ClockSkew is how far the wall clock is ahead of the network's.
 	ClockSkew time.Duration
 
@@ -141,11 +145,10 @@ func (a *Agent) Status() Status {
 		s.Head, s.Epoch, s.Machines = stored.Head(), a.chain.Proved().Authority().Epoch, stored.Summary.Machines
 	}
 	if a.feed != nil {
-		s.Relay, s.RotationLate, s.Behind = a.overlay.Status(), a.rotation.late(), a.behind()
+		s.Relay, s.RotationLate, s.Behind = a.relay.Status(), a.rotation.late(), a.behind()
 		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
 		s.Trouble, s.TmpfsCopyError = a.trouble(), a.chain.TmpfsCopyErr()
-		s.Fork = a.feed.Fork()
-		if a.feed.Forked() {
+		if s.Fork = a.feed.Fork(); a.feed.Forked() {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
 	}
@@ -173,7 +176,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.NoTraffic:     a.ready() != nil,
 		wire.ClockSkewed:   a.feed.Skew().Abs() > notableSkew,
 		wire.RotationLate:  a.rotation.late(),
-		wire.ShortOfRelays: a.overlay != nil && a.overlay.Status().ShortOfRelays,
+		wire.ShortOfRelays: a.relay != nil && a.relay.Status().ShortOfRelays,
 		wire.KnowsMore:     a.feed.Sight().Height() > stored.Height(),
 	} {
 		if holds {

@@ -8,7 +8,6 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -17,6 +16,8 @@ const (
 	// cacheDelay lets changes to a file that the machine can do without gather.
 	cacheDelay = time.Second
 )
+
+var errOffPin = errors.New("the head does not descend from the one that this machine has pinned")
 
 // feedStore is the feed's view of what the machine holds. It never waits for the disk.
 type feedStore struct {
@@ -29,7 +30,7 @@ type feedStore struct {
 func (s feedStore) Append(next *trust.State, applied []trust.Applied) error {
 	s.keys.releasePin(s.State())
 	if !s.keys.admits(s.State(), next) {
-		return feed.ErrOffPin
+		return errOffPin
 	}
 	s.Advance(next, applied)
 	return nil
@@ -62,11 +63,8 @@ func (a *Agent) load() error {
 	}
 	if a.keys.departed {
 		a.damage = nil // a new join removes its files before it replaces its keys
-	} else {
-		a.damage = errors.Join(a.damage, damage)
-		if a.damage != nil {
-			a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
-		}
+	} else if a.damage = errors.Join(a.damage, damage); a.damage != nil {
+		a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
 	}
 	a.loss.cause = a.damage
 	if loss != nil && loss.Unmeasured && a.keys.mark == store.Journalled && a.keys.credential != nil {
@@ -84,8 +82,7 @@ func (a *Agent) load() error {
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {
-		held = held[:min(len(held), maxRevouches)]
-		if len(held) > 0 && !slices.Equal(held, a.revouches.held) {
+		if held = held[:min(len(held), maxRevouches)]; len(held) > 0 && !slices.Equal(held, a.revouches.held) {
 			a.revouches.held = slices.Clone(held)
 			a.revouches.file.Save()
 		}
@@ -98,7 +95,6 @@ func (a *Agent) load() error {
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
 	a.keys.releasePin(a.chain.State())
 	a.loadDenials(journal)
-	tmpfsCopy.NoteDoubt()
 	return nil
 }
 

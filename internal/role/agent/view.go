@@ -23,12 +23,12 @@ type view struct {
 }
 
 // gateView returns the view as it now stands, to judge by.
-func (a *Agent) gateView() gate.View {
-	return gate.View{Verifier: a.verifier, Head: a.head, Floor: a.floor, Denials: a.denials, Excluded: a.excluded, LockOff: a.lockOff, Own: a.self.credential}
+func (v *view) gateView() gate.View {
+	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Denials: v.denials, Excluded: v.excluded, LockOff: v.lockOff}
 }
 
 // objection returns why the holder of a credential may not exchange traffic with this machine, or nil.
-func (a *Agent) objection(k *trust.Credential) error {
-	_, err := a.gateView().Judge(k)
+func (v *view) objection(k *trust.Credential) error {
+	_, err := v.gateView().Judge(k)
 	return err
 }

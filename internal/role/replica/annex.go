@@ -24,8 +24,7 @@ func (r *Replica) receiveAnnex(from trust.SignerID, m *wire.Annex) {
 	if s := m.Supersedes; s != nil && (len(s.Votes) != 1 || !signed(s.Statement(head.Network, m.Run), s.Votes[0])) {
 		return
 	}
-	r.annexes[from] = m
-	if r.reign != nil {
+	if r.annexes[from] = m; r.reign != nil {
 		r.reign.considerSoon()
 	}
 }
@@ -33,7 +32,10 @@ func (r *Replica) receiveAnnex(from trust.SignerID, m *wire.Annex) {
 // settle forgets the starts that new blocks have carried. Their signers say so too, but a block later.
 func (a annexes) settle(applied []trust.Applied) {
 	for id, wishes := range a {
-		if len(wishes.Starts) > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Annex.Carries(id, wishes.Starts[0].Nonce) }) {
+		if len(wishes.Starts) > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool {
+			annex, err := b.Annex()
+			return err == nil && annex.Carries(id, wishes.Starts[0].Nonce)
+		}) {
 			wishes.Starts = nil
 		}
 	}
@@ -73,8 +75,7 @@ func (a annexes) wished(head *trust.State) (annex trust.Annex) {
 			gathered[statement] = &trust.Supersession{Stretches: s.Stretches, NextAddress: s.NextAddress}
 		}
 		gathered[statement].Votes = append(gathered[statement].Votes, s.Votes...)
-		weights[statement] += authority.Weight(id)
-		if weights[statement] >= authority.Quorum() {
+		if weights[statement] += authority.Weight(id); weights[statement] >= authority.Quorum() {
 			annex.Supersedes = gathered[statement]
 		}
 	}
@@ -104,8 +105,7 @@ func (g *reign) rebuildForStarts() {
 	if g.proposal == nil || !g.lacksStart(g.proposal) {
 		return
 	}
-	g.rebuilding.ticks++
-	if g.rebuilding.ticks > 1<<min(g.rebuilding.done, 10) {
+	if g.rebuilding.ticks++; g.rebuilding.ticks > 1<<min(g.rebuilding.done, 10) {
 		g.rebuilding = rebuilding{done: g.rebuilding.done + 1}
 		g.startHeight()
 	}

@@ -27,8 +27,7 @@ func (r *Replica) date() uint64 {
 	slices.SortFunc(clocks, func(a, b clock) int { return cmp.Compare(b.lead.Abs(), a.lead.Abs()) })
 	sides := map[bool]int{}
 	for _, c := range clocks {
-		sides[c.lead > 0] += c.votes
-		if heard >= authority.Quorum() && 2*sides[c.lead > 0] > heard && c.lead.Abs() > clockSlack {
+		if sides[c.lead > 0] += c.votes; heard >= authority.Quorum() && 2*sides[c.lead > 0] > heard && c.lead.Abs() > clockSlack {
 			now = now.Add(c.lead)
 			break
 		}

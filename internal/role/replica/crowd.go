@@ -12,12 +12,7 @@ const (
 	crowdDrain = 450 * time.Millisecond
 )
 
-// crowds has a crowd for each depot, since only newcomers that share an uplink hold each other up. A few depots may share one.
-type crowds [1024]crowd
-
-func (c *crowds) of(depot uint32) *crowd { return &c[depot%uint32(len(c))] }
-
-// A crowd counts the recent newcomers that have found their line slow. They cannot know of each other, and pace themselves by it.
+// A crowd counts the requests of recent newcomers. They cannot know of each other, and pace themselves by it.
 type crowd struct {
 	size float64
 	at   time.Duration

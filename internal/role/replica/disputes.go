@@ -59,8 +59,7 @@ func (g *reign) noteDispute(id trust.SignerID, reply *sealing.Reply) {
 	if reply.Step != sealing.StepPrepare || reply.Height != g.head().Height()+1 || reply.Outcome != sealing.Signed && reply.Outcome != sealing.Invalid {
 		return
 	}
-	d.refused = d.refused || reply.Outcome == sealing.Invalid
-	if !slices.Contains(d.answered, id) {
+	if d.refused = d.refused || reply.Outcome == sealing.Invalid; !slices.Contains(d.answered, id) {
 		d.answered = append(d.answered, id)
 	}
 	if d.since == 0 && d.refused && g.votesOf(d.answered) >= g.head().Authority().Quorum() {

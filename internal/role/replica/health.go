@@ -48,14 +48,11 @@ func (r *Replica) tickHealth() {
 	if r.ticks%probeTicks == 0 {
 		r.ledger.Probe()
 	}
-	h.unsaved++
-	if r.group.Durable() >= h.owed {
+	if h.unsaved++; r.group.Durable() >= h.owed {
 		h.unsaved, h.owed = 0, r.head().Height()
 	}
-	h.lagging++
-	if r.ledger.Stored() >= h.chased {
-		h.lagging, h.chased = 0, r.group.Committed()
-		if r.feed.Shown() != nil {
+	if h.lagging++; r.ledger.Stored() >= h.chased {
+		if h.lagging, h.chased = 0, r.group.Committed(); r.feed.Shown() != nil {
 			h.chased = max(h.chased, r.feed.Shown().Height())
 		}
 	}
@@ -67,8 +64,7 @@ func (r *Replica) tickHealth() {
 	case g == nil && leader != nil:
 		h.unsealed = int(leader.health.Unsealed) * ticksPerSecond
 	}
-	h.resting = max(h.resting-1, 0)
-	if r.reign != nil && r.reign.ignored >= stallTicks {
+	if h.resting = max(h.resting-1, 0); r.reign != nil && r.reign.ignored >= stallTicks {
 		if h.resting == 0 {
 			h.gaveUp = min(h.gaveUp+1, mostDoublings)
 		}

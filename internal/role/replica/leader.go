@@ -76,8 +76,7 @@ func (g *reign) callRoll(chosen func(*conn) bool) {
 // seen its seal, so a block that they are locked on is sealed first.
 func (g *reign) catchUp() {
 	standing, answered := g.roll.Result(g.head())
-	g.answered = answered
-	if !answered {
+	if g.answered = answered; !answered {
 		return
 	}
 	g.call(g.driver.Resume(standing))
@@ -212,8 +211,7 @@ func (g *reign) consider() {
 // good. Proposing it again keeps the signers in the round that they are in.
 func (g *reign) inherited() *trust.Proposal {
 	block := g.proposed
-	g.proposed = nil
-	if block == nil || g.loading() {
+	if g.proposed = nil; block == nil || g.loading() {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)

@@ -46,8 +46,6 @@ type conn struct {
 	closed bool
 	opened time.Duration
 	polled [16]byte // the nonce of the last poll for signers that it was sent
-	// answered counts the parts of the canvass's answerQueue that a signer has had.
-	answered int
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
 	dialled *target
@@ -188,8 +186,7 @@ func (l *links) Opened(link node.Link) {
 	l.serial++
 	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks, opened: l.r.env.Uptime(), dialled: l.dialEnded(link)}
 	l.conns[link] = c
-	l.name(c)
-	if c.role == roleStranger {
+	if l.name(c); c.role == roleStranger {
 		l.r.pollMachine(c)
 		return
 	}

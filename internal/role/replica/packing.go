@@ -64,9 +64,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 // revocation, so a thief cannot overtake a denial that the leader already holds. Nobody waits for an answer.
 func (k *packing) takeDenials() {
 	for _, u := range k.denials.Sealable() {
-		// Denials of machines to come count only together, in one block.
-		toCome := u.Kind == trust.KindDenial && u.Targets[0].Since() > k.head.Height()
-		if toCome || k.builder.Len() < blockItems {
+		if k.builder.Len() < blockItems {
 			_ = k.add(&u) // the denial stays in force, and the next block tries it again
 		}
 	}
@@ -82,8 +80,7 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 		}
 		turn %= len(queues)
 		s := queues[turn][0]
-		queues[turn] = queues[turn][1:]
-		if k.repeats(s) {
+		if queues[turn] = queues[turn][1:]; k.repeats(s) {
 			s.repeatedAt = cmp.Or(s.repeatedAt, s.asked)
 			continue
 		}

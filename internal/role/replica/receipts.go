@@ -51,10 +51,7 @@ func (r *Replica) tellSaved() {
 // repeatReceipt answers a retry from the log. A stranger pays for the proof,
 // which may be much larger than the request.
 func (r *Replica) repeatReceipt(w waiter, height uint64) {
-	size := len(r.proof(height))
-	// On a thin line the request is likely to be a repeat, whose large proof is still on its way.
-	queued := size >= briefFrom && w.conn.link.Backlog() >= briefFrom
-	if w.conn.proved == height || w.spared(size) || !queued && r.affordable(w, size) {
+	if size := len(r.proof(height)); w.conn.proved == height || w.spared(size) || r.affordable(w, size) {
 		r.sendReceipt(w, height)
 	}
 }

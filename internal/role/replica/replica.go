@@ -65,7 +65,7 @@ type Config struct {
 
 // A Replica is a running replica. Call its methods only from its Env.
 type Replica struct {
-	crowds   crowds
+	crowd    crowd
 	env      node.Env
 	cfg      Config
 	verifier *trust.Verifier
@@ -261,8 +261,9 @@ func (r *Replica) received(from *conn, message wire.Message) {
 	case *wire.Lookup:
 		r.lookUp(waiter{from, m.Tag}, m)
 	case *wire.Crowd:
-		from.send(&wire.Crowd{Size: r.crowds.of(m.Size).add(r.env.Uptime())})
+		from.send(&wire.Crowd{Size: r.crowd.add(r.env.Uptime())})
 	case *wire.GetGenesis:
+		r.crowd.add(r.env.Uptime())
 		if w := (waiter{from, m.Tag}); r.affordable(w, 0) {
 			from.send(&wire.Genesis{Tag: m.Tag, Checkpoint: r.head().Epochs[0]})
 		}

@@ -41,14 +41,16 @@ func (j *joins) expire(since time.Duration) {
 	maps.DeleteFunc(j.byTag, func(_ uint64, route joinRoute) bool { return route.asked < since })
 }
 
-// join passes a request to the signer that issued its token, or else to one that has adopted it. That signer alone judges it.
+// join passes a request to the signer that issued its token, who alone judges it.
 func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	if !r.affordable(w, 0) {
 		return
 	}
 	authority, id := r.head().Authority(), request.Grant.Issuer
-	admitters := r.admitters(&request.Grant)
-	issuer := r.linkToAny(admitters)
+	var issuer *conn
+	if authority.Active(id) != nil {
+		issuer = r.links.linkTo(authority.Signers[id].SealingKey)
+	}
 	var admitted *trust.Credential
 	if issuer == nil {
 		if !r.canSearch(w) {
@@ -56,13 +58,10 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 		}
 		admitted = r.ledger.Directory().ByIdentity(request.Application.Identity)
 	}
-	if len(admitters) > 0 && admitted == nil && (issuer == nil || !r.links.hears(issuer)) {
-		r.pushBack(w, absence(authority, admitters))
-	}
 	switch {
 	case admitted != nil && !admitted.StandsIn():
 		r.repeatAdmission(w, admitted)
-	case len(admitters) == 0 && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
+	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
 		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
 	case issuer == nil:
 		w.conn.send(&wire.JoinReply{Tag: w.tag})

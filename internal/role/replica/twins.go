@@ -59,12 +59,10 @@ func (l *links) noteBoot(c *conn, boot uint64) {
 		return
 	}
 	before := l.linkTo(c.key)
-	c.boot = boot
-	if c.dialled != nil {
+	if c.boot = boot; c.dialled != nil {
 		c.dialled.boot = boot
 	}
-	l.closeSurplus(c)
-	if l.linkTo(c.key) != before {
+	if l.closeSurplus(c); l.linkTo(c.key) != before {
 		l.r.replicaLinked(c.key)
 	}
 }

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -18,14 +17,9 @@ import (
 func (c *cluster) starts() (annex trust.Annex) {
 	head := c.head()
 	for _, s := range c.signers {
-		link := new(recordingLink)
-		s.sealer.RepeatAnnex(link)
-		if _, err := s.view.ID(); err != nil || len(link.frames) == 0 {
-			continue
-		}
-		for _, start := range trusttest.Must(wire.Read(bytes.NewReader(link.frames[0]))).(*wire.Annex).Starts {
-			start.Signature = s.sealing.Start(head.Summary.Extension.Lineage.Current(), start.Nonce)
-			annex.Starts = append(annex.Starts, start)
+		if id, err := s.id(); err == nil && s.annex.nonce != nil && head.Authority().HasRecords() {
+			statement := trust.StartStatement(head.Network, head.Summary.Extension.Lineage.Current(), *s.annex.nonce)
+			annex.Starts = append(annex.Starts, trust.Start{Nonce: *s.annex.nonce, Vote: trust.Vote{Signer: id, Signature: s.cfg.Sealing.Sign(statement)}})
 		}
 	}
 	return annex

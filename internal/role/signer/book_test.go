@@ -97,7 +97,7 @@ func (c *cluster) fetch(signer int, holder trust.PublicKey) *result[admit.Fetche
 	return r
 }
 
-func expiryOf(grant *trust.Grant) time.Time { return time.Unix(int64(grant.Expires), 0) }
+func expiry(grant *trust.Grant) time.Time { return time.Unix(int64(grant.Expires), 0) }
 
 // tokenInBackup issues a token, and takes the rack's backup again so that a restore keeps the token's record.
 func (r *rack) tokenInBackup(spec TokenSpec) *trust.Token {

@@ -28,11 +28,7 @@ type rack struct {
 }
 
 func newRack(t *testing.T, depots ...string) *rack {
-	return rackOn(t, trusttest.New(1, 4), depots...)
-}
-
-func rackOn(t *testing.T, net *trusttest.Network, depots ...string) *rack {
-	r := new(rack)
+	net, r := trusttest.New(1, 4), new(rack)
 	for _, depot := range depots {
 		r.members = append(r.members, net.Enrol(0, depot, 1)...)
 	}
@@ -213,7 +209,7 @@ func TestACoordinatorCannotReplayOrForgeMachinesAnswers(t *testing.T) {
 	r.restore(r.snapshot)
 	r.world.Run(time.Second)
 	s := r.signers[0]
-	own, stale := wire.Askers{trust.Hash(s.sealer.Nonce())}, wire.Askers{{1}}
+	own, stale := wire.Askers{trust.Hash(s.voting.rollCall.Nonce)}, wire.Askers{{1}}
 	answer := func(named, signed wire.Askers, key trust.PrivateKey) bool {
 		report := wire.Report{SyncSummary: wire.SyncSummary{Height: r.old.Height()}}
 		report.Signature = key.Sign(report.Statement(r.net.ID, signed.Nonce()))

@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/clock"
 )
 
 func TestASlowSignerKeepsTokensToTheNetworksTime(t *testing.T) {
@@ -125,8 +124,8 @@ func TestTokensKeepToClocksThatRanAheadAndWerePutRight(t *testing.T) {
 		}
 		c.world.Run(30 * time.Second)
 	}
-	if brief := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Minute}); expiryOf(&brief.Grant).After(expiryOf(&token.Grant)) {
-		t.Errorf("a token for a minute expires at %v", expiryOf(&brief.Grant))
+	if brief := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Minute}); expiry(&brief.Grant).After(expiry(&token.Grant)) {
+		t.Errorf("a token for a minute expires at %v", expiry(&brief.Grant))
 	}
 	c.joinNew(token, "north").must()
 }
@@ -175,14 +174,10 @@ func TestALeadersClockThatIsSetRightCountsOnABusyLog(t *testing.T) {
 // standStill leaves a signer as it would wake from a pause in which both its clocks had stopped.
 func (s *testSigner) standStill(pause time.Duration) {
 	s.node.Skew -= pause
-	s.clock.Rewind(pause)
-}
-
-// timeCall returns the question that the signer now asks replicas about the time.
-func (s *testSigner) timeCall() string {
-	link := new(recordingLink)
-	s.clock.Ask(link)
-	return string(link.frames[0])
+	s.clocks.leader = s.clocks.leader.Add(-pause)
+	for id, told := range s.clocks.signers {
+		s.clocks.signers[id] = toldClock{told.start.Add(-pause), told.nonce}
+	}
 }
 
 func TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken(t *testing.T) {
@@ -206,16 +201,16 @@ func TestJoinsShareTheirCallsForTheTime(t *testing.T) {
 	token := c.token(0, TokenSpec{Uses: 200, Lifetime: time.Hour})
 	c.signers[3].node.Crash()
 	c.world.Run(time.Second)
-	began, calls := c.world.Elapsed(), map[string]bool{}
+	began, calls := c.world.Elapsed(), map[trust.Hash]bool{}
 	var joins []*result[*wire.JoinReply]
 	for range 200 {
 		joins = append(joins, c.joinNew(token, "north"))
 	}
 	for _, j := range joins {
-		c.await("a join", func() bool { calls[c.signers[0].timeCall()] = true; return j.calls > 0 })
+		c.await("a join", func() bool { calls[c.signers[0].clocks.nonce] = true; return j.calls > 0 })
 		j.must()
 	}
-	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= clock.AskEvery {
+	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= askEvery {
 		t.Errorf("%d calls, in %v", len(calls), took)
 	}
 }
@@ -234,7 +229,7 @@ func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
 			} else if err != nil {
 				continue
 			}
-			if lasts := expiryOf(&tokens[0].Grant).Sub(c.signers[0].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
+			if lasts := expiry(&tokens[0].Grant).Sub(c.signers[0].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("%v ahead, a token for %v lasts %v", lead, lifetime, lasts)
 			}
 			c.joinNew(tokens[0], "north").must()
@@ -257,7 +252,7 @@ func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
 			}
 			c.world.Run(15 * time.Second)
 			token := wake().must()[0]
-			if lasts := expiryOf(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
+			if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("of %d signers, with a wall clock that ran on: %v, the token lasts %v", signers, wallRanOn, lasts)
 			}
 			c.stopReplicas()
@@ -279,7 +274,7 @@ func TestASignerThatWasAlwaysALittleFastIssuesOnlyWithAQuorum(t *testing.T) {
 		t.Errorf("the request that failed has left %+v", listed)
 	}
 	token := c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour})
-	if lasts := expiryOf(&token.Grant).Sub(c.signers[1].env.Now()); lasts > time.Hour || lasts < time.Hour-2*time.Second {
+	if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > time.Hour || lasts < time.Hour-2*time.Second {
 		t.Errorf("the token lasts %v", lasts)
 	}
 }
@@ -298,7 +293,7 @@ func TestAnEvenSplitOfTheClocksWaitsForNoBeacon(t *testing.T) {
 			}
 			began := c.world.Elapsed()
 			c.joinNew(good, "north").must()
-			if took := c.world.Elapsed() - began; took > 2*clock.AskEvery {
+			if took := c.world.Elapsed() - began; took > 2*askEvery {
 				t.Errorf("with a restart: %v, and a split of %v, the join took %v", restarts, skew, took)
 			}
 			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)

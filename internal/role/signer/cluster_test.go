@@ -43,6 +43,7 @@ type testSigner struct {
 	*Signer
 	node       *sim.Node
 	db         *kvtest.Memory
+	lostWrites bool
 	dials      int
 	oldPermits []migrate.Permit
 	world      *sim.World
@@ -51,9 +52,7 @@ type testSigner struct {
 	// past is the next start's too. It follows the signer only if remember is set.
 	past     Past
 	remember func(Past)
-	// remembering is the remember of the present run.
-	remembering func(Past)
-	release     wire.Release
+	release  wire.Release
 }
 
 type testReplica struct {
@@ -107,13 +106,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		s.remembering = s.remember
-		remember := func(past Past) {
-			if s.remembering != nil {
-				s.remembering(past)
-			}
-		}
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: remember, Dials: s.dials, OldPermits: s.oldPermits})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
 		if err == nil {
 			s.Signer = started
 			started.SayRelease(s.release)
@@ -171,7 +164,7 @@ func (c *cluster) settle() {
 	c.await("the signers to settle", func() bool {
 		head := c.head()
 		return !slices.ContainsFunc(c.signers, func(s *testSigner) bool {
-			if id, _ := head.Authority().Find(s.view.SigningKey); !s.node.Up() || head.Authority().Active(id) == nil {
+			if id, _ := head.Authority().Find(s.cfg.Signing.Public()); !s.node.Up() || head.Authority().Active(id) == nil {
 				return false
 			}
 			status := s.Status()
@@ -335,14 +328,4 @@ func (c *cluster) send(u trust.Update) *result[client.Receipt] {
 	r := expect[client.Receipt](c)
 	c.machines.Submit(&u, r.done)
 	return r
-}
-
-// findHeld returns a proposal that the signer holds, or nil.
-func (s *testSigner) findHeld(digest trust.Hash) *proposal.Proposal {
-	for _, p := range s.approver.Held() {
-		if p.Digest() == digest {
-			return p
-		}
-	}
-	return nil
 }

@@ -1,8 +1,15 @@
 package signer
 
 import (
+	"slices"
+	"time"
+
 	"meshlock/internal/core/trust"
 )
+
+// The leader seals single signers' denials. A signer numbers a revocation of its own only before version 3 of
+// the rules. It also seals anyone's approved revocations. It works from the denials that its feed
+// holds, so it does the same for those that come back after a crash or a lost disk.
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
 func (s *Signer) Disable(secret trust.Secret) error {
@@ -15,7 +22,7 @@ func (s *Signer) Inherit(last *Signer) {
 		return
 	}
 	s.book.Inherit(last.book)
-	_ = s.view.Fatal(s.notes.Inherit(last.notes))
+	_ = s.fatal(s.notes.Inherit(last.notes))
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
@@ -24,26 +31,141 @@ func (s *Signer) Inherit(last *Signer) {
 
 // denied follows a new denial. Nothing here comes before its way onto the links.
 func (s *Signer) denied(d *trust.Denial) {
-	switch id, _ := s.view.ID(); {
+	switch id, _ := s.id(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
-		s.revoker.SealOwnSoon()
-		s.env.Post(s.revoker.Settle)
-		s.env.Post(s.approver.Settle)
+		s.sealOwnSoon()
+		s.env.Post(s.settleRevocations)
+		s.env.Post(s.settleProposals)
 	case d.Kind == trust.DenySingleSigner && d.Signer == id:
-		s.revoker.SealOwnSoon()
+		s.sealOwnSoon()
 	case d.Kind == trust.DenyApproved:
-		s.approver.StandByToSeal(d)
+		s.standByToSeal(d)
 	}
-	s.approver.FollowDenials()
+	// It may hold back a change, or end what did.
+	if len(s.Denials().Removals()) > 0 || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.started && h.Change != nil }) {
+		s.env.Post(s.settleProposals)
+	}
 }
 
 // sealDenials takes up all that are open.
 func (s *Signer) sealDenials() {
-	s.revoker.SealOwn()
+	s.sealOwn()
 	for _, d := range s.Denials().Open() {
 		if d.Kind == trust.DenyApproved {
-			s.approver.StandByToSeal(d)
+			s.standByToSeal(d)
 		}
 	}
+}
+
+func (s *Signer) sealOwnSoon() {
+	if !s.sealingOwn {
+		s.sealingOwn = true
+		s.env.Post(s.sealOwn)
+	}
+}
+
+// sealOwn numbers a revocation for the signer's denials while the leader cannot seal them, which is before version 3 of the rules.
+func (s *Signer) sealOwn() {
+	s.sealingOwn = false
+	id, err := s.id()
+	if err != nil {
+		return
+	}
+	s.dropNeedless(id)
+	pending, leaderSeals := s.singleSignerJobs(), s.state().Authority().HasRecords()
+	var targets []trust.Target
+	for _, target := range s.affordable(id) {
+		logged := s.asLogged(target)
+		if !leaderSeals && pending[logged] == nil && s.ledger.Directory().Target(logged) != nil {
+			targets = append(targets, logged)
+		}
+	}
+	if len(targets) > 0 {
+		_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil) // or after the next block
+	}
+	s.number(trust.SequenceControl, id)
+}
+
+// affordable returns the earliest of the machines that the signer has denied, as many as its budget has left.
+func (s *Signer) affordable(id trust.SignerID) []trust.Target {
+	denied := s.ownDenied(id)
+	return denied[:min(len(denied), s.state().Budget(id))]
+}
+
+// dropNeedless gives up the revocations whose machines have all gone, and those of the signer's own that
+// are released or no longer fit its budget. The caller numbers the rest.
+func (s *Signer) dropNeedless(id trust.SignerID) {
+	q := &s.sequences[trust.SequenceControl]
+	affordable := retargeted(s.affordable(id), s.asLogged)
+	unwanted := func(t trust.Target) bool { return s.stillIn(t) && !slices.Contains(affordable, s.asLogged(t)) }
+	for _, j := range slices.Clone(q.jobs) {
+		s.retarget(j)
+		switch u := &j.update; {
+		case u.Kind != trust.KindRevoke:
+		case !slices.ContainsFunc(u.Targets, s.stillIn):
+			q.remove(j)
+		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, unwanted):
+			q.remove(j)
+			s.sealOwnSoon() // its other machines
+		}
+	}
+}
+
+func retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []trust.Target {
+	targets = slices.Clone(targets)
+	for i := range targets {
+		targets[i] = as(targets[i])
+	}
+	return targets
+}
+
+// retarget has a single-signer revocation signed again if the log would no longer know its machines.
+func (o *outbox) retarget(j *job) {
+	if len(j.update.Approvals) == 0 && slices.ContainsFunc(j.update.Targets, func(t trust.Target) bool { return o.sealable(t) != t }) {
+		j.sending.cancel()
+		j.update.Targets, j.sending = retargeted(j.update.Targets, o.sealable), nil
+		j.content = contentOf(j.update)
+	}
+}
+
+// approveAgain is retarget for an approved denial, which takes a new round of approvals.
+func (s *Signer) approveAgain(d *trust.Denial) {
+	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
+	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) {
+		s.approveRevocation(unsealable, s.approveUnasked)
+	}
+}
+
+// standByToSeal leaves an approved denial to its sender, and then to its approvers in turn.
+func (s *Signer) standByToSeal(d *trust.Denial) {
+	approvers := make([]trust.SignerID, len(d.Approvals))
+	for i, vote := range d.Approvals {
+		approvers[i] = vote.Signer
+	}
+	s.env.After(s.turn(approvers), func() {
+		s.approveAgain(d)
+		if s.Denials().Enforces(d.ID()) && d.CheckSigners(s.state().Authority()) == nil {
+			if err := s.sealApproved(d); err != nil {
+				s.env.Log().Warn("cannot submit an approved revocation", "error", err)
+			}
+		}
+	})
+}
+
+// turn is how long this signer leaves something approved to others.
+func (b *base) turn(approvers []trust.SignerID) time.Duration {
+	id, _ := b.id()
+	turn := slices.Index(approvers, id)
+	if turn < 0 {
+		turn = len(approvers) + int(id)
+	}
+	return time.Duration(1+turn) * standByStep
+}
+
+func (s *Signer) sealApproved(d *trust.Denial) (err error) {
+	if slices.ContainsFunc(d.Targets, s.stillIn) {
+		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
+	}
+	return err
 }

@@ -132,7 +132,7 @@ func TestPaddingDoesNotBringARetractedApprovalBack(t *testing.T) {
 	if len(c.signers[2].Proposals()) != 0 {
 		t.Error("the approval counts again")
 	}
-	c.check(c.signers[2].approver.MayVouch())
+	c.check(c.signers[2].mayVouch())
 }
 
 // Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
@@ -176,8 +176,8 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 				t.Helper()
 				c.world.Run(3 * holdingsInterval)
 				for i, other := range c.signers {
-					if h := other.findHeld(first.Digest()); h.ApprovedBy(1) != want {
-						t.Fatalf("signer %d counts the approvals of %v", i, h.Approvers())
+					if h := other.findHeld(digestOf(first)); h.approvedBy(1) != want {
+						t.Fatalf("signer %d counts the approvals of %v", i, h.approvers())
 					}
 				}
 			}

@@ -146,11 +146,8 @@ func TestNoReceiptComesFromOneDiskAndEquallySlowReplicasKeepTheirLeader(t *testi
 		c.world.Run(100 * time.Millisecond)
 	}
 	underLoad := leader.Status().Elections - elections
-	c.world.Run(5 * time.Second)
-	saved := false
-	c.signers[0].AwaitSaved(c.head().Height(), func(err error) { saved = err == nil })
-	if receipts != 100 || !saved {
-		t.Fatalf("%d of 100 receipts came; the head is known to be saved: %t", receipts, saved)
+	if c.world.Run(5 * time.Second); receipts != 100 || c.signers[0].receipts.saved != c.head().Height() {
+		t.Fatalf("%d of 100 receipts came, and %d of %d blocks are saved", receipts, c.signers[0].receipts.saved, c.head().Height())
 	}
 	// A follower may store the last block first, and so take the lead once.
 	c.world.Run(30 * time.Second)

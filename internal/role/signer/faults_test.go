@@ -159,7 +159,7 @@ func (s *storm) verify() {
 		s.t.Errorf("%d machines, not %d; %d of %d joined, with %d uses", head.Summary.Machines, want, joined, len(s.joins), uses)
 	}
 	for id, signer := range s.signers {
-		s.await("nothing to be left over", func() bool { return len(signer.approver.Held())+signer.Denials().Len()+signer.Status().Applicants == 0 })
+		s.await("nothing to be left over", func() bool { return len(signer.proposals)+signer.Denials().Len()+signer.Status().Applicants == 0 })
 		if signer.node.Err != nil {
 			s.t.Errorf("signer %d failed: %v", id, signer.node.Err)
 		}

@@ -11,25 +11,29 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-func (s *Signer) startHealth() {
+func (s *Signer) startHealth() error {
 	s.replicasSay = map[node.Link]*wire.Health{}
 	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, func() {
-		s.sealer.CheckAwake()
+		s.checkAwake()
 		s.tellHealth()
 	})
 	node.Every(s.env, ledger.ProbeInterval*3/4, ledger.ProbeInterval, s.ledger.Probe)
+	return nil
 }
+
+// abreast reports whether the signer has caught up, or has only just fallen behind. It is for reports.
+func (b *base) abreast() bool { return b.voter.Ready() || b.env.Uptime() < b.abreastUntil }
 
 // canVote reports whether a vote that was asked for now would leave.
-func (s *Signer) canVote() bool { return s.sealer.Abreast() && s.ledger.Hung() == nil }
+func (b *base) canVote() bool { return b.abreast() && b.ledger.Hung() == nil }
 
-func (s *Signer) ownHealth() wire.Frame {
-	return wire.Encode(&wire.Health{Unable: !s.canVote(), Time: uint64(max(s.env.Now().UnixMilli(), 0))})
+func (b *base) ownHealth() wire.Frame {
+	return wire.Encode(&wire.Health{Unable: !b.canVote(), Time: uint64(max(b.env.Now().UnixMilli(), 0))})
 }
 
-func (s *Signer) tellHealth() {
-	frame := s.ownHealth()
-	for _, link := range s.client.Links() {
+func (b *base) tellHealth() {
+	frame := b.ownHealth()
+	for _, link := range b.client.Links() {
 		link.SendFirst(frame)
 	}
 }
@@ -37,7 +41,7 @@ func (s *Signer) tellHealth() {
 // voters returns the signers that have proved to be running and, by some replica's word, can vote.
 // The idlers are those that run and cannot.
 func (s *Signer) voters() (voters, idlers []trust.SignerID) {
-	own, err := s.view.ID()
+	own, err := s.id()
 	for _, id := range s.state().Authority().ActiveIDs() {
 		votes, idles := false, false
 		for _, link := range s.client.Links() {
@@ -65,11 +69,11 @@ func (s *Signer) unsealable() string {
 	for _, id := range voters {
 		votes += authority.Weight(id)
 	}
-	switch _, err := s.view.ID(); {
+	switch _, err := s.id(); {
 	case len(links) == 0:
 		return fmt.Sprintf("none of the %d replicas can be reached", len(s.coordinators()))
-	case !s.sealer.Abreast():
-		return s.sealer.WaitingFor()
+	case !s.abreast():
+		return s.waitingFor()
 	case err != nil:
 		return err.Error()
 	case s.ledger.Hung() != nil:

@@ -7,8 +7,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/keys"
-	"meshlock/internal/role/signer/mail"
 )
 
 func (c *cluster) mailFrom(signer int, message wire.Message) *wire.Mail {
@@ -25,7 +23,7 @@ func TestASignerHearsOnlyThoseThatSignItsNonce(t *testing.T) {
 		}
 	}
 	hears(time.Second, 0, 1, 2, 3)
-	old := c.mailFrom(2, &wire.Present{Signature: c.net.Signers[2].Sealing.Sign(keys.PresentStatement(c.net.ID, s.presence.nonce))})
+	old := c.mailFrom(2, &wire.Present{Signature: c.net.Signers[2].Sealing.Sign(s.presentStatement(s.nonce))})
 	c.signers[2].node.Crash()
 	hears(heardFor, 0, 1, 3)
 	s.ask(old)
@@ -37,12 +35,12 @@ func TestASignerHearsOnlyThoseThatSignItsNonce(t *testing.T) {
 func TestAFloodOfMailIsDroppedAndSilencesNobodyElse(t *testing.T) {
 	c := newCluster(t, 4)
 	s, answered := c.signers[0], 0
-	for range 2 * mail.Burst {
+	for range 2 * mailBurst {
 		if s.ask(c.mailFrom(3, new(wire.RollCall))) != nil {
 			answered++
 		}
 	}
-	if answered != mail.Burst || s.ask(c.mailFrom(2, new(wire.RollCall))) == nil {
+	if answered != mailBurst || s.ask(c.mailFrom(2, new(wire.RollCall))) == nil {
 		t.Fatalf("it answered %d of the flood, or not the other signer", answered)
 	}
 	if s.ask(&wire.Mail{From: trust.PublicKey{1}, Body: wire.Encode(new(wire.RollCall))}) != nil {

@@ -106,7 +106,7 @@ func TestTheSwitchKeepsLiveTokensAndRevivesNoDeadOne(t *testing.T) {
 		if listed := c.signers[3].Book().LiveTokens(func(t *admit.TokenInfo) bool { return t.Issuer == 1 }); len(listed) != len(live) || len(c.entries(trust.KindTokens)) != 2 {
 			t.Errorf("another signer lists %+v, from %d records", listed, len(c.entries(trust.KindTokens)))
 		}
-		if rows := trusttest.Must(migrate.ReadIssued(s.disk, nil, c.net.Signers[1].Signing)).Closings(); len(rows) > 0 {
+		if rows := trusttest.Must(migrate.ReadIssued(s.disk, nil, s.cfg.Signing)).Closings(); len(rows) > 0 {
 			t.Errorf("the closings of %q are still stored", rows)
 		}
 		c.endSoFar(0, admit.Withdrawal{Labels: []string{"tills"}}).must()

@@ -22,16 +22,16 @@ func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
 		r.restore(r.snapshot)
 		r.world.Run(time.Second)
 		for _, s := range r.signers { // the thief mails the approvals too, so that the next start finds them on the disk
-			s.approver.ReceiveProposal(old)
+			s.receiveProposal(old)
 		}
 		r.world.Run(time.Second)
 		r.restoreBackup(r.signers[0].db)
 		r.world.Run(time.Second)
 		for _, s := range r.signers {
-			m := &wire.GoAhead{Order: *old.Update()}
-			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.sealer.Nonce()))
-			s.sealer.ReceiveGoAhead(3, m)
-			s.sealer.ReceiveGoAhead(3, m)
+			m := &wire.GoAhead{Order: *orderOf(&held{Proposal: *old})}
+			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
+			s.receiveGoAhead(3, m)
+			s.receiveGoAhead(3, m)
 		}
 		r.staysStopped("only signer-3")
 	}
@@ -99,8 +99,8 @@ func TestAColdApproverLetsNoOneSignerEndAWait(t *testing.T) {
 		s := r.signers[2]
 		word := func(sender trust.SignerID) {
 			m := &wire.GoAhead{Order: old}
-			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.sealer.Nonce()))
-			s.sealer.ReceiveGoAhead(sender, m)
+			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
+			s.receiveGoAhead(sender, m)
 		}
 		if word(thief); s.startup.Waived() {
 			t.Errorf("signer %d alone ended the wait", thief)

@@ -6,12 +6,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/keys"
 )
-
-// holdingsInterval is how often signers compare the proposals that they
-// hold, and see who is present.
-const holdingsInterval = 10 * time.Second
 
 // heardFor lets a signer miss one round of holdings.
 const heardFor = holdingsInterval * 5 / 2
@@ -19,6 +14,7 @@ const heardFor = holdingsInterval * 5 / 2
 // presence is how a signer knows the quorum's margin without taking a
 // replica's word: the others sign its nonce. They answer with their release too.
 type presence struct {
+	*base
 	nonce trust.Hash
 	drawn time.Duration
 	// answered is when the last nonce that each signer answered was drawn.
@@ -27,9 +23,13 @@ type presence struct {
 	toldRelease map[trust.SignerID]bool
 }
 
-func (s *Signer) renewNonce() {
-	s.presence.nonce, s.presence.drawn = trust.GenerateKey(s.env.Entropy()).Seed(), s.env.Uptime()
-	s.presence.toldRelease = map[trust.SignerID]bool{}
+func (p *presence) renewNonce() {
+	p.nonce, p.drawn = trust.GenerateKey(p.env.Entropy()).Seed(), p.env.Uptime()
+	p.toldRelease = map[trust.SignerID]bool{}
+}
+
+func (p *presence) presentStatement(nonce trust.Hash) trust.Statement {
+	return trust.NewStatement("present", p.state().Network, &nonce)
 }
 
 // answerPresent also asks back if the sender has only just appeared.
@@ -39,25 +39,25 @@ func (s *Signer) answerPresent(via node.Link, sender trust.SignerID, nonce trust
 		return // it cannot vote
 	}
 	s.mailRunning(via, to, nonce)
-	s.mail.Send(via, to, &wire.Present{Signature: s.sealing.Present(nonce)})
+	s.mail(via, to, &wire.Present{Signature: s.cfg.Sealing.Sign(s.presentStatement(nonce))})
 	if !s.hears(sender) {
-		s.mail.Send(via, to, s.approver.Holdings(s.presence.nonce))
+		s.mail(via, to, s.holdings())
 	}
 }
 
-func (s *Signer) receivePresent(sender trust.SignerID, m *wire.Present) {
-	if at, ever := s.presence.answered[sender]; ever && at == s.presence.drawn {
+func (p *presence) receivePresent(sender trust.SignerID, m *wire.Present) {
+	if at, ever := p.answered[sender]; ever && at == p.drawn {
 		return
 	}
-	if s.state().Authority().CheckVote(s.verifier, keys.PresentStatement(s.state().Network, s.presence.nonce), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		s.presence.answered[sender] = s.presence.drawn
-		if !s.presence.toldRelease[sender] {
-			s.rollout.Note(s.state().Authority().Signers[sender].SealingKey, wire.Running{})
+	if p.state().Authority().CheckVote(p.verifier, p.presentStatement(p.nonce), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		p.answered[sender] = p.drawn
+		if !p.toldRelease[sender] {
+			p.rollout.Note(p.state().Authority().Signers[sender].SealingKey, wire.Running{})
 		}
 	}
 }
 
-func (s *Signer) hears(id trust.SignerID) bool {
-	at, ever := s.presence.answered[id]
-	return ever && s.env.Uptime()-at <= heardFor || s.state().Authority().Signers[id].SealingKey == s.view.SealingKey
+func (p *presence) hears(id trust.SignerID) bool {
+	at, ever := p.answered[id]
+	return ever && p.env.Uptime()-at <= heardFor || p.state().Authority().Signers[id].SealingKey == p.cfg.Sealing.Public()
 }

@@ -12,7 +12,6 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/approve"
 )
 
 func refill(signer string) Draft { return Draft{Edit: proposal.Edit{Refill: []string{signer}}} }
@@ -176,12 +175,12 @@ func TestAFloodOfProposalsCrowdsOutOnlyItsAuthors(t *testing.T) {
 	s := c.signers[0]
 	honest := c.propose(1, refill("signer-1")).must()
 	c.world.Run(time.Second)
-	for i := range uint32(approve.MaxCharged + 50) {
+	for i := range uint32(maxCharged + 50) {
 		p := trusttest.Must(s.Draft(setSecret(i)))
 		c.check(p.Approve(c.net.Signers[3].Signing))
 		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
 	}
-	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != approve.MaxCharged+1 {
+	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != maxCharged+1 {
 		t.Fatalf("%d proposals are held: %v", len(s.Proposals()), err)
 	}
 	c.enact(setSecret(1<<20), 0, 1)

@@ -39,12 +39,12 @@ func TestARecoveryFromAnEarlierRunEndsNoWait(t *testing.T) {
 	r.restore(r.snapshot)
 	r.stopReplicas()
 	p := r.approveRecovery()
-	replayed := &wire.GoAhead{Order: *r.signers[0].approver.BackedOrder()}
+	replayed := &wire.GoAhead{Order: *r.signers[0].backedOrder()}
 	replayed.Signature = r.net.Signers[0].Sealing.Sign(replayed.Statement(r.net.ID, trust.Hash{1}))
 
 	r.restoreBackup(r.signers[0].db) // every disk now holds the approvals
 	for _, s := range r.signers {
-		s.sealer.ReceiveGoAhead(0, replayed)
+		s.receiveGoAhead(0, replayed)
 	}
 	r.staysStopped("waits for every machine")
 	if again := r.propose(3, Draft{Recover: true}).must(); again.ID() != p.ID() || again.Missing() > 0 {

@@ -27,7 +27,7 @@ func (c *cluster) lockSigners(next func()) {
 		return !is || reply.Step != sealing.StepCommit
 	}
 	next()
-	c.await("the lock", func() bool { return c.signers[2].sealer.Standing().Lock != nil })
+	c.await("the lock", func() bool { return c.signers[2].voter.Standing().Lock != nil })
 }
 
 func TestSignersVoteForNoChangeThatEndsAnApprovedDenialWhichTheCoordinatorIgnores(t *testing.T) {
@@ -236,7 +236,7 @@ func TestASignersEarlierApprovalOfAChangeDoesNotEndItsNotice(t *testing.T) {
 	c.enrol(2, 1)
 	open := c.propose(1, Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}).must()
 	c.world.Run(time.Second)
-	old, row := storeOf050(c, 1), append([]byte("Sp"), new(open.Digest())[:]...)
+	old, row := storeOf050(c, 1), rowKey(proposalPrefix, digestOf(open))
 	var batch kv.Batch
 	batch.Set(row, trusttest.Must(c.signers[1].db.Get(row)))
 	c.check(old.Write(&batch))
@@ -265,7 +265,7 @@ func TestAThiefWhoNamesEachSignerFirstStopsOnlyOne(t *testing.T) {
 	for id, s := range c.signers[:4] {
 		p := &proposal.Proposal{Kind: proposal.KindChange, Proof: c.head().Epochs, Change: c.net.Remove(trust.SignerID(id), 4, 0, false).Change}
 		c.check(p.Approve(c.net.Signers[4].Signing))
-		s.approver.ReceiveProposal(p)
+		s.receiveProposal(p)
 	}
 	c.world.Run(2 * holdingsInterval)
 	if stopped := slices.DeleteFunc(slices.Clone(c.signers[:4]), func(s *testSigner) bool { return !s.Status().Stopped }); len(stopped) != 1 {

@@ -9,28 +9,17 @@
 // a replica says so. It also dials machines, so that what it knows reaches the
 // fleet without the coordinator.
 //
-// This package starts the parts, passes each message and each new head to them, and
-// reports on the whole. Every part has its own state, and none imports this package:
-//
-//	keys     holds the two private keys, and signs what the other parts decide
-//	vote     catches up and votes on blocks, with startup
-//	admit    issues tokens and admits machines
-//	revoke   revokes machines on the signer's budget, with notes for the reasons
-//	approve  drafts, approves and enacts proposals
-//	expiry   revokes machines that have long been absent
-//	rollout  knows which releases the servers run
-//
-// The parts share four services: view for the log, mail for other signers, clock for the time and outbox for updates.
-//
 // A Signer is a reactor: every method must be called from its Env's callbacks.
 // A method that takes done calls it once, perhaps before it returns, and does
 // not give up while the coordinator is away.
 package signer
 
 import (
+	"errors"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/migrate"
@@ -38,23 +27,12 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/overlay"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
-	"meshlock/internal/role/signer/approve"
-	"meshlock/internal/role/signer/clock"
-	"meshlock/internal/role/signer/expiry"
-	"meshlock/internal/role/signer/keys"
-	"meshlock/internal/role/signer/mail"
 	"meshlock/internal/role/signer/notes"
-	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/retry"
-	"meshlock/internal/role/signer/revoke"
-	"meshlock/internal/role/signer/rollout"
-	"meshlock/internal/role/signer/startup"
-	"meshlock/internal/role/signer/view"
-	"meshlock/internal/role/signer/vote"
 )
 
 var (
@@ -63,28 +41,8 @@ var (
 	// ErrBehind means that the signer has yet to catch up with the log.
 	ErrBehind = retry.ErrBehind
 	// ErrStopped means that the signer vouches for no more machines.
-	ErrStopped = approve.ErrStopped
-	// ErrNothingToDo means that all that a draft asks for is already so.
-	ErrNothingToDo = approve.ErrNothingToDo
-	// ErrNothingLost means that a recovery is not called for.
-	ErrNothingLost = approve.ErrNothingLost
-	// ErrNamesLeftOut refuses to approve a recovery that would free names which keep tags.
-	ErrNamesLeftOut = approve.ErrNamesLeftOut
-	// ErrNoProposal reports an ID that names no proposal held here.
-	ErrNoProposal = approve.ErrNoProposal
+	ErrStopped = errors.New("the signer has stopped admitting, because its removal is proposed")
 )
-
-// A Draft asks for a proposal.
-type Draft = approve.Draft
-
-// A Review is a verified proposal, and what this signer's log adds to it.
-type Review = approve.Review
-
-// A Past is what a signer knows of its log apart from its store.
-type Past = vote.Past
-
-// LastVoteKey is the row of Config.DB that is best kept apart from the others.
-const LastVoteKey = vote.LastVoteKey
 
 // Config describes a Signer.
 type Config struct {
@@ -96,6 +54,8 @@ type Config struct {
 	// It tells an old or empty store from a current one, so the loss of every store starts no rival log.
 	Past     Past
 	Remember func(Past)
+	// LostWrites says that DB lacks writes that it had confirmed.
+	LostWrites bool
 	// OldPermits are those that a release up to 0.8.0 kept in a file. The signer logs them once the network has records.
 	OldPermits []migrate.Permit
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
@@ -104,120 +64,183 @@ type Config struct {
 	Dials int
 }
 
-// A Signer is one running signer. It joins its parts, and hands each only what it needs.
+// A Signer is one running signer. It joins its parts, none of which can reach back to it.
 type Signer struct {
-	env      node.Env
-	verifier *trust.Verifier
-	ledger   *ledger.Live
-	disk     *kv.Writer
-	feed     *feed.Feed
-	client   *client.Client
-	override client.Override
-	machines *overlay.Links
-	stamps   *stampbook.Book
+	*base
+	*sealer
+	*outbox
+	*proposalStore
+	*presence
 
-	signing  *keys.Signing
-	sealing  *keys.Sealing
-	view     *view.View
-	mail     *mail.Office
-	clock    *clock.Clock
-	sealer   *vote.Sealer
-	startup  *startup.Check
-	outbox   *outbox.Outbox
-	revoker  *revoke.Revoker
-	approver *approve.Approver
-	book     *admit.Book
-	desk     *admit.Desk
-	notes    *notes.Book
-	watch    *expiry.Watch
-	expirer  *expiry.Expirer
-	rollout  rollout.Tracker
-
-	presence   presence
+	book       *admit.Book
+	desk       *admit.Desk
+	notes      *notes.Book
 	recovering recovering
-	release    wire.Release
+	drains     []*drain
+	// revocations are the commands that wait for this signer's own denials to be sealed.
+	revocations []*revocation
 	// replicasSay has the last word on each link. It can only make the signer's report worse.
 	replicasSay map[node.Link]*wire.Health
-	// ledAt is when a leader last asked for a beacon at the signer's head.
-	ledAt time.Duration
-	// relinkedAt is when a link to a replica last opened or ended.
-	relinkedAt time.Duration
-	// hasCaughtUp stays set while the signer is behind again.
-	hasCaughtUp bool
+	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
+	owesDrained bool
+	sealingOwn  bool // sealOwn is posted
 }
 
-// Ledger returns the signer's copy of the log, to read.
-func (s *Signer) Ledger() *ledger.Ledger { return s.ledger.Ledger }
-
-// Storage says how far the signer's writes have reached the disk. No method waits for
-// that, so a caller that reports something as kept does.
-func (s *Signer) Storage() *ledger.Live { return s.ledger }
-
-// Feed returns the signer's feed, for its alarms and freshness.
-func (s *Signer) Feed() *feed.Feed { return s.feed }
-
-// Stamps returns the signer's store of stamps, to read.
-func (s *Signer) Stamps() *stampbook.Book { return s.stamps }
-
-// Denials returns those that the signer holds, to read.
-func (s *Signer) Denials() *denial.Set { return s.feed.Denials() }
-
-func (s *Signer) state() *trust.State { return s.ledger.State() }
+// Start opens the signer's store and dials the replicas.
+func Start(env node.Env, cfg Config) (*Signer, error) {
+	b := &base{env: env, cfg: cfg, past: cfg.Past, verifier: new(trust.Verifier), repeater: node.NewRepeater(env), postage: map[route]*rate.Limiter{}}
+	b.override.Replicas = cfg.Coordinators
+	var err error
+	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
+		return nil, err
+	}
+	guard := b.guardLinks()
+	env, b.disk = guard, b.ledger.Disk
+	b.stamps, b.stamper = stampbook.Open(b.ledger, b.verifier), stampbook.NewStamper(env, b.publishStamps)
+	s := &Signer{base: b, proposalStore: &proposalStore{base: b}}
+	s.sealer = &sealer{base: b, onReady: s.caughtUp}
+	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
+	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
+	s.renewNonce()
+	s.roll = s.newRoll()
+	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
+		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals, Attest: s.attest,
+		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
+	})
+	s.feed.Watch(guard.Review)
+	s.client = client.New(env, client.Config{
+		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
+	})
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
+		if err := start(); err != nil {
+			return nil, err
+		}
+	}
+	s.storeHead()
+	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
+		s.renewNonce()
+		s.broadcast(s.holdings())
+	})
+	s.machines = relay.ForSigner(env, s.feed)
+	return s, nil
+}
 
 // advanced follows a new verified head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	if len(applied) > 0 {
-		s.clock.NoteBlock(next.Header.Time, len(applied) == 1 && s.sealer.Ready())
-	}
-	if s.hasCaughtUp { // otherwise the blocks are history that the signer is fetching
-		s.env.Post(func() { logSealed(s.env.Log(), next.Authority(), applied) })
+		s.noteDate(next.Header.Time, len(applied) == 1 && s.voter.Ready())
 	}
 	// The signer may become ready in this turn and number its updates. Those that these blocks hold must be out by then.
-	sealed := s.outbox.TakeSealed(applied)
-	s.sealer.Advanced(next, applied)
+	sealed := s.takeSealed(applied)
+	s.settleAnnex(applied)
+	s.advanceVoter(next)
+	s.stamps.Advanced()
+	s.observeHead()
+	s.storeHead()
 	s.followReplicas()
-	s.notes.Advanced(applied)
 	s.afterBlocks(applied)
-	s.outbox.Settle(sealed, s.revoker.DropNeedless)
-	s.revoker.Settle()
-	s.approver.FollowDiscards(applied)
-	s.approver.Settle()
+	s.settleSequences(sealed)
+	s.settleRevocations()
+	s.followDiscards(applied)
+	s.settleProposals()
 	if s.Denials().Len() > 0 {
-		s.revoker.SealOwnSoon() // a refill or a departure makes room in the budget
+		s.sealOwnSoon() // a refill or a departure makes room in the budget
 	}
 	s.book.Advanced()
-	s.watch.Advanced(applied)
 	s.desk.FlushSoon()
-	s.approver.CheckDrains()
-	s.sealer.AnswerConfirmed()
-	s.env.Post(s.approver.KeepRuns)
-	s.env.Post(s.approver.RenewRecovery)
+	s.checkDrains()
+	s.roll.Advanced()
+	s.env.Post(s.keepRuns)
+	s.env.Post(s.renewRecovery)
 }
 
 // outrunBy follows the proof of a higher head, which may name other replicas.
 func (s *Signer) outrunBy() {
-	s.sealer.Outrun(s.feed.Shown().Height())
+	s.outrun()
 	s.env.Post(s.followReplicas)
 }
 
 // caughtUp starts the work that must not be done from an old head.
 func (s *Signer) caughtUp() {
-	s.hasCaughtUp = true
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
-	s.approver.DiscardsCaughtUp()
+	s.observeHead()
+	s.judgeRecalled()
+	s.discardsCaughtUp()
 	s.tellHealth()
-	if !s.clock.Known() {
-		s.clock.Ask(s.client.Links()...)
+	if !s.knowsTime() {
+		s.askClocks(s.client.Links()...)
 	}
-	s.sealer.StoreHead()
+	s.storeHead()
 	s.followReplicas()
 	s.sealDenials()
 	s.book.CaughtUp()
-	s.approver.RenewRemovals()
-	s.env.Post(s.approver.RenewRecovery)
-	s.mail.Broadcast(s.approver.Holdings(s.presence.nonce))
+	s.renewRemovals()
+	s.env.Post(s.renewRecovery)
+	s.broadcast(s.holdings())
 	s.desk.FlushSoon()
 }
 
-// A Motive says why machines are revoked, for whom, and at which permit's request.
-type Motive = notes.Motive
+// replicaLinks is the Signer as the handler of its links to replicas.
+type replicaLinks Signer
+
+func (h *replicaLinks) Opened(link node.Link) {
+	s := (*Signer)(h)
+	s.repeatAnnex(link)
+	link.Send(s.ownHealth())
+	s.greetReplica(link)
+	s.feed.Attach(link, feed.Upstream)
+	s.nameGuests(link)
+	s.askClocks(link)
+	s.stamps.Opened(link)
+	if s.voter.Ready() {
+		s.mail(link, trust.PublicKey{}, s.holdings())
+	} else {
+		s.mail(link, trust.PublicKey{}, &wire.RollCall{Nonce: s.voting.rollCall.Nonce})
+	}
+}
+
+func (h *replicaLinks) Closed(link node.Link, _ error) {
+	delete(h.replicasSay, link)
+	h.feed.Detach(link)
+}
+
+func (h *replicaLinks) Received(link node.Link, message wire.Message) {
+	s := (*Signer)(h)
+	if s.checkAwake(); s.recovering.bridge.Handle(link, message) {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.SealRequest:
+		s.receiveRequest(link, m)
+	case *wire.RollCall:
+		s.repeater.Send(link, wire.Encode(s.report(m)))
+	case *wire.Running:
+		s.rollout.Note(link.Peer(), *m)
+		s.approveSwitch()
+	case *wire.Health:
+		s.replicasSay[link] = m
+	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept, *wire.Settled:
+		s.startup.FromReplica(link, m)
+	case *wire.SavedHead:
+		s.receiveSavedHead(m.Head)
+	case *wire.BeaconRequest:
+		s.signBeacon(link, m)
+	case *wire.ToldTime:
+		s.noteLeaderClock(m)
+	case *wire.Stamps:
+		s.stamps.Receive(link, m)
+	case *wire.GetStamps:
+		s.stamps.Answer(link, m)
+	case *wire.Join:
+		s.receiveJoin(link, m)
+	case *wire.AskEnd:
+		s.voteOnEnd(link, m)
+	case *wire.Mail:
+		s.receiveMail(link, m)
+	case *wire.Blocks:
+		s.adoptChecked(m.Blocks)
+		s.feed.Handle(link, m)
+	default:
+		s.feed.Handle(link, message)
+	}
+}

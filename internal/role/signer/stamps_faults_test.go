@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/sim"
 )
 
@@ -40,7 +39,7 @@ func TestASuccessorKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing
 				rightOrRefused := func() {
 					t.Helper()
 					if height, err := c.cutOffAt(theft); err != nil {
-						c.want(err, approve.ErrUntimed)
+						c.want(err, ErrUntimed)
 					} else if height != good {
 						t.Errorf("the cut-off is %d, want %d", height, good)
 					}

@@ -12,7 +12,6 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
@@ -33,7 +32,7 @@ func (c *cluster) cutOffAt(theft time.Time) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return p.HandOver(stolen).CutOff.Height, nil
+	return handOverIn(p, stolen).CutOff.Height, nil
 }
 
 func (c *cluster) wantCutOff(theft time.Time, want uint64) {
@@ -80,7 +79,7 @@ func TestG9ACutOffByTimeIsRightOrRefused(t *testing.T) {
 				height, err := c.cutOffAt(theft)
 				switch {
 				case err != nil:
-					if c.want(err, approve.ErrUntimed); size > 2 && !drops && !thiefSetsClock {
+					if c.want(err, ErrUntimed); size > 2 && !drops && !thiefSetsClock {
 						t.Fatalf("refused with every stamp at hand: %v", err)
 					}
 				case size == 2:
@@ -109,7 +108,7 @@ func TestSlowClocksOfTheCoordinatorTheThiefAndTheSuccessorMoveNoCutOff(t *testin
 		if height, err := c.cutOffAt(theft); err == nil && height != honest.Admitted {
 			t.Errorf("%v slow: the cut-off is %d, and the thief's machine came at %d", by, height, intruder.Admitted)
 		} else if err != nil {
-			c.want(err, approve.ErrUntimed)
+			c.want(err, ErrUntimed)
 		}
 	}
 }
@@ -167,10 +166,10 @@ func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	c, _, _ := recoveredAfter(t, 10*time.Minute)
 	s := c.signers[1]
 	gap := s.ledger.Gaps()[0]
-	_, err := s.approver.CutOffBy(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(6*time.Minute), 3)
-	c.want(err, approve.ErrUntimed)
+	_, err := s.cutOffBy(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(6*time.Minute), 3)
+	c.want(err, ErrUntimed)
 	c.world.Run(2 * time.Minute)
-	if height, err := s.approver.CutOffBy(s.env.Now(), 3); err != nil || height < gap.End() {
+	if height, err := s.cutOffBy(s.env.Now(), 3); err != nil || height < gap.End() {
 		t.Errorf("a time after the crossing gave %d, %v", height, err)
 	}
 }

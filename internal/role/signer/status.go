@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -32,8 +31,6 @@ type Status struct {
 	Replicas, Coordinators int
 	// Override is the replicas that it uses in place of the log's.
 	Override []trust.Coordinator
-	// Relinked says that a link to a replica has opened or ended so lately that machines may still be finding theirs.
-	Relinked bool
 	// Leaderless says that it reaches no replica that has a leader.
 	Leaderless bool
 	// ClockSkew is how far its clock is ahead of the network's.
@@ -68,35 +65,40 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.sealer.Abreast(), Waiting: s.sealer.WaitingFor(), Listening: s.startup.VotesSoon(), Round: s.sealer.Standing().Opening.Round,
-		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.clock.Skew(),
+		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.startup.VotesSoon(), Round: s.voter.Standing().Opening.Round,
+		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.skew(),
 		Unsealable: s.unsealable(), Starting: s.startup.Starters(),
 		Applicants: s.desk.Applicants(),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
-	status.Relinked = s.env.Uptime()-s.relinkedAt < confirm.Settling
 	status.Heard, status.Unable = s.voters()
 	status.Releases = s.rollout.Releases()
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}
-	if id, found := state.Authority().Find(s.view.SigningKey); found {
-		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.view.Dismissed()
+	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
+		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
 		if s.startup.Announced() {
 			status.Starting = append(status.Starting, id)
 		}
-		status.Budget, status.Stopped = s.revoker.Budget(id), status.Current && s.approver.MayVouch() != nil
+		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
 	}
-	if count := s.revoker.AwaitingLeader(); count > 0 {
-		status.Unsealed, status.Problem = count, cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
+	if id, err := s.id(); err == nil && len(s.affordable(id)) > 0 && len(s.singleSignerJobs()) == 0 {
+		status.Unsealed, status.Problem = len(s.affordable(id)), cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
 	}
-	if count, problem := s.outbox.Backlog(); count > 0 {
-		status.Unsealed += count
-		status.Problem = problem.Error()
+	for _, q := range s.sequences {
+		status.Unsealed += len(q.jobs)
+		if len(q.jobs) > 0 {
+			status.Problem = q.jobs[0].sending.problem().Error()
+		}
 	}
-	if s.sealer.VoidedRecovery() != nil {
+	if s.voidedRecovery() != nil {
 		status.Problem = "another change has voided the approved recovery, so it admits nobody until that is approved again: run `meshlock recover`"
 	}
-	status.Proposals = s.approver.Open()
+	for _, h := range s.proposals {
+		if !h.discarded {
+			status.Proposals++
+		}
+	}
 	return status
 }

@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"slices"
+
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -12,27 +14,27 @@ import (
 var ErrNotSwitched = rollout.ErrNotSwitched
 
 // RequireRecords returns nil under version 3 of the rules, and otherwise ErrNotSwitched with the servers that are still old.
-func (s *Signer) RequireRecords() error { return s.rollout.Require(s.state().Authority()) }
+func (b *base) RequireRecords() error { return b.rollout.Require(b.state().Authority()) }
 
 // SayRelease has the signer tell the other servers what it runs. Call it right after Start. A signer that says
 // nothing passes for one of 0.8.0, so the network does not switch its rules unasked.
-func (s *Signer) SayRelease(release wire.Release) {
-	s.release = release
-	s.rollout.Note(s.view.SealingKey, *s.ownRunning())
+func (b *base) SayRelease(release wire.Release) {
+	b.release = release
+	b.rollout.Note(b.cfg.Sealing.Public(), *b.ownRunning())
 }
 
-func (s *Signer) ownRunning() *wire.Running {
-	if s.release.Old() {
+func (b *base) ownRunning() *wire.Running {
+	if b.release.Old() {
 		return &wire.Running{}
 	}
-	return &wire.Running{Release: s.release, Rules: trust.Rules}
+	return &wire.Running{Release: b.release, Rules: trust.Rules}
 }
 
 // greetReplica tells a replica this signer's release. The replica counts as old until it tells its own.
-func (s *Signer) greetReplica(link node.Link) {
-	s.rollout.Note(link.Peer(), wire.Running{})
-	if !s.release.Old() {
-		node.Send(link, s.ownRunning())
+func (b *base) greetReplica(link node.Link) {
+	b.rollout.Note(link.Peer(), wire.Running{})
+	if !b.release.Old() {
+		node.Send(link, b.ownRunning())
 	}
 }
 
@@ -43,16 +45,16 @@ func (s *Signer) mailRunning(via node.Link, to trust.PublicKey, nonce trust.Hash
 	}
 	m := s.ownRunning()
 	m.Busy = s.state().Authority().Policy.Rules < trust.Rules && s.draftSwitch() == nil
-	m.Signature = s.sealing.Running(m, nonce)
-	s.mail.Send(via, to, m)
+	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, nonce))
+	s.mail(via, to, m)
 }
 
 // receiveRunning takes another signer's release, if it is signed for the current nonce.
 func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 	authority := s.state().Authority()
 	vote := trust.Vote{Signer: sender, Signature: m.Signature}
-	if !s.presence.toldRelease[sender] && authority.CheckVote(s.verifier, m.Statement(s.state().Network, s.presence.nonce), vote) == nil {
-		s.presence.toldRelease[sender] = true
+	if !s.toldRelease[sender] && authority.CheckVote(s.verifier, m.Statement(s.state().Network, s.nonce), vote) == nil {
+		s.toldRelease[sender] = true
 		s.rollout.Note(authority.Signers[sender].SealingKey, *m)
 		s.approveSwitch()
 	}
@@ -62,11 +64,11 @@ func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 // their approvals add up. It runs whenever a server tells its release, which each signer does every few seconds.
 func (s *Signer) approveSwitch() {
 	authority := s.state().Authority()
-	if authority.Policy.Rules >= trust.Rules || !s.sealer.Sound() || !s.rollout.Due(authority) {
+	if authority.Policy.Rules >= trust.Rules || !s.sound() || !s.rollout.Due(authority) {
 		return
 	}
 	if p := s.draftSwitch(); p != nil {
-		if err := s.approver.ApproveUnasked(p); err != nil {
+		if err := s.approveUnasked(p); err != nil {
 			s.env.Log().Warn("cannot approve the switch to the newest rules", "error", err)
 		}
 	}
@@ -75,8 +77,14 @@ func (s *Signer) approveSwitch() {
 // draftSwitch returns nil while the switch would disturb something.
 func (s *Signer) draftSwitch() *proposal.Proposal {
 	p, err := s.Draft(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}})
-	if err != nil || s.approver.Disturbs(p) {
+	if err != nil || s.disturbs(p) {
 		return nil
 	}
 	return p
+}
+
+// disturbs reports whether the new epoch of a change would void another change, or end a revocation that is not sealed.
+func (s *Signer) disturbs(p *proposal.Proposal) bool {
+	digest := digestOf(p)
+	return len(p.Revoked()) > 0 || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest })
 }

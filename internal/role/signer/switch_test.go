@@ -41,9 +41,9 @@ func (c *cluster) wantNoSwitch() {
 	c.t.Helper()
 	c.world.Run(time.Minute)
 	for _, s := range c.signers {
-		for _, h := range s.approver.Held() {
+		for _, h := range s.proposals {
 			if h.Change != nil && h.Change.Authority.HasRecords() {
-				c.t.Fatalf("the switch has the approvals of %v", h.Approvers())
+				c.t.Fatalf("the switch has the approvals of %v", h.approvers())
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func TestU3TheSwitchWaitsForAChangeThatOnlyItsProposerHolds(t *testing.T) {
 	c := newCluster(t, 4, trusttest.FirstRules)
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		mail, is := m.(*wire.Mail)
-		return !is || mail.From != c.signers[0].view.SealingKey || wire.Kind(mail.Body[0]) != new(wire.Proposed).Kind()
+		return !is || mail.From != c.signers[0].cfg.Sealing.Public() || wire.Kind(mail.Body[0]) != new(wire.Proposed).Kind()
 	}
 	c.propose(0, Draft{Edit: proposal.Edit{Budget: new(uint32(5))}}).must()
 	c.world.Run(time.Second)
@@ -121,7 +121,7 @@ func TestU3ReplicasCannotSayForASignerThatItIsUpgraded(t *testing.T) {
 	c := newCluster(t, 4, trusttest.FirstRules)
 	old, forged := c.signers[3], 0
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		if mail, is := m.(*wire.Mail); is && mail.From == old.view.SealingKey && wire.Kind(mail.Body[0]) == new(wire.Present).Kind() {
+		if mail, is := m.(*wire.Mail); is && mail.From == old.cfg.Sealing.Public() && wire.Kind(mail.Body[0]) == new(wire.Present).Kind() {
 			mail.Body = wire.Encode(&wire.Running{Release: newRelease, Rules: trust.Rules})
 			forged++
 		}

@@ -39,7 +39,7 @@ func (c *cluster) wantCounted(want bool, story string, files ...*proposal.Propos
 	for i, s := range c.signers {
 		for _, file := range files {
 			review := trusttest.Must(s.Review(file))
-			if got := review.Proposal.ApprovedBy(1); got != want {
+			if got := (&held{Proposal: *review.Proposal}).approvedBy(1); got != want {
 				c.t.Fatalf("after %s, signer %d counts the approval: %t", story, i, got)
 			}
 		}
@@ -75,7 +75,7 @@ func TestG2ASignersLastConfirmedWordOnAProposalStands(t *testing.T) {
 				case random.IntN(2) == 0:
 					story += fmt.Sprint("approve ", which, ", ")
 					files[which], lastWord[which] = append(files[which], c.approve(proposals[which], 1)), true
-				case s.findHeld(proposals[which].Digest()) != nil:
+				case s.findHeld(digestOf(proposals[which])) != nil:
 					story += fmt.Sprint("discard ", which, ", ")
 					if c.discard(1, proposals[which]) {
 						lastWord[which] = false
@@ -146,7 +146,7 @@ func TestADiscardFromAnEarlierReleaseStandsAndIsLoggedAfterTheSwitch(t *testing.
 	p := c.propose(0, Draft{Revoke: c.enrol(0, 1)}).must()
 	file := c.approve(p, 1)
 	c.world.Run(time.Second)
-	digest := p.Digest()
+	digest := digestOf(p)
 	for _, s := range c.signers {
 		c.stored(s)
 		db, batch := s.db.Clone(), new(kv.Batch)

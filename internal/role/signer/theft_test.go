@@ -11,7 +11,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/revoke"
 	"meshlock/internal/sim"
 )
 
@@ -97,7 +96,7 @@ func TestG3AReleaseNeedsNoCoordinatorAndIsSealedWhenThatReturns(t *testing.T) {
 	if c.check(c.gate(targets[0])); blocked.calls > 0 || c.signers[0].Denials().Len() > 0 || c.signers[0].Denials().Trouble().Any() {
 		t.Fatalf("its signer holds %+v", c.signers[0].Denials().All())
 	}
-	c.want(c.revoke(0, targets[1]).wait(), revoke.ErrReleased)
+	c.want(c.revoke(0, targets[1]).wait(), ErrReleased)
 	c.enact(refill("signer-0"), 1, 2)
 	c.settle()
 	c.revoke(0, targets[1]).must()

@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/sim"
 )
 
@@ -25,9 +24,9 @@ func TestALargeProposalCrossesAThinLineOnceForEachReplica(t *testing.T) {
 			line := &sim.Uplink{BytesPerSecond: 50_000}
 			c.signers[thin].node.Uplink = line
 			c.propose(0, Draft{Revoke: targets}).must()
-			size := len(codec.Encode(approve.Mailable(c.signers[0].approver.Held()[0])))
+			size := len(codec.Encode(mailable(c.signers[0].proposals[0])))
 			c.await("every signer has it", func() bool {
-				return !slices.ContainsFunc(c.signers, func(s *testSigner) bool { return len(s.approver.Held()) == 0 })
+				return !slices.ContainsFunc(c.signers, func(s *testSigner) bool { return len(s.proposals) == 0 })
 			})
 			c.world.Run(30 * time.Second)
 			if copies := max(line.In, line.Out) / size; copies > 2*len(c.replicas) {

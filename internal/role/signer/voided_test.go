@@ -26,7 +26,7 @@ func TestRepeatingARemovalLaterDoesNotMoveItsCutOff(t *testing.T) {
 	}
 	expectCutOff := func(when string, signer int, d Draft, want uint64) {
 		t.Helper()
-		if got := trusttest.Must(c.signers[signer].Draft(d)).HandOver(0).CutOff.Height; got != want {
+		if got := handOverIn(trusttest.Must(c.signers[signer].Draft(d)), 0).CutOff.Height; got != want {
 			t.Errorf("%s, the cut-off is %d, want %d", when, got, want)
 		}
 	}

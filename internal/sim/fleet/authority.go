@@ -26,8 +26,7 @@ func (f *fleet) removeSigner() {
 		return
 	}
 	removal := proposal.Removal{Signer: gone.Name}
-	gone.removed, gone.cutOff = true, 1
-	if f.oneIn(2) {
+	if gone.removed, gone.cutOff = true, 1; f.oneIn(2) {
 		gone.cutOff = f.random.Uint64N(min(successor.ledger.State().Height(), 2) + 1)
 		removal.Stolen, removal.CutOff = true, &gone.cutOff
 	}
@@ -98,8 +97,7 @@ func (f *fleet) approve(p *proposal.Proposal) {
 		if err != nil || !running(s.Node) {
 			continue
 		}
-		p = review.Proposal
-		if p.Missing() == 0 {
+		if p = review.Proposal; p.Missing() == 0 {
 			s.signer.Submit(copyOf(p), f.receipts(s))
 			return
 		}

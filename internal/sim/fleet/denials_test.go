@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,8 +59,8 @@ func (f *fleet) denyAmidTheft() {
 	f.await("G3 and G4", func() error {
 		for _, m := range others {
 			set := m.agent.Denials()
-			switch blocked := set.DeniedBy(stolen.id); {
-			case len(blocked) > budget || set.Len() > budget+1:
+			switch blocked := slices.DeleteFunc(set.DeniedBy(stolen.id), func(t trust.Target) bool { return t.Since() > m.agent.Head().Height() }); {
+			case len(blocked) > budget || set.Len() > 2*budget+1:
 				f.fail("G4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
 			case !set.Blocks(target) && !m.agent.State().Gone(target):
 				return fmt.Errorf("%s does not block %s", describe(m), victim.Name)

@@ -190,8 +190,7 @@ func (f *fleet) writeAgain() {
 		if m := f.machines[0]; !rotated && running(m.Node) && m.tunnel != asked {
 			asked = m.tunnel
 			m.agent.Rotate(func(_ agent.Rotation, err error) {
-				rotated = err == nil
-				if !rotated {
+				if rotated = err == nil; !rotated {
 					asked = nil
 				}
 			})
@@ -202,8 +201,7 @@ func (f *fleet) writeAgain() {
 		return nil
 	})
 	s, m := pick(f, f.signers), f.machines[len(f.machines)-1]
-	f.await("progress", f.recovered)
-	if f.failed() || s.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
+	if f.await("progress", f.recovered); f.failed() || s.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
 		return
 	}
 	m.doomed = true

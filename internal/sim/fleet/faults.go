@@ -186,8 +186,7 @@ func (f *fleet) failServerDisk() {
 		if op != kind {
 			return nil
 		}
-		left--
-		if left >= 0 || left < -1 && !lasting {
+		if left--; left >= 0 || left < -1 && !lasting {
 			return nil
 		}
 		f.note("server disk fault", "%s, at step %d", s.Name, op)

@@ -1,5 +1,5 @@
 // Package fleet runs the production replica, signer and agent together in a
-// simulated world, and holds them to the promises P1 to P6.
+// simulated world, and holds them to meshlock's six promises.
 //
 // One seed decides the size of the network, which kinds of fault occur, and
 // when. A run has three parts:
@@ -116,8 +116,7 @@ func stage(seed uint64, log io.Writer, build, script func(*fleet)) (result Resul
 
 func (f *fleet) build(seed uint64) {
 	signers := pick(f, []int{4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 7, 8, 12})
-	f.slow = seed >= firstSlowSeed
-	if f.slow {
+	if f.slow = seed >= firstSlowSeed; f.slow {
 		f.thefts = pick(f, []int{0, 0, 1, 2})
 	} else if seed >= firstTheftSeed {
 		f.thefts = 1

@@ -15,28 +15,15 @@ import (
 
 // The judge of every run counts what each machine passes on.
 func TestG4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
-	t.Run("of machines that are out", func(t *testing.T) { direct(t, mostlyOut, func(f *fleet) { f.floodTwiceAndRelease(false) }) })
-	t.Run("of machines that are in", func(t *testing.T) { direct(t, mostlyOff, func(f *fleet) { f.floodTwiceAndRelease(false) }) })
-	t.Run("of machines that are in, and yet to come", func(t *testing.T) { direct(t, mostlyOff, func(f *fleet) { f.floodTwiceAndRelease(true) }) })
+	t.Run("of machines that are out", func(t *testing.T) { direct(t, mostlyOut, (*fleet).floodTwiceAndRelease) })
+	t.Run("of machines that are in", func(t *testing.T) { direct(t, mostlyOff, (*fleet).floodTwiceAndRelease) })
 }
 
-// denyMachinesToCome sends one budget of the thief's denials of machines far above the head.
-func (f *fleet) denyMachinesToCome(issued uint64) {
-	link := f.stranger().Env().Dial(f.machines[0].Address().String(), f.machines[0].Key, deaf{})
-	for slot := range f.newest().authority.Policy.Budget {
-		node.Send(link, wire.Deny(f.denial(thief, trust.Target{Slot: 1000 + slot, Admitted: 1 << 40}, issued)))
-	}
-}
-
-// floodTwiceAndRelease allows no news after the first flood.
-func (f *fleet) floodTwiceAndRelease(withMachinesToCome bool) {
+func (f *fleet) floodTwiceAndRelease() {
 	victim, honest := f.machines[4], f.machines[5]
 	f.sealNothing()
 	f.deny(f.denial(1, honest.tunnel.own.Target(), 1), f.machines[0])
 	f.floodWith(f.machines, 600, 5*time.Millisecond, []*machine{victim}, 0)
-	if withMachinesToCome {
-		f.After(5*time.Second, func() { f.denyMachinesToCome(1 << 32) })
-	}
 	f.run(10 * time.Second)
 	f.require(len(f.machines[0].tunnel.libels) > 0, "the script: the flood did not arrive")
 	f.reboot(some(f, f.machines)...)
@@ -50,8 +37,6 @@ func (f *fleet) floodTwiceAndRelease(withMachinesToCome bool) {
 	})
 	f.floodWith(f.machines, 100, 5*time.Millisecond, []*machine{victim}, 0)
 	f.run(3 * time.Second)
-	f.denyMachinesToCome(1) // the flood itself draws such a machine only on one seed in five
-	f.run(time.Second)
 	f.require(passed == 0, "G4: a thief that has filled every machine still makes news, %d times", passed)
 	release := trust.Release{Signer: thief, Before: trust.AllEpochs}
 	f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), f.machines[0])

@@ -106,8 +106,7 @@ func (t *fakeTunnel) keepSoon() {
 	known := t.known.clone()
 	t.env.After(journalTime/2, func() {
 		t.env.After(journalTime/2, func() {
-			t.m.recalled.merge(known)
-			if !t.m.faulty && !t.f.slow {
+			if t.m.recalled.merge(known); !t.m.faulty && !t.f.slow {
 				t.m.kept.merge(known)
 			}
 		})
@@ -157,7 +156,7 @@ func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
 }
 
 // mayBeKept reports whether the removal that has cut off a slot's vouch of an earlier height kept its machine. A page does not
-// tell that its new vouch, so the old one stands.
+// tell that its new vouch, so the old one stands. Only a removal that kept others, and that nobody has shown, leaves it open.
 func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 	f := t.f
 	old, now := f.truthAt(earlier).slots[slot], f.truthAt(later).slots[slot]
@@ -172,7 +171,12 @@ func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 	for removal > earlier && cutOff(removal-1) {
 		removal--
 	}
-	return f.truthAt(removal).slots[slot].vouched == removal
+	if f.truthAt(removal).slots[slot].vouched == removal {
+		return true
+	}
+	keptOthers := slices.ContainsFunc(slices.Collect(maps.Values(f.truthAt(removal).slots)), func(o occupant) bool { return o.vouched == removal })
+	shown := t.agent != nil && slices.ContainsFunc(t.agent.Denials().Removals(), func(d *trust.Denial) bool { return d.Removes(old.voucher) != nil })
+	return keptOthers && !shown
 }
 
 func (t *fakeTunnel) checkEpoch() {

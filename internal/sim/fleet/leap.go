@@ -26,8 +26,7 @@ type chronicle struct {
 func (f *fleet) followLog() bool {
 	n, height := f.network, f.newest().height
 	for _, s := range slices.Concat(f.replicas, f.signers) {
-		s.noteHeight()
-		if n.State.Height() == height || s.stored < height {
+		if s.noteHeight(); n.State.Height() == height || s.stored < height {
 			continue
 		}
 		log := trusttest.Must(ledger.Open(s.db.Clone(), n.Genesis, n.Verifier))
@@ -43,8 +42,7 @@ func (f *fleet) record(next *trust.State, applied []trust.Applied) {
 		n.Directory.Record(applied[i].Effects)
 		n.Blocks = append(n.Blocks, applied[i].SealedBlock)
 	}
-	n.State, c.applied = next, append(c.applied, applied...)
-	if len(next.Seal.Votes) > 0 {
+	if n.State, c.applied = next, append(c.applied, applied...); len(next.Seal.Votes) > 0 {
 		c.states = append(c.states, next)
 	}
 }

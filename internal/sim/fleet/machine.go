@@ -76,8 +76,7 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 	m := &machine{disk: d, direct: f.oneIn(8) && !f.mostlyOff(), kept: newKnowledge()}
 	m.backups.take(d)
 	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
-	m.hidden = f.nat != nil && depot == hiddenDepot
-	if m.hidden {
+	if m.hidden = f.nat != nil && depot == hiddenDepot; m.hidden {
 		f.note("behind NAT", "%s", name)
 		m.direct = false // which would leave it no link but to the replicas
 		m.Hide(f.nat)
@@ -92,8 +91,7 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 		m.recalled, m.volatile = newKnowledge(), disktest.NewMemory()
 		m.noteBoot()
 	}
-	m.booted = m.disk
-	if m.unsynced {
+	if m.booted = m.disk; m.unsynced {
 		m.disk.CrashTorn(f.random)
 		m.unsynced = false
 	}
@@ -242,15 +240,13 @@ func (t *fakeTunnel) head(state *trust.Sight, _ []trust.Applied) {
 }
 
 func (t *fakeTunnel) credential(own *trust.Credential) {
-	t.own = own
-	if t.alive() && !slices.Contains(t.f.shown, *own) {
+	if t.own = own; t.alive() && !slices.Contains(t.f.shown, *own) {
 		t.f.shown = append(t.f.shown, *own)
 	}
 }
 
 func (t *fakeTunnel) lock(on bool) {
-	t.open = !on
-	if t.open {
+	if t.open = !on; t.open {
 		t.f.note("lock off", "%s", t.m.Name)
 		if !t.f.secretShown {
 			t.f.fail("P5: %s switched the lock off, and nobody has presented the secret", t.m.Name)

@@ -145,8 +145,7 @@ func (f *fleet) hearProof(proof *wire.Proof) {
 	// Later blocks may come along only for their seal.
 	height, copies := proof.Blocks[0].Header.Height, 0
 	for _, r := range f.replicas {
-		r.noteHeight()
-		if r.everStored >= height {
+		if r.noteHeight(); r.everStored >= height {
 			copies++
 		}
 	}

@@ -40,8 +40,7 @@ func (f *fleet) tryRestoreRack() bool {
 	var servers []*sim.Node
 	for _, s := range slices.Concat(f.replicas, f.signers) {
 		servers = append(servers, s.Node)
-		s.PowerOff()
-		if s == keeper {
+		if s.PowerOff(); s == keeper {
 			f.reviveAfter(s.Node, time.Duration(f.random.Int64N(int64(longestFault))))
 			continue
 		}
@@ -86,8 +85,7 @@ func (f *fleet) query() {
 		if err != nil || s.Env() != env {
 			return
 		}
-		f.note("confirmed head", "%s", s.Name)
-		if s.ledger.State().Height() < stored {
+		if f.note("confirmed head", "%s", s.Name); s.ledger.State().Height() < stored {
 			f.fail("P2: %s confirmed height %d, although %d was stored before it was asked", s.Name, s.ledger.State().Height(), stored)
 		}
 	}

@@ -148,37 +148,9 @@ func TestW5NewsWaitsBehindAnUnboundedQueue(t *testing.T) {
 	})
 }
 
-// An expected failure. On this seed the full queue drops the packets of every standing link, and each backs off.
-// Any change to the simulator's draws can hide that, and -cases 100 on TestW5NewsPassesTheContactsThatFillAnUplink then finds another seed.
-func TestW5NewsPassesAFullUplinkThroughARunOfLosses(t *testing.T) {
-	t.Parallel()
-	const seed = 24
-	late := false
-	script := fullUplink(500*time.Millisecond, func(f *fleet, limit time.Duration, promise string, check func() error) {
-		began := f.Elapsed()
-		f.within(4*limit, promise, check)
-		if took := f.Elapsed() - began; took > limit {
-			late = true
-			t.Logf("expected failure: %s took %v, and the limit is %v", promise, took, limit)
-		}
-	})
-	switch err := directSeed(seed, nil, throng, func(f *fleet) { script(f, "called") }); {
-	case err != nil:
-		t.Error(err)
-	case !late:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Fail()
-	}
-}
-
+// fillUplink has every machine of one depot want every machine of the other. The contacts alone need half a minute of the line.
 func fillUplink(t *testing.T, queue time.Duration, newsWithin func(*fleet, time.Duration, string, func() error)) {
-	variants(t, throng, []string{"calling out", "called"}, fullUplink(queue, newsWithin))
-}
-
-// fullUplink has every machine of one depot want every machine of the other. The contacts alone need half a minute of the line.
-func fullUplink(queue time.Duration, newsWithin func(*fleet, time.Duration, string, func() error)) func(f *fleet, way string) {
-	return func(f *fleet, way string) {
+	variants(t, throng, []string{"calling out", "called"}, func(f *fleet, way string) {
 		var inside, outside []*machine
 		uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: queue}
 		for i, m := range f.machines {
@@ -209,5 +181,5 @@ func fullUplink(queue time.Duration, newsWithin func(*fleet, time.Duration, stri
 		newsWithin(f, 5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
 		f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
 		f.Network = calm
-	}
+	})
 }

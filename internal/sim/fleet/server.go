@@ -89,8 +89,7 @@ func (f *fleet) opened(s *server, l *ledger.Live) {
 func (f *fleet) addReplica(c trust.Coordinator, db *kvtest.Memory) {
 	s, key, address := newServer(db), c.Key, netip.MustParseAddrPort(c.Address)
 	s.Node = f.AddStopped(fmt.Sprintf("replica-%d", len(f.replicas)), address, key, func(env node.Env) (err error) {
-		s.db.Crash()
-		if s.hijacked {
+		if s.db.Crash(); s.hijacked {
 			f.startHijacker(env)
 			return nil
 		}
@@ -181,8 +180,7 @@ func (f *fleet) mayForget(s *server) bool {
 func (f *fleet) lowestSigner(except *server) uint64 {
 	lowest := uint64(len(f.notary.sealed))
 	for _, s := range f.signers {
-		s.noteHeight()
-		if s != except {
+		if s.noteHeight(); s != except {
 			lowest = min(lowest, s.stored)
 		}
 	}

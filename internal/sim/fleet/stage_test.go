@@ -23,21 +23,18 @@ func direct(t *testing.T, founded func() *founding, script func(*fleet)) {
 		from, count, log = *replay, 1, os.Stdout
 	}
 	for seed := from; seed < from+count; seed++ {
-		if err := directSeed(seed, log, founded, script); err != nil {
-			t.Errorf("-replay %d: %v", seed, err)
+		result := stage(seed, log, func(f *fleet) { f.populate(founded(), len(founded().cast)) }, func(f *fleet) {
+			for _, m := range f.machines {
+				m.direct = false
+				m.Restart()
+			}
+			f.run(3 * time.Second)
+			script(f)
+		})
+		if result.Err != nil {
+			t.Errorf("-replay %d: %v", seed, result.Err)
 		}
 	}
-}
-
-func directSeed(seed uint64, log io.Writer, founded func() *founding, script func(*fleet)) error {
-	return stage(seed, log, func(f *fleet) { f.populate(founded(), len(founded().cast)) }, func(f *fleet) {
-		for _, m := range f.machines {
-			m.direct = false
-			m.Restart()
-		}
-		f.run(3 * time.Second)
-		script(f)
-	}).Err
 }
 
 // variants runs a script in each of two or more ways.

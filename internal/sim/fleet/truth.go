@@ -60,7 +60,6 @@ func (f *fleet) truthAt(height uint64) *truth {
 	t := *f.truthAt(height - 1)
 	t.height, t.slots, t.updates = height, maps.Clone(t.slots), maps.Clone(t.updates)
 	t.spent, t.ended = maps.Clone(t.spent), maps.Clone(t.ended)
-	toCome := map[trust.SignerID][]*trust.Denial{} // the block's denials of machines that have yet to join
 	for _, entry := range trusttest.Must(f.notary.blocks[hash].Entries()) {
 		u := &entry.Update
 		if _, again := t.updates[u.Hash()]; again {
@@ -76,9 +75,6 @@ func (f *fleet) truthAt(height uint64) *truth {
 		}
 		if u.Kind == trust.KindDenial && t.spent[u.Signer] >= t.authority.Policy.Budget {
 			t.ended[u.Signer] = trust.AllEpochs // a thief has dated it after a refill that never came
-		} else if u.Kind == trust.KindDenial && u.Targets[0].Since() >= height {
-			toCome[u.Signer] = append(toCome[u.Signer], u.Denial)
-			t.chargeToCome(u.Signer, toCome[u.Signer])
 		}
 		for item, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
@@ -100,21 +96,6 @@ func (f *fleet) charge(t *truth, u *trust.Update) {
 		f.fail("G4: signer %d has revoked more than its budget by height %d", u.Signer, t.height)
 	} else if t.spent[u.Signer] == budget {
 		t.ended[u.Signer] = max(t.ended[u.Signer], t.authority.Epoch+1)
-	}
-}
-
-// chargeToCome spends a signer's budget once a block has enough of its denials of machines that have yet to join. A repeat counts once.
-func (t *truth) chargeToCome(id trust.SignerID, denials []*trust.Denial) {
-	epochs := map[trust.Hash]uint32{}
-	for _, d := range denials {
-		epochs[d.ID()] = d.Epoch
-	}
-	if int(t.spent[id])+len(epochs) < int(t.authority.Policy.Budget) {
-		return
-	}
-	t.spent[id], t.ended[id] = t.authority.Policy.Budget, max(t.ended[id], t.authority.Epoch+1)
-	if slices.Max(slices.Collect(maps.Values(epochs))) > t.authority.Epoch {
-		t.ended[id] = trust.AllEpochs
 	}
 }
 

@@ -149,8 +149,7 @@ func (f *fleet) awaitPairs(pairs [][]*machine) {
 		for i, pair := range pairs {
 			a, b := pair[0], pair[1]
 			there, back := f.send(a, b), f.send(b, a)
-			talked[i] = talked[i] || there || back
-			if !talked[i] && f.needNoThird(a, b) {
+			if talked[i] = talked[i] || there || back; !talked[i] && f.needNoThird(a, b) {
 				err = fmt.Errorf("%s cannot talk to %s", describe(a), describe(b))
 			}
 		}

@@ -66,8 +66,7 @@ func (f *fleet) repeat(until, meanGap time.Duration, actions []action) {
 		urn = append(urn, slices.Repeat([]action{a}, a.weight)...)
 	}
 	for at := time.Duration(0); len(urn) > 0; {
-		at += time.Duration(f.random.ExpFloat64() * float64(meanGap))
-		if at >= until {
+		if at += time.Duration(f.random.ExpFloat64() * float64(meanGap)); at >= until {
 			return
 		}
 		a := pick(f, urn)

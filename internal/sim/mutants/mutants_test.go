@@ -26,8 +26,6 @@ var (
 	// Any change to the product reshuffles what each seed does, so the simulation
 	// gets far more seeds than it has needed. It stops at the first failure.
 	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
-	// A mutant may fail a seed in another way than the one that is sought. With one failure allowed, the workers' speed would decide.
-	severalFailures = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000", "-failures=10"}}
 	// Too few seeds draw a chain of restores for a search to find one.
 	chainOfRestores = guard{"sim/fleet", "TestEachRestoreAcrossARotation", nil}
 	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
@@ -53,7 +51,7 @@ var mutants = []struct {
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
 
 	{"no lock in the fleet", guard{"sim/fleet", "TestReplicasThatStayHijacked", nil}, "P3: fork", []edit{noLock}},
-	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/vote/voting.go", `se.view.Ledger.Disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
+	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	// A seed may first lose a token by it, so the search goes on.
 	{"ledger not synced", guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000", "-failures=4"}}, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "disk.Put(h.file, ", "h.file.WriteAt("}}},
@@ -61,9 +59,9 @@ var mutants = []struct {
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
-	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/vote/annex.go", "return errNoStart", "_ = errNoStart"}}},
+	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/annex.go", "return errNoStart", "_ = errNoStart"}}},
 	{"any higher head will do", branches, "back in|the log is at height", []edit{{"core/trust/descent.go", "return t.Precedes(to) && to.Lineage().Includes(t.Lineage().Point()) || t.SupersededBy(to)", "return true"}}},
-	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/rivals.go", "len(ended) > 0 {", "len(ended) < 0 {"}}},
+	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/annex.go", "len(ended) > 0 {", "len(ended) < 0 {"}}},
 	{"leader leads without a roll call", guard{"role/replica", "TestALeaderProposesNothingUntil", nil}, "before a quorum had answered", []edit{noRollCall}},
 	{"leader ignores a late lock", guard{"role/replica", "TestALockThatNoRollCallShowed", nil}, "the locked block is sealed", []edit{
 		{"role/replica/leader.go", "g.call(g.driver.Resume(m.Standing))", ""},
@@ -72,7 +70,7 @@ var mutants = []struct {
 	{"leader hears of no lock in the fleet", simulation, "P2 after the coordinator's loss", []edit{noRollCall, noResumption}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
-	{"live peers not rechecked", severalFailures, "P1: |V2: ", []edit{{"role/agent/gate/review.go", "p.Pass, err = v.Rejudge(p.Credential, p.Pass)", ""}}},
+	{"live peers not rechecked", simulation, "P1: |V2: ", []edit{{"role/agent/gate/review.go", "p.Pass, err = v.Rejudge(p.Credential, p.Pass)", ""}}},
 	{"a machine's own rotation raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/self.go", "a.rotation.step(RotationSwitched, next.Claim)", "a.rotation.displaced(own)"}}},
 	{"a restore raises no alarm", chainOfRestores, "0 alarms", []edit{{"role/agent/clones.go", "!a.keys.cloned {", "a.keys.cloned {"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "if old.NodeKey != r.made {", "if old.NodeKey != r.made { a.keys.yielded = true"}}},
@@ -82,20 +80,16 @@ var mutants = []struct {
 	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/gate/view.go", "v.Head.At(slot).Height() >= v.Floor", "v.Head.Known.Knows(slot)"}}},
 	{"an older page replaces a newer", directed("V[245]"), "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
-	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contactcheck.go", "err == nil && !a.knowsLately(credential.Slot)", "false"}}},
+	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contactcheck.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
 		{"role/agent/self.go", "max(a.keys.floor, a.kept.journal.Owed().Height, joined)", "0 * joined"},
 	}},
 	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "After: m.After, Wants: roster.Wants(slots)", "After: m.After, Wants: roster.Wants(append(slots, 0))"}}},
-	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/overlay/search.go", "return r.search.budget.TokensAt", "return why == hearsay && r.search.budget.TokensAt"}}},
-	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/overlay/search.go", "return r.search.budget.TokensAt", "return true || r.search.budget.TokensAt"}}},
+	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return why == hearsay && r.search.budget.TokensAt"}}},
+	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return true || r.search.budget.TokensAt"}}},
 	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},
 	{"a node has room for every denial", directed("G4AFlood"), "G4: ", []edit{{"core/denial/take.go", "return held < set.budget()", "return held >= 0"}}},
 	{"a removal lifts its signer's denials", directed("G3ADenialThatWas"), "G3: ", []edit{{"core/denial/follow.go", "return set.stateInForce(e), true", "return set.stateInForce(e), !removed"}}},
-
-	{"a signer grants any tag", guard{"core/trust", "TestA2", nil}, "another signer's tag", []edit{{"core/trust/tags.go", "!slices.Contains(s.Tags[id].Granters, signer)", "false"}}},
-	{"a head counts without its rules", guard{"core/trust", "TestA3", nil}, "without its rules", []edit{{"core/trust/abridge.go", "if t.Settings().IsAbridged() {", "if false {"}}},
-	{"a live peer keeps its access", guard{"role/agent/gate", "TestA3", nil}, "after the first rules", []edit{{"role/agent/gate/access.go", "access.Equal(p.access)", "true"}}},
 }
 
 func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }

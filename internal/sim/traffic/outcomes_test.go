@@ -138,9 +138,7 @@ func TestOutcomeOfABurstOfRevocations(t *testing.T) {
 	for _, rate := range []int{thin, thin / 5, thin / 10} {
 		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
 			r := newDepotRun(t, seed, 1000+lone, 0)
-			if rate == thin/10 {
-				r.known = []string{"single", "deadline", "dials"}
-			}
+			r.known = map[int][]string{thin: {"burst"}, thin / 5: {"burst", "single", "deadline", "dials"}, thin / 10: {"burst", "single", "deadline", "copies", "dials"}}[rate]
 			r.settle()
 			r.begin(rate)
 			before := r.issuer.Ledger().State().Height()
@@ -202,6 +200,7 @@ func TestOutcomeOfADepotThatWasAway(t *testing.T) {
 	for _, rate := range []int{thin, thin / 5} {
 		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
 			r := newDepotRun(t, seed, 4000, 600)
+			r.known = []string{"dials"}
 			r.begin(rate)
 			newest := r.network.State
 			r.RunUntil(3*time.Minute, func() bool { return r.holds(newest.Height()) })

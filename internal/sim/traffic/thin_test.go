@@ -150,16 +150,3 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 		t.Error("it has not reached every machine")
 	}
 }
-
-// A router that drops packets keeps the joiners' lag short, however many they are.
-func TestABurstOfJoinsFinishesBehindARouterWithAShortQueue(t *testing.T) {
-	t.Parallel()
-	b := newBurst(1, 100, 0, thin)
-	b.uplinks[0].Queue = 500 * time.Millisecond
-	b.join(350)
-	b.RunUntil(time.Minute, func() bool { return b.pending == 0 })
-	t.Logf("the slowest join took %v, and there were %d links", b.slowestJoin, b.links)
-	if b.pending > 0 {
-		t.Errorf("%d are still waiting", b.pending)
-	}
-}

@@ -168,12 +168,8 @@ func (n *Network) CommitWith(annex trust.Annex, updates ...trust.Update) trust.A
 	proposal := Must(n.ProposeWith(annex, updates...))
 	next, applied := proposal.Adopt(n.Seal(&proposal.Block))
 	n.State, n.Blocks = next, append(n.Blocks, applied[0].SealedBlock)
-	n.Directory.Record(applied[0].Effects)
-	if applied[0].Recovery != nil {
+	if n.Directory.Record(applied[0].Effects); applied[0].Recovery != nil {
 		n.Directory = trust.RecoveredDirectory(next, n.sealed)
-		for _, k := range updates[0].Change.Recovery.KeptAt(next) {
-			n.Directory.LoadKeptTag(k)
-		}
 	}
 	return applied[0]
 }
@@ -269,10 +265,7 @@ func (n *Network) Change(edit func(*trust.Change)) trust.Update {
 
 // Recover returns an approved recovery from the head.
 func (n *Network) Recover() trust.Update {
-	return n.Change(func(c *trust.Change) {
-		*c = *trust.NewRecovery(&n.State.Trail)
-		c.Recovery.Carry(n.Directory.KeptUpTo(n.State, n.State))
-	})
+	return n.Change(func(c *trust.Change) { *c = *trust.NewRecovery(&n.State.Trail) })
 }
 
 // Remove returns the approved removal of a signer.

@@ -7,19 +7,9 @@ import (
 	"unsafe"
 )
 
-// mostUnshared is the largest write that a file keeps a copy of. Looking for an equal one would cost more than it saves.
-const mostUnshared = 1 << 10
-
-// contents is the bytes of a file in memory: its last write, laid over what the file held before.
-// It never changes, so a write or a sync copies nothing, however large the file is. Nil is an empty file.
-type contents struct {
-	before *contents
-	// The write reaches from offset to end, and leaves the file with length bytes.
-	offset, end, length int
-	// It consists of own or of shared, and then of zeros.
-	own    []byte
-	shared []unique.Handle[piece]
-}
+// contents is the bytes of a file in memory. It is appended to or copied, and
+// never changed, so that its copies can share memory.
+type contents []unique.Handle[piece]
 
 // A piece is data, or a run of zeros, which takes no memory.
 type piece struct {
@@ -27,85 +17,69 @@ type piece struct {
 	zeros int
 }
 
-func isBlank(data []byte) bool {
-	return len(data) == 0 || data[0] == 0 && bytes.Count(data, data[:1]) == len(data)
-}
+func (p piece) size() int { return len(p.data) + p.zeros }
 
-func share(data []byte) unique.Handle[piece] {
-	if isBlank(data) {
-		return unique.Make(piece{zeros: len(data)})
+func (p piece) slice(from, to int) piece {
+	if p.zeros > 0 {
+		return piece{zeros: to - from}
 	}
-	// Make copies a string before it keeps one, so this view does not escape.
-	return unique.Make(piece{data: unsafe.String(unsafe.SliceData(data), len(data))}) //nolint:gosec // see above
+	return piece{data: p.data[from:to]}
 }
 
-func sizeOf(pieces [][]byte) (n int) {
+func contentsOf(pieces ...[]byte) contents {
+	c := make(contents, 0, len(pieces))
 	for _, data := range pieces {
-		n += len(data)
+		switch {
+		case len(data) == 0:
+		case data[0] == 0 && bytes.Count(data, data[:1]) == len(data):
+			c = append(c, unique.Make(piece{zeros: len(data)}))
+		default:
+			// Make copies a string before it keeps one, so this view does not escape.
+			c = append(c, unique.Make(piece{data: unsafe.String(unsafe.SliceData(data), len(data))})) //nolint:gosec // see above
+		}
+	}
+	return c
+}
+
+func (c contents) size() (n int) {
+	for _, p := range c {
+		n += p.Value().size()
 	}
 	return n
 }
 
-func (c *contents) size() int {
-	if c == nil {
-		return 0
-	}
-	return c.length
-}
-
-func (c *contents) bytes() []byte {
-	var writes []*contents
-	for w := c; w != nil; w = w.before {
-		writes = append(writes, w)
-	}
-	data := make([]byte, c.size())
-	for _, w := range slices.Backward(writes) {
-		rest := data[w.offset:w.end]
-		if w.before != nil {
-			clear(rest)
-		}
-		copy(rest, w.own)
-		for _, p := range w.shared {
-			rest = rest[copy(rest, p.Value().data)+p.Value().zeros:]
-		}
+func (c contents) bytes() []byte {
+	data, at := make([]byte, c.size()), 0
+	for _, p := range c {
+		copy(data[at:], p.Value().data)
+		at += p.Value().size()
 	}
 	return data
 }
 
-// with returns c after a write at an offset, which may be beyond its end.
-func (c *contents) with(offset int, pieces ...[]byte) *contents {
-	end := offset + sizeOf(pieces)
-	next := &contents{before: c, offset: offset, end: end, length: max(c.size(), end)}
-	if c != nil && offset != c.end {
-		next.before = c.without(offset, end)
+// cut returns what is before an offset, and the rest.
+func (c contents) cut(offset int) (before, rest contents) {
+	for i := range c {
+		p := c[i].Value()
+		if offset == 0 {
+			return c[:i:i], c[i:]
+		} else if offset < p.size() {
+			return append(c[:i:i], unique.Make(p.slice(0, offset))), append(contents{unique.Make(p.slice(offset, p.size()))}, c[i+1:]...)
+		}
+		offset -= p.size()
 	}
-	for len(pieces) > 0 && isBlank(pieces[len(pieces)-1]) {
-		pieces = pieces[:len(pieces)-1]
-	}
-	if sizeOf(pieces) <= mostUnshared {
-		next.own = slices.Concat(pieces...)
-		return next
-	}
-	next.shared = make([]unique.Handle[piece], len(pieces))
-	for i, data := range pieces {
-		next.shared[i] = share(data)
-	}
-	return next
+	return slices.Clip(c), nil
 }
 
-// without drops the writes that lie wholly in a range, so that a file which is written in place does not grow in memory.
-func (c *contents) without(from, to int) *contents {
-	if c == nil {
-		return nil
+// with returns c after a write at an offset, which may be beyond its end.
+func (c contents) with(offset int, data contents) contents {
+	switch gap := offset - c.size(); {
+	case gap == 0:
+		return append(c, data...)
+	case gap > 0:
+		return slices.Concat(c, contents{unique.Make(piece{zeros: gap})}, data)
 	}
-	before := c.before.without(from, to)
-	switch {
-	case from <= c.offset && c.end <= to:
-		return before
-	case before == c.before:
-		return c
-	}
-	kept := *c
-	kept.before = before
-	return &kept
+	before, rest := c.cut(offset)
+	_, after := rest.cut(data.size())
+	return slices.Concat(before, data, after)
 }

@@ -3,7 +3,6 @@
 package disktest
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
@@ -15,7 +14,7 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// Memory is a Disk that forgets, at a crash, whatever was not synced. Equal large
+// Memory is a Disk that forgets, at a crash, whatever was not synced. Equal
 // pieces are stored once in a process, so one host can hold a fleet's disks.
 // It is safe for concurrent use, and its zero value is an empty disk.
 type Memory struct {
@@ -26,9 +25,17 @@ type Memory struct {
 }
 
 type file struct {
-	// next is what the next sync leaves. Only a failed sync makes that differ from what was written.
-	written, next, synced *contents
-	overwritten           bool
+	written, synced contents
+	// next is what the next sync leaves, if a failed one has made that differ from what is read.
+	next        *contents
+	overwritten bool
+}
+
+func (f *file) syncable() contents {
+	if f.next != nil {
+		return *f.next
+	}
+	return f.written
 }
 
 // NewMemory returns an empty disk.
@@ -77,21 +84,18 @@ func (m *Memory) Append(name string, pieces ...[]byte) error {
 
 // write writes as much as fits. It needs room only to make the file longer.
 func (m *Memory) write(f *file, offset int, pieces [][]byte) (err error) {
-	size := f.written.size()
+	data, size := contentsOf(pieces...), f.written.size()
 	if m.faults.limited {
 		if room := size + max(0, m.faults.capacity-m.size()) - offset; room < 0 {
 			return syscall.ENOSPC
-		} else if room < sizeOf(pieces) {
-			pieces, err = [][]byte{slices.Concat(pieces...)[:room]}, syscall.ENOSPC
+		} else if room < data.size() {
+			data, _ = data.cut(room)
+			err = syscall.ENOSPC
 		}
 	}
-	written := f.written.with(offset, pieces...)
-	if f.next == f.written {
-		f.next = written
-	} else {
-		f.next = f.next.with(offset, pieces...)
+	if f.written = f.written.with(offset, data); f.next != nil {
+		*f.next = f.next.with(offset, data)
 	}
-	f.written = written
 	f.overwritten = f.overwritten || offset < size
 	return err
 }
@@ -99,14 +103,14 @@ func (m *Memory) write(f *file, offset int, pieces [][]byte) (err error) {
 // Sync implements Disk. As on Linux, one that fails leaves the writes readable, and gives them up.
 func (m *Memory) Sync(name string) error {
 	err := m.onFile("sync", name, func(f *file) error {
-		f.synced = f.next
+		f.synced = slices.Clip(f.syncable())
 		return nil
 	})
 	if err != nil && !errors.Is(err, ErrPowerOff) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if f := m.names[name]; f != nil {
-			f.next = f.synced
+			f.next = new(f.synced)
 		}
 	}
 	return err
@@ -186,7 +190,7 @@ func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	clone := NewMemory()
-	clone.restore(m.durable, func(f *file) *contents { return f.synced })
+	clone.restore(m.durable, func(f *file) contents { return f.synced })
 	return clone
 }
 
@@ -195,7 +199,7 @@ func (m *Memory) Clone() *Memory {
 func (m *Memory) Crash() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.restore(m.durable, func(f *file) *contents { return f.synced })
+	m.restore(m.durable, func(f *file) contents { return f.synced })
 }
 
 // CrashTorn is Crash, but some of what was not synced survives: the changes of
@@ -208,27 +212,25 @@ func (m *Memory) CrashTorn(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		names = m.names
 	}
-	m.restore(names, func(f *file) *contents {
-		if f.next == f.synced {
-			return f.next
-		}
-		was, is := f.synced.bytes(), f.next.bytes()
-		if bytes.Equal(was, is) || f.overwritten && random.IntN(2) == 0 {
-			return f.next
+	m.restore(names, func(f *file) contents {
+		next := f.syncable()
+		if slices.Equal(next, f.synced) || f.overwritten && random.IntN(2) == 0 {
+			return next
 		} else if f.overwritten {
-			return f.synced.with(tornInPlace(was, is, random))
+			return tornInPlace(f.synced, next, random)
 		}
 		safe := 0
-		if bytes.HasPrefix(is, was) {
-			safe = len(was)
+		if len(f.synced) <= len(next) && slices.Equal(next[:len(f.synced)], f.synced) {
+			safe = f.synced.size()
 		}
-		var empty *contents
-		return empty.with(0, is[:safe+random.IntN(len(is)-safe+1)])
+		kept, _ := next.cut(safe + random.IntN(next.size()-safe+1))
+		return kept
 	})
 }
 
-// tornInPlace cuts somewhere among the bytes that differ, and returns the side that survives.
-func tornInPlace(was, is []byte, random *rand.Rand) (offset int, survivor []byte) {
+// tornInPlace cuts somewhere among the bytes that differ.
+func tornInPlace(old, next contents, random *rand.Rand) contents {
+	was, is := old.bytes(), next.bytes()
 	from, to := 0, len(is)
 	for from < min(to, len(was)) && was[from] == is[from] {
 		from++
@@ -237,17 +239,18 @@ func tornInPlace(was, is []byte, random *rand.Rand) (offset int, survivor []byte
 		to--
 	}
 	at := from + random.IntN(to-from+1)
+	start, end := next.cut(at)
 	if random.IntN(2) == 0 {
-		return 0, is[:at]
+		return old.with(0, start)
 	}
-	return at, is[at:]
+	return old.with(at, end)
 }
 
-func (m *Memory) restore(names map[string]*file, survives func(*file) *contents) {
+func (m *Memory) restore(names map[string]*file, survives func(*file) contents) {
 	m.names = make(map[string]*file, len(names))
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		kept := survives(names[name])
-		m.names[name] = &file{written: kept, next: kept, synced: kept}
+		kept := slices.Clip(survives(names[name]))
+		m.names[name] = &file{written: kept, synced: kept}
 	}
 	m.durable = maps.Clone(m.names)
 	m.faults.powerOff, m.faults.next = false, nil

@@ -75,8 +75,7 @@ func Unframe(data []byte) Record {
 		return Record{}
 	}
 	r := Record{Kind: Kind(data[4]), Height: binary.BigEndian.Uint64(data[5:]), Size: HeaderSize + int(binary.BigEndian.Uint32(data[13:]))}
-	r.Whole = r.Size <= len(data) && binary.BigEndian.Uint32(data[17:]) == crc32.Checksum(data[HeaderSize:r.Size], castagnoli)
-	if r.Whole {
+	if r.Whole = r.Size <= len(data) && binary.BigEndian.Uint32(data[17:]) == crc32.Checksum(data[HeaderSize:r.Size], castagnoli); r.Whole {
 		r.Body = data[HeaderSize:r.Size:r.Size]
 	}
 	return r

@@ -245,7 +245,7 @@ func (d *Device) isInService(routes []route) bool {
 func (d *Device) create() error {
 	name := d.config.name
 	created, err := createTUN(name)
-	if _, atOpen := errors.AsType[*os.PathError](err); errors.Is(err, os.ErrPermission) && !atOpen {
+	if errors.Is(err, os.ErrPermission) {
 		return fmt.Errorf("cannot create the interface %q without root or CAP_NET_ADMIN: %w", name, err)
 	} else if err != nil {
 		return fmt.Errorf("cannot create the interface %q: %w", name, err)

@@ -77,8 +77,7 @@ func (t *tracker) execute(kind nl.HeaderType, flags nl.HeaderFlags, fill func(*n
 }
 
 func (t *tracker) close() {
-	t.absent = true
-	if t.socket != nil {
+	if t.absent = true; t.socket != nil {
 		t.socket.Close()
 	}
 }

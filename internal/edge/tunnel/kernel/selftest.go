@@ -22,8 +22,7 @@ func (d *Device) mirroring(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
 		ip := header.IPv4(packets[0])
 		if len(packets) > 1 || !ip.IsValid(len(ip)) || ipOf(ip.DestinationAddressSlice()) != mirror.Addr() ||
-			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize ||
-			header.UDP(ip.Payload()).DestinationPort() != mirror.Port() {
+			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize {
 			send(packets)
 			return
 		}

@@ -217,8 +217,7 @@ func (c *meshConn) rescue() {
 	c.sizing.Lock()
 	defer c.sizing.Unlock()
 	size := c.endpoint.SocketOptions().GetReceiveBufferSize()
-	c.dropped = dropped
-	if c.unread() == 0 { // segments that came after a gap fill the buffer, and leave no room to close it
+	if c.dropped = dropped; c.unread() == 0 { // segments that came after a gap fill the buffer, and leave no room to close it
 		c.setReceiveBuffer(min(2*size, c.in.size()))
 		return
 	}

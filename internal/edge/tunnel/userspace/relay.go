@@ -110,10 +110,8 @@ func (c *session) join(server net.Conn) {
 	ended := make(chan flow, 2)
 	for _, f := range []flow{{from: a, to: b}, {from: b, to: a}} {
 		go func() {
-			_, f.err = io.CopyBuffer(f.to, f.from, make([]byte, busyBytes))
-			if f.err == nil {
-				f.err = c.ctx.Err()
-				if f.err == nil {
+			if _, f.err = io.CopyBuffer(f.to, f.from, make([]byte, busyBytes)); f.err == nil {
+				if f.err = c.ctx.Err(); f.err == nil {
 					f.err = f.to.stream.CloseWrite()
 				}
 			}

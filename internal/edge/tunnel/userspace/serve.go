@@ -77,8 +77,7 @@ func (s *Stack) admit(v *service, c *session) bool {
 	if len(v.sessions) >= s.maxConnections {
 		held, most := map[netip.Addr]int{}, c.caller
 		for _, other := range v.sessions {
-			held[other.caller]++
-			if held[other.caller] > held[most] {
+			if held[other.caller]++; held[other.caller] > held[most] {
 				most = other.caller
 			}
 		}

@@ -38,8 +38,7 @@ func (s *Store) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) 
 // Batch cuts blocks off at the first seal beyond maxBytes, as a real store does.
 func Batch(blocks []trust.SealedBlock, maxBytes int) []trust.SealedBlock {
 	for i := range blocks {
-		maxBytes -= len(codec.Encode(&blocks[i]))
-		if maxBytes <= 0 && !blocks[i].Seal.Empty() {
+		if maxBytes -= len(codec.Encode(&blocks[i])); maxBytes <= 0 && !blocks[i].Seal.Empty() {
 			return blocks[:i+1]
 		}
 	}

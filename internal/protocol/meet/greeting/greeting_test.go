@@ -124,7 +124,7 @@ func TestTheLargestAnswersAreNoLargerThanTheirQuestions(t *testing.T) {
 	relay := h.callee.Identity.Public()
 	smallest := h.caller.SealRequest(&Request{Datagram: h.outgoing.Call}, relay)
 	largest := h.caller.SealRequest(&Request{Credential: *k, Callee: math.MaxUint32, Ticket: math.MaxUint64, Datagram: h.outgoing.Call}, relay)
-	reply := h.callee.SealReply(&Reply{long, lane.MaxTag, far, answer, HasUDP}, ID{}, new([32]byte))
+	reply := h.callee.SealReply(&Reply{long, lane.MaxTag, far, answer}, ID{}, new([32]byte))
 	if len(answer) > CallSize || len(reply) > len(smallest) || len(largest) > narrowest {
 		t.Errorf("an answer has %d bytes, a reply %d, and a request from %d to %d", len(answer), len(reply), len(smallest), len(largest))
 	}

@@ -75,8 +75,7 @@ func (o *Opener) Open(datagram []byte) *Request {
 	return r
 }
 
-// A Reply brings the caller what the callee has sent. One with only an Outlook says that the callee is being rung,
-// and an empty one that the relay can do nothing without a link.
+// A Reply brings the caller what the callee has sent. One without a Datagram says that the relay can do nothing without a link.
 type Reply struct {
 	// Name is the relay's, and Tag marks the caller's datagrams there.
 	Name string
@@ -84,18 +83,7 @@ type Reply struct {
 	// Callee is the address from which the relay saw the answer come.
 	Callee   netip.AddrPort
 	Datagram []byte
-	Outlook  Outlook
 }
-
-// An Outlook is a relay's guess at whether a callee can answer by datagram. It only hastens or delays a link.
-type Outlook uint8
-
-// The outlooks.
-const (
-	Unknown Outlook = iota + 1
-	HasUDP
-	LacksUDP
-)
 
 // Code implements codec.Value.
 func (r *Reply) Code(c *codec.Coder) {
@@ -103,7 +91,6 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Tag)
 	c.Address(&r.Callee)
 	c.Bytes(&r.Datagram, CallSize)
-	codec.Uint(c, &r.Outlook)
 }
 
 const replyStart = headerSize + idSize + chacha20poly1305.NonceSizeX

@@ -6,7 +6,6 @@
 //	view.go    the verdict
 //	gate.go    the live peers
 //	review.go  which peers a new denial or head may affect
-//	access.go  what the access rules allow with each peer
 //	former.go  machines that were peers, and may still have connections
 //
 // A revocation or a block names its slots, so the work does not grow with the number of peers.
@@ -21,7 +20,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/roster"
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 )
@@ -56,12 +54,6 @@ type Live struct {
 	Contacted, RoundTrip time.Duration
 	// InDatagrams says that the contact was not on a link.
 	InDatagrams bool
-	// access is what the tunnel was last told that the access rules allow.
-	access *rules.Access
-}
-
-func (p *Live) inTunnel(reset bool) tunnel.Peer {
-	return tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: reset, RoundTrip: p.RoundTrip, Access: p.access}
 }
 
 // A Tunnel carries traffic for exactly the peers that it is given.
@@ -89,7 +81,6 @@ type Gate struct {
 	live   []*Live // by slot
 	byHost map[roster.Host]*Live
 	former formerPeers
-	rules  ruleCache
 	// reviewed is the view of the last review.
 	reviewed View
 }
@@ -166,8 +157,7 @@ func (g *Gate) put(v View, p *Live, route func() error) error {
 		err = route()
 	}
 	if err == nil {
-		p.access = g.accessTo(v, p.Credential)
-		err = g.config.Tunnel.AddPeer(p.inTunnel(route != nil))
+		err = g.config.Tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: route != nil, RoundTrip: p.RoundTrip})
 	}
 	if err != nil {
 		g.Remove(slot, err)

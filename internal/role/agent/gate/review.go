@@ -18,7 +18,7 @@ func OfDenial(d *trust.Denial, head *trust.Sight) Scope {
 	if d == nil || len(d.Targets) == 0 {
 		return Scope{}
 	}
-	scope := Scope{from: head, slots: make([]uint32, 0, len(d.Targets))}
+	scope := Scope{from: head}
 	for _, target := range d.Targets {
 		scope.slots = append(scope.slots, target.Slot)
 	}
@@ -56,9 +56,6 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 	rejudge := func(p *Live) {
 		var err error
 		p.Pass, err = v.Rejudge(p.Credential, p.Pass)
-		if err == nil {
-			err = g.reviewAccess(v, p)
-		}
 		if err == nil {
 			p.Listed = p.Pass.ground == listed
 			return

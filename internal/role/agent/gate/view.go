@@ -28,8 +28,6 @@ type View struct {
 	// Excluded is whom an earlier run shut out by a head that it could not store.
 	Excluded exclusion.List
 	LockOff  bool
-	// Own is the machine's credential, or nil until it has joined.
-	Own *trust.Credential
 }
 
 // A Pass is the ground on which a credential was let in. The zero value is none.

@@ -221,8 +221,7 @@ func (w *chainWrite) keepRest(filed bool) error {
 	}
 	if rest.head != nil || rest.evidence != nil {
 		if err := w.heads.putInReserve(rest); err != nil {
-			// A summary holds no tags. Without one, the next start knows that it has lost this head.
-			if w.sight != w.summarised && w.sight.Summary.Extension.Retagged <= w.heads.State().Height() {
+			if w.sight != w.summarised {
 				w.summary = summarise(w.heads.State(), w.next, w.sight, w.revouched)
 			}
 			return fmt.Errorf("storing head %d in the reserve: %w", w.sight.Height(), err)
@@ -257,7 +256,6 @@ func (c *Chain) wrote(w *chainWrite) {
 		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last}, run)
 	}
 	c.letGo()
-	c.config.Journal.tmpfsCopy.followDisk()
 	if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}

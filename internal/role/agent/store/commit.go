@@ -17,8 +17,7 @@ var nothing = Write{Do: func(disk.Disk) error { return nil }}
 
 // save has what is due written, and the file made or grown if need be.
 func (j *Journal) save() {
-	j.tmpfsCopy.save()
-	if j.room > 0 && (len(j.due) > 0 || j.overflowing) {
+	if j.tmpfsCopy.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing) {
 		j.write.Save()
 	}
 	if j.room < j.wanted() && !j.enlarge.Unsaved() {
@@ -129,18 +128,17 @@ func (j *Journal) wrote(batch []version, err error) {
 	for _, v := range batch {
 		if j.holds(v.item) {
 			j.size, v.kept = j.size+len(v.written)-len(v.kept), v.written
-			v.due = !bytes.Equal(v.data, v.kept)
-			if !v.due && v.stored != nil {
+			if v.due = !bytes.Equal(v.data, v.kept); !v.due && v.stored != nil {
 				told, v.stored = append(told, v.stored), nil
 			}
 		}
 	}
 	j.due, j.last = slices.DeleteFunc(j.due, func(it *item) bool { return !it.due }), j.log.last
 	j.note.SaveIn(noteAfter)
+	j.tmpfsCopy.save()
 	for _, stored := range told {
 		stored()
 	}
-	j.tmpfsCopy.followDisk()
 }
 
 // prepareRoom makes the file, or a larger one. That says from the first what is owed.
@@ -158,8 +156,7 @@ func (j *Journal) prepareRoom() Write {
 	var made bool
 	return Write{Do: func(d disk.Disk) error {
 		err := j.log.create(room, body)
-		made = err == nil
-		if !made && first && j.legacy.files.Spare != "" {
+		if made = err == nil; !made && first && j.legacy.files.Spare != "" {
 			made = j.log.install(j.legacy.files.Spare, d.Overwrite, leastRoom, body) == nil
 		}
 		if made {
@@ -170,8 +167,7 @@ func (j *Journal) prepareRoom() Write {
 		}
 		return unkept(err)
 	}, Done: func(error) {
-		j.room = j.log.room
-		if made {
+		if j.room = j.log.room; made {
 			j.wrote(batch, nil)
 		}
 		j.save()

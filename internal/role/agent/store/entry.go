@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -110,14 +109,6 @@ func (e *entry) Code(c *codec.Coder) {
 	}
 }
 
-// encode allocates only the bytes that it returns.
-func (e *entry) encode() []byte {
-	encoding := encodings.Get().(*[]byte)
-	defer encodings.Put(encoding)
-	*encoding = codec.Append((*encoding)[:0], e)
-	return bytes.Clone(*encoding)
-}
-
 func (e *entry) key() trust.Hash {
 	if e.kind == entryDenial {
 		return e.denial.ID()
@@ -127,7 +118,8 @@ func (e *entry) key() trust.Hash {
 
 // bodyOf lists encoded entries.
 func bodyOf(entries ...[]byte) [][]byte {
-	return slices.Concat([][]byte{binary.AppendUvarint(nil, uint64(len(entries)))}, entries)
+	count := codec.Encode(codec.Func(func(c *codec.Coder) { codec.Uint(c, new(uint32(len(entries)))) }))
+	return append([][]byte{count}, entries...)
 }
 
 // entriesOf decodes a record's body, and keeps none of its memory.

@@ -65,8 +65,7 @@ func (h *halves) read(data []byte) (run []record.Record, reached uint64) {
 		}
 		run, h.end, h.last = append(run, r), at+r.Size, r.Height
 	}
-	h.room = len(data) / 2
-	if h.room < leastRoom || bits.OnesCount(uint(len(data))) != 1 || h.start%h.room != 0 || h.end > h.start+h.room {
+	if h.room = len(data) / 2; h.room < leastRoom || bits.OnesCount(uint(len(data))) != 1 || h.start%h.room != 0 || h.end > h.start+h.room {
 		h.room = 0 // it was cut short
 		return run, reached
 	}
@@ -140,8 +139,7 @@ func (h *halves) put(kind record.Kind, body [][]byte) error {
 	reach := &h.reach[start/h.room]
 	*reach = max(*reach, at+size-start)
 	err := h.write(at, pieces...)
-	h.sound = err == nil
-	if h.sound {
+	if h.sound = err == nil; h.sound {
 		h.start, h.end, h.last, *reach = start, at+size, h.tried, at+size-start
 	}
 	return err

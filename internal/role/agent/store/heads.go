@@ -278,8 +278,7 @@ func (h *Heads) Compact() error { return h.rewrite(h.state) }
 func (h *Heads) rewrite(state *trust.State) error {
 	h.release()
 	size, err := writeSnapshot(h.disk, state)
-	h.unsound = err != nil
-	if h.unsound {
+	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)
 	}
 	h.state, h.filed, h.snapshotSize, h.tailSize, h.unsynced = state, state, size, 0, false

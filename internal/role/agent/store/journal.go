@@ -82,8 +82,7 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 	if j.log.room > 0 {
 		_ = j.log.open() // the first write tries again, and reports it
 	}
-	j.room = j.log.room
-	if j.log.unsure == nil {
+	if j.room = j.log.room; j.log.unsure == nil {
 		j.last = j.log.last
 	}
 	j.keep(&entry{kind: entryNetwork, network: network}, forever, nil)
@@ -231,7 +230,7 @@ func (j *Journal) Flush(done func()) {
 }
 
 func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
-	key, data := e.key(), e.encode()
+	key, data := e.key(), codec.Encode(e)
 	it := j.byKey[key]
 	if it == nil {
 		it = &item{key: key, until: forever}
@@ -243,8 +242,7 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 	}
 	j.setEnd(it, until)
 	if it.data == nil || e.kind != entryDenial && !bytes.Equal(data, it.data) {
-		it.data = data
-		if !it.due {
+		if it.data = bytes.Clone(data); !it.due {
 			it.due, j.due = true, append(j.due, it)
 		}
 	}
@@ -284,8 +282,7 @@ func (j *Journal) forget(needless func(*item) bool) {
 		return it.until == forever || !j.holds(it)
 	})
 	gone := func(it *item) bool { return !j.holds(it) }
-	j.due = slices.DeleteFunc(j.due, gone)
-	if len(j.items) > 2*len(j.byKey) {
+	if j.due = slices.DeleteFunc(j.due, gone); len(j.items) > 2*len(j.byKey) {
 		j.items = slices.DeleteFunc(j.items, gone)
 	}
 }

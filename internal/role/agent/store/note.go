@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/record"
@@ -46,7 +47,7 @@ func (j *Journal) prepareNote() Write {
 	if j.room == 0 || j.write.err != nil || j.last < j.noted.record {
 		return nothing
 	}
-	entries := [][]byte{(&entry{kind: entryNetwork, network: j.network}).encode(), (&entry{kind: entryOwed, owed: j.owed}).encode()}
+	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: j.owed})}
 	left := noteSize - 2*record.HeaderSize - sizeOf(entries)
 	for _, it := range slices.Backward(j.items) {
 		if it.until == forever && it.is(entryDenial) && len(it.data) <= left {

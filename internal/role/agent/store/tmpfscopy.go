@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
@@ -16,8 +17,7 @@ import (
 
 const (
 	tmpfsCopyFile = "shadow"
-	// The copy is written just after the disk, so that one write has both a denial and the number of its record.
-	// It waits no longer than tmpfsCopyAfter for a slow disk.
+	// tmpfsCopyAfter lets a burst of denials share one write.
 	tmpfsCopyAfter = 20 * time.Millisecond
 )
 
@@ -161,29 +161,9 @@ func (s *TmpfsCopy) addBlocks(applied []trust.Applied) {
 
 // save has the copy written soon, if it lacks anything.
 func (s *TmpfsCopy) save() {
-	if s.behind() && s.file.timer == nil {
+	if s != nil && s.chain != nil && s.file.timer == nil && (s.held.sight != s.chain.sight || s.behindJournal()) {
 		s.file.timer = s.file.lane.env.After(tmpfsCopyAfter, s.file.Save)
 	}
-}
-
-// followDisk ends that wait, which spares the machine waking again. A copy that fails is tried only at the pace of its retries.
-func (s *TmpfsCopy) followDisk() {
-	if s.behind() && s.file.err == nil {
-		s.file.Save()
-	}
-}
-
-// NoteDoubt writes the copy before it returns, if the start has found that the machine cannot tell what it has lost.
-// The evidence, such as a read-only disk, may be gone at the next start. It is only for the start, when no write is under way.
-func (s *TmpfsCopy) NoteDoubt() {
-	if s != nil && s.chain.config.Journal.owed.Unknown {
-		write := s.file.begin()
-		write.Done(write.Do(s.file.lane.disk))
-	}
-}
-
-func (s *TmpfsCopy) behind() bool {
-	return s != nil && s.chain != nil && (s.held.sight != s.chain.sight || s.behindJournal())
 }
 
 func (s *TmpfsCopy) behindJournal() bool {
@@ -203,13 +183,13 @@ func (s *TmpfsCopy) flush(done func()) {
 // prepare appends the new blocks to one file, and the new denials to the other.
 func (s *TmpfsCopy) prepare() Write {
 	verified, applied := s.chain.verified, s.blocks.after(s.heads.state.Height())
-	rest := s.prepareRest()
+	writeRest := s.prepareRest()
 	s.blocks, s.denials = backlog{}, nil
 	return Write{Do: func(d disk.Disk) error {
 		// The head goes first, since a base leaves out the denials that the head has settled.
 		err := s.heads.bringTo(verified, applied)
 		if err == nil {
-			err = rest.Do(d)
+			err = writeRest(d)
 		}
 		if err != nil {
 			s.heads.unsound = s.heads.unsound || errors.Is(err, fs.ErrNotExist) // somebody has emptied the folder
@@ -219,64 +199,60 @@ func (s *TmpfsCopy) prepare() Write {
 	}, Done: func(err error) {
 		if err != nil {
 			s.held.baseSize = 0
-		} else if rest.Done != nil {
-			rest.Done(nil)
 		}
 	}}
 }
 
 // prepareRest returns the write of all but the head.
-func (s *TmpfsCopy) prepareRest() Write {
+func (s *TmpfsCopy) prepareRest() func(disk.Disk) error {
 	c, j, before, behind := s.chain, s.chain.config.Journal, s.held, s.behindJournal()
 	s.held.sight, s.held.owed, s.held.record = c.sight, j.owed, max(j.last, j.noted.record)
 	if c.config.Revouched != nil {
 		s.held.revouched = slices.Clone(c.config.Revouched())
 	}
-	if before.baseSize == 0 || before.size > 2*before.baseSize+slack || !before.sameBase(&s.held) {
+	newEvidence := c.sight != before.sight && !c.sight.Known.Whole()
+	if before.baseSize == 0 || before.size > 2*before.baseSize+slack || newEvidence || !slices.Equal(before.revouched, s.held.revouched) {
 		return s.prepareBase()
 	}
 	if !behind {
-		return nothing
+		return nothing.Do
 	}
 	pieces, size := record.Frame(record.Added, 0, bodyOf(append(s.held.entries(), s.denials...)...)...)
 	s.held.size += size
-	return Write{Do: func(d disk.Disk) error {
+	return func(d disk.Disk) error {
 		file, err := d.Open(tmpfsCopyFile)
 		if err != nil {
 			return err
 		}
 		return errors.Join(disk.Put(file, before.size, slices.Concat(pieces...)), file.Close())
-	}}
-}
-
-// sameBase reports whether two copies agree in what only a base can hold: the evidence and the re-vouches.
-func (c *copied) sameBase(other *copied) bool {
-	sameEvidence := c.sight == other.sight || c.sight.Known.Whole() && other.sight.Known.Whole()
-	return sameEvidence && slices.Equal(c.revouched, other.revouched)
+	}
 }
 
 func (c *copied) entries() [][]byte {
-	return [][]byte{(&entry{kind: entryRecord, record: c.record}).encode(), (&entry{kind: entryOwed, owed: c.owed}).encode()}
+	return [][]byte{codec.Encode(&entry{kind: entryRecord, record: c.record}), codec.Encode(&entry{kind: entryOwed, owed: c.owed})}
 }
 
-func (s *TmpfsCopy) prepareBase() Write {
+func (s *TmpfsCopy) prepareBase() func(disk.Disk) error {
 	c, j := s.chain, s.chain.config.Journal
 	entries := append([][]byte{
-		(&entry{kind: entryNetwork, network: s.owner}).encode(),
-		(&entry{kind: entryTmpfsCopy, excluded: c.inherited, revouched: s.held.revouched}).encode(),
+		codec.Encode(&entry{kind: entryNetwork, network: s.owner}),
+		codec.Encode(&entry{kind: entryTmpfsCopy, excluded: c.inherited, revouched: s.held.revouched}),
 	}, s.held.entries()...)
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
 		}
 	}
-	verified, sight, size := c.verified, c.sight, 0
-	return Write{Do: func(d disk.Disk) error {
+	verified, sight := c.verified, c.sight
+	s.held.size, s.held.baseSize = record.HeaderSize+sizeOf(bodyOf(entries...)), 0
+	if sight.Known.Whole() {
+		s.held.baseSize = s.held.size
+	}
+	return func(d disk.Disk) error {
 		if !sight.Known.Whole() {
-			entries = append(entries, (&entry{kind: entryEvidence, evidence: sight.EvidenceBeyond(&verified.Sight)}).encode())
+			entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: sight.EvidenceBeyond(&verified.Sight)}))
 		}
-		var pieces [][]byte
-		pieces, size = record.Frame(record.Base, 0, bodyOf(entries...)...)
+		pieces, _ := record.Frame(record.Base, 0, bodyOf(entries...)...)
 		return disk.Replace(d, tmpfsCopyFile, pieces...)
-	}, Done: func(error) { s.held.size, s.held.baseSize = size, size }}
+	}
 }

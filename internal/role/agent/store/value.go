@@ -11,7 +11,10 @@ import (
 // ErrDamaged reports a small file that fails its checksum or cannot be decoded.
 var ErrDamaged = record.ErrDamaged
 
-// SaveMarked durably replaces a small file by one value and a number, which takes the place of the record's height.
+// Save durably replaces a small file by one value.
+func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
+
+// SaveMarked also keeps a number, in the place of the record's height.
 func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
 	return Replacement(name, v, mark)(d)
 }
@@ -22,10 +25,10 @@ func Replacement(name string, v codec.Value, mark uint64) func(disk.Disk) error 
 	return func(d disk.Disk) error { return disk.Replace(d, name, pieces...) }
 }
 
-// Load reads the value that SaveMarked wrote.
+// Load reads what Save wrote.
 func Load(d disk.Disk, name string, v codec.Value) error { return LoadMarked(d, name, v, new(uint64)) }
 
-// LoadMarked reads the number too.
+// LoadMarked reads what SaveMarked wrote.
 func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	data, err := d.Read(name)
 	if err != nil {

@@ -60,8 +60,7 @@ func (w *window) after(height uint64, maxBytes int) []trust.SealedBlock {
 	}
 	rest, end, size := w.blocks[height+1-first:], 0, 0
 	for i := range rest {
-		size += weight(&rest[i])
-		if size > maxBytes && end > 0 {
+		if size += weight(&rest[i]); size > maxBytes && end > 0 {
 			break
 		}
 		if len(rest[i].Seal.Votes) > 0 {

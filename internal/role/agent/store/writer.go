@@ -156,8 +156,7 @@ func (f *File) Flush(done func()) {
 func (l *lane) proceed() {
 	for i := 0; i < len(l.files) && !l.busy; i++ {
 		f := l.files[l.turn]
-		l.turn = (l.turn + 1) % len(l.files)
-		if !f.due {
+		if l.turn = (l.turn + 1) % len(l.files); !f.due {
 			continue
 		}
 		l.busy = true
@@ -182,8 +181,7 @@ func (f *File) begin() Write {
 	f.due, f.writing, f.timer, f.current, f.next = false, true, nil, f.next, nil
 	write := f.prepare()
 	return Write{write.Do, func(err error) {
-		f.writing, f.err = false, err
-		if err != nil {
+		if f.writing, f.err = false, err; err != nil {
 			f.retry()
 		}
 		if write.Done != nil {

@@ -42,8 +42,7 @@ func (g *Group) tick() {
 		p.alive = max(p.alive-1, 0)
 	}
 	copy(g.verified[1:], g.verified[:])
-	g.election.ticks++
-	if g.election.ticks%presenceTicks == 0 {
+	if g.election.ticks++; g.election.ticks%presenceTicks == 0 {
 		g.announce()
 	}
 	if g.current != nil && g.current.leading() {
@@ -58,8 +57,7 @@ func (g *Group) tick() {
 	if g.current != nil && g.current.candidacy() != 0 {
 		g.election.voting++
 	}
-	g.election.wait--
-	if g.election.wait <= 0 {
+	if g.election.wait--; g.election.wait <= 0 {
 		g.timeOut()
 	}
 }
@@ -86,11 +84,8 @@ func (g *Group) tickLeader() {
 	}
 	if fitter == nil {
 		g.election.outdone = 0
-	} else {
-		g.election.outdone++
-		if g.election.outdone%patience == 0 {
-			g.current.handOver(g.raftID(fitter.key))
-		}
+	} else if g.election.outdone++; g.election.outdone%patience == 0 {
+		g.current.handOver(g.raftID(fitter.key))
 	}
 }
 

@@ -72,10 +72,7 @@ func (d *Desk) answerAtOnce(a *applicant, stopped error) bool {
 		d.answer(a, admitted, err)
 		return true
 	}
-	if a.grant != nil {
-		a.Tags = d.cfg.tagsOf(a.Token)
-	}
-	err := cmp.Or(stopped, d.checkToken(a), d.cfg.checkGranter(a.Tags), d.cfg.checkNewcomer(a), d.cfg.checkKeptTags(&a.Admission))
+	err := cmp.Or(stopped, d.checkToken(a), d.cfg.checkNewcomer(a))
 	if err != nil {
 		d.answer(a, Admitted{}, err)
 	}
@@ -91,14 +88,7 @@ func (d *Desk) checkToken(a *applicant) error {
 	if err := d.book.checkRecord(a.grant); err != nil || !authority.HasRecords() {
 		return err
 	}
-	id, err := d.cfg.Signer.ID()
-	if err == nil && id != a.grant.Issuer {
-		err = d.book.checkAdopted(a.grant)
-	}
-	if err != nil {
-		return err
-	}
-	return d.cfg.registry().CheckToken(authority, id, &a.Admission)
+	return d.cfg.registry().CheckToken(authority, a.grant.Issuer, &a.Admission)
 }
 
 func (d *Desk) admitBatch(batch []*applicant) {

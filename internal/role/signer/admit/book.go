@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
@@ -64,8 +63,6 @@ type TokenSpec struct {
 	Lifetime time.Duration
 	// Label is for the operator. Every member can read it in the log.
 	Label string
-	// Tags are given to each machine that it admits.
-	Tags []string
 }
 
 func (t *TokenSpec) check() error {
@@ -126,27 +123,20 @@ func (b *Book) mayIssue() error {
 	return cmp.Or(b.cfg.Signer.MayIssue(), b.cfg.Signer.RequireRecords())
 }
 
-// issue logs one batch for each set of tags. Permit is the key of the permit that asked for it, or zero. Only a batch of one token may have an origin.
+// issue logs one batch. Permit is the key of the permit that asked for it, or zero. Only a batch of one token may have an origin.
 func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, done func([]*trust.Token, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
-	batches, tokens := map[roster.Tags]*trust.TokenBatch{}, make([]*trust.Token, len(specs))
-	var records []trust.Update
+	batch, tokens := &trust.TokenBatch{Permit: permit}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
 		now, tooFast := b.cfg.Signer.IssuingTime(spec.Lifetime)
-		tags, badTags := b.cfg.grantable(spec.Tags)
-		if err := cmp.Or(spec.check(), b.cfg.checkDepot(spec.Depot), badTags, tooFast); err != nil {
+		if err := cmp.Or(spec.check(), b.cfg.checkDepot(spec.Depot), tooFast); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
 		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, origin)
-		batch := batches[trust.TagSet(tags...)]
-		if batch == nil {
-			batch = &trust.TokenBatch{Permit: permit, Tags: tags}
-			batches[trust.TagSet(tags...)], records = batch, append(records, trust.NewRecord(batch))
-		}
 		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
 	}
-	b.cfg.submitAll(records, func(receipt ledger.Receipt, err error) {
+	b.cfg.submitAll([]trust.Update{trust.NewRecord(batch)}, func(receipt ledger.Receipt, err error) {
 		if err != nil {
 			tokens = nil
 		}

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -56,16 +55,15 @@ type applicant struct {
 func (d *Desk) Applicants() int { return len(d.inbox) + len(d.byIdentity) }
 
 // Admit vouches for a machine by hand. It succeeds only if that machine then passes the gate under the application's name.
-func (d *Desk) Admit(application trust.Application, tags []string, done func(Admitted, error)) {
+func (d *Desk) Admit(application trust.Application, done func(Admitted, error)) {
 	d.later(done, func() {
-		ids, badTags := d.cfg.grantable(tags)
-		if err := cmp.Or(badTags, application.Check(d.cfg.Verifier, d.cfg.head().Network)); err != nil {
+		if err := application.Check(d.cfg.Verifier, d.cfg.head().Network); err != nil {
 			done(Admitted{}, err)
 			return
 		}
-		d.apply(&applicant{Admission: trust.Admission{Application: application, Tags: trust.TagSet(ids...)}}, nil, func(admitted Admitted, err error) {
+		d.apply(&applicant{Admission: trust.Admission{Application: application}}, nil, func(admitted Admitted, err error) {
 			if err == nil {
-				err = d.bearsOut(admitted.Credential, &application, ids)
+				err = d.bearsOut(admitted.Credential, &application)
 			}
 			done(admitted, err)
 		})
@@ -73,20 +71,17 @@ func (d *Desk) Admit(application trust.Application, tags []string, done func(Adm
 }
 
 // bearsOut says why a credential, which may be from an earlier admission of its identity, is not what an application asks for.
-func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application, tags []trust.TagID) error {
+func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application) error {
 	if k.Subject != application.Subject {
 		return fmt.Errorf("%w, as %q in %q; to rename a machine, revoke it and have it apply again", trust.ErrIdentityUsed, k.Name, k.Depot)
 	}
 	if err := d.cfg.head().Authority().Honours(k); err != nil {
 		return fmt.Errorf("%w; `meshlock sign --again %s` lets it back in", err, k.Identity)
 	}
-	if len(tags) > 0 && d.cfg.head().Entry(k.Slot).Binding.Tags != trust.TagSet(tags...) {
-		return fmt.Errorf("%w, with other tags; `meshlock tag` changes those", trust.ErrIdentityUsed)
-	}
 	return d.cfg.Signer.Denies(k)
 }
 
-// Join admits a machine on a token that this signer has issued or adopted. An error that is no trust.Refusal asks the machine to try again.
+// Join admits a machine on one of this signer's tokens. An error that is no trust.Refusal asks the machine to try again.
 func (d *Desk) Join(request *trust.JoinRequest, done func(Admitted, error)) {
 	if a := d.byIdentity[request.Application.Identity]; a != nil && a.Application == request.Application {
 		a.waiters = retry.Add(a.waiters, done) // a repeat, which is not worth verifying again
@@ -122,9 +117,15 @@ func (d *Desk) readInbox() {
 	}
 }
 
-// join checks a token and the machine's proof of its keys.
+// join checks a token and the machine's proof of its keys. Only the issuer admits on a token, because only its clock counts.
 func (d *Desk) join(request *trust.JoinRequest, done func(Admitted, error)) {
-	err := d.checkRequest(request)
+	id, err := d.cfg.Signer.ID()
+	if err == nil && id != request.Grant.Issuer {
+		err = errors.New("the token is another signer's")
+	}
+	if err == nil {
+		err = d.cfg.head().CheckJoin(d.cfg.Verifier, request)
+	}
 	if errors.Is(err, trust.ErrTokenForged) && !d.cfg.Signer.Ready() {
 		err = retry.ErrBehind // it may name a recovery that is yet to come
 	}
@@ -142,16 +143,6 @@ func (d *Desk) join(request *trust.JoinRequest, done func(Admitted, error)) {
 		d.apply(fresh, err, done)
 		d.FlushSoon()
 	})
-}
-
-func (d *Desk) checkRequest(request *trust.JoinRequest) error {
-	if d.book.IsOwn(request.Grant.Issuer) {
-		return d.cfg.head().CheckJoin(d.cfg.Verifier, request)
-	}
-	if err := d.book.checkAdopted(&request.Grant); err != nil {
-		return err
-	}
-	return request.CheckHolder(d.cfg.Verifier, d.cfg.head().Network)
 }
 
 // judge says whether a token holds at a time that was learnt after the request came. Voters cannot judge a token that

@@ -6,7 +6,7 @@
 // or empty disk loses nothing. Voters judge each admission by the same records, so an issuer that is behind, or an
 // admission that waited through an outage, cannot get a machine in on a token that has ended.
 //
-// A token ends in these ways only: it expires, its uses are spent, no signer is left that admits on it, the log is recovered, or an
+// A token ends in these ways only: it expires, its uses are spent, its issuer is removed, the log is recovered, or an
 // update names its key, its label or its depot. A closure of a label or a depot carries the height up to which it
 // applies, so it ends no later token however late or often it is sealed. Signers make such an update unasked in one case:
 // before they supersede a lost branch of the log.
@@ -67,8 +67,6 @@ type Standing interface {
 	// MayVouch and MayIssue say why the signer vouches for nobody, or why a new token would not work.
 	MayVouch() error
 	MayIssue() error
-	// Suspects reports whether a signer is about to be removed as stolen.
-	Suspects(id trust.SignerID) bool
 	// Denies says why a denial blocks a machine, if one does.
 	Denies(k *trust.Credential) error
 	// ConfirmHead calls done once the ledger holds every block that was sealed before the call.

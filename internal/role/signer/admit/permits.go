@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -38,8 +37,6 @@ type PermitSpec struct {
 	// PerDay caps the machines that one UTC day's tokens may admit.
 	PerDay        uint32
 	TokenLifetime time.Duration
-	// Tags are those of every token that it fetches.
-	Tags []string
 }
 
 // PermitInfo describes a permit.
@@ -85,20 +82,17 @@ func (s Spending) after(batch *trust.TokenBatch) Spending {
 
 // A permitIndex follows the ledger's records, so that no request has to read them all.
 type permitIndex struct {
-	// through is the height of the last record that was read.
-	through  uint64
+	read     int
 	permits  []*trust.Logged
 	spending map[trust.PublicKey]Spending
 }
 
 func (b *Book) indexPermits() *permitIndex {
-	index, records := &b.permits, b.records()
+	index, records := &b.permits, b.cfg.Ledger.Records()
 	if index.spending == nil {
 		index.spending = map[trust.PublicKey]Spending{}
 	}
-	unread := sort.Search(len(records), func(i int) bool { return records[i].Height > index.through })
-	for _, logged := range records[unread:] {
-		index.through = logged.Height
+	for _, logged := range records[index.read:] {
 		switch record := logged.Record.(type) {
 		case *trust.Permit:
 			index.permits, index.spending[record.Key] = append(index.permits, logged), b.oldSpending(record.Key)
@@ -108,6 +102,7 @@ func (b *Book) indexPermits() *permitIndex {
 			}
 		}
 	}
+	index.read = len(records)
 	return index
 }
 
@@ -130,7 +125,6 @@ func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) 
 	p := PermitInfo{Issuer: logged.Signer, Expires: timeOf(record.Expires), Height: logged.Height, Withdrawn: b.withdrawn(record.Key)}
 	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, Scopes: record.Scopes, Depots: record.Depots, PerDay: record.MachinesPerDay, RevocationsPerDay: record.RevocationsPerDay}
 	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
-	p.Tags = b.cfg.tagNames(record.Tags)
 	p.Spending = b.indexPermits().spending[record.Key]
 	return p, true
 }
@@ -148,14 +142,11 @@ func (b *Book) IssuePermit(spec PermitSpec, lifetime time.Duration, done func(Pe
 		id, _ := b.cfg.Signer.ID()
 		now, tooFast := b.cfg.Signer.IssuingTime(lifetime)
 		p := PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(now.Add(lifetime)))}
-		tags, badTags := b.cfg.grantable(spec.Tags)
-		if err := cmp.Or(b.checkNewPermit(&p, lifetime), badTags, tooFast); err != nil {
+		if err := cmp.Or(b.checkNewPermit(&p, lifetime), tooFast); err != nil {
 			fail(err)
 			return
 		}
-		record := p.record()
-		record.Tags = tags
-		b.cfg.submitAll([]trust.Update{trust.NewRecord(record)}, func(receipt ledger.Receipt, err error) {
+		b.cfg.submitAll([]trust.Update{trust.NewRecord(p.record())}, func(receipt ledger.Receipt, err error) {
 			p.Height = receipt.Head.Height
 			done(p, receipt, err)
 		})
@@ -247,37 +238,6 @@ func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
 	return p, nil
 }
 
-// Recheck holds one of the signer's unsealed updates to its permit's daily limit again, counting the unsealed ones before it.
-// A token that the signer sent before a crash is in neither its memory nor its log, and can be sealed after a later request was allowed.
-func (b *Book) Recheck(u *trust.Update) error {
-	batch, isBatch := u.Record.(*trust.TokenBatch)
-	if !isBatch || batch.Permit == (trust.PublicKey{}) {
-		return nil
-	}
-	logged := b.cfg.registry().Find(batch.Permit)
-	if logged == nil {
-		return nil
-	}
-	p, stands := b.describePermit(logged)
-	for _, unsealed := range b.cfg.Signer.Unsealed() {
-		other, isBatch := unsealed.Record.(*trust.TokenBatch)
-		// The log refuses a token that it already has, so a repeat spends nothing.
-		if !stands || !isBatch || other.Permit != batch.Permit || b.cfg.registry().Find(other.Tokens[0].Key) != nil {
-			continue
-		}
-		next := p.after(other)
-		if unsealed == u && next.Spent > p.PerDay {
-			return p.beyondLimit(p.Spent)
-		}
-		p.Spending = next
-	}
-	return nil
-}
-
-func (p *PermitInfo) beyondLimit(spent uint32) error {
-	return NotPermitted("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
-}
-
 func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []byte, done func(Fetched, error)) {
 	p, err := b.ownPermit(holder)
 	repeated := err == nil && b.repeat(&p, wanted, origin, done)
@@ -319,7 +279,7 @@ func (p *PermitInfo) allow(wanted wire.TokenWanted, judging, issuing time.Time) 
 	case lifetime > p.TokenLifetime:
 		return TokenSpec{}, NotPermitted("the permit's tokens last at most %v", p.TokenLifetime)
 	case wanted.Uses == 0 || uint64(spent)+uint64(wanted.Uses) > uint64(p.PerDay):
-		return TokenSpec{}, p.beyondLimit(spent)
+		return TokenSpec{}, NotPermitted("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
 	}
-	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label, Tags: p.Tags}, nil
+	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label}, nil
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
@@ -40,7 +39,7 @@ func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
 	} {
 		now := noon.Add(step.hours * time.Hour)
 		got, err := fetchAt(&p, step.wanted, now, now)
-		if (err == nil) != step.allowed || step.allowed && !reflect.DeepEqual(got, TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci", nil}) {
+		if (err == nil) != step.allowed || step.allowed && got != (TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
 		}
 	}

@@ -12,14 +12,6 @@ import (
 // A note has no date. FirstSince gives a height below which every block was sealed before a time. That takes some
 // reading, and an earlier answer can only count too much, so it is asked only when the count seems to be over the limit.
 func (b *Book) WithinLimit(permit trust.PublicKey, more []trust.Target, limit int, since time.Time, firstSince func(time.Time) uint64) (bool, error) {
-	if most, counted := b.atMost[permit]; counted { // far from the limit, a denial waits for no reading
-		for _, note := range b.unsaved {
-			most += len(note.Machines)
-		}
-		if most+len(more) <= limit {
-			return true, nil
-		}
-	}
 	if b.dayBegan > 0 {
 		if count, err := b.count(permit, more); err != nil || count <= limit {
 			return err == nil, err
@@ -30,27 +22,9 @@ func (b *Book) WithinLimit(permit trust.PublicKey, more []trust.Target, limit in
 	return err == nil && count <= limit, err
 }
 
-// Advanced follows each new head.
-func (b *Book) Advanced(applied []trust.Applied) {
-	for i := range applied {
-		for _, e := range applied[i].Effects {
-			if e.Kind != trust.KindNote {
-				continue
-			}
-			note := e.Logged.Record.(*trust.Note)
-			if _, counted := b.atMost[note.Permit]; counted {
-				b.atMost[note.Permit] += len(note.Machines)
-			}
-		}
-	}
-}
-
 func (b *Book) count(permit trust.PublicKey, more []trust.Target) (int, error) {
 	id, _ := b.signer.ID() // it has one, since it has a permit
 	logged, err := b.ledger.AskedBy(id, permit, b.dayBegan)
-	if err == nil {
-		b.atMost[permit] = len(logged)
-	}
 	asked := make(map[trust.PublicKey]bool, len(logged)+len(more))
 	for _, identity := range logged {
 		asked[identity] = true

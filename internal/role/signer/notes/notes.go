@@ -66,8 +66,6 @@ type Book struct {
 	latest  map[trust.PublicKey]*writing
 	// dayBegan is a height below which no note counts against a daily limit, or 0 until that is first asked.
 	dayBegan uint64
-	// atMost bounds the machines in each permit's logged notes since then. It lacks the permits that have yet to be counted.
-	atMost map[trust.PublicKey]int
 }
 
 // A writing is one unsaved note, and the requests that wait for it.
@@ -92,7 +90,7 @@ func Open(l *ledger.Live, signer Signer) (*Book, error) {
 	if err := errors.Join(err, damage); err != nil {
 		return nil, err
 	}
-	b := &Book{ledger: l, signer: signer, latest: map[trust.PublicKey]*writing{}, atMost: map[trust.PublicKey]int{}}
+	b := &Book{ledger: l, signer: signer, latest: map[trust.PublicKey]*writing{}}
 	return b, b.resume(stored)
 }
 

@@ -11,19 +11,6 @@
 //	status.go    the wait, in words
 //
 // A [Check] holds no key and casts no vote. It only says, through [Check.MachinesAgree], when the signer may begin.
-//
-// # Limits
-//
-// A sealed head that no answering signer or machine holds cannot be detected, and neither can lost votes on a block that
-// nobody holds. So a signer that has lost votes counts against the tolerance at each height on which it had voted above
-// the head that it adopts.
-//
-// A snapshot of a whole disk looks like a power cut. So does a copied directory, if the file system keeps no time of
-// birth. A later head is then found only if a machine that holds it can be dialled, answers a poll or dials a replica in
-// time. Machines whose turn has not come within a minute are not asked, but each signer takes them in another order.
-//
-// After a restore, a machine that cannot be dialled and holds a head that it could not store does not count as an answer.
-// The operator must make room on its disk, or run "meshlock recover".
 package startup
 
 import (
@@ -93,7 +80,6 @@ type Check struct {
 	others confirm.Starters
 
 	inquiries map[uint32]*inquiry
-	lines     lines
 	// awaiting has when each replica last said that a machine owes it an answer.
 	awaiting map[trust.PublicKey]time.Duration
 	// kept has the replicas that have said that their stores were not restored, and settled those that have said that their machines' links have stood.
@@ -111,7 +97,7 @@ type Check struct {
 // New returns a Check that asks nobody until Begin.
 func New(env node.Env, cfg Config) *Check {
 	return &Check{
-		env: env, cfg: cfg, canvass: confirm.Canvass{Everyone: cfg.Restored}, others: confirm.Starters{}, inquiries: map[uint32]*inquiry{}, lines: lines{},
+		env: env, cfg: cfg, canvass: confirm.Canvass{Everyone: cfg.Restored}, others: confirm.Starters{}, inquiries: map[uint32]*inquiry{},
 		awaiting: map[trust.PublicKey]time.Duration{}, memories: map[trust.SignerID]*memory{},
 		kept: map[trust.PublicKey]bool{}, settled: map[trust.PublicKey]bool{},
 	}

@@ -25,7 +25,7 @@ func (c *Check) WaitingFor(hint string) string {
 	}
 	lacking := c.depotsLacking()
 	if lacking == 0 {
-		return fmt.Sprintf("the signers have just started or woken, so it waits a few seconds in case a machine has a later head (it asks %d); on a slow line that takes a minute at most", c.canvass.Asks())
+		return fmt.Sprintf("the signers have just started or woken, and it waits a few seconds for any machine with a later head, of %d that it asks; on a thin line that takes a minute at most", c.canvass.Asks())
 	}
 	var slots []uint32
 	if c.canvass.Everyone {

@@ -70,8 +70,7 @@ func (v *survey) round() {
 	now, c := v.env.Uptime(), &v.canvass
 	v.cfg.Bridge.Announce()
 	// A higher claim counts once it is proved, and its roster is asked in turn.
-	v.followFurthest()
-	if v.from != c.Head() {
+	if v.followFurthest(); v.from != c.Head() {
 		v.from, v.tried, v.polled = c.Head(), map[roster.Depot]int{}, false
 	}
 	fetching := v.HighestSealed() > v.from.Height() || v.cfg.Feed.Shown() != nil && v.cfg.Feed.Lost() == nil
@@ -79,8 +78,7 @@ func (v *survey) round() {
 		v.dialPaced(v.sampleLeft())
 		v.poll()
 		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
-		v.dial(c.Silent())
-		if fetching || v.listening() || v.VotesSoon() || len(c.Undialled()) > 0 || now < v.quietAt && len(c.Silent()) > 0 {
+		if v.dial(c.Silent()); fetching || v.listening() || v.VotesSoon() || len(c.Undialled()) > 0 || now < v.quietAt && len(c.Silent()) > 0 {
 			v.env.After(round, v.round)
 			return
 		}
@@ -95,8 +93,7 @@ func (v *survey) poll() {
 	}
 	seed := trust.GenerateKey(v.env.Entropy()).Seed()
 	nonce := [16]byte(seed[:])
-	v.polled = v.cfg.Feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) { v.countReports(nonce, reports) })
-	if v.polled {
+	if v.polled = v.cfg.Feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) { v.countReports(nonce, reports) }); v.polled {
 		v.quietAt = v.env.Uptime() + confirm.Patience
 	}
 }
@@ -133,8 +130,7 @@ func (v *survey) unmoved() (names []string) {
 func (v *survey) result() Survey {
 	silent := v.canvass.Silent()
 	result := Survey{Held: v.head().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
-	result.Unmoved = v.unmoved()
-	if v.MostHeld() > result.From {
+	if result.Unmoved = v.unmoved(); v.MostHeld() > result.From {
 		result.Sealed = v.MostHeld()
 	}
 	names := map[roster.Depot]string{}

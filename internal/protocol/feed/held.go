@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meshlock/internal/core/denial"
+	"meshlock/internal/protocol/wire"
+)
+
+// reportHeld answers a poll for unsealed revocations, once, if the machine is among those asked and has a denial alarm.
+func (c *census) reportHeld(to *poll, lastSlot uint32) {
+	to.reported, to.finished = true, true
+	own, ok := c.describe()
+	if !ok || own.Slot > lastSlot || own.Conditions&wire.DenialAlarm == 0 {
+		return
+	}
+	all := heldIn(c.denials.Cases())
+	count := uint16(min(len(all), math.MaxUint16))
+	if len(all) == 0 { // the alarm is about a signer's removal
+		all = []wire.Held{{}}
+	}
+	var reports []wire.Report
+	for _, held := range all[:min(len(all), wire.MaxHeld)] {
+		held.Of = count
+		report := held.Report(own.Slot)
+		report.Signature = c.identity.Sign(report.HeldStatement(c.State().Network, to.Nonce))
+		reports = append(reports, report)
+	}
+	c.collect(to, reports)
+}
+
+// heldIn lists each signer's part in some revocations once. Those that block for good come first, and those that only await a seal last.
+func heldIn(cases []denial.Case) (all []wire.Held) {
+	urgency := map[denial.Fate]int{denial.Unsealed: 2, denial.Overtaken: 1}
+	slices.SortStableFunc(cases, func(a, b denial.Case) int { return cmp.Compare(urgency[b.Fate], urgency[a.Fate]) })
+	listed := map[wire.Held]bool{}
+	for _, c := range cases {
+		held := wire.Held{Slot: c.Machine.Slot, Since: c.Machine.Since(), Fate: uint8(c.Fate)}
+		if c.Machine.HasIdentity() {
+			held.Identity = [8]byte(c.Machine.Identity[:])
+		}
+		for _, held.Signer = range c.Signers {
+			if !listed[held] {
+				listed[held], all = true, append(all, held)
+			}
+		}
+	}
+	return all
+}

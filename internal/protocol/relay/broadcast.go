@@ -1,0 +1,139 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/broadcast"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// broadcasts carry a denial to machines whose links have all died at once, and who do not know it yet. A head sends it
+// by datagram to the rest of its depot, and to a few machines in others. If it is news to one of those, that one does the same.
+// The datagram holds the whole denial, so however late a depot is, nobody dials because of it.
+type broadcasts struct {
+	*Relay
+	// pending are the denials that wait to be shouted, and that nobody else of the depot has shouted yet.
+	pending map[trust.Hash]bool
+	// latest is the last shout to have been planned, until it is sent.
+	latest *shout
+	// hearing is the broadcast that the feed is being given.
+	hearing *wire.Broadcast
+	// sent and refused bound the work that a run of denials, or of forged broadcasts, can cause.
+	sent, refused *rate.Limiter
+}
+
+// A shout is the denials of one burst, which share a timer and datagrams.
+type shout struct {
+	denials []*trust.Denial
+	since   time.Duration
+}
+
+func (r *Relay) startBroadcasts() {
+	r.broadcasts = broadcasts{Relay: r, sent: rate.NewLimiter(rate.Every(broadcastGap), broadcastBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
+	r.feed.Board().SetDepot(r.depot)
+	r.feed.WatchDenials(r.broadcasts.onNews)
+}
+
+// datagrams gives each denial its own while the network supports agents of 0.8.0, which read no others.
+func (s *broadcasts) datagrams(route wire.Route, denials ...*trust.Denial) (datagrams [][]byte) {
+	head, together := s.feed.State(), 1
+	if head.Settings().OldAgentsEnded {
+		together = wire.MaxBroadcast
+	}
+	for some := range slices.Chunk(denials, together) {
+		datagrams = append(datagrams, broadcast.Datagrams(head.Network, route, some)...)
+	}
+	return datagrams
+}
+
+func (s *broadcasts) onNews(d *trust.Denial) {
+	if s.hearing != nil { // parents that are alive would have brought it
+		s.doubt()
+	}
+	if s.stopped || s.config.Direct || !s.listed() || s.hearing == nil && !s.head || s.hearing != nil && s.hearing.Route != wire.ShoutAbroad {
+		return
+	}
+	// While a depot starts, many are heads for a moment, and all that is open is news to them.
+	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
+		return
+	}
+	if d.Kind == trust.DenyDisable || len(codec.Encode(&wire.Broadcast{Denials: []*trust.Denial{d}})) > node.MaxOldProbe || !s.sent.AllowN(s.clock(), 1) {
+		return
+	}
+	if s.latest == nil || s.env.Uptime() > s.latest.since+broadcastAfter/2 { // a later one must have time to go down the tree first
+		planned := &shout{since: s.env.Uptime()}
+		s.latest = planned
+		s.env.After(s.wait(), func() { s.send(planned) })
+	}
+	if s.pending == nil {
+		s.pending = map[trust.Hash]bool{}
+	}
+	s.latest.denials, s.pending[d.ID()] = append(s.latest.denials, d), true
+}
+
+func (s *broadcasts) wait() time.Duration {
+	switch {
+	case s.hearing != nil: // the links have had their time already
+		return node.Jitter(s.env, 0, echoAfter)
+	case s.chart.rank > 0:
+		return node.Jitter(s.env, echoAfter, 2*echoAfter)
+	}
+	return broadcastAfter
+}
+
+func (s *broadcasts) send(planned *shout) {
+	if s.latest == planned {
+		s.latest = nil
+	}
+	var denials []*trust.Denial
+	for _, d := range planned.denials {
+		if id := d.ID(); s.pending[id] {
+			denials = append(denials, d)
+			delete(s.pending, id)
+		}
+	}
+	if len(denials) == 0 {
+		return
+	}
+	mates := s.chart.members()
+	if len(mates) >= smallDepot { // a smaller one's machines have as many links outside as it would send datagrams
+		far := s.chart.abroad().broadcasts
+		for _, datagram := range s.datagrams(wire.ShoutAbroad, denials...) {
+			s.env.SendProbes(s.addresses(far[:min(len(far), len(mates))]), datagram)
+		}
+	}
+	first := min(len(mates), 2*feed.Roots) // which may be about to shout too
+	home := append(s.addresses(mates[:first]), s.unlinked(mates[first:])...)
+	for _, datagram := range s.datagrams(wire.ShoutAtHome, denials...) {
+		s.env.SendProbes(home, datagram)
+	}
+}
+
+func (s *broadcasts) hear(datagram []byte) {
+	var heard wire.Broadcast
+	if codec.Decode(slices.Clone(datagram), &heard) != nil {
+		return
+	}
+	if !heard.IsShout() {
+		s.feed.Board().Hear(&heard)
+		return
+	}
+	s.feed.Board().TakeHeard() // what a parent has brought is no news of this shout's
+	s.hearing = &heard
+	for _, d := range heard.Denials {
+		if heard.Route == wire.ShoutAtHome {
+			delete(s.pending, d.ID())
+		}
+		if s.refused.TokensAt(s.clock()) >= 1 && s.feed.Deny(d) != nil {
+			s.refused.AllowN(s.clock(), 1)
+		}
+	}
+	s.hearing = nil
+}

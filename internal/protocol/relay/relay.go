@@ -1,0 +1,357 @@
+// Package relay keeps the overlay: the standing links on which heads and denials travel.
+//
+// Every link is dialled by the machine that depends on it, so one that can only dial out hears
+// everything. A machine follows a parent in its depot and keeps a spare with other ancestors. The two
+// that have no such pair are the depot's heads: they follow the replicas, and keep spares to other depots.
+// Signers keep spares to machines. Each works out its own place from the roster, so nobody configures it.
+//
+//	links.go, tie.go      the repair loop, for machines and signers
+//	relay.go, chart.go    which links a machine wants
+//	search.go, needs.go   the one search for other sources, and what makes it urgent
+//	pings.go, calls.go    datagrams, which show whom to dial
+//	hails.go              peers of which one is cut off
+//	broadcast.go          datagrams that carry a denial past the dead
+//	relays.go             spares to the named relays, and rings down the tree
+//	placing.go            asking the replicas for a place, without a roster
+//	survey.go             counting answers after a start
+//	timing.go             every interval, and why
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// A head keeps farSpares to other depots.
+	farSpares = 2
+	// In a fleet of more than manyDepots, one of under smallDepot machines that can only dial out follows another depot.
+	manyDepots, smallDepot = 64, 4
+)
+
+// Config describes the machine.
+type Config struct {
+	Slot  uint32
+	Depot string
+	// Direct makes the machine follow the replicas, whatever its place, and keep no spare.
+	Direct bool
+	// Coordinators are tried besides those of the head, which may be too old
+	// to know where the replicas are now.
+	Coordinators []trust.Coordinator
+	// Neighbours are machines that it knew of when it last had a roster.
+	Neighbours []netip.AddrPort
+	// Guide, if set, is an open link to a replica, on which it first asks for its place. The link's owner calls Direct.
+	Guide node.Link
+	// Hint, if set, gets the datagrams that ask or tell whether a machine has moved.
+	Hint func(from netip.AddrPort, probe *wire.HintProbe)
+	// Rung, if set, gets word of a call that waits for this machine at a relay.
+	Rung func(wire.Ringer)
+	// Heard, if set, follows each message on a link that the relay has dialled.
+	Heard func()
+	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
+	CutOff func(bool)
+}
+
+// A Relay keeps one machine's feed supplied.
+type Relay struct {
+	Links
+	config     Config
+	depot      roster.Depot
+	chart      chart
+	pings      pings
+	hails      hails
+	placing    placing
+	broadcasts broadcasts
+	rings      rings
+	search     search
+	survey     *survey // nil unless it has just started or woken
+
+	// head is set while the machine has no two links up into its depot.
+	head      bool
+	headSince time.Duration
+	epoch     uint32
+	wasLevel  bool
+
+	// reach may rest on another depot's word, which does for placing the machine. replicaSaid is a replica's last.
+	reach, replicaSaid Reach
+	knockDue, callsDue time.Duration
+}
+
+// Reach says whether a machine can be dialled from outside its depot.
+type Reach string
+
+// A machine finds out by asking another to dial it back.
+const (
+	ReachUnknown Reach = ""
+	Reachable    Reach = "reachable"
+	DialsOutOnly Reach = "dials-out-only"
+)
+
+// Start begins to keep a machine's links. It takes the node's probes.
+func Start(env node.Env, f *feed.Feed, config Config) *Relay {
+	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
+	r.search = search{relay: r, budget: newBudget()}
+	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
+	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
+	r.hails = hails{Relay: r, peers: map[uint32]*hail{}}
+	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
+	f.SetDepot(r.depot)
+	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
+	r.placing.askGuide()
+	r.startPings()
+	r.startBroadcasts()
+	f.Watch(r.advanced)
+	f.WatchDenials(func(*trust.Denial) {
+		if !r.stopped && r.chart.noteDenial() {
+			r.repairIn(0)
+		}
+	})
+	r.repair()
+	return r
+}
+
+// Leave is Stop for a machine that will hear no more. Those that depend on it are hung up on, once they have its last head.
+func (r *Relay) Leave() {
+	r.Stop()
+	r.env.After(hedge, func() {
+		for _, link := range r.feed.Dependants() {
+			r.feed.Detach(link)
+			link.Close()
+		}
+	})
+}
+
+// Status describes a machine's place in the overlay.
+type Status struct {
+	// Source is the address that it follows, or empty.
+	Source      string
+	FromReplica bool
+	// Spares counts its other standing links that are alive, and Followers those that follow it.
+	Spares, Followers int
+	Reach             Reach
+	// Relays counts its live links to the relays that the log names. ShortOfRelays is set if its depot needs two of those, and it has fewer.
+	Relays        int
+	ShortOfRelays bool
+}
+
+// Status returns the machine's place in the overlay.
+func (r *Relay) Status() Status {
+	source := r.source()
+	status := Status{Followers: r.feed.Followers(), Reach: r.reach}
+	if r.reach == Reachable { // that depot may be behind the same NAT
+		status.Reach = r.replicaSaid
+	}
+	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
+	status.Relays = r.count(func(t *tie) bool { return t.relays && t.wanted && t.live() })
+	status.ShortOfRelays = r.head && status.Reach == DialsOutOnly && status.Relays < 2
+	if source != nil {
+		status.Source, status.FromReplica = source.address, source.replica()
+	}
+	return status
+}
+
+// WasLevel reports whether the machine has at some time had all that its source had.
+func (r *Relay) WasLevel() bool { return r.wasLevel }
+
+// Placed reports whether it was started for that slot and depot.
+func (r *Relay) Placed(slot uint32, depot string) bool { return r.is(slot) && r.config.Depot == depot }
+
+func (r *Relay) is(slot uint32) bool { return slot == r.config.Slot }
+
+// advanced runs the loop only if the head may have moved the machine, which few do.
+func (r *Relay) advanced() {
+	if r.config.CutOff != nil {
+		r.config.CutOff(false)
+	}
+	state, first := r.feed.State(), r.chart.height == 0 && !r.placing.over
+	vacated := func(t *tie) bool { return t.far && !state.Roster.Entry(t.slot).Occupied() }
+	if r.chart.outdate() || r.count(vacated) > 0 || first || state.Authority().Epoch != r.epoch {
+		if r.epoch = state.Authority().Epoch; first {
+			r.callsDue, r.placing.over = 0, true // its children may be as empty as it was
+			r.placing.endHurry()
+		}
+		r.repairIn(0)
+	}
+}
+
+func (r *Relay) choose() {
+	r.feed.Twin([2]node.Link{})
+	parents, known := r.parents()
+	if !known {
+		return
+	}
+	up := r.keepParents(parents)
+	r.feed.SetTop(r.head && up == 0)
+	if r.feed.SetRank(r.chart.rank); r.head {
+		r.feed.SetRank(0)
+		r.keepOutside(up)
+		r.standByRelays()
+	}
+	r.feed.Waves().Review()
+	if r.listed() {
+		r.call()
+		r.askToBeDialled()
+	}
+}
+
+// listed reports whether the machine's roster has it in it.
+func (r *Relay) listed() bool { return r.feed.State().Roster.Entry(r.config.Slot).Occupied() }
+
+// parents lists the machines to link to in the depot, best first. Those that a replica has named
+// do until the machine has read its roster, which a fleet that starts empty does not do all at once.
+func (r *Relay) parents() (list []candidate, known bool) {
+	if r.config.Direct {
+		return nil, true
+	}
+	due := r.chart.placeDue != 0 && r.reached(r.chart.placeDue)
+	if r.chart.height == 0 && len(r.placing.named) > 0 && (!r.head || r.feed.State().Height() == 0) && !due {
+		return r.placing.named, r.reached(r.placing.turn)
+	}
+	if due || r.chart.height == 0 {
+		r.chart.place()
+	}
+	if r.chart.rank == 0 && r.feed.State().Roster.Slots() <= r.config.Slot { // the roster may be older than the depot
+		return r.placing.named, r.placing.ask()
+	}
+	return r.chart.parents, true
+}
+
+// keepParents keeps two links up into the depot, or makes the machine a head.
+func (r *Relay) keepParents(parents []candidate) (live int) {
+	want, rest := 2, orphanRest
+	if r.feed.State().Height() == 0 {
+		want = 1 // a second source would double the work of a fleet that starts empty
+	}
+	if r.count(func(t *tie) bool { return t.use != trial && t.live() }) >= want {
+		rest = longRest
+	}
+	up, dialling := r.keep(parents, want, followed, rest)
+	wasHead := r.head
+	if r.head = len(up) < want && (r.head || !dialling || len(parents) < want); r.head && !wasHead {
+		r.headSince, r.searchBegan, r.roundAt = r.now, r.now, 0
+		r.chart.moved(0)
+		r.reached(r.chart.placeDue)
+	}
+	r.twin(up)
+	return len(up)
+}
+
+func (r *Relay) twin(up []*tie) {
+	if len(up) == 2 {
+		r.feed.Twin([2]node.Link{up[0].link, up[1].link})
+	}
+}
+
+// keepOutside keeps a head's links to a replica and to other depots.
+func (r *Relay) keepOutside(parents int) {
+	start, beat, rest := int(r.depot)+r.chart.rank%feed.Roots, uint8(replicaBeat), headRest
+	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.placing.named) > 0 {
+		start, beat, rest = int(r.config.Slot), machineBeat, orphanRest // many may be here at once
+	}
+	// A high rank is a head mostly for a moment, while its depot starts.
+	if r.listed() && !r.config.Direct && (r.chart.rank < smallDepot || r.reached(r.headSince+detourTime)) {
+		abroad := r.chart.abroad()
+		if len(r.far(true)) > 0 { // the first head to get through tells the others
+			rest = min(max(rest, time.Duration(abroad.depots)*restPerDepot), crowdedHedge)
+		}
+		search := func() { r.pings.seekFar(abroad) }
+		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {
+			r.roam(min(farSpares, len(abroad.slots)), spare, search)
+		} else if up := r.roam(farSpares, followed, search); len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack) {
+			r.twin(up)
+			return // whoever it follows can be dialled, and so follows a replica
+		}
+	}
+	if r.count(func(t *tie) bool { return t.replica() && t.use == followed && t.live() }) > 0 {
+		rest = longRest
+	}
+	r.keep(r.replicas(start, beat), 1, followed, rest)
+}
+
+// replicas lists the coordinators from a starting point. The two roots start at
+// neighbours and walk apart, so they still differ after one replica fails.
+func (r *Relay) replicas(start int, beat uint8) (list []candidate) {
+	known, step := r.feed.State().Authority().Coordinators, 1
+	if r.chart.rank%feed.Roots == 0 {
+		step = len(known) - 1
+	}
+	for i := range len(known) + len(r.config.Coordinators) {
+		k := known[(start+i*step)%len(known)]
+		if i >= len(known) {
+			k = r.config.Coordinators[i-len(known)]
+		}
+		if c := (candidate{address: k.Address, key: k.Key, beat: beat}); !slices.Contains(list, c) {
+			list = append(list, c)
+		}
+	}
+	return list
+}
+
+func (r *Relay) anyReplica(beat uint8) candidate {
+	list := r.replicas(0, beat)
+	return list[r.env.Rand().IntN(len(list))]
+}
+
+func (r *Relay) knockIn(least time.Duration) time.Duration {
+	spread := time.Duration(r.feed.State().Roster.Slots()+1) * knockPerSlot
+	return r.env.Uptime() + node.Jitter(r.env, least, least+spread)
+}
+
+// askToBeDialled finds out the machine's Reach. A head also asks each far machine that it links to.
+func (r *Relay) askToBeDialled() {
+	turn := min(time.Duration(r.chart.rank)*dialGap, knockEvery) // a depot's line may be thin
+	if r.reached(r.knockDue+turn) && r.feed.Downloading() {
+		r.knockDue = r.knockIn(knockAfter)
+	}
+	if r.reached(r.knockDue + turn) {
+		r.knockDue = r.knockIn(4 * longRest) // unless it is answered
+		question := r.anyReplica(0)
+		question.question = &wire.DialBack{Slot: r.config.Slot}
+		r.dial(question).trialEnd = r.now + 2*answerTime
+	}
+	for _, t := range r.ties {
+		if t.far && t.answered && !t.knocked && r.reach != Reachable {
+			t.knocked = true
+			node.Send(t.link, &wire.DialBack{Slot: r.config.Slot})
+		}
+	}
+}
+
+func (r *Relay) received(from *tie, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Sources:
+		if from.question != nil {
+			r.placing.directed(m, from)
+		}
+	case wire.Ringer:
+		r.rung(from, m)
+	case *wire.DialledBack:
+		if m.Reached {
+			r.reach = Reachable
+		} else if r.reach == ReachUnknown || from.replica() {
+			r.reach = DialsOutOnly
+		}
+		if from.replica() {
+			r.replicaSaid = r.reach
+		}
+		if from.question != nil {
+			r.knockDue = r.knockIn(knockEvery)
+			from.close()
+		}
+		r.repairIn(0)
+	}
+	r.wasLevel = r.wasLevel || from.use == followed && r.feed.Level(from.link)
+	if r.config.Heard != nil {
+		r.config.Heard()
+	}
+	if r.startSurvey(); r.survey != nil && r.collect() {
+		r.survey.retry()
+	}
+}

@@ -1,0 +1,120 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// A survey follows a start or a wake, when the machine cannot tell whether what it
+// holds is old. A source has answered once the machine has all that it claims.
+type survey struct {
+	answered []*tie
+	retry    func()
+	// begun is set once it has reached anything, which starts its time.
+	begun, resting bool
+	since          time.Duration
+}
+
+// Survey starts to count answers. It calls retry whenever Surveyed may have changed.
+func (r *Relay) Survey(retry func()) {
+	s := &survey{retry: retry, since: r.env.Uptime()}
+	r.feed.SetUnsure(true)
+	if r.survey = s; r.count(func(t *tie) bool { return t.answered }) > 0 {
+		r.startAfresh(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
+	}
+	if r.head {
+		r.search.guess(Waiting, 0) // it may have no spare
+	}
+}
+
+// startAfresh closes some links, and forgets which dials have failed.
+func (r *Relay) startAfresh(closes func(*tie) bool) {
+	for _, t := range slices.Clone(r.ties) {
+		if closes(t) {
+			t.close()
+		}
+	}
+	clear(r.failures)
+	r.searchBegan, r.roundAt = r.env.Uptime(), 0
+	r.repair()
+}
+
+// startSurvey follows reaching any node. Until then the machine may have had no network, and so has asked nobody.
+func (r *Relay) startSurvey() {
+	s := r.survey
+	if s == nil || s.begun {
+		return
+	}
+	s.begun = true
+	if now := r.env.Uptime(); now-s.since > hedge {
+		r.search.budget = newBudget() // what it spent went nowhere
+		r.env.Post(func() { r.startAfresh(func(t *tie) bool { return t.untouched() && t.since < now }) })
+	}
+	r.env.After(surveyLimit, func() {
+		if r.survey == s {
+			r.survey = nil
+			r.feed.SetUnsure(false)
+			s.retry()
+		}
+	})
+}
+
+// Surveyed reports whether traffic with a peer need wait no longer. If it must, more machines are asked.
+func (r *Relay) Surveyed(peer trust.PublicKey) bool {
+	s := r.survey
+	if s == nil {
+		return true
+	}
+	r.startSurvey()
+	r.collect()
+	if r.enough(s.answered, peer) {
+		return true
+	}
+	if s.resting {
+		return false
+	}
+	// Links that are up will answer once the machine has caught up with them, and more links would only slow that.
+	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() })
+	wait := s.since + moment + r.slack - r.env.Uptime() // for its parents to take their links
+	if wait <= 0 {
+		wait = moment
+		if !r.enough(up, peer) {
+			r.search.begin(answers).waits = func() bool { return r.survey == s && !r.enough(s.answered, peer) }
+		}
+	}
+	s.resting = true
+	r.env.After(wait, func() {
+		s.resting = false
+		s.retry()
+	})
+	return false
+}
+
+// enough wants two answers besides the peer's own, of which one is from neither a replica nor a parent.
+// A network of a few machines has no such two, and is done when a replica and all of them have answered.
+func (r *Relay) enough(answered []*tie, peer trust.PublicKey) bool {
+	others, independent, machines := 0, false, 0
+	for _, t := range answered {
+		if t.link.Peer() != peer {
+			others, independent = others+1, independent || !t.replica() && t.use != followed
+		}
+		if !t.replica() {
+			machines++
+		}
+	}
+	return others >= 2 && independent || machines < len(answered) && machines+1 >= int(r.feed.State().Summary.Machines)
+}
+
+// collect notes the new answers, one for each key.
+func (r *Relay) collect() (news bool) {
+	for _, t := range r.ties {
+		same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
+		if s := r.survey; s != nil && r.feed.Vouches(t.link) && !slices.ContainsFunc(s.answered, same) {
+			s.answered, news = append(s.answered, t), true
+			r.feed.SetUnsure(false)
+		}
+	}
+	return news
+}

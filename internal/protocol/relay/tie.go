@@ -1,0 +1,242 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A use is what a link is kept for.
+type use uint8
+
+const (
+	trial use = iota
+	spare
+	followed
+)
+
+// A tie is a link that this node dialled.
+type tie struct {
+	candidate
+	links *Links
+	link  node.Link
+	use   use
+	// answered is set once the other end has sent its mark.
+	opened, answered bool
+	// knocked is set once it has been asked to dial back.
+	knocked bool
+	// wanted is set if the current pass of the repair loop has chosen it.
+	wanted bool
+	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.
+	since, hedge, pingedAt time.Duration
+	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
+	trialEnd, usefulAt time.Duration
+	delivered          int
+	// late is set while a sign of life is overdue. A node that then speaks was only slow, and is given longer until slowUntil.
+	late      bool
+	slowUntil time.Duration
+	// rings limits those that it brings.
+	rings *rate.Limiter
+}
+
+// put tells the other end what the link is for.
+func (t *tie) put(u use, twin bool) {
+	l := t.links
+	if t.use == u || t.question != nil {
+		return
+	}
+	if t.far || t.relays || t.replica() {
+		l.feed.Far(t.link)
+	}
+	if u == spare {
+		l.feed.Spare(t.link, twin)
+	} else {
+		l.feed.Follow(t.link, t.beat)
+		t.ping() // a spare may have been quiet for longer than a parent can
+	}
+	t.use = u
+}
+
+// deadline is when the link will count as dead, unless something arrives.
+func (t *tie) deadline() time.Duration {
+	if t.heard() < t.slowUntil {
+		return t.expected() + crowdedHedge
+	}
+	return t.expected()
+}
+
+// expected is when a node that keeps up would have sent a sign of life.
+func (t *tie) expected() time.Duration {
+	switch {
+	case !t.answered:
+		return t.heard() + longRest
+	case t.pingedAt > t.heard():
+		return t.pingedAt + pingTime + t.links.slack
+	case t.use == followed:
+		return t.heard() + min(time.Duration(t.beat)*2*time.Second, beaconEvery) + time.Second/2 + t.links.slack
+	}
+	return t.heard() + spareQuiet + pingTime + t.links.slack
+}
+
+func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
+
+func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadline() }
+
+// watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
+func (t *tie) watch() {
+	l := t.links
+	if t.use == spare && l.reached(t.heard()+spareQuiet) {
+		t.ping()
+	}
+	t.late = t.answered && l.reached(t.expected())
+	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) && !l.feed.Flowing(t.link) {
+		t.fail()
+	}
+}
+
+// ping asks for a sign of life, unless there has just been one, or one is owed.
+func (t *tie) ping() {
+	if t.answered && t.link.Silence() >= pingTime && t.pingedAt <= t.heard() && t.links.feed.Ping(t.link) {
+		t.pingedAt = t.links.env.Uptime()
+	}
+}
+
+// overdue returns when the next candidate is to be dialled, if this one has not answered.
+func (t *tie) overdue() time.Duration {
+	if t.near && t.untouched() && t.since > t.links.started+answerTime { // at a start, the parent may be starting too
+		return t.since + moment
+	}
+	return t.heard() + t.hedge
+}
+
+func (t *tie) supplies() bool { return t.use == followed && t.live() }
+
+func (t *tie) leadsUp() bool { return t.near && t.live() }
+
+func (t *tie) slow() bool { return !t.answered && !t.untouched() }
+
+// untouched reports whether nothing has even taken the connection.
+func (t *tie) untouched() bool { return t.heard() <= t.since+time.Millisecond && !t.opened }
+
+// judge closes a link that is not wanted, unless it is bringing what the source does not. Links
+// that are only quicker would gather at a depot that is often ahead, until they filled its uplink.
+func (t *tie) judge() {
+	l := t.links
+	_, delivered, busy := l.feed.Activity(t.link)
+	switch {
+	case t.wanted:
+		if t.live() && (t.near || t.replica() && l.now-t.since > answerTime) { // a better parent may have just jumped, and lack the blocks that this one has
+			t.trialEnd = l.now + trialTime
+		}
+		t.delivered, t.usefulAt = delivered, l.now
+		l.reached(t.deadline())
+		return
+	case !l.reached(t.trialEnd):
+		return
+	case t.trialEnd != 0 && t.slow() && !l.reached(min(t.heard()+trialTime, t.since+longRest)):
+		return // its handshake is getting on
+	case t.patient && !t.answered && !l.reached(min(t.heard()+answerTime, t.since+longRest)):
+		return
+	case delivered > t.delivered && !l.feed.KeepsUp(l.Source(), t.link):
+		t.delivered, t.usefulAt = delivered, l.now
+	case !busy || l.now-t.usefulAt > longRest && !l.feed.Flowing(t.link):
+		t.close()
+		return
+	}
+	t.trialEnd = l.now + trialTime
+	l.reached(t.trialEnd)
+}
+
+func (t *tie) close() {
+	t.links.feed.Detach(t.link)
+	t.link.Close()
+	t.links.ties = slices.DeleteFunc(t.links.ties, func(other *tie) bool { return other == t })
+}
+
+// fail also rests the address: the longer, the more often it has failed without working for a while in between.
+func (t *tie) fail() {
+	l := t.links
+	t.close()
+	now, count := l.env.Uptime(), l.failures[t.address].count
+	if t.answered && now-t.since > 2*answerTime {
+		count = 0
+	}
+	if t.untouched() && now-t.since >= hedge { // it is off, and will call when it is back
+		count += offFailures
+	}
+	l.failures[t.address] = failure{at: now, count: count + 1, luck: (1 + l.env.Rand().Float64()) / 2}
+}
+
+// Opened implements node.Handler.
+func (t *tie) Opened(link node.Link) {
+	if t.opened = true; t.replica() {
+		t.links.resolved[t.address] = link.Remote()
+	}
+}
+
+// Received implements node.Handler.
+func (t *tie) Received(link node.Link, message wire.Message) {
+	l, wasLive, wasOutdated := t.links, t.live(), t.links.feed.Outdated(link)
+	if _, marks := message.(*wire.Have); marks && !t.answered {
+		// An address is a guess: it may have passed to another machine, or mean one in each depot.
+		if !t.leadsTo(t.candidate) {
+			t.Closed(link, nil)
+			return
+		}
+		if t.answered = true; t.trialEnd != 0 {
+			// Evening out takes about as many round trips as getting this far has.
+			now := l.env.Uptime()
+			t.trialEnd = max(t.trialEnd, now+(now-t.since))
+		}
+	}
+	if t.late {
+		t.late, t.slowUntil, wasLive = false, l.env.Uptime()+longRest, false
+	}
+	l.feed.Handle(link, message)
+	if !wasLive && t.answered || wasOutdated != l.feed.Outdated(link) {
+		l.repairIn(0)
+	}
+	l.owner.received(t, message)
+}
+
+// leadsTo takes a parent's namesake too: a lower machine of the same depot that has the same address, at another of its sites.
+func (t *tie) leadsTo(c candidate) bool {
+	slot, known := access.Member(t.link)
+	if !known || t.links.owner.is(slot) || c.below > 0 && slot > c.below {
+		return !known
+	}
+	meant, met := t.links.feed.Sight().Entry(c.slot), t.links.feed.Sight().Entry(slot)
+	return slot == c.slot || !c.near && !c.far && !c.relays || c.near && met.Depot == meant.Depot && met.Address == meant.Address
+}
+
+// becomes gives a trial the part of a parent at its address, unless another machine has answered there.
+func (t *tie) becomes(c candidate) bool {
+	if t.use != trial || c.below == 0 {
+		return true
+	}
+	if t.answered && !t.leadsTo(c) {
+		return false
+	}
+	t.candidate = c
+	return true
+}
+
+// Closed implements node.Handler.
+func (t *tie) Closed(_ node.Link, cause error) {
+	if t.fail(); errors.Is(cause, node.ErrBusy) {
+		f := t.links.failures[t.address]
+		f.count, f.busy = max(f.count, busyFailures), true
+		t.links.failures[t.address] = f
+	}
+	t.links.repairIn(0)
+}
+
+// A block or a beacon comes down the tree at least once in beaconEvery.
+const beaconEvery = feed.StaleAfter / 3

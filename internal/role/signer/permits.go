@@ -1,0 +1,36 @@
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/admit"
+)
+
+// checkPermit holds a request to revoke some machines to the scope, the depots and the daily count of one of the signer's permits.
+// It asks no quorum, since a revocation waits for nothing.
+func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error {
+	permit, err := s.book.Permit(key)
+	if err != nil {
+		return err
+	}
+	machines, err := s.ledger.Machines(targets)
+	if s.fatal(err) != nil {
+		return err
+	}
+	if err := permit.MayRevoke(machines); err != nil {
+		return err
+	}
+	now, _ := s.IssuingTime(admit.MaxLifetime) // with an error it still gives the network's time
+	within, err := s.notes.WithinLimit(key, targets, int(permit.RevocationsPerDay), now.Truncate(24*time.Hour), s.stamps.FirstSince)
+	if s.fatal(err) != nil || within {
+		return err
+	}
+	return admit.NotPermitted("the permit may revoke %d machines a day, and this would be more", permit.RevocationsPerDay)
+}
+
+// present returns those of some machines that are still in.
+func (b *base) present(targets []trust.Target) []trust.Target {
+	return slices.DeleteFunc(slices.Clone(targets), func(t trust.Target) bool { return !b.stillIn(t) })
+}

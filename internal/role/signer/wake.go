@@ -1,0 +1,34 @@
+package signer
+
+import (
+	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/protocol/wire"
+)
+
+// A signer that is restored with its memory does not start, but its clocks leap as after a pause. So after any long
+// leap it calls the roll again. If many leapt together they ask the machines, but need no answer: a pause must not take approvers.
+
+// shortestSleep is far above the pause between two reports of health.
+const shortestSleep = 10 * time.Second
+
+// awake is when the signer last looked at its clocks.
+type awake struct {
+	uptime time.Duration
+	time   time.Time
+}
+
+// checkAwake comes before anything by which the signer stands for its head.
+func (se *sealer) checkAwake() {
+	last, now := se.voting.awake, awake{se.env.Uptime(), se.env.Now().Round(0)}
+	if se.voting.awake = now; max(now.uptime-last.uptime, now.time.Sub(last.time)) < shortestSleep || !se.voter.Doubt() {
+		return
+	}
+	se.env.Log().Info("the signer's clock has leapt, so it asks whether its head is still the latest")
+	se.abreastUntil = now.uptime + wire.HealthyLag
+	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.verifier)
+	se.drawNonce()
+	se.env.Post(se.callRoll)
+	se.startup.Wake()
+}
