@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -229,16 +228,12 @@ func TestCheckpointIsACopyAndItsFailureIsHarmless(t *testing.T) {
 // A power cut may keep any part of what was not synced, directory entries too.
 func TestStoreOpensAfterAPowerCutAtEachWrite(t *testing.T) {
 	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	var mu sync.Mutex
 	var cuts []*vfs.MemFS
-	cutting := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for i := 0; i < 12 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
+	cutting := kvtest.BeforeEachWrite(files, func() {
+		for range 12 {
 			cuts = append(cuts, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
-		return nil
-	}))
+	})
 	for range 2 { // the second run recovers the first one's log
 		_, err := fill(cutting)
 		must(t, err)

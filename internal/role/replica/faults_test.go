@@ -5,14 +5,12 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -184,22 +182,16 @@ func TestC23PowerCutAtEveryWriteOfAReplica(t *testing.T) {
 		height uint64 // that the replica had made known
 	}
 	var (
-		mu     sync.Mutex
 		cuts   []cut
 		height atomic.Uint64
 	)
 	c := newCluster(t, shape{replicas: 1, machines: 400})
 	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	disk := trusttest.Must(kv.OpenOn(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			survivors := vfs.CrashCloneCfg{UnsyncedDataPercent: len(cuts) % 2 * 50, RNG: random}
-			cuts = append(cuts, cut{height: height.Load()})
-			cuts[len(cuts)-1].files = files.CrashClone(survivors)
-		}
-		return nil
-	})), "data"))
+	disk := trusttest.Must(kv.OpenOn(kvtest.BeforeEachWrite(files, func() {
+		survivors := vfs.CrashCloneCfg{UnsyncedDataPercent: len(cuts) % 2 * 50, RNG: random}
+		cuts = append(cuts, cut{height: height.Load()})
+		cuts[len(cuts)-1].files = files.CrashClone(survivors)
+	}), "data"))
 	only := c.replicas[0]
 	only.restartOn(disk)
 	c.Intercept = func(*sim.Node, *sim.Node, wire.Message) bool { height.Store(only.height()); return true }
