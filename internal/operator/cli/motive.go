@@ -42,5 +42,7 @@ func revokedCells(r *control.Revoked) []string {
 		return make([]string, 6)
 	}
 	note := cmp.Or(r.Note, new(control.Note))
-	return []string{strconv.FormatUint(r.Height, 10), r.Time.Format(time.RFC3339), strings.Join(r.By, ", "), note.PermitLabel, note.Actor, note.Reason}
+	// A raw line break would begin a row, and so a formula, for a spreadsheet that splits at semicolons.
+	return []string{strconv.FormatUint(r.Height, 10), r.Time.Format(time.RFC3339), strings.Join(r.By, ", "),
+		terminal.Escape(note.PermitLabel), terminal.Escape(note.Actor), terminal.Escape(note.Reason)}
 }
