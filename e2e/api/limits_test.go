@@ -148,9 +148,9 @@ func TestBadRequestsAreRefusedAndChangeNothing(t *testing.T) {
 	mdm.want(404, "/v1/proposals", "{}")
 	mdm.says(200, `"state":"trusted"`, "/v1/machines/till", "")
 
-	// A stranger's connection carries one request, and strangers get only so many.
+	// A stranger's connection carries one request, and an address that has shown no permit gets only so many.
 	const requests = 400
-	out, _ := (&caller{f, mdm.file, "X: none"}).curl(fmt.Sprintf("/v1/permit?n=[1-%d]", requests)).Output()
+	out, _ := (&caller{f, mdm.file, "X: none"}).curl(fmt.Sprintf("/v1/permit?n=[1-%d]", requests), "--interface", f.Replicas[0].IP.String()).Output()
 	if answered := strings.Count(string(out), "unauthenticated"); answered < 100 || answered == requests {
 		t.Errorf("%d of a stranger's %d requests were answered", answered, requests)
 	}

@@ -76,7 +76,7 @@ func TestASignersCertificateIsTheSameAtEveryStartAndOnlyForItsHost(t *testing.T)
 // knock counts the connections that a door lets in, of so many from one address at one moment. Each is closed again.
 func knock(d *door, from string, now time.Time, times int, withPermit bool) (admitted int) {
 	for range times {
-		if v := d.admit(netip.MustParseAddr(from), now); v != nil {
+		if v, _ := d.admit(netip.MustParseAddr(from), now); v != nil {
 			admitted++
 			if withPermit {
 				v.welcome()
@@ -109,5 +109,23 @@ func TestStrangersAreBoundedAndLockNoKnownCallerOut(t *testing.T) {
 	}
 	if got := knock(d, "192.0.2.1", now, 100, true); got != 100 {
 		t.Errorf("during the flood a known holder got %d connections", got)
+	}
+}
+
+func TestAFloodFromAKnownAddressKeepsNoCallerThereOut(t *testing.T) {
+	const shared = "192.0.2.1"
+	d, now := newDoor(nil), time.Now()
+	knock(d, shared, now, 1, true)
+	knock(d, shared, now, 5000, false)
+	for range 5000 { // these stay open
+		if _, displaced := d.admit(netip.MustParseAddr(shared), now); displaced != nil {
+			displaced.leave()
+		}
+	}
+	if d.open != maxUnproved {
+		t.Errorf("the flood holds %d connections", d.open)
+	}
+	if got := knock(d, shared, now, 100, true); got != 100 {
+		t.Errorf("a permit's holder at that address got %d connections", got)
 	}
 }

@@ -2,14 +2,14 @@ package api
 
 import (
 	"encoding"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
@@ -41,9 +41,12 @@ func (s *server) newCall(op operation, held control.Permit, w http.ResponseWrite
 	for name, values := range query {
 		if !slices.Contains(op.parameters, name) {
 			return nil, invalid("this operation has no parameter %q", name)
-		} else if len(values) > 1 || values[0] == "" {
-			return nil, invalid("the parameter %q is empty, or given twice", name)
+		} else if len(values) > 1 || values[0] == "" || !utf8.ValidString(values[0]) {
+			return nil, invalid("the parameter %q is empty, given twice, or not UTF-8", name)
 		}
+	}
+	if !utf8.ValidString(r.URL.Path) {
+		return nil, invalid("the path is not UTF-8")
 	}
 	c := &call{server: s, permit: held, query: query, w: w, r: r}
 	seconds, err := c.number("timeout", defaultTimeout, maxTimeout)
@@ -93,21 +96,25 @@ func (c *call) requireCurrent() error {
 	return nil
 }
 
-// readBody decodes the one JSON object that a request holds.
+// readBody decodes the one JSON object that a request holds. It refuses what a lenient decoder would
+// silently change: bytes that are not UTF-8, half of a surrogate pair, and a key that is given twice.
 func (c *call) readBody(into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(c.w, c.r.Body, maxBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return invalid("the body must be a JSON object of at most %d KiB: %v", maxBodyBytes>>10, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return invalid("the body has more than one JSON object")
+	body := http.MaxBytesReader(c.w, c.r.Body, maxBodyBytes)
+	if err := json.UnmarshalRead(body, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
+		return invalid("the body must be one JSON object in UTF-8, of at most %d KiB: %v", maxBodyBytes>>10, err)
 	}
 	return nil
 }
 
 // answer writes a result, unless there is a failure to return.
+// The signer may have caught up during the call, so a reading or a refusal is given only if the permit still stands.
 func (c *call) answer(status int, result any, failure error) error {
+	refused := failure != nil && statusOf[control.AsError(failure).Code] < http.StatusInternalServerError
+	if refused || c.r.Method != http.MethodPost {
+		if _, err := c.server.checkPermit(c.r.Context(), c.permit.Key); err != nil {
+			return err
+		}
+	}
 	if failure == nil {
 		writeJSON(c.w, status, result)
 	}

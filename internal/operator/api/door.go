@@ -4,13 +4,14 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
 
 // A stranger gets one request on each connection, so bounding its connections bounds its work.
-// Each connection takes a unit from its source's allowance, and gives it back when it shows a permit.
-// Sources that have never shown one also share an allowance, so a flood from many does not lock out those that have.
+// Until a source has shown a permit, each of its connections takes a unit from its own allowance and from a shared one.
+// After that, a good caller may be behind any of them, so none is refused: it displaces the oldest that has shown no permit.
 var (
 	perSource    = limit{burst: 128, perSecond: 5}
 	allStrangers = limit{burst: 256, perSecond: 50}
@@ -19,6 +20,8 @@ var (
 const (
 	// maxConnections leaves the signer its file descriptors. Strangers alone cannot reach it, since theirs time out.
 	maxConnections = 2048
+	// maxUnproved bounds the open connections without a permit from a source that has shown one.
+	maxUnproved = 128
 	// maxSources is the size at which the table of sources is pruned.
 	maxSources = 4096
 	// knownFor is how long a source is sure to be remembered after it has shown a permit.
@@ -43,6 +46,8 @@ type source struct {
 	allowance
 	// welcomed is when it last showed a permit, or zero.
 	welcomed time.Time
+	// unproved are its open connections that have yet to show a permit, oldest first.
+	unproved []*visitor
 }
 
 // A door is a listener that closes connections over the limits, before any TLS handshake.
@@ -77,7 +82,11 @@ func (d *door) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if v := d.admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), time.Now()); v != nil {
+		v, displaced := d.admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), time.Now())
+		if displaced != nil {
+			displaced.Close()
+		}
+		if v != nil {
 			v.Conn = conn
 			return v, nil
 		}
@@ -85,8 +94,8 @@ func (d *door) Accept() (net.Conn, error) {
 	}
 }
 
-// admit returns nil for a connection that is over a limit.
-func (d *door) admit(address netip.Addr, now time.Time) *visitor {
+// admit returns no visitor for a connection that is over a limit. The caller closes the one that is displaced, if any.
+func (d *door) admit(address netip.Addr, now time.Time) (v, displaced *visitor) {
 	network, _ := address.Prefix(min(64, address.BitLen())) // the length fits the address
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -95,27 +104,35 @@ func (d *door) admit(address netip.Addr, now time.Time) *visitor {
 		from = new(source)
 	}
 	stranger := from.welcomed.IsZero()
-	if d.open >= maxConnections || !from.hasRoom(perSource, now) || stranger && !d.strangers.hasRoom(allStrangers, now) {
-		return nil
+	if d.open >= maxConnections || stranger && (!from.hasRoom(perSource, now) || !d.strangers.hasRoom(allStrangers, now)) {
+		return nil, nil
 	}
 	if !listed {
 		d.prune(now)
 		d.sources[network] = from
 	}
 	d.open++
-	from.used++
 	if stranger {
+		from.used++
 		d.strangers.used++
+	} else if len(from.unproved) >= maxUnproved {
+		displaced = from.unproved[0]
 	}
-	return &visitor{
-		leave: d.once(func() { d.open-- }),
-		welcome: d.once(func() {
-			from.used, from.welcomed = from.used-1, now
-			if stranger {
-				d.strangers.used--
-			}
-		}),
-	}
+	v = new(visitor)
+	from.unproved = append(from.unproved, v)
+	settle := func() { from.unproved = slices.DeleteFunc(from.unproved, func(u *visitor) bool { return u == v }) }
+	v.leave = d.once(func() {
+		settle()
+		d.open--
+	})
+	v.welcome = d.once(func() {
+		settle()
+		from.welcomed = now
+		if stranger {
+			d.strangers.used--
+		}
+	})
+	return v, displaced
 }
 
 // once returns a function that makes a change under the lock, the first time that it is called.

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"net/http"
 	"slices"
+	"unicode/utf8"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -67,8 +68,8 @@ func (c *call) issueToken() error {
 		return err
 	}
 	key := c.r.Header.Get("Idempotency-Key")
-	if key == "" || len(key) > maxIdempotencyKey {
-		return invalid("send an Idempotency-Key header of at most %d bytes: a new one for each token, and the same one for each retry", maxIdempotencyKey)
+	if key == "" || len(key) > maxIdempotencyKey || !utf8.ValidString(key) {
+		return invalid("send an Idempotency-Key header of at most %d bytes of UTF-8: a new one for each token, and the same one for each retry", maxIdempotencyKey)
 	}
 	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
 	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)

@@ -70,6 +70,10 @@ func Serve(listener net.Listener, certificate tls.Certificate, signer *control.C
 		// The mux would answer some requests by itself, with no permit asked for.
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Connection", "close") // until a permit has been shown
+			if headerBytes(r) > maxHeaderBytes {
+				w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
+				return
+			}
 			if _, pattern := mux.Handler(r); pattern == "" {
 				unknown.ServeHTTP(w, r)
 				return
@@ -93,6 +97,17 @@ func Serve(listener net.Listener, certificate tls.Certificate, signer *control.C
 		}
 	}()
 	return func() { h.Close() }
+}
+
+// headerBytes measures a request's target and headers. Package http allows up to 8 KiB more than its MaxHeaderBytes.
+func headerBytes(r *http.Request) int {
+	size := len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + len(": \r\n")
+		}
+	}
+	return size
 }
 
 func (s *server) handler(op operation) http.Handler {

@@ -156,8 +156,11 @@ func (s *Selection) Doubts(attended bool) (warning string, _ error) {
 			if p.machine.Target().StandsIn() {
 				which = fmt.Sprintf("the unknown machine at %s", p.machine.MeshIP)
 			}
-			replaced.Add(p.line, "%q is now identity %s, %s; before that it was identity %s (%s)",
-				p.text, p.machine.Identity, which, earlier.Identity, earlier.Reason)
+			before := "a machine in another depot" // which is all that a permit for some depots is told
+			if earlier.Identity != (trust.PublicKey{}) {
+				before = fmt.Sprintf("identity %s (%s)", earlier.Identity, earlier.Reason)
+			}
+			replaced.Add(p.line, "%q is now identity %s, %s; before that it was %s", p.text, p.machine.Identity, which, before)
 			identities = append(identities, p.machine.Identity.String())
 		}
 	}

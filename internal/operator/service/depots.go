@@ -45,7 +45,7 @@ func (s Service) confine(text string, r *control.Resolution) {
 	case r.Machine == nil || !s.sees(r.Machine.Depot):
 		*r = control.Resolution{Problem: fmt.Sprintf("%q does not name one machine in the permit's depots", text), Early: r.Early}
 	case r.Predecessor != nil && !s.sees(r.Predecessor.Depot):
-		r.Predecessor = &control.Machine{Identity: r.Predecessor.Identity, Reason: "in another depot"}
+		r.Predecessor = new(control.Machine)
 	}
 	if r.Doubt != "" {
 		r.Doubt = fmt.Sprintf("%q may have passed to a machine whose name is unknown since blocks were lost", text)
