@@ -28,7 +28,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// maxUnread is the backlog at which a link's requests go unanswered.
+// maxUnread is the backlog at which a link's requests are put off.
 const maxUnread = 2 << 20
 
 // A Store is the part of feed.Store that a Board uses.

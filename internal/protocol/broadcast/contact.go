@@ -97,17 +97,14 @@ func (b *Board) onInventory(p *neighbour.Peer, m *wire.Inventory) {
 		return
 	}
 	l.unanswered = false
-	if p.Link.Backlog() > maxUnread {
-		return
-	}
-	open, sent := b.inventory().open, 0
+	open, sent, full := b.inventory().open, 0, p.Link.Backlog() > maxUnread
 	for _, name := range m.Names {
-		if d := open[name]; d != nil && sent < len(open) {
+		if d := open[name]; d != nil && sent < len(open) && !full {
 			b.pass(p, b.framesOf(d))
 			sent++
 		}
 	}
-	if sent < len(m.Names) { // a newer head has settled it
+	if sent < len(m.Names) { // a newer head has settled it, or the peer is to ask again when it has read that far
 		b.feed.ShowSummary(p)
 		b.offer(p)
 	}

@@ -64,7 +64,9 @@ func (sv *server) serveDenial(p *peer, m *wire.Announcement) {
 		}
 	}
 	switch a, found := sv.announced[m.Denial]; {
-	case !found || p.Link.Backlog() > maxUnread:
+	case !found:
+	case p.Link.Backlog() > maxUnread: // it asks again when it has read that far
+		sv.send(p, wire.Encode(&wire.Announcement{Denial: m.Denial, Stage: wire.AnnouncementHeld}))
 	case m.Stage == wire.AnnouncementWanted:
 		p.Link.SendFirst(wire.Encode(&wire.Announced{Decree: wire.Decree{Denial: *a.denial}}))
 	default:
@@ -90,7 +92,7 @@ func (pl *puller) askForDenial(p *peer, id trust.Hash) {
 	if pl.takesChunks(p) {
 		stage = wire.AnnouncementListWanted
 	}
-	if p.Attached() && p.Link.Backlog() <= maxUnread && pl.board.Wants(&p.Peer, id) {
+	if p.Attached() && pl.board.Wants(&p.Peer, id) {
 		p.Link.SendFirst(wire.Encode(&wire.Announcement{Denial: id, Stage: stage}))
 	}
 }

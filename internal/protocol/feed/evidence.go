@@ -131,9 +131,11 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
+	front := new(wire.Front)
 	if p.Link.Backlog() <= maxUnread {
-		sc.send(p, wire.Encode(FrontOf(sc.Sight(), m)))
+		front = FrontOf(sc.Sight(), m)
 	}
+	sc.send(p, wire.Encode(front))
 }
 
 func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
@@ -177,7 +179,7 @@ func (sc *scout) seek() {
 		if mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
-		if useful = true; p.question != nil {
+		if useful = true; sc.owesFront(p) {
 			answering = answering || now-p.question.at < fetch.Hedge+sc.plan.Slack
 		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
@@ -258,7 +260,7 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 
 // AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p != nil && p.question == nil {
+	if p := sc.byLink[link]; p != nil && !sc.owesFront(p) {
 		sc.askFor(p, []uint32{slot})
 	}
 }
@@ -266,7 +268,12 @@ func (sc *scout) AskProof(link node.Link, slot uint32) {
 // Asking reports whether the other end of a link owes an answer to that.
 func (st *station) Asking(link node.Link) bool {
 	p := st.byLink[link]
-	return p != nil && p.question != nil
+	return p != nil && st.owesFront(p)
+}
+
+// owesFront gives a question up in the end, since sources up to 0.9.0 drop those that come on a full link.
+func (st *station) owesFront(p *peer) bool {
+	return p.question != nil && st.env.Uptime()-p.question.at < fetch.Limit
 }
 
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.

@@ -218,6 +218,9 @@ func (pl *puller) checkPages(o *offer) error {
 		o.Trail = &trail
 	case j == nil || j.request == nil:
 		return errUnwanted
+	case j.trail.Height() <= own.Height():
+		pl.endJump(o.Source, true)
+		return errUnwanted
 	default:
 		o.Trail, j.request = new(j.trail), nil
 	}

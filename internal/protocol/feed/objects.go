@@ -119,6 +119,9 @@ func (pl *puller) pump() {
 	}
 	now := pl.env.Uptime()
 	for o := pl.plan.Abandoned(now); o != nil; o = pl.plan.Abandoned(now) {
+		if !o.Shared {
+			pl.plan.Forget(o.Source)
+		}
 		pl.offerFailed(o, errAbandoned)
 	}
 	requests, wake := pl.plan.Next(now)
@@ -191,13 +194,14 @@ func (pl *puller) dropOffer(o *offer) {
 }
 
 func (pl *puller) offerFailed(o *offer, err error) {
+	blameless := errors.Is(err, fetch.ErrGone) || errors.Is(err, errAbandoned)
 	switch {
 	case o.Source.offer != o:
 		pl.dropOffer(o)
-		if o.Class == wire.ClassDenial && errors.Is(err, fetch.ErrGone) {
+		if o.Class == wire.ClassDenial && !o.Shared && blameless {
 			pl.askForDenial(o.Source, o.Denial)
 		}
-	case errors.Is(err, fetch.ErrGone), errors.Is(err, errAbandoned):
+	case blameless:
 		pl.rest(o.Source)
 		pl.pullSoon()
 	default:

@@ -65,6 +65,8 @@ func (sv *server) offerRoster(state *trust.State) wire.Frame {
 // onGet gathers the answers to a burst of requests, so that small pieces share packets. The pieces of a denial do not wait.
 func (sv *server) onGet(p *peer, get *wire.Get) {
 	if p.Link.Backlog() > maxUnread {
+		sv.sendPieces(p)
+		sv.send(p, wire.Encode(&wire.Piece{Tag: get.Tag}))
 		return
 	}
 	now := sv.env.Uptime()

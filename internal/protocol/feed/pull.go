@@ -14,6 +14,10 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+// ErrOffPin is how a Store refuses a head outside the epoch that its machine has pinned. True blocks can
+// end below that epoch too, so their source is asked for checkpoints next, which lead to its latest head.
+var ErrOffPin = errors.New("the head does not descend from the one that this machine has pinned")
+
 // A mover takes what a source has brought.
 type mover interface {
 	replay(from *peer, blocks []trust.SealedBlock) error
@@ -207,12 +211,14 @@ func (pl *puller) failed(p *peer, err error) {
 }
 
 func (pl *puller) onBlocks(p *peer, m *wire.Blocks) {
-	if pinged := p.pinged; m.Pulled {
-		if p.pinged = false; pinged && len(m.Blocks) == 0 {
+	if m.Pulled {
+		// Blocks that answer a ping count as pushed, since the peer will not send them again.
+		answersPing := p.pinged && (len(m.Blocks) == 0 || !p.asked)
+		p.pinged = false
+		if !answersPing {
+			pl.onPulledBlocks(p, m.Blocks)
 			return
 		}
-		pl.onPulledBlocks(p, m.Blocks)
-		return
 	}
 	if len(m.Blocks) == 0 {
 		return
@@ -253,10 +259,14 @@ func (pl *puller) drain(p *peer) {
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
 	err := pl.head.replay(p, blocks)
 	if err != nil {
-		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
-		pl.failed(p, err)
+		pl.replayFailed(p, err)
 	}
 	return err == nil
+}
+
+func (pl *puller) replayFailed(p *peer, err error) {
+	p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed) || errors.Is(err, ErrOffPin)
+	pl.failed(p, err)
 }
 
 func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {

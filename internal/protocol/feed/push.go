@@ -84,7 +84,7 @@ func (ps *pusher) pushTo(p *peer, b *batch) {
 	case !large || !ps.isServer() && !ps.crosses(p):
 		p.Height = ps.State().Height()
 		ps.send(p, b.frame())
-	case ps.takesChunks(p):
+	case ps.takesChunks(p) && p.Height > 0: // as in sendBlocks
 		if b.manifest == nil {
 			b.manifest = ps.manifestOf(b.blocks)
 		}

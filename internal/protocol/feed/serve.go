@@ -17,7 +17,7 @@ const (
 	maxReplay = 256
 	// maxBatchBytes is about the size of one answer to a Pull.
 	maxBatchBytes = 512 << 10
-	// maxUnread is the backlog at which a request goes unanswered. It has room for the
+	// maxUnread is the backlog at which a request gets an empty answer. It has room for the
 	// answers to maxPipelined requests, which is the most that an honest node has under way.
 	maxUnread    = 2 << 20
 	maxPipelined = 3
@@ -85,6 +85,7 @@ type transfer struct {
 
 func (sv *server) onPull(p *peer, m *wire.Pull) {
 	if p.Link.Backlog() > maxUnread {
+		sv.send(p, wire.Encode(&wire.Blocks{Pulled: true}))
 		return
 	}
 	p.Height = m.After
@@ -183,6 +184,9 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 		}
 	}
 	if m.Mode == wire.PullChunks && needsChunks(blocks) {
+		if m.After == 0 { // a manifest ends with the first epoch, which may be below the machine's pin
+			return false
+		}
 		sv.send(p, sv.offerBlocks(blocks))
 		sv.freeTurn(p)
 		return true
@@ -229,10 +233,7 @@ func (sv *server) sendCheckpoints(p *peer, after uint64) {
 }
 
 func (sv *server) servePages(p *peer, r *pageRequest) {
-	if p.Link.Backlog() > maxUnread {
-		return
-	}
-	if p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {
+	if p.Link.Backlog() > maxUnread || p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {
 		sv.send(p, wire.Encode(&wire.Pages{}))
 		return
 	}

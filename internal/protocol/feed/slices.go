@@ -78,7 +78,7 @@ func (pl *puller) continueReplay(replaying *trust.Replaying) {
 		err = pl.head.advance(from, next, applied[first:])
 	}
 	if err != nil {
-		pl.failed(from, err)
+		pl.replayFailed(from, err)
 	}
 	pl.endReplay()
 }

@@ -189,6 +189,17 @@ type job[S comparable] struct {
 	resumed bool
 }
 
+// putBack makes the job's chunk the next that its offer begins.
+func (j *job[S]) putBack() {
+	o := j.offer
+	if o.job == j {
+		o.job = nil
+	}
+	if !slices.Contains(o.order, j.index) {
+		o.order = slices.Insert(o.order, 0, j.index)
+	}
+}
+
 // gains reports whether a chunk brings the offer's goal nearer.
 func (o *Offer[S]) gains(p *part) bool {
 	if o.Class == wire.ClassDenial {

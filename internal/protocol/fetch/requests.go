@@ -125,7 +125,13 @@ type Arrival[S comparable] struct {
 // Receive takes the answer to a request. After an error, the caller drops the Arrival's offer.
 func (s *Scheduler[S]) Receive(now time.Duration, from S, piece *wire.Piece) (Arrival[S], error) {
 	st := s.streams[from]
-	if s.takeProbe(now, from, piece.Tag) || st == nil || len(st.asked) == 0 || st.asked[0].tag != piece.Tag {
+	if s.takeProbe(now, from, piece.Tag) || st == nil {
+		return Arrival[S]{}, nil
+	}
+	if at := slices.IndexFunc(st.asked, func(a ask[S]) bool { return a.tag == piece.Tag }); at != 0 {
+		if at > 0 { // answers come in order, so the source has dropped the requests before this one
+			s.Forget(from)
+		}
 		return Arrival[S]{}, nil
 	}
 	a := st.asked[0]

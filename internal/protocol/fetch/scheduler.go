@@ -119,8 +119,13 @@ func (s *Scheduler[S]) Drop(now time.Duration, o *Offer[S]) {
 	}
 }
 
-// Forget drops what has been asked of a source whose link has ended. The caller drops its offers.
+// Forget gives up the requests that a source has yet to answer. Those of its offers that stay open ask for the same chunks again.
 func (s *Scheduler[S]) Forget(source S) {
+	if st := s.streams[source]; st != nil {
+		for _, a := range slices.Backward(st.asked) {
+			a.job.putBack()
+		}
+	}
 	delete(s.streams, source)
 	delete(s.probes, source)
 }

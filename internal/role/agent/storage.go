@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -16,8 +17,6 @@ const (
 	// cacheDelay lets changes to a file that the machine can do without gather.
 	cacheDelay = time.Second
 )
-
-var errOffPin = errors.New("the head does not descend from the one that this machine has pinned")
 
 // feedStore is the feed's view of what the machine holds. It never waits for the disk.
 type feedStore struct {
@@ -30,7 +29,7 @@ type feedStore struct {
 func (s feedStore) Append(next *trust.State, applied []trust.Applied) error {
 	s.keys.releasePin(s.State())
 	if !s.keys.admits(s.State(), next) {
-		return errOffPin
+		return feed.ErrOffPin
 	}
 	s.Advance(next, applied)
 	return nil

@@ -17,7 +17,9 @@ import (
 type Store struct {
 	Head *trust.State
 	// Err, if set, fails every write.
-	Err     error
+	Err error
+	// Pin is the lowest head that it takes.
+	Pin     uint64
 	Jumps   int
 	blocks  []trust.SealedBlock
 	denials []*trust.Denial
@@ -47,6 +49,9 @@ func Batch(blocks []trust.SealedBlock, maxBytes int) []trust.SealedBlock {
 
 // Append implements feed.Store.
 func (s *Store) Append(next *trust.State, applied []trust.Applied) error {
+	if next.Height() < s.Pin {
+		return feed.ErrOffPin
+	}
 	if s.Err == nil {
 		s.Head, s.blocks = next, append(s.blocks, trust.SealedBlocks(applied)...)
 	}
