@@ -49,8 +49,10 @@ type machine struct {
 }
 
 // newFleet has two depots of four, which rank by name. The last signer vouches for the third of each.
-func newFleet(t *testing.T) *fleet {
-	f := &fleet{site: foundPrevious(t), tokens: map[tokenKey]control.Token{}, off: map[*machine]bool{}, heard: map[[2]*machine]time.Time{}}
+func newFleet(t *testing.T) *fleet { return fleetAt(foundPrevious(t)) }
+
+func fleetAt(s *site) *fleet {
+	f := &fleet{site: s, tokens: map[tokenKey]control.Token{}, off: map[*machine]bool{}, heard: map[[2]*machine]time.Time{}}
 	f.renewTokens(f.Signers...)
 	for _, depot := range depots {
 		for rank, voucher := range []int{0, 1, 4, 2} {

@@ -1,6 +1,6 @@
 // Package upgrade runs older releases of the binary before and beside this one.
 //
-// $PREVIOUS is the absolute path of 0.8.0, $RELEASED that of 0.7.0, $OLD that of 0.6.0 and $OLDER that of 0.5.0.
+// $V0_9 is the absolute path of 0.9.0, $PREVIOUS that of 0.8.0, $RELEASED that of 0.7.0, $OLD that of 0.6.0 and $OLDER that of 0.5.0.
 // A test skips if its release is not given. `.ci/releases` builds them all.
 package upgrade
 
@@ -33,8 +33,11 @@ const patience = 6 * time.Minute
 
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 
-func release(t *testing.T, variable string) string {
+var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS", "0.9.0": "V0_9"}
+
+func release(t *testing.T, version string) string {
 	t.Helper()
+	variable := olderReleases[version]
 	path := os.Getenv(variable)
 	if path == "" {
 		t.Skipf("$%s names no older binary", variable)
@@ -52,8 +55,12 @@ type site struct {
 	absent *localnet.Node
 }
 
-func found(t *testing.T, binary string, signers int) *site {
-	s := &site{t: t, Network: harness.Start(t, localnet.Config{Binary: binary, Replicas: 3, Signers: signers, Init: []string{"--budget", "64", "--rest", "100000"}})}
+func found(t *testing.T, binary, version string) *site {
+	flags := []string{"--budget", "64"}
+	if version < "0.9.0" {
+		flags = append(flags, "--rest", "100000")
+	}
+	s := &site{t: t, Network: harness.Start(t, localnet.Config{Binary: binary, Replicas: 3, Signers: 5, Init: flags})}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	s.ctx, s.absent = ctx, s.NewNode(home.Agent, "absent")
@@ -151,14 +158,16 @@ func (s *site) awaitSwitch(servers ...*localnet.Node) {
 	}))
 }
 
-// foundPrevious starts a network of 0.8.0, whose nodes markUpgraded can move to this release one by one.
-func foundPrevious(t *testing.T) *site {
+// foundUpgradable starts a network of 0.8.0, whose nodes markUpgraded can move to this release one by one.
+func foundUpgradable(t *testing.T, version string) *site {
 	binary := filepath.Join(t.TempDir(), "meshlock")
-	script := fmt.Sprintf("#!/bin/sh\nPREVIOUS='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, "PREVIOUS"), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
+	script := fmt.Sprintf("#!/bin/sh\nPREVIOUS='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, version), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
 	harness.Must(0, os.WriteFile(binary, []byte(script), 0o700))(t) //nolint:gosec // it is to be run
 	t.Parallel()
-	return found(t, binary, 5)
+	return found(t, binary, version)
 }
+
+func foundPrevious(t *testing.T) *site { return foundUpgradable(t, "0.8.0") }
 
 // markUpgraded has a node run this release from its next start.
 func (s *site) markUpgraded(node *localnet.Node) {

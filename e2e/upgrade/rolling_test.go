@@ -50,6 +50,27 @@ func TestU2ANetworkUpgradesNodeByNodeUnderTraffic(t *testing.T) {
 	f.expectNoAlarm()
 }
 
+func TestU2ANetworkOf090UpgradesNodeByNodeUnderTraffic(t *testing.T) {
+	f := fleetAt(foundUpgradable(t, "0.9.0"))
+	for _, server := range f.servers() {
+		f.upgradeServers(server)
+		f.revokeAGuest()
+		if server == f.Replicas[1] || server == f.Signers[1] { // the quorum is of both releases
+			f.everydayChanges()
+			f.approve(f.Signers[3], f.propose(f.Signers[0], "signer", "refill", f.Signers[0].Name))
+		}
+	}
+	for _, half := range [][]string{upgradedFirst, upgradedLast} {
+		for _, m := range f.named(half...) {
+			f.upgradeMachine(m)
+			f.revokeAGuest()
+		}
+		f.everydayChanges()
+	}
+	f.expectReleases(map[string]int{meshlock.Release(): 8})
+	f.expectNoAlarm()
+}
+
 func (s *site) expectRules(version uint32) {
 	s.t.Helper()
 	if rules := s.status(s.Signers[0]).Authority.Rules; cmp.Or(rules, 1) != version { // 0.8.0 does not say

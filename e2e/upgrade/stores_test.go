@@ -16,16 +16,14 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
-var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS"}
-
 // The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
 func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 	t.Parallel()
-	for version, variable := range olderReleases {
+	for version := range olderReleases {
 		t.Run(version, func(t *testing.T) {
-			binary := release(t, variable)
+			binary := release(t, version)
 			t.Parallel()
-			s := found(t, binary, 5)
+			s := found(t, binary, version)
 			p := s.makePast(true)
 			s.Binary = harness.Binary
 			for _, node := range p.nodes {
@@ -37,7 +35,7 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 			}
 			s.expectMachinesToTalkAlone(p)
 			s.startServers()
-			if version != "0.8.0" { // earlier stores do not show that they are no copies
+			if version < "0.8.0" { // earlier stores do not show that they are no copies
 				s.endWait()
 			}
 			s.expectServersToGoOn(p, version)
@@ -48,11 +46,11 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 // Every server is lost, and comes back in a new directory from the backup that the old release made.
 func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
 	t.Parallel()
-	for version, variable := range olderReleases {
+	for version := range olderReleases {
 		t.Run(version, func(t *testing.T) {
-			binary := release(t, variable)
+			binary := release(t, version)
 			t.Parallel()
-			s := found(t, binary, 5)
+			s := found(t, binary, version)
 			p := s.makePast(false) // restored signers wait for every machine, so all must run
 			servers := slices.Concat(s.Replicas, s.Signers[:4])
 			for _, node := range servers {
