@@ -90,7 +90,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 }
 
 // authorizeItems covers what machines leave to the seal and the gate: the
-// signatures inside a batch, and that a cut-off is a head of this log.
+// signatures inside a batch, discarded approvals, and that a cut-off is a head of this log.
 func (b *Builder) authorizeItems(u *Update) error {
 	r, authority := b.run, &b.run.summary.Authority
 	for i := range u.Admissions {
@@ -99,10 +99,12 @@ func (b *Builder) authorizeItems(u *Update) error {
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
 	}
-	if u.Kind == KindChange {
-		if b.restsOnDiscard(u) {
-			return ErrDiscarded
+	if len(u.Approvals) > 0 {
+		if err := b.parent.CheckDiscards(u, b.directory.Registry.Discarded); err != nil {
+			return err
 		}
+	}
+	if u.Kind == KindChange {
 		for _, id := range authority.NewHandOvers(&u.Change.Authority) {
 			cutOff := u.Change.Authority.Signers[id].HandOver.CutOff
 			// Servers differ in which blocks they hold from before a recovery.
@@ -118,16 +120,6 @@ func (b *Builder) authorizeItems(u *Update) error {
 		}
 	}
 	return nil
-}
-
-// restsOnDiscard reports whether a change has too few approvals without those that were taken back. A removal is
-// exempt, as a revocation is: machines enforce it once it has its approvals, so nothing may keep it from its seal.
-func (b *Builder) restsOnDiscard(u *Update) bool {
-	authority, statement := &b.run.summary.Authority, u.Change.Statement(b.run.network)
-	standing := slices.DeleteFunc(slices.Clone(u.Approvals), func(v Vote) bool { return b.directory.Registry.Discarded(statement, v) })
-	_, enough := authority.approved(nil, nil, standing)
-	// Servers that cross a gap may differ in the discards that they know, so a recovery is exempt too.
-	return !enough && !u.Recovers() && len(authority.NewHandOvers(&u.Change.Authority)) == 0
 }
 
 // decide applies the directory's rules to an item, and then everyone's.

@@ -113,6 +113,21 @@ func TestADiscardEndsOneApprovalAndTheNextOneCounts(t *testing.T) {
 	}
 }
 
+func TestTheLogTakesNoReleaseThatNeedsADiscardedApproval(t *testing.T) {
+	n := trusttest.New(1, 4)
+	release := trust.Update{Kind: trust.KindRelease, Release: &trust.Release{Signer: 3, Before: 1}}
+	statement := release.Release.Statement(n.ID)
+	release.Approvals = n.Approve(statement)
+	n.Commit(n.Record(release.Approvals[0].Signer, trust.NewDiscard(statement, release.Approvals[0].Signature)))
+	refused(t, n, "a release on a discarded approval", release, trust.ErrDiscarded)
+
+	n.Directory.Registry = trust.Registry{} // 0.9.0 did not look
+	n.Commit(release)
+	if replayed(t, n).Summary.DenialsFrom(3) != 1 {
+		t.Error("a block that 0.9.0 sealed does not replay")
+	}
+}
+
 func sealedDenial(n *trusttest.Network, signer trust.SignerID, epoch uint32, m *trusttest.Machine) trust.Update {
 	return trust.NewSealedDenial(trust.NewDenialIn(epoch, n.ID, signer, n.Signers[signer].Signing, n.Credential(m).Target(), 0))
 }
