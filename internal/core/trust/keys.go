@@ -106,7 +106,18 @@ func (k PrivateKey) Approve(s Statement, generation uint32) Signature {
 	if generation == 0 {
 		return k.Sign(s)
 	}
-	entropy := HashOf("generation", codec.Func(func(c *codec.Coder) { codec.Uint(c, &generation) }))
+	return k.signWith(s, HashOf("generation", codec.Func(func(c *codec.Coder) { codec.Uint(c, &generation) })))
+}
+
+// ApprovePart is Approve for one of several statements that are approved together. The signature differs for each whole.
+func (k PrivateKey) ApprovePart(s Statement, whole Hash, generation uint32) Signature {
+	return k.signWith(s, HashOf("generation of a part", codec.Func(func(c *codec.Coder) {
+		whole.Code(c)
+		codec.Uint(c, &generation)
+	})))
+}
+
+func (k PrivateKey) signWith(s Statement, entropy Hash) Signature {
 	signature, err := ed25519.PrivateKey(k.key[:]).Sign(bytes.NewReader(entropy[:]), s, &ed25519.Options{AddedRandomness: true})
 	if err != nil {
 		panic(fmt.Sprintf("trust: signing: %v", err))
