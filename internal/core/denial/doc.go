@@ -9,7 +9,8 @@
 // Once a node has taken a revocation, the revocation ends in three ways only:
 //
 //  1. The machine's end is sealed.
-//  2. Approvers release it. A release is itself a denial, so it needs no coordinator.
+//  2. Approvers release it. A release is itself a denial, so it needs no coordinator. One that needs a discarded
+//     approval is void (discards.go).
 //  3. A sealed head shows that its signer has since spent its whole budget on other machines.
 //
 // No date, change of authority or proof of theft lifts it. If its signer is removed, or its machine is named as a

@@ -20,6 +20,7 @@ func (set *Set) Follow(next *trust.Sight, applied []trust.Applied) {
 		clear(set.waited)
 		set.noteSealedIn(applied)
 	}
+	mayVoid := set.noteDiscards(applied) && len(set.releases)+len(set.removals) > 0
 	if len(set.byID)+len(set.excess) == 0 {
 		return
 	}
@@ -28,7 +29,7 @@ func (set *Set) Follow(next *trust.Sight, applied []trust.Applied) {
 	if moreEnded {
 		set.forgetReleasedIn(applied)
 	}
-	if newEpoch || jumped || moreEnded || next.Authority().Epoch != last.Authority().Epoch || set.reportsDue(lastWhole) {
+	if newEpoch || jumped || moreEnded || mayVoid || next.Authority().Epoch != last.Authority().Epoch || set.reportsDue(lastWhole) {
 		set.review()
 		return
 	}
@@ -74,10 +75,11 @@ func (set *Set) review() {
 		bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{},
 		taken: map[trust.SignerID][]*entry{}, queued: map[trust.SignerID][]*entry{},
 	}
+	back := set.dropVoidReleases()
 	// A release ends revocations even if this very head has settled it, and a removal makes leftovers of them.
 	set.releases = set.entries(func(e *entry) bool { return e.Kind == trust.DenyRelease })
 	for _, e := range set.entries(func(e *entry) bool { return len(e.Targets) > 0 && set.released(e.Denial) }) {
-		set.forget(e)
+		set.lift(e)
 	}
 	maps.DeleteFunc(set.excess, func(_ trust.SignerID, d *trust.Denial) bool { return set.released(d) })
 	set.releases = nil
@@ -86,11 +88,13 @@ func (set *Set) review() {
 			set.reviewOne(e)
 		}
 	}
+	set.promoted = append(set.promoted, denialsOf(slices.DeleteFunc(back, func(e *entry) bool { return set.byID[e.id] != e }))...)
 	set.promote()
 	set.dropExcess()
 }
 
 func (set *Set) reviewOne(e *entry) {
+	e.void = e.void || set.Void(e.Denial)
 	next, keep := set.stateOf(e)
 	if !keep {
 		set.forget(e)
@@ -110,6 +114,9 @@ func (set *Set) reviewOne(e *entry) {
 func (set *Set) stateOf(e *entry) (next state, keep bool) {
 	if set.settled(e.Denial) {
 		return 0, false
+	}
+	if e.void {
+		return ended, set.logged != nil && !set.stale(e) // a machine that stored it would start without the discard
 	}
 	if !bySingleSigner(e.Denial) {
 		_, err := set.signersOf(e.Denial, set.whole)

@@ -115,6 +115,9 @@ func (set *Set) undoes(change *trust.Change, r *entry) bool {
 	}
 	survives := func(twin *entry) bool {
 		keepsMore := slices.ContainsFunc(twin.Change.Revouches, func(kept trust.Revouch) bool { return !r.Change.Keeps(kept.Machine) })
+		if asksFor(twin.Denial, set.head, theft) && set.whole.NeedsDiscarded(twin.Update(), set.discardsAgainst(twin.Denial)) {
+			return false // it stands for this epoch only
+		}
 		return twin.CheckSigners(&change.Authority) == nil && (twin == r || set.fulfils(twin.Change, r) && !keepsMore)
 	}
 	return !set.fulfils(change, r) && !slices.ContainsFunc(set.removals, survives)

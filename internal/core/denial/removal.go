@@ -98,7 +98,7 @@ func (set *Set) StillKept(d *trust.Denial, id trust.SignerID, roll Roll) []trust
 			return k != nil && stolen(h) && (k.StandsIn() || k.Voucher == id && k.Vouched > h.CutOff.Height)
 		}
 		return cuts(now) && !before.Covers(now) || slices.ContainsFunc(set.anyRemovals, func(other *trust.Denial) bool {
-			return cuts(other.Unmet(id, set.head)) && !other.Change.Keeps(kept.Machine)
+			return cuts(other.Unmet(id, set.head)) && !other.Change.Keeps(kept.Machine) && !set.Void(other)
 		})
 	})
 }

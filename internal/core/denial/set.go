@@ -37,6 +37,10 @@ type entry struct {
 	endedAt uint64
 	// left counts its namings in bySlot.
 	left int
+	// lifted are the revocations that a release has ended during this run.
+	lifted []*trust.Denial
+	// void is kept once it is set, because a recovery empties the log of discards for a while.
+	void bool
 }
 
 func (e *entry) inForce() bool { return e != nil && (e.state == open || e.state == leftover) }
@@ -63,6 +67,9 @@ type Set struct {
 	// excess has, for each signer, one verified denial for which there was no room.
 	excess map[trust.SignerID]*trust.Denial
 	sealed map[uint32]*trust.Denial
+	// logged is a server's source of discards, and discards a machine's.
+	logged   trust.Discards
+	discards map[trust.SignerID][]*trust.Update
 
 	// These are handed to the node by Forgotten, CrowdedOut, Promoted and Stranded.
 	forgotten, crowdedOut []trust.Hash
@@ -103,6 +110,7 @@ func NewSet(head *trust.Sight) *Set {
 func (set *Set) Clone() *Set {
 	clone := NewSet(set.head)
 	clone.arrivals, clone.waited, clone.excess = set.arrivals, maps.Clone(set.waited), maps.Clone(set.excess)
+	clone.logged, clone.discards = set.logged, maps.Clone(set.discards)
 	for id, e := range set.byID {
 		clone.byID[id] = new(*e)
 	}
@@ -251,7 +259,7 @@ func (set *Set) CrowdedOut() (ids []trust.Hash) {
 	return ids
 }
 
-// Promoted returns the denials that have stopped waiting and come into force since the last call, for the node to enforce.
+// Promoted returns the denials that have come into force after a wait or a void release since the last call, for the node to enforce.
 func (set *Set) Promoted() (denials []*trust.Denial) {
 	denials, set.promoted = set.promoted, nil
 	return denials

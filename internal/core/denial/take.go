@@ -72,11 +72,14 @@ func (set *Set) add(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified 
 		return set.addSingleSigner(v, d, id, verified)
 	}
 	signers, err := set.signersOf(d, set.whole)
-	if err != nil || set.byID[id] != nil {
+	if known := set.byID[id]; err != nil || known != nil && !known.void {
 		return false, err
 	}
 	if err := d.Verify(v, set.head.Network, signers); err != nil {
 		return false, err
+	}
+	if set.Void(d) {
+		return false, trust.ErrDiscarded
 	}
 	e := set.enter(d, id, open)
 	if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease {

@@ -63,7 +63,7 @@ func (set *Set) Sealable() (updates []trust.Update) {
 	}
 	for _, r := range set.releases {
 		if r.state == open {
-			updates = append(updates, trust.Update{Kind: trust.KindRelease, Release: r.Release(), Approvals: r.Approvals})
+			updates = append(updates, *r.Update())
 		}
 	}
 	var revocations []*entry

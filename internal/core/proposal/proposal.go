@@ -113,12 +113,17 @@ func (p *Proposal) EndsWait() bool {
 }
 
 // ID names what is approved, whoever has approved it so far.
-func (p *Proposal) ID() string {
-	return trust.HashOf("proposal", codec.Func(func(c *codec.Coder) {
+func (p *Proposal) ID() string { return p.hash("proposal").String()[:16] }
+
+// Digest covers all that is signed. The ID is only a short form.
+func (p *Proposal) Digest() trust.Hash { return p.hash("held proposal") }
+
+func (p *Proposal) hash(purpose string) trust.Hash {
+	return trust.HashOf(purpose, codec.Func(func(c *codec.Coder) {
 		for _, statement := range p.Statements() {
 			c.Fixed(statement)
 		}
-	})).String()[:16]
+	}))
 }
 
 // Targets returns the revoked machines in the batches in which they are approved and submitted.
@@ -180,20 +185,30 @@ func (p *Proposal) Missing() int { return max(0, p.Authority().Approvals()-len(p
 
 // Approve adds a signer's approval. Verify the proposal and show it first.
 func (p *Proposal) Approve(signingKey trust.PrivateKey) error {
-	return p.ApproveWith(signingKey.Public(), signingKey.Sign)
+	return p.ApproveWith(signingKey.Public(), p.Sign(signingKey, 0))
 }
 
-// ApproveWith is Approve for a signer that chooses each signature's generation.
-func (p *Proposal) ApproveWith(signingKey trust.PublicKey, sign func(trust.Statement) trust.Signature) error {
+// Sign returns one generation of a key's approval. Two proposals may have a statement in common, but get no signature
+// in common, so the discard of one spares the other.
+func (p *Proposal) Sign(signingKey trust.PrivateKey, generation uint32) (signatures []trust.Signature) {
+	statements := p.Statements()
+	if len(statements) == 1 {
+		return []trust.Signature{signingKey.Approve(statements[0], generation)}
+	}
+	whole := p.Digest()
+	for _, statement := range statements {
+		signatures = append(signatures, signingKey.ApprovePart(statement, whole, generation))
+	}
+	return signatures
+}
+
+// ApproveWith is Approve for a signer that has chosen a generation.
+func (p *Proposal) ApproveWith(signingKey trust.PublicKey, signatures []trust.Signature) error {
 	id, known := p.Authority().Find(signingKey)
 	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey {
 		return trust.ErrNotSigner
 	}
-	approval := Approval{Signer: id}
-	for _, statement := range p.Statements() {
-		approval.Signatures = append(approval.Signatures, sign(statement))
-	}
-	p.add(approval)
+	p.add(Approval{id, signatures})
 	return nil
 }
 

@@ -39,6 +39,9 @@ func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
 		b.feed.Arrived(d)
 		b.noteShared(from, d, news)
 	}
+	if from != nil && errors.Is(err, trust.ErrDiscarded) {
+		b.refute(from, d)
+	}
 	if !news {
 		b.decline(from, d, err)
 		return err
@@ -95,7 +98,7 @@ func (b *Board) decline(from *neighbour.Peer, d *trust.Denial, err error) {
 	switch l := b.links.Of(from); {
 	case err == nil:
 		b.spend(d.ID())
-	case errors.Is(err, denial.ErrNoRoom), errors.Is(err, trust.ErrSignerSuspended):
+	case errors.Is(err, denial.ErrNoRoom), errors.Is(err, trust.ErrSignerSuspended), errors.Is(err, trust.ErrDiscarded):
 		// The node may be able to take it later, so it asks again when the denial is next offered.
 		declined := nameOf(d.ID())
 		l.lacks = slices.DeleteFunc(l.lacks, func(name wire.DenialName) bool { return name == declined })

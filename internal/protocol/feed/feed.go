@@ -44,6 +44,11 @@ type Jumper interface {
 	Jump(next *trust.State) error
 }
 
+// A discardLog is a Store that knows every sealed discard.
+type discardLog interface {
+	Discarded(trust.Statement, trust.Vote) bool
+}
+
 // Config connects a Feed to its node. Every field is optional. In both head
 // callbacks, applied is nil after a jump.
 type Config struct {
@@ -136,6 +141,9 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		env.AcceptProbes(f.onProbe)
 	}
 	st.denials = denial.NewSet(st.Sight())
+	if log, isLog := store.(discardLog); isLog {
+		st.denials.GoByLog(log.Discarded)
+	}
 	st.denials.Restore(notices.Sift(store.Denials(), st.Sight()))
 	st.board = broadcast.New(st.table, st.denials, forBoard{f}, store, broadcast.Config{Denied: config.Denied, Learnt: config.Learnt, StoreFailed: st.storeFailed})
 	st.board.Settle()
@@ -215,6 +223,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.servePages(f.hear(link), &pageRequest{0, m})
 	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
 		f.board.Handle(&f.hear(link).Peer, m)
+	case *wire.Discarded:
+		f.board.TakeDiscard(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)
 	case *wire.Unsure:

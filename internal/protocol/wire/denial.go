@@ -10,6 +10,7 @@ func init() {
 	define[Decree](2 << 20)
 	define[NoDatagrams](0)
 	define[Released](8 << 10)
+	define[Discarded](256)
 }
 
 // Deny returns the message in which a denial travels.
@@ -42,6 +43,24 @@ func (m *Released) Code(c *codec.Coder) {
 
 // Denial returns the release as nodes hold it.
 func (m *Released) Denial() *trust.Denial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
+
+// Discarded shows that an approval in a denial was taken back. Nodes up to 0.9.0 skip it.
+type Discarded struct{ Discard trust.Update }
+
+// Kind implements Message.
+func (*Discarded) Kind() Kind { return 231 }
+
+// Code implements codec.Value.
+func (m *Discarded) Code(c *codec.Coder) {
+	u := &m.Discard
+	if u.Record == nil {
+		*u = trust.NewRecord(new(trust.Discard))
+	}
+	codec.Uint(c, &u.Signer)
+	u.After.Code(c)
+	u.Record.Code(c)
+	u.Signature.Code(c)
+}
 
 // A Denial passes on a single-signer one. Kind 30 is that of 0.6.0, whose single-signer denials sign no epoch, and is skipped.
 type Denial struct{ trust.Denial }

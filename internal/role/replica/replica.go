@@ -142,6 +142,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 func (r *Replica) Loaded(directory *ledger.Loaded) {
 	r.ledger.SetDirectory(directory)
 	r.guard.Review()
+	r.feed.RestoreDenials(nil) // the directory's discards may void some
 	if len(r.door.queue) > 0 {
 		r.env.Post(r.admitSlice)
 	}
@@ -194,7 +195,7 @@ func (r *Replica) denied(d *trust.Denial) {
 	if r.reign == nil {
 		return
 	}
-	if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease {
+	if d != nil && (d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease) {
 		r.reign.suspended()
 	}
 	r.reign.considerSoon()

@@ -127,7 +127,7 @@ func (s *Signer) repeat(rival *trust.State) bool {
 	live := s.state()
 	tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
 	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {
-		s.approveRevocation(ended[:min(len(ended), trust.MaxItems)], s.approveUnasked)
+		s.approveRevocation(ended[:min(len(ended), trust.MaxItems)])
 		return false
 	}
 	return tokensEnded && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0

@@ -34,6 +34,7 @@ func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
+		s.noteRelease(d.Release())
 		s.sealOwnSoon()
 		s.env.Post(s.settleRevocations)
 		s.env.Post(s.settleProposals)
@@ -132,8 +133,8 @@ func (o *outbox) retarget(j *job) {
 // approveAgain is retarget for an approved denial, which takes a new round of approvals.
 func (s *Signer) approveAgain(d *trust.Denial) {
 	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
-	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) {
-		s.approveRevocation(unsealable, s.approveUnasked)
+	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) && !s.disowns(d) {
+		s.approveRevocation(unsealable)
 	}
 }
 

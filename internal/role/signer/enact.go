@@ -48,7 +48,9 @@ func (s *Signer) standBy(h *held) {
 	}
 	h.timer = s.env.After(s.turn(h.approvers()), func() {
 		h.timer = nil
-		if err := s.enact(h); err != nil {
+		if s.trailsMost() && !h.EndsWait() {
+			s.standBy(h)
+		} else if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)
 		}
 	})
@@ -67,8 +69,8 @@ func (s *Signer) enact(h *held) error {
 	}
 	revocations := h.Revocations()
 	denials := slices.Clone(revocations)
-	if h.Release != nil {
-		denials = append(denials, h.ReleaseDenial())
+	if d := h.ReleaseDenial(); d != nil && !s.Denials().Void(d) { // a removal can outlast the release that came with it
+		denials = append(denials, d)
 	}
 	if h.Kind == proposal.KindChange {
 		// The replicas' refusal would prove nothing, so the signer builds a block itself.

@@ -75,13 +75,7 @@ func (h *held) brief() *held {
 	return &short
 }
 
-func digestOf(p *proposal.Proposal) trust.Hash {
-	return trust.HashOf("held proposal", codec.Func(func(c *codec.Coder) {
-		for _, statement := range p.Statements() {
-			c.Fixed(statement)
-		}
-	}))
-}
+func digestOf(p *proposal.Proposal) trust.Hash { return p.Digest() }
 
 func (h *held) copy() *proposal.Proposal {
 	p := h.Proposal
@@ -233,19 +227,12 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
 	id, err := s.id()
-	if h := s.findHeld(digestOf(p)); err != nil || slices.Contains(s.retractors(&held{Proposal: *p, digest: digestOf(p)}), id) || h != nil && h.discarded {
+	known := s.findHeld(digestOf(p))
+	if err != nil || known != nil && (known.discarded || known.approvedBy(id)) || slices.Contains(s.retractors(&held{Proposal: *p, digest: digestOf(p)}), id) {
 		return err
 	}
-	return s.approveAfresh(p)
-}
-
-// approveAfresh is approveUnasked for a cause that is newer than any discard.
-func (s *Signer) approveAfresh(p *proposal.Proposal) error {
-	id, err := s.id()
-	if h := s.findHeld(digestOf(p)); err == nil && (h == nil || h.discarded || !h.approvedBy(id)) {
-		if _, err = s.take(p, true); err == nil {
-			s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
-		}
+	if _, err = s.take(p, true); err == nil {
+		s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
 	}
 	return err
 }
@@ -382,20 +369,17 @@ func mailable(h *held) *wire.Proposed {
 	return m
 }
 
-func (s *Signer) receiveProposal(p *proposal.Proposal) {
+// receiveProposal takes the approvals in another signer's copy.
+func (s *Signer) receiveProposal(p *proposal.Proposal) { s.receiveCopy(p, false) }
+
+// receiveCopy lets no mail complete a proposal on a signer that is behind, since that may count approvals which were
+// discarded. The mail is repeated.
+func (s *Signer) receiveCopy(p *proposal.Proposal, behind bool) {
 	if len(p.Approvals) == 0 {
 		return
 	}
-	merged, known, err := s.verify(p)
-	if err != nil {
-		return
-	}
-	// A sender that has all the approvals is submitting it.
-	complete := len(p.Approvals) >= merged.Authority().Approvals() && merged.irrevocable()
-	if !complete && (known == nil || !known.irrevocable()) {
-		s.discount(merged)
-	}
-	if len(merged.Approvals) == 0 || s.settled(merged) {
+	merged, known, err := s.verifyCounted(p)
+	if err != nil || len(merged.Approvals) == 0 || s.settled(merged) || behind && merged.Missing() == 0 && !merged.EndsWait() {
 		return
 	}
 	if known == nil || merged.hasNews(known) {

@@ -50,8 +50,8 @@ func (s *Signer) renewStranded() {
 	for _, d := range s.Denials().Stranded() {
 		if d.Kind == trust.DenyRemoval {
 			s.renewals.witnessed = append(s.renewals.witnessed, d)
-		} else {
-			s.approveRevocation(d.Targets, s.approveAfresh) // the change has only just come
+		} else if !s.disowns(d) {
+			s.approveRevocation(d.Targets)
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
 		return other.Unmet(id, &s.state().Sight).Covers(d.Removes(id)) && s.approvedDenial(own, other)
 	}
 	return slices.ContainsFunc(s.Denials().Removals(), asStrict) ||
-		!s.Denials().Suspends(own) && (slices.Contains(s.renewals.witnessed, d) || len(s.heldBackBy(d)) > 0 ||
+		!s.Denials().Suspends(own) && !s.disowns(d) && (slices.Contains(s.renewals.witnessed, d) || len(s.heldBackBy(d)) > 0 ||
 			s.Denials().Enforces(d.ID()) && slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool { return s.Denials().Suspends(v.Signer) }))
 }
 
@@ -117,18 +117,25 @@ func (dk *proposalStore) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
 
 func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
 	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
-	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
+	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature) && !dk.disowns(d)
+}
+
+// disowns reports whether a denial has an approval of this signer's that it has taken back.
+func (dk *proposalStore) disowns(d *trust.Denial) bool {
+	return slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool {
+		return dk.isOwn(v.Signer) && dk.isDiscarded(d.Statement(dk.state().Network), v)
+	})
 }
 
 // approveRevocation gives this signer's word for those of some denied machines that are still in.
-func (s *Signer) approveRevocation(targets []trust.Target, approve func(*proposal.Proposal) error) {
+func (s *Signer) approveRevocation(targets []trust.Target) {
 	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
 		return
 	}
 	p, err := s.Draft(Draft{Revoke: targets})
 	if err == nil {
-		err = approve(p)
+		err = s.approveUnasked(p)
 	}
 	if err != nil {
 		s.env.Log().Warn("cannot propose the revocation behind a denial", "error", err)

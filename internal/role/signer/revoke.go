@@ -18,6 +18,8 @@ var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocati
 type revocation struct {
 	targets []trust.Target
 	waiters []func(ledger.Receipt, error)
+	// released says that the signer has learnt of a release of its denials since the command was last given.
+	released bool
 }
 
 // Revoke revokes machines on the signer's own budget, and fails at once with
@@ -41,6 +43,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		}
 		at, s.revocations = len(s.revocations), append(s.revocations, &revocation{targets: slices.Clone(targets)})
 	}
+	s.revocations[at].released = false
 	s.revocations[at].waiters = retry.Add(s.revocations[at].waiters, done)
 	s.sealOwn()
 	s.settleRevocations()
@@ -74,7 +77,7 @@ func (s *Signer) denialEpoch() uint32 { return s.feed.Furthest().Authority().Epo
 // settleRevocations answers each command whose machines have all gone, or can no longer go on this signer's budget.
 func (s *Signer) settleRevocations() {
 	for _, r := range slices.Clone(s.revocations) {
-		if settled, receipt, err := s.resultOf(r.targets); settled {
+		if settled, receipt, err := s.resultOf(r); settled {
 			s.revocations = slices.DeleteFunc(s.revocations, func(other *revocation) bool { return other == r })
 			waiters := r.waiters
 			r.waiters = nil
@@ -83,10 +86,27 @@ func (s *Signer) settleRevocations() {
 	}
 }
 
-func (s *Signer) resultOf(targets []trust.Target) (settled bool, receipt ledger.Receipt, err error) {
-	left := slices.DeleteFunc(slices.Clone(targets), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
+// noteRelease keeps the commands that wait from denying again what a release has ended.
+func (s *Signer) noteRelease(release *trust.Release) {
+	for _, r := range s.revocations {
+		r.released = r.released || s.isOwn(release.Signer)
+	}
+}
+
+func (s *Signer) noteReleasesIn(applied []trust.Applied) {
+	for i := range applied {
+		for j := range applied[i].Entries {
+			if release := applied[i].Entries[j].Update.Release; release != nil {
+				s.noteRelease(release)
+			}
+		}
+	}
+}
+
+func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, err error) {
+	left := slices.DeleteFunc(slices.Clone(r.targets), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
 	if len(left) == 0 {
-		receipt, err = s.endedAlone(targets)
+		receipt, err = s.endedAlone(r.targets)
 		return true, receipt, err
 	}
 	id, err := s.id()
@@ -94,10 +114,12 @@ func (s *Signer) resultOf(targets []trust.Target) (settled bool, receipt ledger.
 		return true, receipt, err
 	}
 	denied := retargeted(s.ownDenied(id), s.asLogged)
-	if slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }) {
-		// The log has ended a denial. If that was signed on an old disk, the budget may have been refilled since.
+	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
+	case ended && r.released:
+		err = ErrReleased
+	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
 		err = s.deny(left)
-	} else if s.state().Budget(id) == 0 {
+	case s.state().Budget(id) == 0:
 		err = trust.ErrBudgetSpent
 	}
 	return err != nil, receipt, err

@@ -140,6 +140,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.followReplicas()
 	s.afterBlocks(applied)
 	s.settleSequences(sealed)
+	s.noteReleasesIn(applied)
 	s.settleRevocations()
 	s.followDiscards(applied)
 	s.settleProposals()

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 // A signer takes an approval back by logging a trust.Discard of each of its signatures. That is final, and approving again
 // makes other signatures. So nothing needs ordering: a discard that is sealed late, or twice, ends no later approval.
 //
-// A revocation, removal or recovery that has had all its approvals keeps them, because machines may already enforce it.
+// A revocation, removal or recovery that is out with all its approvals keeps them, because machines may already enforce it.
 
 // discards is what a signer knows of discards besides the log's.
 type discards struct {
@@ -55,12 +56,6 @@ func (dk *proposalStore) isOwn(id trust.SignerID) bool {
 
 func (dk *proposalStore) registry() *trust.Registry { return &dk.ledger.Directory().Registry }
 
-// isDiscarded reports whether one signature has been taken back.
-func (dk *proposalStore) isDiscarded(statement trust.Statement, vote trust.Vote) bool {
-	return dk.registry().Discarded(statement, vote) ||
-		len(dk.discards.own) > 0 && dk.isOwn(vote.Signer) && dk.discards.has(*trust.NewDiscard(statement, vote.Signature))
-}
-
 // hasDiscarded reports whether a signer has taken back any approval of a statement since version 3 of the rules.
 func (dk *proposalStore) hasDiscarded(id trust.SignerID, statement trust.Statement) bool {
 	hash := statement.Hash()
@@ -68,62 +63,31 @@ func (dk *proposalStore) hasDiscarded(id trust.SignerID, statement trust.Stateme
 		dk.isOwn(id) && slices.ContainsFunc(dk.discards.own, func(d *trust.Discard) bool { return d.Statement == hash })
 }
 
-// takenBack reports whether an approval of a proposal, whose statements are given, no longer counts.
-func (dk *proposalStore) takenBack(h *held, statements []trust.Statement, a proposal.Approval) bool {
-	for i, signature := range a.Signatures[:min(len(a.Signatures), len(statements))] {
-		if dk.isDiscarded(statements[i], trust.Vote{Signer: a.Signer, Signature: signature}) {
-			return true
-		}
-	}
-	return dk.discards.old[migrate.Discard{Signer: a.Signer, Proposal: h.digest}] && !dk.hasDiscarded(a.Signer, statements[0])
-}
-
-// discount takes the discarded approvals out of a proposal, and reports whether there were any.
-func (dk *proposalStore) discount(h *held) bool {
-	before, statements := len(h.Approvals), h.Statements()
-	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return dk.takenBack(h, statements, a) })
-	return len(h.Approvals) < before
-}
-
-// irrevocable reports whether a proposal has all its approvals and keeps them. The log refuses any other that rests on a discarded one.
-func (h *held) irrevocable() bool {
-	return h.Missing() == 0 && (h.Kind != proposal.KindChange || h.Recovers() || len(h.Authority().NewHandOvers(&h.Change.Authority)) > 0)
-}
-
-// verifyCounted is verify, less the approvals that no longer count.
-func (s *Signer) verifyCounted(p *proposal.Proposal) (merged, known *held, err error) {
-	merged, known, err = s.verify(p)
-	if err == nil && (known == nil || !known.irrevocable()) {
-		s.discount(merged)
-	}
-	return merged, known, err
-}
-
 // retractors lists the signers that have taken back an approval of a proposal, and have not approved it again.
 func (dk *proposalStore) retractors(h *held) []trust.SignerID {
 	statements := h.Statements()
 	return slices.DeleteFunc(h.Authority().ActiveIDs(), func(id trust.SignerID) bool {
 		discarded := dk.discards.old[migrate.Discard{Signer: id, Proposal: h.digest}] ||
-			slices.ContainsFunc(statements, func(s trust.Statement) bool { return dk.hasDiscarded(id, s) })
+			!slices.ContainsFunc(statements, func(s trust.Statement) bool { return !dk.hasDiscarded(id, s) })
 		return !discarded || h.approvedBy(id)
 	})
 }
 
-// currentApproval signs a statement in the first generation that this signer has not taken back.
+// currentApproval signs a proposal in the first generation that this signer has not taken back.
 // On a confirmed head that is its only approval which can count, whether or not it remembers giving it.
-func (s *Signer) currentApproval(statement trust.Statement) trust.Signature {
+func (s *Signer) currentApproval(h *held) proposal.Approval {
 	own, _ := s.ownNumber()
+	statements := h.Statements()
 	for generation := uint32(0); ; generation++ {
-		vote := trust.Vote{Signer: own, Signature: s.cfg.Signing.Approve(statement, generation)}
-		if !s.isDiscarded(statement, vote) {
-			return vote.Signature
+		if a := (proposal.Approval{Signer: own, Signatures: h.Sign(s.cfg.Signing, generation)}); !s.anyDiscarded(statements, a) {
+			return a
 		}
 	}
 }
 
 func (s *Signer) addOwnApproval(h *held) error {
 	s.adoptOldDiscard(h)
-	return h.ApproveWith(s.cfg.Signing.Public(), s.currentApproval)
+	return h.ApproveWith(s.cfg.Signing.Public(), s.currentApproval(h).Signatures)
 }
 
 // adoptOldDiscard turns this signer's own discard from 0.8.0 into today's. That needs the proposal, which the old one only named.
@@ -193,7 +157,7 @@ func (s *Signer) followDiscards(applied []trust.Applied) {
 // discountHeld applies the discards to the held proposals, and forgets those that nobody approves any more.
 func (s *Signer) discountHeld() {
 	for _, h := range slices.Clone(s.proposals) {
-		if h.irrevocable() || s.settled(h) || !s.discount(h) {
+		if s.settled(h) || !s.discount(h) {
 			continue
 		}
 		if h.abandoned() {
@@ -233,10 +197,33 @@ func (s *Signer) PlanDiscard(p *proposal.Proposal) (plan []trust.Discard, err er
 	if err != nil || !mayHaveApproved || s.settled(merged) || h != nil && h.Missing() == 0 {
 		return nil, nil //nolint:nilerr // a removed signer has no approval that counts
 	}
-	for _, statement := range merged.Statements() {
-		plan = append(plan, *trust.NewDiscard(statement, s.currentApproval(statement)))
+	statements, current := merged.Statements(), s.currentApproval(merged)
+	for i, signature := range current.Signatures {
+		plan = append(plan, *trust.NewDiscard(statements[i], signature))
+	}
+	for _, a := range slices.Concat(merged.Approvals, cmp.Or(h, merged).Approvals) {
+		if a.Signer == own && !s.anyDiscarded(statements, a) {
+			plan = append(plan, slices.DeleteFunc(s.unshared(merged, a), func(d trust.Discard) bool { return slices.Contains(plan, d) })...)
+		}
 	}
 	return plan, nil
+}
+
+// unshared returns the discards of an approval that is at hand. One that 0.9.0 gave may share signatures
+// with the approvals of other proposals, and those are spared if it has any of its own.
+func (dk *proposalStore) unshared(h *held, a proposal.Approval) []trust.Discard {
+	var all, own []trust.Discard
+	for i, statement := range h.Statements() {
+		has := func(b proposal.Approval) bool { return slices.Contains(b.Signatures, a.Signatures[i]) }
+		all = append(all, *trust.NewDiscard(statement, a.Signatures[i]))
+		if !slices.ContainsFunc(dk.proposals, func(other *held) bool { return other.digest != h.digest && slices.ContainsFunc(other.Approvals, has) }) {
+			own = append(own, all[i])
+		}
+	}
+	if len(own) == 0 {
+		return all
+	}
+	return own
 }
 
 // CommitDiscard carries out a plan, takes the proposal off this signer's list and stops the signer acting on it.

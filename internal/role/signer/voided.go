@@ -81,7 +81,9 @@ func (dk *proposalStore) EarlierCutOff(signer string) (height uint64, ok bool) {
 // strictestRemoval returns the denial that asks the most for a signer: theft before retirement, then
 // the lowest cut-off, the fewest machines kept, and the latest epoch.
 func (dk *proposalStore) strictestRemoval(id trust.SignerID) *trust.Denial {
-	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.Denial) bool { return d.Unmet(id, &dk.state().Sight) == nil })
+	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.Denial) bool {
+		return d.Unmet(id, &dk.state().Sight) == nil || dk.Denials().Void(d)
+	})
 	if len(unmet) == 0 {
 		return nil
 	}
