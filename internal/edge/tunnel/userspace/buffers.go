@@ -179,7 +179,7 @@ func (c *meshConn) look(poolIsLow bool) (over bool) {
 	c.sizing.Lock()
 	defer c.sizing.Unlock()
 	state := tcp.EndpointState(c.endpoint.State())
-	c.forgotten = c.closed.Load() && (c.isOver() || state == tcp.StateTimeWait || state == tcp.StateFinWait2)
+	c.forgotten = c.closed.Load() && c.progress() != sending
 	if c.forgotten {
 		c.pool.takeBack(&c.in)
 		c.pool.takeBack(&c.out)

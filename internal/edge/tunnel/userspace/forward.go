@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 )
 
@@ -29,7 +30,7 @@ func (s *Stack) Expose(port uint16, local string) error {
 	if err != nil {
 		return err
 	}
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return raw.Control(resetOnClose) }}
 	s.relayAll(listener, func(ctx context.Context, _ *session) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", local) })
 	return nil
 }

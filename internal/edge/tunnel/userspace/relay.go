@@ -1,7 +1,7 @@
 package userspace
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -9,10 +9,12 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"meshlock/internal/edge/sockets"
 )
 
-// checkEvery is how often a relay with one direction left asks whether anybody is still there.
+// checkEvery is how often, at least, a relay looks whether it is done, once a direction has ended.
 const checkEvery = time.Second
 
 // A stream is a *net.TCPConn or a *meshConn.
@@ -45,9 +47,21 @@ func newSide(conn net.Conn) *side {
 // does not read, and they would not be sent again for up to two minutes after it does.
 func retryOften(conn *net.TCPConn) {
 	const longestPause, milliseconds = 44, 2000 // TCP_RTO_MAX_MS, since Linux 6.15
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, longestPause, milliseconds) })
+	control(conn, func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, longestPause, milliseconds) })
+}
+
+// control runs f on a connection's socket, if it is the kernel's and is open.
+func control(conn io.Closer, f func(fd uintptr)) {
+	if local, ok := conn.(syscall.Conn); ok {
+		if raw, err := local.SyscallConn(); err == nil {
+			_ = raw.Control(f)
+		}
 	}
+}
+
+// resetOnClose is for a socket that has yet to listen or connect. Its connections end in a reset even before they are sides.
+func resetOnClose(fd uintptr) {
+	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
 
 func (s *side) reset() { s.stream.Close() }
@@ -61,92 +75,122 @@ func (s *side) Write(data []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	n, err := s.stream.Write(data)
-	s.failed = errors.Join(s.failed, err)
+	s.failed = cmp.Or(s.failed, err)
 	return n, err
 }
 
-// Read gives io.EOF only for a clean end. TCP reports a reset once, and if a
-// write has taken that report, the next read seems to find the end.
+func (s *side) writeFailure() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.failed
+}
+
+// Read gives io.EOF if the other end ended its stream cleanly, whatever became of the connection afterwards.
+// TCP reports a reset once, and if a write has taken that report, the next read seems to find the end.
 func (s *side) Read(data []byte) (int, error) {
 	n, err := s.stream.Read(data)
-	if errors.Is(err, io.EOF) && s.isOver() {
-		s.writing.Lock()
-		defer s.writing.Unlock()
-		if s.failed != nil {
-			err = s.failed
-		}
+	if errors.Is(err, io.EOF) && s.progress() == over {
+		err = cmp.Or(s.writeFailure(), err)
+	}
+	if err != nil && s.endedBefore(err) {
+		err = io.EOF
 	}
 	return n, err
 }
 
-// isOver reports whether the connection can carry nothing more, either way.
-func (s *side) isOver() bool {
-	switch conn := s.stream.(type) {
-	case *meshConn:
-		return conn.isOver()
-	case syscall.Conn:
-		var gone error
-		raw, err := conn.SyscallConn()
-		if err == nil {
-			err = raw.Control(func(fd uintptr) { _, gone = syscall.Getpeername(int(fd)) })
-		}
-		return err != nil || gone != nil
+// endedBefore reports whether the whole stream had arrived when the connection failed.
+func (s *side) endedBefore(failure error) bool {
+	if conn, ok := s.stream.(*meshConn); ok {
+		return conn.endedBefore(failure)
 	}
-	return false
+	return errors.Is(failure, syscall.EPIPE) // Linux's word for a reset that follows the end
 }
 
-// A flow is how one direction of a relay ended.
-type flow struct {
-	from, to *side
-	err      error
+// A progress is how far a connection has got with what is written to it.
+type progress int
+
+const (
+	sending   progress = iota
+	delivered          // the other end has acknowledged every byte, and the end
+	over               // the connection can carry nothing more, either way
+)
+
+func (s *side) progress() progress {
+	if conn, ok := s.stream.(*meshConn); ok {
+		return conn.progress()
+	}
+	state := uint8(unix.BPF_TCP_CLOSE)
+	control(s.stream, func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = info.State
+		}
+	})
+	switch state {
+	case unix.BPF_TCP_CLOSE:
+		return over
+	case unix.BPF_TCP_FIN_WAIT2, unix.BPF_TCP_TIME_WAIT:
+		return delivered
+	}
+	return sending
 }
 
-// join relays both ways, passes on how each ended, and closes both sides.
+// An ending is how one direction of a relay stopped, if that leaves the other running.
+type ending int
+
+const (
+	whole   ending = iota // its clean end was passed on
+	refused               // its receiver is gone
+)
+
+// join relays both ways, passes on how each ended, and closes both sides. Unless the session is cut, a side stays open
+// until its bytes are acknowledged: Linux gives up on a closed socket whose reader pauses, and so would Connected.
 func (c *session) join(server net.Conn) {
 	a, b := c.client, newSide(server)
 	defer b.reset()
 	defer a.reset()
 	defer c.cut() // first: a read that the resets interrupt may seem to find the end
-	ended := make(chan flow, 2)
-	for _, f := range []flow{{from: a, to: b}, {from: b, to: a}} {
-		go func() {
-			if _, f.err = io.CopyBuffer(f.to, f.from, make([]byte, busyBytes)); f.err == nil {
-				if f.err = c.ctx.Err(); f.err == nil {
-					f.err = f.to.stream.CloseWrite()
-				}
-			}
-			ended <- f
-		}()
+	ended := make(chan ending, 2)
+	go c.carry(a, b, ended)
+	go c.carry(b, a, ended)
+	var (
+		lost  bool
+		pause time.Duration
+		check <-chan time.Time // no event says that bytes were acknowledged
+	)
+	for check == nil || a.progress() == sending || b.progress() == sending {
+		select {
+		case <-c.ctx.Done():
+			return
+		case how := <-ended:
+			lost, pause = lost || how == refused, time.Millisecond
+		case <-check:
+			pause = min(2*pause, checkEvery)
+		}
+		check = time.After(pause)
 	}
-	if endsCleanly(c.ctx, ended) {
+	if !lost {
 		a.finish()
 		b.finish()
 	}
 }
 
-func endsCleanly(ctx context.Context, ended <-chan flow) bool {
-	var first flow
-	select {
-	case <-ctx.Done():
-		return false
-	case first = <-ended:
-	}
-	// A side that takes no more has a moment to deliver what it said before.
-	if first.err != nil && !first.to.isOver() {
-		return false
-	}
-	checks := time.NewTicker(checkEvery)
-	defer checks.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case second := <-ended:
-			return first.err == nil && second.err == nil
-		case <-checks.C:
-			if first.err != nil || first.from.isOver() {
-				return first.err == nil
-			}
+// carry relays one direction. It cuts the session if the sender fails.
+func (c *session) carry(from, to *side, ended chan<- ending) {
+	_, err := io.CopyBuffer(to, from, make([]byte, busyBytes))
+	switch {
+	case err == nil && c.ctx.Err() == nil:
+		_ = to.stream.CloseWrite() // if the receiver is gone, the other direction finds out how
+		ended <- whole
+	case to.writeFailure() != nil:
+		ended <- refused
+		// What the receiver sent before it went is still delivered. But a sender that
+		// goes on and on may never read that, so it gets only a moment.
+		if _, err = io.CopyN(io.Discard, from, smallBuffer); err == nil {
+			time.AfterFunc(checkEvery, c.cut)
+		} else if !errors.Is(err, io.EOF) {
+			c.cut()
 		}
+	default:
+		c.cut()
 	}
 }

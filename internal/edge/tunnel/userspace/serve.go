@@ -40,6 +40,7 @@ func (s *Stack) serve(listener net.Listener, handle func(*session)) {
 		listener.Close()
 		return
 	}
+	control(listener, resetOnClose)
 	v := &service{listener: listener}
 	s.services = append(s.services, v)
 	go s.accept(v, handle)

@@ -55,8 +55,12 @@ func (s *Stack) ServeSOCKS(listener net.Listener, resolve Resolve) {
 		if err != nil && !errors.As(err, &outcome) {
 			return
 		}
-		_, _ = client.Write([]byte{socksVersion, byte(outcome), 0, addressIPv4, 0, 0, 0, 0, 0, 0})
-		if server != nil {
+		_, err = c.client.Write([]byte{socksVersion, byte(outcome), 0, addressIPv4, 0, 0, 0, 0, 0, 0})
+		switch {
+		case server == nil:
+		case err != nil:
+			newSide(server).reset()
+		default:
 			_ = client.SetDeadline(time.Time{})
 			c.join(server)
 		}

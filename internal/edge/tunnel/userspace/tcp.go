@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -50,9 +51,25 @@ func (c *meshConn) SetLinger(seconds int) error {
 	return nil
 }
 
-func (c *meshConn) isOver() bool {
-	state := tcp.EndpointState(c.endpoint.State())
-	return state == tcp.StateError || state == tcp.StateClose
+func (c *meshConn) progress() progress {
+	switch tcp.EndpointState(c.endpoint.State()) {
+	case tcp.StateError, tcp.StateClose:
+		return over
+	case tcp.StateFinWait2, tcp.StateTimeWait:
+		return delivered
+	default:
+		return sending
+	}
+}
+
+// endedBefore reports whether the whole stream had arrived when the connection failed, and was kept.
+// Closing or aborting it here drops what is unread. Of the stack's errors gonet passes on only the text.
+func (c *meshConn) endedBefore(failure error) bool {
+	endpoint := c.endpoint.(*tcp.Endpoint)
+	endpoint.LockUser()
+	defer endpoint.UnlockUser()
+	aborted := endpoint.EndpointState() == tcp.StateError && strings.HasSuffix(failure.Error(), new(tcpip.ErrAborted).String())
+	return endpoint.RcvClosed && !aborted && !c.closed.Load()
 }
 
 // Dial opens a TCP connection to a mesh address.
