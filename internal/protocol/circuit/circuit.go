@@ -188,7 +188,8 @@ func (s *Ends) Via(slot uint32) (via Via, relayed bool) {
 var errEnded = errors.New("the circuit through the relay has ended")
 
 // Use makes a circuit the path to a peer that has passed the gate on it. Local is that of the nested link.
-func (s *Ends) Use(slot uint32, local netip.AddrPort) error {
+// The traffic stays on the link to the relay unless tryUDP is set.
+func (s *Ends) Use(slot uint32, local netip.AddrPort, tryUDP bool) error {
 	e := s.byLocal[local]
 	if e == nil || e.state != joined || e.used && e.peer != slot {
 		return errEnded
@@ -198,7 +199,9 @@ func (s *Ends) Use(slot uint32, local netip.AddrPort) error {
 	}
 	e.used, e.peer = true, slot
 	s.setPaths(slot, append(s.paths[slot], e))
-	e.knocks.start()
+	if tryUDP {
+		e.knocks.start()
+	}
 	return nil
 }
 

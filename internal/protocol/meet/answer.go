@@ -122,7 +122,7 @@ func (m *Meetings) called(from netip.AddrPort, call []byte) {
 func (m *Meetings) Rung(r *wire.DatagramRing) {
 	defer m.charge(m.Uptime())
 	relay, named := circuit.Named(m.cfg.Head(), r.Relay)
-	if !named || r.Ticket == 0 || !usable(r.From) {
+	if !named || r.Ticket == 0 || !m.usable(r.From) {
 		return
 	}
 	response, a := m.respond(r.Call)
@@ -176,9 +176,10 @@ func (m *Meetings) confirming(slot uint32) bool {
 
 // supersedes reports whether a session stands against the Confirm of an answer. It does if it is the later contact.
 // If two calls have crossed and both have been confirmed, both ends keep that of the lower slot.
+// A peer that has accepted this machine's call has given up its own.
 func (s *Session) supersedes(a *answer) bool {
 	if s.Caller {
-		return s.began >= a.at && s.m.own.Slot < a.caller
+		return s.began >= a.at && (s.accepted || s.m.own.Slot < a.caller)
 	}
 	return s.began > a.at
 }
@@ -216,7 +217,7 @@ func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 		return
 	}
 	s := m.newSession(theirs, a.channel, m.Uptime()-a.at)
-	s.Keep, s.began, s.rings = theirs.Keep, a.at, a.rings
+	s.Keep, s.began, s.rings, s.accepted = theirs.Keep, a.at, a.rings, true
 	if !theirs.Relayed {
 		s.Endpoint = from.From
 	} else if len(a.rings) > 0 {
@@ -226,7 +227,7 @@ func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 		s.record.failures = old.failed().failures
 	}
 	s.learn(from, tag)
-	admit := m.cfg.Gate.Judge(&theirs.Credential)
+	admit := m.judge(theirs, a.at)
 	if admit != nil && a.shown == m.fingerprint && admit(s) == nil {
 		s.acknowledge(from, tag)
 		return

@@ -150,7 +150,7 @@ func (c *Call) send() {
 }
 
 func (c *Call) resend() {
-	if c.session != nil {
+	if c.session != nil || c.callee.Keep { // a peer without UDP must not use up the copies of other calls
 		c.send()
 	} else if c.m.resent < maxResent {
 		c.m.resent++
@@ -225,7 +225,7 @@ func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 		c.answered(reply.Datagram, func(s *Session) {
 			c.shunSlower(path.Relay.Slot)
 			s.relay = path
-			if usable(reply.Callee) {
+			if c.m.usable(reply.Callee) {
 				s.candidate = candidate{Origin: lane.Origin{From: reply.Callee}, trial: !s.held()}
 			}
 		})
@@ -273,7 +273,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	now := m.Uptime()
 	took := max(0, now-c.sentAt)
 	m.roundTrip = (m.roundTrip + took) / 2
-	own, admit := m.cfg.Gate.Greeting(), m.cfg.Gate.Judge(&theirs.Credential)
+	own, admit := m.cfg.Gate.Greeting(), m.judge(theirs, c.began)
 	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim(took) {
 		c.giveUp()
 		return
@@ -296,6 +296,7 @@ func (c *Call) settle(accepted bool) {
 	switch {
 	case accepted:
 		c.Cancel()
+		c.session.accept()
 		c.callee.Done(c.session)
 	case c.callee.Keep:
 		c.m.Release(c.callee.Slot)

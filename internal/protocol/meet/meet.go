@@ -10,6 +10,7 @@
 //	call.go     the caller, until it knows that it has been let in
 //	answer.go   the callee, until the Confirm
 //	session.go  the paths to a peer
+//	circuits.go moving a pair from a circuit to a session
 package meet
 
 import (
@@ -61,6 +62,10 @@ type Config struct {
 	// Toward returns the relays through which to call a machine, best first. Shun puts the relay in a slot last.
 	Toward func(callee uint32) []trust.Relay
 	Shun   func(relay uint32)
+	// Answered, if set, is told that another machine has answered a datagram which left at an uptime.
+	Answered func(sentAt time.Duration)
+	// OnMesh, if set, reports whether the host routes an IP address into the tunnel.
+	OnMesh func(netip.Addr) bool
 }
 
 // Meetings holds a machine's contacts in datagrams. It is an Env that takes the Calls out of its probes.
@@ -84,8 +89,8 @@ type Meetings struct {
 
 	sessions map[greeting.ID]*Session
 	bySlot   map[uint32]*Session
-	// linked holds the paths of package circuit, by stand-in.
-	linked map[netip.AddrPort][]lane.Path
+	// circuits holds the peers that have paths of package circuit, by slot.
+	circuits map[uint32]*onCircuit
 }
 
 // New wraps an Env. The machine must call Review after each head.
@@ -93,7 +98,7 @@ func New(env node.Env, cfg Config) *Meetings {
 	return &Meetings{
 		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
 		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
-		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, linked: map[netip.AddrPort][]lane.Path{},
+		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, circuits: map[uint32]*onCircuit{},
 	}
 }
 
@@ -195,38 +200,12 @@ func (m *Meetings) Via(slot uint32) (via circuit.Via, relayed bool) {
 	return circuit.Via{}, false
 }
 
-// ForCircuits returns the Tunnel that package circuit must use, since a peer may have paths of both kinds.
-func (m *Meetings) ForCircuits() circuit.Tunnel { return sharedTunnel{m.cfg.Tunnel, m} }
-
-type sharedTunnel struct {
-	circuit.Tunnel
-	meetings *Meetings
-}
-
-func (t sharedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
-	t.meetings.linked[standIn] = paths
-	if len(paths) == 0 {
-		delete(t.meetings.linked, standIn)
-	}
-	t.meetings.publish(uint32(lane.NumberOf(standIn)))
-}
-
-// publish gives the tunnel a peer's paths. A circuit carries the traffic for as long as it is kept.
-func (m *Meetings) publish(slot uint32) {
-	var paths []lane.Path
-	if s := m.bySlot[slot]; s != nil {
-		paths = s.paths()
-	}
-	standIn := lane.StandIn(uint64(slot))
-	m.cfg.Tunnel.SetPaths(standIn, append(paths, m.linked[standIn]...))
-}
-
 // request sends a relay a Request at each of its addresses that takes datagrams.
 func (m *Meetings) request(relay trust.Relay, r *greeting.Request) {
 	r.Credential = *m.own
 	datagram := m.party.SealRequest(r, relay.Machine.Identity)
 	for _, address := range relay.Addresses {
-		if datagram != nil && address.Port() == relay.Addresses[0].Port() {
+		if datagram != nil && address.Port() == relay.Addresses[0].Port() && m.usable(address) {
 			m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, datagram)
 		}
 	}
@@ -241,6 +220,14 @@ func (m *Meetings) describe(relay trust.Relay, name string, address netip.AddrPo
 }
 
 // usable reports whether datagrams may be sent to an address that another machine has named.
-func usable(address netip.AddrPort) bool {
-	return trust.CheckAddress(address) == nil && !lane.IsStandIn(address)
+func (m *Meetings) usable(address netip.AddrPort) bool {
+	return trust.CheckAddress(address) == nil && !lane.IsStandIn(address) && (m.cfg.OnMesh == nil || !m.cfg.OnMesh(address.Addr()))
+}
+
+// judge runs the gate on a machine that has answered a datagram which left at an uptime.
+func (m *Meetings) judge(theirs *greeting.Greeting, sentAt time.Duration) (admit func(*Session) error) {
+	if m.cfg.Answered != nil {
+		m.cfg.Answered(sentAt)
+	}
+	return m.cfg.Gate.Judge(&theirs.Credential)
 }

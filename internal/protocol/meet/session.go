@@ -39,6 +39,8 @@ type Session struct {
 	channel *greeting.Channel
 	// began is when the Answer was made or taken.
 	began time.Duration
+	// accepted says that both ends are known to have let the other in.
+	accepted bool
 	// called is the caller's, if the callee answered there. Rings is the callee's.
 	called netip.AddrPort
 	rings  []ring
@@ -129,6 +131,14 @@ func (s *Session) start() {
 		s.m.publish(s.slot())
 		s.pause = max(resendAfter, 2*s.RoundTrip)
 		s.timer = s.m.After(s.pause, s.tick)
+	}
+}
+
+// accept follows the callee's first word to the caller.
+func (s *Session) accept() {
+	s.accepted = true
+	if s.Keep {
+		s.m.publish(s.slot())
 	}
 }
 

@@ -41,6 +41,14 @@ func (r *Relay) startAfresh(closes func(*tie) bool) {
 	r.repair()
 }
 
+// Answered says that a node has answered something that the machine sent at an uptime. What merely arrives
+// does not show that the machine can ask anyone: it may have no way out, or the datagram may have lain in its socket.
+func (r *Relay) Answered(sentAt time.Duration) {
+	if r.survey != nil && sentAt >= r.survey.since {
+		r.startSurvey()
+	}
+}
+
 // startSurvey follows reaching any node. Until then the machine may have had no network, and so has asked nobody.
 func (r *Relay) startSurvey() {
 	s := r.survey
@@ -67,7 +75,6 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	if s == nil {
 		return true
 	}
-	r.startSurvey()
 	r.collect()
 	if r.enough(s.answered, peer) {
 		return true

@@ -54,6 +54,7 @@ func (c *checkIn) step() {
 	for _, replica := range replicas {
 		if c.visit(replica).level {
 			level++
+			a.answered(c.began)
 		}
 	}
 	switch notReady := a.ready(); {

@@ -298,7 +298,7 @@ func (c *contact) judge() {
 	}
 	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
 	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
-		c.objection = a.admitByLink(peer, c.link)
+		c.objection = a.admitByLink(peer, c.link, c.want != nil)
 	}
 	if c.objection != nil {
 		if c.want != nil {
@@ -326,9 +326,6 @@ func (c *contact) judge() {
 	}
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same denial has not let this machine in
 		a.reached(peer.Peer)
-	}
-	if c.relayed {
-		a.leaveCircuit(credential.Slot)
 	}
 	if c.want != nil && c.theirs.Height < c.switchedAt {
 		// They answered an earlier greeting, and need this link to follow the switch.

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -10,7 +11,18 @@ import (
 	"meshlock/internal/role/agent/gate"
 )
 
-func (c *contact) ready() error { return c.agent.readyToJudge(c.link.Peer()) }
+func (c *contact) ready() error {
+	c.agent.answered(c.began)
+	return c.agent.readyToJudge(c.link.Peer())
+}
+
+// answered follows a round trip with another machine that began at an uptime. A sleep may lie between the two.
+func (a *Agent) answered(began time.Duration) {
+	if a.ready() == nil {
+		a.wake.look()
+		a.relay.Answered(began)
+	}
+}
 
 // readyToJudge returns why this machine is not yet in a state to judge the holder of an identity key, or nil.
 func (a *Agent) readyToJudge(other trust.PublicKey) error {

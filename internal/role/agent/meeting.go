@@ -27,8 +27,10 @@ func (a *Agent) wrapMeetings() node.Env {
 	tunnel, _ := a.cfg.Tunnel.(meet.Tunnel)
 	a.meetings = meet.New(a.env, meet.Config{
 		Identity: a.identity, Verifier: a.verifier, Head: a.Head, Gate: meetingGate{a}, Tunnel: tunnel,
-		Toward: func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
-		Shun:   func(relay uint32) { a.circuits.ShunRelay(relay) },
+		Toward:   func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
+		Shun:     func(relay uint32) { a.circuits.ShunRelay(relay) },
+		Answered: a.answered,
+		OnMesh:   a.cfg.OnMesh,
 	})
 	return a.meetings
 }
@@ -42,6 +44,9 @@ func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
 func (w *want) callFirst() {
 	a := w.agent
 	if w.call != nil || len(w.contacts) > 0 || !a.head.Known.Knows(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+		return
+	}
+	if a.needsTLS(w.slot) {
 		return
 	}
 	if a.env.Uptime() < a.rotation.rest.latest { // the callee will need the head that has this machine's new key
@@ -79,19 +84,6 @@ func (w *want) called(s *meet.Session) {
 		w.agent.met(s)
 	} else {
 		w.plan()
-	}
-}
-
-// leaveCircuit follows a contact on a link through a relay. A call in datagrams then gives
-// the pair paths that can become direct. The circuit stays if that call comes to nothing.
-func (a *Agent) leaveCircuit(slot uint32) {
-	call := a.meetings.Call(meet.Callee{Slot: slot, Keep: true, Done: func(s *meet.Session) {
-		if s != nil {
-			a.circuits.Release(slot)
-		}
-	}})
-	if call != nil {
-		a.env.After(contactPatience, call.Cancel)
 	}
 }
 
@@ -142,15 +134,15 @@ func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
 
 func (a *Agent) admit(s *meet.Session, given gate.Pass) error {
 	theirs, now := &s.Theirs.Credential, a.env.Uptime()
+	if p := a.peers.At(theirs.Slot); !s.Caller && p != nil && !p.InDatagrams && now-p.Contacted < s.RoundTrip {
+		return gate.ErrReplaced // by a contact on a link, which overtook this one
+	}
 	if s.Keep {
-		if p := a.peers.At(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint || a.meetings.Has(theirs.Slot) && s.Caller {
+		if p := a.peers.At(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint {
 			return errNotOnCircuit
 		}
 		a.meetings.Use(s)
 		return nil
-	}
-	if p := a.peers.At(theirs.Slot); !s.Caller && p != nil && !p.InDatagrams && now-p.Contacted < s.RoundTrip {
-		return gate.ErrReplaced // by a contact on a link, which overtook this one
 	}
 	peer := &gate.Live{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, Pass: given, Contacted: now, RoundTrip: min(s.RoundTrip, longestRecontactRest), InDatagrams: true}
 	if !s.Caller { // the Confirm may have been slow only for a lost datagram

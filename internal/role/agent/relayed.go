@@ -25,6 +25,8 @@ const (
 	nextRelayAfter = time.Second
 	// relayLead is how long relays have alone, when the direct path has been seen to carry no datagrams.
 	relayLead = 2 * time.Second
+	// maxFruitless is how many contacts in a row may bring no packet before UDP is given up. One may only have met a slow peer or a bad relay.
+	maxFruitless = 2
 )
 
 // wrapCircuits returns an Env that also dials and accepts through relays. It must lie beneath the guard.
@@ -111,35 +113,71 @@ func (a *Agent) Via(address netip.Addr) (via circuit.Via, relayed bool) {
 	if !live {
 		return circuit.Via{}, false
 	}
-	if via, relayed := a.circuits.Via(peer.Credential.Slot); relayed {
+	if via, relayed := a.circuits.Via(peer.Credential.Slot); relayed && !a.meetings.Carries(peer.Credential.Slot) {
 		return via, true
 	}
 	return a.meetings.Via(peer.Credential.Slot)
 }
 
 // admitByLink lets in a peer that has passed the gate on a link, which may lead through a relay. That replaces its old paths.
-func (a *Agent) admitByLink(p *gate.Live, link node.Link) error {
+// The end that has dialled a circuit goes on to look for a better path.
+func (a *Agent) admitByLink(p *gate.Live, link node.Link, dialled bool) error {
 	slot, relayed := p.Credential.Slot, circuit.IsNested(link)
 	if relayed {
 		p.Endpoint = lane.StandIn(uint64(slot))
 	}
-	return a.peers.Add(a.gateView(), p, func() error {
+	tryUDP := !a.needsTLS(slot)
+	p.Fruitless = a.fruitless(slot)
+	err := a.peers.Add(a.gateView(), p, func() error {
 		a.meetings.Release(slot)
 		if relayed {
-			return a.circuits.Use(slot, link.Local())
+			return a.circuits.Use(slot, link.Local(), tryUDP)
 		}
 		a.circuits.Release(slot)
 		return nil
 	})
+	if err == nil && relayed && dialled && tryUDP {
+		a.meetings.LeaveCircuit(slot, func() { a.circuits.Release(slot) })
+	}
+	return err
 }
 
 // admitBySession is admitByLink for a peer that has passed the gate in datagrams.
 func (a *Agent) admitBySession(p *gate.Live, session *meet.Session) error {
+	p.Fruitless = a.fruitless(p.Credential.Slot)
 	return a.peers.Add(a.gateView(), p, func() error {
 		a.meetings.Use(session)
 		a.circuits.Release(p.Credential.Slot)
 		return nil
 	})
+}
+
+// unheard reports whether no packet has come from a peer since its last contact.
+func (a *Agent) unheard(p *gate.Live) bool {
+	tunnel, can := a.cfg.Tunnel.(hearer)
+	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.Contacted)
+}
+
+// fruitless counts the latest contacts with the machine in a slot that have had time to bring a packet, and have brought none.
+func (a *Agent) fruitless(slot uint32) int {
+	switch p := a.peers.At(slot); {
+	case p == nil || !a.unheard(p):
+		return 0
+	case a.env.Uptime()-p.Contacted < recontactRest:
+		return p.Fruitless
+	default:
+		return p.Fruitless + 1
+	}
+}
+
+// needsTLS reports whether contacts with a peer succeed, but WireGuard does not get through even by way of a relay. Some firewalls drop
+// just that, so no knock or probe shows it. Both ends come to the same answer, since neither hears the other without a handshake.
+func (a *Agent) needsTLS(slot uint32) bool {
+	if a.fruitless(slot) < maxFruitless {
+		return false
+	}
+	_, relayed := a.Via(a.peers.At(slot).Address())
+	return relayed
 }
 
 func (a *Agent) releasePaths(slot uint32) {
@@ -176,8 +214,7 @@ func (w *want) lacksDirectUDP() bool {
 	if p == nil { // an agent of 0.8.0 answers no call in datagrams, and takes no relayed one
 		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 	}
-	tunnel, can := a.cfg.Tunnel.(hearer)
-	return can && !tunnel.HeardWithin(p.Address(), a.env.Uptime()-p.Contacted) || lane.IsStandIn(p.Endpoint)
+	return a.unheard(p) || lane.IsStandIn(p.Endpoint)
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

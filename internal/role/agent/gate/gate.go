@@ -54,6 +54,8 @@ type Live struct {
 	Contacted, RoundTrip time.Duration
 	// InDatagrams says that the contact was not on a link.
 	InDatagrams bool
+	// Fruitless counts the contacts just before that one after which no packet came.
+	Fruitless int
 }
 
 // A Tunnel carries traffic for exactly the peers that it is given.
