@@ -163,8 +163,13 @@ func (s *Sight) EvidenceBeyond(other *Sight) (news []Evidence) {
 			if len(missing) == 0 && !first {
 				break
 			}
-			proof := layer.Known.Prove(roster.Wants(missing, held...))
-			sent, news = sent.With(&proof, held...), append(news, Evidence{layer.proofAfter(other.Height()), proof})
+			wants := roster.Wants(missing, held...)
+			proof := layer.Known.Prove(wants)
+			news = append(news, Evidence{layer.proofAfter(other.Height()), proof})
+			if len(wants) < roster.MaxWants && len(proof.Pages) < roster.MaxProofPages { // it had room for all
+				break
+			}
+			sent = sent.With(&proof, held...)
 		}
 	}
 	slices.Reverse(news) // the oldest first, so that no page is dropped before its hash is named
