@@ -90,7 +90,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 }
 
 // authorizeItems covers what machines leave to the seal and the gate: the
-// signatures inside a batch, discarded approvals, and that a cut-off is a head of this log.
+// signatures inside a batch, discarded approvals, released signers, and that a cut-off is a head of this log.
 func (b *Builder) authorizeItems(u *Update) error {
 	r, authority := b.run, &b.run.summary.Authority
 	for i := range u.Admissions {
@@ -103,6 +103,9 @@ func (b *Builder) authorizeItems(u *Update) error {
 		if err := b.parent.CheckDiscards(u, b.directory.Registry.Discarded); err != nil {
 			return err
 		}
+	}
+	if u.RevokesAlone() && r.summary.budget(u.Signer) > 0 && r.summary.DenialsFrom(u.Signer) > authority.Epoch {
+		return ErrDenialEnded
 	}
 	if u.Kind == KindChange {
 		for _, id := range authority.NewHandOvers(&u.Change.Authority) {

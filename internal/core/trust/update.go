@@ -198,6 +198,9 @@ func (u *Update) revouches() []Revouch {
 // Revokes reports whether the update revokes its Targets, by its Signer's word or on approvals.
 func (u *Update) Revokes() bool { return u.Kind == KindRevoke || u.Kind == KindDenial }
 
+// RevokesAlone reports whether the update is a numbered revocation on its signer's budget.
+func (u *Update) RevokesAlone() bool { return u.Kind == KindRevoke && len(u.Approvals) == 0 }
+
 // Sign numbers and signs an update of a kind that has a Sequence.
 func (u *Update) Sign(network Hash, signer SignerID, after Position, signingKey PrivateKey) {
 	u.Signer, u.After = signer, after

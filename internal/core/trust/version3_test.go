@@ -128,6 +128,16 @@ func TestTheLogTakesNoReleaseThatNeedsADiscardedApproval(t *testing.T) {
 	}
 }
 
+func TestAReleasedSignerRevokesNothingAloneByANumberedUpdate(t *testing.T) {
+	n := trusttest.New(1, 4)
+	m := n.Enrol(0, "oslo", 1)[0]
+	release := &trust.Release{Signer: 3, Before: 1}
+	n.Commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: n.Approve(release.Statement(n.ID))})
+	refused(t, n, "a released signer's revocation", n.Revoke(3, m), trust.ErrDenialEnded)
+	n.Commit(n.Change(func(*trust.Change) {}))
+	outcome(t, n, "its revocation in the next epoch", n.Revoke(3, m), nil)
+}
+
 func sealedDenial(n *trusttest.Network, signer trust.SignerID, epoch uint32, m *trusttest.Machine) trust.Update {
 	return trust.NewSealedDenial(trust.NewDenialIn(epoch, n.ID, signer, n.Signers[signer].Signing, n.Credential(m).Target(), 0))
 }
