@@ -10,7 +10,8 @@
 //   - If a quorum had still not voted above a head at that time or later, no later block was sealed by then,
 //     because every seal shares a truthful signer with that quorum.
 //
-// A signer with a wrong clock counts as one that lies. Missing stamps move the two bounds apart, and never past the truth.
+// A signer with a wrong clock counts as one that lies. Stamps that are missing, or that contradict each other,
+// move the two bounds apart, and never past the truth.
 package stamp
 
 import (

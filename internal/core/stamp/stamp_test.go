@@ -87,6 +87,42 @@ func TestOnlyGenuineStampsOfTwoUnsuspectedSignersCount(t *testing.T) {
 	}
 }
 
+// Block h is sealed at 100h seconds. More clocks than may lie slip in turn, each for one stamp. Some of those
+// signers were away until then, so that no stamp of their own contradicts the slip.
+func TestClocksThatSlipInTurnMoveNoBound(t *testing.T) {
+	const blocks = 14
+	for seed := range uint64(24) {
+		n := trusttest.New(1, []int{4, 7, 12}[seed%3])
+		for range blocks {
+			n.Commit()
+		}
+		authority, fast, away := n.State.Authority(), seed/3%2 == 0, seed/6%2 == 0
+		var stamps []stamp.Stamp
+		for rank, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(n.Signers)) {
+			id, slipsAt := trust.SignerID(i), blocks-1-rank
+			for height := range blocks + 1 {
+				if head := n.HeadAt(uint64(height)); !away || rank >= len(n.Signers)-authority.Quorum() || height >= slipsAt {
+					stamps = append(stamps, signed(n, id, head, 100*height+1), signed(n, id, head, 100*height+99))
+				}
+			}
+			if fast {
+				stamps = append(stamps, signed(n, id, n.HeadAt(uint64(slipsAt)), 9000))
+			} else if rank <= authority.Tolerance() {
+				stamps = append(stamps, signed(n, id, n.HeadAt(uint64(slipsAt)), 0))
+			}
+		}
+		e := evidence(n, stamps...)
+		for height := uint64(1); height <= blocks; height++ {
+			if span := e.At(time.Unix(int64(100*height+50), 0)); span.Low > height || span.Bounded && span.High < height {
+				t.Fatalf("seed %d: the height was %d, but %v", seed, height, span)
+			}
+		}
+		if by, known := e.TimeOf(2); known && by.Unix() < 200 {
+			t.Fatalf("seed %d: block 2 is dated %d s", seed, by.Unix())
+		}
+	}
+}
+
 func FuzzList(f *testing.F) {
 	f.Add(codec.Encode(&stamp.List{{Signer: 1, Time: 7}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -24,7 +24,7 @@ func (b *Book) At(t time.Time, accused ...trust.SignerID) (span stamp.Span, tigh
 		from := head.Height() - min(depth, head.Height())
 		stamps, _ := b.Page(from, math.MaxInt)
 		evidence := stamp.NewEvidence(&head.Trail, holds, stamps)
-		if earlier := evidence.At(t.Add(-Precision), accused...); from == 0 || earlier.Low > 0 {
+		if earlier := evidence.At(t.Add(-Precision), accused...); from == 0 || earlier.Low > from {
 			span = evidence.At(t, accused...)
 			return span, span.Bounded && earlier.Bounded && earlier.High <= span.Low
 		}
