@@ -38,6 +38,8 @@ func (set *Set) CheckUpdate(u *trust.Update, roll Roll) error {
 		return trust.ErrSignerSuspended
 	case u.Kind == trust.KindDenial && set.released(u.Denial):
 		return trust.ErrDenialEnded
+	case u.RevokesAlone() && set.whole.Authority().HasRecords() && set.released(&trust.Denial{Kind: trust.DenySingleSigner, Signer: u.Signer, Epoch: set.whole.Authority().Epoch}):
+		return trust.ErrDenialEnded
 	case u.Change != nil:
 		return set.CheckChange(u.Change, roll)
 	}

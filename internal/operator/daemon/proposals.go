@@ -14,16 +14,7 @@ import (
 )
 
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
-	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
-		p, err := k.role.Draft(signer.Draft(draft))
-		review, err := reviewDraft(k, p, err)
-		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() {
-			if earlier, ok := k.role.EarlierCutOff(removals[0].Signer); ok && (review.Done || review.CutOff != nil && *review.CutOff == earlier) {
-				review.CutOff, review.CutOffKept = &earlier, true
-			}
-		}
-		return review, err
-	})
+	handleLater(server, s, control.PreviewRoute, preview)
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
 		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
 	})
@@ -49,6 +40,18 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 			reviews = append(reviews, describeReview(k, review))
 		}
 		return reviews, nil
+	})
+}
+
+func preview(k signerRole, draft control.Draft, done func(control.Review, error)) {
+	k.role.Preview(signer.Draft(draft), func(p *proposal.Proposal, err error) {
+		review, err := reviewDraft(k, p, err)
+		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() {
+			if earlier, ok := k.role.EarlierCutOff(removals[0].Signer); ok && (review.Done || review.CutOff != nil && *review.CutOff == earlier) {
+				review.CutOff, review.CutOffKept = &earlier, true
+			}
+		}
+		done(review, err)
 	})
 }
 
@@ -162,7 +165,7 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
-	review.Done, review.Adopted, review.Unknown = r.Done, r.Adopted, r.Unknown
+	review.Missing, review.Done, review.Adopted, review.Unknown = r.Missing, r.Done, r.Adopted, r.Unknown
 	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
 		review.MayLack = k.role.MayLack()
 	}

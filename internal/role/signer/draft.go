@@ -27,7 +27,7 @@ type Draft struct {
 	KeepTokens bool
 }
 
-// Draft writes a proposal and does nothing with it, so it serves as a preview.
+// Draft writes a proposal and does nothing with it.
 // The same draft on the same log gives the same proposal.
 func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	p := &proposal.Proposal{Proof: s.state().Epochs}
@@ -40,7 +40,9 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 		p.Machines, err = s.credentials(d.Revoke)
 	case d.Release != "":
 		p.Kind = proposal.KindRelease
-		p.Release, err = s.draftRelease(d.Release, s.state().Authority())
+		if p.Release, err = s.draftRelease(d.Release, s.state().Authority()); errors.Is(err, ErrNothingToDo) {
+			err = cmp.Or(s.whyUnreleased(p.Release), err)
+		}
 	default:
 		p.Kind = proposal.KindChange
 		err = s.draftChange(p, &d.Edit)
@@ -93,7 +95,7 @@ func (s *Signer) draftRelease(signer string, authority *trust.Authority) (*trust
 		release.Before = trust.AllEpochs
 	}
 	if s.state().Summary.DenialsFrom(id) >= release.Before {
-		return nil, ErrNothingToDo
+		return release, ErrNothingToDo
 	}
 	return release, nil
 }
@@ -194,6 +196,15 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 		done(s.proposeRevocation(d))
 		return
 	}
+	s.whenDraftable(d, func() { s.proposeChange(d, done) })
+}
+
+// Preview is Draft for an operator, who may give a cut-off by a time that no stamp follows yet.
+func (s *Signer) Preview(d Draft, done func(*proposal.Proposal, error)) {
+	s.whenDraftable(d, func() { done(s.Draft(d)) })
+}
+
+func (s *Signer) proposeChange(d Draft, done func(*proposal.Proposal, error)) {
 	first, err := s.propose(d)
 	if err != nil {
 		done(nil, err)
@@ -205,11 +216,13 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 		return
 	}
 	s.awaitDrain(retiring, func() {
-		final, err := s.propose(d)
-		if errors.Is(err, ErrNothingToDo) {
-			final, err = first, nil // enough others approved meanwhile
-		}
-		done(final, err)
+		s.whenDraftable(d, func() {
+			final, err := s.propose(d)
+			if errors.Is(err, ErrNothingToDo) {
+				final, err = first, nil // enough others approved meanwhile
+			}
+			done(final, err)
+		})
 	})
 }
 

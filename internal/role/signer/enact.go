@@ -43,7 +43,7 @@ func (e *enactment) end(receipt ledger.Receipt, err error) {
 
 // standBy has the signer enact an approved proposal if nobody else does first.
 func (s *Signer) standBy(h *held) {
-	if _, err := s.id(); err != nil || h.Missing() > 0 || h.discarded || h.started || h.timer != nil {
+	if _, err := s.id(); err != nil || s.missing(h) > 0 || h.discarded || s.underWay(h) || h.timer != nil {
 		return
 	}
 	h.timer = s.env.After(s.turn(h.approvers()), func() {
@@ -56,9 +56,16 @@ func (s *Signer) standBy(h *held) {
 	})
 }
 
+// underWay is false again if a denial went out with approvals that, by lost blocks, do not count.
+func (s *Signer) underWay(h *held) bool {
+	return h.started && (s.feed.Furthest() == s.state() || !slices.ContainsFunc(h.denials, func(id trust.Hash) bool {
+		return s.Denials().Enforces(id) && !s.machinesTake(id)
+	}))
+}
+
 // enact sends out the denials of a proposal that has enough approvals, and submits it.
 func (s *Signer) enact(h *held) error {
-	if h.started || h.Missing() > 0 {
+	if s.underWay(h) || s.missing(h) > 0 {
 		return nil
 	}
 	if h.Recovers() {
@@ -84,7 +91,9 @@ func (s *Signer) enact(h *held) error {
 			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
 		}
 	}
+	h.denials = nil
 	for _, d := range denials {
+		d.Approvals = s.stillCurrent(d.Approvals)
 		if err := s.feed.Deny(d); err != nil {
 			return err
 		}

@@ -256,8 +256,8 @@ func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) 
 		done(ledger.Receipt{}, err)
 	case s.settled(h):
 		done(s.outcome(h))
-	case h.Missing() > 0:
-		done(ledger.Receipt{}, fmt.Errorf("%w: %d more must", trust.ErrTooFewApprovals, h.Missing()))
+	case s.missing(h) > 0:
+		done(ledger.Receipt{}, fmt.Errorf("%w: %d more must", trust.ErrTooFewApprovals, s.missing(h)))
 	default:
 		h.waiters = retry.Add(h.waiters, done)
 	}

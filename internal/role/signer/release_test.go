@@ -1,9 +1,11 @@
 package signer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -33,6 +35,28 @@ func TestG3AReleaseThatCanNoLongerBeSealedStallsNothing(t *testing.T) {
 	}
 	c.revoke(1, targets[1]).must()
 	c.awaitGone(targets...)
+}
+
+func TestAReleaseIsDoneOnlyIfTheLogHasIt(t *testing.T) {
+	c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Budget = 2 })
+	targets := c.enrol(0, 3)
+	overtaken := c.propose(0, Draft{Release: "signer-3"}).must()
+	c.revoke(3, targets[:2]...).must()
+	c.revoke(2, targets[2]).must()
+	sealed := c.approve(c.propose(0, Draft{Release: "signer-2"}).must(), 1)
+	c.submit(1, sealed).must()
+	for _, when := range []string{"at once", "after a refill"} {
+		c.settle()
+		c.submit(0, sealed).must()
+		c.want(c.propose(0, Draft{Release: "signer-2"}).wait(), map[string]error{"at once": ErrNothingToDo}[when])
+		if review, err := c.signers[0].Review(overtaken); err != nil || review.Done || review.Problem == nil || c.submit(0, overtaken).wait() == nil {
+			t.Errorf("%s, a release that nobody approved is done: %+v, %v", when, review, err)
+		}
+		if _, err := c.signers[0].Draft(Draft{Release: "signer-3"}); errors.Is(err, ErrNothingToDo) {
+			t.Errorf("%s, its repeat is done", when)
+		}
+		c.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-2", "signer-3"}}}, 0, 1)
+	}
 }
 
 func (c *cluster) withholdReleases() {

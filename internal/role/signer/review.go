@@ -18,6 +18,8 @@ var ErrNoProposal = errors.New("this signer holds no such proposal")
 type Review struct {
 	// Proposal has every approval that this signer knows.
 	Proposal *proposal.Proposal
+	// Missing is how many more signers must approve. Lost blocks may have made that more than the proposal shows.
+	Missing int
 	// Done says that all that the proposal asks for is in force.
 	Done bool
 	// Denied says that this signer has sent out its denials, and awaits its seal.
@@ -78,14 +80,15 @@ func (dk *proposalStore) FindProposal(prefix string) (*proposal.Proposal, error)
 }
 
 func (s *Signer) review(h *held) Review {
-	r := Review{Proposal: h.copy()}
+	r := Review{Proposal: h.copy(), Missing: h.Missing()}
 	if s.settled(h) {
 		_, r.Problem = s.outcome(h)
 		r.Done = r.Problem == nil
 		return r
 	}
 	known := s.findHeld(h.digest)
-	r.Denied, r.Retracted = known != nil && slices.ContainsFunc(known.denials, s.Denials().Enforces), s.retractors(h)
+	r.Missing = s.missing(h)
+	r.Denied, r.Retracted = known != nil && slices.ContainsFunc(known.denials, s.machinesTake), s.retractors(h)
 	own, err := s.id()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
 	r.Problem = s.problem(h)
@@ -169,7 +172,7 @@ func (s *Signer) settled(h *held) bool {
 // outcome returns the receipt of a settled proposal, or why it failed.
 func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 	if h.Kind == proposal.KindRelease {
-		return ledger.Receipt{Head: s.state().Head()}, nil // every head from the release's on shows it
+		return ledger.Receipt{Head: s.state().Head()}, s.whyUnreleased(h.Release) // every head from the release's on shows it
 	}
 	if h.Kind == proposal.KindRevoke {
 		batches := h.Targets()

@@ -115,6 +115,8 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 	}
 	denied := retargeted(s.ownDenied(id), s.asLogged)
 	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
+	case slices.ContainsFunc(left, s.isRelay):
+		err = trust.ErrRelay
 	case ended && r.released:
 		err = ErrReleased
 	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
@@ -137,13 +139,13 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (fres
 	for _, target := range targets {
 		logged := s.asLogged(target)
 		switch {
+		case s.isRelay(target):
+			return nil, trust.ErrRelay
 		case seen[logged]:
 		case target.StandsIn() && target.Since() > s.feed.Furthest().Height():
 			return nil, ErrBehind
 		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
 			return nil, s.unlisted(target)
-		case s.state().Settings().IsRelay(target):
-			return nil, trust.ErrRelay
 		case s.stillIn(target):
 			fresh = append(fresh, target)
 		}

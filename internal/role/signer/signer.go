@@ -84,6 +84,8 @@ type Signer struct {
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	sealingOwn  bool // sealOwn is posted
+	// atLatestHead is set while a draft is written for which a quorum has just confirmed the head.
+	atLatestHead bool
 }
 
 // Start opens the signer's store and dials the replicas.
@@ -155,9 +157,10 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.env.Post(s.renewRecovery)
 }
 
-// outrunBy follows the proof of a higher head, which may name other replicas.
+// outrunBy follows the proof of a higher head, which may name other replicas or relays.
 func (s *Signer) outrunBy() {
 	s.outrun()
+	s.env.Post(s.settleRevocations)
 	s.env.Post(s.followReplicas)
 }
 

@@ -3,8 +3,10 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -14,6 +16,11 @@ import (
 
 // ErrUntimed means that a cut-off cannot be found from a time.
 var ErrUntimed = errors.New("too few signers besides the stolen one agree on the height at that time")
+
+var errHeadUnconfirmed = fmt.Errorf("%w: no quorum confirms that this signer has the latest block", ErrUntimed)
+
+// cutOffPatience is how long a quorum has to confirm the head, for a cut-off by time.
+const cutOffPatience = 2 * time.Second
 
 // Stamps returns the signer's store of stamps, to read.
 func (b *base) Stamps() *stampbook.Book { return b.stamps }
@@ -40,24 +47,48 @@ func (b *base) publishStamps(stamps []stamp.Stamp) {
 	}
 }
 
+// whenDraftable calls draft at once, unless a cut-off's time is later than the signer's head. The head is then
+// the answer only if it is the latest, so a quorum is given a moment to say that.
+func (s *Signer) whenDraftable(d Draft, draft func()) {
+	unconfirmed := func(r proposal.Removal) bool {
+		id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
+		if err == nil && !r.Before.IsZero() {
+			_, err = s.cutOffBy(r.Before, id)
+		}
+		return errors.Is(err, errHeadUnconfirmed)
+	}
+	if !slices.ContainsFunc(d.Edit.Remove, unconfirmed) {
+		draft()
+		return
+	}
+	s.ConfirmHead(cutOffPatience, func(err error) {
+		s.atLatestHead = err == nil
+		draft()
+		s.atLatestHead = false
+	})
+}
+
 // cutOffBy finds a stolen signer's cut-off from a time. It covers no block that was sealed later,
 // and every block that was sealed over stampbook.Precision earlier.
 func (s *Signer) cutOffBy(t time.Time, stolen trust.SignerID) (uint64, error) {
-	earlier, err := s.earlierCutOff(stolen)
+	earlier, err := s.earlierCutOffs(stolen)
 	if err != nil {
 		return 0, err
 	}
 	span, tight := s.stamps.At(t, stolen)
-	head := s.state().Height()
+	height, head := min(span.Low, earlier.binding), s.state().Height()
 	switch {
-	case earlier <= span.Low:
-		return earlier, nil // "36h ago" is later each time that it is said
-	case tight:
-		return span.Low, nil
+	case earlier.binding <= span.Low, tight: // "36h ago" is later each time that it is said
 	case s.amongMissing(head + 1):
 		return 0, s.errAmongMissing()
-	case span.Low == head:
-		return head, nil
+	case span.Low < head:
+		return 0, fmt.Errorf("%w: %s; give a height, and --cut-off %d is safe", ErrUntimed, span, height)
+	case !s.atLatestHead:
+		return 0, fmt.Errorf("%w; use another signer, or give --cut-off %d, which shuts out every machine that the stolen signer admitted later", errHeadUnconfirmed, head)
 	}
-	return 0, fmt.Errorf("%w: %s; give a height, and --cut-off %d is safe", ErrUntimed, span, span.Low)
+	if earlier.proposed < height {
+		return 0, fmt.Errorf("%w: the stamps give --cut-off %d, but a removal of this key that was never approved gave height %d; give the height that is from before the theft",
+			ErrUntimed, height, earlier.proposed)
+	}
+	return height, nil
 }

@@ -28,11 +28,12 @@ func (c *cluster) theft() time.Time {
 // cutOffAt asks signer 0 for the cut-off of the last signer's removal.
 func (c *cluster) cutOffAt(theft time.Time) (uint64, error) {
 	stolen := trust.SignerID(len(c.signers) - 1)
-	p, err := c.signers[0].Draft(remove(proposal.Removal{Signer: fmt.Sprint("signer-", stolen), Stolen: true, Before: theft}))
-	if err != nil {
+	p := expect[*proposal.Proposal](c)
+	c.signers[0].Preview(remove(proposal.Removal{Signer: fmt.Sprint("signer-", stolen), Stolen: true, Before: theft}), p.done)
+	if err := p.wait(); err != nil {
 		return 0, err
 	}
-	return handOverIn(p, stolen).CutOff.Height, nil
+	return handOverIn(p.value, stolen).CutOff.Height, nil
 }
 
 func (c *cluster) wantCutOff(theft time.Time, want uint64) {
@@ -162,6 +163,24 @@ func TestStampsOutlastARestartOfEveryServer(t *testing.T) {
 	c.wantCutOff(theft, good)
 }
 
+func TestASignerThatIsCutOffTakesNoTimeForItsOldHead(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(3, 1)
+	c.world.Run(3 * time.Second)
+	c.world.Isolate(c.signers[0].node)
+	c.admit(3, c.net.NewMachine("depot")).must()
+	c.world.Run(20 * time.Second)
+	d := remove(proposal.Removal{Signer: "signer-3", Stolen: true, Before: c.trueTime()})
+	c.want(c.propose(0, d).wait(), ErrUntimed)
+	c.world.Heal()
+	c.settle()
+	d.Edit.Remove[0].Before = c.trueTime()
+	c.world.Run(time.Second)
+	if got := handOverIn(c.propose(0, d).must(), 3).CutOff; got != c.head().Head() {
+		t.Errorf("the cut-off is at height %d", got.Height)
+	}
+}
+
 func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	c, _, _ := recoveredAfter(t, 10*time.Minute)
 	s := c.signers[1]
@@ -169,7 +188,7 @@ func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	_, err := s.cutOffBy(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(6*time.Minute), 3)
 	c.want(err, ErrUntimed)
 	c.world.Run(2 * time.Minute)
-	if height, err := s.cutOffBy(s.env.Now(), 3); err != nil || height < gap.End() {
+	if height, err := c.cutOffAt(s.env.Now()); err != nil || height < gap.End() {
 		t.Errorf("a time after the crossing gave %d, %v", height, err)
 	}
 }

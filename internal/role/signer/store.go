@@ -17,7 +17,7 @@ const (
 	voteKey        = "Sv" // the voter's record
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
-	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
+	cutOffPrefix   = "Sc" // by signer and approver: the cut-off of a removal that was voided
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
 	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se", and package notes "Sn".
 

@@ -14,30 +14,49 @@ import (
 // A change is for one epoch, so any other change that is sealed first voids a
 // removal. The key is no less stolen for that, and no later.
 
-func cutOffKey(id trust.SignerID) []byte {
-	return binary.BigEndian.AppendUint64([]byte(cutOffPrefix), uint64(id))
+// cutOffKey is that of a stolen signer and an approver. The rows of 0.9.0 name no approver.
+func cutOffKey(signers ...trust.SignerID) []byte {
+	key := []byte(cutOffPrefix)
+	for _, id := range signers {
+		key = binary.BigEndian.AppendUint64(key, uint64(id))
+	}
+	return key
 }
 
-// stolenCutOff returns a proposal's cut-off for a key, unless only that key approves of it.
-func stolenCutOff(h *held, id trust.SignerID) (height uint64, ok bool) {
-	if !h.removes(id) || !slices.ContainsFunc(h.approvers(), func(approver trust.SignerID) bool { return approver != id }) {
-		return 0, false
+// stolenCutOff returns a proposal's cut-off for a key, or noCutOff.
+func stolenCutOff(h *held, id trust.SignerID) uint64 {
+	if !h.removes(id) || !slices.Contains(h.Authority().NewHandOvers(&h.Change.Authority), id) {
+		return noCutOff
 	}
-	handOver := handOverIn(&h.Proposal, id)
-	return handOver.CutOff.Height, handOver.Stolen && slices.Contains(h.Authority().NewHandOvers(&h.Change.Authority), id)
+	return sealedCutOff(h.Change.Authority.Signers[id])
 }
 
 // keepCutOffs saves those of a proposal that the log has passed by.
 func (dk *proposalStore) keepCutOffs(h *held) {
 	for i, signer := range dk.state().Authority().Signers {
-		id := trust.SignerID(i)
-		if height, ok := stolenCutOff(h, id); ok && height < sealedCutOff(signer) {
-			earlier, _ := dk.earlierCutOff(id)
-			var batch kv.Batch
-			batch.Set(cutOffKey(id), binary.BigEndian.AppendUint64(nil, min(height, earlier)))
-			dk.disk.Put(&batch)
+		height := stolenCutOff(h, trust.SignerID(i))
+		if height >= sealedCutOff(signer) {
+			continue
 		}
+		var batch kv.Batch
+		for _, approver := range h.approvers() {
+			key := cutOffKey(trust.SignerID(i), approver)
+			kept, _ := dk.keptCutOff(key) // a failed read ends the signer
+			batch.Set(key, binary.BigEndian.AppendUint64(nil, min(height, kept)))
+		}
+		dk.disk.Put(&batch)
 	}
+}
+
+func (dk *proposalStore) keptCutOff(key []byte) (uint64, error) {
+	row, err := dk.disk.Get(key)
+	switch {
+	case len(row) == 8:
+		return binary.BigEndian.Uint64(row), nil
+	case errors.Is(err, kv.ErrNotFound):
+		return noCutOff, nil
+	}
+	return noCutOff, dk.fatal(err)
 }
 
 const noCutOff = ^uint64(0)
@@ -49,23 +68,46 @@ func sealedCutOff(signer trust.Signer) uint64 {
 	return signer.HandOver.CutOff.Height
 }
 
-// earlierCutOff returns the lowest that a sealed, open or voided removal gave for a stolen key, or noCutOff.
-func (dk *proposalStore) earlierCutOff(id trust.SignerID) (height uint64, err error) {
-	height = sealedCutOff(dk.state().Authority().Signers[id])
-	if row, err := dk.disk.Get(cutOffKey(id)); len(row) == 8 {
-		height = min(height, binary.BigEndian.Uint64(row))
-	} else if !errors.Is(err, kv.ErrNotFound) && dk.fatal(err) != nil {
-		return height, err
+// cutOffs are the lowest that sealed, open or voided removals gave for a stolen key. Each may be noCutOff.
+type cutOffs struct {
+	// binding has had all its approvals, or this signer's. No time moves the cut-off beyond it.
+	binding uint64
+	// proposed is only the word of other signers, who may be right or may be thieves.
+	proposed uint64
+}
+
+// earlierCutOffs leaves out the word of that key, and of any other that is known to be stolen.
+func (dk *proposalStore) earlierCutOffs(id trust.SignerID) (found cutOffs, err error) {
+	found.binding = dk.approvedCutOff(id)
+	if found.proposed, err = dk.keptCutOff(cutOffKey(id)); err != nil {
+		return found, err
 	}
-	for _, h := range dk.proposals {
-		if proposed, ok := stolenCutOff(h, id); ok {
-			height = min(height, proposed)
+	for approver := range trust.SignerID(len(dk.state().Authority().Signers)) {
+		height, err := dk.keptCutOff(cutOffKey(id, approver))
+		if err != nil {
+			return found, err
+		}
+		for _, h := range dk.proposals {
+			if h.approvedBy(approver) {
+				height = min(height, stolenCutOff(h, id))
+			}
+		}
+		if dk.isOwn(approver) {
+			found.binding = min(found.binding, height)
+		} else if approver != id && dk.approvedCutOff(approver) == noCutOff {
+			found.proposed = min(found.proposed, height)
 		}
 	}
-	if d := dk.strictestRemoval(id); d != nil && d.Change.Authority.Signers[id].HandOver.Stolen {
-		height = min(height, d.Change.Authority.Signers[id].HandOver.CutOff.Height)
+	return found, nil
+}
+
+// approvedCutOff is that of the strictest removal of a stolen key which is sealed, or out as a denial.
+func (dk *proposalStore) approvedCutOff(id trust.SignerID) uint64 {
+	height := sealedCutOff(dk.state().Authority().Signers[id])
+	if d := dk.strictestRemoval(id); d != nil {
+		height = min(height, sealedCutOff(d.Change.Authority.Signers[id]))
 	}
-	return height, nil
+	return height
 }
 
 // EarlierCutOff returns the height beyond which no time moves a signer's cut-off, if there is one.
@@ -74,8 +116,8 @@ func (dk *proposalStore) EarlierCutOff(signer string) (height uint64, ok bool) {
 	if err != nil {
 		return 0, false
 	}
-	height, err = dk.earlierCutOff(id)
-	return height, err == nil && height != noCutOff
+	earlier, err := dk.earlierCutOffs(id)
+	return earlier.binding, err == nil && earlier.binding != noCutOff
 }
 
 // strictestRemoval returns the denial that asks the most for a signer: theft before retirement, then

@@ -1,6 +1,9 @@
 package signer
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,8 +41,23 @@ func TestRepeatingARemovalLaterDoesNotMoveItsCutOff(t *testing.T) {
 	c.signers[1].node.Restart()
 	c.settle()
 	expectCutOff("once it is void", 1, again(), good)
-	expectCutOff("on another heir", 4, again(), good)
+	if _, err := c.signers[4].Draft(again()); !errors.Is(err, ErrUntimed) || !strings.Contains(err.Error(), fmt.Sprint("gave height ", good)) {
+		t.Errorf("another heir is not told of the earlier cut-off: %v", err)
+	}
 	expectCutOff("given as a height", 1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(good + 1)}), good+1)
+}
+
+func TestAThiefsProposalPinsNoCutOff(t *testing.T) {
+	c := newCluster(t, 5)
+	c.enrol(4, 1)
+	theft, good := c.theft(), c.head().Height()
+	c.enrol(4, 1)
+	c.propose(3, stolen("signer-4", 0)).must()
+	c.awaitApprovals(0, 1)
+	_, err := c.cutOffAt(theft)
+	c.want(err, ErrUntimed)
+	c.enact(stolen("signer-3", 0), 0, 1)
+	c.wantCutOff(theft, good)
 }
 
 // voidAfterDenial approves signer 0's removal in an outage, and then seals a rival

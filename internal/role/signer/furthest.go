@@ -1,0 +1,42 @@
+package signer
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// Machines judge a denial at their own heads. Those are above the signer's while it is behind, or while blocks are lost.
+
+// isRelay reports whether the signer or the machines would refuse one signer's denial of a machine.
+func (b *base) isRelay(machine trust.Target) bool {
+	return b.state().Settings().IsRelay(machine) || b.furthestKnown().Settings().IsRelay(machine)
+}
+
+// furthestKnown is the highest head that is known to be sealed, with or without its roster.
+func (b *base) furthestKnown() *trust.Trail {
+	furthest := &b.feed.Furthest().Trail
+	if shown := b.feed.Shown(); shown != nil && shown.Height() > furthest.Height() {
+		return &shown.Trail
+	}
+	return furthest
+}
+
+// missing returns how many more signers must approve a proposal, for this signer and for machines that have lost blocks.
+func (b *base) missing(h *held) int {
+	if h.EndsWait() {
+		return h.Missing()
+	}
+	needed := max(h.Authority().Approvals(), b.feed.Furthest().Authority().Approvals())
+	return max(0, needed-len(b.stillCurrent(h.Votes(0))))
+}
+
+// stillCurrent leaves out the approvals of signers that lost blocks have removed. Machines refuse a denial that has one.
+func (b *base) stillCurrent(approvals []trust.Vote) []trust.Vote {
+	return slices.DeleteFunc(approvals, func(v trust.Vote) bool { return b.feed.Furthest().Authority().Active(v.Signer) == nil })
+}
+
+// machinesTake reports whether a denial is in force here, and has approvals that count on machines.
+func (b *base) machinesTake(id trust.Hash) bool {
+	return b.Denials().Enforces(id) && b.Denials().Get(id).CheckSigners(b.furthestKnown().Authority()) == nil
+}
