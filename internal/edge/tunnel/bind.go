@@ -60,7 +60,7 @@ func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 	case len(datagram) == device.MessageInitiationSize && datagram[0] == device.MessageInitiationType:
 		return !b.tunnel.keepEarly(from, datagram) && !b.tunnel.takeInitiation(from, datagram)
 	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
-		b.tunnel.receivedResponse(addressOf(from))
+		return b.tunnel.receivedResponse(addressOf(from), datagram)
 	case len(datagram) == device.MessageCookieReplySize && datagram[0] == device.MessageCookieReplyType:
 		b.tunnel.receivedCookie(addressOf(from), datagram)
 	}

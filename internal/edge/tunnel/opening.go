@@ -11,10 +11,11 @@ import (
 )
 
 // WireGuard waits five seconds before it retries a handshake. Between peers
-// that are added on demand, three things would often cost that wait:
+// that are added on demand, four things would often cost that wait:
 //
 //   - The initiation arrives before the other end has added this one. So it is
 //     sent again, unchanged, and the other end lets only one copy through.
+//   - The response is lost. So each further copy of the initiation gets the same response again.
 //   - Both ends initiate at once, and each abandons its own handshake to answer
 //     the other's. Then the end with the lower key starts again.
 //   - An end that has many handshakes waiting drops the other's message, and
@@ -27,7 +28,9 @@ type firstHandshake struct {
 	resendAt    time.Time
 	pause       time.Duration
 	theirs      []byte    // the peer's last initiation
+	response    []byte    // to that
 	respondedAt time.Time // to the peer's initiation
+	repeating   bool      // a copy of the response waits to be sent
 	cookie      bool      // was demanded, by either end
 	answered    bool      // this end's initiation got a response
 	restartAt   time.Time // set when the handshakes have crossed, or for the cookie
@@ -77,10 +80,10 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) bool {
 	switch first := &r.first; datagram[0] {
 	case device.MessageInitiationType:
 		first.initiation, first.pause, first.answered = slices.Clone(datagram), min(max(firstResend, r.roundTrip*5/4), silentAfter), false
-		first.resendAt = time.Now().Add(first.pause)
+		first.resendAt, r.response = time.Now().Add(first.pause), nil
 		t.wake(r, first.resendAt)
 	case device.MessageResponseType:
-		first.respondedAt = time.Now()
+		first.response, first.respondedAt = slices.Clone(datagram), time.Now()
 	case device.MessageCookieReplyType:
 		if first.answered && !first.cookie {
 			t.restartWithCookie(r)
@@ -104,18 +107,45 @@ func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	}
 	last := r.first.theirs
 	if bytes.Equal(last, datagram) {
+		if e, response, to := t.engine, r.first.response, r.peer.Endpoint; response != nil && !r.first.repeating {
+			r.first.repeating = true
+			t.responses.add(func() { t.respondAgain(r, func() { e.resend(response, to) }) })
+		}
 		return true
 	}
-	r.first.theirs = slices.Clone(datagram)
+	r.first.theirs, r.first.response = slices.Clone(datagram), nil
 	if e, first := t.engine, (&initiation{r.first.theirs, from}); last == nil {
 		t.responses.add(func() { e.respond(first) })
 	}
 	return last == nil
 }
 
-func (t *Tunnel) receivedResponse(from netip.AddrPort) {
+func (t *Tunnel) respondAgain(r *route, send func()) {
+	t.mu.Lock()
+	due := r.first.repeating // unless the session has begun, or the peer has gone
+	r.first.repeating = false
+	t.mu.Unlock()
+	if due {
+		send()
+	}
+}
+
+// receivedResponse reports whether WireGuard may get a response. It gets no copy, since two of its
+// workers could each take one at the same moment, and begin two sessions with the same keys.
+func (t *Tunnel) receivedResponse(from netip.AddrPort, datagram []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if r := t.addedAt[from]; r != nil {
+		if bytes.Equal(r.response, datagram) {
+			return false
+		}
+		r.response = slices.Clone(datagram)
+	}
+	t.noteResponse(from)
+	return true
+}
+
+func (t *Tunnel) noteResponse(from netip.AddrPort) {
 	r := t.opening[from]
 	if r == nil || r.first.initiation == nil {
 		return
@@ -169,14 +199,18 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 
 // restartHandshake also sends the held packets again. On a slow machine the
 // old handshake may yet have finished, and taken them into a doomed session.
+// Dropping the session and sending again are one step under mu. A packet from the peer
+// in between would discard the held packets, just when WireGuard has lost its own copies.
 func (t *Tunnel) restartHandshake(r *route) {
 	initiate := func() {}
 	t.control.Lock()
-	if t.peers[r.peer.Key] == r {
+	t.mu.Lock()
+	if t.peers[r.peer.Key] == r && r.heard.IsZero() {
 		initiate = t.engine.dropSession(r.peer.Key)
-		t.emptyShare(r)
-		t.release(r)
+		t.cameOut(r, r.share.entered)
+		t.sendHeld(r, time.Now())
 	}
+	t.mu.Unlock()
 	t.control.Unlock()
 	initiate()
 }

@@ -65,3 +65,29 @@ func TestResponseDroppedForWantOfACookieIsAskedForAgain(t *testing.T) {
 		})
 	})
 }
+
+func TestALostResponseCostsNoNewHandshake(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	b.wire.hold(true)
+	a.send(b, "first")
+	tunneltest.Contact(a.End, b.End)
+	edgetest.Eventually(t, "b has responded", b.wire.hasSent)
+	b.wire.mu.Lock()
+	b.wire.holding, b.wire.held = false, nil
+	b.wire.mu.Unlock()
+	b.expect("first")
+	if _, initiations := a.wire.counts(); initiations != 1 {
+		t.Errorf("it took %d handshakes", initiations)
+	}
+}
+
+func TestWireGuardGetsNoCopyOfAResponse(t *testing.T) {
+	t.Parallel()
+	a, b := connected(t)
+	response := make([]byte, device.MessageResponseSize)
+	response[0] = device.MessageResponseType
+	if !a.TakesResponse(b.Peer.Endpoint, response) || a.TakesResponse(b.Peer.Endpoint, response) {
+		t.Error("it did not get exactly one")
+	}
+}

@@ -58,6 +58,8 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
+	// response is the peer's last response to a handshake.
+	response []byte
 	// hailed is when it was last hailed, and hailReported when a hail either way was last reported. Told is when a word of its was.
 	hailed, hailReported, told time.Time
 	// unprompted counts the packets from it, other than TCP's, since the last for it.
@@ -235,11 +237,15 @@ func (t *Tunnel) release(r *route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r.ready = true
+	t.sendHeld(r, now)
+	t.wake(r, now.Add(t.config.IdleAfter))
+}
+
+func (t *Tunnel) sendHeld(r *route, now time.Time) {
 	if len(r.held) > 0 {
 		t.push(r, r.held)
 		t.expectAnswer(r, now)
 	}
-	t.wake(r, now.Add(t.config.IdleAfter))
 }
 
 // expel shuts the packet-level checks to a peer. Its unanswered packets wait

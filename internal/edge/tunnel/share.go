@@ -57,13 +57,6 @@ func (t *Tunnel) pauseIfNearlyFull(r *route, limit int, packets [][]byte) {
 	}
 }
 
-// emptyShare follows the dropping of all that WireGuard had for a peer.
-func (t *Tunnel) emptyShare(r *route) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.cameOut(r, r.share.entered)
-}
-
 // probe pings a peer whatever its share, since that alone can show that the packets before it are gone.
 func (t *Tunnel) probe(r *route) {
 	r.probed = time.Now()

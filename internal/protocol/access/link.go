@@ -10,8 +10,9 @@ import (
 )
 
 // maxWithheld and maxWithheldBytes bound the frames that wait for a link's other end to become a reader.
+// The first has room for a burst of small denials, or a parent that is a block behind would hang up on all its newcomers.
 const (
-	maxWithheld      = 64
+	maxWithheld      = 512
 	maxWithheldBytes = 64 << 10
 )
 
@@ -84,7 +85,7 @@ func (l *link) SendFirst(frame wire.Frame) {
 
 // passes reports whether a frame may leave now. If not, it keeps the frame for later.
 func (l *link) passes(frame wire.Frame) bool {
-	if head := l.guard.settled; head != nil && head.Height() >= l.standing.height && l.standing.reader {
+	if head := l.guard.settled; head != nil && l.standing.reader && l.standing.yieldsTo(head) {
 		l.judge(head)
 		l.wait()
 	}

@@ -18,6 +18,11 @@ type standing struct {
 	height uint64
 }
 
+// yieldsTo reports whether a head can say more than the one that gave the standing. Evidence of the same height may lack the machine's page.
+func (s standing) yieldsTo(head *trust.Sight) bool {
+	return head.Height() > s.height || head.Height() == s.height && (!s.machine || head.Known.Knows(s.slot))
+}
+
 // judge brings the link's standing up to a head.
 func (l *link) judge(head *trust.Sight) {
 	if head == nil {

@@ -94,6 +94,7 @@ func (a *Agent) load() error {
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
 	a.keys.releasePin(a.chain.State())
 	a.loadDenials(journal)
+	tmpfsCopy.NoteDoubt()
 	return nil
 }
 

@@ -166,6 +166,15 @@ func (s *TmpfsCopy) save() {
 	}
 }
 
+// NoteDoubt writes the copy before it returns, if the start has found that the machine cannot tell what it has lost.
+// The evidence, such as a read-only disk, may be gone at the next start. It is only for the start, when no write is under way.
+func (s *TmpfsCopy) NoteDoubt() {
+	if s != nil && s.chain.config.Journal.owed.Unknown {
+		write := s.file.begin()
+		write.Done(write.Do(s.file.lane.disk))
+	}
+}
+
 func (s *TmpfsCopy) behindJournal() bool {
 	j := s.chain.config.Journal
 	return len(s.denials) > 0 || s.held.owed != j.owed || s.held.record != max(j.last, j.noted.record)
