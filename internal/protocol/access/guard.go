@@ -40,6 +40,8 @@ type Config struct {
 	Own func() []trust.Credential
 	// Revouched returns the re-vouched credentials that a machine holds.
 	Revouched func() []trust.Credential
+	// Renewals lists what a re-vouch may have made of a credential.
+	Renewals func(trust.Credential) []trust.Credential
 	// Rotated reports whether a machine holds a block that rotates an admission.
 	Rotated func(trust.Target) bool
 	// Ended reports whether a head that a machine could not store, before it started, ended an admission.
@@ -167,5 +169,8 @@ func Member(guarded node.Link) (slot uint32, proved bool) {
 	}
 	return 0, false
 }
+
+// Renewed returns the credential that the other end lacks, if it was known by a re-vouch that it has missed.
+func (l *link) Renewed() *trust.Credential { return l.standing.renewed }
 
 func (l *link) Member() (slot uint32, proved bool) { return l.standing.slot, l.standing.machine }

@@ -39,7 +39,7 @@ func (l *link) tellOutside(after uint64, callee bool) {
 	}
 	_, wasSigner := head.Authority().Find(l.key)
 	lacksEpoch := after < head.Epochs[len(head.Epochs)-1].Header.Height
-	if page == nil && (l.toldEpochs == len(head.Epochs) || !wasSigner && !l.gone() && (!callee || !lacksEpoch)) {
+	if page == nil && (l.toldEpochs == len(head.Epochs) || !wasSigner && !l.gone() && (!callee || !lacksEpoch) && !l.lacksReplicas(head, after)) {
 		return
 	}
 	l.toldEpochs = len(head.Epochs)
@@ -53,6 +53,12 @@ func (l *link) tellOutside(after uint64, callee bool) {
 	if page == nil && l.gone() && g.cfg.Unrecorded != nil {
 		g.cfg.Unrecorded(l, l.shown[0].Target()) // its slot is only its own word, so it gets no page
 	}
+}
+
+// lacksReplicas reports whether the other end claims to be a machine, at a height that names other replicas. It may be one that only a server can recognise.
+func (l *link) lacksReplicas(head *trust.Sight, height uint64) bool {
+	then := head.Back(height)
+	return len(l.shown) > 0 && height > 0 && !slices.Equal(then.Authority().Coordinators, head.Authority().Coordinators)
 }
 
 func (l *link) takeEndVote(vote trust.Vote) {

@@ -14,6 +14,8 @@ type standing struct {
 	machine  bool
 	slot     uint32
 	occupant [2]byte
+	// renewed is set if the machine has missed its re-vouch.
+	renewed *trust.Credential
 	// height is that of the head.
 	height uint64
 }
@@ -54,10 +56,30 @@ func (s standing) holds(head *trust.Sight, key trust.PublicKey) bool {
 // counts for nothing, however it is signed: a vouch covers neither slot nor height, so a former machine could claim any.
 func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) standing {
 	machines := g.machinesOf(head)
+	if k := g.renew(machines, shown); k != nil {
+		return standing{reader: true, machine: true, slot: k.Slot, occupant: machines.Entry(k.Slot).Occupant, renewed: k}
+	}
 	if slot, found := g.slotOf(machines, key, shown); found {
 		return standing{reader: true, machine: true, slot: slot, occupant: machines.Entry(slot).Occupant}
 	}
 	return standing{reader: head.Authority().Lists(key) || machines.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}
+}
+
+// renew puts a vouch that this machine knows into a credential whose owner has missed it. It returns nil unless the head proves the result.
+func (g *Guard) renew(head *trust.Sight, shown []trust.Credential) (renewed *trust.Credential) {
+	for i := range shown {
+		if g.cfg.Renewals == nil || head.Authority().Honours(&shown[i]) == nil {
+			continue
+		}
+		for _, k := range g.cfg.Renewals(shown[i]) {
+			if head.Shows(&k) {
+				return &k
+			} else if k.Owns(head.Entry(k.Slot)) {
+				renewed = &k
+			}
+		}
+	}
+	return renewed
 }
 
 func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) (slot uint32, found bool) {

@@ -64,11 +64,16 @@ func (sv *server) credentialOf(p *peer) *trust.Credential {
 	if directory := sv.directory(); directory != nil {
 		return directory.ByIdentity(p.Link.Peer())
 	}
+	var renewed *trust.Credential
+	if link, guarded := p.Link.(interface{ Renewed() *trust.Credential }); guarded {
+		renewed = link.Renewed()
+	}
 	held := sv.heldRevouched()
-	if i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.Link.Peer() }); i >= 0 {
+	i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.Link.Peer() })
+	if i >= 0 && (renewed == nil || held[i].Vouched >= renewed.Vouched) {
 		return &held[i]
 	}
-	return nil
+	return renewed
 }
 
 // revouchedFor puts the peer's own first and then its depot's, in case there are too many.

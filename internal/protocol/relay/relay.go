@@ -275,6 +275,14 @@ func (r *Relay) keepOutside(parents int) {
 	r.keep(r.replicas(start, beat), 1, followed, rest)
 }
 
+// SetCoordinators replaces Config.Coordinators.
+func (r *Relay) SetCoordinators(extra []trust.Coordinator) {
+	r.config.Coordinators = extra
+	if !r.stopped {
+		r.repairIn(0)
+	}
+}
+
 // replicas lists the coordinators from a starting point. The two roots start at
 // neighbours and walk apart, so they still differ after one replica fails.
 func (r *Relay) replicas(start int, beat uint8) (list []candidate) {

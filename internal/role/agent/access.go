@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -17,6 +18,7 @@ func (a *Agent) guardLinks() node.Env {
 		Named:     a.extraCoordinators,
 		Own:       a.introduction,
 		Revouched: revouchKeeper{a}.Revouched,
+		Renewals:  a.renewals,
 		Rotated:   func(machine trust.Target) bool { return a.chain.Rotated(machine) },
 		Ended:     a.endedBeforeStart,
 		Unproved:  func() { a.feed.Seek() },
@@ -51,6 +53,7 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 			}
 		}
 	}
+	shown = append(shown, a.earlier.toShow(a.head, own)...)
 	return shown[:min(len(shown), wire.MaxShown)]
 }
 
@@ -67,12 +70,24 @@ func (a *Agent) stayOut() {
 
 // shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
 func (a *Agent) shownOutside(head *trust.Trail, page *roster.Proof) {
+	a.learnReplicas(head)
 	if page == nil || a.self.credential == nil {
 		return
 	}
 	if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
 		a.provedOut(head)
 	}
+}
+
+// learnReplicas is for a machine that its peers cannot recognise, and whose replicas were replaced while it was away. The new ones know its key.
+func (a *Agent) learnReplicas(head *trust.Trail) {
+	next := head.Authority()
+	if a.relay == nil || !a.keys.onPinnedPath(head) || a.shown != nil && a.shown.Epoch >= next.Epoch || slices.Equal(next.Coordinators, a.coordinators()) {
+		return
+	}
+	a.shown = next
+	a.client.SetCoordinators(a.coordinators())
+	a.relay.SetCoordinators(a.extraCoordinators())
 }
 
 func (a *Agent) provedOut(head *trust.Trail) {

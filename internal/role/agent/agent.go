@@ -75,9 +75,13 @@ type Agent struct {
 	places     places
 	neighbours neighbours
 	revouches  revouches
-	removals   removals
-	names      names
-	nameIndex  nameIndex
+	vouches    vouches
+	earlier    earlier
+	// shown is the newest sealed authority that came from a node which does not serve this machine.
+	shown     *trust.Authority
+	removals  removals
+	names     names
+	nameIndex nameIndex
 	// damage is what the start found wrong with the files.
 	damage error
 	loss   lossWait
@@ -219,6 +223,9 @@ func (a *Agent) Override() []trust.Coordinator { return a.override.Replicas }
 
 // extraCoordinators returns those that know better than the head, if any.
 func (a *Agent) extraCoordinators() []trust.Coordinator {
+	if len(a.override.Replicas) == 0 && a.shown != nil && a.shown.Epoch > a.head.Authority().Epoch {
+		return a.shown.Coordinators
+	}
 	if len(a.override.Replicas) > 0 || a.head != nil && a.head.Reaches(a.keys.pin) {
 		return a.override.Replicas
 	}
@@ -228,6 +235,7 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 // verified follows each whole head, before it is passed on.
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.older = next.Roster
+	a.vouches.learn(next, applied)
 	a.keepRevouches(next, store.RevouchedIn(applied))
 	if next.Authority().Epoch != a.head.Whole().Authority().Epoch {
 		a.removals.review(next, a.denials)

@@ -103,7 +103,7 @@ func TestNoHeadIsStoredWithoutItsRevouches(t *testing.T) {
 // Another network's would stand in the way of those for the same slots.
 func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
 	f := newFleet(t, 1, 1)
-	m, files := f.machines[0], []string{"revouches", "names", "name-index"}
+	m, files := f.machines[0], []string{"revouches", "vouches", "earlier", "names", "name-index"}
 	left := errors.New("not yet")
 	m.Leave(func(err error) { left = err })
 	f.await(time.Second, "leaving", func() bool { return left == nil })

@@ -97,6 +97,9 @@ func (a *Agent) show(credential *trust.Credential) {
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
 	a.self.since = a.head.At(credential.Slot).Height()
 	a.setFloor()
+	if old != nil {
+		a.earlier.note(a.head, old, credential)
+	}
 	if old != nil && old.NodeKey != credential.NodeKey {
 		a.rotation.rest.switched(a.env.Uptime(), a.peers.Len() > 0)
 		// Peers would go on sending to the old key until this head reached them. Even one

@@ -75,6 +75,8 @@ func (a *Agent) load() error {
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
 	a.neighbours.file = store.AddValue(a.writer, neighboursFile, &a.neighbours)
 	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
+	a.vouches.file = store.AddValue(a.writer, vouchesFile, &a.vouches)
+	a.earlier.file = store.AddValue(a.writer, earlierFile, &a.earlier)
 	a.removals.file = store.AddValue(a.writer, removalsFile, &a.removals)
 	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)

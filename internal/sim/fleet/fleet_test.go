@@ -236,13 +236,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testing.T) {
 	t.Parallel()
 	const seed = 3070412128
-	switch err := Run(seed, nil).Err; {
-	case err == nil:
-		t.Log("open, but passed: see journal/bugs/bug-8.44-rotated-machine-far-behind-is-not-served.md")
-	case *knownMisses || !strings.Contains(err.Error(), "P2 without a coordinator"):
+	if err := Run(seed, nil).Err; err != nil {
 		t.Errorf("-replay %d: %v", seed, err)
-	default:
-		t.Logf("expected failure: %v", err)
 	}
 }
 
