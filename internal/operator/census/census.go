@@ -8,6 +8,7 @@ package census
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -172,6 +173,8 @@ type Server struct {
 	HeadAt func(uint64) (trust.Head, error)
 	// Machines are in the order of their slots.
 	Machines []*trust.Credential
+	// Address gives where a machine listens.
+	Address func(*trust.Credential) netip.AddrPort
 	// Refused gives the Refused of a machine's report.
 	Refused func(*trust.Credential) string
 	// Denials is the digest of the open ones.
@@ -192,7 +195,8 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
-	trees := map[string]*tree{}
+	trees, places := map[string]*tree{}, sites{}
+	var listedAt []*siteTally
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
@@ -226,14 +230,21 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Release != "" {
 			fleet.Releases[report.Release]++
 		}
+		var place *siteTally
+		if q.Limit > 0 { // a command that only counts asks many times a second
+			place = places.count(depot, s.Address(k), report.Answer == control.Confirmed || report.Answer == control.ShutOut)
+		}
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
 		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
 		case len(fleet.Listed) < q.Limit:
-			fleet.Listed = append(fleet.Listed, report)
+			fleet.Listed, listedAt = append(fleet.Listed, report), append(listedAt, place)
 		default:
 			fleet.Unlisted++
 		}
+	}
+	for i, place := range listedAt {
+		fleet.Listed[i].SiteConfirmed = !fleet.Listed[i].Reported() && place.confirmed()
 	}
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet

@@ -1,6 +1,7 @@
 package census_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -24,7 +25,8 @@ func serverOf(n *trusttest.Network) census.Server {
 		return n.HeadAt(height), nil
 	}
 	return census.Server{Head: n.State.Head(), HeadAt: headAt, Machines: slices.Collect(n.Directory.Credentials()),
-		Refused: func(*trust.Credential) string { return "" }, ReachesFleet: true}
+		Refused: func(*trust.Credential) string { return "" }, ReachesFleet: true,
+		Address: func(k *trust.Credential) netip.AddrPort { return n.State.Roster.Entry(k.Slot).Address }}
 }
 
 func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {

@@ -209,7 +209,7 @@ func (a *app) stillStore(dir home.Dir) (store stillStore, err error) {
 
 func (a *app) snapshot(dir home.Dir) (stillStore, error) {
 	client := control.Dial(string(dir))
-	before, err := call(a, client, control.StatusRoute, control.None{})
+	before, err := a.runningStatus(client)
 	if err != nil {
 		return stillStore{}, err
 	}

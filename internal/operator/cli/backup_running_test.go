@@ -24,7 +24,7 @@ func TestARunningSignerThatHasLostItsLogIsNotBackedUp(t *testing.T) {
 	trusttest.Must(ledger.Open(db, s.net.Genesis, s.net.Verifier))
 	server := control.NewServer(string(home.Signer), slog.New(slog.DiscardHandler))
 	control.Handle(server, control.StatusRoute, func(context.Context, control.None) (control.Status, error) {
-		return control.Status{Role: string(home.Signer), StoredHeight: new(uint64)}, nil
+		return control.Status{Role: string(home.Signer), StoredHeight: new(uint64), Authority: &control.Authority{}}, nil
 	})
 	control.Handle(server, control.SnapshotRoute, func(context.Context, control.None) (string, error) {
 		scratch := trusttest.Must(s.dir.NewScratch())

@@ -33,6 +33,8 @@ type app struct {
 	local   bool
 	timeout time.Duration
 
+	// clients has one for each directory, so that a head which was confirmed binds the rest of the command.
+	clients map[string]*control.Client
 	// parsed is set once the command line has been accepted.
 	parsed bool
 	// printed is set once a result has been written.
@@ -66,7 +68,7 @@ func register(group string, builders ...func(*app) *cobra.Command) {
 
 // Main runs the command line and returns the exit code.
 func Main(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
-	a := &app{ctx: ctx, in: in, out: &terminal.Sticky{W: out}, errOut: errOut}
+	a := &app{ctx: ctx, in: in, out: &terminal.Sticky{W: out}, errOut: errOut, clients: map[string]*control.Client{}}
 	root := a.root()
 	root.InitDefaultCompletionCmd()
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {

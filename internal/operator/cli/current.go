@@ -21,12 +21,11 @@ func (a *app) withLocal(cmd *cobra.Command) *cobra.Command {
 func (a *app) requireCurrent(client *control.Client) error {
 	var unconfirmed error
 	if !a.local {
-		// The node gives up first, because it can say why.
-		if _, unconfirmed = call(a, client, control.ConfirmRoute, a.timeout*3/4); unconfirmed == nil {
+		if unconfirmed = a.service(client).CatchUp(a.ctx, a.timeout); unconfirmed == nil {
 			return nil
 		}
 	}
-	status, err := call(a, client, control.StatusRoute, control.None{})
+	status, err := a.runningStatus(client)
 	switch {
 	case err != nil:
 		return err

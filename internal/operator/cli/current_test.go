@@ -24,8 +24,8 @@ func cutOffReplica(t *testing.T) (dir string) {
 	control.Handle(server, control.MachinesRoute, func(context.Context, control.Query) (control.Machines, error) {
 		return control.Machines{{Name: "laptop"}}, nil
 	})
-	control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.None, error) {
-		return control.None{}, control.Errorf(control.Unavailable, "no quorum has confirmed its head")
+	control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.Confirmation, error) {
+		return control.Confirmation{}, control.Errorf(control.Unavailable, "no quorum has confirmed its head")
 	})
 	dir = t.TempDir()
 	if err := server.Listen(dir); err != nil {

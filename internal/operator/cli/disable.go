@@ -95,7 +95,7 @@ func (a *app) checkSpendable(secret trust.Secret) error {
 	if !control.Is(unlisted, control.Refused) {
 		return unlisted
 	}
-	_, err := call(a, a.client(anyRole...), control.ConfirmRoute, min(service.Briefly, a.timeout*3/4))
+	err := a.service(a.client(anyRole...)).CatchUp(a.ctx, service.Briefly)
 	switch {
 	case err == nil:
 		return a.checkListed(secret, "")

@@ -37,7 +37,7 @@ func (a *app) streamEvents(cmd *cobra.Command, q control.EventQuery) error {
 	}
 	client := a.ledger()
 	if q.Wait && !cmd.Flags().Changed("after") {
-		status, err := call(a, client, control.StatusRoute, control.None{})
+		status, err := a.runningStatus(client)
 		if err != nil {
 			return err
 		}

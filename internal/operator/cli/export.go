@@ -62,7 +62,7 @@ func (a *app) export(path string) (exported, error) {
 	if err := a.requireCurrent(client); err != nil {
 		return exported{}, err
 	}
-	status, err := call(a, client, control.StatusRoute, control.None{})
+	status, err := a.runningStatus(client)
 	if err != nil {
 		return exported{}, err
 	}

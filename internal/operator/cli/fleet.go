@@ -88,7 +88,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 
 var callFindings = map[string]string{
 	control.CallAnswered:   "none, though its agent took a call",
-	control.CallRefused:    "none, and no agent listens at its address",
+	control.CallRefused:    "none, and a call to its address was refused",
 	control.CallUnanswered: "none, and a call went unanswered",
 }
 
@@ -123,7 +123,7 @@ func (a *app) printEnforcement(e *control.Enforcement) {
 	if e != nil {
 		a.say("%d of %s confirmed within %.2f s.", e.Confirmed, terminal.Count(e.Machines, "machine"), e.Seconds)
 		if len(e.Off) > 0 {
-			a.say("No answer came from %s, which may be off or hung. Each catches up at its next contact.", terminal.Count(len(e.Off), "machine"))
+			a.say("No answer came from %s, which may be off or hung. Each was not reached, and may lack the revocation until its next contact.", terminal.Count(len(e.Off), "machine"))
 		}
 		rest := slices.Concat(e.Unconfirmed, e.Off)
 		shown := min(len(rest), shownMachines)

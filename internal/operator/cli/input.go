@@ -49,12 +49,16 @@ func (a *app) dir(roles ...home.Role) home.Dir {
 }
 
 func (a *app) client(roles ...home.Role) *control.Client {
-	return control.Dial(string(a.dir(roles...)))
+	dir := string(a.dir(roles...))
+	if a.clients[dir] == nil {
+		a.clients[dir] = control.Dial(dir)
+	}
+	return a.clients[dir]
 }
 
 // servedBy is client for calls that each of the roles serves.
 func (a *app) servedBy(roles ...home.Role) *control.Client {
-	return control.Dial(string(a.dir(roles...)), roles...)
+	return a.client(roles...).ServedBy(roles...)
 }
 
 func (a *app) signer() *control.Client { return a.servedBy(home.Signer) }

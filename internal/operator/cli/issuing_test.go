@@ -45,8 +45,7 @@ func TestAnEmptyDepotIsNotAnyDepot(t *testing.T) {
 
 func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.StatusRoute, control.Status{Height: 6})
-		answer(server, control.ConfirmRoute, control.None{})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(6))})
 		control.Handle(server, control.WithdrawRoute, func(_ context.Context, w control.Withdrawal) (control.Receipt, error) {
 			return control.Receipt{Height: w.Through + 1}, nil
 		})
@@ -59,8 +58,8 @@ func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 
 func TestASignerOfAnotherReleaseIsToBeRestartedAndAnotherRoleIsAMistake(t *testing.T) {
 	olderRequest := func(server *control.Server) {
-		answer(server, control.StatusRoute, control.Status{})
-		answer(server, control.ConfirmRoute, control.None{})
+		answer(server, control.StatusRoute, control.Status{Authority: &control.Authority{}})
+		answer(server, control.ConfirmRoute, control.Confirmation{})
 		control.Handle(server, control.Route[control.None, control.None]{Path: control.WithdrawRoute.Path},
 			func(context.Context, control.None) (control.None, error) { return control.None{}, nil })
 	}

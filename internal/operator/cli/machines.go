@@ -242,7 +242,7 @@ of them: that tries the network, and shows what those two enforce at their own h
 			if err := a.requireCurrent(client); err != nil {
 				return err
 			}
-			status, err := call(a, client, control.StatusRoute, control.None{})
+			status, err := a.runningStatus(client)
 			if err != nil {
 				return err
 			}

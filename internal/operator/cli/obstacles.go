@@ -36,7 +36,7 @@ func obstaclesIn(fleet *control.Fleet, relays int) (obstacles []string) {
 	for _, m := range fleet.Listed {
 		switch {
 		case m.Call == control.CallRefused:
-			obstacles = append(obstacles, m.Name+" gave no report, and no agent listens at its address")
+			obstacles = append(obstacles, m.Name+" gave no report, and a call to its address was refused: no agent listens there, or a firewall rejects calls")
 		case m.Call == control.CallAnswered:
 			obstacles = append(obstacles, m.Name+" gave no report, though its agent runs")
 		case !m.Reported():

@@ -35,6 +35,11 @@ func (a *app) catchUpWithin(patience time.Duration) error {
 	return a.service(a.signer()).CatchUp(a.ctx, patience)
 }
 
+// runningStatus is the only status that a command may decide or answer by. It fails while the node's role is down.
+func (a *app) runningStatus(client *control.Client) (control.Status, error) {
+	return a.service(client).RunningStatus(a.ctx)
+}
+
 // awaitSaved waits until a majority of replicas has stored the signer's log.
 func (a *app) awaitSaved() error { return a.service(a.signer()).AwaitSaved(a.ctx) }
 

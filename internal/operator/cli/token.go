@@ -78,8 +78,9 @@ machine joins with it. A token is a secret, and is shown only once. Its terms an
 its label go into the log, so issuing needs a quorum of signers.
 
 With --csv it issues a token for each row, into the CSV file --out. The heading
-row needs a column called name, and may have depot, uses and expires; the flags
-fill what a row leaves empty. Every bad row is named before any token is issued.
+row needs a column called name, which gives each token its label. It may have
+depot, uses and expires; the flags of those names fill what a row leaves empty.
+Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
 since removed.`,
@@ -91,12 +92,15 @@ since removed.`,
 			if err := service.CheckTokenRequest(request); err != nil {
 				return invalid("%v", err)
 			}
-			if csvFile != "" {
+			switch {
+			case csvFile != "" && request.Label != "":
+				return invalid("--label does not go with --csv: each token's label is its row's name").
+					WithHint("give the tokens a depot, so that `meshlock token withdraw --depot` can end them together")
+			case csvFile != "":
 				return a.issueFromSheet(csvFile, outFile, request)
-			} else if outFile != "" {
+			case outFile != "":
 				return invalid("--out goes with --csv")
-			}
-			if a.dryRun {
+			case a.dryRun:
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
 			tokens, err := a.service(a.signer()).IssueTokens(a.ctx, []control.TokenRequest{request})
@@ -215,7 +219,7 @@ func (a *app) readOwnToken(client *control.Client, path string) (*trust.Token, e
 }
 
 func (a *app) networkOf(client *control.Client) (trust.Hash, error) {
-	status, err := call(a, client, control.StatusRoute, control.None{})
+	status, err := a.runningStatus(client)
 	if err == nil && status.Authority == nil {
 		err = noHead(&status)
 	}

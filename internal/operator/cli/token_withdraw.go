@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
@@ -31,23 +33,7 @@ depot, so far. Later tokens work. --depot does not touch tokens that name no dep
 			} else if !named {
 				return a.withdrawDepots(depots)
 			}
-			client := a.signer()
-			w, found, err := a.planWithdrawal(client, args, tokenFile)
-			if err != nil {
-				return err
-			}
-			count := terminal.Count(found, "token")
-			if slices.Contains(w.Labels, trust.LabelLost) {
-				count += " and any from 0.8.0 or older that no signer lists"
-			}
-			if err := a.confirm("Withdraw %s?", count); err != nil {
-				return err
-			}
-			receipt, err := a.withdraw(client, w)
-			if err != nil {
-				return err
-			}
-			return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
+			return a.withdrawNamed(args, tokenFile)
 		}),
 	}
 	cmd.Flags().StringVar(&tokenFile, "token-file", "", "withdraw the token in this `file`")
@@ -55,14 +41,50 @@ depot, so far. Later tokens work. --depot does not touch tokens that name no dep
 	return cmd
 }
 
-// planWithdrawal turns IDs, starts of IDs and labels into a request, and counts the tokens that it names.
-func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile string) (w control.Withdrawal, count int, err error) {
+func (a *app) withdrawNamed(names []string, tokenFile string) error {
+	client := a.signer()
+	plan, err := a.planWithdrawal(client, names, tokenFile)
+	if err != nil {
+		return err
+	}
+	count := terminal.Count(plan.listed, "token")
+	if plan.unmatched > 0 || slices.Contains(plan.Labels, trust.LabelLost) {
+		count += " and any from 0.8.0 or older that no signer lists"
+	}
+	if err := a.confirm("Withdraw %s?", count); err != nil {
+		return err
+	}
+	receipt, err := a.withdraw(client, plan.Withdrawal)
+	if err != nil {
+		return err
+	} else if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
+		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet",
+			noSuchToken(plan.unmatched), receipt.Height)
+	}
+	return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
+}
+
+// noSuchToken gives an argument's number, since its text may be a token that was given by mistake.
+func noSuchToken(argument int) error {
+	return control.Errorf(control.NotFound, "argument %d is not the ID or label of a token", argument).WithHint("`meshlock token list --all` shows them")
+}
+
+type withdrawalPlan struct {
+	control.Withdrawal
+	// listed counts the tokens that it is known to name.
+	listed int
+	// unmatched is the number of an argument that can only be the label of unlogged tokens, or 0.
+	unmatched int
+}
+
+// planWithdrawal turns IDs, starts of IDs and labels into a request.
+func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile string) (plan withdrawalPlan, _ error) {
 	if tokenFile != "" {
 		token, err := a.readOwnToken(client, tokenFile)
 		if err != nil {
-			return w, 0, err
+			return plan, err
 		}
-		w.IDs = append(w.IDs, token.Grant.Key)
+		plan.IDs = append(plan.IDs, token.Grant.Key)
 	}
 	var behind error
 	if slices.ContainsFunc(names, func(name string) bool { return wholeID(name) == trust.PublicKey{} }) {
@@ -71,32 +93,47 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	named := map[trust.PublicKey]bool{}
 	for i, name := range names {
 		found, err := call(a, client, control.TokenFindRoute, name)
-		switch id := wholeID(name); { // name may be a token given by mistake, so no error quotes it
+		switch id := wholeID(name); {
 		case err != nil:
-			return w, 0, err
+			return plan, err
 		case len(found) > 0:
 		case name == trust.LabelLost: // no signer can list such a token until a machine shows it
-			w.Labels = append(w.Labels, name)
+			plan.Labels = append(plan.Labels, name)
 		case id != trust.PublicKey{}:
-			w.IDs = append(w.IDs, id)
+			plan.IDs = append(plan.IDs, id)
 		case behind != nil:
-			return w, 0, fmt.Errorf("argument %d names no token that this signer knows, but %w", i+1, behind)
+			return plan, fmt.Errorf("nothing was withdrawn: argument %d names no token that this signer knows, but %w", i+1, behind)
 		default:
-			return w, 0, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token", i+1).WithHint("`meshlock token list --all` shows them")
+			if may, err := a.mayLabelUnlogged(client, name); err != nil || !may {
+				return plan, cmp.Or(err, noSuchToken(i+1))
+			}
+			plan.Labels, plan.unmatched = append(plan.Labels, name), i+1
 		}
 		for _, token := range found {
 			named[token.ID] = true
 			if token.Label != composed(name) {
-				w.IDs = append(w.IDs, token.ID)
-			} else if !slices.Contains(w.Labels, token.Label) {
-				w.Labels = append(w.Labels, token.Label)
+				plan.IDs = append(plan.IDs, token.ID)
+			} else if !slices.Contains(plan.Labels, token.Label) {
+				plan.Labels = append(plan.Labels, token.Label)
 			}
 		}
 	}
-	for _, id := range w.IDs {
+	for _, id := range plan.IDs {
 		named[id] = true
 	}
-	return w, len(named), nil
+	plan.listed = len(named)
+	return plan, nil
+}
+
+// mayLabelUnlogged reports whether a token that the log lacks may have a label. That takes a network which began without records.
+// A secret that was given by mistake is too long for a label, so it is never logged.
+func (a *app) mayLabelUnlogged(client *control.Client, label string) (bool, error) {
+	var genesis trust.Checkpoint
+	encoded, err := call(a, client, control.GenesisRoute, control.None{})
+	if err == nil {
+		err = codec.Decode(encoded, &genesis)
+	}
+	return err == nil && !genesis.Summary.Authority.HasRecords() && trust.CheckName(label) == nil, err
 }
 
 // wholeID returns the ID that a text spells out in full, or zero.
@@ -107,34 +144,33 @@ func wholeID(text string) (id trust.PublicKey) {
 	return id
 }
 
-// withdraw waits until the log holds a withdrawal.
+// withdraw waits until the log holds a withdrawal. Only a quorum knows a height that covers every token issued before the command.
 func (a *app) withdraw(client *control.Client, w control.Withdrawal) (receipt control.Receipt, err error) {
 	if len(w.Depots)+len(w.Labels) > 0 {
-		w.Through, err = a.closingHeight(client, w)
+		if w.Through, err = a.service(client).ConfirmedHeight(a.ctx, a.timeout); err != nil {
+			return receipt, fmt.Errorf("the tokens may still work: %w; %s, so repeat the command on a signer that has a quorum", err, a.withdrawKnown(client, w))
+		}
 	}
-	if err == nil {
-		receipt, err = call(a, client, control.WithdrawRoute, w)
-	}
+	receipt, err = call(a, client, control.WithdrawRoute, w)
 	if control.Is(err, control.Unavailable) && control.AsError(err).Hint == "" {
 		err = control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
 	}
 	return receipt, err
 }
 
-// closingHeight returns a height that covers every token issued before the command began, which takes a quorum's word.
-// Without that it fails, after starting the withdrawal for the tokens that this signer knows of.
-func (a *app) closingHeight(client *control.Client, w control.Withdrawal) (uint64, error) {
-	status, err := call(a, client, control.StatusRoute, control.None{})
+// withdrawKnown starts a withdrawal for the tokens that a signer without a quorum knows of, and says how far that goes.
+// The signer cannot finish it later, since the log does not show whether a token came before the command or after.
+func (a *app) withdrawKnown(client *control.Client, w control.Withdrawal) (outcome string) {
+	const nothing = "nothing was withdrawn"
+	ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, service.Briefly))
+	defer cancel()
+	status, err := client.RunningStatus(ctx)
 	if err != nil {
-		return 0, err
+		return nothing
 	}
-	if behind := a.catchUp(); behind != nil {
-		ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, service.Briefly))
-		defer cancel()
-		w.Through = status.Height
-		_, _ = control.WithdrawRoute.Call(ctx, client, w) // the signer goes on trying, and the command fails either way
-		return 0, fmt.Errorf("the tokens may still work: %w", behind)
+	w.Through = status.Height
+	if _, err := control.WithdrawRoute.Call(ctx, client, w); err != nil && !control.Is(err, control.Unavailable) {
+		return nothing
 	}
-	status, err = call(a, client, control.StatusRoute, control.None{})
-	return status.Height, err
+	return fmt.Sprintf("this signer was asked to end those that it knows of, and %s that was issued after height %d", nothing, w.Through)
 }

@@ -36,7 +36,7 @@ func (a *app) setPolicy(edit control.Edit, flags *upgradeFlags) error {
 }
 
 func (a *app) noteOldServers() error {
-	status, err := call(a, a.signer(), control.StatusRoute, control.None{})
+	status, err := a.runningStatus(a.signer())
 	if err == nil && status.Signer != nil && status.Signer.Unswitched != "" {
 		a.note("The switch has not come by itself: %s.", status.Signer.Unswitched)
 	}
@@ -73,6 +73,6 @@ type (
 
 // serverReleases is empty on a machine, which hears no server's release.
 func (a *app) serverReleases() (map[trust.PublicKey]string, error) {
-	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	status, err := a.runningStatus(a.client(anyRole...))
 	return status.Releases, err
 }

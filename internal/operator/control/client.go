@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"meshlock/internal/core/codec"
@@ -28,6 +30,8 @@ type Client struct {
 	isHeld func() bool
 	// local is set, in place of all the above, in a client from Server.Local.
 	local *Server
+	// required is the height of Require.
+	required *atomic.Uint64
 }
 
 // Dial returns a client for the daemon that runs in dir. It connects at each call.
@@ -45,7 +49,15 @@ func Dial(dir string, serving ...home.Role) *Client {
 		}
 		return conn, err
 	}
-	return &Client{dir: dir, http: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving: serving, isHeld: home.Dir(dir).IsHeld}
+	return &Client{dir: dir, http: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving: serving,
+		isHeld: home.Dir(dir).IsHeld, required: new(atomic.Uint64)}
+}
+
+// ServedBy returns the client with other serving roles. The two share their required height.
+func (c *Client) ServedBy(roles ...home.Role) *Client {
+	other := *c
+	other.serving = roles
+	return &other
 }
 
 // Call makes the call. A failure is always an *Error. After one of class
@@ -85,6 +97,7 @@ func (c *Client) post(ctx context.Context, path string, request any) (io.ReadClo
 	if err != nil {
 		return nil, AsError(err)
 	}
+	post.Header.Set(requiredHeader, strconv.FormatUint(c.requiredFor(path), 10))
 	response, err := c.http.Do(post)
 	if err != nil {
 		return nil, c.explain(ctx, err)

@@ -124,7 +124,7 @@ const (
 const (
 	// CallAnswered means that the machine proved its key: its agent runs, and has not reported.
 	CallAnswered = "answered"
-	// CallRefused means that no agent listens at the machine's address. Anyone on the path can claim that.
+	// CallRefused means that the call was refused: by the machine's host, a firewall, or another host with that address.
 	CallRefused = "refused"
 	// CallUnanswered means that the machine did not answer at its address: it is off, hung, or behind NAT or a firewall.
 	CallUnanswered = "unanswered"
@@ -143,6 +143,8 @@ type MachineReport struct {
 	Release    string   `json:"reported_release,omitempty"`
 	// Call is empty if the machine has reported, or no direct call to it has ended since the poll.
 	Call string `json:"direct_call,omitempty"`
+	// SiteConfirmed is set for a machine that has not reported, if another at its site is enforcing.
+	SiteConfirmed bool `json:"site_confirmed,omitempty"`
 }
 
 // Reported reports whether the machine has answered the poll.

@@ -23,8 +23,6 @@ var (
 	// LookUpRoute is ResolveRoute without the work that a revocation does not need.
 	LookUpRoute = Route[LookUp, []Resolution]{Path: "/v1/look-up"}
 	LogRoute    = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
-	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
-	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
 	BlocksRoute = Route[uint64, Blocks]{Path: "/v1/blocks"}
 	// StampsRoute returns some of the signers' stamps from a height upward.

@@ -20,8 +20,17 @@ var (
 	DisableRoute = Route[trust.Secret, None]{Path: "/v1/disable"}
 )
 
-// Status asks a node how it is.
+// Status asks a node how it is. It succeeds while the role is down, and then knows nothing of the log.
 func (c *Client) Status(ctx context.Context) (Status, error) { return StatusRoute.Call(ctx, c, None{}) }
+
+// RunningStatus is Status for a caller that goes by the head, the authority or the role's part. It fails while the role is down.
+func (c *Client) RunningStatus(ctx context.Context) (Status, error) {
+	status, err := c.Status(ctx)
+	if err == nil && status.Authority == nil && status.Agent == nil { // only an agent runs without a head
+		return Status{}, Errorf(Unavailable, "%s", status.Problem).WithHint("repeat the command; if this lasts, `meshlock doctor` says why")
+	}
+	return status, err
+}
 
 // Status is one node's own view. All that it says of the log was verified there.
 type Status struct {

@@ -38,6 +38,11 @@ func awaitLiving[T, R any](ctx context.Context, s *supervisor[T], call func(role
 	}
 	finished := make(chan outcome, 1)
 	l.host.Post(func() {
+		if required := control.RequiredHeight(ctx); s.height != nil && s.height(l.role) < required {
+			finished <- outcome{err: control.Errorf(control.Unavailable, "the %s has started again, and has yet to get back to height %d", s.Config.Role, required).
+				WithHint("repeat the command")}
+			return
+		}
 		call(l.role, func(reply R, err error) {
 			select {
 			case finished <- outcome{reply, err}:

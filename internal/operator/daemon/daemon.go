@@ -55,6 +55,8 @@ type supervisor[T any] struct {
 	start func() (*life[T], error)
 	// report fills in the role's part of a status.
 	report func(role T, status *control.Status)
+	// height gives the head of a role that holds the log.
+	height func(role T) uint64
 	// close, if set, is how the role ends itself when it is to stop.
 	close func(*life[T])
 	// beside, if set, starts a server that reaches the role through the control routes.

@@ -62,7 +62,11 @@ func (d *agentDaemon) joinOnce(ctx context.Context, token *trust.Token, who cont
 
 // leave also ends a join that has not finished.
 func (d *agentDaemon) leave(ctx context.Context, _ control.None) (control.Left, error) {
-	if status, _ := d.status(ctx, control.None{}); status.Agent != nil && status.Agent.Machine == nil && status.Agent.Standing != "" {
+	status, err := d.runningStatus(ctx)
+	if err != nil {
+		return control.Left{}, err
+	}
+	if status.Agent.Machine == nil && status.Agent.Standing != "" {
 		if err := d.abandon(ctx); !errors.Is(err, agent.ErrJoined) {
 			return control.Left{Abandoned: true}, classify(err)
 		}
@@ -128,8 +132,11 @@ func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (
 // cuts a host off from a network of its own, from which the operator may be logged in.
 func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []trust.Coordinator, settings *home.Config,
 	record func(disk.Disk, meshPlan) error) error {
-	status, _ := d.status(ctx, control.None{})
-	if own := status.Agent; own != nil && own.Machine != nil && !own.Machine.Gone() {
+	status, err := d.runningStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if own := status.Agent; own.Machine != nil && !own.Machine.Gone() {
 		if status.Network == network && settings != nil {
 			return control.Errorf(control.Refused, "this machine has already joined, as %q, with other settings", own.Machine.Name).
 				WithHint("`meshlock agent configure` changes them")

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"iter"
 	mathrand "math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
+			head := view.Ledger.State()
+			own.Address = func(k *trust.Credential) netip.AddrPort { return head.Roster.Entry(k.Slot).Address }
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})

@@ -33,6 +33,8 @@ type keeper[T any] struct {
 	linkKey trust.PublicKey
 }
 
+func (k *keeper[T]) height() uint64 { return k.storage().State().Height() }
+
 // stored delays a successful answer until what the role has written is on its disk.
 func stored[T, R any](k *keeper[T], done func(R, error)) func(R, error) {
 	return func(reply R, err error) {
@@ -127,8 +129,8 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	fleetRoutes(server, s)
 	gapRoute(server, s)
 	eventsRoute(server, s)
-	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.None, error)) {
-		k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
+	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.Confirmation, error)) {
+		k.role.ConfirmHead(patience, func(err error) { done(control.Confirmation{Height: new(k.height())}, err) })
 	})
 	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return exportFork(k.feed().State(), k.feed().Fork())

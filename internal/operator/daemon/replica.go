@@ -22,7 +22,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
+	s := &supervisor[replicaRole]{Options: o, height: replicaRole.height, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
 		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Network: sockets.WithProxy(sockets.OS{}), Server: true}, o.openReplicasStore, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true, Release: release()})

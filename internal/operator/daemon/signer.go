@@ -30,7 +30,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		return err
 	}
 	var opened atomic.Pointer[opening]
-	s := &supervisor[signerRole]{Options: o, report: func(k signerRole, status *control.Status) {
+	s := &supervisor[signerRole]{Options: o, height: signerRole.height, report: func(k signerRole, status *control.Status) {
 		reportSigner(k, status)
 		opened.Load().report(status)
 	}}

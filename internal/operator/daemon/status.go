@@ -44,6 +44,14 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 	return status, nil
 }
 
+// runningStatus is the role's part of a status, for a call that decides by it.
+func (s *supervisor[T]) runningStatus(ctx context.Context) (control.Status, error) {
+	return ask(ctx, s, func(role T) (status control.Status, _ error) {
+		s.report(role, &status)
+		return status, nil
+	})
+}
+
 func reportHead(status *control.Status, state *trust.Sight) {
 	status.Network, status.Height, status.Head = state.Network, state.Height(), state.Head().Hash
 	status.HeadTime, status.Machines = query.HeaderTime(&state.Header), state.Summary.Machines

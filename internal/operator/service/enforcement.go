@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
 )
@@ -96,7 +95,7 @@ func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error)
 // await waits for the machines to reach the node's head, and to have what else the query asks for.
 func (s Service) await(ctx context.Context, query control.FleetQuery, excuseOff bool) (*control.Enforcement, error) {
 	started := time.Now()
-	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	status, err := s.RunningStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -118,18 +117,14 @@ func (s Service) await(ctx context.Context, query control.FleetQuery, excuseOff 
 
 // sortOut tells the machines that seem to be off from the others that have not confirmed.
 //
-// A machine seems off if no agent listens at its address, or if it is silent while its depot answers.
-// The machines of a depot that is silent as a whole may be running behind a broken uplink, with the revoked machine among them.
+// A machine seems off if it is silent while others at its site confirm. A site that is silent as a whole may be running
+// behind a broken uplink, with the revoked machine in it. A refused call proves nothing, since a firewall can send that.
 func sortOut(fleet *control.Fleet, excuseOff bool) *control.Enforcement {
-	answers := map[string]bool{}
-	for _, depot := range fleet.Depots {
-		answers[trust.FoldName(depot.Depot)] = depot.Enforcing() > 0
-	}
 	e := &control.Enforcement{Machines: fleet.Machines, Confirmed: fleet.Enforcing(), Off: []control.MachineReport{}, Unconfirmed: []control.MachineReport{}}
 	for _, m := range fleet.Listed {
 		switch {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case excuseOff && m.Answer == control.Silent && m.Call != control.CallAnswered && (m.Call == control.CallRefused || answers[trust.FoldName(m.Depot)]):
+		case excuseOff && m.Answer == control.Silent && m.Call != control.CallAnswered && m.SiteConfirmed:
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)

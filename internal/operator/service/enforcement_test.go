@@ -7,21 +7,22 @@ import (
 )
 
 func TestOnlyAMachineThatSeemsOffIsExcusedFromConfirming(t *testing.T) {
-	depots := []control.DepotTally{{Depot: "Leeds", Tally: control.Tally{Confirmed: 1}}, {Depot: "york"}}
 	for _, c := range []struct {
-		depot, answer, call string
-		off                 bool
+		answer, call       string
+		siteConfirmed, off bool
 	}{
-		{"leeds", control.Silent, "", true},
-		{"leeds", control.Silent, control.CallUnanswered, true},
-		{"leeds", control.Silent, control.CallAnswered, false},
-		{"leeds", control.Behind, "", false},
-		{"leeds", control.Unreached, control.CallUnanswered, false},
-		{"leeds", control.Unasked, "", false},
-		{"york", control.Silent, control.CallUnanswered, false},
-		{"york", control.Silent, control.CallRefused, true},
+		{control.Silent, "", true, true},
+		{control.Silent, control.CallUnanswered, true, true},
+		{control.Silent, control.CallRefused, true, true},
+		{control.Silent, control.CallAnswered, true, false},
+		{control.Behind, "", true, false},
+		{control.Unreached, control.CallUnanswered, true, false},
+		{control.Unasked, "", true, false},
+		{control.Silent, control.CallUnanswered, false, false},
+		{control.Silent, control.CallRefused, false, false},
 	} {
-		fleet := &control.Fleet{Depots: depots, Listed: []control.MachineReport{{Depot: c.depot, Answer: c.answer, Call: c.call}}}
+		fleet := &control.Fleet{Depots: []control.DepotTally{{Depot: "york", Tally: control.Tally{Confirmed: 1}}},
+			Listed: []control.MachineReport{{Depot: "york", Answer: c.answer, Call: c.call, SiteConfirmed: c.siteConfirmed}}}
 		if e := sortOut(fleet, true); e.Complete != c.off || len(e.Off)+len(e.Unconfirmed) != 1 || sortOut(fleet, false).Complete {
 			t.Errorf("%+v gives %+v", c, e)
 		}

@@ -18,7 +18,7 @@ const (
 
 // Fleet asks every machine how it is, and holds the answers to the node's head. If cached is set it sums up the last answers instead.
 func (s Service) Fleet(ctx context.Context, query control.FleetQuery, cached bool) (control.Fleet, error) {
-	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	status, err := s.RunningStatus(ctx)
 	if err != nil {
 		return control.Fleet{}, err
 	}

@@ -99,7 +99,7 @@ func VantageOf(status *control.Status) Vantage {
 
 // vantage is read before the machines, so their states are never older than the height that is given.
 func (s Service) vantage(ctx context.Context) (Vantage, error) {
-	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	status, err := s.RunningStatus(ctx)
 	return VantageOf(&status), err
 }
 

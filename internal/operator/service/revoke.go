@@ -240,7 +240,7 @@ func (r *revocation) revokeTogether(ctx context.Context) error {
 
 // signersWithBudget names the other signers that could revoke some machines alone. It only informs, so a failure names none.
 func (s Service) signersWithBudget(ctx context.Context, machines []control.Machine) (names []string) {
-	status, err := call(ctx, s, control.StatusRoute, control.None{})
+	status, err := s.RunningStatus(ctx)
 	if err != nil || status.Signer == nil {
 		return nil
 	}

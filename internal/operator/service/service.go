@@ -74,9 +74,22 @@ func (s Service) Poll(ctx context.Context, what string, done func() (bool, error
 // CatchUp waits, for at most patience, until the node holds all that was sealed
 // before the call. What a workflow then finds to be "so already" is so.
 func (s Service) CatchUp(ctx context.Context, patience time.Duration) error {
-	// The node gives up first, because it can say why.
-	_, err := call(ctx, s, control.ConfirmRoute, min(patience, s.Timeout*3/4))
+	_, err := s.ConfirmedHeight(ctx, patience)
 	return err
+}
+
+// ConfirmedHeight is CatchUp, and returns the height that the quorum confirmed.
+func (s Service) ConfirmedHeight(ctx context.Context, patience time.Duration) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	return s.Node.Confirm(ctx, min(patience, s.Timeout*3/4)) // the node gives up first, because it can say why
+}
+
+// RunningStatus returns the node's status, and fails while its role is down.
+func (s Service) RunningStatus(ctx context.Context) (control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	return s.Node.RunningStatus(ctx)
 }
 
 // AwaitSaved waits until a majority of replicas has stored the signer's log. It comes

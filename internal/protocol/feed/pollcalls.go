@@ -17,7 +17,7 @@ type CallResult uint8
 const (
 	// CallUnanswered means that the machine did not answer at its address. It may be off, hung, or behind NAT.
 	CallUnanswered CallResult = iota + 1
-	// CallRefused means that a host answered at the machine's address, and no agent listens there.
+	// CallRefused means that the call was refused: by the machine's host, a firewall, or another host with that address.
 	CallRefused
 	// CallAnswered means that the machine proved its identity key, so its agent runs.
 	CallAnswered

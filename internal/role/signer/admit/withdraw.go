@@ -37,7 +37,7 @@ type Withdrawal struct {
 func (b *Book) Withdraw(w Withdrawal, done func(ledger.Receipt, error)) {
 	updates, err := b.updatesOf(w)
 	if err != nil {
-		done(ledger.Receipt{}, err)
+		done(ledger.Receipt{}, fmt.Errorf("nothing was withdrawn: %w", err))
 		return
 	}
 	b.end(updates, done)
