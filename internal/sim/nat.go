@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -65,4 +68,25 @@ func (w *World) admits(from, to *Node) bool {
 		from.nat.flows[route{from, to}] = w.now + flowLife
 	}
 	return from.CanDial(to) || w.now < to.nat.flows[route{to, from}]
+}
+
+// ChangeLine moves the site to another uplink. The NAT forgets its mappings, and the links through it fall silent at both ends.
+func (nat *NAT) ChangeLine() {
+	nat.Forget()
+	for _, n := range slices.SortedFunc(maps.Values(nat.inside), func(a, b *Node) int { return cmp.Compare(a.number, b.number) }) {
+		if n.process == nil {
+			continue
+		}
+		for _, l := range n.process.links {
+			if l.other != nil && l.other.process.node.nat != nat {
+				l.stallForGood()
+				l.other.stallForGood()
+			}
+		}
+	}
+}
+
+func (l *link) stallForGood() {
+	l.stalls |= 1
+	l.world.After(silenceTimeout, func() { l.abort(ErrTimeout) })
 }

@@ -143,9 +143,7 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 	}
 	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
 	shunned := func(r trust.Relay) time.Duration { return max(now, s.recordOf(r.Machine.Slot).shunnedUntil) }
-	for group := range slices.Chunk(relays, PerDepot) { // a later group is no use while the first answers the roots
-		slices.SortStableFunc(group, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
-	}
+	slices.SortStableFunc(relays, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
 	return relays
 }
 

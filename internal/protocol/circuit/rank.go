@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// PerDepot is how many relays each of a depot's roots keeps a link to.
+// PerDepot is how many of a depot's relays one call in datagrams tries.
 const PerDepot = 3
 
 // Ranked returns the named relays that are still members, in the order in which a depot uses them.

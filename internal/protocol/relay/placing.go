@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -98,6 +99,13 @@ func (l *placing) directed(sources *wire.Sources, on *tie) {
 }
 
 func (l *placing) empty() bool { return l.feed.State().Height() == 0 && !l.feed.Jumping() }
+
+// closesLoop reports whether a newcomer would wait for itself, or for a later one, by following this machine on a link. Where sites
+// share addresses, a parent's may lead to either. The dialler cannot tell without a roster, so the end that has nothing to give decides.
+func (l *placing) closesLoop(link node.Link) bool {
+	slot, shown := access.Claimed(link)
+	return shown && slot <= l.config.Slot && l.empty()
+}
 
 // stuck reports whether a first roster is overdue.
 func (l *placing) stuck() bool {

@@ -11,7 +11,7 @@
 //	pings.go, calls.go    datagrams, which show whom to dial
 //	hails.go              peers of which one is cut off
 //	broadcast.go          datagrams that carry a denial past the dead
-//	relays.go             spares to the named relays, and rings down the tree
+//	relays.go, rings.go   spares to the named relays, and a ring's way through the tree
 //	placing.go            asking the replicas for a place, without a roster
 //	survey.go             counting answers after a start
 //	timing.go             every interval, and why
@@ -100,7 +100,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.search = search{relay: r, budget: newBudget()}
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
-	r.hails = hails{Relay: r, peers: map[uint32]*hail{}}
+	r.hails, r.rings = hails{Relay: r, peers: map[uint32]*hail{}}, newRings(r)
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
@@ -192,8 +192,8 @@ func (r *Relay) choose() {
 	if r.feed.SetRank(r.chart.rank); r.head {
 		r.feed.SetRank(0)
 		r.keepOutside(up)
-		r.standByRelays()
 	}
+	r.standByRelays()
 	r.feed.Waves().Review()
 	if r.listed() {
 		r.call()
@@ -339,7 +339,9 @@ func (r *Relay) received(from *tie, message wire.Message) {
 			r.placing.directed(m, from)
 		}
 	case wire.Ringer:
-		r.rung(from, m)
+		r.rings.rung(from, m)
+	case *wire.Depute:
+		r.rings.deputed(from, m)
 	case *wire.DialledBack:
 		if m.Reached {
 			r.reach = Reachable

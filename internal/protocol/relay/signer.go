@@ -66,7 +66,7 @@ func (s signer) choose() {
 			}
 		}
 	})
-	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), trust.MaxRelays)
+	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0))
 }
 
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.

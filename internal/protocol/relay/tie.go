@@ -28,8 +28,8 @@ type tie struct {
 	links *Links
 	link  node.Link
 	use   use
-	// answered is set once the other end has sent its mark.
-	opened, answered bool
+	// answered is set once the other end has sent its mark, and proved once the roster has shown who that is.
+	opened, answered, proved bool
 	// knocked is set once it has been asked to dial back.
 	knocked bool
 	// wanted is set if the current pass of the repair loop has chosen it.
@@ -44,6 +44,9 @@ type tie struct {
 	slowUntil time.Duration
 	// rings limits those that it brings.
 	rings *rate.Limiter
+	// deputed says that this parent has made the machine its deputy, and reported is what it was last told.
+	deputed  bool
+	reported wire.RingReport
 }
 
 // put tells the other end what the link is for.
@@ -95,7 +98,11 @@ func (t *tie) watch() {
 	if t.use == spare && l.reached(t.heard()+spareQuiet) {
 		t.ping()
 	}
+	wasLate := t.late
 	t.late = t.answered && l.reached(t.expected())
+	if t.late && !wasLate && (t.replica() || t.relays) {
+		l.testRelays()
+	}
 	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) && !l.feed.Flowing(t.link) {
 		t.fail()
 	}
@@ -110,7 +117,7 @@ func (t *tie) ping() {
 
 // overdue returns when the next candidate is to be dialled, if this one has not answered.
 func (t *tie) overdue() time.Duration {
-	if t.near && t.untouched() && t.since > t.links.started+answerTime { // at a start, the parent may be starting too
+	if t.below > 0 && t.untouched() && (!t.near || t.since > t.links.started+answerTime) { // after a power cut, the parent may be starting too
 		return t.since + moment
 	}
 	return t.heard() + t.hedge
@@ -184,12 +191,18 @@ func (t *tie) Opened(link node.Link) {
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {
 	l, wasLive, wasOutdated := t.links, t.live(), t.links.feed.Outdated(link)
-	if _, marks := message.(*wire.Have); marks && !t.answered {
-		// An address is a guess: it may have passed to another machine, or mean one in each depot.
+	// An address is a guess: it may have passed to another machine, or mean one at each site.
+	// A machine without a roster finds out only later who has answered, so it looks again then.
+	_, marks := message.(*wire.Have)
+	_, known := access.Member(link)
+	if marks && !t.answered || known && t.answered && !t.proved {
+		t.proved = known
 		if !t.leadsTo(t.candidate) {
 			t.Closed(link, nil)
 			return
 		}
+	}
+	if marks && !t.answered {
 		if t.answered = true; t.trialEnd != 0 {
 			// Evening out takes about as many round trips as getting this far has.
 			now := l.env.Uptime()
@@ -216,9 +229,11 @@ func (t *tie) leadsTo(c candidate) bool {
 	return slot == c.slot || !c.near && !c.far && !c.relays || c.near && met.Depot == meant.Depot && met.Address == meant.Address
 }
 
-// becomes gives a trial the part of a parent at its address, unless another machine has answered there.
+// becomes gives a link the part of a parent at its address, unless another machine has answered there.
+// Each pass asks again, since the link may have been dialled before the machine had a roster.
 func (t *tie) becomes(c candidate) bool {
-	if t.use != trial || c.below == 0 {
+	if c.below == 0 {
+		t.relays = t.relays || c.relays
 		return true
 	}
 	if t.answered && !t.leadsTo(c) {
@@ -230,6 +245,9 @@ func (t *tie) becomes(c candidate) bool {
 
 // Closed implements node.Handler.
 func (t *tie) Closed(_ node.Link, cause error) {
+	if t.answered && t.replica() && t.use == followed {
+		t.links.testRelays()
+	}
 	if t.fail(); errors.Is(cause, node.ErrBusy) {
 		f := t.links.failures[t.address]
 		f.count, f.busy = max(f.count, busyFailures), true

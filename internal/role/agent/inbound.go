@@ -34,7 +34,7 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 	case *wire.Whereabouts:
 		a.keepWhereabouts(link, m)
 	default:
-		if a.self.gone && wantsSource(message) || !a.feed.Handle(link, message) {
+		if wantsSource(message) && (a.self.gone || !a.relay.Serves(link)) || !a.feed.Handle(link, message) && !a.relay.FromBelow(link, message) {
 			a.hangUp(link)
 		}
 	}

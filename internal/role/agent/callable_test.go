@@ -1,0 +1,113 @@
+package agent_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/sim"
+)
+
+func (w *wan) hidden(name string, count int) []*site {
+	return w.depot(name, count, sim.NewNAT(netip.AddrFrom4([4]byte{192, 0, 3, byte(len(w.machines))})))
+}
+
+func nodesOf(sites ...*site) (nodes []*sim.Node) {
+	for _, s := range sites {
+		nodes = append(nodes, s.m.node)
+	}
+	return nodes
+}
+
+func TestADepotWhoseRootsHaveNoWayOutIsCalledAndHearsDenials(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ size, blocked int }{{5, 2}, {40, 20}, {135, 2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := newWAN(t, 30, 2)
+			caller, york := w.leaf("leeds", "easy"), w.hidden("york", c.size)
+			w.replica.Crash()
+			w.world.Partition(nodesOf(york[:c.blocked]...), nodesOf(w.relays...))
+			w.world.Run(10 * time.Second)
+			must(w.relays[0].m.Deny(w.denialOf(0, york[c.size-1].m)))
+			w.await(15*time.Second, "the denial", func() bool {
+				return !slices.ContainsFunc(york, func(s *site) bool { return s.m.Denials().Len() == 0 })
+			})
+			for _, callee := range []*site{york[c.blocked], york[c.size-2]} {
+				w.flows(caller, callee, time.Second, "direct")
+			}
+		})
+	}
+}
+
+func TestOnlyAFewMachinesStandInForRootsAndOnlyWhileThatIsNeeded(t *testing.T) {
+	w := newWAN(t, 31, 1)
+	york := w.hidden("york", 40)
+	linked := func() int {
+		return len(slices.DeleteFunc(slices.Clone(york[2:]), func(s *site) bool { return !s.m.node.LinkedTo(w.relays[0].m.node) }))
+	}
+	beat := func(lasting int) {
+		for range lasting {
+			w.churn(1)
+			w.world.Run(5 * time.Second)
+		}
+	}
+	w.world.Partition(nodesOf(york[:2]...), nodesOf(w.relays...))
+	beat(12)
+	if n := linked(); n == 0 || n > 4 {
+		t.Errorf("%d machines stand in", n)
+	}
+	w.world.Heal()
+	beat(8)
+	if n := linked(); n > 0 {
+		t.Errorf("%d machines still stand in", n)
+	}
+}
+
+func TestAMachineThatIsCutOffFromItsRootsIsCalled(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{5, 135} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w := newWAN(t, 32, 2)
+			caller, york := w.leaf("leeds", "easy"), w.hidden("york", size)
+			w.world.Partition(nodesOf(york[:2]...), nodesOf(york[4]))
+			w.world.Run(20 * time.Second)
+			w.flows(caller, york[4], time.Second, "direct")
+		})
+	}
+}
+
+func TestASiteThatReachesOneOfFourRelaysCallsEveryDepot(t *testing.T) {
+	w := newWAN(t, 33, 4)
+	shop := w.leaf("shop", "no UDP")
+	w.world.Partition(nodesOf(shop), nodesOf(w.relays[1:]...))
+	for i := range 24 {
+		callee := w.hidden(fmt.Sprint("depot-", i), 1)[0]
+		if gap := w.stream(shop, callee, 6*time.Second); gap > 5*time.Second {
+			t.Errorf("depot %d sent no reply for %v", i, gap)
+		}
+	}
+}
+
+// The fault strikes a quiet network, at several moments between its signs of life.
+func TestADepotWhoseNATForgetsItsLinksStaysCallable(t *testing.T) {
+	t.Parallel()
+	for moment := range 8 {
+		for _, replica := range []bool{true, false} {
+			t.Run(fmt.Sprint(moment, replica), func(t *testing.T) {
+				w := newWAN(t, uint64(moment), 3)
+				caller, callee := w.leaf("leeds", "easy"), w.leaf("york", "random")
+				if !replica {
+					w.replica.Crash()
+					w.world.Run(10 * time.Second)
+				}
+				w.world.Run(time.Duration(moment) * 1300 * time.Millisecond)
+				callee.nat.ChangeLine()
+				if gap := w.stream(caller, callee, 10*time.Second); gap > 5*time.Second {
+					t.Errorf("no reply for %v", gap)
+				}
+			})
+		}
+	}
+}
