@@ -109,7 +109,7 @@ func (d *Device) ownAddress() netip.Addr {
 // Connected implements tunnel.Connections. It asks the kernel, whose connections outlast the agent.
 func (d *Device) Connected() (peers []netip.Addr) {
 	own := d.ownAddress()
-	peers = forwarded(own)
+	peers = forwarded(d.config.name, own)
 	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
 	return peers
 }
@@ -183,20 +183,32 @@ func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledge
 const mostTracked = 1 << 16
 
 // forwarded returns the peers with which the host's guests, such as containers, have connections under its address.
-func forwarded(own netip.Addr) (peers []netip.Addr) {
-	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || setting("ipv4/ip_forward") == 0 {
+func forwarded(device string, own netip.Addr) (peers []netip.Addr) {
+	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || !forwards(device) {
 		return nil
 	}
 	tracked, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // a part is better than none
 	for _, entry := range tracked {
 		state, _ := entry.ProtoInfo.(*netlink.ProtoInfoTCP)
+		open := state != nil && ctEstablished <= state.State && state.State <= ctCloseWait // one way at least
 		for _, way := range [][2]netlink.IPTuple{{entry.Forward, entry.Reverse}, {entry.Reverse, entry.Forward}} {
-			if peer := ipOf(way[0].SrcIP); state != nil && state.State == ctEstablished && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
+			if peer := ipOf(way[0].SrcIP); open && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
 				peers = append(peers, peer)
 			}
 		}
 	}
 	return peers
+}
+
+// forwards reports whether the host forwards what arrives at an interface. Linux goes by that, and not by ip_forward.
+func forwards(device string) bool { return setting("ipv4/conf/"+device+"/forwarding") != 0 }
+
+func forwardsAnything() bool {
+	if forwards("all") || forwards("default") {
+		return true
+	}
+	devices, _ := os.ReadDir("/proc/sys/net/ipv4/conf") // a part is better than none
+	return slices.ContainsFunc(devices, func(device os.DirEntry) bool { return forwards(device.Name()) })
 }
 
 // setting is zero for one that the kernel lacks.

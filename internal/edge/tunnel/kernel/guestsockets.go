@@ -56,7 +56,7 @@ func otherNamespaces() map[namespaceID]string {
 
 // guestSockets lists the sockets of every namespace whose packets the host may forward.
 func guestSockets() (sockets []guestSocket) {
-	if setting("ipv4/ip_forward") == 0 {
+	if !forwardsAnything() {
 		return nil
 	}
 	for id, process := range otherNamespaces() {

@@ -47,7 +47,7 @@ const (
 	ctNew, ctGet                        = 0, 1
 	ctNATSource, ctNATEnd               = 6, 13
 	ctNATAddress, ctNATPorts, ctNATPort = 1, 3, 1
-	ctEstablished                       = 3
+	ctEstablished, ctCloseWait          = 3, 5
 	// ctSettled is "seen a reply", "assured" and "confirmed".
 	ctSettled = 1<<1 | 1<<2 | 1<<3
 	// ctLiberal lets segments pass whose window the kernel no longer knows.

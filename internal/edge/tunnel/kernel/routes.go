@@ -45,9 +45,12 @@ func (r route) netlink() *netlink.Route {
 	return &netlink.Route{Dst: ipNet(r.to), Table: r.table, Type: r.kind, LinkIndex: r.link, Priority: r.metric, Protocol: r.protocol}
 }
 
+// isDefault leaves out the default routes of other tables that have no gateway in the mesh's range, such as another VPN's.
 func (r route) isDefault() bool {
-	return r.to.Bits() == 0 && r.table == unix.RT_TABLE_MAIN && r.kind == unix.RTN_UNICAST
+	return r.to.Bits() == 0 && r.kind == unix.RTN_UNICAST && (r.table == unix.RT_TABLE_MAIN || r.hasGatewayInMesh())
 }
+
+func (r route) hasGatewayInMesh() bool { return trust.MeshPrefix.Contains(r.via) }
 
 func ipNet(p netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
@@ -99,9 +102,10 @@ func meshRoutes() (routes []route, err error) {
 	request := rtnl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
 	request.AddData(&rtnl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET}})
 	err = request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(message []byte) bool {
-		found := routeIn(message)
-		if (InMesh(found.to) || trust.MeshPrefix.Contains(found.via) || found.isDefault()) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
-			routes = append(routes, found)
+		for _, found := range routesIn(message) {
+			if (InMesh(found.to) || found.hasGatewayInMesh() || found.isDefault()) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
+				routes = append(routes, found)
+			}
 		}
 		return true
 	})
