@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 
 	"golang.org/x/net/http/httpproxy"
 )
@@ -35,14 +36,33 @@ func withProxy(network Network, config *httpproxy.Config) Network {
 	if config.HTTPSProxy == "" {
 		return network
 	}
+	if !isPlainURL(config.HTTPSProxy) {
+		return Proxied{network, func(*url.URL) (*url.URL, error) { return nil, errProxySetting }}
+	}
 	return Proxied{network, config.ProxyFunc()}
+}
+
+var errProxySetting = errors.New("HTTPS_PROXY is not a valid URL; in a password write # as %23, / as %2F, ? as %3F and % as %25")
+
+// isPlainURL reports whether a setting's host is surely a host, and no part of a password. Only then may it be looked up or quoted.
+func isPlainURL(setting string) bool {
+	if !strings.Contains(setting, "://") {
+		setting = "http://" + setting
+	}
+	_, rest, _ := strings.Cut(setting, "://")
+	parsed, err := url.Parse(setting)
+	return err == nil && parsed.Host != "" && !strings.ContainsAny(rest[:strings.LastIndexByte(rest, '@')+1], "/?#")
 }
 
 // Dial implements Network.
 func (p Proxied) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
-	proxy, _ := p.proxyFor(&url.URL{Scheme: "https", Host: address}) // only the scheme http can fail
+	proxy, unusable := p.proxyFor(&url.URL{Scheme: "https", Host: address})
 	if proxy == nil {
-		return p.Network.Dial(ctx, source, address)
+		conn, err := p.Network.Dial(ctx, source, address)
+		if err != nil && unusable != nil {
+			err = fmt.Errorf("%w; and through %w: %w", err, ErrProxy, unusable)
+		}
+		return conn, err
 	}
 	var directErr, proxyErr error
 	ways := []dialFunc{

@@ -64,6 +64,11 @@ func TestADialTakesTheProxyOrTheDirectWayAndNamesWhatFailed(t *testing.T) {
 		"only a hung proxy":     {site{}, proxy, "", public, "no answer to CONNECT"},
 		"a wrong password":      {site{answer: joins}, "depot:s3cret2@proxy:3128", "", public, "407 Proxy Authentication Required"},
 		"endless headers":       {site{answer: "HTTP/1.1 200 OK\r\n" + strings.Repeat("A: b\r\n", 9000)}, proxy, "", public, "through the proxy"},
+		"an unescaped #":        {site{}, "http://depot:W@s3cret#@proxy:3128", "", public, "%23"},
+		"an unescaped /":        {site{}, "http://s3cret:4711/0@proxy:3128", "", public, "%2F"},
+		"an unescaped ?":        {site{}, "depot:W@s3cret?@proxy:3128", "", public, "%3F"},
+		"an unescaped %":        {site{}, "http://depot:s3cret%@proxy:3128", "", public, "%25"},
+		"an unescaped @":        {site{answer: joins}, "http://depot:W@s3cret@proxy:3128/", "", public, "407"},
 		"another scheme":        {site{}, "socks5://proxy:3128", "", public, "must begin with http://"},
 	} {
 		t.Run(name, func(t *testing.T) {
