@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"net/netip"
+	"time"
 
 	"golang.zx2c4.com/wireguard/conn"
 
@@ -12,17 +13,18 @@ import (
 // A BatchSocket is the kind of socket that WireGuard has here, for a relay to forward on.
 // Send and Close may be called from anywhere, and Receive from one goroutine.
 type BatchSocket struct {
-	bind    transport
-	receive conn.ReceiveFunc
-	buffers [][]byte
-	sizes   []int
-	from    []conn.Endpoint
+	bind     transport
+	receive  conn.ReceiveFunc
+	buffers  [][]byte
+	sizes    []int
+	from     []conn.Endpoint
+	silences silences
 }
 
 // OpenBatchSocket opens a UDP port. The arguments mean what Config.Network and Config.Listen do.
 func OpenBatchSocket(network sockets.Network, address netip.AddrPort) (*BatchSocket, error) {
 	const room = 2048 // for one datagram
-	s := &BatchSocket{bind: &systemBind{pace: pace{buffer: sendBuffer}}}
+	s := &BatchSocket{bind: &systemBind{pace: pace{buffer: sendBuffer}}, silences: silences{of: map[netip.AddrPort]*silence{}}}
 	if network == nil && address.Addr().IsLoopback() {
 		network = sockets.OS{}
 	}
@@ -51,13 +53,16 @@ func (s *BatchSocket) Receive(datagrams [][]byte, origins []lane.Origin) ([][]by
 	for i := range n {
 		datagrams = append(datagrams, s.buffers[i][:s.sizes[i]])
 		origins = append(origins, lane.Origin{From: addressOf(s.from[i]), At: s.from[i].SrcIP()})
+		if i == 0 || origins[i] != origins[i-1] {
+			s.silences.heard(origins[i].From)
+		}
 	}
 	return datagrams, origins, err
 }
 
 // Send sends datagrams, none of them empty, from the address that their receiver has called.
 func (s *BatchSocket) Send(to lane.Origin, datagrams [][]byte) error {
-	return s.bind.send(datagrams, &endpoint{to: to.From, source: to.At}, nil)
+	return s.bind.send(datagrams, &endpoint{to: to.From, source: to.At}, s.silences.sending(to.From, time.Now()))
 }
 
 // Close ends Receive with net.ErrClosed.
