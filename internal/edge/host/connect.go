@@ -34,6 +34,7 @@ func (h *Host) listen() error {
 		}
 	}
 	sockets.MakeRoomForNeighbours(h.probes)
+	h.probes = sockets.Answering(h.probes)
 	if !h.config.Source.IsValid() && !h.address.Addr().IsUnspecified() {
 		h.config.Source = h.address.Addr()
 	}

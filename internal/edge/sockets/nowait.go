@@ -29,7 +29,7 @@ func TryWrite(conn net.Conn, data []byte) (written int) {
 func TrySend(conn PacketConn, datagram []byte, to []netip.AddrPort) (done int) {
 	switch conn := conn.(type) {
 	case *net.UDPConn:
-		return sendBatch(conn, datagram, to)
+		return sendBatch(conn, batchOf(datagram, to))
 	case interface {
 		TrySend([]byte, []netip.AddrPort) int
 	}:
@@ -38,16 +38,24 @@ func TrySend(conn PacketConn, datagram []byte, to []netip.AddrPort) (done int) {
 	return 0
 }
 
-func sendBatch(conn *net.UDPConn, datagram []byte, to []netip.AddrPort) (done int) {
+func batchOf(datagram []byte, to []netip.AddrPort) []ipv4.Message {
 	messages, buffers := make([]ipv4.Message, len(to)), [][]byte{datagram}
 	for i, address := range to {
 		messages[i] = ipv4.Message{Buffers: buffers, Addr: net.UDPAddrFromAddrPort(address)}
 	}
+	return messages
+}
+
+func sendBatch(conn *net.UDPConn, messages []ipv4.Message) (done int) {
 	batches := ipv4.NewPacketConn(conn) // its batches serve either version of IP
 	for done < len(messages) {
 		sent, err := batches.WriteBatch(messages[done:], syscall.MSG_DONTWAIT)
 		if errors.Is(err, syscall.EAGAIN) {
 			break
+		}
+		if err != nil && messages[done].OOB != nil { // the host may have lost that source address
+			messages[done].OOB = nil
+			continue
 		}
 		done += max(sent, 1)
 	}
@@ -58,24 +66,32 @@ func sendBatch(conn *net.UDPConn, datagram []byte, to []netip.AddrPort) (done in
 func TryReceive(conn PacketConn, buffer []byte) (size int, from netip.AddrPort, ok bool) {
 	switch conn := conn.(type) {
 	case *net.UDPConn:
-		var source syscall.Sockaddr
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { size, source, _ = syscall.Recvfrom(int(fd), buffer, 0) }) // the next read finds any error
-		}
-		switch source := source.(type) {
-		case *syscall.SockaddrInet4:
-			return size, netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), true
-		case *syscall.SockaddrInet6:
-			ip := netip.AddrFrom16(source.Addr)
-			if source.ZoneId != 0 {
-				ip = ip.WithZone(strconv.Itoa(int(source.ZoneId)))
-			}
-			return size, netip.AddrPortFrom(ip, uint16(source.Port)), true
-		}
+		size, _, from = receiveNow(conn, buffer, nil)
+		return size, from, from.IsValid()
 	case interface {
 		TryReceive([]byte) (int, netip.AddrPort, bool)
 	}:
 		return conn.TryReceive(buffer)
 	}
 	return 0, netip.AddrPort{}, false
+}
+
+// receiveNow returns no sender if nothing has arrived. The control messages are put in room.
+func receiveNow(conn *net.UDPConn, buffer, room []byte) (size int, control []byte, from netip.AddrPort) {
+	var source syscall.Sockaddr
+	var used int
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { size, used, _, source, _ = syscall.Recvmsg(int(fd), buffer, room, 0) }) // the next read finds any error
+	}
+	switch source := source.(type) {
+	case *syscall.SockaddrInet4:
+		return size, room[:used], netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port))
+	case *syscall.SockaddrInet6:
+		ip := netip.AddrFrom16(source.Addr)
+		if source.ZoneId != 0 {
+			ip = ip.WithZone(strconv.Itoa(int(source.ZoneId)))
+		}
+		return size, room[:used], netip.AddrPortFrom(ip, uint16(source.Port))
+	}
+	return 0, nil, netip.AddrPort{}
 }
