@@ -15,7 +15,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/conn"
 
@@ -67,6 +66,7 @@ func tuneSocket(fd uintptr) {
 		{unix.IPPROTO_IP, unix.IP_PKTINFO, 1},
 		{unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1},
 		{unix.IPPROTO_UDP, unix.UDP_GRO, 1},
+		{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1},
 		{unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer},
 		{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBuffer},
 	} {
@@ -79,17 +79,19 @@ type trainReader struct {
 	socket *ipv4.PacketConn // its batches suit either IP version
 	room   []ipv4.Message
 	unread []ipv4.Message
+	thaw   thaw
 
 	// These are of the train in hand.
-	rest []byte
-	size int
-	from *endpoint
+	rest    []byte
+	size    int
+	from    *endpoint
+	arrived time.Time
 }
 
 func newTrainReader(socket *net.UDPConn) *trainReader {
 	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, trainsAtOnce)}
 	for i := range r.room {
-		r.room[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 128)}
+		r.room[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 192)}
 	}
 	return r
 }
@@ -111,7 +113,9 @@ func (r *trainReader) receive(datagrams [][]byte, sizes []int, from []conn.Endpo
 			if err != nil {
 				return 0, err
 			}
-			r.unread = r.room[:count]
+			r.take(&r.room[0])
+			r.unread = r.room[1:count]
+			time.Sleep(r.thaw.delay(r.arrived, time.Now()))
 		}
 	}
 	return n, nil
@@ -127,10 +131,12 @@ func (r *trainReader) take(train *ipv4.Message) {
 		switch control = rest; {
 		case head.Level == unix.IPPROTO_UDP && head.Type == unix.UDP_GRO && len(data) >= 4:
 			r.size = max(1, int(binary.NativeEndian.Uint32(data)))
-		case head.Level == unix.IPPROTO_IP && head.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
-			r.from.source = netip.AddrFrom4([4]byte(data[4:])) // after the interface's index
-		case head.Level == unix.IPPROTO_IPV6 && head.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo && r.from.to.Addr().Is6():
-			r.from.source = netip.AddrFrom16([16]byte(data))
+		case head.Level == unix.SOL_SOCKET && head.Type == unix.SO_TIMESTAMPNS_NEW && len(data) >= 16:
+			r.arrived = time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
+		default:
+			if source, named := sockets.CalledAddress(head, data, r.from.to.Addr()); named {
+				r.from.source = source
+			}
 		}
 	}
 }
@@ -191,12 +197,7 @@ func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.A
 	if datagrams = within.take(datagrams, socket); datagrams == nil {
 		return 1, nil
 	}
-	var control []byte
-	if source.Is4() {
-		control = (&ipv4.ControlMessage{Src: source.AsSlice()}).Marshal()
-	} else if source.Is6() {
-		control = (&ipv6.ControlMessage{Src: source.AsSlice()}).Marshal()
-	}
+	control := sockets.FromSource(source)
 	if len(datagrams) > 1 {
 		control = append(control, segmentSize(len(datagrams[0]))...)
 	}
