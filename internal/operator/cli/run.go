@@ -61,7 +61,7 @@ func (a *app) options(f *runFlags, dir home.Dir, config home.Config) (daemon.Opt
 			config.Coordinators = append(config.Coordinators, home.Coordinator(replica))
 		}
 	}
-	signal.Ignore(syscall.SIGPIPE) // a role outlives the reader of its log
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) // a role outlives the reader of its log, and its terminal
 	log, drain := daemon.NewLog(a.errOut, level)
 	return daemon.Options{Dir: dir, Config: config, Log: log.With("role", config.Role), Drain: drain}, nil
 }
