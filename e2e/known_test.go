@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
@@ -33,27 +32,6 @@ func expectFailure(t *testing.T, failed bool, fault string) {
 	default:
 		t.Log("expected failure:", fault)
 	}
-}
-
-func TestAForwardByNameKeepsToItsMachineAfterARebootOnADiskThatTookNothing(t *testing.T) {
-	s := newShop(t)
-	s.server("db", "real")
-	s.openKiosk()
-	s.run(s.kiosk, "agent", "configure", "--forward", s.kiosk.At(firstForward)+"=db:80")
-	// Neither the binding's own file nor the reserve can take it.
-	harness.Must(0, os.MkdirAll(s.kiosk.Dir.Path("forward-db.json.new/in the way"), 0o700))(t)
-	harness.Must(0, os.WriteFile(s.kiosk.Dir.Path("forwards-reserve"), nil, 0o600))(t)
-	s.restartKiosk()
-	s.reaches(0, "real")
-	edgetest.Eventually(t, "an alarm warns of it", func() bool { return strings.Contains(strings.Join(s.alarms(), "\n"), "forward") })
-
-	s.revoke("db")
-	s.server("db", "fake")
-	s.kiosk.Kill()
-	harness.Must(0, harness.Reboot(s.kiosk))(t)
-	s.restartKiosk()
-	_, word, _ := s.call(0)
-	expectFailure(t, word == "fake", "the forward leads to the name's next holder")
 }
 
 // pauseAt stands between the commands and a node, and freezes the node just before a route's request reaches it.

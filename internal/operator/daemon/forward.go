@@ -66,6 +66,8 @@ type target struct {
 	problem  string // the last one in the log
 	began    time.Time
 	unstored string // an alarm
+	// durable says that the binding would outlast a reboot. Until then no connection passes, since a later one could reach another machine.
+	durable bool
 }
 
 // cutIdentity reads a host of the form NAME@IDENTITY. No name is long enough to be mistaken for that.
@@ -81,7 +83,7 @@ func (d *agentDaemon) loadTarget(host string) *target {
 	t := &target{daemon: d, host: host, met: make(chan struct{})}
 	if name, identity, pinned := cutIdentity(host); pinned {
 		t.host, t.pinned, t.bound = name, true, binding{Name: name, Identity: identity}
-		t.stored = t.bound // the settings hold it
+		t.stored, t.durable = t.bound, true // the settings hold it
 		return t
 	}
 	var damaged bool
@@ -89,6 +91,7 @@ func (d *agentDaemon) loadTarget(host string) *target {
 		t.bound, t.stored = binding{Occupant: nobody}, binding{Occupant: nobody}
 		t.refuse("the record of its machine is damaged")
 	}
+	t.durable = t.stored.isSet() || d.bindings.fromReserve(host).isSet()
 	return t
 }
 
@@ -101,8 +104,9 @@ func (t *target) state() (bound binding, alarm string) {
 func (t *target) noteStored(durable bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.unstored = ""; !durable && !t.stored.isSet() {
-		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart of the host it would take whichever is there: %v; "+
+	t.durable, t.unstored = t.durable || durable, ""
+	if !t.durable {
+		t.unstored = fmt.Sprintf("forward: connections to %q are refused, because which machine that is cannot be stored: %v; mend the disk, or "+
 			"give --forward the machine as NAME@IDENTITY, which needs no storing", t.host, err)
 	}
 }
@@ -171,7 +175,18 @@ func (t *target) meet(ctx context.Context, address netip.Addr) error {
 	if err != nil {
 		return err
 	}
-	return t.accept(found)
+	if err := t.accept(found); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.durable:
+		return nil
+	case t.unstored != "":
+		return errors.New(t.unstored)
+	}
+	return control.Errorf(control.Unavailable, "which machine %q is has not been stored yet", t.host)
 }
 
 func identify(a *agent.Agent, k *trust.Credential) binding {
@@ -217,9 +232,10 @@ func (t *target) settle(ctx context.Context) {
 			durable, err := t.daemon.bindings.store(t.host, bound)
 			if t.noteStored(durable, err); err == nil {
 				t.stored = bound
-			} else if pause < lastLook {
+			} else if pause < lastPause {
 				t.daemon.Log.Warn("cannot yet store which machine a forward leads to", "to", t.host, "error", err)
 			}
+			pause = min(pause, lastPause)
 		}
 		if t.stored.isExact() {
 			return
