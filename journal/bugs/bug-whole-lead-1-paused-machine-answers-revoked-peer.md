@@ -10,6 +10,6 @@
 
 **Cost.** Each such freeze lasts 0.25 s longer for traffic.
 
-**Left.** A revocation that has not arrived by then is enforced when it does, as after any delay on the network. What programs sent during the freeze may still leave for the revoked peer. A socket that is bound to one address has no stamps.
+**Left.** A revocation that has not arrived by then is enforced when it does, as after any delay on the network. What programs sent during the freeze may still leave for the revoked peer. An agent that listens only on loopback has no stamps.
 
 **Tests.** `TestPacketsThatWaitedOutAFreezeGiveWayToNews`; `whole/paused-machine-answers-revoked-peer`.

@@ -103,7 +103,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	if err != nil && !isDiskFault(err) {
 		return classify(err)
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := watchSandbox(ctx, s.Dir)
 	defer stop()
 	finished := make(chan struct{})
 	defer close(finished)
@@ -125,6 +125,9 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	defer listening.Wait()
 	listening.Go(func() { s.listen(ctx, server) })
 	s.supervise(ctx, first)
+	if errors.Is(context.Cause(ctx), errStaleSandbox) {
+		return errStaleSandbox
+	}
 	return nil
 }
 
