@@ -3,6 +3,7 @@ package denial
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 
@@ -225,11 +226,24 @@ func (set *Set) All() []*trust.Denial {
 
 // Open returns the denials that the node passes on. Releases come first, because they make room. Removals
 // come last, because a node that has one takes no more from the removed key.
-func (set *Set) Open() []*trust.Denial {
+func (set *Set) Open() []*trust.Denial { return denialsOf(set.spreading()) }
+
+// IDs yields the IDs of All, in no order.
+func (set *Set) IDs() iter.Seq[trust.Hash] { return maps.Keys(set.byID) }
+
+// OpenIDs returns the IDs of Open, in its order.
+func (set *Set) OpenIDs() (ids []trust.Hash) {
+	for _, e := range set.spreading() {
+		ids = append(ids, e.id)
+	}
+	return ids
+}
+
+func (set *Set) spreading() []*entry {
 	rank := map[trust.DenialKind]int{trust.DenyRelease: -1, trust.DenyRemoval: 1}
 	spreading := set.entries((*entry).spreads)
 	slices.SortStableFunc(spreading, func(a, b *entry) int { return rank[a.Kind] - rank[b.Kind] })
-	return denialsOf(spreading)
+	return spreading
 }
 
 // Digest is the same on two nodes that pass on the same denials, and zero if there are none.

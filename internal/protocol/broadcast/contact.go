@@ -53,12 +53,12 @@ func nameOf(id trust.Hash) wire.DenialName { return wire.DenialName(id[:]) }
 func (b *Board) inventory() *inventory {
 	if digest := b.denials.Digest(); digest != b.named.digest || b.named.held == nil {
 		b.named = inventory{digest: digest, open: map[wire.DenialName]*trust.Denial{}, held: map[wire.DenialName]bool{}}
-		for _, d := range b.denials.All() {
-			b.named.held[nameOf(d.ID())] = true
+		for id := range b.denials.IDs() {
+			b.named.held[nameOf(id)] = true
 		}
-		for _, d := range b.denials.Open() {
-			name := nameOf(d.ID())
-			b.named.names, b.named.open[name] = append(b.named.names, name), d
+		for _, id := range b.denials.OpenIDs() {
+			name := nameOf(id)
+			b.named.names, b.named.open[name] = append(b.named.names, name), b.denials.Get(id)
 		}
 	}
 	return &b.named

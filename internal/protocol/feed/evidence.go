@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -32,6 +33,10 @@ const (
 type EvidenceKeeper interface {
 	// Needs returns the slots whose entries the machine wants at the newest checkpoint.
 	Needs() []uint32
+	// Awaited returns those of them for which traffic or a reader waits.
+	Awaited() []uint32
+	// AwaitsOwn reports whether the machine waits for a newer entry of its own.
+	AwaitsOwn() bool
 	// Stored returns what it had proved before the start.
 	Stored() *trust.Sight
 	// Accepts reports whether the machine may take the pages of a height, and the newest checkpoint that it would then have.
@@ -49,6 +54,9 @@ type scout struct {
 
 	again, soon node.Timer
 	nextSeekAt  time.Duration
+	// pause is set between two renewals, and renewed is the height that the last one reached: see renews.
+	pause   node.Timer
+	renewed uint64
 	// missing holds the pages that the last look found lacking, and round counts the looks that found a new one.
 	missing map[uint32]bool
 	round   int
@@ -71,6 +79,7 @@ type question struct {
 	round  int
 	height uint64
 	slots  []uint32
+	renews bool
 }
 
 // Sight returns the State with the evidence above it.
@@ -81,6 +90,9 @@ func (st *station) Sight() *trust.Sight {
 	return &st.State().Sight
 }
 
+// Near reports whether the evidence is so little ahead of the State that the blocks between will be replayed.
+func (st *station) Near() bool { return !st.leaps(st.Sight().Height()) }
+
 // Starved reports whether a newer head has been without its roster for so long that the node's sources may be withholding it.
 func (st *station) Starved() bool {
 	return st.evidence != nil && st.env.Uptime()-st.evidenceSince > StaleAfter
@@ -90,9 +102,10 @@ func (st *station) Starved() bool {
 func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to > 0 }
 
 // offerFront tells a peer that is far behind where it can get pages at once. Marks tell it of later heads that are whole.
+// A contact is told once, or each caller's proof would make all the other callers ask for pages.
 func (st *station) offerFront(p *peer) {
 	sight := st.Sight()
-	if far(p.Height, sight.Height()) && sight.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.evidence != nil && p.toldAhead < sight.Height()) {
+	if far(p.Height, sight.Height()) && sight.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.evidence != nil && !p.Contact && p.toldAhead < sight.Height()) {
 		st.sendAhead(p)
 	}
 }
@@ -171,22 +184,25 @@ func (sc *scout) seek() {
 		return
 	}
 	now, sight := sc.env.Uptime(), sc.Sight()
-	oldest := sc.review(sight)
+	renews := sc.renews()
+	oldest := sc.review(sight, renews)
 	var best *peer
 	useful, answering := false, false
 	for _, p := range sc.peers {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
-		if mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim())); !mayHavePages && !sc.leads(p) {
+		mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim()))
+		useful = useful || mayHavePages || sc.leads(p)
+		if !mayHavePages && (!renews || !sc.leads(p)) {
 			continue
 		}
-		if useful = true; sc.owesFront(p) {
+		if sc.owesFront(p) {
 			answering = answering || now-p.question.at < fetch.Hedge+sc.plan.Slack
 		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
 	}
 	if best != nil && !answering {
-		sc.askForNeeds(best)
+		sc.askForNeeds(best, renews)
 	}
 	if useful && sc.again == nil {
 		sc.again = sc.env.After(fetch.Hedge, func() {
@@ -202,18 +218,18 @@ func (sc *scout) leavesLine(p *peer) bool {
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
-func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
+func (sc *scout) review(sight *trust.Sight, renews bool) (oldest uint64) {
 	if oldest = sight.Height(); sc.evidence == nil {
 		sc.missing = nil
 		return oldest
 	}
-	needs, missing, news := sc.config.Evidence.Needs(), map[uint32]bool{}, false
+	needs, missing, news := sc.needs(renews), map[uint32]bool{}, false
 	for _, slot := range needs {
 		at, page := sight.At(slot), slot/roster.PageSlots
 		if _, unlocated := roster.UnlocatedHost(slot); unlocated {
 			page = slot // each address may be on another page
 		}
-		if at != sight {
+		if at != sight && !sc.Renewed(slot) {
 			oldest, missing[page], news = min(oldest, at.Height()), true, news || !sc.missing[page]
 		}
 	}
@@ -229,6 +245,38 @@ func (sc *scout) leads(p *peer) bool {
 	return p.Ahead > 0 && p.Claim() > sc.Sight().Height() && sc.leaps(p.Claim())
 }
 
+// renews reports whether it is time for a newer checkpoint, and for the pages for which nothing waits. A busy log has a new checkpoint
+// several times a second, and each contact may show one. Fetching and storing every peer's page at each would leave a
+// slow machine no time for its roster. So the pause grows with the age of the evidence, up to a leaf's wait for its turn.
+func (sc *scout) renews() bool {
+	return sc.evidence == nil || sc.pause == nil || sc.config.Evidence.AwaitsOwn()
+}
+
+func (sc *scout) beginPause() {
+	age := sc.env.Uptime() - sc.evidenceSince
+	if sc.evidence == nil || sc.pause != nil || age < fetch.Hedge {
+		return
+	}
+	sc.renewed = sc.Sight().Height()
+	sc.pause = sc.env.After(min(age/2, wave.Round), func() {
+		sc.pause = nil
+		sc.seek()
+	})
+}
+
+// Renewed reports whether a machine's entry is as new as the last renewal, and the next is not yet due.
+func (sc *scout) Renewed(slot uint32) bool {
+	sight := sc.Sight()
+	return !sc.renews() && sight.At(slot).Height() >= sc.renewed && sight.Entry(slot).Occupied()
+}
+
+func (sc *scout) needs(renews bool) []uint32 {
+	if renews {
+		return sc.config.Evidence.Needs()
+	}
+	return sc.config.Evidence.Awaited()
+}
+
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
 func (sc *scout) worth(p *peer) (worth int) {
 	for _, merit := range []bool{p.Chosen || sc.inAuthority(p), p.Ahead > 0, p.Height >= sc.Sight().Height(), p.misses == 0, sc.inDepot(p)} {
@@ -240,8 +288,8 @@ func (sc *scout) worth(p *peer) (worth int) {
 }
 
 // askForNeeds names the pages that it has too if the peer claims more, since they may differ there.
-func (sc *scout) askForNeeds(p *peer) {
-	sight, slots := sc.Sight(), sc.config.Evidence.Needs()
+func (sc *scout) askForNeeds(p *peer, renews bool) {
+	sight, slots := sc.Sight(), sc.needs(renews)
 	wanted := slices.DeleteFunc(slices.Clone(slots), sight.Known.Knows)
 	if p.Claim() > sight.Height() {
 		wanted = append(wanted, slots...)
@@ -250,11 +298,12 @@ func (sc *scout) askForNeeds(p *peer) {
 		sc.fillAt = sc.env.Uptime() + fillYieldLimit
 	}
 	sc.askFor(p, wanted)
+	p.question.renews = renews
 }
 
 func (sc *scout) askFor(p *peer, slots []uint32) {
 	sight := sc.Sight()
-	p.question = &question{sc.env.Uptime(), sc.round, p.Claim(), slots}
+	p.question = &question{at: sc.env.Uptime(), round: sc.round, height: p.Claim(), slots: slots}
 	sc.send(p, wire.Encode(&wire.AskFront{After: sight.Height(), Wants: roster.Wants(slots, sight.Parts()...)}))
 }
 
@@ -305,7 +354,11 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	// A full answer may have had no room for all.
 	sight = sc.Sight()
 	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !knowsNewest(sight, slot) })
-	if full := len(m.Pages) == roster.MaxProofPages && sight != before; sight.Height() < asked.height || lacking && !full {
+	full := len(m.Pages) == roster.MaxProofPages && sight != before
+	if asked.renews && !full {
+		sc.beginPause()
+	}
+	if sight.Height() < asked.height || lacking && !full {
 		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), fetch.Patience)
 		p.misses++
 	} else {
@@ -333,6 +386,10 @@ func (sc *scout) caughtUp(next *trust.State) {
 		if sc.evidence = sc.evidence.Over(next); sc.evidence.Known.Whole() {
 			sc.evidence = nil
 		}
+	}
+	if sc.evidence == nil && sc.pause != nil {
+		sc.pause.Stop()
+		sc.pause = nil
 	}
 	if sc.evidence == nil && sc.env.Uptime() >= sc.fillAt {
 		sc.fillAt = 0

@@ -57,6 +57,7 @@ func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
 		pl.env.Post(func() {
 			p.answersPosted--
 			handle(p)
+			pl.resume()
 		})
 	}
 }

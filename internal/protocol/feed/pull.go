@@ -37,6 +37,8 @@ type puller struct {
 	guess roster.Roster
 
 	pullPosted bool
+	// paused says that the last pull asked nobody, since what had come was yet to be handled.
+	paused bool
 	// timer runs pull at timerAt, while anything is lacking.
 	timer   node.Timer
 	timerAt time.Duration
@@ -96,10 +98,17 @@ func (pl *puller) pullSoon() {
 	}
 }
 
+func (pl *puller) resume() {
+	if pl.paused {
+		pl.pull()
+	}
+}
+
 // pull asks one more source, if the scheduler chooses one.
 func (pl *puller) pull() {
 	pl.scout.seek()
-	if len(pl.replays) > 0 {
+	pl.paused = pl.backlogged()
+	if pl.paused {
 		pl.pump()
 		return // the head is about to move
 	}
@@ -236,7 +245,10 @@ func (pl *puller) onBlocks(p *peer, m *wire.Blocks) {
 	if !pl.preferred(p) {
 		pl.drain(p) // now, so that the time is counted against its link
 	} else if first {
-		pl.env.Post(func() { pl.drain(p) })
+		pl.env.Post(func() {
+			pl.drain(p)
+			pl.resume()
+		})
 	}
 }
 

@@ -1,24 +1,35 @@
 package feed
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/wire"
 )
 
-// A machine proves that it is downloading by passing on the manifest and each verified chunk. Those always go up the
-// depot's tree, and go down only toward the machines that watch: the ones that would otherwise fetch the same from outside.
-// The rest of the depot gets the whole object from its parents afterwards, unless the download lasts. Every machine then sees it, and puts off its own dials.
+// A machine proves that it is downloading by passing on the manifest and verified chunks. All of them go up the depot's tree,
+// and from the first root to the second, which may have to finish the download. Other machines get the object from their parents afterwards.
+// Meanwhile they are sent only a chunk now and then, as proof: those that watch, since they would otherwise fetch the
+// same from outside, and all if the download lasts. So a machine that is late draws no more than a trickle, however much it lacks.
 
 // maxShared bounds the offers of one class that the depot can make a machine hold.
 const maxShared = 16
+
+// maxSharedBacklog leaves a link room for the answers that its peer asks for.
+const maxSharedBacklog = maxUnread / 2
+
+// proofGap is the mean time between two full chunks that serve as proof. It is half of the shortest wait for one.
+const proofGap = fetch.Patience / 4
 
 // sharing is what has passed on one link about the depot's downloads.
 type sharing struct {
 	// watchesUntil is when the peer's Watch ends, and watchAgainAt when this machine repeats its own.
 	watchesUntil, watchAgainAt time.Duration
+	// provedUntil is when the peer is next due a chunk as proof.
+	provedUntil time.Duration
 	// knows names the open offers whose manifests have crossed the link.
 	knows []wire.ObjectName
 }
@@ -48,11 +59,11 @@ func (pl *puller) onWatch(p *peer) {
 // sharesWith sends nothing up that has come from above.
 func (st *station) sharesWith(p, from *peer) bool {
 	now := st.env.Uptime()
-	// On an overloaded host every download lasts and every machine watches, so each chunk would be copied to the whole depot.
+	// On an overloaded host every download lasts and every machine watches, though the uplink has room.
 	if now < st.table.CrowdedUntil && !st.leadsUp(p) {
 		return false
 	}
-	return (now < p.watchesUntil || p.Follower != 0 && st.plan.Lasting(now) && !st.crosses(p) || st.leadsUp(p) && !st.leadsUp(from)) && p.Marked && p.Link.Backlog() <= maxUnread
+	return (now < p.watchesUntil || p.Follower != 0 && st.plan.Lasting(now) && !st.crosses(p) || st.leadsUp(p) && !st.leadsUp(from)) && p.Marked && p.Link.Backlog() <= maxSharedBacklog
 }
 
 // shareOffers sends the manifests of what is crossing, and the chunks so far, to those who lack them.
@@ -85,11 +96,37 @@ func (st *station) shareOffer(p *peer, o *offer) {
 		m.Checkpoints = wire.CheckpointsAfter(o.Trail, p.Height).Checkpoints
 	}
 	st.send(p, wire.Encode(&m))
+	all := st.leadsUp(p) || p == st.deputy()
 	for i, chunk := range o.Chunks {
-		if bytes := o.Chunk(i); bytes != nil && len(bytes) <= wire.MaxPiece && p.Link.Backlog() <= maxUnread {
-			st.send(p, wire.Encode(&wire.SharedChunk{Hash: chunk.Hash, Bytes: bytes}))
+		if bytes := o.Chunk(i); bytes != nil && len(bytes) <= wire.MaxPiece && p.Link.Backlog() <= maxSharedBacklog && (all || st.dueProof(p)) {
+			st.sendChunk(p, wire.Encode(&wire.SharedChunk{Hash: chunk.Hash, Bytes: bytes}))
 		}
 	}
+}
+
+// deputy returns the depot's second root, if this machine is the first. Ranks follow slots, so that is the follower with the lowest.
+func (st *station) deputy() (found *peer) {
+	if st.hasParent() {
+		return nil
+	}
+	lowest := uint32(math.MaxUint32)
+	for _, p := range st.peers {
+		if link, guarded := p.Link.(memberLink); guarded && p.Follower != 0 && !st.crosses(p) {
+			if slot, proved := link.Member(); proved && slot < lowest {
+				found, lowest = p, slot
+			}
+		}
+	}
+	return found
+}
+
+func (st *station) dueProof(p *peer) bool { return st.env.Uptime() >= p.provedUntil }
+
+// sendChunk lets the next proof come early if this one is late. They would otherwise thin out with each level of the tree.
+func (st *station) sendChunk(p *peer, frame wire.Frame) {
+	now := st.env.Uptime()
+	p.provedUntil = min(max(p.provedUntil, now-proofGap), now) + proofGap*time.Duration(min(len(frame), trust.ChunkSize))/trust.ChunkSize
+	st.send(p, frame)
 }
 
 func (st *station) isOpen(name wire.ObjectName) bool {
@@ -100,10 +137,10 @@ func (st *station) shareChunk(from *peer, chunk *wire.SharedChunk) {
 	if len(chunk.Bytes) > wire.MaxPiece { // a whole body from before version 3 of the rules
 		return
 	}
-	frame := wire.Encode(chunk)
+	frame, deputy := wire.Encode(chunk), st.deputy()
 	for _, p := range st.peers {
-		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) {
-			st.send(p, frame)
+		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) && (st.leadsUp(p) || p == deputy || st.dueProof(p)) {
+			st.sendChunk(p, frame)
 		}
 	}
 }

@@ -23,9 +23,17 @@ func (st *station) needsOver(d time.Duration) bool {
 // Supplied reports whether a newer head is on its way, so that a new link would bring it no sooner.
 // A source that this node chose and has only just asked counts, and for longer while this node's host is overloaded.
 func (st *station) Supplied() bool {
-	return st.Downloading() || len(st.replays) > 0 || slices.ContainsFunc(st.peers, func(p *peer) bool {
+	return st.Downloading() || st.backlogged() || slices.ContainsFunc(st.peers, func(p *peer) bool {
 		heardAt, owes := st.owes(p)
 		return owes && p.failures == 0 && st.preferred(p) && st.env.Uptime()-heardAt < fetch.Hedge+st.plan.Slack
+	})
+}
+
+// backlogged reports whether blocks or pages have come from a source that this node chose, and wait for the processor.
+func (st *station) backlogged() bool {
+	return len(st.replays) > 0 || slices.ContainsFunc(st.peers, func(p *peer) bool {
+		continues := len(p.inbox) > 0 && p.inbox[0].Header.Height <= st.State().Height()+1 && p.pushed > st.State().Height()
+		return p.failures == 0 && (continues || p.answersPosted > 0)
 	})
 }
 

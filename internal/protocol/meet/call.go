@@ -101,9 +101,10 @@ func (c *Call) Lead() time.Duration {
 // Unheard reports whether the Call was made, and not one datagram has come back.
 func (c *Call) Unheard() bool { return c != nil && !c.heard }
 
-// Overtaken says that a link has made the contact. If the Call is unheard, this machine may have no UDP, and its next Call has no lead.
+// Overtaken says that a link has made the contact. If no Call has been heard lately, this machine may have no UDP, and its next Call has no lead.
+// Otherwise that one callee was slow, which is no reason to send every other a link.
 func (c *Call) Overtaken() {
-	if c.Unheard() {
+	if c.Unheard() && c.m.Uptime() >= c.m.heardUntil {
 		c.m.mute = true
 	}
 }
@@ -246,7 +247,10 @@ func (c *Call) shunSlower(answerer uint32) {
 	}
 }
 
-func (c *Call) hear() { c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1) }
+func (c *Call) hear() {
+	c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1)
+	c.m.heardUntil = c.m.Uptime() + answerLife
+}
 
 func (c *Call) declined(reason greeting.Reason) {
 	switch now := c.m.Uptime(); {
@@ -258,7 +262,8 @@ func (c *Call) declined(reason greeting.Reason) {
 		c.timer = c.m.After(wait, c.send)
 	case reason != 0:
 		c.hear()
-		c.giveUp()
+		c.Cancel()
+		c.callee.Done(nil) // at once, since a timer would wait behind any blocks that are to be replayed
 	}
 }
 

@@ -83,7 +83,9 @@ type Meetings struct {
 	// roundTrip is how long recent answers took. Mute says that the last call had none, although a link got through.
 	roundTrip time.Duration
 	mute      bool
-	resent    int
+	// heardUntil is how long the last datagram that came back shows that the machine has UDP.
+	heardUntil time.Duration
+	resent     int
 
 	answers answers
 

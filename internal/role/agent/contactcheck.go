@@ -48,7 +48,7 @@ func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 	if errors.Is(err, trust.ErrUnproved) {
 		err = gate.ErrUnproved
 	}
-	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
+	if err == nil && !a.knowsLately(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
 		return gate.Pass{}, errPageDue
 	}
 	if err == nil || !a.lockOff {

@@ -12,7 +12,19 @@ type evidenceKeeper struct{ *Agent }
 
 // Needs lists the machine itself, those that wait to be peers, the live ones, and those that wait to read.
 func (a evidenceKeeper) Needs() []uint32 {
-	slots := []uint32{a.ownSlot()}
+	slots := append([]uint32{a.ownSlot()}, a.undecided()...)
+	if !a.inStep() {
+		for p := range a.peers.All() {
+			slots = append(slots, p.Credential.Slot)
+		}
+	}
+	return slices.Concat(slots, a.guard.Unproved())
+}
+
+func (a evidenceKeeper) Awaited() []uint32 { return slices.Concat(a.undecided(), a.guard.Unproved()) }
+
+// undecided lists the machines that wait to be peers.
+func (a evidenceKeeper) undecided() (slots []uint32) {
 	for _, w := range a.wants {
 		slots = append(slots, w.slot)
 	}
@@ -21,10 +33,20 @@ func (a evidenceKeeper) Needs() []uint32 {
 			slots = append(slots, c.theirs.Credential.Slot)
 		}
 	}
-	for p := range a.peers.All() {
-		slots = append(slots, p.Credential.Slot)
-	}
-	return slices.Concat(slots, a.guard.Unproved())
+	return slots
+}
+
+func (a evidenceKeeper) AwaitsOwn() bool {
+	return a.ready() != nil || a.await.wanted > a.head.At(a.ownSlot()).Height()
+}
+
+// inStep reports whether the machine follows the log, and any evidence that it has is only a little ahead. A contact has then shown it one page.
+// It judges the other slots as it did before that, or one caller's proof would make it fetch a page for every peer and every later caller.
+func (a *Agent) inStep() bool { return a.relay != nil && a.relay.WasLevel() && a.feed.Near() }
+
+// knowsLately reports whether the machine may judge a slot without first asking for its newest page.
+func (a *Agent) knowsLately(slot uint32) bool {
+	return a.head.Known.Knows(slot) || a.feed.Renewed(slot) || a.inStep() && a.head.Entry(slot).Occupied()
 }
 
 func (a evidenceKeeper) Stored() *trust.Sight { return a.head }
@@ -34,10 +56,16 @@ func (a evidenceKeeper) Accepts(height uint64, newest *trust.Trail) bool {
 	return height >= a.floor && a.keys.onPinnedPath(newest)
 }
 
+// Proved stores all the evidence anew. Unless the machine waits for that, one write follows all the proofs that have been read.
 func (a evidenceKeeper) Proved(sight *trust.Sight) {
+	awaited := a.AwaitsOwn()
 	a.chain.Lead(sight)
 	a.enforceHead(nil)
-	a.chain.Save()
+	if awaited {
+		a.chain.Save()
+	} else {
+		a.env.After(0, a.chain.Save)
+	}
 	a.guard.Review()
 }
 

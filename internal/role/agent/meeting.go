@@ -43,7 +43,7 @@ func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
 // callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.
 func (w *want) callFirst() {
 	a := w.agent
-	if w.call != nil || len(w.contacts) > 0 || !a.head.Known.Knows(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+	if w.call != nil || len(w.contacts) > 0 || !a.knowsLately(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
 		return
 	}
 	if a.needsTLS(w.slot) {
@@ -115,14 +115,14 @@ func (g meetingGate) Expects(caller greeting.Caller) bool {
 	if a.head.Entry(caller.Slot).Fingerprint != caller.Fingerprint {
 		a.CatchUp() // before the caller's link arrives
 	}
-	return a.head.Known.Knows(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
+	return a.knowsLately(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
 		a.head.Entry(caller.Slot).Occupied() && !a.denials.BlocksSlot(caller.Slot) && a.readyToJudge(trust.PublicKey{}) == nil
 }
 
 // Judge is contact.check without its ways of waiting or asking. Whatever needs those is left to a link.
 func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
 	a := g.agent
-	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.head.Known.Knows(theirs.Slot) || theirs.Slot == a.ownSlot() {
+	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.knowsLately(theirs.Slot) || theirs.Slot == a.ownSlot() {
 		return nil
 	}
 	given, err := a.gateView().Judge(theirs)

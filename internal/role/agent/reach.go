@@ -186,7 +186,7 @@ func (w *want) advance() {
 	case w.over:
 	case w.host != 0 && !a.locates(w.host, w.slot):
 		w.relocate()
-	case parted != w.doubting, w.guessed && a.head.Known.Knows(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
+	case parted != w.doubting, w.guessed && a.knowsLately(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
 		w.dialAt, w.guessed = 0, false
 		w.plan()
 	}
@@ -249,7 +249,7 @@ func (w *want) pursue() time.Duration {
 // dial reports whether there was room for it.
 func (w *want) dial() bool {
 	a := w.agent
-	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
+	entry, proved := a.head.Entry(w.slot), a.knowsLately(w.slot)
 	if !entry.Occupied() {
 		if w.problem = trust.ErrNoSuchMachine; !proved {
 			w.problem = gate.ErrUnproved
