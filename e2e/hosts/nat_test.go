@@ -33,6 +33,12 @@ func (s *site) hide(depot string, n, machines int) (hidden []*host) {
 	return hidden
 }
 
+// awaitPath pings another host until the answer matches a pattern. A failure shows the last answer.
+func (h *host) awaitPath(to *host, pattern string) {
+	h.t.Helper()
+	h.await(`answer=$(meshlock ping %s); echo "$answer"; grep -qE '%s' <<<"$answer"`, to.meshAddress(), pattern)
+}
+
 func (h *host) awaitStatus(pattern string) {
 	h.t.Helper()
 	h.await(`meshlock status --json --dir /var/lib/meshlock/agent | tr -d ' \n' | grep -E '%s'`, pattern)

@@ -18,8 +18,8 @@ func TestAPairBehindNATsGoesDirectAndItsTransferOutlivesEachPath(t *testing.T) {
 		router.run(`nft 'add chain ip router in { type filter hook input priority filter; iifname "eth0" ct state new drop; }'`)
 	}
 	server.startServer()
-	hub.await("meshlock ping %s | grep ', direct'", server.meshAddress())
-	hub.await("meshlock ping %s | grep ', direct'", client.meshAddress())
+	hub.awaitPath(server, ", direct")
+	hub.awaitPath(client, ", direct")
 	core.run("systemctl stop meshlock-replica; systemctl stop meshlock-signer")
 
 	client.run("curl -sS http://%s/endless >stream 2>&1 &", server.meshAddress())
@@ -28,8 +28,8 @@ func TestAPairBehindNATsGoesDirectAndItsTransferOutlivesEachPath(t *testing.T) {
 		began := time.Now()
 		client.await("sleep 0.1; was=$(stat -c %%s stream); sleep 0.1; [ $(stat -c %%s stream) -gt $((was + 20000)) ]")
 		t.Logf("after %s, the transfer went on within %v", after, time.Since(began))
-		client.await("meshlock ping %s | grep '%s'", server.meshAddress(), path)
-		server.await("meshlock ping %s | grep '%s'", client.meshAddress(), path)
+		client.awaitPath(server, path)
+		server.awaitPath(client, path)
 	}
 	const direct, relayed = ", direct", "through the relay hub"
 	goesOn("the servers stopped", direct)

@@ -16,9 +16,11 @@ func TestRelaysCarryTrafficBetweenNATsUntilARevocation(t *testing.T) {
 	}
 	leeds, york := s.hide("leeds", 4, 3), s.hide("york", 5, 1)
 	server, client := leeds[2], york[0]
+	// These NATs let a pair go direct if its first datagrams cross, so the way between them is closed.
+	s.hosts["york"].run(`nft 'insert rule ip router through ip saddr 10.0.0.4 drop'`)
 	server.startServer()
 	client.await("curl -sS --max-time 2 http://%s/", server.meshAddress())
-	client.await("meshlock ping %s | grep -E 'through the relay hub[12] at 10.0.0.[23]:7413$'", server.meshAddress())
+	client.awaitPath(server, "through the relay hub[12] at 10.0.0.[23]:7413$")
 	contains(t, leeds[0].run("meshlock ping %s", server.meshAddress()), ", direct")
 
 	// The site now lets out only port 443, and the replica's. The transfer goes on.
@@ -29,13 +31,13 @@ func TestRelaysCarryTrafficBetweenNATsUntilARevocation(t *testing.T) {
 	grows()
 	s.hosts["york"].run(`nft 'insert rule ip router through iifname inside meta l4proto udp drop'
 		nft 'insert rule ip router through iifname inside tcp dport 7411-7413 drop'`)
-	client.await("meshlock ping %s | grep ':443, by TLS'", server.meshAddress())
+	client.awaitPath(server, ":443, by TLS")
 	grows()
 
 	// It also outlives its relay.
 	used := client.run("meshlock ping %s 2>/dev/null | grep -oE 'hub[12]'", server.meshAddress())
 	s.hosts[used].run("systemctl stop meshlock-agent")
-	client.await("meshlock ping %s | grep 'through the relay' | grep -v %s", server.meshAddress(), used)
+	client.awaitPath(server, "through the relay "+map[string]string{"hub1": "hub2", "hub2": "hub1"}[used])
 	grows()
 
 	// With the replica dead, the denial reaches the server's depot only through the other relay.

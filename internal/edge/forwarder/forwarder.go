@@ -65,7 +65,7 @@ func New(host Host) *Forwarder {
 	return &Forwarder{host: host, listeners: map[uint16]io.Closer{}, routes: map[lane.Tag]lane.Route{}}
 }
 
-// Open takes links on each of the ports, and datagrams on the first that is free. It closes all others.
+// Open takes links on each of the ports, and datagrams on the first, to which all callers send. It closes all others.
 func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err error) {
 	f.control.Lock()
 	defer f.control.Unlock()
@@ -74,7 +74,6 @@ func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err er
 	}
 	f.closeAllBut(ports)
 	own := f.host.Address()
-	var udpErr error
 	for _, port := range ports {
 		if port != own.Port() && f.listeners[port] == nil {
 			if listener, failure := f.host.ListenAlso(port); failure == nil {
@@ -83,12 +82,12 @@ func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err er
 				err = errors.Join(err, fmt.Errorf("TCP port %d: %w", port, failure))
 			}
 		}
-		if f.udp == nil {
-			udpErr = f.openUDP(netip.AddrPortFrom(own.Addr(), port), events)
-		}
+	}
+	if f.udp == nil && len(ports) > 0 {
+		err = errors.Join(err, f.openUDP(netip.AddrPortFrom(own.Addr(), ports[0]), events))
 	}
 	if f.udp == nil {
-		return 0, errors.Join(err, udpErr)
+		return 0, err
 	}
 	return f.udp.number, err
 }
@@ -116,7 +115,7 @@ func (f *Forwarder) closeAllBut(ports []uint16) {
 			delete(f.listeners, port)
 		}
 	}
-	if f.udp != nil && !slices.Contains(ports, f.udp.number) {
+	if f.udp != nil && slices.Index(ports, f.udp.number) != 0 {
 		f.udp.socket.Close()
 		close(f.udp.outgoing)
 		f.udp = nil

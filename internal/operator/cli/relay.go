@@ -69,6 +69,9 @@ func parseRelayAddresses(texts []string, own netip.Addr) (addresses []netip.Addr
 		if err != nil || trust.CheckAddress(address) != nil {
 			return nil, invalid("--address %q is not an IP address and a port that others can dial", text).WithHint("for example 203.0.113.9:7413, or :443")
 		}
+		if ip := address.Addr(); ip != own && trust.MeshPrefix.Contains(ip) {
+			return nil, invalid("--address %q is a mesh address, and a relay must be reached from outside the mesh", text).WithHint("give its public address, or :%d for its own", address.Port())
+		}
 		if !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}

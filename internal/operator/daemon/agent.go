@@ -142,7 +142,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, OnMesh: plan.tunnels, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(), Forwarder: m.forwarder,
-			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8,
+			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
@@ -284,5 +284,8 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 			WithHint("check that UDP gets through between the two machines")
 	}
 	via, err := d.via(ctx, address)
+	if errors.Is(err, errPeerGone) {
+		return d.ping(ctx, name)
+	}
 	return control.Pong{Peer: c.peer, RoundTrip: roundTrip, Relay: via}, err
 }

@@ -65,6 +65,10 @@ type Config struct {
 	Tunnel Tunnel
 	// Lost says that the peer in a slot has no path left.
 	Lost func(slot uint32, cause error)
+	// Refused gets a credential that a relay says it has refused a callee for. Nothing has checked it.
+	Refused func(*trust.Credential)
+	// Local, if set, is an IP address at which the host reaches its own ports.
+	Local netip.Addr
 }
 
 // Ends holds a machine's ends of circuits. It is an Env whose Dial also takes an Address, and whose
@@ -110,7 +114,7 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 	if _, err := fmt.Sscanf(address, addressFormat, &slot, &callee); err != nil {
 		return s.Env.Dial(address, peer, h) // which fails
 	}
-	relay, _ := Named(s.cfg.Head(), slot)
+	relay, _ := s.Named(slot)
 	e := s.newEnd(relay, wire.Call{Callee: callee})
 	link := e.nest(peer, h)
 	e.dialNext()
@@ -119,13 +123,26 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 
 // Answer goes to the relay at which a call waits for this machine.
 func (s *Ends) Answer(ring *wire.Ring) {
-	relay, named := Named(s.cfg.Head(), ring.Relay)
+	relay, named := s.Named(ring.Relay)
 	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil || s.recordOf(ring.Relay).answering >= maxAnswering {
 		return
 	}
 	e := s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket})
 	e.record.answering++
 	e.dialNext()
+}
+
+// Named returns the relay in a slot, with the addresses at which this machine may reach it.
+func (s *Ends) Named(slot uint32) (trust.Relay, bool) {
+	relay, named := Named(s.cfg.Head(), slot)
+	return s.fromHere(relay), named
+}
+
+func (s *Ends) fromHere(relay trust.Relay) trust.Relay {
+	if own := s.cfg.Own(); own != nil && own.Target() == relay.Machine {
+		return alsoAt(relay, s.cfg.Local)
+	}
+	return relay
 }
 
 func (s *Ends) recordOf(relay uint32) *record {
@@ -144,6 +161,9 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
 	shunned := func(r trust.Relay) time.Duration { return max(now, s.recordOf(r.Machine.Slot).shunnedUntil) }
 	slices.SortStableFunc(relays, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
+	for i, relay := range relays {
+		relays[i] = s.fromHere(relay)
+	}
 	return relays
 }
 
@@ -233,15 +253,26 @@ func (s *Ends) setPaths(slot uint32, ends []*end) {
 }
 
 // Review follows a new head. It ends the circuits through relays that are no longer named.
+// If the machine has a new credential, each relay that has yet to join an end is sent that.
 func (s *Ends) Review() {
-	var ended []*end
+	own := s.cfg.Own()
+	unnamed := func(e *end) bool {
+		relay, _ := Named(s.cfg.Head(), e.relay.Machine.Slot)
+		return relay.Machine != e.relay.Machine
+	}
+	var due []*end
 	for _, e := range s.byLocal {
-		if relay, _ := Named(s.cfg.Head(), e.relay.Machine.Slot); relay.Machine != e.relay.Machine {
-			ended = append(ended, e)
+		if unnamed(e) || e.state == waiting && own != nil && e.call.Credential != *own {
+			due = append(due, e)
 		}
 	}
-	slices.SortFunc(ended, func(a, b *end) int { return a.local.Compare(b.local) })
-	for _, e := range ended {
-		e.close(&wire.Declined{Reason: wire.NotRelaying})
+	slices.SortFunc(due, func(a, b *end) int { return a.local.Compare(b.local) })
+	for _, e := range due {
+		if unnamed(e) {
+			e.close(&wire.Declined{Reason: wire.NotRelaying})
+		} else {
+			e.call.Credential = *own
+			node.Send(e.link, &e.call)
+		}
 	}
 }

@@ -154,6 +154,10 @@ func (e *end) Received(link node.Link, message wire.Message) {
 		}
 	case *wire.Declined:
 		e.close(m)
+	case *wire.Found:
+		if e.state == waiting && m.Credential != nil && m.Credential.Slot == e.call.Callee {
+			e.ends.cfg.Refused(m.Credential)
+		}
 	case *wire.Spliced:
 		if e.state == joined && e.inlet != nil {
 			e.inlet.Take(m)

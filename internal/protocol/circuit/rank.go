@@ -2,6 +2,7 @@ package circuit
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -17,7 +18,8 @@ const PerDepot = 3
 func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
 	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return head.Gone(r.Machine) })
 	scores := make(map[uint32]trust.Hash, len(relays))
-	for _, r := range relays {
+	for i, r := range relays {
+		relays[i] = located(head, r)
 		scores[r.Machine.Slot] = trust.HashOf("relay rank", codec.Func(func(c *codec.Coder) {
 			codec.Uint(c, &depot)
 			r.Machine.Code(c)
@@ -30,11 +32,26 @@ func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
 	return relays
 }
 
+// located adds the relay's ports at its roster address, after those that the log names. The relay may have moved since,
+// and a machine behind the same NAT may not reach the public address. Whoever answers must prove the relay's key.
+func located(head *trust.Sight, relay trust.Relay) trust.Relay {
+	return alsoAt(relay, head.Entry(relay.Machine.Slot).Address.Addr())
+}
+
+func alsoAt(relay trust.Relay, ip netip.Addr) trust.Relay {
+	for _, named := range relay.Addresses {
+		if address := netip.AddrPortFrom(ip, named.Port()); ip.IsValid() && !slices.Contains(relay.Addresses, address) {
+			relay.Addresses = append(slices.Clip(relay.Addresses), address)
+		}
+	}
+	return relay
+}
+
 // Named returns the relay in a slot, if the head names one and it is still a member.
 func Named(head *trust.Sight, slot uint32) (trust.Relay, bool) {
 	for _, r := range head.Settings().Relays {
 		if r.Machine.Slot == slot && !head.Gone(r.Machine) {
-			return r, true
+			return located(head, r), true
 		}
 	}
 	return trust.Relay{}, false

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
@@ -32,10 +33,11 @@ type bridge struct {
 }
 
 type bridgeEnd struct {
-	gate   func() error
-	meter  *lane.Meter
-	origin lane.Origin
-	tag    lane.Tag
+	credential *trust.Credential
+	gate       func() error
+	meter      *lane.Meter
+	origin     lane.Origin
+	tag        lane.Tag
 	// proved says that the end has sent its tag back. The tag was sent only to origin, so that address is not forged.
 	proved   bool
 	unproved int
@@ -61,16 +63,25 @@ func (x *Exchange) requested(origin lane.Origin, datagram []byte) {
 	if len(x.ports) == 0 || x.cfg.Own() == nil || x.requests.has(greeting.IDOf(datagram)) {
 		return
 	}
+	if x.strays.TokensAt(x.clock()) >= 1 && !x.serve(origin, datagram) {
+		x.strays.AllowN(x.clock(), 1)
+	}
+}
+
+// serve opens a Request, which takes a key exchange. It reports whether that has counted against some member's allowance.
+func (x *Exchange) serve(origin lane.Origin, datagram []byte) bool {
 	r := x.opener.Open(datagram)
 	if r == nil || lane.TypeOf(r.Datagram) == 0 {
-		return
+		return false
 	}
-	end := bridgeEnd{gate: x.cfg.Gate(&r.Credential), origin: origin}
+	end := bridgeEnd{credential: &r.Credential, gate: x.cfg.Gate(&r.Credential), origin: origin}
 	if b := x.bridges[r.Ticket]; b != nil && !b.joined() && b.request.Callee == r.Credential.Slot {
 		b.answered(end, r.Datagram)
-	} else if r.Ticket == 0 && x.beginBridge(end, r) {
-		x.requests.add(greeting.IDOf(datagram), x.env.Uptime())
+	} else if r.Ticket != 0 || !x.beginBridge(end, r) {
+		return false
 	}
+	x.requests.add(greeting.IDOf(datagram), x.env.Uptime())
+	return true
 }
 
 // beginBridge rings the callee, and reports whether the call counted against the caller's allowance.

@@ -32,6 +32,8 @@ import (
 const (
 	// One caller may begin callRate calls a second after the first callBurst, and hold maxCircuits.
 	callRate, callBurst, maxCircuits = 200, 1024, 8192
+	// The relay opens strayRate requests a second that are no member's, after the first strayBurst. Beyond that it opens none, and callers use links.
+	strayRate, strayBurst = 2000, 256
 	// maxUnjudged bounds the calls from one IP address that have not passed the gate.
 	maxUnjudged = 64
 	// reopenAfter is the pause before ports that could not be opened are tried again.
@@ -40,7 +42,7 @@ const (
 
 // A Forwarder has a relay's sockets. None of its methods waits for the network.
 type Forwarder interface {
-	// Open takes links and datagrams on exactly these ports. It returns a UDP port that is open, if any is, even with an error.
+	// Open takes links on exactly these ports. Datagrams come to the first, which it returns if that is open, even with an error.
 	Open(ports []uint16, events lane.Events) (udp uint16, err error)
 	SetRoute(lane.Tag, lane.Route)
 	// DropRoute stops a tag's datagrams.
@@ -86,6 +88,7 @@ type Exchange struct {
 	byTag                 map[lane.Tag]*line
 	callers               map[uint32]*caller // by slot
 	unjudged              map[netip.Addr]int
+	strays                *rate.Limiter
 	roots                 rootIndex
 	totals                lane.Totals
 	calls, callsOverLimit uint64
@@ -108,7 +111,7 @@ type caller struct {
 // New returns an Exchange. The machine must call Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
-		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}}
+		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
 }
 
 // Status describes a relay's work.
@@ -158,6 +161,34 @@ func (x *Exchange) Review() {
 	}
 }
 
+// CarryOver keeps the circuits of the machines that a new head has vouched for again. It comes before that head's Review.
+func (x *Exchange) CarryOver(revouched []trust.Credential) {
+	if len(revouched) == 0 {
+		return
+	}
+	carry := func(old *trust.Credential, gate func() error) func() error {
+		if gate() == nil {
+			return gate
+		}
+		for i := range revouched {
+			if k := &revouched[i]; k.Slot == old.Slot && k.Target() == old.Target() && k.NodeKey == old.NodeKey && k.Vouched > old.Vouched {
+				*old, gate = *k, x.cfg.Gate(old)
+			}
+		}
+		return gate
+	}
+	for _, l := range x.lines {
+		l.gate = carry(&l.call.Credential, l.gate)
+	}
+	for _, b := range x.bridges {
+		for i, end := range b.ends {
+			if end.gate != nil {
+				b.ends[i].gate = carry(end.credential, end.gate)
+			}
+		}
+	}
+}
+
 func (x *Exchange) namedPorts() (ports []uint16) {
 	own := x.cfg.Own()
 	if own == nil {
@@ -202,10 +233,13 @@ func (x *Exchange) open() {
 	x.reopen = x.env.After(reopenAfter, x.open)
 }
 
+// clock is the uptime as a limiter wants it.
+func (x *Exchange) clock() time.Time { return time.Time{}.Add(time.Hour + x.env.Uptime()) }
+
 // allow takes one call from the allowance of the machine in a slot, if any is left.
 func (x *Exchange) allow(slot uint32) bool {
 	c := x.callerIn(slot)
-	if c.circuits >= maxCircuits || !c.calls.AllowN(time.Time{}.Add(time.Hour+x.env.Uptime()), 1) {
+	if c.circuits >= maxCircuits || !c.calls.AllowN(x.clock(), 1) {
 		x.callsOverLimit++
 		return false
 	}

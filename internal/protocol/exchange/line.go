@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
@@ -71,6 +72,9 @@ func (x *Exchange) Take(link node.Link, call *wire.Call) {
 	default:
 		l.judge()
 	}
+	if caller := l.awaitedBy(); caller != nil && l.state == unjudged {
+		node.Send(caller.link, &wire.Found{Credential: &call.Credential}) // by which the caller can tell a refusal from an outage
+	}
 	if l.state == unjudged && x.unjudged[l.source()] > maxUnjudged {
 		l.decline(wire.TooManyCalls)
 	}
@@ -105,10 +109,27 @@ func (l *line) judge() {
 	}
 	if l.call.Ticket == 0 {
 		l.begin()
-	} else if waiting := x.ringing[l.call.Ticket]; waiting != nil && waiting.call.Callee == l.call.Credential.Slot {
+	} else if waiting := l.awaitedBy(); waiting != nil {
 		x.join(waiting, l)
 	} else {
 		l.decline(wire.NoAnswer)
+	}
+}
+
+// awaitedBy returns the line whose ring a callee's line answers, or nil.
+func (l *line) awaitedBy() *line {
+	if caller := l.exchange.ringing[l.call.Ticket]; caller != nil && caller.call.Callee == l.call.Credential.Slot {
+		return caller
+	}
+	return nil
+}
+
+// renew takes the credential of an end that has rotated while it waited. No later head would pass its old one.
+func (l *line) renew(credential *trust.Credential) {
+	if l.state == unjudged && credential.Identity == l.link.Peer() {
+		l.call.Credential = *credential
+		l.gate = l.exchange.cfg.Gate(&l.call.Credential)
+		l.judge()
 	}
 }
 
@@ -184,6 +205,10 @@ func (*line) Opened(node.Link) {}
 
 // Received implements node.Handler.
 func (l *line) Received(link node.Link, message wire.Message) {
+	if call, again := message.(*wire.Call); again {
+		l.renew(&call.Credential)
+		return
+	}
 	if l.state != joined {
 		l.exchange.cfg.Feed.Handle(link, message)
 		return

@@ -119,10 +119,9 @@ func (m *Meetings) called(from netip.AddrPort, call []byte) {
 }
 
 // Rung answers a Call that came down the tree. It sends to the relay first, as a caller does.
-func (m *Meetings) Rung(r *wire.DatagramRing) {
+func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 	defer m.charge(m.Uptime())
-	relay, named := circuit.Named(m.cfg.Head(), r.Relay)
-	if !named || r.Ticket == 0 || !m.usable(r.From) {
+	if r.Ticket == 0 || !m.usable(r.From) {
 		return
 	}
 	response, a := m.respond(r.Call)

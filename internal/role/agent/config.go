@@ -32,6 +32,8 @@ type Config struct {
 	Direct bool
 	// OnMesh, if set, reports whether the host routes an IP address into the tunnel. No machine is called at such an address.
 	OnMesh func(netip.Addr) bool
+	// Local, if set, is an IP address at which the host reaches its own ports. A relay behind NAT may not reach its public one.
+	Local netip.Addr
 	// RelayLimit is the bytes a second that this machine relays for any one other, or zero for no limit.
 	RelayLimit int64
 	// Forwarder, if set, has the sockets on which the machine relays, should the log name it.

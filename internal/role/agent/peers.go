@@ -22,7 +22,9 @@ func (a *Agent) newGate() *gate.Gate {
 // enforceBlocks takes up a new head. Applied is the blocks since the last, if they are known.
 func (a *Agent) enforceBlocks(last *trust.Sight, applied []trust.Applied) {
 	v := a.gateView()
-	a.peers.CarryOver(v, store.RevouchedIn(applied))
-	a.peers.CarryOver(v, a.revouches.held)
+	for _, revouched := range [][]trust.Credential{store.RevouchedIn(applied), a.revouches.held} {
+		a.peers.CarryOver(v, revouched)
+		a.exchange.CarryOver(revouched)
+	}
 	a.enforce(gate.OfBlocks(applied, last, v))
 }

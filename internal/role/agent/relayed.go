@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -42,6 +43,8 @@ func (a *Agent) wrapCircuits() node.Env {
 		Own:     a.credentialIfIn,
 		Tunnel:  tunnel,
 		Lost:    a.lostCircuit,
+		Refused: a.shownByRelay,
+		Local:   a.cfg.Local,
 	})
 	return a.circuits
 }
@@ -80,13 +83,18 @@ func (a *Agent) startExchange() {
 	})
 }
 
-// rung takes a ring for this machine.
+// rung takes a ring for this machine's slot. A copy that has given the slot up leaves the ring to the holder.
 func (a *Agent) rung(message wire.Ringer) {
+	if errors.Is(a.ready(), ErrCloned) {
+		return
+	}
 	switch ring := message.(type) {
 	case *wire.Ring:
 		a.circuits.Answer(ring)
 	case *wire.DatagramRing:
-		a.meetings.Rung(ring)
+		if relay, named := a.circuits.Named(ring.Relay); named {
+			a.meetings.Rung(ring, relay)
+		}
 	}
 }
 

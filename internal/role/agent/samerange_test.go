@@ -18,28 +18,30 @@ func (f *fleet) atHome(nat *sim.NAT, host byte) *machine {
 	return m
 }
 
+// joinSite has machines join behind a new NAT, one after another or all together.
+func (f *fleet) joinSite(hosts []int, together bool) (site []*machine) {
+	nat := sim.NewNAT(f.spareAddress().Addr())
+	for i, host := range hosts {
+		site = append(site, f.atHome(nat, byte(host)))
+		site[i].node.Restart()
+		if !together || i == len(hosts)-1 {
+			f.await(5*time.Second, "the joins", func() bool { return !slices.ContainsFunc(site, func(m *machine) bool { return !m.atHead() }) })
+		}
+	}
+	f.world.Run(5 * time.Second)
+	return site
+}
+
 func TestEverySiteOfADepotHasARootThoughAllShareOneRange(t *testing.T) {
 	t.Parallel()
-	for _, hosts := range [][]byte{{2}, {2, 3, 4}, {4, 3, 2}, {3, 2, 4}} {
+	for _, hosts := range [][]int{{2}, {2, 3, 4}, {4, 3, 2}, {3, 2, 4}} {
 		for _, together := range []bool{false, true} {
 			t.Run(fmt.Sprint(hosts, together), func(t *testing.T) {
 				f := newFleet(t, 40, 0)
 				f.world.Network.Delay = 5 * time.Millisecond
-				join := func(hosts []byte, together bool) (site []*machine) {
-					nat := sim.NewNAT(f.spareAddress().Addr())
-					for i, host := range hosts {
-						site = append(site, f.atHome(nat, host))
-						site[i].node.Restart()
-						if !together || i == len(hosts)-1 {
-							f.await(5*time.Second, "the joins", func() bool { return !slices.ContainsFunc(site, func(m *machine) bool { return !m.atHead() }) })
-						}
-					}
-					f.world.Run(5 * time.Second)
-					return site
-				}
-				join([]byte{2, 3, 4}, false)
+				f.joinSite([]int{2, 3, 4}, false)
 				for range 3 {
-					site := join(hosts, together)
+					site := f.joinSite(hosts, together)
 					if !slices.ContainsFunc(site, func(m *machine) bool { return m.Status().Relay.FromReplica }) {
 						t.Errorf("the site of %s has no root", site[0].node)
 					}

@@ -1,0 +1,158 @@
+package agent_test
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/sim"
+)
+
+// nameAt names one relay, at an IP address that need not be its own.
+func (w *wan) nameAt(relay *site, ip netip.Addr) {
+	w.relays = []*site{relay}
+	w.commit(w.net.Set(func(s *trust.Settings) {
+		addresses := []netip.AddrPort{netip.AddrPortFrom(ip, relayPort), netip.AddrPortFrom(ip, relay.m.node.Address().Port())}
+		s.Relays = []trust.Relay{{Machine: relay.credential().Target(), Addresses: addresses}}
+	}))
+	w.world.Run(10 * time.Second)
+}
+
+func TestARelayIsFoundAtItsRosterAddress(t *testing.T) {
+	w := newWAN(t, 50, 1)
+	a, b, mute := w.leaf("leeds", "random"), w.leaf("york", "random"), w.leaf("hull", "no UDP")
+	w.nameAt(w.relays[0], netip.MustParseAddr("198.51.100.1"))
+	w.flows(a, b, time.Second, "relayed")
+	if gap := w.stream(mute, b, 5*time.Second); gap > 3*time.Second {
+		t.Errorf("on links there was no reply for %v", gap)
+	}
+}
+
+func TestARelayThatCannotReachItsPublicAddressUsesItself(t *testing.T) {
+	w := newWAN(t, 51, 1)
+	hub, a := w.relays[0], w.leaf("leeds", "random")
+	local := netip.MustParseAddr("192.168.2.10")
+	hub.m.config.Local = local
+	hub.m.node.Restart()
+	w.world.Run(10 * time.Second)
+	requests := 0
+	w.passes = func(from *site, to netip.AddrPort, d []byte) bool {
+		if from == hub && to == netip.AddrPortFrom(local, relayPort) && lane.TypeOf(d) == lane.Request {
+			requests++
+		}
+		return true
+	}
+	w.stream(hub, a, time.Second)
+	if requests == 0 {
+		t.Error("the relay called only through its public address")
+	}
+}
+
+func TestNoDatagramOfAContactGoesIntoTheTunnel(t *testing.T) {
+	w := newWAN(t, 52, 1)
+	a, b := w.leaf("leeds", "random"), w.leaf("york", "random")
+	for _, s := range []*site{a, b} {
+		s.m.config.OnMesh = trust.MeshPrefix.Contains
+		s.m.node.Restart()
+	}
+	w.nameAt(w.relays[0], w.relays[0].address)
+	w.passes = func(from *site, to netip.AddrPort, _ []byte) bool {
+		if trust.MeshPrefix.Contains(to.Addr()) {
+			t.Errorf("%s sent to %s", from.m.node, to)
+		}
+		return true
+	}
+	w.flows(a, b, time.Second, "relayed")
+}
+
+func TestABeatenCopyLeavesRingsToTheHolder(t *testing.T) {
+	w := newWAN(t, 53, 1)
+	caller, holder := w.leaf("leeds", "random"), w.leaf("york", "random")
+	twin := &site{m: w.add(holder.m.disk.Clone(), netip.AddrPort{}), wan: w, nat: holder.nat}
+	twin.m.keys, twin.m.config.Tunnel = holder.m.keys, twin
+	twin.m.node.Hide(holder.nat)
+	w.rotate(holder.m)
+	twin.m.node.Restart()
+	beaten := func(s *site) bool { return errors.Is(s.m.Status().NoTraffic, agent.ErrCloned) }
+	w.await(time.Minute, "a copy that gives up", func() bool { return beaten(holder) || beaten(twin) })
+	if beaten(holder) {
+		holder, twin = twin, holder
+	}
+	holder.m.node.Distance = oneWay // so the copy hears each ring first
+	w.world.Run(15 * time.Second)
+	w.passes = func(from *site, _ netip.AddrPort, _ []byte) bool {
+		if from == twin {
+			t.Error("the beaten copy answers")
+		}
+		return true
+	}
+	if err := w.reach(caller.m, holder.address); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARelayKeepsThePathOfAMachineThatIsVouchedForAgain(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"random", "no UDP"} {
+		t.Run(kind, func(t *testing.T) {
+			w := newWAN(t, 54, 1)
+			a, b := w.leaf("leeds", "random"), w.leaf("york", kind)
+			w.stream(a, b, 10*time.Second)
+			var kept []trust.Revouch
+			for _, m := range w.machines[5:] {
+				kept = append(kept, w.net.Revouch(1, m.keys))
+			}
+			w.commit(w.net.Remove(0, 1, b.credential().Vouched-1, true, kept...))
+			if gap := w.stream(a, b, 10*time.Second); gap > 3*roundTrip {
+				t.Errorf("no reply for %v", gap)
+			}
+		})
+	}
+}
+
+func TestACallThatWaitsAtARelayOutlivesASecondRotation(t *testing.T) {
+	w := newWAN(t, 56, 1)
+	a, b := w.hidden("leeds", 1)[0], w.leaf("york", "no UDP")
+	old, calls := *a.credential(), 0
+	w.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		if call, is := m.(*wire.Call); is && calls == 0 {
+			call.Credential = old // as if the relay had skipped the head that holds the key in the call
+			calls++
+		}
+		return true
+	}
+	w.rotate(a.m)
+	w.world.Run(5 * time.Second) // a key that is this old holds up no rotation
+	a.sendPacket(b)
+	w.await(2*time.Second, "a call at the relay", func() bool { return calls > 0 })
+	w.rotate(a.m)
+	if gap := w.stream(a, b, 8*time.Second); gap > 2*time.Second {
+		t.Errorf("no reply for %v", gap)
+	}
+}
+
+func TestJunkCostsARelayABoundedNumberOfKeyExchanges(t *testing.T) {
+	w := newWAN(t, 57, 1)
+	relay, a, b := w.relays[0], w.leaf("leeds", "random"), w.leaf("york", "random")
+	socket, _ := w.outsider()
+	party := &greeting.Party{Network: w.net.ID, Identity: a.m.keys.Identity, Verifier: new(trust.Verifier), Entropy: w.net.Entropy}
+	call := party.Call(greeting.Caller{Slot: a.credential().Slot, Fingerprint: a.credential().Fingerprint()}, b.credential().Fingerprint())
+	request := party.SealRequest(&greeting.Request{Credential: *a.credential(), Callee: b.credential().Slot, Datagram: call.Call}, relay.m.node.Key)
+	to := netip.AddrPortFrom(relay.m.node.Address().Addr(), relayPort)
+	for range 500 {
+		socket.Send(to, slices.Concat(request[:len(request)-1], []byte{^request[len(request)-1]}))
+	}
+	socket.Send(to, request)
+	w.world.Run(time.Second)
+	if relay.m.Relaying().Calls > 0 {
+		t.Error("the relay still opened a request behind 500 false ones")
+	}
+	w.flows(a, b, 8*roundTrip, "relayed")
+}
