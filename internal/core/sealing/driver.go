@@ -19,6 +19,8 @@ const (
 	// once a signer has claimed a conflict. The wait must grow: a liar can
 	// claim one in every round, and the honest signers may be slow.
 	patienceTicks = 3
+	// lingerTicks is how long a seal that has its quorum waits for the votes that are preferred.
+	lingerTicks = 5
 )
 
 // A Call is a request and the signers to send it to.
@@ -40,6 +42,8 @@ type Driver struct {
 	patience int
 	phase    *phase // nil while there is nothing to seal
 	sealed   *trust.SealedBlock
+	// preferred, if it is set, reports whether a seal by some signers is worth no more waiting.
+	preferred func([]trust.SignerID) bool
 }
 
 // A phase is one request and the answers to it.
@@ -52,6 +56,7 @@ type phase struct {
 	lacking   []trust.SignerID // those who need the block with the commit
 	reason    string           // of the latest Invalid
 	ticks     int
+	lingered  int // ticks since a commit has had its quorum
 }
 
 // NewDriver returns an idle driver for the block after head.
@@ -61,6 +66,9 @@ func NewDriver(head *trust.State, verifier *trust.Verifier) *Driver {
 
 // Sealed returns the result, or nil if there is none yet.
 func (d *Driver) Sealed() *trust.SealedBlock { return d.sealed }
+
+// Prefer has the seal wait a moment beyond its quorum, for votes that satisfy a test. Tick may then complete the seal.
+func (d *Driver) Prefer(test func([]trust.SignerID) bool) { d.preferred = test }
 
 // Busy reports whether it awaits answers.
 func (d *Driver) Busy() bool { return d.phase != nil }
@@ -139,6 +147,10 @@ func (d *Driver) Tick() *Call {
 	if p == nil {
 		return nil
 	}
+	if d.weigh(Signed) >= d.ballot.Quorum() {
+		p.lingered++
+		return d.advance()
+	}
 	p.ticks++
 	if p.ticks >= d.patience && p.request.Step != StepStatus && d.weigh(Conflict) > 0 {
 		d.patience += patienceTicks
@@ -169,6 +181,15 @@ func (d *Driver) count(vote trust.Vote) *Call {
 	p.answers[vote.Signer] = Signed
 	p.votes = append(p.votes, vote)
 	if d.weigh(Signed) < d.ballot.Quorum() {
+		return nil
+	}
+	return d.advance()
+}
+
+// advance takes the step that follows a quorum.
+func (d *Driver) advance() *Call {
+	p := d.phase
+	if p.request.Step == StepCommit && d.preferred != nil && p.lingered < lingerTicks && !d.preferred(p.signers()) {
 		return nil
 	}
 	slices.SortFunc(p.votes, func(a, b trust.Vote) int { return cmp.Compare(a.Signer, b.Signer) })
@@ -242,6 +263,13 @@ func (d *Driver) weigh(answer Outcome) (votes int) {
 		}
 	}
 	return votes
+}
+
+func (p *phase) signers() (ids []trust.SignerID) {
+	for _, vote := range p.votes {
+		ids = append(ids, vote.Signer)
+	}
+	return ids
 }
 
 func (p *phase) signedBy(id trust.SignerID) bool {

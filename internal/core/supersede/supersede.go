@@ -8,9 +8,9 @@
 package supersede
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
@@ -90,6 +90,12 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 			changes = append(changes, p.name+" "+want)
 		}
 	}
+	for _, c := range crews {
+		repeated := slices.ContainsFunc(live.Epochs[shared:], func(k trust.Checkpoint) bool { return c.unrepeated(base, theirs, &k.Summary) == nil })
+		if lacking := c.unrepeated(base, theirs, &live.Summary); lacking != nil && !repeated {
+			changes = append(changes, fmt.Sprintf("%s (%s)", c.change, strings.Join(lacking, "; ")))
+		}
+	}
 	for _, secret := range base.Authority.Disablements {
 		if !slices.Contains(theirs.Authority.Disablements, secret) && slices.Contains(live.Authority().Disablements, secret) {
 			changes = append(changes, "replace the disablement secrets")
@@ -107,18 +113,16 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 // unrepeatedFor compares one of the rival's signers with what the live log has made of the same key.
 func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trail, shared uint64) string {
 	before, ours := signerWith(base, theirs.SigningKey), signerWith(live.Authority(), theirs.SigningKey)
-	removed := theirs.HandOver != nil && (before == nil || before.HandOver == nil)
+	removed := theirs.HandOver != nil && (before == nil || !before.HandOver.Covers(theirs.HandOver))
 	switch {
-	case ours == nil && theirs.HandOver == nil:
-		return "add signer " + theirs.Name
+	case ours == nil && theirs.HandOver == nil && !replaced(theirs.Name, base, live.Authority()):
+		return "add signer " + theirs.Name + ", with new keys if its own are lost"
 	case ours == nil:
 		return ""
 	case removed && ours.HandOver == nil && !theirs.HandOver.Stolen:
 		return "remove signer " + ours.Name
-	case removed && ours.HandOver == nil:
+	case removed && theirs.HandOver.Stolen && (ours.HandOver == nil || theirs.HandOver.CutOff.Height < min(shared, ours.HandOver.CutOff.Height)):
 		return fmt.Sprintf("remove signer %s as stolen, with a cut-off no later than height %d", ours.Name, min(theirs.HandOver.CutOff.Height, shared))
-	case removed && theirs.HandOver.Stolen && theirs.HandOver.CutOff.Height < min(shared, ours.HandOver.CutOff.Height):
-		return fmt.Sprintf("cut signer %s off at height %d, which can no longer be done", ours.Name, theirs.HandOver.CutOff.Height)
 	case before != nil && theirs.HandOver == nil && ours.HandOver == nil && theirs.Votes != before.Votes && ours.Votes == before.Votes:
 		return fmt.Sprintf("give signer %s %d votes", ours.Name, theirs.Votes)
 	}
@@ -147,12 +151,8 @@ var parts = []part{
 	}},
 	{"set the approvals to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Approvals) }},
 	{"set the budget to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Budget) }},
-	{"set the replicas to", func(s *trust.Summary) string {
-		return fmt.Sprint(slices.SortedFunc(slices.Values(s.Authority.Coordinators), func(a, b trust.Coordinator) int { return bytes.Compare(a.Key[:], b.Key[:]) }))
-	}},
 	{"set the end of support for agents of 0.8.0 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.OldAgentsEnded) }},
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
-	{"name the relays", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Relays) }},
 	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
 	{"set the access rules whose hash is", func(s *trust.Summary) string {
 		return fmt.Sprintf("%x", codec.Encode(&s.Extension.Settings.AccessRules))

@@ -1,6 +1,7 @@
 package supersede
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -70,6 +71,50 @@ func TestEachChangeOfTheRivalMustBeRepeated(t *testing.T) {
 		if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 0 {
 			t.Errorf("%s: after the repeat they are asked for %q", name, got)
 		}
+	}
+}
+
+func TestWhatTheRivalAddedMayBeRepeatedWithNewKeys(t *testing.T) {
+	for name, add := range map[string]func(branch) trust.Update{
+		"signer": func(b branch) trust.Update {
+			card := b.NewSigner()
+			return b.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, card) })
+		},
+		"replica": func(b branch) trust.Update {
+			return b.Change(func(c *trust.Change) { c.Authority.Coordinators[0].Key = trust.GenerateKey(b.Entropy).Public() })
+		},
+		"relay": func(b branch) trust.Update {
+			hub := b.Credential(b.Enrol(0, "dc", 1)[0])
+			return b.Set(func(s *trust.Settings) {
+				s.Relays = []trust.Relay{{Machine: hub.Target(), Addresses: []netip.AddrPort{hub.Address}}}
+			})
+		},
+	} {
+		live, lost := parted()
+		live.NewMachine("dc") // the branches now draw different keys
+		lost.Commit(add(lost))
+		if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) == 0 {
+			t.Errorf("%s: approvers are asked for nothing", name)
+		}
+		live.Commit(add(live))
+		if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 0 {
+			t.Errorf("%s: after the repeat they are asked for %q", name, got)
+		}
+	}
+}
+
+func TestALostCorrectionOfACutOffMustBeRepeated(t *testing.T) {
+	var live, lost branch
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5)
+		b.BeginRun("founding")
+		b.Enrol(0, "oslo", 1)
+		b.Commit(b.Remove(0, 1, 2, true))
+	}
+	live.BeginRun("restored")
+	lost.Commit(lost.Remove(0, 1, 1, true))
+	if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 1 {
+		t.Errorf("approvers are asked for %q", got)
 	}
 }
 

@@ -41,7 +41,13 @@ func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 	live := &f.State().Trail
 	for _, rival := range f.Rivals() {
 		remedy := "The signers repeat its revocations and supersede it unasked; approve a proposal of theirs if it stays open"
-		if changes := supersede.Unrepeated(live, &rival.Trail); len(changes) > 0 {
+		changes := supersede.Unrepeated(live, &rival.Trail)
+		if !supersede.Convinces(live.Authority(), live.Authority().ActiveIDs(), rival.Authority()) {
+			remedy = "Too few of its signers are signers here, so its machines must join again, unless the others still have their keys and run"
+			if len(changes) > 0 {
+				remedy += ". Its changes that have not been repeated are: " + strings.Join(changes, "; ")
+			}
+		} else if len(changes) > 0 {
 			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
 		} else if undecided := supersede.Undecided(f.State(), rival, directory.Slot); len(undecided) > 0 {
 			var names []string

@@ -31,6 +31,8 @@ func (s Service) settle(ctx context.Context, review control.Review) (_ control.O
 			err = s.unsealed(ctx, "proposal "+review.ID+" is approved and spreading as a denial, which machines enforce, but is not sealed yet")
 		} else if now.Done {
 			err = unsaved("proposal " + review.ID)
+		} else if now.Problem != "" {
+			err = control.Errorf(control.Unavailable, "proposal %s is approved, but not sealed: %s", review.ID, now.Problem)
 		}
 	}
 	review.Done, review.Denied = true, false

@@ -23,6 +23,8 @@ const (
 	maxRivals = 4
 	// A fetch is given up for another once it has had no part for fetchSilence, or has lasted for fetchTurn.
 	fetchSilence, fetchTurn = 5 * time.Second, 5 * time.Minute
+	// strandedFor outlasts the pauses between a machine's showings of its head.
+	strandedFor = 30 * time.Second
 	// A snapshot may have snapshotSlotBytes for each slot, and snapshotProofBytes besides.
 	snapshotSlotBytes, snapshotProofBytes = 128, 8 << 20
 )
@@ -57,6 +59,9 @@ type rivals struct {
 	offering bool
 	// foreign is a rival head that too few current signers have sealed, or nil.
 	foreign *trust.Trail
+	// stranded is a head that the log has superseded, and that a machine still showed at strandedAt.
+	stranded   *trust.Trail
+	strandedAt time.Duration
 
 	// snapshot is that of the head named served, while others are fetching it.
 	served   trust.Hash
@@ -81,6 +86,32 @@ func (r *rivals) Foreign() (height uint64, sealers []string) {
 		return 0, nil
 	}
 	return r.foreign.Height(), sealers
+}
+
+// Stranded returns a superseded head on which machines still are, or nil.
+func (r *rivals) Stranded() *trust.Trail {
+	if r.env.Uptime()-r.strandedAt > strandedFor {
+		return nil
+	}
+	return r.stranded
+}
+
+// noteStranded passes a machine's head on to the other servers, since the leader must know of it.
+func (r *rivals) noteStranded(from *peer, trail *trust.Trail, m *wire.Branch) {
+	now, own := r.env.Uptime(), &r.State().Trail
+	if len(lineage.Unsuperseded(own.Lineage(), trail.Lineage())) > 0 || own.Reaches(trail.Pin()) || !supersede.Credible(own, trail) {
+		return
+	}
+	if r.stranded != nil && now < r.strandedAt+branchGap {
+		return
+	}
+	r.stranded, r.strandedAt = trail, now
+	frame := wire.Encode(m)
+	for _, p := range r.peers {
+		if !r.inAuthority(from) && r.inAuthority(p) && p.Link.Backlog() < maxUnread {
+			r.send(p, frame)
+		}
+	}
 }
 
 func awaitsSupersession(own, rival *trust.Trail) bool {
@@ -123,6 +154,8 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 		r.config.Parted()
 	case r.isServer() && awaitsSupersession(&own.Trail, &trail):
 		r.fetch(p, trail)
+	case r.isServer():
+		r.noteStranded(p, &trail, m)
 	}
 	if !r.isServer() || !r.inAuthority(p) {
 		r.showBranch(p)

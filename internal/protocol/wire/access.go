@@ -23,6 +23,7 @@ const (
 func init() {
 	define[Introduce](MaxShown << 10)
 	define[Outside](4 << 20)
+	define[Standby](MaxGuests*len(trust.PublicKey{}) + 8)
 	define[Guests](MaxGuests*len(trust.PublicKey{}) + 8)
 }
 
@@ -52,6 +53,12 @@ type Guests struct{ Keys []trust.PublicKey }
 
 // Code implements codec.Value.
 func (m *Guests) Code(c *codec.Coder) { codec.List(c, &m.Keys, MaxGuests) }
+
+// Standby is from a replica. It lists the linked signers that the log has yet to name. Signers up to 0.9.0 skip it.
+type Standby struct{ Guests }
+
+// Kind implements Message.
+func (*Standby) Kind() Kind { return 232 }
 
 // Kind implements Message.
 func (*Introduce) Kind() Kind { return kindIntroduce }

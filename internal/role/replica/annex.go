@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
@@ -89,7 +90,27 @@ func (g *reign) supersedingDue() bool {
 	if g.loading() || g.ledger.Directory().AwaitsRecovery() {
 		return false
 	}
-	return head.Height() < head.Summary.Extension.Lineage.Overtakes() || g.annexes.wished(head).Supersedes != nil
+	return head.Height() < head.Summary.Extension.Lineage.Overtakes() || g.annexes.wished(head).Supersedes != nil || g.owesSeal()
+}
+
+// convincing returns the test that machines on a superseded branch put to a seal, if the running signers can pass it.
+// Those machines go by their own branch's signers, of whom the first quorum to vote may hold too few.
+func (g *reign) convincing() func([]trust.SignerID) bool {
+	stranded, live := g.feed.Stranded(), g.head().Authority()
+	if stranded == nil {
+		return nil
+	}
+	test := func(signers []trust.SignerID) bool { return supersede.Convinces(live, signers, stranded.Authority()) }
+	if voters, _ := g.heardSigners(); !test(voters) {
+		return nil
+	}
+	return test
+}
+
+// owesSeal reports whether such machines wait for a head that they can take.
+func (g *reign) owesSeal() bool {
+	stranded := g.feed.Stranded()
+	return stranded != nil && g.convincing() != nil && !stranded.SupersededBy(&g.head().Trail)
 }
 
 // lacksStart reports whether a signer will refuse a block, because it has started since that was built.

@@ -80,7 +80,12 @@ func (r *Replica) tellHealth(to ...*conn) {
 	voters, idlers := r.heardSigners()
 	frame := wire.Encode(&wire.Health{Unable: r.ledger.Hung() != nil, Trouble: clipped(r.trouble()), Leaderless: r.leaderAddress() == "",
 		Unsealed: uint8(min(r.health.unsealed, restTicks) / ticksPerSecond), Voters: voters, Idlers: idlers})
+	standby := wire.Encode(r.links.standbyKeys())
 	for _, c := range to {
+		if c.role == roleSigner && !bytes.Equal(c.toldStandby, standby) {
+			c.toldStandby = standby
+			c.link.SendFirst(standby)
+		}
 		if c.told == nil && !r.cfg.Release.Old() {
 			c.link.SendFirst(wire.Encode(&wire.Running{Release: r.cfg.Release, Rules: trust.Rules}))
 		}
@@ -94,6 +99,9 @@ func (r *Replica) tellHealth(to ...*conn) {
 func (r *Replica) heardHealth(from *conn, m *wire.Health) {
 	recovered := from.health.Unable && !m.Unable
 	from.health, from.healthAt = *m, r.env.Uptime()
+	if from.role == roleStranger {
+		r.links.noteStandby(from)
+	}
 	if recovered && from.role == roleSigner && r.reign != nil {
 		r.reign.signerLinked(from.signer)
 	}

@@ -141,7 +141,14 @@ func (g *reign) tick() {
 	} else {
 		g.ignored++
 	}
+	busy := g.driver.Busy()
 	g.call(g.driver.Tick())
+	if sealed := g.driver.Sealed(); busy && sealed != nil {
+		g.store(sealed)
+	}
+	if g.ticks%ticksPerSecond == 0 && g.owesSeal() {
+		g.considerSoon()
+	}
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
 		g.env.Log().Warn("building the block again", "error", err)
 		g.setChangeAside()
@@ -264,6 +271,7 @@ func (g *reign) directory() (*trust.Directory, error) {
 // meanwhile, for a successor to propose again.
 func (g *reign) propose(proposal *trust.Proposal) {
 	g.proposal, g.dispute = proposal, dispute{}
+	g.driver.Prefer(g.convincing())
 	g.call(g.driver.Propose(&proposal.Block))
 	g.group.Propose(codec.Encode(&proposal.Block))
 }

@@ -54,6 +54,8 @@ type conn struct {
 	health   wire.Health
 	healthAt time.Duration
 	told     wire.Frame // the last of this replica's own
+	// toldStandby is the last wire.Standby that a signer was sent.
+	toldStandby wire.Frame
 }
 
 func (c *conn) send(message wire.Message) {
@@ -77,6 +79,7 @@ type links struct {
 	r        *Replica
 	conns    map[node.Link]*conn
 	named    []*conn // those of signers and replicas, oldest first
+	standby  []*conn // those of signers that the log does not name
 	targets  []*target
 	serial   uint64
 	repeater *node.Repeater

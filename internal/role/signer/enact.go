@@ -123,8 +123,11 @@ func (s *Signer) submitChange(h *held) {
 }
 
 // heldBack says what a change waits for, besides its own revocations.
-func (dk *proposalStore) heldBack(h *held) error {
-	directory := dk.ledger.Directory()
+func (s *Signer) heldBack(h *held) error {
+	if err := s.checkQuorum(&h.Change.Authority); err != nil {
+		return err
+	}
+	directory := s.ledger.Directory()
 	for _, r := range h.Change.Revouches {
 		if k := directory.Meant(r.Machine); k != nil && k.StandsIn() {
 			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", k.MeshAddress())
@@ -134,7 +137,7 @@ func (dk *proposalStore) heldBack(h *held) error {
 	for _, k := range h.Revoked() {
 		own[k.Slot] = true
 	}
-	return dk.Denials().CheckChange(h.Change, func(t trust.Target) *trust.Credential {
+	return s.Denials().CheckChange(h.Change, func(t trust.Target) *trust.Credential {
 		if own[t.Slot] {
 			return nil
 		}

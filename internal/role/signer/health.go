@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Signer) startHealth() error {
-	s.replicasSay = map[node.Link]*wire.Health{}
+	s.replicasSay, s.standby = map[node.Link]*wire.Health{}, map[node.Link]*wire.Standby{}
 	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, func() {
 		s.checkAwake()
 		s.tellHealth()

@@ -79,8 +79,9 @@ type Signer struct {
 	drains     []*drain
 	// revocations are the commands that wait for this signer's own denials to be sealed.
 	revocations []*revocation
-	// replicasSay has the last word on each link. It can only make the signer's report worse.
+	// replicasSay and standby have the last word on each link. That can only make the signer's report worse, or hold back new votes.
 	replicasSay map[node.Link]*wire.Health
+	standby     map[node.Link]*wire.Standby
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	sealingOwn  bool // sealOwn is posted
@@ -205,6 +206,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 
 func (h *replicaLinks) Closed(link node.Link, _ error) {
 	delete(h.replicasSay, link)
+	delete(h.standby, link)
 	h.feed.Detach(link)
 }
 
@@ -223,6 +225,10 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.approveSwitch()
 	case *wire.Health:
 		s.replicasSay[link] = m
+		s.resumeChanges()
+	case *wire.Standby:
+		s.standby[link] = m
+		s.resumeChanges()
 	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept, *wire.Settled:
 		s.startup.FromReplica(link, m)
 	case *wire.SavedHead:

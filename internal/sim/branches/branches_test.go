@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
@@ -151,6 +152,30 @@ func TestG5ABranchThatChangedTheAuthorityIsSupersededOnceThatIsRepeated(t *testi
 		w.change(edit)
 		w.awaitTogether()
 		w.requireEnded(c, revoked)
+	})
+}
+
+// The lost branch has five signers, so its machines move only on a seal by all four that survive.
+func TestG5ASignerThatTheLostBranchAddedIsReplacedWithNewKeys(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		addFifth := func() {
+			card := w.net.NewSigner()
+			card.Name = "fifth"
+			w.addSigner(len(w.net.Signers)-1, kvtest.NewMemory())
+			w.change(proposal.Edit{AddSigners: []trust.Signer{card}})
+		}
+		c := w.cast()
+		w.fork(c, addFifth, func() { w.revoke(c.victims[0]) })
+		late := c.holders[:1]
+		switchOff(late)
+		addFifth()
+		w.awaitTogether()
+		w.Run(patience)
+		w.admitStranger()
+		switchOn(late)
+		w.Run(time.Millisecond)
+		w.awaitTogether()
+		w.requireEnded(c, c.victims[:1])
 	})
 }
 

@@ -76,20 +76,24 @@ func newWorld(t *testing.T, seed uint64, machines int) *world {
 		})
 		w.servers = append(w.servers, s)
 	}
-	for i, keys := range w.net.Signers {
-		s := &server{db: history.Clone()}
-		s.Node = w.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
-			s.db.Crash()
-			s.signer, err = signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: w.net.Genesis})
-			return err
-		})
-		w.servers, w.signers = append(w.servers, s), append(w.signers, s)
+	for id := range w.net.Signers {
+		w.addSigner(id, history.Clone())
 	}
 	for _, member := range members {
 		w.addMachine(member, w.net.Credential(member), w.net.State)
 	}
 	w.awaitSealing()
 	return w
+}
+
+func (w *world) addSigner(id int, db *kvtest.Memory) {
+	s, keys := &server{db: db}, w.net.Signers[id]
+	s.Node = w.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
+		s.db.Crash()
+		s.signer, err = signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: w.net.Genesis})
+		return err
+	})
+	w.servers, w.signers = append(w.servers, s), append(w.signers, s)
 }
 
 func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credential, head *trust.State) *machine {
@@ -269,6 +273,8 @@ func (w *world) restore() {
 	for _, s := range w.servers {
 		s.PowerOff()
 	}
+	lost := func(s *server) bool { return s.backup == nil }
+	w.servers, w.signers = slices.DeleteFunc(w.servers, lost), slices.DeleteFunc(w.signers, lost)
 	for _, s := range w.servers {
 		s.db, s.Skew = s.backup.Clone(), skew
 		s.Restart()

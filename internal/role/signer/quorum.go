@@ -1,0 +1,48 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+)
+
+// checkQuorum holds back a change of the votes after which the running signers could seal nothing, since no later change
+// could undo that. It goes by the replicas' word, so it never holds back a removal.
+func (s *Signer) checkQuorum(next *trust.Authority) error {
+	current := s.state().Authority()
+	sameVotes := !slices.ContainsFunc(next.ActiveIDs(), func(id trust.SignerID) bool { return next.Weight(id) != current.Weight(id) })
+	if sameVotes && next.Quorum() <= current.Quorum() || len(current.NewHandOvers(next)) > 0 {
+		return nil
+	}
+	votes, absent := 0, []string{}
+	for _, id := range next.ActiveIDs() {
+		if slices.ContainsFunc(s.client.Links(), func(replica node.Link) bool { return s.mayRun(replica, id, next.Signers[id].SealingKey) }) {
+			votes += next.Weight(id)
+		} else if next.Weight(id) > 0 {
+			absent = append(absent, next.Signers[id].Name)
+		}
+	}
+	if votes >= next.Quorum() {
+		return nil
+	}
+	return fmt.Errorf("a seal would then take %d votes, and signers with only %d are running; it waits until more of these reach the replicas: %s",
+		next.Quorum(), votes, strings.Join(absent, ", "))
+}
+
+// mayRun gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers, and holds nothing back.
+func (s *Signer) mayRun(replica node.Link, id trust.SignerID, sealingKey trust.PublicKey) bool {
+	health, standby := s.replicasSay[replica], s.standby[replica]
+	return health != nil && (standby == nil || slices.Contains(health.Voters, id) || slices.Contains(health.Idlers, id) || slices.Contains(standby.Keys, sealingKey))
+}
+
+// resumeChanges follows each word of a replica on who runs.
+func (s *Signer) resumeChanges() {
+	for _, h := range s.proposals {
+		if h.started && h.change == nil {
+			s.submitChange(h)
+		}
+	}
+}
