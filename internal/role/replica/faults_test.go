@@ -194,7 +194,15 @@ func TestC23PowerCutAtEveryWriteOfAReplica(t *testing.T) {
 	}), "data"))
 	only := c.replicas[0]
 	only.restartOn(disk)
-	c.Intercept = func(*sim.Node, *sim.Node, wire.Message) bool { height.Store(only.height()); return true }
+	// A block is in memory, and is passed on, before its sync. What must survive is all that was called stored or saved.
+	c.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		known := max(height.Load(), only.Storage().Stored())
+		if saved, is := m.(*wire.SavedHead); is {
+			known = max(known, saved.Head.Height)
+		}
+		height.Store(known)
+		return true
+	}
 	c.load(2 * time.Second)
 	c.settle(time.Second)
 	trusttest.Must(0, disk.Close())
