@@ -46,6 +46,8 @@ type answers struct {
 	restUntil time.Duration
 	// waiting are the Confirms that wait for that, in order.
 	waiting []func()
+	// resting is set while a timer will serve them.
+	resting bool
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -89,25 +91,31 @@ func (m *Meetings) busy() bool {
 // inTurn does a caller's work now, or after the machine has had its rest.
 func (m *Meetings) inTurn(work func()) {
 	m.answers.waiting = append(m.answers.waiting, work)
-	if len(m.answers.waiting) == 1 {
-		m.serveWaiting()
-	}
+	m.serveWaiting()
 }
 
+// serveWaiting also runs for each new caller. The rest ends by the clock, so a timer that is late does not keep the machine busy.
 func (m *Meetings) serveWaiting() {
 	s := &m.answers
-	for ; len(s.waiting) > 0; s.waiting = s.waiting[1:] {
-		if m.owesRest() {
-			m.After(maxRestOwed, m.serveWaiting)
-			return
-		}
-		s.waiting[0]()
+	for len(s.waiting) > 0 && !m.owesRest() {
+		work := s.waiting[0]
+		s.waiting = s.waiting[1:]
+		work()
 	}
-	s.waiting = nil
+	if len(s.waiting) == 0 {
+		s.waiting = nil
+	} else if !s.resting {
+		s.resting = true
+		m.After(maxRestOwed, func() {
+			s.resting = false
+			m.serveWaiting()
+		})
+	}
 }
 
 // called answers a Call that came to the machine's roster address.
 func (m *Meetings) called(from netip.AddrPort, call []byte) {
+	m.serveWaiting()
 	defer m.charge(m.Uptime())
 	response, a := m.respond(call)
 	if a != nil {
@@ -120,6 +128,7 @@ func (m *Meetings) called(from netip.AddrPort, call []byte) {
 
 // Rung answers a Call that came down the tree. It sends to the relay first, as a caller does.
 func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
+	m.serveWaiting()
 	defer m.charge(m.Uptime())
 	if r.Ticket == 0 || !m.usable(r.From) {
 		return

@@ -34,7 +34,19 @@ func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
 	return func(*meet.Session) error { return nil }
 }
 
-func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) {
+// A lateEnv runs its timers late, as a host does that has much else to do.
+type lateEnv struct {
+	node.Env
+	by time.Duration
+}
+
+func (e lateEnv) After(d time.Duration, f func()) node.Timer { return e.Env.After(d+e.by, f) }
+
+func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) { rushCallee(t, 0) }
+
+func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) { rushCallee(t, 500*time.Millisecond) }
+
+func rushCallee(t *testing.T, timersLateBy time.Duration) {
 	const calls, fit = 3000, 1000
 	w, network := sim.NewWorld(1), trusttest.New(1, 4)
 	defer w.Close()
@@ -42,7 +54,7 @@ func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) 
 	machines := network.Enrol(0, "north", 2)
 	idle := func(node.Env) error { return nil }
 	callee := &slowCallee{own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
-	meetings := meet.New(callee.node.Env(), meet.Config{
+	meetings := meet.New(lateEnv{callee.node.Env(), timersLateBy}, meet.Config{
 		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
 	})
 	meetings.Show(callee.own)
