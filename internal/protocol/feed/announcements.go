@@ -110,7 +110,7 @@ func (pl *puller) checkDenial(o *offer) error {
 			room--
 		}
 	}
-	if room <= 0 || !pl.board.Wants(&p.Peer, o.Denial) {
+	if room <= 0 || p.offeredFalsely || !pl.board.Wants(&p.Peer, o.Denial) {
 		return errUnwanted
 	}
 	if o.Way == fetch.Standby {
@@ -124,7 +124,11 @@ func (pl *puller) takeDenial(o *offer) {
 	if o.Shared {
 		return
 	}
-	if message, err := wire.Read(bytes.NewReader(o.Bytes(0, len(o.Chunks)))); err == nil {
+	message, err := wire.Read(bytes.NewReader(o.Bytes(0, len(o.Chunks))))
+	if decree, is := message.(*wire.Decree); !o.Preferred && (err != nil || !is || decree.ID() != o.Denial) {
+		o.Source.offeredFalsely = true
+	}
+	if err == nil {
 		pl.board.Handle(&o.Source.Peer, message)
 	}
 }

@@ -149,6 +149,7 @@ func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 		front = FrontOf(sc.Sight(), m)
 	}
 	sc.send(p, wire.Encode(front))
+	sc.seekForChild(p, m.Wants)
 }
 
 func (sc *scout) onAhead(p *peer, m *wire.Ahead) {

@@ -154,6 +154,28 @@ func TestEndlessOffersOfFalseDenialsKeepNoMachineFromItsHead(t *testing.T) {
 	})
 }
 
+func TestAStrangerWhoseDenialWasGarbageIsAskedForNoMore(t *testing.T) {
+	w := newWorld(t, 3)
+	n, gets := w.source(), 0
+	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		if _, is := m.(*wire.Get); is {
+			gets++
+		}
+		return true
+	}
+	w.Add("cheat", netip.MustParseAddrPort("127.8.0.1:1"), trust.PublicKey{2}, func(env node.Env) error {
+		env.Dial(n.Address().String(), trust.PublicKey{}, &chunkCheat{env: env, gap: time.Second, spoil: spoilers["drips true pieces"], object: func() *fetch.Object {
+			junk := fmt.Appendf(nil, "%100d", env.Uptime())
+			return fetch.OfDenial(trust.Hash(junk[68:]), junk)
+		}})
+		return nil
+	})
+	w.Run(time.Minute)
+	if gets == 0 || gets > 5 {
+		t.Errorf("%d of its 60 denials were asked for", gets)
+	}
+}
+
 func TestAContactsProofWaitsForNoDownload(t *testing.T) {
 	w := newWorld(t, 3)
 	n := w.add(w.State)

@@ -58,6 +58,8 @@ type pull struct {
 	leadsUntil time.Duration
 	// denialsPutOff counts the large denials that an old agent has announced, and is about to be asked for.
 	denialsPutOff int
+	// offeredFalsely is set once a stranger's object has not been the denial that its manifest named.
+	offeredFalsely bool
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump

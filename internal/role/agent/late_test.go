@@ -31,6 +31,23 @@ func TestOneCallersProofHoldsUpNoOtherCaller(t *testing.T) {
 	}
 }
 
+func TestACallToANewMachineWaitsForNoDownload(t *testing.T) {
+	for _, rank := range []int{0, 3} {
+		f := newWideFleet(t, 1, 4, 5)
+		caller, line := f.machines[rank], &sim.Uplink{BytesPerSecond: 30_000}
+		for _, m := range f.machines {
+			m.node.Uplink = line
+		}
+		f.net.Enrol(0, "elsewhere", 2500)
+		newcomer := f.enrol(1, "south", 1)[0]
+		f.awaitHead(newcomer)
+		f.world.Run(time.Second)
+		if err := f.reach(caller, newcomer.Status().Address); err != nil || caller.whole() {
+			t.Errorf("rank %d: the call gave %v; the download is over: %t", rank, err, caller.whole())
+		}
+	}
+}
+
 func TestAMachineThatStaysFarBehindDoesNotFetchPagesForEveryBlock(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
 	m, revoked := f.machines[2], f.machines[3]

@@ -257,6 +257,7 @@ func (w *want) dial() bool {
 		a.noteWaiting()
 		if a.relay != nil {
 			a.relay.Hurry()
+			a.feed.SeekNewcomer(w.slot)
 		}
 	} else if w.vacant {
 		w.problem = nil
