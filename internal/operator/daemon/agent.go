@@ -109,7 +109,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		return nil, err
 	}
 	barred := !d.writing.take()
-	data, err := disk.MakeDir(d.Dir.Data())
+	data, err := d.Dir.MakeData()
 	if err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func (d *agentDaemon) abandon(ctx context.Context) error {
 		}
 	}
 	return d.pauseFor(context.WithoutCancel(ctx), func() error {
-		store, err := disk.MakeDir(d.Dir.Data())
+		store, err := d.Dir.MakeData()
 		if err != nil {
 			return err
 		}
@@ -155,7 +155,7 @@ func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []
 		if clashes := append(plan.clashesAhead(), plan.replicaClashes(replicas)...); len(clashes) > 0 {
 			return control.Errorf(control.Refused, "%s", clashes[0].Detail).WithHint("%s", clashes[0].Next)
 		}
-		store, err := disk.MakeDir(d.Dir.Data())
+		store, err := d.Dir.MakeData()
 		if err == nil {
 			err = record(store, plan)
 		}
