@@ -67,11 +67,12 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 	order := worker.Joining{
 		Place: m.place(), Name: fmt.Sprint("newcomer-", m.id), DepotName: history.DepotName(m.depot), Submission: c.nextID(), Due: due,
 	}
+	var asked []int // each of them may admit the machine until the join has ended
+	defer func() { c.signers.update(func(s *signer) { s.admitting-- }, asked...) }()
 	for ; ; s = c.signers.standIn(s) {
-		order.Signer, order.Token = s.index, s.token
+		order.Signer, order.Token, asked = s.index, s.token, append(asked, s.index)
 		c.signers.update(func(s *signer) { s.admitting++ }, s.index)
 		joined, err := worker.Join.Call(ctx, c.workers[m.worker], order)
-		c.signers.update(func(s *signer) { s.admitting-- }, s.index)
 		if err != nil {
 			return err
 		}

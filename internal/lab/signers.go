@@ -88,9 +88,9 @@ func (p *signerPool) countDown(indexes []int, by int) {
 	p.update(func(s *signer) { s.down += by }, indexes...)
 }
 
-// stopAdmitting takes a signer out of the load, and gives its joins under way a moment to end.
+// stopAdmitting takes a signer out of the load, and waits for its joins under way. A removal would rightly shut out any that ended later.
 func (p *signerPool) stopAdmitting(ctx context.Context, s *signer) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, promised)
 	defer cancel()
 	for busy := true; busy && remote.Sleep(ctx, retryPause); {
 		p.update(func(s *signer) { s.leaving, busy = true, s.admitting > 0 }, s.index)

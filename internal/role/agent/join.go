@@ -207,11 +207,8 @@ func (j *joining) admitted() bool {
 	if !a.gateView().Proves(offered.Slot) {
 		return false
 	}
-	if err := a.head.Gate(a.verifier, offered); err != nil {
-		if errors.Is(err, trust.ErrVouchCutOff) {
-			j.refusal = fmt.Errorf("this machine was admitted, but is shut out: %w", err)
-			j.tell(Admission{}, j.refusal)
-		}
+	// A machine that is cut off is in the roster all the same, and needs its credential to leave or to be vouched for again.
+	if err := a.head.Gate(a.verifier, offered); err != nil && !errors.Is(err, trust.ErrVouchCutOff) {
 		return false
 	}
 	a.show(offered)
@@ -220,6 +217,14 @@ func (j *joining) admitted() bool {
 		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, a.client.Answerer()) })
 	}
 	return true
+}
+
+// shutOut returns an error if the machine's voucher was removed with a cut-off before its vouch.
+func (a *Agent) shutOut() error {
+	if err := a.head.Current(a.self.credential); errors.Is(err, trust.ErrVouchCutOff) {
+		return fmt.Errorf("this machine was admitted, but is shut out: %w", err)
+	}
+	return nil
 }
 
 // unstored is what holds up the join of a machine that is admitted.
@@ -244,6 +249,10 @@ func (j *joining) announce() {
 	a.joining = nil
 	j.call.Cancel()
 	own := a.self.credential
+	if err := a.shutOut(); err != nil {
+		j.tell(Admission{}, err)
+		return
+	}
 	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", own.MeshAddress())
 	j.tell(j.offer, a.denied())
 }
