@@ -19,6 +19,28 @@ func TestG4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
 	t.Run("of machines that are in", func(t *testing.T) { direct(t, mostlyOff, (*fleet).floodTwiceAndRelease) })
 }
 
+// topUpFlood takes whatever room a random flood has left. A node has one budget for denials of machines
+// that are in, and another for those of machines above its head, and a flood may draw few of either kind.
+func (f *fleet) topUpFlood() {
+	budget := int(f.network.Genesis.Summary.Authority.Policy.Budget)
+	var aims []trust.Target
+	for slot := uint32(0); slot < f.network.State.Summary.Slots && len(aims) < budget; slot++ {
+		if k := f.network.Directory.Slot(slot); k != nil && f.chronicle.extras[k.Identity] != nil {
+			aims = append(aims, k.Target())
+		}
+	}
+	for slot := range uint32(budget) {
+		aims = append(aims, trust.Target{Slot: slot, Admitted: 1 << 40})
+	}
+	link := f.stranger().Env().Dial(f.machines[0].Address().String(), f.machines[0].Key, deaf{})
+	node.Send(link, &wire.Have{})
+	for _, aim := range aims {
+		node.Send(link, wire.Deny(f.denialIn(0, thief, aim, 1<<32)))
+	}
+	f.run(3 * time.Second)
+	link.Close()
+}
+
 func (f *fleet) floodTwiceAndRelease() {
 	victim, honest := f.machines[4], f.machines[5]
 	f.sealNothing()
@@ -26,6 +48,7 @@ func (f *fleet) floodTwiceAndRelease() {
 	f.floodWith(f.machines, 600, 5*time.Millisecond, []*machine{victim}, 0)
 	f.run(10 * time.Second)
 	f.require(len(f.machines[0].tunnel.libels) > 0, "the script: the flood did not arrive")
+	f.topUpFlood()
 	f.reboot(some(f, f.machines)...)
 	f.run(5 * time.Second)
 	passed := 0
