@@ -75,6 +75,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "This signer admits nobody, because its removal is proposed. Finish the removal or discard it."}
+      - alert: MeshlockReplicaMissing
+        expr: min(meshlock_replicas - meshlock_replicas_connected) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "No signer reaches every replica. Run `meshlock doctor` on a signer."}
       # A dead process serves no metric, so these three look for what is missing.
       - alert: MeshlockServerDown
         expr: up == 0 and on (job, instance) present_over_time(meshlock_ready{role=~"replica|signer"}[7d])

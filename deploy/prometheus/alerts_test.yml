@@ -160,6 +160,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: signer}
             exp_annotations: {summary: "This signer admits nobody, because its removal is proposed. Finish the removal or discard it."}
+  # A replica that Prometheus has never seen alive is lost by one signer, and then by the other.
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_replicas{instance="s1"}', values: '3x20'}
+      - {series: 'meshlock_replicas{instance="s2"}', values: '3x20'}
+      - {series: 'meshlock_replicas_connected{instance="s1"}', values: '2x20'}
+      - {series: 'meshlock_replicas_connected{instance="s2"}', values: '3x9 2x10'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MeshlockReplicaMissing, exp_alerts: []}
+      - eval_time: 13m
+        alertname: MeshlockReplicaMissing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No signer reaches every replica. Run `meshlock doctor` on a signer."}
   # Every process dies. A machine that is off raises nothing.
   - interval: 1m
     input_series:

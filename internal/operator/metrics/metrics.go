@@ -106,6 +106,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	if signer := s.Signer; signer != nil && signer.Trusted {
 		e.gauge("revocation_budget", "Machines that this signer may still revoke alone.", float64(signer.Budget))
+		e.gauge("replicas", "Replicas that the log lists.", float64(len(s.Authority.Replicas)))
 		e.gauge("replicas_connected", "Replicas that this signer reaches.", float64(signer.Replicas))
 		e.gauge("proposals_waiting", "Proposals that wait for approvals.", float64(signer.Proposals))
 		e.quorum(&s, signer.Votes, signer.Waiting)
