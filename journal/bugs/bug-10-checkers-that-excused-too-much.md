@@ -3,7 +3,7 @@
 **Found by** reading the checkers against the fixes, and by new simulation seeds, by a model.
 
 **The record's judge** counted breaches apart under the names of bugs that had since been fixed or narrowed. KR4, KS3, KS4, KS5, KS8, KS18, KW9 and the alarms at an old head or after a signer's restore
-are now plain breaches. KW5 passes only if the list says that it is not whole, or the token was withdrawn. KL16, KS6, KS12, KW8 and the names without a quorum are cut down to [the cases that have no fix](../../e2e/outside/record/README.md).
+are now plain breaches. KW5 passes only if the list says that it is not whole, or the token was withdrawn. KL16, KS6, KS12, KW8 and the names without a quorum are cut down to the cases that have no fix.
 Three runs of `load` (seeds 7101 to 7103, with every extra among them) then had no breach. KW9 is open, so a run that meets it will fail.
 
 My first form of KL16 went by the generation in `status`. That is the log's, and not that of the key on the disk, so it called five right waits breaches.
