@@ -70,7 +70,7 @@ func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, 
 			fail(w, err)
 			return
 		}
-		reply, err := serve(contextOf(r), request)
+		reply, err := serve(markPerishable(contextOf(r), r), request)
 		if err != nil {
 			fail(w, err)
 			return

@@ -38,6 +38,10 @@ func awaitLiving[T, R any](ctx context.Context, s *supervisor[T], call func(role
 	}
 	finished := make(chan outcome, 1)
 	l.host.Post(func() {
+		if control.Abandoned(ctx) {
+			finished <- outcome{err: context.Canceled}
+			return
+		}
 		if required := control.RequiredHeight(ctx); s.height != nil && s.height(l.role) < required {
 			finished <- outcome{err: control.Errorf(control.Unavailable, "the %s has started again, and has yet to get back to height %d", s.Config.Role, required).
 				WithHint("repeat the command")}
@@ -102,6 +106,7 @@ var classes = []struct {
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrNothingLost, control.Refused, ""},
+	{signer.ErrNothingToRelease, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},

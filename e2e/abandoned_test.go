@@ -1,11 +1,8 @@
 package e2e
 
-// These tests show faults that docs/known-issues.md lists. Each is an expected failure, and fails with -known-misses.
-
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"io"
 	"net"
 	"os"
@@ -19,20 +16,6 @@ import (
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
-func expectFailure(t *testing.T, failed bool, fault string) {
-	t.Helper()
-	switch {
-	case !failed:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error(fault)
-	default:
-		t.Log("expected failure:", fault)
-	}
-}
 
 // pauseAt stands between the commands and a node, and freezes the node just before a route's request reaches it.
 func pauseAt(t *testing.T, node *localnet.Node, route string) {
@@ -92,7 +75,9 @@ func TestANodeThatIsPausedBetweenTwoCallsDoesNotActOnACommandThatFailed(t *testi
 			for giveUp := time.Now().Add(5 * time.Second); !acted() && time.Now().Before(giveUp); {
 				time.Sleep(100 * time.Millisecond)
 			}
-			expectFailure(t, acted(), "the node has acted after the command failed")
+			if acted() {
+				t.Error("the node has acted after the command failed")
+			}
 		})
 	}
 }
