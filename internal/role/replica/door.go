@@ -83,7 +83,7 @@ func (r *Replica) admit(arrivals []arrival) {
 		case err != nil:
 			r.turnAway(a.waiter, err)
 		case r.attach(a): // it came twice in this slice
-		case !r.limiter.allowAuthor(r.env.Uptime(), a.update):
+		case !r.limiter.allowUpdate(r.env.Uptime(), a.update, r.ledger.Directory()):
 			r.pushBack(a.waiter, "its author is sending updates too fast")
 		case r.addToPool(a) != nil:
 			r.attach(a)
