@@ -157,10 +157,10 @@ func (set *Set) hasRoom(d *trust.Denial) bool {
 	if set.endedByLog(d) || set.unaffordable(d) {
 		return false
 	}
-	held := 0
+	held, affordable := 0, set.head.Budget(d.Signer) > 0 && d.Epoch <= set.head.Authority().Epoch && !set.head.Summary.Ends(d)
 	for _, e := range set.taken[d.Signer] {
-		// A page above the whole head may show that the machine has gone, and then its denial blocks nobody.
-		if set.head == set.whole || !set.head.Gone(e.Targets[0]) {
+		// A page above the whole head may show that the machine has gone, or a checkpoint that the denial was of an earlier budget.
+		if set.head == set.whole || !set.head.Gone(e.Targets[0]) && (!affordable || !set.head.Summary.Ends(e.Denial)) {
 			held++
 		}
 	}
