@@ -28,7 +28,11 @@ type rack struct {
 }
 
 func newRack(t *testing.T, depots ...string) *rack {
-	net, r := trusttest.New(1, 4), new(rack)
+	return rackOn(t, trusttest.New(1, 4), depots...)
+}
+
+func rackOn(t *testing.T, net *trusttest.Network, depots ...string) *rack {
+	r := new(rack)
 	for _, depot := range depots {
 		r.members = append(r.members, net.Enrol(0, depot, 1)...)
 	}

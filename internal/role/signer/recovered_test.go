@@ -159,10 +159,17 @@ func TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
 
 var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
-// This is an expected failure. The log cannot match the denial with a stand-in, and only its signer could sign it anew.
-// Meanwhile the denial must stay in force, and any other signer's revocation must end the wait.
 func TestADeadSignersDenialOfAnUnknownMachineIsSealed(t *testing.T) {
-	r := newRack(t, "oslo", "rome")
+	t.Parallel()
+	t.Run("in a new network", func(t *testing.T) { sealsDeadSignersDenial(newRack(t, "oslo", "rome")) })
+	t.Run("while agents of 0.8.0 are supported", func(t *testing.T) {
+		net := trusttest.New(1, 4, trusttest.FirstRules)
+		net.Commit(net.Switch())
+		sealsDeadSignersDenial(rackOn(t, net, "oslo", "rome"))
+	})
+}
+
+func sealsDeadSignersDenial(r *rack) {
 	stolen := r.net.Credential(r.members[1]).Target()
 	r.send(r.net.Rotate(r.members[1])).must() // so that no signer has its credential
 	latest := r.grow()
@@ -174,20 +181,5 @@ func TestADeadSignersDenialOfAnUnknownMachineIsSealed(t *testing.T) {
 	r.signers[3].node.PowerOff()
 	r.approveRecovery()
 	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
-	r.world.Run(time.Minute)
-	switch {
-	case !r.head().Holds(stolen):
-		t.Log("open, but passed: see docs/known-issues.md")
-		return
-	case *knownMisses:
-		t.Error("the denial is not sealed")
-	default:
-		t.Log("expected failure: the denial is not sealed")
-	}
-	standIn := r.signers[0].ledger.Directory().Slot(stolen.Slot)
-	for _, s := range r.signers[:3] {
-		r.want(s.Denials().Refuses(standIn), trust.ErrDenied)
-	}
-	r.revoke(0, standIn.Target()).must()
 	r.await("the end of the denial", func() bool { return !r.head().Holds(stolen) && r.signers[1].Denials().Len() == 0 })
 }

@@ -192,6 +192,31 @@ func TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded(t *testing.T) {
 	}
 }
 
+// This is an expected failure. The signer cannot tell its restart from a second restore, after which a discard must stand.
+func TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	s, p := c.signers[1], c.approve(c.propose(0, setBudget(7)).must(), 1)
+	c.stored(s)
+	backup := s.db.Clone()
+	c.mustDiscard(1, p)
+	c.stopReplicas()
+	s.restartWith(backup)
+	c.approve(p, 1)
+	c.stop(1)
+	s.node.Restart()
+	c.startReplicas()
+	c.world.Run(3 * holdingsInterval)
+	switch review := trusttest.Must(s.Review(p)); {
+	case len(review.Proposal.Approvals) == 2:
+		t.Log("open, but passed: see docs/known-issues.md")
+	case *knownMisses, !review.OwnRetracted:
+		t.Errorf("the approval is lost; it shows as discarded: %t", review.OwnRetracted)
+	default:
+		t.Log("expected failure: the approval is lost")
+	}
+	c.submit(2, c.approve(p, 1, 2)).must()
+}
+
 func TestAReturningSignerDoesNotRenewADenialThatWasReleased(t *testing.T) {
 	c := newCluster(t, 4)
 	target := c.enrol(0, 1)[0]
