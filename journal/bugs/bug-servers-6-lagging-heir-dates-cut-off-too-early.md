@@ -6,10 +6,11 @@
 
 **Cause.** A time after the last stamp gave the signer's own head, though nothing showed that to be the latest.
 
-**Fix.** In that one case the signer asks a quorum to confirm its head, for up to 2 s. Otherwise it refuses, and names its height.
+**Fix.** In that one case the signer asks a quorum to confirm its head, for up to 2 s. Without a quorum, the machines to which it has links must show the same head, in two depots if there are two. Otherwise it refuses, and names its height.
 
-**Wrong guesses.** None.
+**Wrong guesses.** Asking only a quorum refused a time during an outage of the replicas, which two older cases rely on.
 
-**Cost.** While no quorum can be reached, a time after the last stamps is refused. A height, or an earlier time, waits for nothing.
+**Cost.** Such a time takes 2 s in an outage, and is refused if too few machines answer. A height waits for nothing.
+A signer that is cut off together with machines of two depots sees just what it would if the replicas and the other depots were off, and still takes its own head.
 
-**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `servers/lagging-heir-dates-cut-off-too-early`.
+**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff`, `servers/lagging-heir-dates-cut-off-too-early`.

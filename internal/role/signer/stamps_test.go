@@ -181,6 +181,22 @@ func TestASignerThatIsCutOffTakesNoTimeForItsOldHead(t *testing.T) {
 	}
 }
 
+func TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff(t *testing.T) {
+	r := newRack(t, "oslo", "rome", "bern")
+	latest := r.grow()
+	r.run(0, latest)
+	r.world.Run(time.Minute)
+	r.stopReplicas()
+	_, err := r.cutOffAt(r.theft())
+	r.want(err, ErrUntimed)
+	r.run(1, latest)
+	r.world.Run(10 * time.Minute)
+	r.wantCutOff(r.theft(), latest.Height())
+	r.world.Isolate(r.signers[0].node)
+	_, err = r.cutOffAt(r.theft())
+	r.want(err, ErrUntimed)
+}
+
 func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	c, _, _ := recoveredAfter(t, 10*time.Minute)
 	s := c.signers[1]
