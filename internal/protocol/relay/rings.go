@@ -126,7 +126,7 @@ func (s *rings) deputed(by *tie, m *wire.Depute) {
 func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.RingReport:
-		if slices.Contains(r.feed.Dependants(), link) {
+		if len(r.feed.Sight().Settings().Relays) > 0 && slices.Contains(r.feed.Dependants(), link) { // only then does a review forget it
 			r.rings.reports[link] = *m
 		}
 	case wire.Ringer:
