@@ -310,6 +310,9 @@ func (w *want) cause() error {
 	if err := cmp.Or(w.agent.ready(), w.parted()); err != nil {
 		return err
 	}
+	if err := w.shutOut(); err != nil && (w.problem == nil || errors.Is(w.problem, ErrUnreachable)) {
+		return err
+	}
 	if w.problem != nil {
 		return w.problem
 	}

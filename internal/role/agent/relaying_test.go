@@ -117,6 +117,24 @@ func TestARelayKeepsThePathOfAMachineThatIsVouchedForAgain(t *testing.T) {
 	}
 }
 
+func TestARefusalIsNamedThroughARelayToo(t *testing.T) {
+	w := newWAN(t, 55, 2)
+	caller, york := w.leaf("leeds", "random"), w.hidden("york", 3)
+	denied, cut := york[2], w.depot("york", 1, york[0].nat)[0]
+	w.commit(w.net.Remove(0, 1, cut.credential().Vouched-1, true))
+	w.world.Run(5 * time.Second)
+	must(w.relays[0].m.Deny(w.denialOf(1, denied.m)))
+	w.world.Run(time.Second)
+	for _, c := range []struct {
+		from, to *site
+		want     error
+	}{{caller, denied, trust.ErrDenied}, {caller, cut, trust.ErrVouchCutOff}, {cut, caller, trust.ErrVouchCutOff}} {
+		if err := w.reach(c.from.m, c.to.address); !errors.Is(err, c.want) {
+			t.Errorf("%s to %s: %v, and not: %v", c.from.m.node, c.to.m.node, err, c.want)
+		}
+	}
+}
+
 func TestACallThatWaitsAtARelayOutlivesASecondRotation(t *testing.T) {
 	w := newWAN(t, 56, 1)
 	a, b := w.hidden("leeds", 1)[0], w.leaf("york", "no UDP")

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+
 	"meshlock/internal/core/trust"
 )
 
@@ -13,4 +15,18 @@ func (a *Agent) shownByRelay(k *trust.Credential) {
 		w.shown = k
 		w.advance()
 	}
+}
+
+// shutOut returns why either of the two machines may have no traffic, or nil.
+func (w *want) shutOut() error {
+	a := w.agent
+	for _, k := range []*trust.Credential{a.self.credential, w.shown} {
+		if k != nil && !a.lockOff && errors.Is(a.head.Current(k), trust.ErrVouchCutOff) {
+			return trust.ErrVouchCutOff
+		}
+	}
+	if a.denials.BlocksSlot(w.slot) {
+		return trust.ErrDenied
+	}
+	return nil
 }
