@@ -8,6 +8,6 @@
 
 **Fix.** A relay's ports are also tried at its roster address, and by the relay itself at a local address. Whoever answers must still prove the relay's key.
 
-**Cost.** Where the two addresses differ, each request in datagrams goes to both. A relay can now move without approvals, but cannot change its ports.
+**Cost.** Where the two addresses differ, each request in datagrams goes to both. A relay can now move without approvals, but cannot change its ports. Naming another address no longer keeps traffic away from the roster's. The demo relied on that to take away UDP, and now holds the relay's UDP port instead.
 
 **Test.** `TestARelayIsFoundAtItsRosterAddress` and `TestARelayThatCannotReachItsPublicAddressUsesItself`.

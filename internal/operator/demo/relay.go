@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 
 	"meshlock/internal/edge/home"
@@ -12,18 +11,18 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
-const relayPort = 7413
+// tcpOnlyPort is the relay's during the demo, which holds it for UDP.
+const tcpOnlyPort = 7415
 
 // relay has till call a machine that nobody can dial. One host has no NAT, so two things stand in for it: the machine
-// advertises an address at which nothing listens, and the way to the relay passes only TCP, so no hole can be punched.
+// advertises an address at which nothing listens, and the relay has only TCP, so no hole can be punched.
 func (d *demo) relay(ctx context.Context) error {
-	way, err := net.Listen("tcp", fmt.Sprintf("%s:%d", d.network.SpareAddress(), relayPort))
+	held, err := net.ListenPacket("udp", d.server.At(tcpOnlyPort))
 	if err != nil {
 		return err
 	}
-	defer way.Close()
-	go forwardStreams(way, d.server.At(relayPort))
-	if err := d.approve(ctx, "relay", "add", d.server.Name, "--address", way.Addr().String()); err != nil {
+	defer held.Close()
+	if err := d.approve(ctx, "relay", "add", d.server.Name, "--address", d.server.At(tcpOnlyPort)); err != nil {
 		return err
 	}
 	token, err := d.network.Token(ctx, "--depot", "vans")
@@ -45,7 +44,7 @@ func (d *demo) relay(ctx context.Context) error {
 	if !d.Keep {
 		return nil
 	}
-	return d.approve(ctx, "relay", "add", d.server.Name) // at its own address, which outlasts the demo
+	return d.approve(ctx, "relay", "add", d.server.Name) // at the usual port, where it has UDP too
 }
 
 // approve proposes a change, and has signers approve it until it is sealed.
@@ -60,25 +59,4 @@ func (d *demo) approve(ctx context.Context, command ...string) error {
 		}
 	}
 	return nil
-}
-
-// forwardStreams joins each stream that a listener accepts to an address, until the listener closes.
-func forwardStreams(listener net.Listener, address string) {
-	pass := func(to, from net.Conn) {
-		_, _ = io.Copy(to, from) // the ends see a failure as the stream's end
-		to.Close()
-	}
-	for {
-		near, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		far, err := net.Dial("tcp", address)
-		if err != nil {
-			near.Close()
-			continue
-		}
-		go pass(near, far)
-		go pass(far, near)
-	}
 }
