@@ -16,6 +16,8 @@ func TestARequestThatCannotBeReadExactlyIsRefused(t *testing.T) {
 	mdm.want(400, "/v1/tokens", "{\"depot\": \"K\xf6ln\"}", "-H", "Idempotency-Key: 1")
 	mdm.want(400, "/v1/tokens", `{"depot": "K\ud800ln"}`, "-H", "Idempotency-Key: 2")
 	mdm.want(400, "/v1/tokens", "{}", "-H", "Idempotency-Key: K\xf6ln")
+	mdm.want(400, "/v1/tokens", `{"de-pot": "york"}`, "-H", "Idempotency-Key: 3")
+	mdm.says(200, `"uses":1`, "/v1/tokens", `{"uses": null}`, "-H", "Idempotency-Key: 4")
 	mdm.want(400, "/v1/machines?depot=K%F6ln", "")
 	mdm.want(400, "/v1/machines/K%F6ln", "")
 	mdm.want(400, "/v1/revocations", `{"machines": ["a"], "machines": ["b"]}`)

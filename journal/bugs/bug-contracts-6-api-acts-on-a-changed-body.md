@@ -8,4 +8,6 @@
 
 **Fix.** The strict decoder of `go-json-experiment/json` reads bodies, and the other three are checked. Keys still match in any letter case, as in 0.9.0.
 
+**Wrong guess** (recheck-5): that the decoder differs only in being strict. It also zeroed a field at `null`, and ignored `-` and `_` in keys. Two options put both back.
+
 **Test.** `TestARequestThatCannotBeReadExactlyIsRefused`, and `contracts/api-acts-on-a-body-that-it-has-changed`.

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
@@ -96,11 +97,15 @@ func (c *call) requireCurrent() error {
 	return nil
 }
 
+// bodyOptions match keys in any letter case, and leave a field that is null at its default.
+var bodyOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true),
+	jsonv1.MatchCaseSensitiveDelimiter(true), jsonv1.MergeWithLegacySemantics(true))
+
 // readBody decodes the one JSON object that a request holds. It refuses what a lenient decoder would
 // silently change: bytes that are not UTF-8, half of a surrogate pair, and a key that is given twice.
 func (c *call) readBody(into any) error {
 	body := http.MaxBytesReader(c.w, c.r.Body, maxBodyBytes)
-	if err := json.UnmarshalRead(body, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
+	if err := json.UnmarshalRead(body, into, bodyOptions); err != nil {
 		return invalid("the body must be one JSON object in UTF-8, of at most %d KiB: %v", maxBodyBytes>>10, err)
 	}
 	return nil
