@@ -32,7 +32,7 @@ type pool struct {
 
 // offer needs the lock.
 func (p *pool) offer() int64 {
-	return min(max(int64(1)<<bits.Len64(uint64(poolSize-p.lent)/poolShare)/2, smallBuffer), largeBuffer)
+	return min(max(int64(1)<<bits.Len64(uint64(max(0, poolSize-p.lent))/poolShare)/2, smallBuffer), largeBuffer)
 }
 
 // A loan is the size of one buffer. It is under its direction's lock.
@@ -56,6 +56,14 @@ func (p *pool) takeBack(l *loan) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lent, l.extra = p.lent-l.extra, 0
+}
+
+// giveAgain undoes takeBack, whatever is left, for a buffer that turns out to hold that memory still.
+func (p *pool) giveAgain(l *loan, size int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	more := max(0, size-l.size())
+	p.lent, l.extra = p.lent+more, l.extra+more
 }
 
 func (p *pool) add(c *meshConn) {
@@ -115,6 +123,10 @@ type buffers struct {
 	shrunk    bool // by a rescue
 	forgotten bool
 	closed    atomic.Bool
+	// These belong to look: the size that in was last cut from, the segments dropped by then, and whether it waits for a gap to close.
+	cutFrom      int64
+	droppedAtCut uint64
+	gapped       bool
 
 	// reading guards the rest, and is held for as long as a Read waits.
 	reading sync.Mutex
@@ -185,10 +197,7 @@ func (c *meshConn) look(poolIsLow bool) (over bool) {
 		c.pool.takeBack(&c.out)
 		return true
 	}
-	if c.in.carried.Swap(0) < busyBytes && poolIsLow && c.in.extra > 0 && !c.shrunk && c.unread() == 0 {
-		c.pool.takeBack(&c.in)
-		c.setReceiveBuffer(smallBuffer)
-	}
+	c.reviewReceiveBuffer(poolIsLow)
 	if c.out.carried.Swap(0) < busyBytes && poolIsLow && c.out.extra > 0 {
 		c.setSendBuffer(smallBuffer)
 		open := state == tcp.StateEstablished || state == tcp.StateCloseWait // only then does being writable say that the rest fits
@@ -201,6 +210,28 @@ func (c *meshConn) look(poolIsLow bool) (over bool) {
 	return false
 }
 
+// reviewReceiveBuffer takes back the loan of a buffer that seems empty. The stack does not tell of segments behind a gap.
+// If they overfill the smaller buffer it drops every segment, also the one that would close the gap, and then the cut is undone.
+func (c *meshConn) reviewReceiveBuffer(poolIsLow bool) {
+	carried := c.in.carried.Swap(0)
+	c.gapped = c.gapped && carried == 0
+	switch {
+	case c.gapped || c.shrunk || c.unread() > 0:
+	case carried == 0 && c.cutFrom > c.in.size() && c.drops() > c.droppedAtCut:
+		c.gapped = true
+		c.pool.giveAgain(&c.in, c.cutFrom)
+		c.setReceiveBuffer(c.in.size())
+	case carried < busyBytes && poolIsLow && c.in.extra > 0:
+		c.cutFrom, c.droppedAtCut = max(c.cutFrom, c.in.size()), c.drops()
+		c.pool.takeBack(&c.in)
+		c.setReceiveBuffer(smallBuffer)
+	}
+}
+
+func (c *meshConn) drops() uint64 {
+	return c.endpoint.Stats().(*tcp.Stats).ReceiveErrors.SegmentQueueDropped.Value()
+}
+
 func (c *meshConn) unread() int {
 	n, _ := c.endpoint.GetSockOptInt(tcpip.ReceiveQueueSizeOption) // it fails only for a listener
 	return n
@@ -210,7 +241,7 @@ func (c *meshConn) unread() int {
 // small ones inside the window that it has offered. The sender would take the path for dead. So what has come is packed
 // into plain bytes, and the buffer is halved so that this does not open the window again for ever.
 func (c *meshConn) rescue() {
-	dropped := c.endpoint.Stats().(*tcp.Stats).ReceiveErrors.SegmentQueueDropped.Value()
+	dropped := c.drops()
 	if dropped == c.dropped || c.closed.Load() {
 		return
 	}
