@@ -106,7 +106,9 @@ func (v View) shutsOut(p *formerPeer) bool {
 	k := p.credential
 	if now := v.passOn(signed, k); now != p.judged || v.LockOff {
 		err := v.Head.Current(k)
-		if v.Head.Gone(k.Target()) || errors.Is(err, trust.ErrVouchCutOff) && !v.LockOff {
+		cutOff := errors.Is(err, trust.ErrVouchCutOff) || // or it has only rotated, which its binding shows
+			errors.Is(v.Head.At(k.Slot).Authority().Honours(k), trust.ErrVouchCutOff) && k.Owns(v.Head.Entry(k.Slot))
+		if v.Head.Gone(k.Target()) || cutOff && !v.LockOff {
 			return true
 		}
 		p.judged, p.current = now, err == nil
