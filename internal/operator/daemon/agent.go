@@ -50,6 +50,8 @@ type agentDaemon struct {
 	*supervisor[*machine]
 	// settings is read and written only while the role is stopped.
 	settings home.Config
+	// saved is what config.json held when the settings were taken, which flags may have overridden.
+	saved    home.Config
 	bindings *bindings
 	writing  *writeLock
 	// memory stands in for a volatile directory, from one life to the next.
@@ -58,7 +60,8 @@ type agentDaemon struct {
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config,
+	saved, _ := o.Dir.Config() // if it is unreadable, any that can be read later is newer
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config, saved,
 		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}, disk.Volatile{}}
 	d.mayWrite = d.writing.take
 	defer d.writing.release()
@@ -131,7 +134,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	var volatile disk.Disk = &d.memory
 	if d.bindings.volatile != "" {
-		volatile = disk.Dir(d.bindings.volatile)
+		volatile = remadeDir{disk.Dir(d.bindings.volatile)}
 	}
 	living, end := context.WithCancel(context.Background())
 	if barred {

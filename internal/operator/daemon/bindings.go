@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -70,7 +71,7 @@ func (b *bindings) setAside() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if _, err := os.Stat(b.dir.Path(reserveFile)); errors.Is(err, fs.ErrNotExist) {
-		_ = home.Replace(b.dir.Path(reserveFile), bytes.Repeat([]byte(" "), reserveRecord*reserveRecords)) // the next start tries again
+		_ = replaceDetached(b.dir.Path(reserveFile), bytes.Repeat([]byte(" "), reserveRecord*reserveRecords)) // the next start tries again
 	}
 }
 
@@ -104,7 +105,7 @@ func (b *bindings) store(host string, bound binding) (durable bool, err error) {
 	if b.volatile != "" {
 		_ = home.Replace(bindingPath(home.Dir(b.volatile), host), data) // it only stands in for the disk
 	}
-	if err := home.Replace(bindingPath(b.dir, host), data); err != nil {
+	if err := replaceDetached(bindingPath(b.dir, host), data); err != nil {
 		return b.reserve(host, bound) == nil, err
 	}
 	if b.volatile != "" {
@@ -153,9 +154,18 @@ func (b *bindings) reserve(host string, bound binding) error {
 	if at < 0 || len(data) > reserveRecord {
 		return errors.New("the reserve has no room")
 	}
-	file, err := disk.Dir(b.dir).Open(reserveFile)
+	detached := disk.Detach(disk.Dir(b.dir))
+	defer detached.Close()
+	file, err := detached.Open(reserveFile)
 	if err != nil {
 		return err
 	}
 	return errors.Join(disk.Put(file, at*reserveRecord, data, bytes.Repeat([]byte(" "), reserveRecord-len(data))), file.Close())
+}
+
+// replaceDetached is home.Replace for a running agent, whose lock and ports a write that hangs must not keep.
+func replaceDetached(path string, data []byte) error {
+	detached := disk.Detach(disk.Dir(filepath.Dir(path)))
+	defer detached.Close()
+	return disk.Replace(detached, filepath.Base(path), data)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"reflect"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -127,7 +128,7 @@ func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (
 	return application, classify(err)
 }
 
-// enrol has record write to the store while the agent is stopped, and then saves
+// enrol has record write to the store while the agent is stopped, after saving
 // any new settings. It never disturbs a machine that is already in a network, nor
 // cuts a host off from a network of its own, from which the operator may be logged in.
 func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []trust.Coordinator, settings *home.Config,
@@ -148,6 +149,10 @@ func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []
 	}
 	return d.pauseFor(ctx, func() error {
 		next := *cmp.Or(settings, &d.settings)
+		saved, unread := d.Dir.Config()
+		if settings == nil && unread == nil && !reflect.DeepEqual(saved, d.saved) {
+			next = saved
+		}
 		plan, err := planMesh(next)
 		if err != nil {
 			return control.Errorf(control.Invalid, "%v", err)
@@ -156,13 +161,19 @@ func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []
 			return control.Errorf(control.Refused, "%s", clashes[0].Detail).WithHint("%s", clashes[0].Next)
 		}
 		store, err := d.Dir.MakeData()
-		if err == nil {
-			err = record(store, plan)
+		if err == nil && settings != nil {
+			err = d.Dir.SaveConfig(next) // first, since an agent that has a token joins by itself
 		}
-		if err != nil || settings == nil {
+		if err != nil {
 			return err
 		}
-		d.settings = next
-		return d.Dir.SaveConfig(next)
+		err = record(store, plan)
+		if err == nil || isDiskFault(err) {
+			d.settings = next
+			d.saved, _ = d.Dir.Config() // as at the start
+		} else if settings != nil && unread == nil {
+			_ = d.Dir.SaveConfig(saved) // nothing was enrolled, and the refusal is what to report
+		}
+		return err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/tunnel/kernel"
 )
@@ -34,6 +35,25 @@ func Fence(dir home.Dir) (bool, error) {
 	config, _ := dir.Config() // damaged settings exclude nothing
 	exclude, _ := parseExcluded(config.Exclude)
 	return true, kernel.Fence(cmp.Or(config.TUN, defaultTUN), exclude...)
+}
+
+// liftOwnFence removes the fence of an agent that has had a TUN device since the boot, and is now set up without one.
+func liftOwnFence(dir home.Dir) error {
+	trace := runPath(dir, "fenced")
+	if _, err := os.Stat(trace); err != nil || savedMode(dir) != modeUserspace {
+		return nil //nolint:nilerr // it has had no device
+	}
+	if err := kernel.LiftFence(); err != nil {
+		return err
+	}
+	return os.Remove(trace)
+}
+
+// noteFenced leaves the trace that liftOwnFence looks for. Without it the fence only stays.
+func noteFenced(dir home.Dir) {
+	if file, err := disk.OpenShared(runPath(dir, "fenced")); err == nil {
+		file.Close()
+	}
 }
 
 func parseExcluded(texts []string) (ranges []netip.Prefix, _ error) {
@@ -78,5 +98,5 @@ func (p *meshPlan) noteMode(dir home.Dir) error {
 	case savedMode(dir):
 		return os.Remove(dir.Path(modeFile))
 	}
-	return home.Replace(dir.Path(modeFile), []byte(mode))
+	return replaceDetached(dir.Path(modeFile), []byte(mode))
 }

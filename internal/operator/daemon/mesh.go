@@ -66,6 +66,10 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 		return plan, err
 	}
 	switch {
+	case config.WireGuardPort != 0 && config.WireGuardPort == plan.listen.Port():
+		return plan, fmt.Errorf("WireGuard needs a port of its own, and the agent listens on %d", config.WireGuardPort)
+	case len(config.TUN) > 15 || strings.ContainsAny(config.TUN, "/: \t\n") || config.TUN == "." || config.TUN == "..":
+		return plan, fmt.Errorf("tun %q is not a device's name: Linux takes up to 15 bytes, with no slash, colon or space", config.TUN)
 	case wantsUserspace(config) && config.TUN != "":
 		return plan, errors.New("socks, forward and expose are for userspace networking; with a TUN device programs use mesh addresses directly")
 	case wantsUserspace(config):
@@ -157,8 +161,12 @@ func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w; --userspace needs no device", err)
 		}
+		noteFenced(d.Dir)
 		device.Recall(runPath(d.Dir, "flows"))
 		return device, nil
+	}
+	if err := liftOwnFence(d.Dir); err != nil {
+		d.Log.Warn("cannot remove the fence of this machine's former TUN device, which lasts until the host restarts", "error", err)
 	}
 	return d.openRelays(p.relayPlan)
 }

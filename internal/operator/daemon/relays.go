@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +53,9 @@ func (p *relayPlan) planUserspace(mesh home.Mesh) error {
 		port, err := strconv.ParseUint(digits, 10, 16)
 		if err != nil || port == 0 || !isHostPort(local) {
 			return fmt.Errorf("expose %q is not a mesh port and a local address, such as 80=127.0.0.1:8080", text)
+		}
+		if slices.ContainsFunc(p.exposed, func(e exposure) bool { return e.port == uint16(port) }) {
+			return fmt.Errorf("mesh port %d is exposed twice", port)
 		}
 		p.exposed = append(p.exposed, exposure{uint16(port), local})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 )
 
@@ -27,4 +28,12 @@ func makeVolatile(dir home.Dir) string {
 		}
 	}
 	return ""
+}
+
+// A remadeDir is made again before each new file, since a logout removes all of $XDG_RUNTIME_DIR.
+type remadeDir struct{ disk.Dir }
+
+func (d remadeDir) Write(name string, pieces ...[]byte) error {
+	_ = os.Mkdir(string(d.Dir), 0o700) // it is usually there
+	return d.Dir.Write(name, pieces...)
 }
