@@ -17,10 +17,11 @@ type ballot struct {
 	parent   trust.Hash
 	height   uint64
 	verifier *trust.Verifier
+	trail    *trust.Trail
 }
 
 func ballotAfter(head *trust.State, verifier *trust.Verifier) ballot {
-	return ballot{head.Authority(), head.Network, head.Head().Hash, head.Height() + 1, verifier}
+	return ballot{head.Authority(), head.Network, head.Head().Hash, head.Height() + 1, verifier, &head.Trail}
 }
 
 func (b *ballot) voters() []trust.SignerID {

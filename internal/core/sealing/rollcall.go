@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 )
 
@@ -20,6 +21,8 @@ type Report struct {
 	Height    uint64
 	Standing  Standing
 	Signature trust.Signature
+	// Head says which branch the signer is on. It is nil unless the nonce has the headMark, and the signer knows that mark.
+	Head *lineage.Point
 }
 
 // Code implements codec.Value.
@@ -28,6 +31,12 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Height)
 	r.Standing.Code(c)
 	r.Signature.Code(c)
+	if c.Decoding() && !c.AtEnd() {
+		r.Head = new(lineage.Point)
+	}
+	if r.Head != nil {
+		r.Head.Code(c)
+	}
 }
 
 // Statement covers the round and the lock, so that a relay cannot hide them.
@@ -43,8 +52,14 @@ func (r *Report) statement(network trust.Hash, nonce Nonce, caughtUp bool) trust
 	if !caughtUp {
 		purpose = "report at start"
 	}
+	if r.Head != nil {
+		purpose += " with head"
+	}
 	return trust.NewStatement(purpose, network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
+		if r.Head != nil {
+			r.Head.Code(c)
+		}
 		codec.Uint(c, &r.Height)
 		codec.Uint(c, &r.Standing.Opening.Round)
 		if lock := r.Standing.Lock; lock != nil {
@@ -62,7 +77,8 @@ func (r *Report) statement(network trust.Hash, nonce Nonce, caughtUp bool) trust
 // Every quorum holds an honest signer that did. So if a quorum reports no head
 // above ours, the only later block that can have been sealed is the one of the
 // highest lock. A report of a higher head is not believed or doubted: it counts
-// once the node has that head, which it can only get with its seal.
+// once the node has that head, which it can only get with its seal. A report
+// from another branch of the log does not count.
 //
 // That holds only of signers that remember what they committed. One that has just
 // started may not, so its report counts only where machines bear the head out.
@@ -80,7 +96,9 @@ type answer struct {
 
 // NewRollCall draws a nonce from a source that cannot fail.
 func NewRollCall(entropy io.Reader, verifier *trust.Verifier) *RollCall {
-	return &RollCall{Nonce: trust.GenerateKey(entropy).Seed(), verifier: verifier}
+	c := &RollCall{Nonce: trust.GenerateKey(entropy).Seed(), verifier: verifier}
+	copy(c.Nonce[len(briefMark):], headMark)
+	return c
 }
 
 // Add takes a report. It ignores one that does not answer this roll call or is
@@ -96,10 +114,10 @@ func (c *RollCall) add(b *ballot, report *Report) {
 	}
 	c.supply(b, report.Standing.Lock)
 	for _, caughtUp := range []bool{true, false} {
-		// Any answer to the nonce will do. The lowest is the soonest to count.
+		// Any answer to the nonce will do. The lowest on this branch is the soonest to count.
 		i := slices.IndexFunc(c.answers, func(a answer) bool { return a.Key == report.Key && a.caughtUp == caughtUp })
 		switch {
-		case i >= 0 && c.answers[i].Height <= report.Height:
+		case i >= 0 && (b.excludes(report) || c.answers[i].Height <= report.Height && !b.excludes(c.answers[i].Report)):
 			return
 		case !c.verifier.Verify(report.Key, report.statement(b.network, c.Nonce, caughtUp), report.Signature):
 			continue
@@ -128,7 +146,7 @@ func (c *RollCall) Result(head *trust.State) (Standing, bool) {
 func (c *RollCall) Confirms(head *trust.State) bool {
 	b, votes := ballotAfter(head, c.verifier), 0
 	for _, a := range c.answers {
-		if a.caughtUp && (a.Height < b.height || a.Height == b.height && a.Standing.Lock == nil) {
+		if a.caughtUp && !b.excludes(a.Report) && (a.Height < b.height || a.Height == b.height && a.Standing.Lock == nil) {
 			votes += b.weightOfKey(a.Key)
 		}
 	}
@@ -176,7 +194,7 @@ func (c *RollCall) merge(b *ballot, standing Standing) Standing {
 
 func (c *RollCall) counted(b *ballot, onlyCaughtUp bool) (keys []trust.PublicKey) {
 	for _, a := range c.answers {
-		if a.Height <= b.height && (a.caughtUp || !onlyCaughtUp) && !c.lacks(b, a) && !slices.Contains(keys, a.Key) {
+		if a.Height <= b.height && !b.excludes(a.Report) && (a.caughtUp || !onlyCaughtUp) && !c.lacks(b, a) && !slices.Contains(keys, a.Key) {
 			keys = append(keys, a.Key)
 		}
 	}

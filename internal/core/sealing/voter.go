@@ -235,6 +235,9 @@ func (v *Voter) save(next record) error {
 // start at once do not wait for each other, but its signature says whether it is.
 func (v *Voter) Report(nonce Nonce) Report {
 	report := Report{Key: v.config.Key.Public(), Height: v.record.Height, Standing: v.record.Standing}
+	if nonce.asksHead() {
+		report.Head = new(v.ballot.trail.Lineage().Point())
+	}
 	report.Signature = v.config.Key.Sign(report.statement(v.ballot.network, nonce, v.Ready()))
 	if nonce.brief() {
 		report.Standing = report.Standing.withoutBody()

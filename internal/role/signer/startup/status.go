@@ -16,6 +16,8 @@ func (c *Check) WaitingFor(hint string) string {
 	switch {
 	case c.Outranked():
 		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", c.HighestSealed(), head.Height())
+	case call.Parted(head):
+		return "its log is on another branch than that of the other signers"
 	case !call.Answered(head):
 		return "it has yet to hear from a quorum of signers, and catch up with them; it waits for " + strings.Join(call.Awaited(head), ", ")
 	case c.SetBack() && head.Height() == 0:
