@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 )
 
@@ -12,6 +13,7 @@ import (
 const (
 	kindPresence Kind = 40 + iota
 	kindRaft
+	kindReplicaHead
 )
 
 const maxMembers = 64
@@ -19,6 +21,7 @@ const maxMembers = 64
 func init() {
 	define[Presence](4 << 10)
 	define[Raft](MaxBody)
+	define[ReplicaHead](2 << 10)
 }
 
 // IncarnationID names one life of the Raft group. The higher one wins.
@@ -73,6 +76,21 @@ func (m *Presence) Code(c *codec.Coder) {
 	c.Bool(&m.Leading)
 	codec.Uint(c, &m.Height)
 	c.Bool(&m.CanSeal)
+}
+
+// ReplicaHead says on which branch of the log the heights are that follow it in Presence and Raft.
+type ReplicaHead struct {
+	Head trust.Head
+	Runs []lineage.Run
+}
+
+// Kind implements Message.
+func (*ReplicaHead) Kind() Kind { return kindReplicaHead }
+
+// Code implements codec.Value.
+func (m *ReplicaHead) Code(c *codec.Coder) {
+	m.Head.Code(c)
+	codec.List(c, &m.Runs, lineage.MaxRuns)
 }
 
 // Raft carries one message of the Raft library, in its own encoding.

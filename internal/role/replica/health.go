@@ -140,7 +140,7 @@ func (r *Replica) votesOf(ids []trust.SignerID) (votes int) {
 func (r *Replica) storers() (count int) {
 	for _, member := range r.members {
 		c := r.links.linkTo(member.Key)
-		if member.Key == r.cfg.Key && r.ledger.Hung() == nil || c != nil && r.links.hears(c) && !c.health.Unable {
+		if member.Key == r.cfg.Key && r.ledger.Hung() == nil || c != nil && r.links.hears(c) && !c.health.Unable && !r.parted(c) {
 			count++
 		}
 	}
@@ -168,11 +168,13 @@ func (r *Replica) trouble() string {
 	case r.feed.Shown() != nil && !keepsUp:
 		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", r.feed.Shown().Height(), height)
 	case r.leaderAddress() == "":
-		return "no leader: that needs a majority of the replicas"
+		return "no leader: that needs a majority of the replicas" + r.otherBranches()
 	case !r.hasQuorum():
 		return r.lackOfVotes()
 	case r.reign != nil && 2*r.storers() <= len(r.members):
 		return fmt.Sprintf("%d of the %d replicas can store a block, and a receipt needs a majority", r.storers(), len(r.members))
+	case r.reign != nil && !r.reign.caughtUp && r.reign.roll.Parted(r.head()):
+		return "its log is on another branch than the signers'"
 	case r.reign != nil && !r.reign.caughtUp:
 		return "catching up with the signers, or waiting for them to catch up"
 	case !r.isKept() && r.bridge.AwaitsProof():

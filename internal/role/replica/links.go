@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -56,6 +57,10 @@ type conn struct {
 	told     wire.Frame // the last of this replica's own
 	// toldStandby is the last wire.Standby that a signer was sent.
 	toldStandby wire.Frame
+	// head is the last that a replica has told, or nil. It was last told toldHead, in the tick toldHeadAt.
+	head       *lineage.Head
+	toldHead   trust.Head
+	toldHeadAt int
 }
 
 func (c *conn) send(message wire.Message) {
@@ -196,6 +201,7 @@ func (l *links) Opened(link node.Link) {
 	l.closeSurplus(c)
 	l.r.stamps.Opened(link)
 	if c.role == roleReplica {
+		l.r.tellHead(c)
 		c.send(l.r.group.Presence())
 		l.r.feed.Attach(link, feed.Upstream)
 		l.r.replicaLinked(c.key)
@@ -261,8 +267,13 @@ func (l *links) close(c *conn) {
 
 // sendToReplica lets the signs of life pass a block on a thin line.
 func (l *links) sendToReplica(key trust.PublicKey, message wire.Message) {
-	switch c := l.linkTo(key); {
-	case c == nil || c.role != roleReplica:
+	c := l.linkTo(key)
+	if c == nil || c.role != roleReplica {
+		return
+	}
+	l.r.tellHead(c)
+	switch {
+	case l.r.parted(c):
 	case group.MayOvertake(message):
 		c.link.SendFirst(wire.Encode(message))
 	default:

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"time"
 
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
@@ -94,6 +95,11 @@ type Replica struct {
 	epoch     uint32
 	ticks     int
 	counts    Counts
+
+	// lineage is that of the head.
+	lineage lineage.Head
+	// believed has the link on which the group last heard each replica, even if that has closed.
+	believed map[trust.PublicKey]*conn
 }
 
 // Start opens the ledger and begins to serve.
@@ -110,6 +116,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	if r.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return open(db, cfg.Genesis, r.verifier) }); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
+	r.lineage, r.believed = r.head().Lineage(), map[trust.PublicKey]*conn{}
 	r.guard = access.New(env, r.verifier, access.Config{
 		Head: r.ledger.Sight, Named: r.named, Register: r.ledger.Ledger, Furthest: func() *trust.State { return r.feed.Furthest() },
 		Unrecorded: r.askEnd,
@@ -170,6 +177,8 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.health.unsealed, r.health.resting, r.health.gaveUp = 0, 0, 0
 	r.noteSealed(applied)
 	r.annexes.settle(applied)
+	r.lineage = head.Lineage()
+	r.reviewBranches()
 	r.group.SetVerified(head.Height())
 	if r.reign != nil {
 		r.reign.advanced()
@@ -289,10 +298,9 @@ func (r *Replica) fromReplica(from *conn, message wire.Message) bool {
 			r.answer(s, func(tag uint64) wire.Message { return &wire.Pushback{Tag: tag, Reason: m.Reason} })
 		}
 	case *wire.Presence, *wire.Raft:
-		if !r.links.isTwin(from) {
-			r.group.Handle(from.key, message)
-			r.giveReceipts()
-		}
+		r.passToGroup(from, message)
+	case *wire.ReplicaHead:
+		r.heardHead(from, m)
 	default:
 		return false
 	}

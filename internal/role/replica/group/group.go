@@ -18,6 +18,8 @@
 // majority has stored the log up to there. Each replica also announces its height
 // as soon as it has stored a block, so a follower counts that majority by itself,
 // a round trip before the leader could tell it.
+//
+// Heights compare only within one branch of the log. The caller keeps replicas on different branches from hearing each other.
 package group
 
 import (
@@ -87,7 +89,6 @@ func (g *Group) SetMembers(keys []trust.PublicKey) {
 	if slices.Equal(keys, g.keys) {
 		return
 	}
-	wasLeading := g.Leading()
 	var peers []*peer
 	for _, key := range keys {
 		if known := g.peer(key); known != nil {
@@ -97,10 +98,7 @@ func (g *Group) SetMembers(keys []trust.PublicKey) {
 		}
 	}
 	g.keys, g.peers = keys, peers
-	g.leave()
-	if wasLeading {
-		g.found()
-	}
+	g.startOver()
 }
 
 // SetHeight says that this replica's ledger is on disk up to height.
@@ -203,6 +201,24 @@ func (g *Group) Unlinked(key trust.PublicKey) {
 		if key == g.Leader() {
 			g.forgetLeader()
 		}
+	}
+}
+
+// Parted says that a replica which was heard has turned out to be on another branch of the log. Its
+// heights void all that was counted or committed, so the incarnation ends. Pass on no more of its messages.
+func (g *Group) Parted(key trust.PublicKey) {
+	if p := g.peer(key); p != nil {
+		*p, g.durable = peer{key: key}, 0
+		g.startOver()
+	}
+}
+
+// startOver leaves the incarnation. Its leader founds the next at once.
+func (g *Group) startOver() {
+	wasLeading := g.Leading()
+	g.leave()
+	if wasLeading {
+		g.found()
 	}
 }
 
