@@ -10,6 +10,6 @@
 
 **Wrong guesses.** Sparing shared signatures is not enough: a removal without `--release` has none of its own beside the same removal with it.
 
-**Cost.** An approval of several statements that 0.9.0 gave is discarded only if the signer or the given file has it. The others mail it back to a signer that has lost its disk.
+**Cost.** A discard of several statements logs up to twice as many records, since it also names the signatures that 0.9.0 would have given. The first fix left those out if the signer had forgotten them (recheck-1).
 
-**Test.** `TestADiscardSparesAProposalThatSharesAStatement`, `servers/discard-takes-back-another-removal`.
+**Test.** `TestADiscardSparesAProposalThatSharesAStatement`, `TestADiscardEndsAForgottenApprovalThatTheLastReleaseGave`, `servers/discard-takes-back-another-removal`.

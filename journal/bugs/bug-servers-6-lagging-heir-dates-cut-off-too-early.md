@@ -11,6 +11,6 @@
 **Wrong guesses.** Asking only a quorum refused a time during an outage of the replicas, which two older cases rely on.
 
 **Cost.** Such a time takes 2 s in an outage, and is refused if too few machines answer. A height waits for nothing.
-A signer that is cut off together with machines of two depots sees just what it would if the replicas and the other depots were off, and still takes its own head.
+A signer that is cut off together with machines of two depots, or of the only one that it knows, sees just what it would if the replicas and the other depots were off, and still takes its own head (recheck-6). That height does not stick: a later repeat is refused, and names both heights. `TestACutOffThatOnlyMachinesVouchedForDoesNotStick` shows that.
 
 **Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff`, `servers/lagging-heir-dates-cut-off-too-early`.

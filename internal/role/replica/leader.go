@@ -17,7 +17,8 @@ const rollCallTicks = 3
 // A reign is the work of one leader in one term. None of it needs to survive.
 type reign struct {
 	*Replica
-	roll *sealing.RollCall
+	denialsAside denialsAside
+	roll         *sealing.RollCall
 	// caughtUp is set once a quorum of signers has shown, since the reign began,
 	// that nothing can have been sealed beyond this replica's head.
 	caughtUp bool
@@ -146,12 +147,13 @@ func (g *reign) tick() {
 	if sealed := g.driver.Sealed(); busy && sealed != nil {
 		g.store(sealed)
 	}
-	if g.ticks%ticksPerSecond == 0 && g.owesSeal() {
+	if g.ticks%ticksPerSecond == 0 && g.owesSeal() || g.ticks == g.denialsAside.until {
 		g.considerSoon()
 	}
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
 		g.env.Log().Warn("building the block again", "error", err)
 		g.setChangeAside()
+		g.setDenialsAside(err)
 		g.startHeight()
 	}
 	g.rebuildForStarts()
@@ -236,6 +238,9 @@ func (g *reign) build() {
 	}
 	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
+	if g.ticks < g.denialsAside.until {
+		k.released = g.denialsAside.signers
+	}
 	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
 		return

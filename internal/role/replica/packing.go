@@ -12,6 +12,8 @@ import (
 
 // A packing fills one block from the pool.
 type packing struct {
+	// released are the signers whose denials stay out of this block.
+	released []trust.SignerID
 	head     *trust.State
 	denials  *denial.Set
 	setAside func(*trust.Update) error
@@ -64,7 +66,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 // revocation, so a thief cannot overtake a denial that the leader already holds. Nobody waits for an answer.
 func (k *packing) takeDenials() {
 	for _, u := range k.denials.Sealable() {
-		if k.builder.Len() < blockItems {
+		if k.builder.Len() < blockItems && (u.Kind != trust.KindDenial || !slices.Contains(k.released, u.Signer)) {
 			_ = k.add(&u) // the denial stays in force, and the next block tries it again
 		}
 	}

@@ -231,5 +231,35 @@ func TestAReturningSignerDoesNotRenewADenialThatWasReleased(t *testing.T) {
 	c.want(revoked.wait(), trust.ErrBudgetSpent)
 	c.settle()
 	c.check(c.gate(target))
+	c.awaitApprovals(0, 1) // the command may have come after the release, so approvers are asked
 	c.revoke(3, target).must()
+}
+
+func TestADiscardEndsAForgottenApprovalThatTheLastReleaseGave(t *testing.T) {
+	c := newCluster(t, 4)
+	d := stolen("signer-3", 0)
+	d.Edit.Remove[0].Release = true
+	s := c.signers[1]
+	old := trusttest.Must(s.Draft(d))
+	old.Approvals = []proposal.Approval{{Signer: 1}}
+	for _, statement := range old.Statements() {
+		old.Approvals[0].Signatures = append(old.Approvals[0].Signatures, s.cfg.Signing.Sign(statement))
+	}
+	c.mustDiscard(1, c.propose(1, d).must())
+	c.settle()
+	c.wantCounted(false, "the discard", old)
+}
+
+// Signers of 0.9.0 keep a void release, and vote for no denial that it covers.
+func TestSignersThatKeepAReleaseWhichTheLeaderLacksStallNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	c.withholdReleases()
+	release := trust.Release{Signer: 3, Before: 1}
+	for _, s := range c.signers[:3] {
+		c.check(s.feed.Deny(trust.NewReleaseDenial(release, c.net.Approve(release.Statement(c.net.ID)))))
+	}
+	c.revoke(3, target)
+	c.world.Run(time.Second)
+	c.admit(0, c.net.NewMachine("depot")).must()
 }

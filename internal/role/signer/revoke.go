@@ -119,6 +119,9 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 		err = trust.ErrRelay
 	case ended && r.released:
 		err = ErrReleased
+		if s.budget(id) > 0 && s.state().Authority().Approvals() > 1 { // the command may be newer than the release, so approvers decide
+			s.env.Post(func() { s.approveRevocation(left) })
+		}
 	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
 		err = s.deny(left)
 	case s.state().Budget(id) == 0:

@@ -65,6 +65,9 @@ func (s *Signer) whenDraftable(d Draft, draft func()) {
 	machinesAgree := s.machines.AskHeads()
 	s.ConfirmHead(cutOffPatience, func(err error) {
 		s.atLatestHead = err == nil || machinesAgree() && !s.trailsMost()
+		if err != nil && s.atLatestHead {
+			s.doubtCutOffs(d.Edit.Remove)
+		}
 		draft()
 		s.atLatestHead = false
 	})

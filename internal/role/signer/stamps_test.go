@@ -197,6 +197,19 @@ func TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff(t *testing.T) {
 	r.want(err, ErrUntimed)
 }
 
+func TestACutOffThatOnlyMachinesVouchedForDoesNotStick(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.run(0, r.head())
+	r.world.Run(time.Minute)
+	r.stopReplicas()
+	guess := trusttest.Must(r.cutOffAt(r.theft()))
+	r.propose(0, stolen("signer-3", guess)).must()
+	r.startReplicas()
+	r.grow()
+	_, err := r.cutOffAt(r.theft())
+	r.want(err, ErrUntimed)
+}
+
 func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	c, _, _ := recoveredAfter(t, 10*time.Minute)
 	s := c.signers[1]

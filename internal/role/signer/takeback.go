@@ -201,18 +201,39 @@ func (s *Signer) PlanDiscard(p *proposal.Proposal) (plan []trust.Discard, err er
 	for i, signature := range current.Signatures {
 		plan = append(plan, *trust.NewDiscard(statements[i], signature))
 	}
+	add := func(more []trust.Discard) {
+		plan = append(plan, slices.DeleteFunc(more, func(d trust.Discard) bool { return slices.Contains(plan, d) })...)
+	}
+	_, unshared := s.discardsOf(merged, s.plainApproval(own, statements))
+	add(unshared)
 	for _, a := range slices.Concat(merged.Approvals, cmp.Or(h, merged).Approvals) {
-		if a.Signer == own && !s.anyDiscarded(statements, a) {
-			plan = append(plan, slices.DeleteFunc(s.unshared(merged, a), func(d trust.Discard) bool { return slices.Contains(plan, d) })...)
+		if a.Signer != own || s.anyDiscarded(statements, a) {
+			continue
+		}
+		if all, unshared := s.discardsOf(merged, a); len(unshared) > 0 {
+			add(unshared)
+		} else {
+			add(all)
 		}
 	}
 	return plan, nil
 }
 
-// unshared returns the discards of an approval that is at hand. One that 0.9.0 gave may share signatures
-// with the approvals of other proposals, and those are spared if it has any of its own.
-func (dk *proposalStore) unshared(h *held, a proposal.Approval) []trust.Discard {
-	var all, own []trust.Discard
+// plainApproval is the one that 0.9.0 would have given. It signed each statement by itself.
+func (s *Signer) plainApproval(own trust.SignerID, statements []trust.Statement) proposal.Approval {
+	a := proposal.Approval{Signer: own}
+	for _, statement := range statements {
+		vote := trust.Vote{Signer: own, Signature: s.cfg.Signing.Sign(statement)}
+		for generation := uint32(1); s.isDiscarded(statement, vote); generation++ {
+			vote.Signature = s.cfg.Signing.Approve(statement, generation)
+		}
+		a.Signatures = append(a.Signatures, vote.Signature)
+	}
+	return a
+}
+
+// discardsOf returns those of all an approval's signatures, and those of the ones that no other proposal has.
+func (dk *proposalStore) discardsOf(h *held, a proposal.Approval) (all, own []trust.Discard) {
 	for i, statement := range h.Statements() {
 		has := func(b proposal.Approval) bool { return slices.Contains(b.Signatures, a.Signatures[i]) }
 		all = append(all, *trust.NewDiscard(statement, a.Signatures[i]))
@@ -220,10 +241,7 @@ func (dk *proposalStore) unshared(h *held, a proposal.Approval) []trust.Discard 
 			own = append(own, all[i])
 		}
 	}
-	if len(own) == 0 {
-		return all
-	}
-	return own
+	return all, own
 }
 
 // CommitDiscard carries out a plan, takes the proposal off this signer's list and stops the signer acting on it.
