@@ -102,8 +102,9 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 			break
 		}
 	}
+	fork := max(Shared(live, rival), lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
 	for id := range theirs.Authority.Signers {
-		if change := unrepeatedFor(&theirs.Authority.Signers[id], &base.Authority, live, Shared(live, rival)); change != "" {
+		if change := unrepeatedFor(&theirs.Authority.Signers[id], &base.Authority, live, fork); change != "" {
 			changes = append(changes, change)
 		}
 	}
@@ -111,7 +112,8 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 }
 
 // unrepeatedFor compares one of the rival's signers with what the live log has made of the same key.
-func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trail, shared uint64) string {
+// The live blocks above the fork came after all of the rival's, and so after any theft that the rival knows of.
+func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trail, fork uint64) string {
 	before, ours := signerWith(base, theirs.SigningKey), signerWith(live.Authority(), theirs.SigningKey)
 	removed := theirs.HandOver != nil && (before == nil || !before.HandOver.Covers(theirs.HandOver))
 	switch {
@@ -121,8 +123,8 @@ func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trai
 		return ""
 	case removed && ours.HandOver == nil && !theirs.HandOver.Stolen:
 		return "remove signer " + ours.Name
-	case removed && theirs.HandOver.Stolen && (ours.HandOver == nil || theirs.HandOver.CutOff.Height < min(shared, ours.HandOver.CutOff.Height)):
-		return fmt.Sprintf("remove signer %s as stolen, with a cut-off no later than height %d", ours.Name, min(theirs.HandOver.CutOff.Height, shared))
+	case removed && theirs.HandOver.Stolen && (!ours.HandOver.Covers(theirs.HandOver) || ours.HandOver.CutOff.Height > fork):
+		return fmt.Sprintf("remove signer %s as stolen, with a cut-off no later than height %d", ours.Name, min(theirs.HandOver.CutOff.Height, fork))
 	case before != nil && theirs.HandOver == nil && ours.HandOver == nil && theirs.Votes != before.Votes && ours.Votes == before.Votes:
 		return fmt.Sprintf("give signer %s %d votes", ours.Name, theirs.Votes)
 	}

@@ -126,3 +126,32 @@ func TestALaterCutOffDoesNotKeepAnEarlierOne(t *testing.T) {
 		t.Errorf("approvers are asked for %q", got)
 	}
 }
+
+func TestOnlyARemovalAsStolenRepeatsALostOne(t *testing.T) {
+	for _, commonRun := range []bool{true, false} {
+		var live, lost branch
+		for _, b := range []*branch{&live, &lost} {
+			b.Network = trusttest.New(1, 5)
+			if commonRun {
+				b.BeginRun("founding")
+			}
+			b.Enrol(0, "oslo", 1)
+		}
+		fork := live.State.Height()
+		lost.BeginRun("upgraded")
+		lost.Commit()
+		lost.Commit(lost.Remove(0, 1, lost.State.Height(), true))
+		live.BeginRun("restored")
+		live.Enrol(0, "rome", 1) // the thief's machine
+		for _, step := range []struct {
+			cutOff uint64
+			stolen bool
+			asked  int
+		}{{fork + 2, false, 1}, {fork + 2, true, 1}, {fork, true, 0}} {
+			live.Commit(live.Remove(0, 1, step.cutOff, step.stolen))
+			if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != step.asked {
+				t.Errorf("with a common run: %t; after %+v approvers are asked for %q", commonRun, step, got)
+			}
+		}
+	}
+}
