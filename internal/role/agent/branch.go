@@ -50,8 +50,8 @@ func (r *branchReport) end() {
 
 // superseded ends a machine that only its own branch has admitted. No server knows it, so it would get no page that shows its end.
 func (a *Agent) superseded(by *trust.Trail) {
-	shared, own := lineage.Shared(a.State().Lineage(), by.Lineage()), a.self.credential
-	if own == nil || a.self.gone || shared == 0 || own.Admitted <= shared {
+	shared, own := lineage.SharedAtMost(a.State().Lineage(), by.Lineage()), a.self.credential
+	if own == nil || a.self.gone || own.Admitted <= shared {
 		return
 	}
 	a.env.Log().Error("this machine's admission was lost when the servers were restored: it must join again", "admitted", own.Admitted, "shared", shared)

@@ -55,12 +55,17 @@ type machine struct {
 }
 
 func newWorld(t *testing.T, seed uint64, machines int) *world {
-	w := &world{World: sim.NewWorld(seed), t: t, net: trusttest.New(seed, 4)}
+	net := trusttest.New(seed, 4)
+	net.BeginRun("founding")
+	return worldOf(t, seed, net, machines)
+}
+
+func worldOf(t *testing.T, seed uint64, net *trusttest.Network, machines int) *world {
+	w := &world{World: sim.NewWorld(seed), t: t, net: net}
 	t.Cleanup(w.Close)
 	if w.random = w.Rand(); os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		w.LogTo = os.Stderr
 	}
-	w.net.BeginRun("founding")
 	members := slices.Concat(w.net.Enrol(0, "north", machines/2), w.net.Enrol(1, "south", machines/2))
 	history := kvtest.NewMemory()
 	log := trusttest.Must(ledger.Open(history, w.net.Genesis, w.net.Verifier))
