@@ -169,7 +169,7 @@ func (r *rivals) has(p *peer, head trust.Hash) bool {
 
 func (r *rivals) fetch(p *peer, trail trust.Trail) {
 	now := r.env.Uptime()
-	if !supersede.Credible(&r.State().Trail, &trail) {
+	if !supersede.Credible(&r.State().Trail, &trail) && !r.inLog(trail.Head()) {
 		if len(supersede.Sealers(&r.State().Trail, &trail)) > 0 {
 			r.foreign = &trail
 		}
@@ -186,6 +186,21 @@ func (r *rivals) fetch(p *peer, trail trust.Trail) {
 		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, began: now, heardAt: now})
 		r.send(p, wire.Encode(&wire.AskBranch{Head: trail.Head().Hash}))
 	}
+}
+
+// A headLog is a Store that knows its earlier heads.
+type headLog interface {
+	HeadAt(height uint64) (trust.Head, error)
+}
+
+// inLog reports whether a head is one of this server's own log. Such a head is not forged, whoever is a signer now.
+func (r *rivals) inLog(head trust.Head) bool {
+	log, ok := r.store.(headLog)
+	if !ok {
+		return false
+	}
+	own, err := log.HeadAt(head.Height)
+	return err == nil && own == head
 }
 
 func (r *rivals) onBranchPart(p *peer, m *wire.BranchPart) {

@@ -127,10 +127,31 @@ func (s *Signer) repeat(rival *trust.State) bool {
 	live := s.state()
 	tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
 	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {
-		s.approveRevocation(ended[:min(len(ended), trust.MaxItems)])
+		if err := s.repeatRevocation(ended[:min(len(ended), trust.MaxItems)]); err != nil {
+			s.env.Log().Warn("cannot repeat the revocations of another branch", "error", err)
+		}
 		return false
 	}
 	return tokensEnded && len(supersede.Unrepeated(&live.Trail, &rival.Trail)) == 0 && len(supersede.Undecided(live, rival, s.bestCredential)) == 0
+}
+
+// repeatRevocation approves what another branch has sealed. A sealed revocation stands, so no discard holds it back.
+func (s *Signer) repeatRevocation(ended []trust.Target) error {
+	id, err := s.id()
+	if err != nil {
+		return err
+	}
+	p, err := s.Draft(Draft{Revoke: retargeted(ended, s.asLogged)})
+	if err != nil {
+		return err
+	}
+	if known := s.findHeld(digestOf(p)); known != nil && !known.discarded && known.approvedBy(id) {
+		return nil
+	}
+	if _, err = s.take(p, true); err == nil {
+		s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
+	}
+	return err
 }
 
 // bestCredential returns the last real credential that the signer has had for an occupied slot, or else the stand-in.
