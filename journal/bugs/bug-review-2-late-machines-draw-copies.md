@@ -7,10 +7,10 @@
 **Cause.** A late machine asks to see its depot's downloads. Both parents then sent it each chunk, and all of them again with each new manifest. Most were pages, which move no head.
 The only brake was a gauge that lapsed when a parent stopped releasing heads. Also, a sign of life from any source made a machine pull the blocks that lay in its own inbox.
 
-**Fix.** Chunks go down the tree only as proof, at 16 KiB a second, whatever the gauge says. The second root still gets all. No source is asked, or looked for, while what has come waits for the processor.
+**Fix.** Pages go down the tree only as proof, at 16 KiB a second, whatever the gauge says. The second root still gets all. No source is asked, or looked for, while what has come waits for the processor.
 
-**Wrong guess.** One chunk of any size each half second. Small blocks then no longer arrived as shared chunks, and were pulled as well.
+**Wrong guess.** To thin out denials and blocks too. `thinner-link` then took up to 65 s and broke P2, where 0.9.0 takes 25 to 33 s. So a late machine may still get blocks from both parents.
 
-**Cost.** If both roots fail in mid-download, the next machine fetches most of the object again.
+**Cost.** If both roots fail in mid-download, the next machine fetches most of the roster again.
 
 **Tests.** `TestAMachineThatWatchesADownloadIsSentProofOfItAndNoCopy` and `TestBlocksThatWaitForTheProcessorAreNotPulledAgain`. [overload.md](../overload.md) has the runs.

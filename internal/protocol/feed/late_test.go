@@ -16,7 +16,8 @@ func TestAMachineThatWatchesADownloadIsSentProofOfItAndNoCopy(t *testing.T) {
 	parent.Link(root, feed.Upstream)
 	leaf.Link(parent, feed.Upstream)
 	w.Run(time.Second)
-	w.Enrol(0, "oslo", 3000)
+	w.Enrol(0, "oslo", 6000)
+	w.rotate(300)
 	source := w.source()
 	source.Uplink = &sim.Uplink{BytesPerSecond: 200_000}
 	fetched, shared := 0, 0

@@ -10,10 +10,10 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A machine proves that it is downloading by passing on the manifest and verified chunks. All of them go up the depot's tree,
-// and from the first root to the second, which may have to finish the download. Other machines get the object from their parents afterwards.
-// Meanwhile they are sent only a chunk now and then, as proof: those that watch, since they would otherwise fetch the
-// same from outside, and all if the download lasts. So a machine that is late draws no more than a trickle, however much it lacks.
+// A machine proves that it is downloading by passing on the manifest and verified chunks. Those always go up the depot's tree.
+// They go down to the machines that watch, which would otherwise fetch the same from outside, and to all if the download lasts.
+// Pages are many and move no head, so only the second root, which may have to finish the download, is sent all of them.
+// Others get one now and then, as proof. So a machine that is late draws no copy of the roster.
 
 // maxShared bounds the offers of one class that the depot can make a machine hold.
 const maxShared = 16
@@ -96,7 +96,7 @@ func (st *station) shareOffer(p *peer, o *offer) {
 		m.Checkpoints = wire.CheckpointsAfter(o.Trail, p.Height).Checkpoints
 	}
 	st.send(p, wire.Encode(&m))
-	all := st.leadsUp(p) || p == st.deputy()
+	all := o.Class != wire.ClassPages || st.leadsUp(p) || p == st.deputy()
 	for i, chunk := range o.Chunks {
 		if bytes := o.Chunk(i); bytes != nil && len(bytes) <= wire.MaxPiece && p.Link.Backlog() <= maxSharedBacklog && (all || st.dueProof(p)) {
 			st.sendChunk(p, wire.Encode(&wire.SharedChunk{Hash: chunk.Hash, Bytes: bytes}))
@@ -138,8 +138,11 @@ func (st *station) shareChunk(from *peer, chunk *wire.SharedChunk) {
 		return
 	}
 	frame, deputy := wire.Encode(chunk), st.deputy()
+	all := slices.ContainsFunc(st.plan.Offers(), func(o *offer) bool {
+		return o.Class != wire.ClassPages && slices.ContainsFunc(o.Chunks, func(c wire.Chunk) bool { return c.Hash == chunk.Hash })
+	})
 	for _, p := range st.peers {
-		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) && (st.leadsUp(p) || p == deputy || st.dueProof(p)) {
+		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) && (all || st.leadsUp(p) || p == deputy || st.dueProof(p)) {
 			st.sendChunk(p, frame)
 		}
 	}
