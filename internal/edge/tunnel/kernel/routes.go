@@ -211,9 +211,14 @@ func gatewaysOf(routes []route) (gateways []netip.Addr) {
 }
 
 // isUplink reports whether a route is to the network by which a default route leaves the host.
+// Beside a default route in the main table, one in another table only serves a second network, which the host would lose.
 func (r route) isUplink(routes []route) bool {
+	leaves := func(out route) bool { return out.isDefault() && out.table == unix.RT_TABLE_MAIN }
+	if !slices.ContainsFunc(routes, leaves) {
+		leaves = route.isDefault
+	}
 	return !r.via.IsValid() && slices.ContainsFunc(routes, func(out route) bool {
-		return out.isDefault() && out.link == r.link && (!out.via.IsValid() || r.to.Contains(out.via))
+		return leaves(out) && out.link == r.link && (!out.via.IsValid() || r.to.Contains(out.via))
 	})
 }
 

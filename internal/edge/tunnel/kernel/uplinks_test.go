@@ -38,3 +38,13 @@ func TestEveryFormOfDefaultRouteNamesItsCarriersGateways(t *testing.T) {
 		})
 	}
 }
+
+func TestASecondNetworkWithItsOwnTableIsNoUplink(t *testing.T) {
+	behind(t, "input priority 0; accept")
+	shell(t, `ip link add wan type veth peer name office; ip link set wan up; ip link set office up
+		ip address add 192.0.2.9/24 dev wan; ip route add default via 192.0.2.1
+		ip address add 100.96.0.2/24 dev office; ip route add default via 100.96.0.1 table 200`)
+	if clashes, _, err := Clashes("mesh0"); err != nil || !slices.Equal(clashes, []Clash{{netip.MustParsePrefix("100.96.0.0/24"), "office"}}) {
+		t.Errorf("clashes %v: %v", clashes, err)
+	}
+}
