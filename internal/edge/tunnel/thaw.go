@@ -1,21 +1,60 @@
 package tunnel
 
-import "time"
+import (
+	"sync"
+	"time"
+
+	"golang.zx2c4.com/wireguard/device"
+)
 
 // A process that was frozen finds its peers' packets waiting beside any revocation of those peers. The packets are quicker
 // to handle, so they are held back for a moment. A freeze of shortestSleep also makes the agent ask what it has missed.
-const shortestFreeze, newsFirst = 500 * time.Millisecond, 250 * time.Millisecond
+const shortestFreeze, newsFirst, pulseEvery = 500 * time.Millisecond, 250 * time.Millisecond, 250 * time.Millisecond
 
-// A thaw notices that a socket was left unread, by the kernel's stamp on the oldest datagram.
+// A thaw notices a freeze by the kernel's stamp on the oldest datagram, or by a late pulse if the socket was quiet for most of it.
+// The pulse stops once the socket has been quiet for longer than a session lasts.
 type thaw struct {
-	lastRead time.Time
+	mu                  sync.Mutex
+	lastRead, holdUntil time.Time
+	// pulseDue is zero while there is no pulse.
+	pulseDue time.Time
 }
 
 // delay follows each read, and returns how long to hold what it gave. A reader that is working through a backlog is not held.
 func (t *thaw) delay(arrived, now time.Time) (hold time.Duration) {
-	if !arrived.IsZero() && min(now.Sub(arrived), now.Sub(t.lastRead)) >= shortestFreeze {
-		hold = newsFirst
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.pulseDue.IsZero() {
+		t.planPulse(now)
 	}
+	t.checkPulse(now)
+	if !arrived.IsZero() && min(now.Sub(arrived), now.Sub(t.lastRead)) >= shortestFreeze {
+		t.holdUntil = now.Add(newsFirst)
+	}
+	hold = max(0, t.holdUntil.Sub(now))
 	t.lastRead = now.Add(hold)
 	return hold
+}
+
+// checkPulse is for whichever runs first after a freeze, the reader or the pulse.
+func (t *thaw) checkPulse(now time.Time) {
+	if now.Sub(t.pulseDue) >= shortestFreeze {
+		t.pulseDue, t.holdUntil = now, now.Add(newsFirst)
+	}
+}
+
+func (t *thaw) planPulse(now time.Time) {
+	t.pulseDue = now.Add(pulseEvery)
+	time.AfterFunc(pulseEvery, t.pulse)
+}
+
+func (t *thaw) pulse() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	t.checkPulse(now)
+	t.pulseDue = time.Time{}
+	if now.Sub(t.lastRead) < device.RejectAfterTime {
+		t.planPulse(now)
+	}
 }

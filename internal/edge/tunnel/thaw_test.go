@@ -3,6 +3,7 @@ package tunnel
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.zx2c4.com/wireguard/conn"
@@ -36,4 +37,23 @@ func TestNeitherAnIdleNorABusyReaderIsHeld(t *testing.T) {
 	if reader.delay(now.Add(-time.Minute), now.Add(time.Millisecond)) != 0 {
 		t.Error("a backlog was held")
 	}
+}
+
+func TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reader thaw
+		for _, silence := range []time.Duration{0, 3 * time.Second, time.Minute, time.Hour} {
+			time.Sleep(silence)
+			if now := time.Now(); reader.delay(now, now) != 0 {
+				t.Errorf("a silence of %v was taken for a freeze", silence)
+			}
+		}
+		thawed := time.Now().Add(3 * time.Second) // and no timer has run
+		if hold := reader.delay(thawed.Add(-time.Millisecond), thawed); hold != newsFirst {
+			t.Errorf("the packet was held for %v", hold)
+		}
+		if hold := reader.delay(thawed, thawed.Add(newsFirst)); hold != 0 {
+			t.Errorf("the next was held for another %v", hold)
+		}
+	})
 }
