@@ -255,6 +255,16 @@ func (old *Issued) Unlogged(v View) (keys []trust.PublicKey) {
 	return slices.Compact(keys)
 }
 
+// ClosesDepot reports whether some keys hold one of a depot's marks: the next, or one that the log has.
+func ClosesDepot(v View, keys []trust.PublicKey, depot string) bool {
+	for number := uint64(0); ; number++ {
+		mark := depotMark(depot, number)
+		if held := slices.Contains(keys, mark); held || !v.marked(mark) {
+			return held
+		}
+	}
+}
+
 func compareKeys(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 // anyLabel stood for a label that had itself been lost.

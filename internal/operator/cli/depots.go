@@ -44,7 +44,9 @@ machines that the depot had at that height, as "meshlock revoke" does: beyond th
 signer's budget it makes proposals, and exits with code 7.
 
 Tokens that name no depot are not touched, nor are permits, and tokens that are
-issued afterwards work. An interrupted run is finished by running it again.`,
+issued afterwards work. An interrupted run is finished by running it again. If the
+depot has gained a token or a machine since an earlier closure, --yes is refused,
+so that a late repeat spares those.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.run(func(depots []string) error {
@@ -75,7 +77,13 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 		err = a.catchUp()
 	}
 	if err == nil {
+		err = a.spellDepots(depots)
+	}
+	if err == nil {
 		result.Machines, err = a.machinesIn(client, depots)
+	}
+	if err == nil {
+		err = a.refuseLateRepeat(client, depots, result.Machines)
 	}
 	if err != nil || a.dryRun {
 		return result, err
@@ -91,6 +99,7 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 		return result, fmt.Errorf("nothing was revoked: %w", err)
 	}
 	result.Closure = &receipt
+	client.Require(receipt.Height)
 	if err := a.revokePresent(client, &result, motive); err != nil {
 		return result, fmt.Errorf("the tokens for %s were withdrawn at height %d, but the revocation is not finished: %w", depotNames(depots), receipt.Height, err)
 	}
@@ -153,22 +162,31 @@ func (a *app) printDepotClosure(closed depotClosure) {
 	a.printEnforcement(closed.Enforcement)
 }
 
-// checkDepotNames also puts the names in their composed form.
 func checkDepotNames(depots []string) error {
-	for i := range depots {
-		depots[i] = composed(depots[i])
-		if depots[i] == "" {
+	for _, depot := range depots {
+		if depot == "" {
 			return invalid("a depot's name cannot be empty")
-		} else if err := trust.CheckName(depots[i]); err != nil {
-			return invalid("%q: %v", depots[i], err)
+		} else if err := trust.CheckName(composed(depot)); err != nil && trust.CheckName(depot) != nil {
+			return invalid("%q: %v", depot, err)
 		}
 	}
 	return nil
 }
 
+// spellDepots gives the names the spelling that the log has.
+func (a *app) spellDepots(depots []string) (err error) {
+	for i := 0; i < len(depots) && err == nil; i++ {
+		depots[i], err = a.service(a.signer()).DepotAsStored(a.ctx, depots[i])
+	}
+	return err
+}
+
 // withdrawDepots is `token withdraw --depot`.
 func (a *app) withdrawDepots(depots []string) error {
 	if err := checkDepotNames(depots); err != nil {
+		return err
+	}
+	if err := a.spellDepots(depots); err != nil {
 		return err
 	}
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {

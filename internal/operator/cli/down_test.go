@@ -65,7 +65,7 @@ func TestAWithdrawalOnALaggingSignerSaysWhatItLeavesUndone(t *testing.T) {
 			return control.Confirmation{}, control.Errorf(control.Unavailable, "no quorum")
 		})
 		answer(server, control.StatusRoute, control.Status{Height: 4, Authority: &control.Authority{}})
-		answer(server, control.TokenFindRoute, nil)
+		answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
 		takeWithdrawals(server)
 	})
 	for argument, want := range map[string]string{"leaked": "nothing was withdrawn:", "--depot=york": "nothing was withdrawn that was issued after height 4"} {
@@ -86,7 +86,7 @@ func TestAnUnlistedLabelIsWithdrawnOnlyWhereTokensMayBeUnlogged(t *testing.T) {
 		var asked *atomic.Pointer[control.Withdrawal]
 		run := standIn(t, home.Signer, func(server *control.Server) {
 			answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
-			answer(server, control.TokenFindRoute, nil)
+			answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
 			answer(server, control.GenesisRoute, codec.Encode(&genesis))
 			asked = takeWithdrawals(server)
 		})

@@ -33,7 +33,6 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 		Args:    cobra.NoArgs,
 		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
-			query.Depot = composed(query.Depot)
 			fleet, err := a.askFleet(query, cached)
 			if err != nil {
 				return err

@@ -250,7 +250,12 @@ of them: that tries the network, and shows what those two enforce at their own h
 				return invalid("a machine does not hold the log that `why` reads").
 					WithHint("run it on a signer or replica; here, `meshlock ping MACHINE` tells what this machine enforces")
 			}
-			ends, err := call(a, client, control.ResolveRoute, []string{composed(args[0]), composed(args[1])})
+			for i := range args {
+				if args[i], err = a.service(client).NameAsStored(a.ctx, args[i]); err != nil {
+					return err
+				}
+			}
+			ends, err := call(a, client, control.ResolveRoute, args)
 			if err != nil {
 				return err
 			}

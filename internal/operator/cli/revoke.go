@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -53,7 +54,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 		RunE: a.run(func(args []string) error {
 			chosen, err := a.readSelection(args, file)
 			if err != nil {
-				return err
+				return control.AsError(err).WithEffect(control.EffectNone)
 			}
 			done, err := a.revoke(args, chosen, motive)
 			if wait && isInForce(err) {
@@ -61,7 +62,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 			}
 			result := revocation{Revocation: done}
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
-				result.Enforcement, err = a.service(a.signer()).AwaitRefusal(a.ctx, result.Machines)
+				result.Enforcement, err = a.awaitSealed(result.Machines)
 			}
 			if err != nil {
 				return err
@@ -74,6 +75,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 				return err
 			}
 			a.noteLiveTokens(result.LiveTokens)
+			a.noteHeldMotive(motive)
 			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
 		}),
 	}
@@ -98,6 +100,24 @@ func (a *app) revoke(names []string, chosen *selection.Selection, motive control
 		order.Confirm = a.confirmRevocation
 	}
 	return a.service(client).Revoke(a.ctx, order)
+}
+
+// awaitSealed is --wait for a revocation that the log has. The confirmation makes sure that the head which the machines are held to has it too.
+func (a *app) awaitSealed(machines []control.Machine) (*control.Enforcement, error) {
+	if err := a.catchUp(); err != nil {
+		return nil, fmt.Errorf("the revocation is sealed and saved, but the machines were not asked: %w", err)
+	}
+	return a.service(a.signer()).AwaitRefusal(a.ctx, machines)
+}
+
+// noteHeldMotive says if the log cannot take a reason yet.
+func (a *app) noteHeldMotive(motive control.Motive) {
+	if motive == (control.Motive{}) || a.dryRun {
+		return
+	}
+	if status, err := a.runningStatus(a.signer()); err == nil && status.Signer != nil && status.Signer.Unswitched != "" {
+		a.note("This signer keeps the reason and the actor, and logs them once the network has switched to version 3 of the rules.")
+	}
 }
 
 // isInForce reports whether machines enforce a revocation that has failed.

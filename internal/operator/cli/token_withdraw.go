@@ -90,12 +90,14 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	if slices.ContainsFunc(names, func(name string) bool { return wholeID(name) == trust.PublicKey{} }) {
 		behind = a.catchUpWithin(service.Briefly) // a withdrawal is worth starting without a quorum too
 	}
+	each, err := a.findEach(client, names)
+	if err != nil {
+		return plan, err
+	}
 	named := map[trust.PublicKey]bool{}
 	for i, name := range names {
-		found, err := call(a, client, control.TokenFindRoute, name)
+		found := each[i]
 		switch id := wholeID(name); {
-		case err != nil:
-			return plan, err
 		case len(found) > 0:
 		case name == trust.LabelLost: // no signer can list such a token until a machine shows it
 			plan.Labels = append(plan.Labels, name)
@@ -123,6 +125,21 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	}
 	plan.listed = len(named)
 	return plan, nil
+}
+
+// findEach returns the tokens of each name. A signer that is yet to be restarted after an upgrade takes the names one by one.
+func (a *app) findEach(client *control.Client, names []string) ([][]control.Token, error) {
+	each, err := call(a, client, control.TokenFindEachRoute, names)
+	if !control.IsOtherRelease(err) {
+		return each, err
+	}
+	each = make([][]control.Token, len(names))
+	for i, name := range names {
+		if each[i], err = call(a, client, control.TokenFindRoute, name); err != nil {
+			return nil, err
+		}
+	}
+	return each, nil
 }
 
 // mayLabelUnlogged reports whether a token that the log lacks may have a label. That takes a network which began without records.

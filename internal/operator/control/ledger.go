@@ -184,6 +184,8 @@ type Resolution struct {
 	// Predecessor is the last revoked machine that had the name or mesh address before Machine did.
 	// One that had already left when it was to be revoked counts too.
 	Predecessor *Machine `json:"predecessor,omitempty"`
+	// LostPredecessor says that there may be one, which joined and went in lost blocks.
+	LostPredecessor bool `json:"lost_predecessor,omitempty"`
 	// Early says that the text is a mesh address, and that the node lacks the roster of a head that it knows to be sealed.
 	Early bool `json:"early,omitempty"`
 }

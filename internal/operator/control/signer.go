@@ -11,8 +11,12 @@ var (
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
 	// TokenFindRoute takes a label or the start of an ID, and finds even tokens too old to be listed.
 	TokenFindRoute = Route[string, []Token]{Path: "/v1/tokens/named"}
+	// TokenFindEachRoute is TokenFindRoute for many names at once.
+	TokenFindEachRoute = Route[[]string, [][]Token]{Path: "/v1/tokens/named-each"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
+	// FirstClosureRoute returns the height of the first closure of a depot's tokens, or 0 if there is none.
+	FirstClosureRoute = Route[string, uint64]{Path: "/v1/tokens/first-closure"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
 	ReadmittingRoute = Route[[]string, SomeTokens]{Path: "/v1/tokens/readmitting"}
 	WithdrawRoute    = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}

@@ -54,7 +54,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			last = r
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Denials())
-				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
+				v.Proposer, v.Furthest, v.Noting = r.Proposer, r.Feed().Furthest(), r.Noting
 				return v
 			}
 			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage, h, keys.Sealing.Public()}, nil

@@ -20,11 +20,18 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 		return describeTokens(authorityOf(k), k.role.Book().Tokens()), nil
 	})
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]control.Token, error) {
-		return describeTokens(authorityOf(k), k.role.Book().FindTokens(name)), nil
+		return describeTokens(authorityOf(k), k.role.Book().FindTokens(name)[0]), nil
+	})
+	handle(server, s, control.TokenFindEachRoute, func(k signerRole, names []string) (each [][]control.Token, _ error) {
+		for _, found := range k.role.Book().FindTokens(names...) {
+			each = append(each, describeTokens(authorityOf(k), found))
+		}
+		return each, nil
 	})
 	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
 		return judgeTokens(ctx, s, asked)
 	})
+	handle(server, s, control.FirstClosureRoute, func(k signerRole, depot string) (uint64, error) { return k.role.Book().FirstClosure(depot), nil })
 	handle(server, s, control.ReadmittingRoute, readmitting)
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through}, receipting(k, done))

@@ -22,6 +22,8 @@ type View struct {
 	Ledger *ledger.Ledger
 	// Proposer says who proposed an approved revocation, which the log does not. It may be nil.
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
+	// Noting lists the machines that this signer was asked to revoke, as far as the log may lack a note of that. It may be nil.
+	Noting func() []trust.Target
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
 	Furthest *trust.State
 	// Shown is the height of a head that is proved sealed, if the ledger lacks it.
@@ -118,7 +120,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil:
 		out.State = control.StateRevoked
 		out.Reason, out.Revoked = v.describeRevoked(m)
-	case out.State == control.StateTrusted, m.StandsIn() && v.denials.Blocks(m.Target()):
+	case out.State == control.StateTrusted, v.denials.Blocks(m.Target()):
 		if err := v.denials.Refuses(m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}

@@ -24,6 +24,8 @@ type search struct {
 	vacated roster.Host
 	// predecessor is the last revoked machine that had the name or mesh address before the machine that was found.
 	predecessor *ledger.Machine
+	// lostPredecessor is set if such a machine may have gone in lost blocks, and left no name.
+	lostPredecessor bool
 }
 
 func (s *search) add(m ledger.Machine) {
@@ -62,14 +64,17 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 			current = append(current, &searches[i])
 		}
 	}
-	findPredecessors := v.predecessors(current)
+	if err := v.unloggedPredecessors(current); err != nil {
+		return nil, err
+	}
+	findPredecessors, findLost := v.predecessors(current), v.lostPredecessors(current)
 	finish, findNameless := v.scan(open), func() ([]ledger.Machine, error) { return nil, nil }
 	if slices.ContainsFunc(searches, func(s search) bool { return len(s.found) == 0 }) {
 		findNameless = v.nameless()
 	}
 	lastLost := v.lastLost()
 	return func() ([]control.Resolution, error) {
-		if err := errors.Join(findPredecessors(), finish()); err != nil {
+		if err := errors.Join(findPredecessors(), findLost(), finish()); err != nil {
 			return nil, err
 		}
 		nameless, err := findNameless()
@@ -92,6 +97,7 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			}
 		case 1:
 			resolutions[i].Machine = new(describe(v.acrossGap(s.found[0])))
+			resolutions[i].LostPredecessor = s.lostPredecessor
 			if s.predecessor != nil {
 				resolutions[i].Predecessor = new(v.Describe(*s.predecessor))
 			}

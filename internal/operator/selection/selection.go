@@ -50,13 +50,7 @@ type pick struct {
 func Composed(name string) string { return norm.NFC.String(name) }
 
 // Of selects machines by their names, mesh addresses or keys.
-func Of(texts ...string) *Selection {
-	s := new(Selection)
-	for _, text := range texts {
-		s.arguments = append(s.arguments, Composed(text))
-	}
-	return s
-}
+func Of(texts ...string) *Selection { return &Selection{arguments: slices.Clone(texts)} }
 
 // InFile selects the machines of a spreadsheet. Column names the one that gives them, unless it is empty.
 // Read must return the table whose heading has one of the columns that it is given.
@@ -124,7 +118,10 @@ func (s *Selection) Early() bool {
 }
 
 // DoubtAbout says why an argument may mean another machine than it led to, if it may.
-func (s *Selection) DoubtAbout(text string) string { return s.meant[Composed(text)].Doubt }
+func (s *Selection) DoubtAbout(text string) string {
+	text, _ = s.spelling(text, Composed(text)) // Machines has reported any error
+	return s.meant[text].Doubt
+}
 
 // RequireIdentities follows Machines in a command that vouches for them, and so takes nothing that a thief could copy.
 func (s *Selection) RequireIdentities() error {
@@ -162,6 +159,9 @@ func (s *Selection) Doubts(attended bool) (warning string, _ error) {
 			}
 			replaced.Add(p.line, "%q is now identity %s, %s; before that it was %s", p.text, p.machine.Identity, which, before)
 			identities = append(identities, p.machine.Identity.String())
+		} else if meaning.LostPredecessor && !p.machine.Gone() {
+			replaced.Add(p.line, "%q is now identity %s; before that it may have been a machine that went in lost blocks", p.text, p.machine.Identity)
+			identities = append(identities, p.machine.Identity.String())
 		}
 	}
 	switch {
@@ -185,8 +185,11 @@ func (s *Selection) Machines() ([]control.Machine, error) {
 	if s.table != nil {
 		machines = s.inTable(&bad)
 	}
-	for _, text := range s.arguments {
-		if r := s.meant[text]; r.Machine == nil {
+	for _, exact := range s.arguments {
+		text, err := s.spelling(exact, Composed(exact))
+		if err != nil {
+			bad.Add(0, "%v", err)
+		} else if r := s.meant[text]; r.Machine == nil {
 			bad.Add(0, "%s", r.Problem)
 		} else {
 			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})
@@ -206,10 +209,13 @@ func (s *Selection) Machines() ([]control.Machine, error) {
 
 // Texts returns all that has to be looked up.
 func (s *Selection) Texts() []string {
-	if s.table == nil {
-		return s.arguments
-	}
 	texts := []string{}
+	if s.table == nil {
+		for _, exact := range s.arguments {
+			texts = append(texts, slices.Compact([]string{Composed(exact), exact})...)
+		}
+		return texts
+	}
 	for _, row := range slices.Concat(s.table.Titles, s.table.Rows) {
 		columns := []string{s.columnOf(row)}
 		if row.Line < s.table.HeadingLine {
@@ -256,11 +262,9 @@ func (s *Selection) inRow(row sheet.Row) (pick, error) {
 	if text == "" {
 		return pick{}, errors.New("it names no machine")
 	}
-	if exact := s.meant[untidy].Machine; exact != nil {
-		if tidied := s.meant[text].Machine; tidied != nil && tidied.Identity != exact.Identity {
-			return pick{}, fmt.Errorf("it could be %q or %q, which differ only invisibly; give the identity", untidy, text)
-		}
-		text = untidy
+	text, err := s.spelling(untidy, text)
+	if err != nil {
+		return pick{}, err
 	}
 	m, keyed, name, depot := s.meant[text].Machine, column == s.keyColumn, row.Get(s.nameColumn), row.Get("depot")
 	switch {
@@ -274,6 +278,17 @@ func (s *Selection) inRow(row sheet.Row) (pick, error) {
 		return pick{}, fmt.Errorf("%s is in depot %q, not %q", m.Name, m.Depot, depot)
 	}
 	return pick{row.Line, text, m}, nil
+}
+
+// spelling chooses between a text as it was given and its tidy form, since the log may have a name in either.
+func (s *Selection) spelling(exact, tidy string) (string, error) {
+	switch named, alike := s.meant[exact].Machine, s.meant[tidy].Machine; {
+	case named == nil:
+		return tidy, nil
+	case alike != nil && alike.Identity != named.Identity:
+		return "", fmt.Errorf("it could be %+q (identity %s) or %+q (identity %s), which differ only invisibly; give the identity", exact, named.Identity, tidy, alike.Identity)
+	}
+	return exact, nil
 }
 
 func cellNames(row sheet.Row, column, name string) bool {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/selection"
 )
 
 // heldCall is more than a node holds a call for events while it waits for a block.
@@ -16,11 +15,16 @@ const heldCall = time.Second
 //
 // If the query has Wait set it follows the log until ctx ends, and calls emit about twice a second while nothing happens.
 // It then fails if the node loses touch with the signers, so that a follower does not take an outage for a quiet day.
-func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]control.Event) error) error {
+func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]control.Event) error) (err error) {
 	s.Timeout += heldCall
-	q.Machine, q.Depots = selection.Composed(q.Machine), slices.Clone(q.Depots)
+	if q.Machine, err = s.NameAsStored(ctx, q.Machine); err != nil {
+		return err
+	}
+	q.Depots = slices.Clone(q.Depots)
 	for i := range q.Depots {
-		q.Depots[i] = selection.Composed(q.Depots[i])
+		if q.Depots[i], err = s.DepotAsStored(ctx, q.Depots[i]); err != nil {
+			return err
+		}
 		if err := s.requireDepot(q.Depots[i]); err != nil {
 			return err
 		}

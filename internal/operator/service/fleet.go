@@ -23,6 +23,9 @@ func (s Service) Fleet(ctx context.Context, query control.FleetQuery, cached boo
 		return control.Fleet{}, err
 	}
 	query.Height = status.Height
+	if query.Depot, err = s.DepotAsStored(ctx, query.Depot); err != nil {
+		return control.Fleet{}, err
+	}
 	if cached {
 		return s.sumFleet(ctx, query)
 	}

@@ -113,7 +113,12 @@ type Listing struct {
 
 // List answers from the node's own head. Call CatchUp first to answer for the network.
 func (s Service) List(ctx context.Context, q control.Query) (list Listing, err error) {
-	q.Name, q.Depot = selection.Composed(q.Name), selection.Composed(q.Depot)
+	if q.Name, err = s.NameAsStored(ctx, q.Name); err != nil {
+		return list, err
+	}
+	if q.Depot, err = s.DepotAsStored(ctx, q.Depot); err != nil {
+		return list, err
+	}
 	if err := s.requireDepot(q.Depot); err != nil {
 		return list, err
 	}

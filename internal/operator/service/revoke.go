@@ -173,7 +173,7 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 	if !control.Is(err, control.Unavailable) {
 		return err
 	}
-	switch s.stateOf(ctx, &r.Machines[0]) {
+	switch s.leastState(ctx, r.Machines) {
 	case control.StateBlocked:
 		return s.unsealed(ctx, "the revocation is spreading as a denial, but is not sealed yet")
 	case control.StateRevoked:
@@ -190,19 +190,27 @@ func (s Service) revokeFor(ctx context.Context, request control.Motivated) (cont
 	return call(ctx, s, control.RevokeForRoute, request)
 }
 
-// stateOf returns a machine's state now, or "" if the node does not say.
-func (s Service) stateOf(ctx context.Context, m *control.Machine) string {
-	// A machine that is known only by its roster entry is found by its address.
-	for _, text := range []string{m.Identity.String(), m.MeshIP.String()} {
-		now, err := call(ctx, s, control.ResolveRoute, []string{text})
-		if err != nil {
-			break
-		}
-		if now[0].Machine != nil {
-			return now[0].Machine.State
+// leastState returns how far the last of some machines has come: StateRevoked if all have gone, or StateBlocked if the
+// rest are blocked. It returns "" if any is still let in, or if the node does not say.
+func (s Service) leastState(ctx context.Context, machines []control.Machine) string {
+	var texts []string
+	for _, m := range machines { // one that is known only by its roster entry is found by its address
+		texts = append(texts, m.Identity.String(), m.MeshIP.String())
+	}
+	found, err := s.lookUp(ctx, control.LookUp{Texts: texts})
+	if err != nil {
+		return ""
+	}
+	least := control.StateRevoked
+	for pair := range slices.Chunk(found, 2) {
+		switch now := cmp.Or(pair[0].Machine, pair[1].Machine); {
+		case now == nil || isLetIn(*now):
+			return ""
+		case isBlocked(*now):
+			least = control.StateBlocked
 		}
 	}
-	return ""
+	return least
 }
 
 // revokeTogether proposes the machines in batches. The same machines give the

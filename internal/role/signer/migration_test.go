@@ -139,3 +139,40 @@ func TestTheSwitchKeepsAPermitAndWhatItHasSpent(t *testing.T) {
 		t.Errorf("another signer lists %+v", listed)
 	}
 }
+
+func TestARestoreAfterTheSwitchKeepsWhatAPermitHasSpent(t *testing.T) {
+	c := startCluster(t, trusttest.New(1, 4, trusttest.FirstRules), 1)
+	s, key := c.signers[1], trust.PublicKey{1}
+	now := s.env.Now()
+	s.oldPermits = []migrate.Permit{{Key: key, Label: "imaging", PerDay: 3, TokenLifetime: time.Hour, Expires: now.Add(time.Hour), Day: now.Truncate(24 * time.Hour), Spent: 2}}
+	s.restartWith(s.db)
+	c.switchRules()
+	c.rest()
+	s.oldPermits = nil
+	s.restartWith(s.db)
+	c.rest()
+	c.fetch(1, key).must()
+	c.want(c.fetch(1, key).wait(), admit.ErrNotPermitted)
+}
+
+func TestADepotsWithdrawalThatIsSealedAfterTheSwitchEndsEverySignersTokens(t *testing.T) {
+	c := startCluster(t, trusttest.New(1, 4, trusttest.FirstRules), 1)
+	issued, owed := &oldDisk{cluster: c}, &oldDisk{cluster: c}
+	leeds, york := issued.listed("Leeds", "", false, 0), issued.listed("york", "", false, 0)
+	mark := oldMark("withdrawn depot", func(c *codec.Coder) { codec.Uint(c, new(uint64)); c.String(new("leeds"), trust.MaxName) })
+	owed.row(trust.Grant{Key: mark}, "", true, 0)
+	startOn := func(s *testSigner, d *oldDisk) {
+		s.disk.Put(&d.batch)
+		c.stored(s)
+		s.restartWith(s.db)
+		c.rest()
+	}
+	startOn(c.signers[1], issued)
+	c.switchRules()
+	c.rest()
+	later := c.depotToken(2, "leeds")
+	startOn(c.signers[3], owed)
+	c.want(c.joinNew(leeds, "leeds").wait(), trust.ErrTokenWithdrawn)
+	c.joinNew(york, "york").must()
+	c.joinNew(later, "leeds").must()
+}

@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/role/signer/notes"
 )
 
@@ -19,14 +21,11 @@ func (s *Signer) openNotes() (err error) {
 	return err
 }
 
+// Noting returns the machines about which the signer has a note that the log may still lack.
+func (s *Signer) Noting() []trust.Target { return s.notes.Unsaved() }
+
 func (s *Signer) checkMotive(motive Motive, targets []trust.Target) error {
-	if motive == (Motive{}) {
-		return nil
-	}
-	if err := motive.Check(); err != nil {
-		return err
-	}
-	if err := s.RequireRecords(); err != nil || motive.Permit == (trust.PublicKey{}) {
+	if err := motive.Check(); err != nil || motive.Permit == (trust.PublicKey{}) {
 		return err
 	}
 	return s.checkPermit(motive.Permit, targets)
@@ -41,7 +40,7 @@ func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledg
 		err = s.deny(targets)
 	}
 	if err == nil {
-		err = s.noteRequest(targets, motive, func(t trust.Target) bool { return slices.Contains(denied, t) || s.hasProposed(id, t) })
+		err = s.noteRequest(targets, motive, func(t trust.Target) bool { return slices.Contains(denied, t) }, func(t trust.Target) bool { return s.hasProposed(id, t) })
 	}
 	if err != nil {
 		done(ledger.Receipt{}, err)
@@ -56,15 +55,22 @@ func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledg
 	})
 }
 
-// noteRequest logs a motive for those of some machines that are still in. A request without one blanks the note
-// of an earlier request that came to nothing, and leaves that of a request which is still open.
-func (s *Signer) noteRequest(targets []trust.Target, motive Motive, open func(trust.Target) bool) error {
-	news, err := s.notes.Unsaid(s.present(targets), motive)
-	if s.fatal(err) != nil {
-		return err
-	}
-	if motive == (Motive{}) {
-		news = slices.DeleteFunc(news, open)
+// noteRequest logs a motive for those of some machines that are still in. Repeated tells those for which the
+// request did nothing new, and open those that an earlier request of the other kind, a denial or a proposal, still names.
+//
+// A request without a motive blanks the note of an earlier request that came to nothing, and leaves that of one which
+// is still open. Notes are a permit's daily count, so a permit gets one whenever it acts, even if its words are the same.
+func (s *Signer) noteRequest(targets []trust.Target, motive Motive, repeated, open func(trust.Target) bool) error {
+	var news []trust.Target
+	for _, t := range s.present(targets) {
+		latest, err := s.notes.Latest(t.Identity)
+		switch {
+		case s.fatal(err) != nil:
+			return err
+		case motive == Motive{} && (latest == motive || repeated(t) || open(t)):
+		case latest != motive, motive.Permit != trust.PublicKey{} && !repeated(t):
+			news = append(news, t)
+		}
 	}
 	return s.notes.Write(news, motive)
 }
@@ -93,9 +99,10 @@ func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, s.noteRequest(d.Revoke, d.Motive, func(t trust.Target) bool {
-		return slices.Contains(denied, t) || slices.ContainsFunc(proposed, func(h *held) bool { return h.revokes(t) })
-	})
+	repeated := func(t trust.Target) bool {
+		return slices.ContainsFunc(proposed, func(h *held) bool { return h.revokes(t) })
+	}
+	return p, s.noteRequest(d.Revoke, d.Motive, repeated, func(t trust.Target) bool { return slices.Contains(denied, t) })
 }
 
 // NoteGone follows a request to revoke machines that have already gone, and calls done once the log has its notes.
@@ -103,10 +110,16 @@ func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
 // A machine that this signer revoked with no motive gets one, so a repeat makes up for a crash between a denial and its note.
 // A machine that has left gets a note even without a motive. That is the only trace of the request,
 // and it keeps a late repeat from revoking the next holder of the name.
+//
+// The same request may just have revoked other machines, so it is too late to refuse it. A motive that its permit does not cover is left out.
 func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error)) {
 	wanting, err := s.unnoted(targets, motive)
 	if err == nil && len(wanting) > 0 {
 		err = s.checkMotive(motive, wanting)
+	}
+	if errors.Is(err, admit.ErrNotPermitted) || errors.Is(err, admit.ErrNoPermit) {
+		s.NoteGone(targets, Motive{}, done)
+		return
 	}
 	if err == nil {
 		err = s.notes.Write(wanting, motive)

@@ -19,11 +19,12 @@ func TestNewNamesAreNotPaddedAndStoredOnesStayValid(t *testing.T) {
 	stored := calledBy(n, n.NewMachine("x"), "old\u00a0", "york\u00a0")
 	n.Commit(n.Admit(0, stored))
 	c := startCluster(t, n, 1)
-	for _, name := range []string{"web1\u00a0", "\u2003web1", "web1\u3000", "--dry-run", "-h", "100.64.0.1", "::ffff:100.64.0.1", "::FFFF:6440:1"} {
+	for _, name := range []string{"web1\u00a0", "\u2003web1", "web1\u3000", "Rene\u0301", "\u212aiosk", "--dry-run", "-h", "100.64.0.1", "::ffff:100.64.0.1", "::FFFF:6440:1"} {
 		c.want(c.admit(1, calledBy(n, n.NewMachine("x"), name, "hq")).wait(), trust.ErrBadName)
 	}
 	c.want(c.admit(1, n.NewMachine("hq\u00a0")).wait(), trust.ErrBadName)
 	c.want(c.issue(1, TokenSpec{Uses: 1, Depot: "hq\u00a0", Lifetime: time.Hour}).wait(), trust.ErrBadName)
+	c.want(c.admit(1, n.NewMachine("Malmo\u0308")).wait(), trust.ErrBadName)
 	c.admit(1, stored).must()
 	c.admit(1, calledBy(n, n.NewMachine("x"), "-1 a\u00a0b", "york\u00a0")).must()
 	c.joinNew(c.depotToken(1, "york\u00a0"), "york\u00a0").must()

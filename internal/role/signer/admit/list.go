@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -39,10 +40,33 @@ func (b *Book) LiveTokens(wanted func(*TokenInfo) bool) []TokenInfo {
 	return b.list(func(t *TokenInfo) bool { return t.Refusal == 0 && wanted(t) })
 }
 
-// FindTokens lists the tokens that have a label or the start of a key, however old they are.
-func (b *Book) FindTokens(name string) []TokenInfo {
-	label := composed(name)
-	return b.list(func(t *TokenInfo) bool { return label != "" && t.Label == label || proposal.NamesKey(name, t.Key) })
+// FindTokens lists, for each name, the tokens that have it as their label or as the start of their key, however old they are.
+// It reads the tokens once, since a command may give thousands of names.
+func (b *Book) FindTokens(names ...string) [][]TokenInfo {
+	byLabel, byStart, lengths := map[string][]int{}, map[string][]int{}, map[int]bool{}
+	for i, name := range names {
+		if label, start := composed(name), strings.ToLower(name); name != "" {
+			byLabel[label], byStart[start], lengths[len(start)] = append(byLabel[label], i), append(byStart[start], i), true
+		}
+	}
+	naming := func(t *TokenInfo) []int {
+		key, named := t.Key.String(), slices.Clone(byLabel[t.Label])
+		for length := range lengths {
+			for _, i := range byStart[key[:min(length, len(key))]] {
+				if proposal.NamesKey(names[i], t.Key) && !slices.Contains(named, i) {
+					named = append(named, i)
+				}
+			}
+		}
+		return named
+	}
+	found := make([][]TokenInfo, len(names))
+	for _, t := range b.list(func(t *TokenInfo) bool { return len(naming(t)) > 0 }) {
+		for _, i := range naming(&t) {
+			found[i] = append(found[i], t)
+		}
+	}
+	return found
 }
 
 func (b *Book) list(wanted func(*TokenInfo) bool) (list []TokenInfo) {

@@ -89,7 +89,30 @@ func (b *Book) describeOld(t *migrate.Token, now time.Time) TokenInfo {
 
 // resumeOldWithdrawals logs those that an earlier release had yet to seal.
 func (b *Book) resumeOldWithdrawals() {
-	b.cfg.submitAll(withdrawals(b.migration.old.Unlogged(b.oldView())), func(ledger.Receipt, error) {})
+	keys := b.migration.old.Unlogged(b.oldView())
+	if len(keys) == 0 {
+		return
+	}
+	b.closeMarked(keys) // first, since nothing says that a mark is owed once the log has it
+	b.cfg.submitAll(withdrawals(keys), func(ledger.Receipt, error) { b.closeMarked(keys) })
+}
+
+// closeMarked logs a closure for each depot whose mark is among some keys, if the log has records. A mark ends
+// no token that has a record. It is a hash, so its depot is looked for among those of the migrated tokens.
+func (b *Book) closeMarked(keys []trust.PublicKey) {
+	var closures []trust.Update
+	tried := map[string]bool{"": true}
+	for token := range b.recorded() {
+		if depot := trust.FoldName(token.Depot); token.Batch().Migrated && !tried[depot] && !b.closed(token) {
+			tried[depot] = true
+			if migrate.ClosesDepot(b.oldView(), keys, depot) {
+				closures = append(closures, trust.NewRecord(&trust.Closure{Depot: token.Depot}))
+			}
+		}
+	}
+	if len(closures) > 0 {
+		b.end(closures, func(ledger.Receipt, error) {})
+	}
 }
 
 // migrate logs the live tokens and permits that have no record, and the closures that an earlier release still owed.
@@ -98,7 +121,7 @@ func (b *Book) migrate() {
 		return
 	}
 	m := &b.migration
-	updates := append(b.oldClosures(), append(b.oldTokens(), b.oldPermits()...)...)
+	updates := slices.Concat(b.oldClosures(), b.oldTokens(), b.oldPermits(), b.oldSpendings())
 	if len(updates) == 0 {
 		m.state = migrationDone
 		return
@@ -166,6 +189,24 @@ func (b *Book) unrecordedPermits() (permits []PermitInfo) {
 		})
 	}
 	return permits
+}
+
+// oldSpendings logs what the earlier release's permits have spent today, so that no restore forgets it. The log counts
+// only tokens, so each sum takes the form of a token that has long expired, and that nobody holds.
+func (b *Book) oldSpendings() (updates []trust.Update) {
+	now, _ := b.cfg.Signer.IssuingTime(MaxLifetime) // with an error it still gives the network's time
+	for _, p := range b.Permits() {
+		old := b.oldSpending(p.Key).On(now)
+		if old.Spent > 0 && !p.Withdrawn && b.cfg.registry().Find(spendingKey(p.Key)) == nil {
+			sum := trust.TokenTerms{Key: spendingKey(p.Key), Uses: old.Spent}
+			updates = append(updates, trust.NewRecord(&trust.TokenBatch{Tokens: []trust.TokenTerms{sum}, Issued: seconds(old.Day), Permit: p.Key}))
+		}
+	}
+	return updates
+}
+
+func spendingKey(permit trust.PublicKey) trust.PublicKey {
+	return trust.PublicKey(trust.HashOf("spent before records", &permit))
 }
 
 // oldSpending is what a permit had spent when the earlier release stopped.

@@ -12,15 +12,16 @@ import (
 
 // These rules are the signer's own. The log's cannot tighten, since sealed names must stay valid.
 
-// padded reports whether a name begins or ends with a space of any kind, which spreadsheets and people drop.
-func padded(name string) bool { return strings.TrimSpace(name) != name }
+// untidy reports whether a name would change on its way into a command. Spreadsheets and people drop
+// a space of any kind at either end, and commands compose accents.
+func untidy(name string) bool { return strings.TrimSpace(name) != name || composed(name) != name }
 
 // flagLike matches the names that a command would take for one of its flags.
 var flagLike = regexp.MustCompile(`^-(-[a-z]|[hy]+$)`)
 
-// checkDepot refuses a new depot whose name is padded. One that has machines keeps its name.
+// checkDepot refuses a new depot whose name is untidy. One that has machines keeps its name.
 func (c *Config) checkDepot(depot string) error {
-	if !padded(depot) {
+	if !untidy(depot) {
 		return nil
 	}
 	for k := range c.Ledger.Credentials() {
@@ -33,7 +34,7 @@ func (c *Config) checkDepot(depot string) error {
 
 // checkNewcomer is the directory's CheckAdmission, with the signer's rules for names and all that it remembers from before a recovery.
 func (c *Config) checkNewcomer(a *applicant) error {
-	if address, _ := netip.ParseAddr(a.Name); padded(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address.Unmap()) {
+	if address, _ := netip.ParseAddr(a.Name); untidy(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address.Unmap()) {
 		return trust.ErrBadName
 	}
 	if a.grant == nil || a.grant.Depot == "" {

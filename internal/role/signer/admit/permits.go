@@ -97,7 +97,8 @@ func (b *Book) indexPermits() *permitIndex {
 		case *trust.Permit:
 			index.permits, index.spending[record.Key] = append(index.permits, logged), b.oldSpending(record.Key)
 		case *trust.TokenBatch:
-			if record.Permit != (trust.PublicKey{}) {
+			counted := record.Tokens[0].Key == spendingKey(record.Permit) && b.oldSpending(record.Permit).On(timeOf(record.Issued)).Spent >= record.Tokens[0].Uses
+			if record.Permit != (trust.PublicKey{}) && !counted {
 				index.spending[record.Permit] = index.spending[record.Permit].after(record)
 			}
 		}

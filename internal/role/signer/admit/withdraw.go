@@ -91,6 +91,16 @@ func (b *Book) withFullNames(depots []string) []string {
 	return named
 }
 
+// FirstClosure returns the height at which the log first closed a depot's tokens, or 0 if it never has.
+func (b *Book) FirstClosure(depot string) uint64 {
+	for _, logged := range b.cfg.Ledger.Records() {
+		if closure, is := logged.Record.(*trust.Closure); is && closure.Depot != "" && SameDepot(closure.Depot, depot) {
+			return logged.Height
+		}
+	}
+	return 0
+}
+
 func withdrawals(keys []trust.PublicKey) []trust.Update {
 	return chunked(keys, func(keys []trust.PublicKey) trust.Update { return trust.Update{Kind: trust.KindWithdraw, Tokens: keys} })
 }

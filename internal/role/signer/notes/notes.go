@@ -2,7 +2,8 @@
 //
 // A denial has no room for that, and must not wait for it. So a note is a record of its own, which follows
 // the denial and is usually sealed in the next block. A Book keeps each note on the signer's disk until the log has it,
-// so a revocation that is made during an outage keeps its note through a restart.
+// so a revocation that is made during an outage keeps its note through a restart. So does one that is made before
+// the log has switched to the rules that have records.
 //
 // The package holds no key. Like the signer it is a reactor: call its methods only from the Env's callbacks.
 package notes
@@ -64,6 +65,8 @@ type Book struct {
 	// unsaved are the notes on their way to the replicas' disks, oldest first. Latest has the newest of them about each machine.
 	unsaved []*trust.Note
 	latest  map[trust.PublicKey]*writing
+	// holding is set until the log can take notes. Meanwhile they are only stored.
+	holding bool
 	// dayBegan is a height below which no note counts against a daily limit, or 0 until that is first asked.
 	dayBegan uint64
 }
@@ -90,26 +93,63 @@ func Open(l *ledger.Live, signer Signer) (*Book, error) {
 	if err := errors.Join(err, damage); err != nil {
 		return nil, err
 	}
-	b := &Book{ledger: l, signer: signer, latest: map[trust.PublicKey]*writing{}}
+	b := &Book{ledger: l, signer: signer, latest: map[trust.PublicKey]*writing{}, holding: !l.State().Authority().HasRecords()}
 	return b, b.resume(stored)
 }
 
 // Inherit takes on the unsealed notes of the process's last Book, whose disk may have taken no writes.
 func (b *Book) Inherit(last *Book) error { return b.resume(last.unsaved) }
 
+// Advanced follows each new head, which may be the first that can take notes.
+func (b *Book) Advanced() error {
+	if !b.holding || !b.ledger.State().Authority().HasRecords() {
+		return nil
+	}
+	held := b.unsaved
+	b.holding, b.unsaved = false, nil
+	clear(b.latest)
+	return b.resume(held)
+}
+
 func (b *Book) resume(notes []*trust.Note) error {
 	for _, note := range notes {
-		news, err := b.Unsaid(note.Machines, MotiveOf(note))
+		news, err := b.isNews(note)
 		switch {
 		case err != nil:
 			return err
-		case len(news) > 0:
+		case news:
 			b.submit(note)
 		case !b.IsWriting(note.Machines[0].Identity):
 			b.forget(note)
 		}
 	}
 	return nil
+}
+
+// isNews reports whether a note changes the signer's last word about a machine, or is the first since one of them left.
+func (b *Book) isNews(note *trust.Note) (bool, error) {
+	if unsaid, err := b.Unsaid(note.Machines, MotiveOf(note)); err != nil || len(unsaid) > 0 {
+		return true, err
+	}
+	machines, err := b.ledger.Machines(note.Machines)
+	for _, m := range machines {
+		if hasLeft(m) && !b.IsWriting(m.Identity) {
+			if noted, err := b.ledger.NotedSinceLeaving(m); err != nil || !noted {
+				return true, err
+			}
+		}
+	}
+	return false, err
+}
+
+func hasLeft(m ledger.Machine) bool { return m.End != nil && m.End.Kind == trust.KindLeave }
+
+// Unsaved returns the machines of the notes that the log may still lack.
+func (b *Book) Unsaved() (machines []trust.Target) {
+	for _, note := range b.unsaved {
+		machines = append(machines, note.Machines...)
+	}
+	return machines
 }
 
 func rowOf(note *trust.Note) []byte {
@@ -161,10 +201,15 @@ func (b *Book) Write(machines []trust.Target, motive Motive) error {
 func (b *Book) IsWriting(identity trust.PublicKey) bool { return b.latest[identity] != nil }
 
 // Await calls done once a majority of replicas has stored the notes about some machines, or with the first failure.
+// While the log cannot take notes, it waits only for the signer's own disk.
 func (b *Book) Await(machines []trust.Target, done func(error)) {
 	at := slices.IndexFunc(machines, func(m trust.Target) bool { return b.IsWriting(m.Identity) })
 	if at < 0 {
 		done(nil)
+		return
+	}
+	if b.holding {
+		b.ledger.Disk.Then("", func() { done(nil) })
 		return
 	}
 	w := b.latest[machines[at].Identity]
@@ -185,6 +230,9 @@ func (b *Book) submit(note *trust.Note) *writing {
 	b.unsaved = append(b.unsaved, note)
 	for _, m := range note.Machines {
 		b.latest[m.Identity] = w
+	}
+	if b.holding {
+		return w
 	}
 	b.signer.Submit(trust.NewRecord(note), func(receipt ledger.Receipt, err error) {
 		if err != nil {

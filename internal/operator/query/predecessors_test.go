@@ -1,0 +1,54 @@
+package query
+
+import (
+	"testing"
+
+	"meshlock/internal/core/denial"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/control"
+)
+
+func TestANameMayHaveHadAHolderThatLostBlocksRevoked(t *testing.T) {
+	for _, anyWent := range []bool{false, true} {
+		f := newFleet()
+		web := f.admit(t, "web")
+		if anyWent {
+			f.Commit(f.Revoke(1, f.unseen("laptop")))
+		}
+		f.recoverWith(t, web, f.unseen("laptop"))
+		f.admit(t, "later")
+		for text, want := range map[string]bool{"web": false, "laptop": anyWent, "later": anyWent} {
+			got := f.resolve(text)
+			if got.LostPredecessor != want || f.resolve(got.Machine.Identity.String()).LostPredecessor {
+				t.Errorf("%s, where a machine went: %v, gave %+v", text, anyWent, got)
+			}
+		}
+	}
+}
+
+func TestALeaverIsAPredecessorBeforeItsNoteIsSealed(t *testing.T) {
+	f := newFleet()
+	first := f.admit(t, "laptop")
+	target := f.Credential(first).Target()
+	f.commit(t, f.Leave(first))
+	f.admit(t, "laptop")
+	f.admit(t, "web")
+	view := f.view()
+	view.Noting = func() []trust.Target { return []trust.Target{target} }
+	got := trusttest.Must(trusttest.Must(view.Resolve([]string{"laptop", "web"}))())
+	if got[0].Predecessor == nil || got[0].Predecessor.Identity != target.Identity || got[1].Predecessor != nil {
+		t.Errorf("it gave %+v", got)
+	}
+}
+
+func TestAMachineThatIsCutOffAndDeniedIsBlocked(t *testing.T) {
+	f := newFleet()
+	target := f.Credential(f.admit(t, "till")).Target()
+	f.commit(t, f.Remove(0, 1, 0, true))
+	denials := denial.NewSet(&f.State.Sight)
+	trusttest.Must(denials.Add(f.Verifier, denials.Issue(1, f.Signers[1].Signing, target, f.State.Authority().Epoch, 1)))
+	if got := NewView(f.Ledger, denials).Describe(f.Ledger.InSlot(target.Slot)); got.State != control.StateBlocked {
+		t.Errorf("it is %s: %s", got.State, got.Reason)
+	}
+}
