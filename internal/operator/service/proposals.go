@@ -72,6 +72,6 @@ func (s Service) noteUnsealed(ctx context.Context) {
 }
 
 func unsaved(what string) error {
-	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or a withdrawal of tokens that follows it", what).
+	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or the note of its reason", what).
 		WithEffect(control.EffectSealed).WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
 }

@@ -151,6 +151,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
 	}
 	s.book.Advanced()
+	_ = s.fatal(s.notes.Advanced())
 	s.desk.FlushSoon()
 	s.checkDrains()
 	s.roll.Advanced()
