@@ -70,10 +70,7 @@ func invalid(format string, args ...any) *control.Error {
 
 // report prints a failure and returns its exit code.
 func (a *app) report(err error) int {
-	failure := control.AsError(err)
-	if failure.Code == control.Failed {
-		classifyLocal(err, failure)
-	}
+	failure := classified(err)
 	a.note("meshlock: %s", failure.Message)
 	if failure.Hint != "" {
 		a.note("meshlock: hint: %s", failure.Hint)
@@ -85,6 +82,14 @@ func (a *app) report(err error) int {
 		return code
 	}
 	return 1
+}
+
+func classified(err error) *control.Error {
+	failure := control.AsError(err)
+	if failure.Code == control.Failed {
+		classifyLocal(err, failure)
+	}
+	return failure
 }
 
 // classifyLocal gives a class and a hint to the errors of files and directories.

@@ -54,7 +54,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 		RunE: a.run(func(args []string) error {
 			chosen, err := a.readSelection(args, file)
 			if err != nil {
-				return control.AsError(err).WithEffect(control.EffectNone)
+				return classified(err).WithEffect(control.EffectNone)
 			}
 			done, err := a.revoke(args, chosen, motive)
 			if wait && isInForce(err) {

@@ -133,7 +133,7 @@ func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error
 
 func (s *Signer) unnoted(targets []trust.Target, motive Motive) (wanting []trust.Target, _ error) {
 	id, err := s.id()
-	if err != nil || !s.state().Authority().HasRecords() {
+	if err != nil {
 		return nil, err
 	}
 	machines, err := s.ledger.Machines(targets)
