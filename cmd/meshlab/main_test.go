@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/e2e/harness"
+	"meshlock/e2e/turn"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 )
@@ -44,9 +44,7 @@ func withPrograms(run func() int) (code int, err error) {
 	if output, err := exec.Command("go", "build", "-o", bin, "meshlock/cmd/meshlab", "meshlock/cmd/meshlock").CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("%w\n%s", err, output)
 	}
-	if err := harness.ShareHost(); err != nil {
-		return 0, err
-	}
+	turn.Take()
 	return run(), nil
 }
 

@@ -5,7 +5,6 @@ package badinput
 import (
 	"bufio"
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"net/netip"
@@ -39,12 +38,6 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 		return
-	}
-	flag.Parse()
-	if !testing.Short() { // the floods need the whole host
-		if err := harness.TakeHost(); err != nil {
-			panic(err)
-		}
 	}
 	os.Exit(harness.Main(m))
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/turn"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
@@ -35,13 +36,11 @@ func Main(m *testing.M) int {
 			err = os.Chmod(dir, 0o755)
 		}
 	}
-	if err == nil {
-		err = ShareHost()
-	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "preparing the tests:", err)
 		return 1
 	}
+	turn.Take()
 	return m.Run()
 }
 

@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/turn"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -37,6 +38,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch)
+	turn.Take()
 	m.Run()
 }
 

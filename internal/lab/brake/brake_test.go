@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"meshlock/e2e/turn"
 )
 
 const fileVariable = "BRAKE_TEST_FILE"
@@ -20,6 +22,7 @@ const fileVariable = "BRAKE_TEST_FILE"
 func TestMain(m *testing.M) {
 	path := os.Getenv(fileVariable)
 	if path == "" {
+		turn.Take()
 		os.Exit(m.Run())
 	}
 	file, err := os.Create(path)

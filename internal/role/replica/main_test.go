@@ -1,0 +1,12 @@
+package replica_test
+
+import (
+	"testing"
+
+	"meshlock/e2e/turn"
+)
+
+func TestMain(m *testing.M) {
+	turn.Share()
+	m.Run()
+}
