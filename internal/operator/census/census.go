@@ -185,6 +185,21 @@ type Server struct {
 	ReplicaUnheard bool
 }
 
+// countIn adds a machine's report to the figures of the fleet, and of its depot.
+func countIn(fleet *control.Fleet, depot *control.DepotTally, report *control.MachineReport) {
+	count(&fleet.Tally, report)
+	count(&depot.Tally, report)
+	for _, name := range report.Conditions {
+		fleet.Conditions[name]++
+	}
+	if slices.Contains(report.Conditions, control.ShortOfRelays) {
+		depot.ShortOfRelays = true
+	}
+	if report.Release != "" {
+		fleet.Releases[report.Release]++
+	}
+}
+
 // Sum answers a query about the machines of a server's head.
 func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	log := chain{s.HeadAt, map[uint64]*trust.Hash{}}
@@ -216,19 +231,9 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if _, known := depots[depot]; !known {
 			depots[depot], fleet.Depots = len(fleet.Depots), append(fleet.Depots, control.DepotTally{Depot: k.Depot})
 		}
-		count(&fleet.Tally, &report)
-		count(&fleet.Depots[depots[depot]].Tally, &report)
-		for _, name := range report.Conditions {
-			fleet.Conditions[name]++
-		}
+		countIn(&fleet, &fleet.Depots[depots[depot]], &report)
 		if slices.Contains(report.Conditions, control.DenialAlarm) && !c.held.of(k.Identity, q.Since).has(math.MaxInt) {
 			fleet.UnnamedHolders++
-		}
-		if slices.Contains(report.Conditions, control.ShortOfRelays) {
-			fleet.Depots[depots[depot]].ShortOfRelays = true
-		}
-		if report.Release != "" {
-			fleet.Releases[report.Release]++
 		}
 		var place *siteTally
 		if q.Limit > 0 { // a command that only counts asks many times a second
