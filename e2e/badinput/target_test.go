@@ -39,6 +39,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	turn.TakeAll() // for the floods
 	os.Exit(harness.Main(m))
 }
 
