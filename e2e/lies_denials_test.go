@@ -40,10 +40,14 @@ func TestG4AReleaseEndsAThiefsDenialsThatTheCoordinatorWillNotSeal(t *testing.T)
 			// The coordinator now proposes the released denials, and ignores the release for as long as it can.
 			f.repeat(func(p passage) bool { _, is := p.message.(*wire.Denial); return is })
 			s.awaitDenials(3, "replica1")
-			s.await("the signers refuse them", func() bool {
-				log := string(harness.Must(os.ReadFile(s.Find("replica1").LogPath()))(t))
-				return strings.Contains(log, "signers refuse block") && strings.Contains(log, trust.ErrDenialEnded.Error())
-			})
+			if c.epoch == 0 { // the leader goes on without the denials that are refused
+				s.await("the signers refuse them", func() bool {
+					log := string(harness.Must(os.ReadFile(s.Find("replica1").LogPath()))(t))
+					return strings.Contains(log, "signers refuse block") && strings.Contains(log, trust.ErrDenialEnded.Error())
+				})
+			} else {
+				s.exits(5, "signer1", "token", "create")
+			}
 			f.relent()
 			s.awaitDenials(0, "replica1", "a", "b", "c", "signer1")
 			if got := s.revoked("a", "b", "c", "laptop"); !slices.Equal(got, []string{"laptop"}) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -77,7 +78,8 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 		err = a.catchUp()
 	}
 	if err == nil {
-		err = a.spellDepots(depots)
+		depots, err = a.spellDepots(depots)
+		result.Depots = depots
 	}
 	if err == nil {
 		result.Machines, err = a.machinesIn(client, depots)
@@ -173,12 +175,16 @@ func checkDepotNames(depots []string) error {
 	return nil
 }
 
-// spellDepots gives the names the spelling that the log has.
-func (a *app) spellDepots(depots []string) (err error) {
-	for i := 0; i < len(depots) && err == nil; i++ {
-		depots[i], err = a.service(a.signer()).DepotAsStored(a.ctx, depots[i])
+// spellDepots gives each name composed, as new tokens have it, and also as it stands if the log has it so.
+func (a *app) spellDepots(depots []string) (spellings []string, _ error) {
+	for _, depot := range depots {
+		stored, err := a.service(a.signer()).DepotAsStored(a.ctx, depot)
+		if err != nil {
+			return nil, err
+		}
+		spellings = append(spellings, stored, composed(depot))
 	}
-	return err
+	return slices.Compact(spellings), nil
 }
 
 // withdrawDepots is `token withdraw --depot`.
@@ -186,7 +192,8 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err := checkDepotNames(depots); err != nil {
 		return err
 	}
-	if err := a.spellDepots(depots); err != nil {
+	depots, err := a.spellDepots(depots)
+	if err != nil {
 		return err
 	}
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {

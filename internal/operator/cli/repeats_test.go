@@ -52,7 +52,7 @@ func TestARepeatedClosureEndsNothingThatCameAfterTheFirst(t *testing.T) {
 func TestADepotIsClosedInTheSpellingThatTheLogHas(t *testing.T) {
 	for _, stored := range []string{"Malmo\u0308", "Malm\u00f6"} {
 		code, said, asked := closeDepot(t, "Malmo\u0308", 0, control.Machines{{Name: "till", Depot: stored, Admitted: 2}})
-		if code != 0 || !strings.Contains(said, "till") || asked.Depots[0] != stored {
+		if code != 0 || !strings.Contains(said, "till") || asked.Depots[0] != stored || asked.Depots[len(asked.Depots)-1] != "Malm\u00f6" {
 			t.Errorf("%+q: it asked for %+v, and exited with %d: %s", stored, asked, code, said)
 		}
 	}
