@@ -24,6 +24,7 @@ var (
 	seeds   = flag.Uint64("seeds", 200, "how many seeds to run")
 	replay  = flag.Uint64("replay", 0, "run only this seed, and print its log")
 	maxFail = flag.Int("failures", 1, "stop after so many seeds have failed")
+	sought  = flag.String("until", "", "stop at the first failure that says this")
 	cases   = flag.Uint64("cases", 1, "how many seeds each directed case runs")
 )
 
@@ -39,6 +40,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 		next    atomic.Uint64
 		workers sync.WaitGroup
 		mu      sync.Mutex
+		found   bool
 		counts  = map[string]int{}
 	)
 	report := func(seed uint64, result Result) (goOn bool) {
@@ -49,8 +51,9 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 		}
 		if result.Err != nil {
 			t.Errorf("-replay %d: %v", seed, result.Err)
+			found = found || *sought != "" && strings.Contains(result.Err.Error(), *sought)
 		}
-		return counts["failure"] < *maxFail
+		return !found && counts["failure"] < *maxFail
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {

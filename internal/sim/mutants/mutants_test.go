@@ -53,7 +53,7 @@ var mutants = []struct {
 	{"no lock in the fleet", guard{"sim/fleet", "TestReplicasThatStayHijacked", nil}, "P3: fork", []edit{noLock}},
 	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	// A seed may first lose a token by it, so the search goes on.
-	{"ledger not synced", guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000", "-failures=4"}}, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
+	{"ledger not synced", guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000", "-failures=4", "-until=had stored height"}}, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "disk.Put(h.file, ", "h.file.WriteAt("}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
