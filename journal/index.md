@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options and what failed. A decision still stands unless its line says otherwise.
-[Status](status.md) has the targets beside what was measured, and [bugs](bugs/index.md) has an entry for each fault that 0.8.0 worked on.
+[Status](status.md) has the state of each known bug, and [bugs](bugs/index.md) has an entry for each that was worked on. [The status of 0.9.0](status-of-0.9.0.md) has the speed targets.
 
 ## The log and its rules
 
@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options and what failed
 ## Sealing, forks and recovery
 
 - [Rounds, statuses and the leader's patience](sealing-rounds.md)
+- [What signers cannot tell](signers-cannot-tell.md)
 - [Checking the production sealing code exhaustively](exhaustive-check.md)
 - [What goes into a block, and when](blocks-and-bursts.md)
 - [Raft and old disks](raft-and-old-disks.md)
@@ -71,7 +72,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A head without its pages is evidence](evidence.md)
 - [A jump carries the re-vouches](revouches.md)
 - [Trouble must not make more work](dial-budget.md)
-- [Why a morning rush collapsed the fleet](peak.md)
+- [Why a morning rush collapsed the fleet](peak.md), and [what an overloaded one spends its time on](overload.md)
 - [A fleet that starts empty must not hedge](cold-start.md)
 - [A burst of joins filled the uplink with rosters](bad-day.md)
 - [A full uplink stayed full](full-uplink.md)

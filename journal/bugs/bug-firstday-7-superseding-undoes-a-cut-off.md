@@ -7,3 +7,5 @@
 - **Wrong guesses:** none.
 - **Cost:** approvers who gave a cut-off above the fork must correct it before the branch heals. `--keep` saves honest machines.
 - **Test:** `TestOnlyARemovalAsStolenRepeatsALostOne` in `internal/core/supersede`.
+
+The report ledger-10 is the same fault without an upgrade. Its script is `ledger/retirement-passes-for-a-lost-theft`.

@@ -1,4 +1,4 @@
-# The bugs that 0.8.0 worked on
+# The bugs that 0.8.0 and 0.9.1 worked on
 
 Each entry says who found the bug, how it showed, its cause, the fix and its test. Some were made by an earlier fix in this list.
 [Known issues](../../docs/known-issues.md) lists those that are open, and [`cases`](../../e2e/outside/cases) has each one's script.
@@ -433,3 +433,112 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | KT4 | [The record's checks misread two runs in which the product was right](bug-KT4-checks-that-misread-a-right-run.md) |
 |  | [`audit` passed a genesis record with changed bytes](bug-audit-passes-a-changed-genesis.md) |
 |  | [Four wrong answers of the token commands](bug-tokens-four-wrong-answers.md) |
+
+## 0.9.1
+
+- [K12: replayed denials filled a machine that was behind](bug-K12-replayed-denials-fill-a-machine.md)
+- [K14: a stolen signer could fill the servers' memory within minutes](bug-K14-thief-fills-servers-memory.md)
+- [K15: an agent that stayed root in another user's directory followed a link named `data`](bug-K15-root-follows-a-data-link.md)
+- [K23: a paused node acted on a command that had given up](bug-K23-paused-node-acts-on-a-failed-command.md)
+- [K24: a forward whose binding no disk had stored led to another machine after a reboot](bug-K24-unstored-forward-changes-machine.md)
+- [Fetching and storing evidence left a late fleet no time to catch up](bug-K31-evidence-starves-replay.md)
+- [X1: the tests of power cuts deadlock now and then](bug-X1-power-cut-tests-deadlock.md)
+- [The test of relays between NATs failed once in CI](bug-X2-relay-test-fails-now-and-then.md)
+- [A late machine threw away blocks, and fetched a roster that it had passed](bug-X6-blocks-and-pages-thrown-away.md)
+- [X6: crossed handshakes lost a packet, and a lost response cost a new contact](bug-X6-crossed-handshakes-lose-a-packet.md)
+- [X6: a machine that a new page had just proved was sent nothing](bug-X6-new-reader-is-sent-nothing.md)
+- [X6: a very short run on a read-only disk left no trace of its doubt](bug-X6-short-run-forgets-its-doubt.md)
+- [X7: six tests fail when `go test` runs on a busy host](bug-X7-tests-starve-each-other.md)
+- [`token withdraw` read every token once for each argument](bug-X8-withdrawal-asks-for-each-name.md)
+- [X9: joins that were under way when a stolen signer was removed](bug-X9-joins-under-way-at-a-removal.md)
+- [The API answered 403 to a revocation that it had carried out](bug-api-1-refusal-after-revoking.md)
+- [Where sites share a private range, newcomers followed themselves or another depot](bug-connectors-1-newcomers-follow-whoever-answers.md)
+- [A relay hid that its first UDP port was closed](bug-connectors-10-first-udp-port.md)
+- [Roots without a way out hid their depot from the relays](bug-connectors-3-roots-without-a-way-out.md)
+- [A ring followed the ranks, and not the links](bug-connectors-5-ring-follows-ranks.md)
+- [A fourth relay carried no calls into some depots](bug-connectors-6-fourth-relay.md)
+- [Behind a firewall that drops only WireGuard, calls never fell back on TLS](bug-connectors-7-filtered-wireguard.md)
+- [A relay was dialled only at the address in the log](bug-connectors-8-moved-relay.md)
+- [A pair stayed on its circuit after UDP had returned](bug-connectors-9-pair-stays-on-its-circuit.md)
+- [contracts-1: in userspace mode a slow reader lost the end of a whole transfer](bug-contracts-1-paused-reader-loses-the-tail.md)
+- [contracts-2: two uplinks in one default route cut a host on a carrier's NAT off](bug-contracts-2-two-uplinks-hide-the-gateway.md)
+- [contracts-3: dead machines on a relay's LAN stalled it for everybody](bug-contracts-3-dead-neighbours-stall-a-relay.md)
+- [contracts-4: a SOCKS5 upload that was reset during the dial ended like a whole one](bug-contracts-4-socks-reply-swallows-a-reset.md)
+- [contracts-5: a keeper with two addresses was not heard](bug-contracts-5-keeper-with-two-addresses.md)
+- [contracts-6: the API acts on a body that its decoder has changed](bug-contracts-6-api-acts-on-a-changed-body.md)
+- [contracts-7: the API takes 12 KiB of headers](bug-contracts-7-api-takes-12-kib-of-headers.md)
+- [contracts-8: a host that forwards by interface hid its containers from the agent](bug-contracts-8-forwarding-by-interface.md)
+- [contracts-9: a sandboxed service that started on a read-only disk never saw it mended](bug-contracts-9-sandboxed-service-stays-read-only.md)
+- [SIGHUP ended each role](bug-contracts-lead-2-sighup-ends-a-role.md)
+- [core-1: a returning signer revoked a released machine](bug-core-1-returning-signer-revokes-released-machine.md)
+- [`token create --csv` ignored `--label`](bug-desk-1-sheet-drops-label.md)
+- [desk-11 and desk-12: clocks that slipped in turn moved answers by time](bug-desk-11-desk-12-mended-clocks.md)
+- [A name with a separate accent led to its twin](bug-desk-13-decomposed-names.md)
+- [desk-16: a replica that died before Prometheus ran has no alert](bug-desk-16-dead-replica-raises-no-alert.md)
+- [A permit was not charged for machines that it had proposed earlier](bug-desk-2-permit-not-charged.md)
+- [desk-7: a reason puts formulas and control characters into `list --csv`](bug-desk-7-reason-puts-a-formula-in-the-csv.md)
+- [desk-8: a permit for one depot is given an identity from another](bug-desk-8-permit-learns-another-depots-identity.md)
+- [A depot could not be called for 27 s after its NAT forgot its links](bug-field-1-nat-forgets-links-to-relays.md)
+- [field-3: retries with a withdrawn permit keep out a good caller at the same address](bug-field-3-known-address-is-kept-out.md)
+- [A machine that only a lost branch admitted was never told](bug-firstday-5-lost-admission-is-never-noticed.md)
+- [Superseding a branch undid its removal of a stolen signer](bug-firstday-7-superseding-undoes-a-cut-off.md)
+- [A call used up a starting machine's time for asking](bug-gate-1-unanswered-call-ends-the-asking.md)
+- [A relay cut the path of a machine that `revoke-keys` had kept](bug-gate-2-relay-drops-a-kept-machine.md)
+- [A beaten copy took the holder's relayed calls](bug-gate-3-beaten-copy-takes-rings.md)
+- [Through a relay, a refusal looked like an outage](bug-gate-4-refusal-looks-like-an-outage.md)
+- [A late Confirm ended a newer session](bug-gate-5-late-confirm.md)
+- [A relay at a mesh address made traffic loop](bug-gate-6-relay-at-a-mesh-address.md)
+- [Two changes of the authority in a young log stopped the next joins](bug-joins-1-young-log-stops-a-join.md)
+- [joins-2: a machine that was off during its re-vouch was locked out, if over 256 were re-vouched](bug-joins-2-kept-machine-is-locked-out.md)
+- [A call to a new machine waited for a whole download](bug-joins-3-call-to-newcomer-waits.md)
+- [One dropped request ended all downloads on a link](bug-joins-4-dropped-request-stops-downloads.md)
+- [ledger-2 and firstday-6: a lost branch counted as a stored copy](bug-ledger-2-lost-branch-counted-as-a-copy.md)
+- [ledger-3 and firstday-3: a replica on a lost branch took the lead](bug-ledger-3-lost-branch-took-the-lead.md)
+- [ledger-4 and firstday-4: a server on a lost branch had its head confirmed](bug-ledger-4-lost-branch-had-its-head-confirmed.md)
+- [An old discard kept the signers from repeating a lost revocation](bug-ledger-5-old-discard-keeps-a-fork-open.md)
+- [Servers took an old head of their own log for a forged branch](bug-ledger-7-own-old-head-taken-for-a-forgery.md)
+- [`ping` said "direct" of a relayed path](bug-ping-calls-a-lost-path-direct.md)
+- [refork-1: a depot's withdrawal missed a token that was issued for the same text](bug-refork-1-closure-misses-a-spelling.md)
+- [A hidden pair was silent after an end had rotated twice](bug-relay-waits-on-a-rotated-key.md)
+- [retrial-1: `join` cut a host off from its second network](bug-retrial-1-second-network-taken-for-an-uplink.md)
+- [retrial-2: an agent that stayed root did not use a replaced data volume](bug-retrial-2-replaced-data-volume-is-not-used.md)
+- [retrial-4: a revoked peer's packets from the end of a freeze reached programs](bug-retrial-4-late-packets-pass-after-a-freeze.md)
+- [A late machine was sent every download of its depot, and pulled blocks that it had](bug-review-2-late-machines-draw-copies.md)
+- [A callee stayed busy for as long as one timer was late](bug-review-4-busy-until-a-late-timer.md)
+- [One slow callee sent a machine's other calls to links](bug-review-4-one-slow-callee-mutes-a-machine.md)
+- [Junk could fill a relay's loop with key exchanges](bug-review-7-junk-fills-a-relays-loop.md)
+- [False manifests of denials cost a stranger nothing](bug-review-8-false-denial-manifests.md)
+- [roaming-1: a lost packet hung a userspace download for good](bug-roaming-1-lost-packet-hangs-a-download.md)
+- [roaming-10: after a logout an agent without root never made its tmpfs copy again](bug-roaming-10-logout-ends-the-tmpfs-copy.md)
+- [roaming-11: `agent configure` saved settings with which no agent could start](bug-roaming-11-configure-saves-what-cannot-start.md)
+- [roaming-2: `join` ignored flags that were already saved, and opened every port](bug-roaming-2-join-ignores-saved-flags.md)
+- [roaming-3: an interrupted join lost its flags, and opened every port](bug-roaming-3-interrupted-join-loses-its-flags.md)
+- [roaming-4: a killed agent with a forward kept its lock on a hung disk](bug-roaming-4-forward-on-a-hung-disk.md)
+- [roaming-5: a change to userspace networking left the host cut off from its LAN](bug-roaming-5-userspace-keeps-the-fence.md)
+- [roaming-6: connections to a machine that rotated and was then cut off were not reset](bug-roaming-6-rotated-peer-is-cut-off-with-no-reset.md)
+- [servers-1: a discarded approval completed a release](bug-servers-1-discarded-approval-completes-release.md)
+- [servers-2: a release that nobody approved was called done](bug-servers-2-unapproved-release-is-called-done.md)
+- [A lagging signer seemed to keep a withdrawal that it could not finish](bug-servers-3-lagging-signer-drops-withdrawal.md)
+- [A repeated `depot close` revoked later machines](bug-servers-4-repeated-depot-close.md)
+- [servers-5: a discard took back another proposal's approval](bug-servers-5-discard-takes-back-another-removal.md)
+- [servers-6: a cut-off by time became a lagging signer's head](bug-servers-6-lagging-heir-dates-cut-off-too-early.md)
+- [servers-8: a returning signer revived discarded approvals](bug-servers-8-returning-signer-revives-discarded-revocation.md)
+- [Commands took a role that was down for one at height 0](bug-servers-9-empty-status-taken-for-height-0.md)
+- [A released signer could still revoke alone](bug-servers-lead-2-released-signer-revokes-alone.md)
+- [suspects-10: `doctor` printed part of a proxy's password](bug-suspects-10-doctor-prints-a-password.md)
+- [suspects-6: a signer approved again what it had discarded](bug-suspects-6-signer-renews-what-it-discarded.md)
+- [suspects-7: a thief's proposal pinned another signer's cut-off](bug-suspects-7-thief-pins-a-cut-off.md)
+- [The test of a flood took every machine to be full](bug-test-flood-that-fills-nobody.md)
+- [tools-10: after a restore, a revocation with too few approvals was called enforced](bug-tools-10-approved-revocation-in-a-gap.md)
+- [After a recovery a repeated `revoke` took the replacement](bug-tools-3-repeat-after-recovery.md)
+- [Before the switch, a reason stopped a revocation and a leaver got no note](bug-tools-4-reason-holds-up-revocation.md)
+- [A depot's withdrawal from 0.8.0 ended nothing after the switch](bug-tools-5-mark-sealed-after-the-switch.md)
+- [tools-6: a signer that was behind never revoked a relay](bug-tools-6-late-signer-never-revokes-a-relay.md)
+- [upkeep-2 and suspects-5: lost servers and relays kept a fork open](bug-upkeep-2-suspects-5-lost-servers-keep-a-branch-open.md)
+- [A label that only an unlogged token had was not withdrawn](bug-upkeep-3-label-of-an-unlogged-token.md)
+- [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
+- [`revoke --wait` excused a depot or site that was cut off](bug-whole-1-wait-excuses-a-silent-site.md)
+- [A batch's effect was that of its first machine](bug-whole-2-batch-judged-by-first-machine.md)
+- [whole-5: a withdrawn permit reads the roster at a head that holds its withdrawal](bug-whole-5-withdrawn-permit-reads-later-roster.md)
+- [A circuit was closed with packets still on it](bug-whole-6-circuit-closed-with-packets-on-it.md)
+- [A briefly paused machine took a revoked peer's queued packets](bug-whole-lead-1-paused-machine-answers-revoked-peer.md)
