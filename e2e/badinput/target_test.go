@@ -18,6 +18,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/drive"
+	"meshlock/e2e/turn"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
