@@ -12,13 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"meshlock/e2e/harness"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
 
 // pauseAt stands between the commands and a node, and freezes the node just before a route's request reaches it.
-func pauseAt(t *testing.T, node *localnet.Node, route string) {
+// The channel gets a value once that command's hang-up has been passed on too.
+func pauseAt(t *testing.T, node *localnet.Node, route string) <-chan error {
+	hungUp := make(chan error, 1)
 	socket, moved := node.Dir.Path("control.sock"), node.Dir.Path("moved.sock")
 	harness.Must(0, os.Rename(socket, moved))(t)
 	listener := harness.Must(net.Listen("unix", socket))(t)
@@ -27,17 +31,22 @@ func pauseAt(t *testing.T, node *localnet.Node, route string) {
 		defer command.Close()
 		start := make([]byte, 512)
 		n, _ := command.Read(start)
-		if bytes.Contains(start[:n], []byte(route+" ")) {
-			_ = node.Freeze() // the test fails if the command then succeeds
-		}
-		daemon, err := net.Dial("unix", moved)
+		daemon, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: moved})
 		if err != nil {
 			return
 		}
 		defer daemon.Close()
+		pauses := bytes.Contains(start[:n], []byte(route+" "))
+		if pauses {
+			err = freezePeer(daemon)
+		}
 		go func() {
 			_, _ = io.Copy(daemon, io.MultiReader(bytes.NewReader(start[:n]), command))
-			daemon.Close()
+			// Close would wait for any child that another test is starting, which has a copy of the socket.
+			err := errors.Join(err, daemon.CloseWrite(), daemon.CloseRead())
+			if pauses {
+				hungUp <- err
+			}
 		}()
 		_, _ = io.Copy(command, daemon)
 	}
@@ -46,6 +55,21 @@ func pauseAt(t *testing.T, node *localnet.Node, route string) {
 			go relay(command)
 		}
 	}()
+	return hungUp
+}
+
+// freezePeer stops the child at a socket's other end, and waits until all its threads have stopped.
+func freezePeer(conn *net.UnixConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var peer *unix.Ucred
+	failure := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if err := errors.Join(failure, err); err != nil {
+		return err
+	}
+	return errors.Join(unix.Kill(int(peer.Pid), unix.SIGSTOP), unix.Waitid(unix.P_PID, int(peer.Pid), nil, unix.WSTOPPED|unix.WNOWAIT, nil))
 }
 
 func TestANodeThatIsPausedBetweenTwoCallsDoesNotActOnACommandThatFailed(t *testing.T) {
@@ -66,9 +90,14 @@ func TestANodeThatIsPausedBetweenTwoCallsDoesNotActOnACommandThatFailed(t *testi
 			s := &shop{t: t, network: harness.Network(t, 1, 4)}
 			node := s.network.Signers[0]
 			command, acted := prepare(s, node)
-			pauseAt(t, node, route)
+			hungUp := pauseAt(t, node, route)
 			_, err := node.Run(harness.Context(t), "", append(command, "--yes", "--timeout", "3s")...)
-			harness.Must(0, node.Signal(syscall.SIGCONT))(t)
+			select {
+			case failure := <-hungUp:
+				harness.Must(0, errors.Join(failure, node.Signal(syscall.SIGCONT)))(t)
+			case <-harness.Context(t).Done():
+				t.Fatalf("the command never made its request: %v", err)
+			}
 			if failure, _ := errors.AsType[*localnet.Failure](err); failure == nil || failure.Code != 5 || !strings.Contains(failure.Stderr, " may ") {
 				t.Fatalf("the command does not say that the node may still act: %v", err)
 			}
