@@ -23,7 +23,7 @@ Once machines were 256 blocks behind, their calls became links, each link brough
 ## Full size
 
 One run each, on 32 cores of a shared host. "Wait" is the seconds that the cores waited for the hardware.
-These builds thinned out all shared chunks. The final one thins out only pages, and **was not run at full size**.
+These builds thinned out all shared chunks. The final one thins out only pages, and has [its own runs](#the-final-build).
 
 | Scenario | Build | Wait | `enforced_ms` p99 | Checks of P2 broken | Late | kB a machine |
 |---|---|---|---|---|---|---|
@@ -40,6 +40,19 @@ These builds thinned out all shared chunks. The final one thins out only pages, 
 | `thin-link` | New | 9 | 1,654 | 0 | 0 | 616 |
 
 On 16 cores every machine reached the head. A machine's share is 160 ms there, and it used 224. Signatures took 17%, system calls 10%, taking pieces 6%, handshakes 5% and evidence 6%.
+
+## The final build
+
+`peak-fifth`, alternately on a quiet host of 32 cores. Every run broke P6, and each had transfers that had not begun at their revocation.
+
+| Build | Wait | `enforced_ms` p99 | Checks of P2 broken | Late, of 78,525 | kB a machine | Processor ms |
+|---|---|---|---|---|---|---|
+| 0.9.0 | 228 | 17,514 | 5,843,716 | 26,365 | 5,922 | 485 |
+| 14b36acd | 5 | 3,799 | 0 | 65 | 1,924 | 218 |
+| 0.9.0 | 5 | 6,021 | 731,867 | 10,773 | 3,904 | 324 |
+| 14b36acd | 14 | 4,129 | 0 | 606 | 1,971 | 223 |
+| 0.9.0 | 23 | 5,964 | 907,933 | 10,361 | 4,436 | 346 |
+| 14b36acd | 1 | 2,890 | 0 | 38 | 1,985 | 209 |
 
 ## Wrong guesses
 
