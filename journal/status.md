@@ -52,6 +52,7 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - `whole/load --seed 270109`, with its default faults, found no breach in 1,380 commands on the last change to the product. It exits with 2, because its check of machines called `off` had no case. Six checks need faults that it was not given.
 - The fixes were tried on real processes by someone who did not write them, except: the last fixes for forks (firstday-5, firstday-7, ledger-5, ledger-7), revoking relays, `audit --at`, permits' limits, SOCKS5, overload, desk-16, and the fixes of recheck, retrial and refork.
 - roaming-4, ledger-6 and the crossed handshakes have no test in Go that forces them. The Go tests of contracts-6, -7 and -9, whole-5, field-3, desk-7, desk-8, refork-1, and roaming-2, -3, -5, -10 and -11 were not run without their fixes; their scripts were.
+- **`smoke` failed once in CI, straight after `go test`, and the cause is not proved.** Its machines stalled for about 11 s, and 719 of 2,378 exchanges were late. Receipts took seven times as long as usual, which suggests a slow disk or host. Three more runs at once, beside one of 0.9.0, kept every promise, with like figures. CI now runs it first, after a `sync`. If a slow disk can do this, it breaks G6, so try `smoke` on one.
 - The fixes' cost was timed only on `peak-fifth`.
 - Not run: the soak, 200 random schedules, fuzzing of the five new messages, the `-quarter` scenarios, `firm-day-fifth`, and the README's commands on two cores.
 
