@@ -109,6 +109,9 @@ func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
 	if err := service.CheckTokenRequest(control.TokenRequest{Uses: 1, Lifetime: terms.TokenLifetime, Label: terms.Label}); err != nil {
 		return invalid("%v", err)
 	}
+	for i, depot := range terms.Depots {
+		terms.Depots[i] = composed(depot)
+	}
 	return checkDepotNames(terms.Depots)
 }
 

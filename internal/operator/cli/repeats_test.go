@@ -7,6 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -77,5 +80,12 @@ func TestARevocationOfAFileThatCannotBeReadHasNoEffect(t *testing.T) {
 	code, said := standIn(t, home.Signer, func(*control.Server) {})("revoke", "--yes", "--json", "--csv", t.TempDir())
 	if code != 2 || !strings.Contains(strings.Join(strings.Fields(said), ""), `"effect":"none"`) {
 		t.Errorf("exit code %d: %s", code, said)
+	}
+}
+
+func TestAPermitsDepotsAreComposed(t *testing.T) {
+	terms := control.Permit{Label: "mdm", Scopes: []string{control.ScopeTokens}, Depots: []string{"Malmo\u0308"}, PerDay: 1, RevocationsPerDay: 1, TokenLifetime: time.Hour}
+	if err := checkPermitTerms(new(cobra.Command), &terms); err != nil || terms.Depots[0] != "Malm\u00f6" {
+		t.Errorf("it has %+q, with the error %v", terms.Depots, err)
 	}
 }
