@@ -53,7 +53,7 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - The fixes were tried on real processes by someone who did not write them, except: the last fixes for forks (firstday-5, firstday-7, ledger-5, ledger-7), revoking relays, `audit --at`, permits' limits, SOCKS5, overload, desk-16, and the fixes of recheck, retrial and refork.
 - roaming-4, ledger-6 and the crossed handshakes have no test in Go that forces them. The Go tests of contracts-6, -7 and -9, whole-5, field-3, desk-7, desk-8, refork-1, and roaming-2, -3, -5, -10 and -11 were not run without their fixes, nor were most of those for the commands; their scripts were. desk-13's script lacks a name that 0.9.0 admitted, and `audit --machine` still misses such a name.
 - **`smoke` failed once in CI, straight after `go test`, and the cause is not proved.** Its machines stalled for about 11 s, and 719 of 2,378 exchanges were late. Receipts took seven times as long as usual, which suggests a slow disk or host. Three more runs at once, beside one of 0.9.0, kept every promise, with like figures. CI now runs it first, after a `sync`. If a slow disk can do this, it breaks G6, so try `smoke` on one.
-- **No whole run of `.ci/run` has passed on this release.** Lint, the mutants, the demo and `go test` passed in one run, and `smoke` in the next. There 7 of 554 outside cases failed, 32 at a time, while the hardware withheld up to half of the host's processor time: 8.4, 8.9, 8.18 `many`, `power-cut-ends-tokens`, joins-2, contracts-3 and gate-3. All had passed earlier. 8.18 `many` ran out of time on 0.9.0 too. The runner now starts one case for each four cores; no case's limits changed, and the whole list has not been run that way.
+- **No whole run of `.ci/run` has passed on this release.** Lint, the mutants, the demo and `go test` passed in one run, and `smoke` in the next. There 7 of 554 outside cases failed, 32 at a time, while the hardware withheld up to half of the host's processor time: 8.4, 8.9, 8.18 `many`, `power-cut-ends-tokens`, joins-2, contracts-3 and gate-3. All had passed earlier, and passed again with few others beside them. 8.18 `many` ran out of time on 0.9.0 too. The runner now starts one case for each four cores; no case's limits changed, and the whole list has not been run that way.
 - The fixes' cost was timed only on `peak-fifth`.
 - Not run: the soak, 200 random schedules, fuzzing of the five new messages, the `-quarter` scenarios, `firm-day-fifth`, and the README's commands on two cores.
 
