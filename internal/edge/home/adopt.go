@@ -60,7 +60,7 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 	if a.Keys, err = d.needsKeys(backup, theirs, cardErr == nil, passphrase); err != nil {
 		return nil, err
 	}
-	if configErr != nil || !d.HasKeys() {
+	if configErr != nil {
 		a.names = append(a.names, configFile)
 	}
 	if cardErr != nil || !ours.SameKeys(theirs) {

@@ -2,7 +2,9 @@ package home
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/gzip"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -24,7 +26,7 @@ import (
 // of the store are those of store, which is a snapshot or, while nothing runs here, the directory itself.
 // The new file is the caller's, and the directory is read with its owner's rights.
 func (d Dir) Archive(path string, store Dir, files []string, withKeys bool) error {
-	return publish(path, func(file io.Writer) error {
+	return Publish(path, 0o600, func(file io.Writer) error {
 		return d.AsOwner(func() error { return d.packAll(file, store, files, withKeys) })
 	})
 }
@@ -51,21 +53,21 @@ func (d Dir) packAll(file io.Writer, store Dir, files []string, withKeys bool) e
 	return errors.Join(w.Close(), packed.Close())
 }
 
-// publish is create for a file that takes long to fill. What a killed process leaves is hidden, and the next try removes it.
-func publish(path string, fill func(io.Writer) error) error {
+// Publish durably creates a file that takes long to fill. What a killed process leaves is hidden, and the next try removes it.
+func Publish(path string, mode os.FileMode, fill func(io.Writer) error) error {
 	folder, prefix := filepath.Dir(path), "."+filepath.Base(path)+".partial-"
 	taken := &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
 	if sweep(folder, prefix); exists(path) {
 		return taken
 	}
-	file, err := os.CreateTemp(folder, prefix)
+	file, err := os.OpenFile(filepath.Join(folder, prefix+rand.Text()[:10]), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	defer release(file)
 	_ = unix.Flock(int(file.Fd()), unix.LOCK_EX) // without it, another try could only make this one fail
-	if err := errors.Join(fill(file), file.Sync()); err != nil {
+	if err := cmp.Or(fill(file), file.Sync()); err != nil {
 		return err
 	} else if exists(path) {
 		return taken

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"filippo.io/age"
 
@@ -99,8 +100,28 @@ func (d Dir) readSeeds(passphrase string) (seeds, error) {
 	}
 	if d.Encrypted() {
 		d.noteKeySum(stored, s)
+		d.finishEncrypting(s)
 	}
 	return s, nil
+}
+
+// finishEncrypting removes the plain copy that an interrupted writeSeeds left. If it cannot, PlainKeyFiles still lists that.
+func (d Dir) finishEncrypting(encrypted seeds) {
+	var plain seeds
+	if d.readJSON(plainKeysFile, &plain) == nil && plain == encrypted && disk.Dir(d).SyncDir() == nil {
+		_ = d.removePlainKeys()
+	}
+}
+
+// PlainKeyFiles returns the files that may hold keys in clear, including those that a restore moved aside.
+func (d Dir) PlainKeyFiles() (paths []string) {
+	entries, _ := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), plainKeysFile) {
+			paths = append(paths, d.Path(entry.Name()))
+		}
+	}
+	return paths
 }
 
 func (d Dir) writeSeeds(s seeds, passphrase string) error {
@@ -115,6 +136,10 @@ func (d Dir) writeSeeds(s seeds, passphrase string) error {
 		return err
 	}
 	d.noteKeySum(sealed, s)
+	return d.removePlainKeys()
+}
+
+func (d Dir) removePlainKeys() error {
 	if err := os.Remove(d.Path(plainKeysFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -3,14 +3,14 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/audit"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
@@ -74,24 +74,27 @@ func (a *app) export(path string) (exported, error) {
 	if err != nil {
 		return exported{}, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
-	if err != nil {
-		return exported{}, err
-	}
-	defer func() { _ = file.Cleanup() }() // only a temporary file can be left
-	result, log := exported{File: path, Network: status.Network}, audit.NewWriter(file, genesis, stamps...)
-	progress := terminal.NewProgress(a.errOut, "exporting", int(status.Height))
+	result := exported{File: path, Network: status.Network}
+	err = home.Publish(path, 0o644, func(file io.Writer) error {
+		return a.copyLog(client, audit.NewWriter(file, genesis, stamps...), status.Height, &result)
+	})
+	return result, err
+}
+
+// copyLog writes the node's blocks up to at least a height, and counts them in the result.
+func (a *app) copyLog(client *control.Client, log *audit.Writer, height uint64, result *exported) error {
+	progress := terminal.NewProgress(a.errOut, "exporting", int(height))
 	defer progress.Close()
-	for result.Height < status.Height {
+	for result.Height < height {
 		blocks, err := call(a, client, control.BlocksRoute, result.Height)
 		if err != nil {
-			return result, err
+			return err
 		}
 		reached := result.Height + uint64(len(blocks))
 		if len(blocks) == 0 {
 			gap, err := call(a, client, control.GapRoute, result.Height)
 			if err != nil || gap.Last == 0 {
-				return result, cmp.Or(err, errors.New("the node's log became shorter during the export"))
+				return cmp.Or(err, errors.New("the node's log became shorter during the export"))
 			}
 			result.Gaps = append(result.Gaps, lostBlocks{result.Height + 1, gap.Last})
 			blocks, reached = gap.Records, gap.Last
@@ -100,12 +103,9 @@ func (a *app) export(path string) (exported, error) {
 			log.Add(block)
 		}
 		result.Height = reached
-		progress.Set(int(min(result.Height, status.Height)))
+		progress.Set(int(min(result.Height, height)))
 	}
-	if err := log.Close(); err != nil {
-		return result, err
-	}
-	return result, file.CloseAtomicallyReplace()
+	return log.Close()
 }
 
 // allStamps fetches the signers' stamps from a server. One of 0.8.0 has none.

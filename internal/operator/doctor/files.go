@@ -95,11 +95,13 @@ func (e *exam) checkKeys() {
 	if err == nil {
 		err = e.dir.CheckKeys(card, "")
 	}
-	switch {
+	switch plain := e.dir.PlainKeyFiles(); {
 	case !e.dir.HasKeys():
 		e.found(Failure, "keys", mend, "%s holds no keys", e.dir)
 	case err != nil && !errors.Is(err, home.ErrUnchecked):
 		e.found(Failure, "keys", mend, "%v", err)
+	case e.dir.Encrypted() && len(plain) > 0:
+		e.found(Warning, "keys", "delete that file, once the passphrase has opened the keys", "the keys are encrypted, but %s is a copy in clear", plain[0])
 	case e.dir.Encrypted():
 		e.ok("keys", "encrypted at rest")
 	case e.config.Role == home.Signer:
