@@ -69,6 +69,9 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 	if change.Settings != nil {
 		d.settings(&before.Extension.Settings, change.Settings, next)
 	}
+	if len(old.Disablements) > 0 && !slices.ContainsFunc(old.Disablements, func(h trust.Hash) bool { return slices.Contains(next.Disablements, h) }) {
+		d.add("SWITCH THE LOCK ON, if it is off, by ending every disablement secret so far.")
+	}
 	differences(old.Disablements, next.Disablements,
 		func(h trust.Hash) { d.add("Stop accepting the disablement secret with hash %s.", h) },
 		func(h trust.Hash) { d.add("Let the secret with hash %s SWITCH THE LOCK OFF.", h) })

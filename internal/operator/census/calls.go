@@ -65,7 +65,7 @@ func (c *Caller) awaitQuiet() {
 		c.Env.After(quietTree/2, c.awaitQuiet)
 		return
 	}
-	c.owed, c.queue = false, c.Census.missing(c.poll, c.Machines())
+	c.owed, c.queue = false, c.Census.settle(c.poll, c.Machines())
 	c.callMore()
 }
 
@@ -99,9 +99,9 @@ func (c *Census) noteCall(k *trust.Credential, change func(*call)) {
 	c.latest[k.Identity] = latest
 }
 
-// missing returns the machines to call after a poll. Those that were called longest ago come first, so that
+// settle ends the wait for a poll's answers, and returns the machines to call. Those that were called longest ago come first, so that
 // repeated polls reach all. Among equals a depot's first machines do, since they pass the poll on to the rest.
-func (c *Census) missing(poll Poll, machines iter.Seq[*trust.Credential]) (chosen []*trust.Credential) {
+func (c *Census) settle(poll Poll, machines iter.Seq[*trust.Credential]) (chosen []*trust.Credential) {
 	type candidate struct {
 		*trust.Credential
 		called time.Time
@@ -110,6 +110,7 @@ func (c *Census) missing(poll Poll, machines iter.Seq[*trust.Credential]) (chose
 	var candidates []candidate
 	turns := map[string]int{}
 	c.mu.Lock()
+	c.settled = poll.Asked
 	for k := range machines {
 		if latest := c.latest[k.Identity]; latest.asked.Before(poll.Asked) && k.Admitted <= poll.Height {
 			candidates = append(candidates, candidate{k, latest.call.begun, turns[k.Depot]})

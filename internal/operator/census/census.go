@@ -33,7 +33,9 @@ type Census struct {
 	// stamp is that of the newest poll, and sent is the newest that could reach the fleet.
 	stamp time.Time
 	sent  Poll
-	held  holdings
+	// settled is the stamp of the newest poll whose answers have stopped coming. It outdates all earlier answers.
+	settled time.Time
+	held    holdings
 }
 
 type answer struct {
@@ -209,6 +211,10 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
+	if q.Since.IsZero() {
+		q.Since = c.settled
+	}
+	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
 	trees, places := map[string]*tree{}, sites{}
 	var listedAt []*siteTally

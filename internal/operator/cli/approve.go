@@ -65,9 +65,9 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 		}
 	}
 	if a.dryRun {
-		return a.print(control.Outcome{Review: preview}, func() { describeReview(a.say, preview) })
+		return a.print(control.Outcome{Review: preview}, func() { service.DescribeReview(a.say, preview) })
 	}
-	describeReview(a.note, preview)
+	service.DescribeReview(a.note, preview)
 	if err := a.confirm("Propose and approve this?"); err != nil {
 		return err
 	}
@@ -118,63 +118,6 @@ func pending(outcomes ...control.Outcome) error {
 	}
 	return control.Errorf(control.NeedsApprovals, "not in force until other signers approve").
 		WithHint("on each of them, run `meshlock approve %s`", strings.Join(ids, " "))
-}
-
-// describeReview never shortens what an approver signs.
-func describeReview(line func(string, ...any), review control.Review) {
-	line("The proposal would:")
-	for _, does := range review.Does {
-		line("  %s", does)
-	}
-	if len(review.Does) > maxShown {
-		line("That is %d steps in all.", len(review.Does))
-	}
-	if review.CutOff != nil {
-		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
-		service.ListSome(line, review.ShutOut)
-		if review.MayLack != "" {
-			line("That leaves out any blocks that this signer lacks: %s.", review.MayLack)
-			line("If a signer is removed as stolen, every machine that it admitted in those is SHUT OUT too.")
-		}
-		if review.Unknown > 0 {
-			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
-		}
-	}
-	describeNote(line, review.Note)
-	describeEnds(line, review.Ends)
-	listDenied(line, review)
-	if review.Problem != "" {
-		line("It cannot take effect: %s.", review.Problem)
-	}
-	if len(review.Approved) > 0 {
-		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
-	}
-	if len(review.Retracted) > 0 {
-		line("DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
-	}
-}
-
-// listDenied leaves none out, since the alarm that follows names only a few.
-func listDenied(line func(string, ...any), review control.Review) {
-	commands := func(machines []control.Machine) {
-		for _, m := range machines {
-			line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
-		}
-	}
-	if count := len(review.RevokedFirst); count > 0 {
-		line("It first REVOKES %s whose unsealed revocations could not be sealed after it.", terminal.Count(count, "machine"))
-		if review.CutOff != nil {
-			line("If a thief made those revocations, propose the removal with --release instead.")
-		}
-	}
-	if count := len(review.Released); count > 0 {
-		line("It LETS BACK IN %s that unsealed revocations block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
-		commands(review.Released)
-	}
-	if count := len(review.LeftOver); count > 0 {
-		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
-		commands(review.LeftOver)
-	}
 }
 
 // proposalArgument turns a file's path into its text, and leaves an ID as it is.
@@ -272,7 +215,7 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	if err != nil || review.Done {
 		return taken{review, true}, err
 	}
-	describeReview(a.note, review)
+	service.DescribeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return taken{}, err
 	}
@@ -344,7 +287,7 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (control.
 	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
 	shown := review
 	shown.CutOff = nil // the counts take a log
-	if describeReview(a.note, shown); review.CutOff != nil {
+	if service.DescribeReview(a.note, shown); review.CutOff != nil {
 		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which are released. `meshlock proposal show` on a running signer lists them.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {

@@ -21,6 +21,7 @@ import (
 	"meshlock/internal/operator/audit"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
 )
@@ -291,7 +292,7 @@ func (a *app) printAudit(r *auditReport) {
 	for _, m := range r.At.Gone {
 		a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)
 		if m.Revoked != nil {
-			describeNote(a.say, m.Revoked.Note)
+			service.DescribeNote(a.say, m.Revoked.Note)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,9 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 			}
 			if query.Depot != "" && fleet.Machines == 0 {
 				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
+			}
+			if cached && !fleet.Since.IsZero() {
+				a.note("The machines were asked %v ago.", time.Since(fleet.Since).Round(time.Second))
 			}
 			return a.print(fleet, func() { a.printFleet(&fleet) })
 		}),

@@ -18,13 +18,6 @@ func motiveFlags(cmd *cobra.Command, motive *control.Motive) {
 	cmd.Flags().StringVar(&motive.Actor, "actor", "", "for whom, such as a user's name; it is signed into the log too")
 }
 
-// describeNote gives a note its line, unless it is nil.
-func describeNote(line func(string, ...any), note *control.Note) {
-	if note != nil {
-		line("At height %d, %s noted: %s.", note.Height, note.Signer, note)
-	}
-}
-
 // revokedRows are the rows that `show` adds for a revoked machine.
 func revokedRows(table terminal.Table, r *control.Revoked) {
 	if r == nil {

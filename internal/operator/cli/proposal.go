@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 )
 
 func (a *app) proposalCommand() *cobra.Command {
@@ -66,7 +67,7 @@ func (a *app) proposalReader(use, help string, route control.Route[string, contr
 
 func (a *app) proposalShow() *cobra.Command {
 	return a.proposalReader("show ID|FILE", "Say in plain words what a proposal would do", control.ReviewRoute, func(review control.Review) {
-		describeReview(a.say, review)
+		service.DescribeReview(a.say, review)
 		a.printOutcome(control.Outcome{Review: review})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -61,7 +62,7 @@ func (a *app) recover(endTokens bool) error {
 	}
 	describe := func(line func(string, ...any)) {
 		describeSurvey(line, survey)
-		describeReview(line, review)
+		service.DescribeReview(line, review)
 	}
 	if a.dryRun {
 		return a.print(recovered{control.Outcome{Review: review}, survey}, func() { describe(a.say) })

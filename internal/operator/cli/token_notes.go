@@ -2,11 +2,9 @@ package cli
 
 import (
 	"slices"
-	"strconv"
-	"time"
 
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/terminal"
+	"meshlock/internal/operator/service"
 )
 
 // tokensThatReadmit asks for the live tokens with which some machines could join their depots again.
@@ -33,38 +31,6 @@ func (a *app) noteLiveTokens(live control.SomeTokens) {
 		return
 	}
 	a.note("Revoking ends no token. Whoever holds one of these could join again:")
-	listTokens(a.note, live)
+	service.ListTokens(a.note, live)
 	a.note("`meshlock token withdraw` ends tokens by ID, label or --depot.")
-}
-
-// describeEnds is the part of a plan that names the tokens and permits that end with a signer or a recovery.
-func describeEnds(line func(string, ...any), ends control.Ends) {
-	if ends.TokensEnded.Count > 0 {
-		line("It ends %s:", terminal.Count(ends.TokensEnded.Count, "live token"))
-		listTokens(line, ends.TokensEnded)
-	}
-	if len(ends.PermitsEnded) > 0 {
-		line("It ends %s:", terminal.Count(len(ends.PermitsEnded), "permit"))
-		for _, p := range ends.PermitsEnded {
-			line("  permit %q of %s", p.Label, p.Issuer)
-		}
-	}
-}
-
-func listTokens(line func(string, ...any), some control.SomeTokens) {
-	const shown = 10
-	listed := some.Tokens[:min(len(some.Tokens), shown)]
-	for _, t := range listed {
-		depot, label := "any depot", ""
-		if t.Depot != "" {
-			depot = depotNames([]string{t.Depot})
-		}
-		if t.Label != "" {
-			label = ", labelled " + strconv.Quote(t.Label)
-		}
-		line("  token %s of %s for %s%s: %s left, until %s", short(t.ID), t.Issuer, depot, label, terminal.Count(t.Uses-t.Used, "use"), t.Expires.Format(time.RFC3339))
-	}
-	if more := some.Count - len(listed); more > 0 {
-		line("  and %d more, which `meshlock token list` shows", more)
-	}
 }

@@ -36,7 +36,7 @@ func IsFleetBusy(err error) bool {
 
 // FleetQuery says what counts as confirmed, and which machines to list.
 type FleetQuery struct {
-	// Since leaves out older reports.
+	// Since leaves out older reports. If it is zero, it is the stamp of the last poll that machines have had time to answer.
 	Since time.Time `json:"since,omitzero"`
 	// A machine is confirmed at Height or above, with its lock off if LockOff is set.
 	Height  uint64 `json:"height"`
@@ -59,6 +59,8 @@ type Fleet struct {
 	Busy bool `json:"busy,omitempty"`
 	// Polled says that a poll has gone out since the query's stamp, and that its answers can come back.
 	Polled bool `json:"polled"`
+	// Since is when the oldest of the answers was asked for.
+	Since time.Time `json:"answers_since,omitzero"`
 
 	Height uint64 `json:"verified_height"`
 	Tally

@@ -1,4 +1,4 @@
-// Reloads the overview every second, and swaps in the sections that changed.
+// Reloads the page every second, and swaps in the sections that changed.
 // The server has escaped every name, and keyboard focus stays on its link.
 const patience = 5000;
 let watchdog;
@@ -12,7 +12,7 @@ function setLost(lost) {
 
 async function refresh() {
   try {
-    const response = await fetch("./", { signal: AbortSignal.timeout(3 * patience) });
+    const response = await fetch(location.href, { signal: AbortSignal.timeout(3 * patience) });
     if (!response.ok) throw new Error(response.statusText);
     const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
     const main = document.querySelector("main");

@@ -19,35 +19,47 @@ const (
 	troubledShown = 25
 )
 
+// A moment is when a poll was made, by the node's stamp and by this process's clock.
+type moment struct{ stamp, at time.Time }
+
 // polls keeps the machines' answers fresh.
 type polls struct {
-	// last and since are the stamps of the last two polls. Reports count from
-	// the earlier, so machines do not turn silent while they are answering.
-	last, since time.Time
-	// polled is when the last was made, and opened when the first was that earlier answers did not lead up to.
-	polled, opened time.Time
+	// opening is the first poll that earlier answers did not lead up to, and news is the first that asked about the latest revocation.
+	last, opening, news moment
 	// height and denied are what the last asked machines to confirm, and reached says that it could get to them.
 	height  uint64
 	denied  []string
 	reached bool
 }
 
+// A spread counts the machines that enforce the latest revocation, among those that were asked about it.
+type spread struct {
+	Enforcing, Asked, Unasked int
+	// Early is set while the others have not had the time to answer.
+	Early bool
+}
+
 func (p *polls) fill(ctx context.Context, client *control.Client, o *overview) (err error) {
-	if time.Since(p.polled) > 2*pollEvery || !p.reached && o.Status.ReachesFleet() {
+	if time.Since(p.last.at) > 2*pollEvery || !p.reached && o.Status.ReachesFleet() {
 		if err := p.poll(ctx, client, o); err != nil {
 			return err
 		}
-		p.since, p.opened = p.last, p.polled
+		p.opening, p.news = p.last, p.last
 	}
-	if o.Fleet, err = control.FleetRoute.Call(ctx, client, control.FleetQuery{Since: p.since, Height: p.height, Limit: troubledShown}); err != nil {
+	query := control.FleetQuery{Height: p.height, Limit: troubledShown}
+	if o.Fleet, err = control.FleetRoute.Call(ctx, client, query); err == nil && o.Fleet.Since.Before(p.opening.stamp) {
+		query.Since = p.opening.stamp
+		o.Fleet, err = control.FleetRoute.Call(ctx, client, query)
+	}
+	if err != nil {
 		return err
 	}
-	if o.Spread, err = spread(ctx, client, o); err != nil {
+	if o.Spread, err = p.spread(ctx, client, o); err != nil {
 		return err
 	}
-	o.Asking = o.Fleet.Busy || o.Fleet.Unanswered() > 0 && time.Since(p.opened) < answerTime
+	o.Asking = o.Fleet.Busy || o.Fleet.Unanswered() > 0 && time.Since(p.opening.at) < answerTime
 	// The next poll follows the sums, so that a machine which it is the first to ask has until the next refresh.
-	if time.Since(p.polled) > p.pause(o) {
+	if time.Since(p.last.at) > p.pause(o) {
 		if err = p.poll(ctx, client, o); control.IsFleetBusy(err) {
 			return nil // the last answers stand until the next refresh
 		}
@@ -55,32 +67,44 @@ func (p *polls) fill(ctx context.Context, client *control.Client, o *overview) (
 	return err
 }
 
+// hasNews reports whether no poll has asked about the latest revocation yet.
+func (p *polls) hasNews(o *overview) bool {
+	return o.Revocation != nil && o.Revocation.Height > p.height || !slices.Equal(o.Denied, p.denied)
+}
+
 func (p *polls) pause(o *overview) time.Duration {
 	switch {
-	case o.Revocation != nil && o.Revocation.Height > p.height, !slices.Equal(o.Denied, p.denied):
+	case p.hasNews(o):
 		return pollSoon
 	case o.Fleet.Unanswered() > 0: // after an outage, machines take a moment to link again
-		return min(max(p.polled.Sub(p.opened), pollSoon), pollEvery)
+		return min(max(p.last.at.Sub(p.opening.at), pollSoon), pollEvery)
 	}
 	return pollEvery
 }
 
 func (p *polls) poll(ctx context.Context, client *control.Client, o *overview) error {
 	stamp, err := control.PollRoute.Call(ctx, client, o.Status.Height)
-	if err == nil {
-		p.since, p.last, p.polled = p.last, stamp, time.Now()
-		p.height, p.denied, p.reached = o.Status.Height, o.Denied, o.Status.ReachesFleet()
+	if err != nil {
+		return err
 	}
-	return err
+	p.last = moment{stamp, time.Now()}
+	if p.hasNews(o) {
+		p.news = p.last
+	}
+	p.height, p.denied, p.reached = o.Status.Height, o.Denied, o.Status.ReachesFleet()
+	return nil
 }
 
-func spread(ctx context.Context, client *control.Client, o *overview) (control.Tally, error) {
-	query := control.FleetQuery{Denials: len(o.Denied) > 0}
+func (p *polls) spread(ctx context.Context, client *control.Client, o *overview) (spread, error) {
+	query := control.FleetQuery{Since: p.news.stamp, Denials: len(o.Denied) > 0}
 	if o.Revocation != nil {
 		query.Height = o.Revocation.Height
-	} else if !query.Denials {
-		return control.Tally{}, nil
+	}
+	if p.hasNews(o) || o.Revocation == nil && !query.Denials {
+		return spread{Early: true}, nil
 	}
 	fleet, err := control.FleetRoute.Call(ctx, client, query)
-	return fleet.Tally, err
+	s := spread{Enforcing: fleet.Enforcing(), Asked: fleet.Machines - fleet.Unasked, Unasked: fleet.Unasked}
+	s.Early = s.Enforcing < s.Asked && (fleet.Busy || time.Since(p.news.at) < answerTime)
+	return s, err
 }

@@ -63,3 +63,14 @@ func denied(ctx context.Context, client *control.Client, status *control.Status)
 	}
 	return names, err
 }
+
+// deniers names the signers of the unsealed revocations that the node holds.
+func deniers(unsealed []control.UnsealedRevocation) (names []string) {
+	for _, r := range unsealed {
+		if r.HeldHere && r.State != control.RevocationLapsed {
+			names = append(names, r.By...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

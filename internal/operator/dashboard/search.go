@@ -3,11 +3,13 @@ package dashboard
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 )
 
 const matchesShown = 200
@@ -24,31 +26,41 @@ type search struct {
 	// Machine is the one that the text names exactly, with its chain of trust.
 	Machine *control.Machine
 	// Doubt says why the text may mean a machine that is not shown.
-	Doubt   string
-	Matches []control.Machine
-	More    int
+	Doubt string
+	// Matches are the other machines that it may mean. Unsure counts those of which lost blocks would have told.
+	Matches      []control.Machine
+	More, Unsure int
 }
 
-// search tries text as one machine, then as a depot, a signer, and part of a name.
+// search tries text as one machine, and then as a depot, a signer, and part of a name. Text also finds machines that have gone.
 func (s *source) search(ctx context.Context, q question) (*search, error) {
+	node := service.Service{Node: s.client, Timeout: callTimeout}
 	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer}}
 	if q.text != "" {
-		found, err := control.ResolveRoute.Call(ctx, s.client, []string{q.text})
+		name, err := node.NameAsStored(ctx, q.text)
 		if err != nil {
 			return nil, err
 		}
-		if result.Machine, result.Doubt = found[0].Machine, found[0].Doubt; result.Machine != nil {
-			return result, nil
+		found, err := control.ResolveRoute.Call(ctx, s.client, []string{name})
+		if err != nil {
+			return nil, err
 		}
-		queries = []control.Query{{Depot: q.text}, {Signer: q.text}, {Name: "*" + q.text + "*"}}
+		result.Machine, result.Doubt = found[0].Machine, found[0].Doubt
+		queries = []control.Query{{Name: "*" + q.text + "*", State: control.StateAny}}
+		if result.Machine == nil {
+			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny})
+		}
 	}
 	for _, query := range queries {
-		matches, err := control.MachinesRoute.Call(ctx, s.client, query)
+		list, err := node.List(ctx, query)
 		if err != nil && !control.Is(err, control.NotFound) && !control.Is(err, control.Invalid) {
 			return nil, err
 		}
-		if shown := min(len(matches), matchesShown); shown > 0 {
-			return &search{Matches: matches[:shown], More: len(matches) - shown}, nil
+		matches := slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return result.Machine != nil && m.Identity == result.Machine.Identity })
+		shown := min(len(matches), matchesShown)
+		result.Matches, result.More, result.Unsure = matches[:shown], len(matches)-shown, len(list.Unsure)
+		if shown > 0 {
+			break
 		}
 	}
 	return result, nil

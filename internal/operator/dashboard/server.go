@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 )
 
 //go:embed page.html style.css live.js
@@ -45,8 +46,18 @@ var pageFuncs = template.FuncMap{
 	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1") },
 	"joinItems": joinItems,
 	"shorten":   shorten,
+	"plan":      plan,
+	"vantage":   service.VantageOf,
+	"deniers":   deniers,
+	"date":      func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 	"add":       func(a, b int) int { return a + b },
 	"sub":       func(a, b int) int { return a - b },
+}
+
+// plan gives the lines of `proposal show`.
+func plan(review control.Review) (lines []string) {
+	service.DescribeReview(func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }, review)
+	return lines
 }
 
 // joinItems puts commas between names, and only spaces between sentences.
@@ -137,9 +148,7 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 
 // A view is one page: the overview or a search.
 type view struct {
-	Query string
-	// Live pages keep themselves up to date.
-	Live     bool
+	Query    string
 	Err      error
 	Status   *control.Status
 	Overview *overview
@@ -148,10 +157,10 @@ type view struct {
 
 func (s *Server) view(ctx context.Context, q question) view {
 	status, err := s.source.status(ctx)
-	v := view{Query: q.text, Live: q == question{}, Err: err, Status: &status}
+	v := view{Query: q.text, Err: err, Status: &status}
 	switch {
 	case err != nil:
-	case v.Live:
+	case q == question{}:
 		v.Overview, v.Err = s.source.overview(ctx, status)
 	default:
 		v.Search, v.Err = s.source.search(ctx, q)

@@ -38,10 +38,10 @@ type overview struct {
 	Revocation *control.LogEntry
 	Searching  bool
 	Denied     []string
-	// Spread counts who enforces them.
-	Spread    control.Tally
-	Proposals []control.Review
-	Log       []control.LogEntry
+	Spread     spread
+	Replicas   replicas
+	Proposals  []control.Review
+	Log        []control.LogEntry
 }
 
 func (s *source) status(ctx context.Context) (control.Status, error) {
@@ -56,12 +56,12 @@ func (s *source) status(ctx context.Context) (control.Status, error) {
 }
 
 func (s *source) overview(ctx context.Context, status control.Status) (o *overview, err error) {
+	o = &overview{Status: &status, Replicas: checkReplicas(ctx, &status)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !status.Started.Equal(s.started) {
 		s.started, s.polls, s.revocations = status.Started, polls{}, revocations{}
 	}
-	o = &overview{Status: &status}
 	if o.Log, err = readLog(ctx, s.client, control.LogRequest{Limit: logShown}); err != nil {
 		return nil, err
 	}

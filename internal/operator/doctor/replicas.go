@@ -21,12 +21,7 @@ func (e *exam) checkReplicas(ctx context.Context) {
 	if len(replicas) == 0 {
 		return
 	}
-	errs := make([]error, len(replicas))
-	var group sync.WaitGroup
-	for i, replica := range replicas {
-		group.Go(func() { errs[i] = reach(ctx, replica) })
-	}
-	group.Wait()
+	errs := Reach(ctx, replicas)
 	if !known && slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
 		e.found(Warning, "replicas", "run this again once the process answers", "not all of the first ones can be reached, and only the process knows which are current")
 		return
@@ -80,6 +75,17 @@ func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 
 // errUnproved does not say whether the replica hangs, has been replaced, or is well behind something that intercepts connections.
 var errUnproved = errors.New("something accepts connections there, and did not prove the replica's key")
+
+// Reach opens a link to each replica, and returns for each why that failed, or nil.
+func Reach(ctx context.Context, replicas []trust.Coordinator) []error {
+	errs := make([]error, len(replicas))
+	var group sync.WaitGroup
+	for i, replica := range replicas {
+		group.Go(func() { errs[i] = reach(ctx, replica) })
+	}
+	group.Wait()
+	return errs
+}
 
 func reach(ctx context.Context, replica trust.Coordinator) error {
 	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: trust.GenerateKey(rand.Reader)})

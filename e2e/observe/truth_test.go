@@ -1,0 +1,98 @@
+package observe_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+)
+
+func TestAMachinesPageFollowsItsRevocation(t *testing.T) {
+	n := start(t, "till", "laptop")
+	url := n.dashboard()
+	page := n.open(url + "search?q=laptop")
+	page.shows("Chain of trust")
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--reason", "INC-42", "--actor", "service desk", "--yes"))(t)
+	page.shows("INC-42")
+	page.shows("service desk")
+	page.shows("by the coordinator's clock")
+	page.lacks("main", "trusted", "Chain of trust")
+
+	page.do(chromedp.Navigate(url + "search?q=lap"))
+	page.shows("laptop\trome\tsigner1\trevoked")
+	must(harness.Join(n.ctx, n.Network, n.signer, "lap", "leeds"))(t)
+	page.shows("Chain of trust")
+	page.shows("laptop\trome\tsigner1\trevoked")
+}
+
+func TestARemovedSignerCallsNoMachineSilent(t *testing.T) {
+	n := start(t, "till", "server", "laptop")
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
+	proposed, _ := localnet.Ask[control.Review](n.ctx, n.signer, "signer", "remove", "signer4", "--stolen", "--cut-off", "0", "--yes")
+	must(n.Signers[1].Run(n.ctx, "", "approve", proposed.ID, "--yes"))(t)
+	url, _ := n.dashboardOf(n.Signers[3])
+	page := n.open(url)
+	page.shows("has been removed")
+	page.shows("The machines cannot be asked")
+	page.lacks("main", "0 of 2 machines enforce it", "\tsilent", "a margin of", "not heard")
+	if fleet := must(localnet.Ask[control.Fleet](n.ctx, n.Signers[3], "fleet", "--local"))(t); fleet.Silent > 0 {
+		t.Errorf("fleet counts %+v", fleet.Tally)
+	}
+}
+
+func TestAMachineThatWasNotAskedDoesNotLackARevocation(t *testing.T) {
+	n := start(t, "till", "server", "laptop")
+	page := n.open(n.dashboard())
+	page.shows("2/2 current")
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
+	page.shows("laptop, by signer1")
+	page.lacks("#revocation", "0 of 2")
+	page.shows("2 of 2 machines enforce it")
+	must(harness.Join(n.ctx, n.Network, n.signer, "newcomer", "leeds"))(t)
+	page.holds(`document.getElementById("depots").innerText.includes("leeds")`)
+	page.lacks("#revocation", "2 of 3")
+}
+
+func TestAnAnswerIsOutdatedByTheNextPoll(t *testing.T) {
+	n := start(t, "till", "server")
+	page := n.open(n.dashboard())
+	page.holds(`document.querySelectorAll("#depots .good").length == 2`)
+	page.shows("These are the answers since 2")
+	n.machines[1].Kill()
+	asked := must(localnet.Ask[control.Fleet](n.ctx, n.signer, "fleet"))(t)
+	if cached := must(localnet.Ask[control.Fleet](n.ctx, n.signer, "fleet", "--cached"))(t); asked.Confirmed != 1 || cached.Confirmed != 1 {
+		t.Errorf("fleet counts %+v, and then from the same answers %+v", asked.Tally, cached.Tally)
+	}
+	page.showsWithin(10*time.Second, "0/1 current")
+}
+
+func TestTheDashboardSaysOfAProposalWhatTheCommandDoes(t *testing.T) {
+	n := start(t, "till")
+	must(harness.Join(n.ctx, n.Network, n.Signers[3], "thief", "leeds"))(t)
+	page := n.open(n.dashboard())
+	for _, command := range [][]string{
+		{"signer", "remove", "signer4", "--stolen", "--cut-off", "0", "--yes"},
+		{"enable", "--secrets-dir", t.TempDir() + "/secrets", "--yes"},
+	} {
+		if _, err := n.signer.Run(n.ctx, "", command...); exitCode(err) != 7 {
+			t.Fatalf("%v: %v", command, err)
+		}
+	}
+	page.shows("and shuts out 1")
+	page.shows("thief in leeds (")
+	page.shows("SWITCH THE LOCK ON")
+}
+
+func TestTheDashboardNamesAReplicaThatIsDown(t *testing.T) {
+	n := start(t)
+	n.Replicas[2].Kill()
+	address := must(n.signer.Client().Status(n.ctx))(t).Authority.Replicas[2].Address
+	for _, node := range []*localnet.Node{n.signer, n.Replicas[0]} {
+		url, _ := n.dashboardOf(node)
+		n.open(url).shows("Replicas that cannot be reached from here: " + address)
+	}
+}

@@ -1,0 +1,107 @@
+package service
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+// DescribeReview gives the lines of a plan, for the commands and the dashboard. It never shortens what an approver signs.
+func DescribeReview(line func(string, ...any), review control.Review) {
+	line("The proposal would:")
+	for _, does := range review.Does {
+		line("  %s", does)
+	}
+	if len(review.Does) > MaxShown {
+		line("That is %d steps in all.", len(review.Does))
+	}
+	if review.CutOff != nil {
+		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
+		ListSome(line, review.ShutOut)
+		if review.MayLack != "" {
+			line("That leaves out any blocks that this signer lacks: %s.", review.MayLack)
+			line("If a signer is removed as stolen, every machine that it admitted in those is SHUT OUT too.")
+		}
+		if review.Unknown > 0 {
+			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
+		}
+	}
+	DescribeNote(line, review.Note)
+	describeEnds(line, review.Ends)
+	listDenied(line, review)
+	if review.Problem != "" {
+		line("It cannot take effect: %s.", review.Problem)
+	}
+	if len(review.Approved) > 0 {
+		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
+	}
+	if len(review.Retracted) > 0 {
+		line("DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
+	}
+}
+
+// listDenied leaves none out, since the alarm that follows names only a few.
+func listDenied(line func(string, ...any), review control.Review) {
+	commands := func(machines []control.Machine) {
+		for _, m := range machines {
+			line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
+		}
+	}
+	if count := len(review.RevokedFirst); count > 0 {
+		line("It first REVOKES %s whose unsealed revocations could not be sealed after it.", terminal.Count(count, "machine"))
+		if review.CutOff != nil {
+			line("If a thief made those revocations, propose the removal with --release instead.")
+		}
+	}
+	if count := len(review.Released); count > 0 {
+		line("It LETS BACK IN %s that unsealed revocations block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
+		commands(review.Released)
+	}
+	if count := len(review.LeftOver); count > 0 {
+		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
+		commands(review.LeftOver)
+	}
+}
+
+// DescribeNote gives a note its line, unless it is nil.
+func DescribeNote(line func(string, ...any), note *control.Note) {
+	if note != nil {
+		line("At height %d, %s noted: %s.", note.Height, note.Signer, note)
+	}
+}
+
+// describeEnds is the part of a plan that names the tokens and permits that end with a signer or a recovery.
+func describeEnds(line func(string, ...any), ends control.Ends) {
+	if ends.TokensEnded.Count > 0 {
+		line("It ends %s:", terminal.Count(ends.TokensEnded.Count, "live token"))
+		ListTokens(line, ends.TokensEnded)
+	}
+	if len(ends.PermitsEnded) > 0 {
+		line("It ends %s:", terminal.Count(len(ends.PermitsEnded), "permit"))
+		for _, p := range ends.PermitsEnded {
+			line("  permit %q of %s", p.Label, p.Issuer)
+		}
+	}
+}
+
+// ListTokens gives the first few tokens a line each.
+func ListTokens(line func(string, ...any), some control.SomeTokens) {
+	const shown = 10
+	listed := some.Tokens[:min(len(some.Tokens), shown)]
+	for _, t := range listed {
+		depot, label := "any depot", ""
+		if t.Depot != "" {
+			depot = "depot " + strconv.Quote(t.Depot)
+		}
+		if t.Label != "" {
+			label = ", labelled " + strconv.Quote(t.Label)
+		}
+		line("  token %.16s of %s for %s%s: %s left, until %s", t.ID, t.Issuer, depot, label, terminal.Count(t.Uses-t.Used, "use"), t.Expires.Format(time.RFC3339))
+	}
+	if more := some.Count - len(listed); more > 0 {
+		line("  and %d more, which `meshlock token list` shows", more)
+	}
+}
