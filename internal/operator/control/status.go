@@ -89,9 +89,9 @@ func (s *Status) Unhealthy() string {
 	return s.Unsealable
 }
 
-// ReachesFleet reports whether a server's polls can get to every depot, which takes a replica that has a leader.
+// ReachesFleet reports whether a server's polls can get to every depot, which takes a replica that has a leader. Nobody answers a removed signer.
 func (s *Status) ReachesFleet() bool {
-	return s.Signer != nil && s.Signer.Replicas > 0 && !s.Signer.Leaderless || s.Replica != nil && s.Replica.LeaderAddress != ""
+	return s.Signer != nil && s.Signer.Trusted && s.Signer.Replicas > 0 && !s.Signer.Leaderless || s.Replica != nil && s.Replica.LeaderAddress != ""
 }
 
 // Links counts a node's links and traffic since its role last started.
