@@ -47,7 +47,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
-				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
+				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet(), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
 			head := view.Ledger.State()
 			own.Address = func(k *trust.Credential) netip.AddrPort { return head.Roster.Entry(k.Slot).Address }
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
@@ -75,10 +75,10 @@ func refusedIn(view query.View, lockOff bool) func(*trust.Credential) string {
 	}
 }
 
-func reachesFleet[T any](s *supervisor[T], role T) bool {
+func statusOf[T any](s *supervisor[T], role T) *control.Status {
 	var status control.Status
 	s.report(role, &status)
-	return status.ReachesFleet()
+	return &status
 }
 
 // A poller lets the requests that wait for a turn share one poll.
@@ -169,10 +169,13 @@ func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Tim
 	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
 		return time.Time{}, control.FleetBusy()
 	}
-	if reachesFleet(p.s, k) {
+	status := statusOf(p.s, k)
+	if status.ReachesFleet() {
 		p.reports.Sent(poll)
 	}
-	p.caller.Polled(poll)
+	if status.Signer == nil || status.Signer.Trusted { // no machine answers any other signer
+		p.caller.Polled(poll)
+	}
 	p.last.Store(&sentPoll{now, poll.Asked, height})
 	return poll.Asked, nil
 }
