@@ -6,10 +6,10 @@
 
 **Cause:** Only machines with a record counted as earlier holders.
 
-**Fix:** If any machine went in a gap without a record, `--yes` refuses the name of each machine that joined after that gap began. The names in lost blocks cannot be known, so no narrower rule is safe.
+**Fix:** If any machine went in a gap without a record, `--yes` refuses the name of each machine that may have joined after it, since the lost name cannot be known. Mesh addresses give that order, unless some have been given out twice. Then every machine that joined after the gap began counts.
 
-**Wrong guesses:** None.
+**Wrong guesses:** The first fix refused every machine that joined after the gap began, which `TestScripts/identities_last_two_recoveries` showed to be too many.
 
 **Cost:** After such a recovery, scripts and API callers must give identities or addresses for newer machines. Looking up such a name reads the former machines once.
 
-**Test:** `TestANameMayHaveHadAHolderThatLostBlocksRevoked`.
+**Test:** `TestANameMayHaveHadAHolderThatLostBlocksRevoked`, `TestANameIsInDoubtWhateverItsAddressOnceAddressesAreUsedAgain`.

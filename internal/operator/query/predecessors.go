@@ -3,7 +3,9 @@ package query
 import (
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // This file finds the earlier holders of a name that the log alone does not show.
@@ -50,9 +52,48 @@ func (v View) lostPredecessors(searches []*search) (finish func() error) {
 	return func() error {
 		l, err := find()
 		first := slices.IndexFunc(l.forgotten, func(count int) bool { return count > 0 })
+		if first < 0 {
+			return err
+		}
+		began := l.gaps[first].After
+		lowest := v.lowestForgottenHost(l.all, began)
 		for s, height := range admitted {
-			s.lostPredecessor = first >= 0 && height > l.gaps[first].After
+			s.lostPredecessor = height > began && s.found[0].Host() > lowest
 		}
 		return err
 	}
+}
+
+// lowestForgottenHost returns a mesh address that was given out no later than any machine without a record joined, above a height.
+// While addresses go out in order and only once, such a machine leaves a hole. Otherwise it returns 0.
+func (v View) lowestForgottenHost(all []ledger.Machine, began uint64) (host roster.Host) {
+	if v.reusedSlotAddresses(began) {
+		return 0
+	}
+	holders := map[roster.Host]int{0: 1}
+	for _, m := range all {
+		holders[m.Host()]++
+	}
+	for _, m := range all {
+		joinedBefore := !m.StandsIn() && m.Admitted <= began
+		if m.Host() > v.head.Summary.LastHost() || !joinedBefore && holders[m.Host()] > 1 {
+			return 0 // the addresses have reached the end of their range, and begun again
+		} else if joinedBefore {
+			host = max(host, m.Host())
+		}
+	}
+	for holders[host] > 0 {
+		host++
+	}
+	return host
+}
+
+// reusedSlotAddresses reports whether a machine may have joined above a height with a freed slot's address, as they can while old agents are supported.
+func (v View) reusedSlotAddresses(began uint64) bool {
+	then := v.head.Back(began)
+	from, to := &then.Summary, &v.head.Summary
+	if i := slices.IndexFunc(v.head.Epochs, func(e trust.Checkpoint) bool { return e.Summary.Extension.Settings.OldAgentsEnded }); i >= 0 {
+		to = &v.head.Epochs[i].Summary
+	}
+	return !from.Extension.Settings.OldAgentsEnded && to.Admissions-from.Admissions != uint64(to.Slots-from.Slots)
 }
