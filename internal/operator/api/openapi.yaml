@@ -197,7 +197,7 @@ paths:
         - {name: follow, in: query, description: "Go on sending events as they are sealed.", schema: {type: boolean}}
         - {name: kind, in: query, description: "Kinds, with commas between.", schema: {type: string}}
         - {name: depot, in: query, schema: {type: string}}
-        - {name: machine, in: query, description: "A name, mesh address or whole identity.", schema: {type: string}}
+        - {name: machine, in: query, description: "A key or its start, or a name or mesh address, which stands for each of its holders.", schema: {type: string}}
         - $ref: "#/components/parameters/local"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -282,6 +282,7 @@ components:
       properties:
         at_height: {type: integer}
         signers_not_heard: {$ref: "#/components/schemas/Texts", description: "Their unsealed revocations may be unknown here."}
+        lock_off: {type: boolean, description: "Machines also accept those that are cut off."}
 
     Machine:
       type: object
@@ -386,7 +387,7 @@ components:
         id: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: "The same on every server."}
         height: {type: integer}
         time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
-        kind: {type: string, examples: [admit, rotate, revoke, note, leave, re-vouch, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
+        kind: {type: string, examples: [admit, rotate, revoke, note, leave, re-vouch, cut-off, reinstate, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
         by: {$ref: "#/components/schemas/Texts"}
         name: {type: string}
         identity: {$ref: "#/components/schemas/Key"}

@@ -28,8 +28,8 @@ import (
 // A Point chooses the last head at or below a height.
 type Point struct {
 	Height uint64
-	// Machine picks the machines whose Endings are wanted, and may be nil. Earlier is a stand-in's last credential, or nil.
-	Machine func(k, earlier *trust.Credential) bool
+	// Machine picks the credentials and stand-ins that are asked about, and may be nil.
+	Machine func(*trust.Credential) bool
 }
 
 func (p Point) excludes(h *trust.Header) bool { return h.Height > p.Height }
@@ -55,13 +55,13 @@ type Result struct {
 	Credentials []*trust.Credential
 	// Earlier has, by slot, the last credential that the file gives for each of those that is a stand-in, if any.
 	Earlier map[uint32]*trust.Credential
+	// Picked has, by slot, what the Point picked among all the credentials that each of those machines has anywhere in the log.
+	Picked map[uint32][]*trust.Credential
 	// Endings are those of the Point's machines up to that head, in the log's order.
 	Endings []Ending
 	// Notes has the whole log's notes by identity, and PermitLabels its permits' labels by key, if the Point asks about machines.
 	Notes        map[trust.PublicKey][]*trust.Logged
 	PermitLabels map[trust.PublicKey]string
-	// Restored gives the identity of the machine whose credential took each stand-in's place.
-	Restored map[trust.PublicKey]trust.PublicKey
 }
 
 type pass struct {
@@ -76,9 +76,9 @@ type pass struct {
 	stamped stampedHeads
 	// verified says that the signatures need no checking, since the same log has passed Verify.
 	verified bool
-	// stoodIn has, by identity, the stand-in whose place a machine's credential took.
-	stoodIn map[trust.PublicKey]*trust.Credential
-	passed  bool
+	passed   bool
+	// passedOn has the slots that another machine may have taken since the Point.
+	passedOn map[uint32]bool
 	// earlier is Earlier for the head that the pass has reached.
 	earlier map[uint32]*trust.Credential
 }
@@ -122,9 +122,9 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 		return nil, err
 	}
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
-		stamped: newStampedHeads(stamps), stoodIn: map[trust.PublicKey]*trust.Credential{}}
+		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
-		Restored: map[trust.PublicKey]trust.PublicKey{}, Notes: map[trust.PublicKey][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
+		Picked: map[uint32][]*trust.Credential{}, Notes: map[trust.PublicKey][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
 	p.stamped.reach(state.Head())
 
 	replays, ctx := errgroup.WithContext(ctx)

@@ -14,30 +14,37 @@ type Ending struct {
 	Height uint64
 	// Cause is the update that revoked it or by which it left. It is nil if that update is lost.
 	Cause *trust.Update
+	// Picked is what the Point picked among all its credentials.
+	Picked []*trust.Credential
+}
+
+// noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
+func (p *pass) noteCredential(k *trust.Credential) {
+	if p.point.Machine != nil && !p.passedOn[k.Slot] && p.point.Machine(k) {
+		p.Picked[k.Slot] = append(p.Picked[k.Slot], k)
+	}
 }
 
 // noteEnding keeps the end of a machine, if the Point asks about that machine and has not been passed.
 func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Update) {
-	if p.passed || p.point.Machine == nil {
-		return
-	}
-	earlier, standIn := p.earlier[k.Slot], p.stoodIn[k.Identity]
-	if p.point.Machine(k, earlier) || earlier != nil && p.point.Machine(earlier, nil) || standIn != nil && p.point.Machine(standIn, nil) {
-		p.Endings = append(p.Endings, Ending{cmp.Or(earlier, k), height, cause})
+	if p.passed {
+		p.passedOn[k.Slot] = true
+	} else if picked := p.Picked[k.Slot]; picked != nil {
+		p.Endings = append(p.Endings, Ending{cmp.Or(p.earlier[k.Slot], k), height, cause, picked})
+		delete(p.Picked, k.Slot)
 	}
 }
 
-// noteEffect follows an effect that may end a machine, or put a credential in the place of its stand-in.
+// noteEffect follows an effect that may end a machine, or give it a credential.
 func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Update) {
-	if e.Old == nil {
-		return
-	}
-	if e.New == nil {
+	if e.New != nil {
+		p.noteCredential(e.New)
+	} else if e.Old != nil {
 		p.noteEnding(e.Old, height, cause)
-	} else if e.Old.StandsIn() {
-		p.Restored[e.Old.Identity], p.stoodIn[e.New.Identity] = e.New.Identity, e.Old
 	}
-	delete(p.earlier, e.Old.Slot)
+	if e.Old != nil {
+		delete(p.earlier, e.Old.Slot)
+	}
 }
 
 // keepRecord keeps what explains revocations. It goes on past the Point, since a note is sealed after its revocation.

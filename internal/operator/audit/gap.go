@@ -116,4 +116,7 @@ func (p *pass) beginAgain(at *trust.State) {
 		}
 	}
 	p.earlier, p.directory = earlier, trust.RecoveredDirectory(at, nil)
+	for k := range p.directory.Credentials() {
+		p.noteCredential(k)
+	}
 }

@@ -87,7 +87,7 @@ func FuzzVerifyAcrossAGap(f *testing.F) {
 
 func TestAuditKnowsWhoAStandInIsAndWhoHasGone(t *testing.T) {
 	n, file := lostLog(func(*trust.Update) {})
-	everyone := audit.Point{Height: math.MaxUint64, Machine: func(_, _ *trust.Credential) bool { return true }}
+	everyone := audit.Point{Height: math.MaxUint64, Machine: func(*trust.Credential) bool { return true }}
 	result := trusttest.Must(audit.Verify(t.Context(), bytes.NewReader(file), n.ID, everyone))
 	if k := result.Earlier[2]; len(result.Earlier) != 1 || k == nil || k.Name != "machine-2" {
 		t.Errorf("it knows %v", result.Earlier)

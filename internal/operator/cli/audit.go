@@ -69,12 +69,15 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "at", "machine") },
 		RunE: a.run(func(args []string) error {
-			q := auditQuestion{path: args[0], machine: composed(machine), list: list}
+			q := auditQuestion{path: args[0], machine: machine, list: list}
 			result, err := a.audit(q, network, at)
 			if err != nil {
 				return err
 			}
-			report := q.report(result)
+			report, err := q.report(result)
+			if err != nil {
+				return err
+			}
 			var none error
 			if machine != "" && len(report.At.Machines) == 0 {
 				none = absent(result, q.machine, report.At.Gone)
@@ -109,7 +112,7 @@ func (q auditQuestion) point(height uint64) audit.Point {
 	if q.machine == "" {
 		return audit.Point{Height: height}
 	}
-	return audit.Point{Height: height, Machine: func(k, earlier *trust.Credential) bool { return query.Means(q.machine, k, earlier) }}
+	return audit.PointFor(height, q.machine)
 }
 
 // read opens the file for one pass, and words that pass's failure.
@@ -175,7 +178,12 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		if err != nil {
 			return nil, err
 		}
-		if x, y := q.report(low).At, q.report(high).At; reflect.DeepEqual(x.Machines, y.Machines) && len(x.Gone) == len(y.Gone) {
+		x, lowErr := q.report(low)
+		y, highErr := q.report(high)
+		if err := cmp.Or(lowErr, highErr); err != nil {
+			return nil, err
+		}
+		if reflect.DeepEqual(x.At.Machines, y.At.Machines) && len(x.At.Gone) == len(y.At.Gone) {
 			a.note("By the signers' stamps, that time lies between heights %d and %d. The machine is the same throughout.", span.Low, span.High)
 			return low, nil
 		}
@@ -222,10 +230,10 @@ func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
 	return m
 }
 
-func (q auditQuestion) report(r *audit.Result) auditReport {
-	name, list := q.machine, q.list
-	if listed := new(trust.PublicKey); listed.UnmarshalText([]byte(name)) == nil && r.Restored[*listed] != (trust.PublicKey{}) {
-		name = r.Restored[*listed].String()
+func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
+	meant, gone, err := r.Find(q.machine)
+	if err != nil {
+		return auditReport{}, err
 	}
 	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
 	if r.Bookkeeping > 0 {
@@ -249,22 +257,22 @@ func (q auditQuestion) report(r *audit.Result) auditReport {
 		} else if k.StandsIn() {
 			report.At.Unknown++
 		}
+		if k != meant && (!q.list || q.machine != "") {
+			continue
+		}
+		described := query.Credential(r.Authority, k)
 		if earlier := r.Earlier[k.Slot]; earlier != nil {
-			k = new(*k)
-			k.Name, k.Depot = earlier.Name, earlier.Depot
+			described.Name, described.Depot = earlier.Name, earlier.Depot
 		}
-		if list && name == "" || query.Means(name, k, r.Earlier[k.Slot]) {
-			described := query.Credential(r.Authority, k)
-			if cutOff == nil && name != "" {
-				described.Chain = query.Chain(r.Authority, k)
-			}
-			report.At.Machines = append(report.At.Machines, described)
+		if cutOff == nil && k == meant {
+			described.Chain = query.Chain(r.Authority, k)
 		}
+		report.At.Machines = append(report.At.Machines, described)
 	}
-	for _, ending := range r.Endings {
+	for _, ending := range gone {
 		report.At.Gone = append(report.At.Gone, describeEnding(r, ending))
 	}
-	return report
+	return report, nil
 }
 
 func (a *app) printAudit(r *auditReport) {
@@ -287,7 +295,7 @@ func (a *app) printAudit(r *auditReport) {
 		a.printMachines(r.At.Machines)
 	}
 	if len(r.At.Machines) == 1 {
-		a.printChain(&r.At.Machines[0])
+		a.printChain(&r.At.Machines[0], false)
 	}
 	for _, m := range r.At.Gone {
 		a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)

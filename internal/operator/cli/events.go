@@ -24,7 +24,7 @@ func bindEventFlags(cmd *cobra.Command, q *control.EventQuery) {
 	flags.BoolVarP(&q.Wait, "follow", "f", false, "go on listing events as they are sealed (from now, unless --after is given)")
 	flags.StringSliceVar(&q.Kinds, "kind", nil, "list only events of these `kinds`, such as admit,revoke,note")
 	flags.StringArrayVar(&q.Depots, "depot", nil, "list only events in this `depot` (repeatable)")
-	flags.StringVar(&q.Machine, "machine", "", "list only events of the `machine` with this name, mesh address or identity")
+	flags.StringVar(&q.Machine, "machine", "", "list only events of the `machine` with this key, or of each that has had this name or mesh address")
 	for _, flag := range eventFlags {
 		cmd.MarkFlagsMutuallyExclusive(flag, "before")
 		cmd.MarkFlagsMutuallyExclusive(flag, "limit")
@@ -43,11 +43,31 @@ func (a *app) streamEvents(cmd *cobra.Command, q control.EventQuery) error {
 		}
 		q.After = control.EndOf(status.Height)
 	}
+	if err := a.checkFollowed(client, q); err != nil {
+		return err
+	}
 	err := a.service(client).Events(a.ctx, q, a.printEvents)
 	if q.Wait && a.ctx.Err() != nil {
 		return nil //nolint:nilerr // a signal is how a follower ends
 	}
 	return err
+}
+
+// checkFollowed keeps a mistyped machine from passing for one without events. A follower may wait for a machine to join.
+func (a *app) checkFollowed(client *control.Client, q control.EventQuery) error {
+	if q.Machine == "" {
+		return nil
+	}
+	chosen, err := a.service(client).Resolve(a.ctx, q.Machine)
+	switch _, meaning := chosen.Meaning(q.Machine); {
+	case err != nil:
+		return err
+	case meaning.Ambiguous, meaning.Machine == nil && !q.Wait:
+		return noSuchMachine(meaning)
+	case meaning.Machine == nil, meaning.Doubt != "":
+		a.note("Note that %s.", cmp.Or(meaning.Problem, meaning.Doubt))
+	}
+	return nil
 }
 
 // printEvents gives each event a line. In JSON the lines have no envelope, since a stream has no end to close one.

@@ -189,23 +189,25 @@ func (a *app) showCommand() *cobra.Command {
 				}
 				revokedRows(table, m.Revoked)
 				table.Flush()
-				a.printChain(&m)
+				a.printChain(&m, from.LockOff)
 			})
 		}),
 	})
 }
 
-func (a *app) printChain(m *control.Machine) {
-	if m.State == control.StateUnknown {
+func (a *app) printChain(m *control.Machine, lockOff bool) {
+	switch passage := m.Passage(lockOff); {
+	case passage == control.MayPass:
 		a.say("\n%s may still pass traffic: %s.", m.Name, m.Reason)
-		return
-	} else if m.State != control.StateTrusted {
+	case passage == control.Barred:
 		a.say("\n%s is refused: %s.", m.Name, m.Reason)
-		return
-	}
-	a.say("\n%s passes the gate:", m.Name)
-	for _, link := range m.Chain {
-		a.say("  - %s", link)
+	case m.State != control.StateTrusted:
+		a.say("\n%s is let in only because the lock is off, and not through a relay: %s.", m.Name, m.Reason)
+	default:
+		a.say("\n%s passes the gate:", m.Name)
+		for _, link := range m.Chain {
+			a.say("  - %s", link)
+		}
 	}
 }
 
@@ -230,8 +232,8 @@ func (a *app) whyCommand() *cobra.Command {
 		Short: "Say whether two machines may talk, with the signatures or the reason",
 		Long: `Say whether two machines may talk, with each one's chain of signatures or the
 reason for its refusal. Run it on a signer or replica. It exits with code 3 if
-they may not, and with 5 if no quorum confirms that this node's head is current,
-or if the log has lacked a machine's credential since a recovery.
+they may not, with 4 if there is no such machine, and with 5 if no quorum confirms that
+this node's head is current, or if the log has lacked a machine's credential since a recovery.
 
 If they may, it polls the fleet, and names what else stands in the way, such as a
 machine that is off, or NAT without relays. To see more, run ` + "`meshlock ping`" + ` on one
@@ -250,32 +252,39 @@ of them: that tries the network, and shows what those two enforce at their own h
 				return invalid("a machine does not hold the log that `why` reads").
 					WithHint("run it on a signer or replica; here, `meshlock ping MACHINE` tells what this machine enforces")
 			}
-			for i := range args {
-				if args[i], err = a.service(client).NameAsStored(a.ctx, args[i]); err != nil {
-					return err
-				}
-			}
-			ends, err := call(a, client, control.ResolveRoute, args)
+			chosen, err := a.service(client).Resolve(a.ctx, args...)
 			if err != nil {
 				return err
 			}
-			trusted := func(r control.Resolution) bool { return r.Machine != nil && r.Machine.State == control.StateTrusted }
-			mayPass := func(r control.Resolution) bool {
-				return trusted(r) || r.Doubt != "" || r.Machine != nil && r.Machine.State == control.StateUnknown
+			v, passage := verdict{Height: status.Height, LockOff: status.LockOff}, control.Passes
+			for _, text := range args {
+				_, end := chosen.Meaning(text)
+				switch {
+				case end.Doubt != "":
+					passage = min(passage, control.MayPass)
+				case end.Machine == nil:
+					return noSuchMachine(end)
+				default:
+					passage = min(passage, end.Machine.Passage(status.LockOff))
+				}
+				v.Ends = append(v.Ends, end)
 			}
-			v := verdict{CanTalk: trusted(ends[0]) && trusted(ends[1]), Height: status.Height, LockOff: status.LockOff, Ends: ends}
-			v.Unknown = !v.CanTalk && mayPass(ends[0]) && mayPass(ends[1])
+			v.CanTalk, v.Unknown = passage == control.Passes, passage == control.MayPass
 			if v.CanTalk {
 				defer a.noteUnheard(service.VantageOf(&status))
 			}
 			if v.CanTalk && poll && (!a.json || cmd.Flags().Changed("poll")) {
-				v.Polled, v.Obstacles = true, a.findObstacles(client, &status, ends)
+				v.Polled, v.Obstacles = true, a.findObstacles(client, &status, v.Ends)
 			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
 	}
 	cmd.Flags().BoolVar(&poll, "poll", true, "ask the machines too; with --json, only if this flag is given")
 	return a.withLocal(cmd)
+}
+
+func noSuchMachine(meaning control.Resolution) error {
+	return control.Errorf(control.NotFound, "%s", meaning.Problem).WithHint("`meshlock list --name 'part*'` searches")
 }
 
 func (v verdict) refusal(names []string) error {
@@ -300,7 +309,7 @@ func (a *app) printVerdict(v verdict, names []string) {
 		if end.Machine == nil {
 			a.say("\nUnknown: %s.", end.Problem)
 		} else {
-			a.printChain(end.Machine)
+			a.printChain(end.Machine, v.LockOff)
 		}
 		if end.Machine != nil && end.Doubt != "" {
 			a.say("Note that %s.", end.Doubt)

@@ -111,6 +111,9 @@ func (a *app) relayRemove() *cobra.Command {
 					return err
 				}
 				identity = m.Identity
+				if i := slices.IndexFunc(authority.Relays, func(r control.Relay) bool { return r.Is(&m) }); i >= 0 {
+					identity = authority.Relays[i].Identity
+				}
 			}
 			return a.propose(control.Draft{Edit: control.Edit{DropRelays: []trust.PublicKey{identity}}})
 		}),

@@ -18,7 +18,7 @@ var EventsRoute = Route[EventQuery, Events]{Path: "/v1/events"}
 // An EventID is an event's place in the log. It is the same on every server, and under every filter.
 type EventID struct {
 	Height uint64
-	// Index counts the block's events from zero.
+	// Index orders the block's events. It may skip numbers.
 	Index uint32
 }
 
@@ -56,7 +56,7 @@ type EventQuery struct {
 	Wait   bool     `json:"wait,omitempty"`
 	Kinds  []string `json:"kinds,omitempty"`
 	Depots []string `json:"depots,omitempty"`
-	// Machine is a name, a mesh address or a whole identity.
+	// Machine is an identity, or a name or mesh address, which stands for each machine that has had it.
 	Machine string `json:"machine,omitempty"`
 }
 

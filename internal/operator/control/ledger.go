@@ -179,6 +179,8 @@ type LookUp struct {
 type Resolution struct {
 	Machine *Machine `json:"machine,omitempty"`
 	Problem string   `json:"problem,omitempty"`
+	// Ambiguous says that the text could mean several machines.
+	Ambiguous bool `json:"ambiguous,omitempty"`
 	// Doubt says why the text may mean a machine that is in, though it led to none or to one that has gone.
 	Doubt string `json:"doubt,omitempty"`
 	// Predecessor is the last revoked machine that had the name or mesh address before Machine did.
@@ -223,3 +225,28 @@ func (e LogEntry) Authors() string {
 
 // BackUpStopped is the hint for a node that gives no snapshot.
 const BackUpStopped = "stop it and repeat the backup, which then writes nothing to its disk"
+
+// SameMachine reports whether two targets are of one admission, though either may be a stand-in's.
+func SameMachine(a, b trust.Target) bool { return a.MayName(b) || b.MayName(a) }
+
+// A Passage is what the gates of machines do with a peer, once they have the same head and denials as the server.
+type Passage uint8
+
+// The passages are in order, so that of a pair is the lesser of the two.
+const (
+	Barred Passage = iota
+	// MayPass is for a machine whose credential the log lacks.
+	MayPass
+	Passes
+)
+
+// Passage says whether the machine's peers accept it. With the lock off they take a replica's word in place of its vouch.
+func (m *Machine) Passage(lockOff bool) Passage {
+	switch {
+	case m.State == StateTrusted, m.State == StateCutOff && lockOff:
+		return Passes
+	case m.State == StateUnknown:
+		return MayPass
+	}
+	return Barred
+}

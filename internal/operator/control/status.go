@@ -240,6 +240,14 @@ type Relaying struct {
 type Relay struct {
 	Identity  trust.PublicKey  `json:"identity"`
 	Addresses []netip.AddrPort `json:"addresses"`
+	// Slot and Admitted tell its machine while that has a stand-in.
+	Slot     uint32 `json:"slot"`
+	Admitted uint64 `json:"admitted"`
+}
+
+// Is reports whether a machine is the relay.
+func (r *Relay) Is(m *Machine) bool {
+	return r.Identity == m.Identity || SameMachine(trust.Target{Identity: r.Identity, Slot: r.Slot, Admitted: r.Admitted}, m.Target())
 }
 
 // Signer is a current or removed signer.

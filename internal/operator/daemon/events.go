@@ -2,20 +2,15 @@ package daemon
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/ledger"
 )
 
-const (
-	// eventPatience is the longest that a call waits for a new block. The role may have been started again meanwhile, with another ledger.
-	eventPatience = 500 * time.Millisecond
-	// identifiedAtOnce keeps one turn of the role to about a millisecond.
-	identifiedAtOnce = 128
-)
+// eventPatience is the longest that a call waits for a new block. The role may have been started again meanwhile, with another ledger.
+const eventPatience = 500 * time.Millisecond
 
 // eventsRoute serves the event stream, a page at a time.
 func eventsRoute[T any](server *control.Server, s *supervisor[*keeper[T]]) {
@@ -38,31 +33,11 @@ func eventsRoute[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		if err != nil {
 			return control.Events{}, err
 		}
-		page, err := now.view.Events(q, func(identities []trust.PublicKey) ([]*trust.Credential, error) {
-			return credentialsOf(ctx, s, identities)
+		page, err := now.view.Events(q, func(read func(*ledger.Ledger) error) error {
+			_, err := ask(ctx, s, func(k *keeper[T]) (none control.None, _ error) { return none, read(k.storage().Ledger) })
+			return err
 		})
 		page.Stale = now.stale
 		return page, classify(s.met(err))
 	})
-}
-
-// credentialsOf returns the last credential of each identity, or nil for one that the log does not know.
-func credentialsOf[T any](ctx context.Context, s *supervisor[*keeper[T]], identities []trust.PublicKey) (all []*trust.Credential, _ error) {
-	for some := range slices.Chunk(identities, identifiedAtOnce) {
-		found, err := ask(ctx, s, func(k *keeper[T]) (found []*trust.Credential, _ error) {
-			for _, identity := range some {
-				m, err := k.storage().Identified(identity)
-				if err != nil {
-					return nil, err
-				}
-				found = append(found, m.Credential)
-			}
-			return found, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, found...)
-	}
-	return all, nil
 }

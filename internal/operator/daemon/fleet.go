@@ -68,8 +68,8 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 
 func refusedIn(view query.View, lockOff bool) func(*trust.Credential) string {
 	return func(k *trust.Credential) string {
-		if state := view.Describe(ledger.Machine{Credential: k}).State; state == control.StateBlocked || state == control.StateCutOff && !lockOff {
-			return state
+		if m := view.Describe(ledger.Machine{Credential: k}); m.Passage(lockOff) == control.Barred {
+			return m.State
 		}
 		return ""
 	}

@@ -1,21 +1,42 @@
 package query
 
 import (
-	"net/netip"
+	"math"
 	"slices"
 	"strings"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 )
 
-// eventPageBytes is about how much of the log one page of events reads.
-const eventPageBytes = 512 << 10
+const (
+	// eventPageBytes is about how much of the log one page of events reads.
+	eventPageBytes = 512 << 10
+	// gapIndex puts a gap after every event of its last block, so a follower that had read part of that block is told too.
+	gapIndex = math.MaxUint32 - 1
+	// identifiedAtOnce keeps one Turn to about a millisecond.
+	identifiedAtOnce = 128
+)
+
+// A Turn runs a function on the ledger's goroutine, and waits for it.
+type Turn func(func(*ledger.Ledger) error) error
+
+// An event has the credential of its machine, if it concerns one that is known.
+type event struct {
+	control.Event
+	machine *trust.Credential
+}
+
+func (e event) about(k *trust.Credential) event {
+	e.machine, e.Name, e.Identity, e.MeshIP, e.Depot = k, k.Name, k.Identity, k.MeshAddress(), k.Depot
+	return e
+}
 
 // EventKinds lists every kind of event.
 func EventKinds() []string {
-	kinds := []string{"gap", migrate.KindBookkeeping}
+	kinds := []string{"gap", kindCutOff, kindReinstate, migrate.KindBookkeeping}
 	for kind := trust.KindAdmit; !strings.HasPrefix(kind.String(), "kind-"); kind++ {
 		if kind != trust.KindDenial { // to an operator that is a revocation
 			kinds = append(kinds, kind.String())
@@ -24,20 +45,28 @@ func EventKinds() []string {
 	return kinds
 }
 
-// Events returns a page of the events after the query's place. It reads only blocks, so any goroutine may call it.
-// A note names its machines only by their identities, and identify must give the credential of each, or nil.
-func (v View) Events(q control.EventQuery, identify func([]trust.PublicKey) ([]*trust.Credential, error)) (control.Events, error) {
+// Events returns a page of the events after the query's place. Any goroutine but the ledger's may call it.
+func (v View) Events(q control.EventQuery, turn Turn) (control.Events, error) {
 	for _, kind := range q.Kinds {
 		if !slices.Contains(EventKinds(), kind) {
 			return control.Events{}, control.Errorf(control.Invalid, "no event has the kind %q", kind).WithHint("the kinds are %s", strings.Join(EventKinds(), ", "))
 		}
 	}
-	page, err := v.allEvents(BlocksBefore(q.After))
+	page := control.Events{Head: v.head.Height()}
+	events, through, err := v.allEvents(BlocksBefore(q.After), turn)
 	if err == nil {
-		err = identifyNoted(page.List, identify)
+		err = identifyNoted(events, turn)
 	}
-	wanted := eventFilter(q)
-	page.List = slices.DeleteFunc(page.List, func(e control.Event) bool { return !wanted(&e) })
+	if err != nil {
+		return page, err
+	}
+	wanted, err := eventFilter(q, turn)
+	page.Through, page.List = through, make([]control.Event, 0, len(events))
+	for i := 0; err == nil && i < len(events); i++ {
+		if wanted(&events[i]) {
+			page.List = append(page.List, events[i].Event)
+		}
+	}
 	return page, err
 }
 
@@ -49,53 +78,61 @@ func BlocksBefore(after control.EventID) uint64 {
 	return after.Height - 1
 }
 
-func (v View) allEvents(after uint64) (control.Events, error) {
-	page := control.Events{Through: after, Head: v.head.Height()}
-	if after >= page.Head {
-		return page, nil
+func (v View) allEvents(after uint64, turn Turn) (events []event, through uint64, _ error) {
+	if after >= v.head.Height() {
+		return nil, after, nil
 	}
 	if gap := v.Ledger.GapAt(after + 1); gap != nil {
-		page.List, page.Through = []control.Event{otherEvent(v.gapEntry(gap))}, gap.End()
-		page.List[0].ID.Height = gap.End()
-		return page, nil
+		e := otherEvent(v.gapEntry(gap))
+		e.ID = control.EventID{Height: gap.End(), Index: gapIndex}
+		return []event{e}, gap.End(), nil
 	}
 	blocks, err := v.Ledger.Blocks(after, eventPageBytes)
-	for i := 0; err == nil && i < len(blocks) && blocks[i].Header.Height <= page.Head; i++ {
-		page.List, err = v.appendBlock(page.List, &blocks[i].Block)
-		page.Through++
+	for i := 0; err == nil && i < len(blocks) && blocks[i].Header.Height <= v.head.Height(); i++ {
+		events, err = v.appendBlock(events, &blocks[i].Block, turn)
+		after++
 	}
-	return page, err
+	return events, after, err
 }
 
-// appendBlock numbers a block's events. Followers store those numbers, so an event must never be added to or taken from an old kind of update.
-func (v View) appendBlock(events []control.Event, block *trust.Block) ([]control.Event, error) {
+// appendBlock numbers a block's events. Followers store those numbers, so appendEntry must never
+// give more or fewer for an old kind of update. The changes of standing therefore come last.
+func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]event, error) {
 	entries, err := block.Entries()
+	if err != nil {
+		return nil, err
+	}
 	first := len(events)
 	for i := range entries {
 		events = v.appendEntry(events, &block.Header, &entries[i])
 	}
+	for i := range events[first:] {
+		events[first+i].ID.Index = uint32(i)
+	}
+	standing, err := v.standingEvents(&block.Header, entries, uint32(len(events)-first), turn)
+	events = append(events, standing...)
 	height, time := block.Header.Height, HeaderTime(&block.Header)
 	for i := range events[first:] {
 		e := &events[first+i]
-		e.ID, e.Height, e.Time = control.EventID{Height: height, Index: uint32(i)}, height, time
+		e.ID.Height, e.Height, e.Time = height, height, time
 	}
 	return events, err
 }
 
-func (v View) appendEntry(events []control.Event, header *trust.Header, e *trust.Entry) []control.Event {
+func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) []event {
 	u := &e.Update
 	switch u.Kind {
 	case trust.KindAdmit, trust.KindRotate, trust.KindRevoke, trust.KindDenial, trust.KindLeave, trust.KindRevouch, trust.KindRestore, trust.KindReclaim:
 		for item, outcome := range e.Outcomes {
 			if outcome.Refusal == 0 {
-				events = append(events, v.machineEvent(u, item, outcome))
+				events = append(events, v.machineEvent(header.Height, u, item, outcome))
 			}
 		}
 	case trust.KindNote:
 		by := Deciders(v.head.Authority(), u)
 		note := Note(v.head.Authority(), &trust.Logged{Height: header.Height, Signer: u.Signer, Record: u.Record}, v.labels)
 		for _, m := range u.Record.(*trust.Note).Machines {
-			events = append(events, control.Event{Kind: u.Kind.String(), By: by, Identity: m.Identity, Note: note})
+			events = append(events, event{Event: control.Event{Kind: u.Kind.String(), By: by, Identity: m.Identity, Note: note}})
 		}
 	default:
 		if u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0 {
@@ -113,67 +150,89 @@ func (v View) appendEntry(events []control.Event, header *trust.Header, e *trust
 }
 
 // otherEvent is the one event of an update that concerns no single machine.
-func otherEvent(entry control.LogEntry) control.Event {
-	return control.Event{Height: entry.Height, Time: entry.Time, Kind: entry.Kind, By: entry.By, Detail: strings.Join(entry.Items, "; ")}
+func otherEvent(entry control.LogEntry) event {
+	return event{Event: control.Event{Height: entry.Height, Time: entry.Time, Kind: entry.Kind, By: entry.By, Detail: strings.Join(entry.Items, "; ")}}
 }
 
-func (v View) machineEvent(u *trust.Update, item int, outcome trust.Outcome) control.Event {
-	event, k := control.Event{Kind: u.Kind.String()}, outcome.Old
+func (v View) machineEvent(height uint64, u *trust.Update, item int, outcome trust.Outcome) event {
+	e, k := event{Event: control.Event{Kind: u.Kind.String()}}, v.named(outcome.Old)
 	switch u.Kind {
 	case trust.KindAdmit:
 		admission := &u.Admissions[item]
-		k = &trust.Credential{Subject: admission.Subject, Slot: outcome.Slot, Fresh: outcome.Fresh}
-		event.By, event.Token = Deciders(v.head.Authority(), u), admission.Token
+		k = &trust.Credential{Subject: admission.Subject, Slot: outcome.Slot, Fresh: outcome.Fresh, Admitted: height}
+		e.By, e.Token = Deciders(v.head.Authority(), u), admission.Token
 	case trust.KindRevoke, trust.KindDenial:
-		event.Kind, event.By = trust.KindRevoke.String(), Deciders(v.head.Authority(), u)
+		e.Kind, e.By = trust.KindRevoke.String(), Deciders(v.head.Authority(), u)
 	case trust.KindRevouch:
-		event.By = Deciders(v.head.Authority(), u)
+		e.By = Deciders(v.head.Authority(), u)
 	case trust.KindRestore, trust.KindReclaim:
 		k = u.Credential
 	default:
-		event.By = []string{k.Name}
+		e.By = []string{k.Name}
 	}
-	describeMachine(&event, k)
-	return event
+	return e.about(k)
 }
 
-func describeMachine(event *control.Event, k *trust.Credential) {
-	event.Name, event.Identity, event.MeshIP, event.Depot = k.Name, k.Identity, k.MeshAddress(), k.Depot
-}
-
-func identifyNoted(events []control.Event, identify func([]trust.PublicKey) ([]*trust.Credential, error)) error {
-	var noted []*control.Event
-	var identities []trust.PublicKey
+// identifyNoted finds the machines of notes, which name them only by their identities.
+func identifyNoted(events []event, turn Turn) error {
+	var noted []*event
 	for i := range events {
-		if e := &events[i]; e.Kind == trust.KindNote.String() {
-			noted, identities = append(noted, e), append(identities, e.Identity)
+		if events[i].Kind == trust.KindNote.String() {
+			noted = append(noted, &events[i])
 		}
 	}
-	credentials, err := identify(identities)
-	for i, k := range credentials {
-		if k != nil {
-			describeMachine(noted[i], k)
+	for some := range slices.Chunk(noted, identifiedAtOnce) {
+		err := turn(func(l *ledger.Ledger) error {
+			for _, e := range some {
+				if m, err := l.Identified(e.Identity); err != nil {
+					return err
+				} else if m.Credential != nil {
+					*e = e.about(m.Credential)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // eventFilter lets a gap through every filter, since any event may be missing there.
-func eventFilter(q control.EventQuery) func(*control.Event) bool {
+func eventFilter(q control.EventQuery, turn Turn) (func(*event) bool, error) {
 	depots := map[string]bool{}
 	for _, depot := range q.Depots {
 		depots[trust.FoldName(depot)], depots[trust.UnknownDepot(trust.DepotOf(depot))] = true, true
 	}
-	machine := trust.FoldName(q.Machine)
-	var identity trust.PublicKey
-	isIdentity := identity.UnmarshalText([]byte(q.Machine)) == nil
-	address, notAddress := netip.ParseAddr(q.Machine)
-	return func(e *control.Event) bool {
+	isMeant, err := machineFilter(ReadText(q.Machine), turn)
+	return func(e *event) bool {
 		if e.ID.Height == q.After.Height && e.ID.Index <= q.After.Index {
 			return false
 		}
 		return e.Kind == "gap" || (len(q.Kinds) == 0 || slices.Contains(q.Kinds, e.Kind)) &&
-			(len(depots) == 0 || depots[trust.FoldName(e.Depot)]) &&
-			(machine == "" || isIdentity && e.Identity == identity || notAddress == nil && e.MeshIP == address || trust.FoldName(e.Name) == machine)
+			(len(depots) == 0 || depots[trust.FoldName(e.Depot)]) && (q.Machine == "" || isMeant(e))
+	}, err
+}
+
+// machineFilter takes every holder of a name or mesh address, so that a follower misses nothing when that passes on.
+// It takes an identity's machine under each form that recoveries have given it.
+func machineFilter(text Text, turn Turn) (func(*event) bool, error) {
+	var owner ledger.Machine
+	if text.isWholeKey() {
+		err := turn(func(l *ledger.Ledger) (err error) {
+			owner, err = l.Identified(text.key)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
+	return func(e *event) bool {
+		if text.digits != "" && strings.HasPrefix(e.Identity.String(), text.digits) {
+			return true
+		}
+		k := e.machine
+		return k != nil && (text.Fit(k).PassesOn() || owner.Credential != nil && control.SameMachine(k.Target(), owner.Target()))
+	}, nil
 }

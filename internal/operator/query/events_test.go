@@ -7,15 +7,19 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 )
 
+// events reads every page.
 func (f *fleet) events(q control.EventQuery) []control.Event {
-	return trusttest.Must(f.view().Events(q, func(identities []trust.PublicKey) (found []*trust.Credential, _ error) {
-		for _, identity := range identities {
-			found = append(found, trusttest.Must(f.Ledger.Identified(identity)).Credential)
+	all := []control.Event{}
+	for {
+		page := trusttest.Must(f.view().Events(q, func(read func(*ledger.Ledger) error) error { return read(f.Ledger) }))
+		all, q.After = append(all, page.List...), control.EndOf(page.Through)
+		if page.Through >= page.Head {
+			return all
 		}
-		return found, nil
-	})).List
+	}
 }
 
 func TestEventsResumeAfterAnyEventWithNoGapOrRepeat(t *testing.T) {
@@ -55,5 +59,20 @@ func TestOnlyTheSignerThatRevokedAMachineSaysWhy(t *testing.T) {
 	f.commit(t, f.Sign(2, trust.NewRecord(&trust.Note{Machines: targets, Reason: "a thief's"})))
 	if note := trusttest.Must(f.Machines(control.Query{Name: "till"}))[0].Revoked.Note; note.Reason != "true" || note.Signer != "signer-1" {
 		t.Errorf("the note is %+v", note)
+	}
+}
+
+func TestAFollowerThatStoppedInsideTheLastLostBlockIsToldOfTheGap(t *testing.T) {
+	f := newFleet()
+	f.admit(t, "till")
+	f.Commit(f.Admit(0, f.NewMachine("leeds"), f.NewMachine("york")))
+	read := control.EventID{Height: f.State.Height()} // the first of that block's two events
+	f.recoverWith(t)
+	rest := f.events(control.EventQuery{After: read})
+	if len(rest) == 0 || rest[0].Kind != "gap" {
+		t.Fatalf("after %v come %+v", read, rest)
+	}
+	if again := f.events(control.EventQuery{After: rest[0].ID}); !reflect.DeepEqual(again, rest[1:]) {
+		t.Errorf("after the gap's own ID come %+v", again)
 	}
 }

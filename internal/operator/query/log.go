@@ -130,10 +130,10 @@ func (v View) why(u *trust.Update, revoked *trust.Credential) string {
 	return ""
 }
 
-// named gives a stand-in the name that the ledger has for its machine.
+// named gives the stand-in with which a machine went the name that the ledger had for it.
 func (v View) named(k *trust.Credential) *trust.Credential {
 	if k != nil && k.StandsIn() {
-		if m, err := v.Ledger.Identified(k.Identity); err == nil && m.Credential != nil {
+		if m, err := v.Ledger.FormerMachine(k.Identity); err == nil && m.Credential != nil {
 			return m.Credential
 		}
 	}

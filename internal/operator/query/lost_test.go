@@ -193,3 +193,18 @@ func TestTheLogNamesAMachineThatWentWhileItWasUnknown(t *testing.T) {
 		t.Errorf("the log has %+v", log)
 	}
 }
+
+func TestADecoyCannotTakeTheIdentityOfAMachineThatJoinedInLostBlocks(t *testing.T) {
+	for _, bound := range []bool{false, true} {
+		f := newFleet()
+		if bound {
+			f.commit(t, f.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+		}
+		stolen := f.unseen("stolen")
+		f.recoverWith(t)
+		f.admitWithNodeKey(t, "decoy", trust.NodeKey(stolen.Identity.Public()))
+		if got := f.resolve(identityOf(stolen)); !got.Ambiguous && got.Doubt == "" {
+			t.Errorf("with bindings (%v) it means %+v", bound, got.Machine)
+		}
+	}
+}

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"encoding/base64"
-	"encoding/hex"
 	"path"
 	"slices"
 	"strings"
@@ -11,12 +9,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
-)
-
-const (
-	// minKeyDigits is the shortest start of a key that may stand for it.
-	minKeyDigits = 8
-	hexDigits    = "0123456789abcdef"
 )
 
 // Machines lists the machines that match. Those that have gone are included
@@ -156,44 +148,4 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 func matchName(pattern, name string) bool {
 	matched, _ := path.Match(pattern, strings.ReplaceAll(trust.FoldName(name), "/", "\x00"))
 	return matched
-}
-
-func parseKey(text string) (key [32]byte, ok bool) {
-	raw, err := hex.DecodeString(text)
-	if err != nil {
-		raw, err = base64.StdEncoding.DecodeString(text)
-	}
-	if err != nil || len(raw) != len(key) || [32]byte(raw) == key {
-		return key, false
-	}
-	return [32]byte(raw), true
-}
-
-func isKeyPrefix(text string) bool {
-	return len(text) >= minKeyDigits && len(text) <= 64 && strings.Trim(strings.ToLower(text), hexDigits) == ""
-}
-
-// standsFor reports whether some digits are of a machine's identity in its other form. A stand-in has only the first eight bytes of the
-// real identity, and then the hash of the name. So an identity that was printed before a recovery, or during one, always finds its machine.
-func standsFor(k *trust.Credential, digits string) bool {
-	const shared = 16
-	if len(digits) <= shared || !k.Target().HasIdentity() || digits[:shared] != hex.EncodeToString(k.Identity[:shared/2]) {
-		return false
-	}
-	name := trust.NameHashOf(k.Name)
-	return k.StandsIn() || strings.HasPrefix(hex.EncodeToString(name[:]), digits[shared:min(len(digits), 2*shared)])
-}
-
-// hasKeyPrefix takes lower-case digits, and the earlier credential of a stand-in, or nil.
-func hasKeyPrefix(m ledger.Machine, earlier *trust.Credential, prefix string) bool {
-	starts := func(key *[32]byte) bool {
-		for i := range len(prefix) {
-			if prefix[i] != hexDigits[key[i/2]>>(4-i%2*4)&15] {
-				return false
-			}
-		}
-		return true
-	}
-	return starts((*[32]byte)(&m.Identity)) || starts((*[32]byte)(&m.NodeKey)) || standsFor(m.Credential, prefix) ||
-		earlier != nil && hasKeyPrefix(ledger.Machine{Credential: earlier}, nil, prefix)
 }

@@ -21,7 +21,7 @@ func (v View) unloggedPredecessors(searches []*search) error {
 			continue
 		}
 		for _, s := range searches {
-			if host, isAddress := hostIn(s.text); s.named && m.HasName(s.text) || isAddress && host == m.Host() {
+			if s.has(byName) && m.HasName(s.text) || s.host == m.Host() {
 				s.predecessor = &m
 			}
 		}
@@ -34,11 +34,11 @@ func (v View) unloggedPredecessors(searches []*search) error {
 func (v View) lostPredecessors(searches []*search) (finish func() error) {
 	gaps, admitted := v.Ledger.Gaps(), map[*search]uint64{}
 	for _, s := range searches {
-		if !s.named || len(gaps) == 0 {
+		if !s.has(byName) || len(gaps) == 0 {
 			continue
 		}
 		height := v.head.Height()
-		if k := v.Ledger.Known(s.found[0].Slot); k != nil {
+		if k := v.Ledger.Known(s.candidates[0].Slot); k != nil {
 			height = k.Admitted
 		}
 		if height > gaps[0].After {
@@ -58,7 +58,7 @@ func (v View) lostPredecessors(searches []*search) (finish func() error) {
 		began := l.gaps[first].After
 		lowest := v.lowestForgottenHost(l.all, began)
 		for s, height := range admitted {
-			s.lostPredecessor = height > began && s.found[0].Host() > lowest
+			s.lostPredecessor = height > began && s.candidates[0].Host() > lowest
 		}
 		return err
 	}

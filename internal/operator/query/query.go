@@ -55,7 +55,7 @@ func Authority(state *trust.Sight) *control.Authority {
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
 	}
 	for _, r := range state.Settings().Relays {
-		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses})
+		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses, Slot: r.Machine.Slot, Admitted: r.Machine.Admitted})
 	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)

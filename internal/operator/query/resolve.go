@@ -1,12 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
-	"strings"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -16,22 +15,30 @@ import (
 
 // A search is the machines that one text could mean.
 type search struct {
-	text  string
-	found []ledger.Machine
-	// named is set once a machine of that name has been found, and byLastName if that one has gone.
-	named, byLastName bool
-	// vacated is a mesh address that no machine has now, until its last holder is found.
-	vacated roster.Host
+	Text
+	candidates []Candidate
 	// predecessor is the last revoked machine that had the name or mesh address before the machine that was found.
 	predecessor *ledger.Machine
 	// lostPredecessor is set if such a machine may have gone in lost blocks, and left no name.
 	lostPredecessor bool
 }
 
-func (s *search) add(m ledger.Machine) {
-	if m.Credential != nil && !slices.ContainsFunc(s.found, func(f ledger.Machine) bool { return f.Identity == m.Identity }) {
-		s.found = append(s.found, m)
+func (s *search) add(fit Fit, machines ...ledger.Machine) {
+	for _, m := range machines {
+		if m.Credential == nil || fit == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Identity == m.Identity }); i >= 0 {
+			s.candidates[i].Fit |= fit
+		} else {
+			s.candidates = append(s.candidates, Candidate{m, fit})
+		}
 	}
+}
+
+// has reports whether a candidate fits in one of some ways.
+func (s *search) has(fit Fit) bool {
+	return slices.ContainsFunc(s.candidates, func(c Candidate) bool { return c.Fit&fit != 0 })
 }
 
 // Resolve finds the machine that each text names: by name, mesh address, or
@@ -54,13 +61,13 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 	searches := make([]search, len(q.Texts))
 	var open, current []*search
 	for i, text := range q.Texts {
-		searches[i].text = text
+		searches[i].Text = ReadText(text)
 		if settled, err := v.lookUp(&searches[i]); err != nil {
 			return nil, err
-		} else if !settled && (!q.Current || isKeyPrefix(text)) {
+		} else if !settled && (!q.Current || searches[i].digits != "") {
 			open = append(open, &searches[i])
 		}
-		if found := searches[i].found; len(found) == 1 && found[0].End == nil {
+		if found := searches[i].candidates; len(found) == 1 && found[0].End == nil {
 			current = append(current, &searches[i])
 		}
 	}
@@ -69,7 +76,7 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 	}
 	findPredecessors, findLost := v.predecessors(current), v.lostPredecessors(current)
 	finish, findNameless := v.scan(open), func() ([]ledger.Machine, error) { return nil, nil }
-	if slices.ContainsFunc(searches, func(s search) bool { return len(s.found) == 0 }) {
+	if slices.ContainsFunc(searches, func(s search) bool { return !s.has(byName | byAddress | byIdentity) }) {
 		findNameless = v.nameless()
 	}
 	lastLost := v.lastLost()
@@ -85,35 +92,33 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost uint64, describe func(ledger.Machine) control.Machine) []control.Resolution {
 	resolutions := make([]control.Resolution, len(searches))
 	for i, s := range searches {
-		switch len(s.found) {
+		found := Choose(s.candidates)
+		switch len(found) {
 		case 0:
-			resolutions[i].Problem = fmt.Sprintf("no machine has the name, key or mesh address %q", s.text)
+			resolutions[i] = s.Refusal(found)
 			if v.Furthest != v.head {
 				resolutions[i].Problem += "; one that joined in the lost blocks is known only by its mesh address"
 			}
-			if _, isAddress := hostIn(s.text); len(nameless) > 0 && !isAddress {
+			if len(nameless) > 0 && s.host == 0 {
 				resolutions[i].Doubt = fmt.Sprintf("%q may be one of %s", s.text, namelessText(nameless))
 				resolutions[i].Problem = "this log lacks the name or key, and " + resolutions[i].Doubt
 			}
 		case 1:
-			resolutions[i].Machine = new(describe(v.acrossGap(s.found[0])))
+			resolutions[i].Machine = new(describe(v.acrossGap(found[0])))
 			resolutions[i].LostPredecessor = s.lostPredecessor
 			if s.predecessor != nil {
 				resolutions[i].Predecessor = new(v.Describe(*s.predecessor))
 			}
-			if m := s.found[0]; s.byLastName && len(nameless) > 0 && m.End.Height <= lastLost {
+			if m := found[0]; len(nameless) > 0 && m.End != nil && m.End.Height <= lastLost && m.HasName(s.text) {
 				resolutions[i].Doubt = fmt.Sprintf("the last known %q has gone, but its name may have passed to one of %s", s.text, namelessText(nameless))
+			} else if len(nameless) > 0 && len(s.text) > trust.MaxName && !s.has(byIdentity) && !standsFor(m.Credential, s.digits) {
+				resolutions[i].Doubt = fmt.Sprintf("%s is a node key of identity %s, but may also be the identity of one of %s", s.text, m.Identity, namelessText(nameless))
 			}
 		default:
-			others := ""
-			if more := len(s.found) - 2; more > 0 {
-				others = fmt.Sprintf(" or %d more", more)
-			}
-			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s)%s; give the whole identity",
-				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity, others)
+			resolutions[i] = s.Refusal(found)
 		}
-		if _, isAddress := hostIn(s.text); isAddress && v.Shown > v.Furthest.Height() {
-			if resolutions[i].Early = true; len(s.found) == 0 {
+		if s.host != 0 && v.Shown > v.Furthest.Height() {
+			if resolutions[i].Early = true; len(found) == 0 {
 				resolutions[i].Problem = fmt.Sprintf("this server cannot tell yet who has %s: height %d is sealed, and no node has given its roster", s.text, v.Shown)
 			}
 		}
@@ -124,32 +129,26 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 // lookUp uses the ledger's indexes, and reports whether that settles the search.
 func (v View) lookUp(s *search) (settled bool, err error) {
 	var holders []ledger.Machine
-	key, whole := parseKey(s.text)
-	if whole {
-		holders, err = v.Ledger.ByKey(key)
-	} else if isKeyPrefix(s.text) {
-		holders, err = v.Ledger.ByOldKey(strings.ToLower(s.text))
-	}
-	for _, m := range holders {
-		s.add(m)
-	}
-	// A whole key is too long for a name in hexadecimal, but not in base64.
-	if err != nil || whole && len(s.text) > trust.MaxName {
-		// After a recovery, a pass may find the identity in its other form.
-		return len(s.found) > 0 || v.head.Summary.Recovered()+v.lastLost() == 0, err
-	}
-	for _, m := range v.Ledger.Named(s.text) {
-		s.add(m)
-		s.named = true
-	}
-	if host, ok := hostIn(s.text); ok {
-		if m := v.atHost(host); m.Credential != nil {
-			s.add(m)
-		} else if !s.named {
-			s.vacated = host
+	if s.isWholeKey() {
+		var owner ledger.Machine
+		if owner, err = v.Ledger.Identified(s.key); err == nil {
+			s.add(byIdentity, owner)
+			holders, err = v.Ledger.ByKey(s.key)
 		}
+	} else if s.digits != "" {
+		holders, err = v.Ledger.ByOldKey(s.digits)
 	}
-	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil
+	s.add(byKey, holders...)
+	// A whole key is too long for a name in hexadecimal, but not in base64.
+	if err != nil || s.isWholeKey() && len(s.text) > trust.MaxName {
+		// After a recovery, a pass may find the identity in its other form.
+		return s.has(byIdentity) || v.head.Summary.Recovered()+v.lastLost() == 0, err
+	}
+	s.add(byName, v.Ledger.Named(s.text)...)
+	if s.host != 0 {
+		s.add(byAddress, v.atHost(s.host))
+	}
+	return len(s.candidates) > 0 && s.digits == "", nil
 }
 
 // atHost returns the machine that has a mesh address. It gives a stand-in for one that joined in lost blocks.
@@ -180,26 +179,12 @@ func (v View) scan(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	w := newWanted(searches, v.Ledger.Earlier())
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.byHost[m.Host()]) > 0 }})
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.mayFit(m)) > 0 }})
 	return func() error {
 		found, err := find()
 		for _, m := range found {
-			for _, s := range w.keyed(m) {
-				if hasKeyPrefix(m, earlierOf(w.earlier, m), strings.ToLower(s.text)) {
-					s.add(m)
-				}
-			}
-			for _, s := range w.named(m) {
-				if !s.named { // the latest to go comes first
-					s.named, s.byLastName = true, true
-					s.add(m)
-				}
-			}
-			for _, s := range w.byHost[m.Host()] {
-				if s.vacated != 0 {
-					s.vacated = 0
-					s.add(m)
-				}
+			for _, s := range w.mayFit(m) {
+				s.add(s.Fit(m.Credential, cmp.Or(earlierOf(w.earlier, m), m.Credential)), m)
 			}
 		}
 		return err
@@ -209,23 +194,23 @@ func (v View) scan(searches []*search) (finish func() error) {
 // predecessors returns a pass over the former machines, for searches that have each found one current machine.
 // It is needed only for a name or address that the ledger knows to have had a revoked holder.
 func (v View) predecessors(searches []*search) (finish func() error) {
-	byName, byHost := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}
+	named, byHost := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}
 	for _, s := range searches {
-		if host, isAddress := hostIn(s.text); isAddress && v.Ledger.MayHaveRevokedHost(host) {
-			byHost[host] = append(byHost[host], s)
+		if s.host != 0 && v.Ledger.MayHaveRevokedHost(s.host) {
+			byHost[s.host] = append(byHost[s.host], s)
 		}
-		if name := trust.NameHashOf(s.text); s.named && v.Ledger.MayHaveRevokedName(name) {
-			byName[name] = append(byName[name], s)
+		if name := trust.NameHashOf(s.text); s.has(byName) && v.Ledger.MayHaveRevokedName(name) {
+			named[name] = append(named[name], s)
 		}
 	}
-	if len(byName)+len(byHost) == 0 {
+	if len(named)+len(byHost) == 0 {
 		return func() error { return nil }
 	}
 	concerned := func(m ledger.Machine) []*search {
 		if m.End == nil {
 			return nil
 		}
-		return slices.Concat(byName[m.NameHash()], byHost[m.Host()])
+		return slices.Concat(named[m.NameHash()], byHost[m.Host()])
 	}
 	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
 	return func() error {
@@ -246,25 +231,6 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 	}
 }
 
-func hostIn(text string) (host roster.Host, ok bool) {
-	address, err := netip.ParseAddr(text)
-	if err != nil {
-		return 0, false
-	}
-	return trust.HostOf(address)
-}
-
-// Means reports whether a text is a machine's name, mesh address or key. Earlier is a stand-in's last credential, or nil.
-func Means(text string, k, earlier *trust.Credential) bool {
-	prefix := strings.ToLower(text)
-	if key, whole := parseKey(text); whole {
-		prefix = hex.EncodeToString(key[:])
-	}
-	host, isAddress := hostIn(text)
-	return k.HasName(text) || isAddress && host == k.Host() ||
-		isKeyPrefix(prefix) && hasKeyPrefix(ledger.Machine{Credential: k}, earlier, prefix)
-}
-
 type keyStart = [minKeyDigits / 2]byte
 
 // wanted finds the searches that a machine could answer.
@@ -280,28 +246,27 @@ func newWanted(searches []*search, earlier map[uint32]*trust.Credential) wanted 
 	for _, s := range searches {
 		name := trust.NameHashOf(s.text)
 		w.byName[name] = append(w.byName[name], s)
-		if s.vacated != 0 {
-			w.byHost[s.vacated] = append(w.byHost[s.vacated], s)
+		if s.host != 0 {
+			w.byHost[s.host] = append(w.byHost[s.host], s)
 		}
-		if isKeyPrefix(s.text) {
-			digits, _ := hex.DecodeString(s.text[:minKeyDigits]) // they were just checked
+		if s.digits != "" {
+			digits, _ := hex.DecodeString(s.digits[:minKeyDigits]) // ReadText has checked them
 			w.byStart[keyStart(digits)] = append(w.byStart[keyStart(digits)], s)
 		}
 	}
 	return w
 }
 
-func (w wanted) keyed(m ledger.Machine) []*search {
+func (w wanted) mayFit(m ledger.Machine) []*search {
 	found := slices.Concat(w.byStart[keyStart(m.Identity[:])], w.byStart[keyStart(m.NodeKey[:])])
 	if k := earlierOf(w.earlier, m); k != nil {
 		found = slices.Concat(found, w.byStart[keyStart(k.Identity[:])], w.byStart[keyStart(k.NodeKey[:])])
 	}
-	return found
-}
-
-func (w wanted) named(m ledger.Machine) []*search {
-	if m.End == nil {
-		return nil
+	if m.End == nil { // the indexes have its name and address
+		return found
 	}
-	return w.byName[m.NameHash()]
+	if m.Nameless() { // it is listed under another name than its binding's
+		found = append(found, w.byName[trust.NameHashOf(m.Name)]...)
+	}
+	return slices.Concat(found, w.byName[m.NameHash()], w.byHost[m.Host()])
 }

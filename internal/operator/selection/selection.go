@@ -117,10 +117,13 @@ func (s *Selection) Early() bool {
 	return false
 }
 
-// DoubtAbout says why an argument may mean another machine than it led to, if it may.
-func (s *Selection) DoubtAbout(text string) string {
-	text, _ = s.spelling(text, Composed(text)) // Machines has reported any error
-	return s.meant[text].Doubt
+// Meaning returns what was learnt of one of the arguments, and the spelling by which the log knows it.
+func (s *Selection) Meaning(argument string) (spelling string, _ control.Resolution) {
+	spelling, err := s.spelling(argument, Composed(argument))
+	if err != nil {
+		return argument, control.Resolution{Problem: err.Error(), Ambiguous: true}
+	}
+	return spelling, s.meant[spelling]
 }
 
 // RequireIdentities follows Machines in a command that vouches for them, and so takes nothing that a thief could copy.
@@ -186,10 +189,7 @@ func (s *Selection) Machines() ([]control.Machine, error) {
 		machines = s.inTable(&bad)
 	}
 	for _, exact := range s.arguments {
-		text, err := s.spelling(exact, Composed(exact))
-		if err != nil {
-			bad.Add(0, "%v", err)
-		} else if r := s.meant[text]; r.Machine == nil {
+		if text, r := s.Meaning(exact); r.Machine == nil {
 			bad.Add(0, "%s", r.Problem)
 		} else {
 			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})

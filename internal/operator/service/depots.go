@@ -43,7 +43,7 @@ func (s Service) confined(chosen *selection.Selection, resolutions []control.Res
 func (s Service) confine(text string, r *control.Resolution) {
 	switch {
 	case r.Machine == nil || !s.sees(r.Machine.Depot):
-		*r = control.Resolution{Problem: fmt.Sprintf("%q does not name one machine in the permit's depots", text), Early: r.Early}
+		*r = control.Resolution{Problem: fmt.Sprintf("%q does not name one machine in the permit's depots", text), Ambiguous: r.Ambiguous, Early: r.Early}
 	case r.Predecessor != nil && !s.sees(r.Predecessor.Depot):
 		r.Predecessor = new(control.Machine)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -32,11 +33,13 @@ type Progress struct {
 	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
 }
 
-// Progress follows a machine's revocation to the fleet. It needs a quorum only to say that there is none.
+// Progress follows a machine's revocation to the fleet. It needs a quorum to say that there is none,
+// and to answer for a machine that has gone by anything but its identity: the text may have passed to another.
 func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
 	chosen := selection.Of(text)
 	found, err := s.Find(ctx, chosen)
-	if control.Is(err, control.NotFound) || err == nil && isLetIn(found[0]) {
+	mayHavePassed := func(m control.Machine) bool { return m.Gone() && !strings.EqualFold(text, m.Identity.String()) }
+	if control.Is(err, control.NotFound) || err == nil && (isLetIn(found[0]) || mayHavePassed(found[0])) {
 		if err = s.CatchUp(ctx, s.Timeout); err == nil {
 			found, err = s.Find(ctx, chosen)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
 )
 
 // heldCall is more than a node holds a call for events while it waits for a block.
@@ -17,7 +18,7 @@ const heldCall = time.Second
 // It then fails if the node loses touch with the signers, so that a follower does not take an outage for a quiet day.
 func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]control.Event) error) (err error) {
 	s.Timeout += heldCall
-	if q.Machine, err = s.NameAsStored(ctx, q.Machine); err != nil {
+	if q.Machine, err = s.machineFilter(ctx, q.Machine); err != nil {
 		return err
 	}
 	q.Depots = slices.Clone(q.Depots)
@@ -48,5 +49,21 @@ func (s Service) Events(ctx context.Context, q control.EventQuery, emit func([]c
 		case page.Through >= q.After.Height:
 			q.After = control.EndOf(page.Through)
 		}
+	}
+}
+
+// machineFilter turns a key into its machine's identity. A text that means no machine stays, since that may yet join.
+func (s Service) machineFilter(ctx context.Context, text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	chosen, err := s.Resolve(ctx, text)
+	switch spelling, meaning := chosen.Meaning(text); {
+	case meaning.Ambiguous:
+		return "", control.Errorf(control.NotFound, "%s", meaning.Problem)
+	case meaning.Machine != nil && query.ReadText(spelling).StaysWith(meaning.Machine):
+		return meaning.Machine.Identity.String(), err
+	default:
+		return spelling, err
 	}
 }

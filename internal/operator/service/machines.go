@@ -27,6 +27,14 @@ func (s Service) Find(ctx context.Context, chosen *selection.Selection) ([]contr
 	return s.learn(chosen, resolutions, err)
 }
 
+// Resolve is Find for a caller that also answers for a text which means no machine. The selection gives the Meaning of each.
+func (s Service) Resolve(ctx context.Context, texts ...string) (*selection.Selection, error) {
+	chosen := selection.Of(texts...)
+	resolutions, err := call(ctx, s, control.ResolveRoute, chosen.Texts())
+	chosen.Learn(s.confined(chosen, resolutions))
+	return chosen, err
+}
+
 // findQuickly is Find without the machines' chains of signatures.
 func (s Service) findQuickly(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
 	resolutions, err := s.lookUp(ctx, control.LookUp{Texts: chosen.Texts()})
@@ -76,11 +84,13 @@ type Vantage struct {
 	Height uint64 `json:"at_height"`
 	// NotHeard names the current signers that this server has not heard lately.
 	NotHeard []string `json:"signers_not_heard"`
+	// LockOff says that machines also accept those that are cut off.
+	LockOff bool `json:"lock_off,omitempty"`
 }
 
 // VantageOf reads a node's vantage from its status.
 func VantageOf(status *control.Status) Vantage {
-	v, heard := Vantage{Height: status.Height, NotHeard: []string{}}, slices.Clone(status.Unable)
+	v, heard := Vantage{Height: status.Height, NotHeard: []string{}, LockOff: status.LockOff}, slices.Clone(status.Unable)
 	switch {
 	case status.Signer != nil:
 		heard = append(append(heard, status.Signer.Name), status.Signer.Signers...)
@@ -155,5 +165,6 @@ func (s Service) Show(ctx context.Context, text string) (Shown, error) {
 	if err != nil {
 		return Shown{}, err
 	}
-	return Shown{machines[0], from, chosen.DoubtAbout(text)}, nil
+	_, meaning := chosen.Meaning(text)
+	return Shown{machines[0], from, meaning.Doubt}, nil
 }

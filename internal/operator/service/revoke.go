@@ -253,7 +253,7 @@ func (s Service) signersWithBudget(ctx context.Context, machines []control.Machi
 		return nil
 	}
 	for _, relay := range status.Authority.Relays {
-		if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.Identity == relay.Identity }) {
+		if slices.ContainsFunc(machines, func(m control.Machine) bool { return relay.Is(&m) }) {
 			return nil // no signer may revoke a relay alone
 		}
 	}

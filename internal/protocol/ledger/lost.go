@@ -28,6 +28,14 @@ func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
 	return l.Identified(later)
 }
 
+// FormerMachine returns a machine that has gone. Its Credential is nil if there is none. Any goroutine may call it.
+func (l *Ledger) FormerMachine(identity trust.PublicKey) (m Machine, _ error) {
+	if _, err := l.get(formerRows.key(identity[:]...), &m); err != nil {
+		return Machine{}, err
+	}
+	return m, nil
+}
+
 // Earlier returns, by slot, the credentials that the ledger last had for machines that now have stand-ins.
 func (l *Ledger) Earlier() map[uint32]*trust.Credential { return maps.Clone(l.earlier.bySlot) }
 
