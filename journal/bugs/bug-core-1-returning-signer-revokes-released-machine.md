@@ -10,6 +10,6 @@
 
 **Wrong guesses.** None.
 
-**Cost.** A signer that is behind a release and a refill cannot tell whether a new `revoke` came before or after them. It does not renew that one either: it proposes the revocation, so that approvers decide (recheck-4). If one approval is enough, it proposes nothing, and the command must be repeated.
+**Cost.** This also dropped a `revoke` that came after the release, which was [recheck-4](bug-recheck-4-earlier-release-drops-a-revocation.md).
 
 **Test.** `TestAReturningSignerDoesNotRenewADenialThatWasReleased`, `core/returning-signer-revokes-released-machine`.

@@ -6,11 +6,11 @@
 
 **Cause.** A time after the last stamp gave the signer's own head, though nothing showed that to be the latest.
 
-**Fix.** In that one case the signer asks a quorum to confirm its head, for up to 2 s. Without a quorum, the machines to which it has links must show the same head, in two depots if there are two. Otherwise it refuses, and names its height.
+**Fix.** In that one case the signer asks a quorum to confirm its head, for up to 2 s. Otherwise it refuses, and names its height.
 
 **Wrong guesses.** Asking only a quorum refused a time during an outage of the replicas, which two older cases rely on.
 
-**Cost.** Such a time takes 2 s in an outage, and is refused if too few machines answer. A height waits for nothing.
-A signer that is cut off together with machines of two depots, or of the only one that it knows, sees just what it would if the replicas and the other depots were off, and still takes its own head (recheck-6). That height does not stick: a later repeat is refused, and names both heights. `TestACutOffThatOnlyMachinesVouchedForDoesNotStick` shows that.
+**Cost.** Such a time takes 2 s in an outage, and is refused if too few signers answer. A height waits for nothing.
+The first fix took the machines' word in an outage, which left [recheck-6](bug-recheck-6-machines-vouch-for-an-old-head.md).
 
-**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff`, `servers/lagging-heir-dates-cut-off-too-early`.
+**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `servers/lagging-heir-dates-cut-off-too-early`.

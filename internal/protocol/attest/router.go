@@ -53,7 +53,8 @@ func NewRouter(env node.Env, cfg Config) *Router { return &Router{env: env, cfg:
 func (r *Router) Asked(from node.Link, m *wire.AskSigners) {
 	r.routes = slices.DeleteFunc(r.routes, func(old *route) bool { return r.env.Uptime()-old.opened >= routeLife })
 	isSigner := r.cfg.Answer != nil
-	next := &route{AskSigners: *m, from: from, byServer: r.cfg.Head().Authority().Lists(from.Peer()), opened: r.env.Uptime()}
+	byServer := r.cfg.Head().Authority().Lists(from.Peer()) && !AskedBy(m.Question, from.Peer()) // its own have a machine's limits
+	next := &route{AskSigners: *m, from: from, byServer: byServer, opened: r.env.Uptime()}
 	if !isSigner && r.find(m.Question) != nil || !r.hasRoom(next, m.Flood && !isSigner) {
 		return
 	}

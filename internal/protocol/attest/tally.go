@@ -57,6 +57,21 @@ func NewTally(entropy io.Reader) *Tally {
 	return &Tally{nonce: [16]byte(seed[:])}
 }
 
+// askerTag is how many bytes of a signer's own nonce are those of its key.
+const askerTag = 4
+
+// NewSignersTally is NewTally for a signer that asks the others. Its nonce starts with the signer's sealing key.
+func NewSignersTally(entropy io.Reader, key trust.PublicKey) *Tally {
+	t := NewTally(entropy)
+	copy(t.nonce[:askerTag], key[:])
+	return t
+}
+
+// AskedBy reports whether a question is a server's own, and so no machine's that the server has overheard.
+func AskedBy(q wire.Question, key trust.PublicKey) bool {
+	return [askerTag]byte(q.Nonce[:]) == [askerTag]byte(key[:])
+}
+
 // NextQuestion returns the question for another attempt.
 func (t *Tally) NextQuestion() wire.Question {
 	t.attempts++
@@ -109,4 +124,18 @@ func (t *Tally) Count(head *trust.Sight, suspended func(trust.SignerID) bool) (s
 	}
 	usable := len(slices.DeleteFunc(authority.ActiveIDs(), suspended))
 	return signers, votes > authority.Tolerance() && signers >= min(2, usable)
+}
+
+// Confirms reports whether a quorum has answered with heads that the whole head has reached, and no signer with another.
+func (t *Tally) Confirms(head *trust.Sight) bool {
+	authority, votes := head.Authority(), 0
+	for _, answer := range t.answers {
+		id, current := signerOf(answer, authority)
+		if current && !reached(head, answer) {
+			return false
+		} else if current {
+			votes += authority.Weight(id)
+		}
+	}
+	return votes >= authority.Quorum()
 }

@@ -49,7 +49,7 @@ func (f *Feed) towardSigners(from node.Link, flood bool) (links []node.Link) {
 
 func (f *Feed) onAskSigners(link node.Link, m *wire.AskSigners) {
 	isOwn := f.attesting.asking != nil && f.attesting.asking.Nonce == m.Nonce
-	if !isOwn && (f.isServer() || !f.Sight().Authority().Lists(link.Peer())) {
+	if !isOwn && (f.isServer() || !f.Sight().Authority().Lists(link.Peer()) || attest.AskedBy(m.Question, link.Peer())) {
 		f.attesting.router.Asked(link, m)
 	}
 }

@@ -12,3 +12,19 @@ func (s *Signer) attest(q wire.Question) *wire.Attestation {
 	}
 	return attest.Sign(s.cfg.Sealing, q, s.state(), s.Denials().Open())
 }
+
+// askThroughMachines asks the other signers for their heads in the way that such a machine does, which needs no replica.
+// The function that it returns ends the question, and reports whether a quorum has no later head than this signer.
+func (s *Signer) askThroughMachines() (confirmed func() bool) {
+	tally := attest.NewSignersTally(s.env.Entropy(), s.cfg.Sealing.Public())
+	hear := func(answer *wire.Attestation) { tally.Add(s.verifier, &s.state().Sight, answer) }
+	question := &wire.AskSigners{Question: tally.NextQuestion(), Flood: true}
+	s.feed.AskSigners(question, hear)
+	return func() bool {
+		s.feed.AskSigners(nil, nil)
+		if own := s.attest(question.Question); own != nil {
+			hear(own)
+		}
+		return tally.Confirms(&s.state().Sight) && !s.trailsMost()
+	}
+}

@@ -34,7 +34,7 @@ func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
-		s.noteRelease(d.Release())
+		s.noteRelease(d.Release(), unsealedRelease)
 		s.sealOwnSoon()
 		s.env.Post(s.settleRevocations)
 		s.env.Post(s.settleProposals)

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -18,9 +20,18 @@ var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocati
 type revocation struct {
 	targets []trust.Target
 	waiters []func(ledger.Receipt, error)
-	// released says that the signer has learnt of a release of its denials since the command was last given.
-	released bool
+	// asked is when the command was last given, and known the signer's height then.
+	asked stampbook.Moment
+	known uint64
+	// released is the height of the last release of the signer's denials of which it has learnt since, or 0.
+	released uint64
+	// sealed is a height that the log had reached when the command was given. It is sought only after a release.
+	sealed *uint64
+	dating bool
 }
+
+// unsealedRelease stands for the height of a release that the log lacks.
+const unsealedRelease = math.MaxUint64
 
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
@@ -41,10 +52,12 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		if len(s.revocations) >= maxJobs {
 			return ErrBusy
 		}
-		at, s.revocations = len(s.revocations), append(s.revocations, &revocation{targets: slices.Clone(targets)})
+		at, s.revocations = len(s.revocations), append(s.revocations, new(revocation))
 	}
-	s.revocations[at].released = false
-	s.revocations[at].waiters = retry.Add(s.revocations[at].waiters, done)
+	s.revocations[at] = &revocation{
+		targets: slices.Clone(targets), waiters: retry.Add(s.revocations[at].waiters, done),
+		asked: stampbook.MomentAt(s.env, s.env.Now()), known: s.state().Height(),
+	}
 	s.sealOwn()
 	s.settleRevocations()
 	return nil
@@ -87,9 +100,11 @@ func (s *Signer) settleRevocations() {
 }
 
 // noteRelease keeps the commands that wait from denying again what a release has ended.
-func (s *Signer) noteRelease(release *trust.Release) {
+func (s *Signer) noteRelease(release *trust.Release, height uint64) {
 	for _, r := range s.revocations {
-		r.released = r.released || s.isOwn(release.Signer)
+		if s.isOwn(release.Signer) {
+			r.released = max(r.released, height)
+		}
 	}
 }
 
@@ -97,7 +112,7 @@ func (s *Signer) noteReleasesIn(applied []trust.Applied) {
 	for i := range applied {
 		for j := range applied[i].Entries {
 			if release := applied[i].Entries[j].Update.Release; release != nil {
-				s.noteRelease(release)
+				s.noteRelease(release, applied[i].Header.Height)
 			}
 		}
 	}
@@ -117,17 +132,37 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
 	case slices.ContainsFunc(left, s.isRelay):
 		err = trust.ErrRelay
-	case ended && r.released:
-		err = ErrReleased
-		if s.budget(id) > 0 && s.state().Authority().Approvals() > 1 { // the command may be newer than the release, so approvers decide
-			s.env.Post(func() { s.approveRevocation(left) })
-		}
+	case ended && r.released > 0:
+		err = s.afterRelease(id, r, left)
 	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
 		err = s.deny(left)
 	case s.state().Budget(id) == 0:
 		err = trust.ErrBudgetSpent
 	}
 	return err != nil, receipt, err
+}
+
+// afterRelease denies some machines again if their command came after the release that has ended their denials.
+// It returns nil while the command goes on.
+func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Target) error {
+	if r.sealed == nil && r.released != unsealedRelease {
+		if !r.dating {
+			r.dating = true
+			s.heightAt(r.asked, r.known, func(sealed uint64) {
+				r.sealed = &sealed
+				s.env.Post(s.settleRevocations)
+			})
+		}
+		return nil
+	}
+	err, newer := ErrReleased, r.sealed != nil && r.released <= *r.sealed
+	if newer {
+		err = s.deny(left)
+	}
+	if err != nil && (newer || s.budget(id) > 0) && s.state().Authority().Approvals() > 1 { // its caller may have gone, so approvers decide
+		s.env.Post(func() { s.approveRevocation(left) })
+	}
+	return err
 }
 
 // planRevocation returns those of the targets that need a denial, which it checks against the budget.

@@ -17,7 +17,7 @@ import (
 // ErrUntimed means that a cut-off cannot be found from a time.
 var ErrUntimed = errors.New("too few signers besides the stolen one agree on the height at that time")
 
-var errHeadUnconfirmed = fmt.Errorf("%w: neither a quorum nor the machines confirm that this signer has the latest block", ErrUntimed)
+var errHeadUnconfirmed = fmt.Errorf("%w: no quorum confirms that this signer has the latest block", ErrUntimed)
 
 // cutOffPatience is how long a quorum has to confirm the head, for a cut-off by time.
 const cutOffPatience = 2 * time.Second
@@ -49,7 +49,7 @@ func (b *base) publishStamps(stamps []stamp.Stamp) {
 
 // whenDraftable calls draft at once, unless a cut-off's time is later than the signer's head. The head is then
 // the answer only if it is the latest, so a quorum is given a moment to say that. A theft cannot wait for the
-// coordinator, so without a quorum the word of the signer's machines will do.
+// coordinator, so the question also goes through the machines.
 func (s *Signer) whenDraftable(d Draft, draft func()) {
 	unconfirmed := func(r proposal.Removal) bool {
 		id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
@@ -62,12 +62,9 @@ func (s *Signer) whenDraftable(d Draft, draft func()) {
 		draft()
 		return
 	}
-	machinesAgree := s.machines.AskHeads()
+	attested := s.askThroughMachines()
 	s.ConfirmHead(cutOffPatience, func(err error) {
-		s.atLatestHead = err == nil || machinesAgree() && !s.trailsMost()
-		if err != nil && s.atLatestHead {
-			s.doubtCutOffs(d.Edit.Remove)
-		}
+		s.atLatestHead = attested() || err == nil
 		draft()
 		s.atLatestHead = false
 	})

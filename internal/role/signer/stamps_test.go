@@ -181,31 +181,29 @@ func TestASignerThatIsCutOffTakesNoTimeForItsOldHead(t *testing.T) {
 	}
 }
 
-func TestInAnOutageMachinesOfTwoDepotsVouchForTheHeadOfACutOff(t *testing.T) {
+func TestInAnOutageAQuorumConfirmsTheHeadOfACutOffThroughMachines(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "bern")
 	latest := r.grow()
-	r.run(0, latest)
 	r.world.Run(time.Minute)
 	r.stopReplicas()
 	_, err := r.cutOffAt(r.theft())
 	r.want(err, ErrUntimed)
-	r.run(1, latest)
+	r.run(0, latest)
 	r.world.Run(10 * time.Minute)
+	r.stop(3)
 	r.wantCutOff(r.theft(), latest.Height())
 	r.world.Isolate(r.signers[0].node)
 	_, err = r.cutOffAt(r.theft())
 	r.want(err, ErrUntimed)
 }
 
-func TestACutOffThatOnlyMachinesVouchedForDoesNotStick(t *testing.T) {
-	r := newRack(t, "oslo")
-	r.run(0, r.head())
+func TestASignerThatIsCutOffWithEveryDepotTakesNoTimeForItsOldHead(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	oslo, rome := r.run(0, r.head()), r.run(1, r.head())
 	r.world.Run(time.Minute)
-	r.stopReplicas()
-	guess := trusttest.Must(r.cutOffAt(r.theft()))
-	r.propose(0, stolen("signer-3", guess)).must()
-	r.startReplicas()
-	r.grow()
+	r.world.Isolate(r.signers[0].node, oslo.Node, rome.Node)
+	r.admit(3, r.net.NewMachine("bern")).must()
+	r.world.Run(time.Minute)
 	_, err := r.cutOffAt(r.theft())
 	r.want(err, ErrUntimed)
 }

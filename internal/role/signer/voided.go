@@ -48,19 +48,6 @@ func (dk *proposalStore) keepCutOffs(h *held) {
 	}
 }
 
-func doubtedKey(id trust.SignerID) []byte { return append(cutOffKey(id), '?') }
-
-// doubtCutOffs notes that the head serves as the cut-off of some removals, though no quorum has confirmed it.
-func (dk *proposalStore) doubtCutOffs(removals []proposal.Removal) {
-	var batch kv.Batch
-	for _, r := range removals {
-		if id, err := proposal.FindSigner(dk.state().Authority(), r.Signer); err == nil {
-			batch.Set(doubtedKey(id), binary.BigEndian.AppendUint64(nil, dk.state().Height()))
-		}
-	}
-	dk.disk.Put(&batch)
-}
-
 func (dk *proposalStore) keptCutOff(key []byte) (uint64, error) {
 	row, err := dk.disk.Get(key)
 	switch {
@@ -85,7 +72,7 @@ func sealedCutOff(signer trust.Signer) uint64 {
 type cutOffs struct {
 	// binding has had all its approvals, or this signer's. No time moves the cut-off beyond it.
 	binding uint64
-	// proposed is only the word of other signers, who may be thieves, or rests on a head that may have been old.
+	// proposed is only the word of other signers, who may be thieves.
 	proposed uint64
 }
 
@@ -93,10 +80,6 @@ type cutOffs struct {
 func (dk *proposalStore) earlierCutOffs(id trust.SignerID) (found cutOffs, err error) {
 	found.binding = dk.approvedCutOff(id)
 	if found.proposed, err = dk.keptCutOff(cutOffKey(id)); err != nil {
-		return found, err
-	}
-	doubted, err := dk.keptCutOff(doubtedKey(id))
-	if err != nil {
 		return found, err
 	}
 	for approver := range trust.SignerID(len(dk.state().Authority().Signers)) {
@@ -109,7 +92,7 @@ func (dk *proposalStore) earlierCutOffs(id trust.SignerID) (found cutOffs, err e
 				height = min(height, stolenCutOff(h, id))
 			}
 		}
-		if dk.isOwn(approver) && height != doubted {
+		if dk.isOwn(approver) {
 			found.binding = min(found.binding, height)
 		} else if approver != id && dk.approvedCutOff(approver) == noCutOff {
 			found.proposed = min(found.proposed, height)

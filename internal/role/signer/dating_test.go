@@ -1,0 +1,58 @@
+package signer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// withWrongClocks runs a test with the last signer's clock right, slow and fast. The replicas' clocks err the other way.
+func withWrongClocks(t *testing.T, test func(*testing.T, *cluster)) {
+	for _, skew := range []time.Duration{0, -10 * time.Minute, 10 * time.Minute} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			c.signers[3].node.Skew = skew
+			for _, r := range c.replicas {
+				r.node.Skew = -skew
+			}
+			test(t, c)
+		})
+	}
+}
+
+func (c *cluster) releaseAndRefill() {
+	for _, d := range []Draft{{Release: "signer-3"}, refill("signer-3")} {
+		c.submit(1, c.approve(c.propose(0, d).must(), 1)).must()
+		c.world.Run(time.Second)
+	}
+}
+
+func TestAnEarlierReleaseDropsNoLaterRevocation(t *testing.T) {
+	withWrongClocks(t, func(_ *testing.T, c *cluster) {
+		target := c.enrol(0, 1)[0]
+		c.stop(3)
+		c.releaseAndRefill()
+		c.world.Isolate(c.signers[3].node)
+		c.signers[3].node.Restart()
+		revoked := c.revoke(3, target)
+		c.world.Run(time.Minute)
+		c.world.Heal()
+		revoked.must()
+	})
+}
+
+func TestNoClockMakesAReleasedRevocationSeemLater(t *testing.T) {
+	withWrongClocks(t, func(_ *testing.T, c *cluster) {
+		target := c.enrol(0, 1)[0]
+		c.world.Isolate(c.signers[3].node)
+		revoked := c.revoke(3, target)
+		c.releaseAndRefill()
+		c.world.Run(time.Minute)
+		c.signers[3].node.Skew = 0
+		c.world.Heal()
+		c.want(revoked.wait(), ErrReleased)
+		c.rest()
+		c.check(c.gate(target))
+	})
+}
