@@ -22,7 +22,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handle(server, s, control.ExportRoute, export)
-	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
+	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Endorse))
 	handleStored(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
 	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
 		if p, err := findProposal(k, text); err != nil {

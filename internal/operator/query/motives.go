@@ -78,16 +78,20 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
 	block, blockErr := v.Ledger.Decoded(m.End.Height)
 	u, err := v.Ledger.Ending(m)
-	var note *control.Note
+	var all []*trust.Logged
 	err = cmp.Or(blockErr, err)
 	if err == nil {
-		note, err = v.noteOn(u, m.Identity)
+		all, err = v.Ledger.NotesOnRevoked(m.Credential, u)
 	}
 	if err != nil {
 		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err), nil
 	}
-	revoked := &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(v.head.Authority(), u), Note: note}
-	return v.whoRevoked(u, m.End.Height), revoked
+	authority, text := v.head.Authority(), v.whoRevoked(u, m.End.Height)
+	note := Note(authority, ledger.NoteOn(u, all), v.labels)
+	if later := Note(authority, ledger.NoteAfter(u, m.End.Height, all), v.labels); note == nil && later != nil {
+		text += fmt.Sprintf("; a later request, to %s, gave %s", later.Signer, later)
+	}
+	return text, &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(authority, u), Note: note}
 }
 
 // noteItems are the items of a note in the log: one for each machine.

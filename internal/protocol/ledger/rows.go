@@ -79,6 +79,8 @@ type writer struct {
 	scratch []byte
 	// leavers holds, by identity, the machines whose departures are in the batch.
 	leavers map[trust.PublicKey]*trust.Credential
+	// noted holds the machines of the notes in the batch.
+	noted map[Subject]bool
 }
 
 func (w *writer) put(key []byte, value codec.Value) {

@@ -64,6 +64,9 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 			w.leavers = map[trust.PublicKey]*trust.Credential{}
 		}
 		w.leavers[e.Old.Identity] = e.Old
+		if w.isNoted(e.Old.Identity, stored) {
+			w.putVacated(e.Old, trust.KindRevoke)
+		}
 	}
 }
 

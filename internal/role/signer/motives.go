@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -11,7 +13,12 @@ import (
 	"meshlock/internal/role/signer/notes"
 )
 
-// This file decides which revocations get a note. The log shows a signer's latest note about a machine as the reason for revoking it.
+// This file decides which requests get a note. A motive belongs to the request that caused a revocation, and the log
+// shows a signer's last word about a machine as that motive. So:
+//
+//   - A request that has the signer sign something new makes its own motive the last word, even if that is blank.
+//   - A repeat of that request fills in what was left out. Until the revocation is sealed, it can also correct the reason.
+//   - Any other request leaves the last word alone.
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.
 type Motive = notes.Motive
@@ -33,14 +40,14 @@ func (s *Signer) checkMotive(motive Motive, targets []trust.Target) error {
 
 // RevokeFor is Revoke with a motive. The denials leave first, and done also waits until the log has the motive.
 func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledger.Receipt, error)) {
-	id, _ := s.id()
-	denied := s.ownDenied(id)
+	enforced, _ := s.ownRequests()
 	err := s.checkMotive(motive, s.present(targets))
 	if err == nil {
 		err = s.deny(targets)
 	}
+	var overtaken subjects
 	if err == nil {
-		err = s.noteRequest(targets, motive, func(t trust.Target) bool { return slices.Contains(denied, t) }, func(t trust.Target) bool { return s.hasProposed(id, t) })
+		overtaken, err = s.noteRequest(targets, motive, enforced)
 	}
 	if err != nil {
 		done(ledger.Receipt{}, err)
@@ -51,41 +58,105 @@ func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledg
 			done(receipt, err)
 			return
 		}
+		receipt.Outcomes = slices.Clone(receipt.Outcomes)
+		for i, t := range targets {
+			if overtaken.has(t) {
+				receipt.Outcomes[i].Refusal = trust.ErrNoSuchMachine
+			}
+		}
 		s.notes.Await(targets, func(err error) { done(receipt, err) })
 	})
 }
 
-// noteRequest logs a motive for those of some machines that are still in. Repeated tells those for which the
-// request did nothing new, and open those that an earlier request of the other kind, a denial or a proposal, still names.
-//
-// A request without a motive blanks the note of an earlier request that came to nothing, and leaves that of one which
-// is still open. Notes are a permit's daily count, so a permit gets one whenever it acts, even if its words are the same.
-func (s *Signer) noteRequest(targets []trust.Target, motive Motive, repeated, open func(trust.Target) bool) error {
-	var news []trust.Target
-	for _, t := range s.present(targets) {
-		latest, err := s.notes.Latest(t.Identity)
+// subjects is a set of machines, under any of their stand-ins.
+type subjects map[ledger.Subject]bool
+
+func (set subjects) has(t trust.Target) bool { return set[ledger.SubjectOf(t.Identity)] }
+
+func (set subjects) add(targets []trust.Target) {
+	for _, t := range targets {
+		set[ledger.SubjectOf(t.Identity)] = true
+	}
+}
+
+// ownRequests returns the machines that are blocked on this signer's word, and those for which it awaits other approvers.
+func (s *Signer) ownRequests() (enforced, proposed subjects) {
+	id, _ := s.id()
+	enforced, proposed = subjects{}, subjects{}
+	enforced.add(s.ownDenied(id))
+	for _, h := range s.proposals {
 		switch {
-		case s.fatal(err) != nil:
-			return err
-		case motive == Motive{} && (latest == motive || repeated(t) || open(t)):
-		case latest != motive, motive.Permit != trust.PublicKey{} && !repeated(t):
-			news = append(news, t)
+		case !h.approvedBy(id):
+		case s.missing(h) == 0:
+			enforced.add(slices.Concat(h.Targets()...))
+		case !h.discarded:
+			proposed.add(slices.Concat(h.Targets()...))
 		}
 	}
-	return s.notes.Write(news, motive)
+	return enforced, proposed
 }
 
-// hasProposed reports whether a signer has approved an open proposal to revoke a machine.
-func (dk *proposalStore) hasProposed(id trust.SignerID, target trust.Target) bool {
-	return slices.ContainsFunc(dk.proposedRevocations(id), func(h *held) bool { return h.revokes(target) })
+// A statement is what is to be said about some machines.
+type statement struct {
+	motive   Motive
+	machines []trust.Target
 }
 
-func (dk *proposalStore) proposedRevocations(id trust.SignerID) []*held {
-	return slices.DeleteFunc(slices.Clone(dk.proposals), func(h *held) bool { return h.Kind != proposal.KindRevoke || h.discarded || !h.approvedBy(id) })
+type statements []statement
+
+func (list *statements) add(motive Motive, machines ...trust.Target) {
+	at := slices.IndexFunc(*list, func(s statement) bool { return s.motive == motive })
+	if at < 0 {
+		at, *list = len(*list), append(*list, statement{motive: motive})
+	}
+	(*list)[at].machines = append((*list)[at].machines, machines...)
 }
 
-func (h *held) revokes(target trust.Target) bool {
-	return slices.ContainsFunc(h.Machines, func(k trust.Credential) bool { return k.Identity == target.Identity })
+func (s *Signer) say(list statements) error {
+	for _, each := range list {
+		if err := s.notes.Write(each.machines, each.motive); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteRequest logs a motive for those of some machines that are still in. Signed are those
+// for which the request did nothing new. It returns those of them that it leaves to another request.
+func (s *Signer) noteRequest(targets []trust.Target, motive Motive, signed subjects) (overtaken subjects, _ error) {
+	var news statements
+	var unchanged, fresh []trust.Target
+	overtaken = subjects{}
+	for _, t := range s.present(targets) {
+		latest, err := s.notes.Latest(t.Identity)
+		if err != nil {
+			return nil, err
+		}
+		said, own := motive, true
+		if !signed.has(t) {
+			fresh = append(fresh, t)
+		} else if latest != (Motive{}) || s.notes.KeptSilent(t.Identity) { // or else a crash has lost its note
+			said, own = latest.Repeated(motive)
+		}
+		switch {
+		case !own:
+			overtaken.add([]trust.Target{t})
+		case said != latest:
+			news.add(said, t)
+		case !signed.has(t):
+			unchanged = append(unchanged, t)
+		}
+	}
+	if motive == (Motive{}) && len(fresh) > 0 {
+		s.notes.KeepSilent(fresh)
+	} else if motive.Permit != (trust.PublicKey{}) && len(unchanged) > 0 { // notes are a permit's daily count
+		uncounted, err := s.notes.Uncounted(motive.Permit, unchanged, s.stamps.FirstSince(s.networkTime().Truncate(permitDay)))
+		if s.fatal(err) != nil {
+			return nil, err
+		}
+		news.add(motive, uncounted...)
+	}
+	return overtaken, s.say(news)
 }
 
 // proposeRevocation is propose for a draft that revokes. Its note is logged at once, so approvers can read it.
@@ -93,36 +164,56 @@ func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
 	if err := s.checkMotive(d.Motive, s.present(d.Revoke)); err != nil {
 		return nil, err
 	}
-	id, _ := s.id()
-	denied, proposed := s.ownDenied(id), s.proposedRevocations(id)
-	p, err := s.propose(d)
+	p, err := s.Draft(d)
 	if err != nil {
 		return nil, err
 	}
-	repeated := func(t trust.Target) bool {
-		return slices.ContainsFunc(proposed, func(h *held) bool { return h.revokes(t) })
+	review, err := s.approveFor(p, d.Motive)
+	return review.Proposal, err
+}
+
+// Endorse is Approve as an operator's request, which gives no motive of its own.
+func (s *Signer) Endorse(p *proposal.Proposal) (Review, error) {
+	if _, _, err := s.verify(p); err != nil {
+		return Review{}, err
 	}
-	return p, s.noteRequest(d.Revoke, d.Motive, repeated, func(t trust.Target) bool { return slices.Contains(denied, t) })
+	return s.approveFor(p, Motive{})
+}
+
+func (s *Signer) approveFor(p *proposal.Proposal, motive Motive) (Review, error) {
+	id, _ := s.id()
+	targets := slices.Concat(p.Targets()...)
+	signed, proposed := s.ownRequests()
+	if h := s.findHeld(digestOf(p)); h != nil && !h.discarded && h.approvedBy(id) {
+		signed.add(targets)
+	}
+	if motive == (Motive{}) {
+		// This comes first, so that the log never has the revocation beside the note of a request that came to nothing.
+		if _, err := s.noteRequest(slices.DeleteFunc(slices.Clone(targets), proposed.has), motive, signed); err != nil {
+			return Review{}, err
+		}
+	}
+	review, err := s.Approve(p)
+	if err == nil && (motive != Motive{} || review.Missing == 0) { // or else another open proposal may still come first
+		_, err = s.noteRequest(targets, motive, signed)
+	}
+	return review, err
 }
 
 // NoteGone follows a request to revoke machines that have already gone, and calls done once the log has its notes.
 //
-// A machine that this signer revoked with no motive gets one, so a repeat makes up for a crash between a denial and its note.
-// A machine that has left gets a note even without a motive. That is the only trace of the request,
-// and it keeps a late repeat from revoking the next holder of the name.
-//
 // The same request may just have revoked other machines, so it is too late to refuse it. A motive that its permit does not cover is left out.
 func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error)) {
-	wanting, err := s.unnoted(targets, motive)
-	if err == nil && len(wanting) > 0 {
-		err = s.checkMotive(motive, wanting)
+	news, err := s.unnoted(targets, motive)
+	for i := 0; i < len(news) && err == nil; i++ {
+		err = s.checkMotive(motive, news[i].machines)
 	}
 	if errors.Is(err, admit.ErrNotPermitted) || errors.Is(err, admit.ErrNoPermit) {
 		s.NoteGone(targets, Motive{}, done)
 		return
 	}
 	if err == nil {
-		err = s.notes.Write(wanting, motive)
+		err = s.say(news)
 	}
 	if err != nil {
 		done(err)
@@ -131,36 +222,60 @@ func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error
 	s.notes.Await(targets, done)
 }
 
-func (s *Signer) unnoted(targets []trust.Target, motive Motive) (wanting []trust.Target, _ error) {
-	id, err := s.id()
-	if err != nil {
+func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements, _ error) {
+	if _, err := s.id(); err != nil {
 		return nil, err
 	}
+	lastDay := sync.OnceValue(func() uint64 { return s.stamps.FirstSince(s.networkTime().Add(-permitDay)) })
 	machines, err := s.ledger.Machines(targets)
 	for i := 0; i < len(machines) && err == nil; i++ {
-		var wants bool
-		wants, err = s.wantsNote(id, machines[i], motive)
-		if wants {
-			wanting = append(wanting, targets[i])
+		switch m := machines[i]; {
+		case m.End == nil:
+		case m.End.Kind == trust.KindLeave:
+			// Even a blank note keeps a late repeat from revoking the next holder of the name.
+			var noted bool
+			noted, err = s.ledger.NotedSinceLeaving(m)
+			if guarded := noted && s.ledger.MayHaveRevokedName(m.NameHash()); !guarded && !s.notes.IsWriting(m.Identity) {
+				news.add(motive, targets[i])
+			}
+		case m.End.Kind == trust.KindRevoke && motive != Motive{}:
+			var said Motive
+			if said, err = s.afterword(m, motive, lastDay); said != (Motive{}) {
+				news.add(said, targets[i])
+			}
 		}
 	}
-	return wanting, s.fatal(err)
+	return news, s.fatal(err)
 }
 
-func (s *Signer) wantsNote(id trust.SignerID, m ledger.Machine, motive Motive) (bool, error) {
-	switch {
-	case m.End == nil || s.notes.IsWriting(m.Identity):
-		return false, nil
-	case m.End.Kind == trust.KindLeave:
-		noted, err := s.ledger.NotedSinceLeaving(m)
-		return !noted, err
-	case m.End.Kind != trust.KindRevoke || motive == Motive{}:
-		return false, nil
+// afterword returns what a request adds to the log about a machine that has been revoked, if anything.
+func (s *Signer) afterword(m ledger.Machine, motive Motive, lastDay func() uint64) (nothing Motive, _ error) {
+	id, _ := s.id()
+	revocation, err := s.ledger.Ending(m)
+	if err != nil {
+		return nothing, err
 	}
-	cause, err := s.ledger.Ending(m)
-	if err != nil || cause.Signer != id || len(cause.Approvals) > 0 {
-		return false, err
+	logged, loggedErr := s.ledger.NotesOnRevoked(m.Credential, revocation)
+	cause, err := s.notes.Latest(m.Identity)
+	if err := cmp.Or(loggedErr, err); err != nil {
+		return nothing, err
 	}
-	latest, err := s.notes.Latest(m.Identity)
-	return latest == Motive{}, err
+	note := ledger.NoteOn(revocation, logged)
+	if !ledger.Decided(revocation, id) {
+		// It may be a retry whose first signer died with the note. This signer's word is never taken for the cause.
+		if note != nil || cause == motive || s.notes.IsWriting(m.Identity) || ledger.NoteAfter(revocation, m.End.Height, logged) != nil {
+			return nothing, nil
+		}
+		return motive, nil
+	}
+	if note != nil && !s.notes.IsWriting(m.Identity) {
+		cause = notes.MotiveOf(note.Record.(*trust.Note))
+	}
+	if cause == nothing && len(revocation.Approvals) == 0 && !s.notes.KeptSilent(m.Identity) && m.End.Height >= lastDay() {
+		return motive, nil // a crash has lost the note. Of older revocations an old disk or release may just know nothing.
+	}
+	if said, _ := cause.Repeated(motive); said != cause && (cause.Reason == "" || said.Reason == cause.Reason) {
+		return said, nil
+	}
+	return nothing, nil
 }

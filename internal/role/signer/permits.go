@@ -22,12 +22,19 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 	if err := permit.MayRevoke(machines); err != nil {
 		return err
 	}
-	now, _ := s.IssuingTime(admit.MaxLifetime) // with an error it still gives the network's time
-	within, err := s.notes.WithinLimit(key, targets, int(permit.RevocationsPerDay), now.Truncate(24*time.Hour), s.stamps.FirstSince)
+	within, err := s.notes.WithinLimit(key, targets, int(permit.RevocationsPerDay), s.networkTime().Truncate(permitDay), s.stamps.FirstSince)
 	if s.fatal(err) != nil || within {
 		return err
 	}
 	return admit.NotPermitted("the permit may revoke %d machines a day, and this would be more", permit.RevocationsPerDay)
+}
+
+// permitDay is the span of a permit's daily limits.
+const permitDay = 24 * time.Hour
+
+func (s *Signer) networkTime() time.Time {
+	now, _ := s.IssuingTime(admit.MaxLifetime) // with an error it still gives the network's time
+	return now
 }
 
 // present returns those of some machines that are still in.

@@ -10,8 +10,9 @@ package notes
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -22,8 +23,8 @@ import (
 	"meshlock/internal/role/signer/retry"
 )
 
-// rowPrefix starts the rows of unsealed notes, by their hash.
-const rowPrefix = "Sn"
+// maxUnsaved bounds the notes that wait for the log.
+const maxUnsaved = 4096
 
 // A Motive is what a note says. The zero Motive says nothing.
 type Motive struct {
@@ -36,6 +37,19 @@ type Motive struct {
 
 // MotiveOf returns what a note says.
 func MotiveOf(n *trust.Note) Motive { return Motive{n.Reason, n.Actor, n.Permit} }
+
+// Repeated returns the motive as a repeat of its request leaves it. What the repeat leaves out stays. A request
+// by another permit or for another actor is no repeat, and changes nothing. An operator may repeat a permit's request.
+func (m Motive) Repeated(by Motive) (_ Motive, isRepeat bool) {
+	switch {
+	case by.Permit != m.Permit && (by.Permit != trust.PublicKey{} || differ(m.Reason, by.Reason)), differ(m.Actor, by.Actor):
+		return m, false
+	default:
+		return Motive{cmp.Or(by.Reason, m.Reason), cmp.Or(by.Actor, m.Actor), m.Permit}, true
+	}
+}
+
+func differ(a, b string) bool { return a != "" && b != "" && a != b }
 
 // Check says why the log could not hold the motive, if so.
 func (m Motive) Check() error {
@@ -56,6 +70,8 @@ type Signer interface {
 	Submit(u trust.Update, done func(ledger.Receipt, error))
 	// AwaitSaved calls done once a majority of replicas has stored the log up to a height.
 	AwaitSaved(height uint64, done func(error))
+	// Fatal stops the signer if it is given a failure of the disk, which it returns.
+	Fatal(err error) error
 }
 
 // A Book holds one signer's notes until they are sealed.
@@ -63,8 +79,12 @@ type Book struct {
 	ledger *ledger.Live
 	signer Signer
 	// unsaved are the notes on their way to the replicas' disks, oldest first. Latest has the newest of them about each machine.
-	unsaved []*trust.Note
-	latest  map[trust.PublicKey]*writing
+	unsaved []*writing
+	latest  map[ledger.Subject]*writing
+	// numbered is the highest number of any of them so far.
+	numbered uint64
+	// silent has what KeepSilent was given in this run, since the disk may be slow to take it.
+	silent map[ledger.Subject]bool
 	// holding is set until the log can take notes. Meanwhile they are only stored.
 	holding bool
 	// dayBegan is a height below which no note counts against a daily limit, or 0 until that is first asked.
@@ -72,125 +92,98 @@ type Book struct {
 }
 
 // A writing is one unsaved note, and the requests that wait for it.
+// It is submitted only once the earlier notes about its machines have finished, so the log has them in order.
 type writing struct {
-	*trust.Note
+	*draft
+	follows map[*writing]bool
 	waiters []func(ledger.Receipt, error)
 	failure error
 }
 
 // Open submits again the notes that a restart interrupted, unless the log has them by now.
 func Open(l *ledger.Live, signer Signer) (*Book, error) {
-	var stored []*trust.Note
-	var damage error
-	err := l.Disk.Scan([]byte(rowPrefix), kv.PrefixEnd([]byte(rowPrefix)), func(key, row []byte) bool {
-		note := new(trust.Note)
-		if codec.Decode(bytes.Clone(row), note) != nil || !bytes.Equal(key, rowOf(note)) {
-			damage = fmt.Errorf("%w: row %x", ledger.ErrDamaged, key)
-		}
-		stored = append(stored, note)
-		return damage == nil
-	})
-	if err := errors.Join(err, damage); err != nil {
+	stored, err := loadDrafts(l.Disk)
+	if err != nil {
 		return nil, err
 	}
-	b := &Book{ledger: l, signer: signer, latest: map[trust.PublicKey]*writing{}, holding: !l.State().Authority().HasRecords()}
-	return b, b.resume(stored)
+	b := &Book{ledger: l, signer: signer, latest: map[ledger.Subject]*writing{}, silent: map[ledger.Subject]bool{}, holding: !l.State().Authority().HasRecords()}
+	for _, d := range stored {
+		b.add(d)
+	}
+	return b, nil
 }
 
 // Inherit takes on the unsealed notes of the process's last Book, whose disk may have taken no writes.
-func (b *Book) Inherit(last *Book) error { return b.resume(last.unsaved) }
+func (b *Book) Inherit(last *Book) error {
+	maps.Copy(b.silent, last.silent)
+	b.numbered = max(b.numbered, last.numbered)
+	for _, theirs := range last.unsaved {
+		same := func(w *writing) bool {
+			return w.number == theirs.number && bytes.Equal(codec.Encode(w.draft), codec.Encode(theirs.draft))
+		}
+		if !slices.ContainsFunc(b.unsaved, same) {
+			b.add(theirs.draft)
+		}
+	}
+	return nil
+}
 
 // Advanced follows each new head, which may be the first that can take notes.
 func (b *Book) Advanced() error {
 	if !b.holding || !b.ledger.State().Authority().HasRecords() {
 		return nil
 	}
-	held := b.unsaved
-	b.holding, b.unsaved = false, nil
-	clear(b.latest)
-	return b.resume(held)
-}
-
-func (b *Book) resume(notes []*trust.Note) error {
-	for _, note := range notes {
-		news, err := b.isNews(note)
-		switch {
-		case err != nil:
-			return err
-		case news:
-			b.submit(note)
-		case !b.IsWriting(note.Machines[0].Identity):
-			b.forget(note)
-		}
+	b.holding = false
+	for _, w := range slices.DeleteFunc(slices.Clone(b.unsaved), func(w *writing) bool { return len(w.follows) > 0 }) {
+		b.submit(w)
 	}
 	return nil
 }
 
-// isNews reports whether a note changes the signer's last word about a machine, or is the first since one of them left.
-func (b *Book) isNews(note *trust.Note) (bool, error) {
-	if unsaid, err := b.Unsaid(note.Machines, MotiveOf(note)); err != nil || len(unsaid) > 0 {
-		return true, err
-	}
-	machines, err := b.ledger.Machines(note.Machines)
-	for _, m := range machines {
-		if hasLeft(m) && !b.IsWriting(m.Identity) {
-			if noted, err := b.ledger.NotedSinceLeaving(m); err != nil || !noted {
-				return true, err
-			}
-		}
-	}
-	return false, err
-}
-
-func hasLeft(m ledger.Machine) bool { return m.End != nil && m.End.Kind == trust.KindLeave }
-
 // Unsaved returns the machines of the notes that the log may still lack.
 func (b *Book) Unsaved() (machines []trust.Target) {
-	for _, note := range b.unsaved {
-		machines = append(machines, note.Machines...)
+	for _, w := range b.unsaved {
+		machines = append(machines, w.Machines...)
 	}
 	return machines
 }
 
-func rowOf(note *trust.Note) []byte {
-	hash := trust.HashOf("unsealed note", note)
-	return append([]byte(rowPrefix), hash[:]...)
-}
-
 // Latest returns the signer's last word about a machine, whether or not that is sealed.
 func (b *Book) Latest(identity trust.PublicKey) (Motive, error) {
-	if w := b.latest[identity]; w != nil {
-		return MotiveOf(w.Note), nil
+	if w := b.latest[ledger.SubjectOf(identity)]; w != nil {
+		return MotiveOf(&w.Note), nil
 	}
+	motive, _, err := b.lastSealed(identity)
+	return motive, err
+}
+
+func (b *Book) lastSealed(identity trust.PublicKey) (_ Motive, height uint64, _ error) {
 	id, unnumbered := b.signer.ID()
 	logged, err := b.ledger.Notes(identity)
 	for _, note := range slices.Backward(logged) {
 		if unnumbered == nil && note.Signer == id {
-			return MotiveOf(note.Record.(*trust.Note)), nil
+			return MotiveOf(note.Record.(*trust.Note)), note.Height, nil
 		}
 	}
-	return Motive{}, err
+	return Motive{}, 0, b.signer.Fatal(err)
 }
 
-// Unsaid returns those of some machines about which the signer's last word is not the motive.
-func (b *Book) Unsaid(machines []trust.Target, motive Motive) (news []trust.Target, _ error) {
-	for _, m := range machines {
-		latest, err := b.Latest(m.Identity)
-		if err != nil {
-			return nil, err
-		}
-		if latest != motive {
-			news = append(news, m)
-		}
-	}
-	return news, nil
+// isSealed reports whether the log has gained a draft's note since that was written.
+func (b *Book) isSealed(d *draft) bool {
+	return !slices.ContainsFunc(d.Machines, func(m trust.Target) bool {
+		motive, height, _ := b.lastSealed(m.Identity)
+		return height <= d.height || motive != MotiveOf(&d.Note)
+	})
 }
 
 // Write logs a motive for some machines, however many. Await tells when that is saved.
 func (b *Book) Write(machines []trust.Target, motive Motive) error {
 	for chunk := range slices.Chunk(machines, trust.MaxItems) {
-		w := b.submit(&trust.Note{Machines: slices.Clone(chunk), Reason: motive.Reason, Actor: motive.Actor, Permit: motive.Permit})
-		if w.failure != nil {
+		if len(b.unsaved) >= maxUnsaved {
+			return retry.ErrBusy
+		}
+		note := trust.Note{Machines: slices.Clone(chunk), Reason: motive.Reason, Actor: motive.Actor, Permit: motive.Permit}
+		if w := b.add(&draft{note, b.numbered + 1, b.ledger.State().Height()}); w.failure != nil {
 			return w.failure
 		}
 	}
@@ -198,7 +191,9 @@ func (b *Book) Write(machines []trust.Target, motive Motive) error {
 }
 
 // IsWriting reports whether a note about a machine has yet to be saved.
-func (b *Book) IsWriting(identity trust.PublicKey) bool { return b.latest[identity] != nil }
+func (b *Book) IsWriting(identity trust.PublicKey) bool {
+	return b.latest[ledger.SubjectOf(identity)] != nil
+}
 
 // Await calls done once a majority of replicas has stored the notes about some machines, or with the first failure.
 // While the log cannot take notes, it waits only for the signer's own disk.
@@ -212,7 +207,7 @@ func (b *Book) Await(machines []trust.Target, done func(error)) {
 		b.ledger.Disk.Then("", func() { done(nil) })
 		return
 	}
-	w := b.latest[machines[at].Identity]
+	w := b.latest[ledger.SubjectOf(machines[at].Identity)]
 	w.waiters = retry.Add(w.waiters, func(_ ledger.Receipt, err error) {
 		if err != nil {
 			done(err)
@@ -222,42 +217,55 @@ func (b *Book) Await(machines []trust.Target, done func(error)) {
 	})
 }
 
-func (b *Book) submit(note *trust.Note) *writing {
+func (b *Book) add(d *draft) *writing {
 	var batch kv.Batch
-	batch.Set(rowOf(note), codec.Encode(note))
+	batch.Set(d.row(), codec.Encode(d))
 	b.ledger.Disk.Put(&batch)
-	w := &writing{Note: note}
-	b.unsaved = append(b.unsaved, note)
-	for _, m := range note.Machines {
-		b.latest[m.Identity] = w
+	w := &writing{draft: d, follows: map[*writing]bool{}}
+	b.unsaved, b.numbered = append(b.unsaved, w), max(b.numbered, d.number)
+	for _, m := range d.Machines {
+		subject := ledger.SubjectOf(m.Identity)
+		if earlier := b.latest[subject]; earlier != nil && earlier != w {
+			w.follows[earlier] = true
+		}
+		b.latest[subject] = w
 	}
-	if b.holding {
-		return w
+	if !b.holding && len(w.follows) == 0 {
+		b.submit(w)
 	}
-	b.signer.Submit(trust.NewRecord(note), func(receipt ledger.Receipt, err error) {
+	return w
+}
+
+func (b *Book) submit(w *writing) {
+	if b.isSealed(w.draft) {
+		b.finish(w, nil)
+		return
+	}
+	b.signer.Submit(trust.NewRecord(&w.Note), func(receipt ledger.Receipt, err error) {
 		if err != nil {
 			b.finish(w, err)
 			return
 		}
 		b.signer.AwaitSaved(receipt.Head.Height, func(err error) { b.finish(w, err) })
 	})
-	return w
 }
 
 func (b *Book) finish(w *writing, err error) {
-	b.forget(w.Note)
+	var batch kv.Batch
+	batch.Delete(w.row())
+	b.ledger.Disk.Put(&batch)
+	b.unsaved = slices.DeleteFunc(b.unsaved, func(other *writing) bool { return other == w })
 	for _, m := range w.Machines {
-		if b.latest[m.Identity] == w {
-			delete(b.latest, m.Identity)
+		if subject := ledger.SubjectOf(m.Identity); b.latest[subject] == w {
+			delete(b.latest, subject)
+		}
+	}
+	for _, next := range slices.DeleteFunc(slices.Clone(b.unsaved), func(other *writing) bool { return !other.follows[w] }) {
+		delete(next.follows, w)
+		if len(next.follows) == 0 {
+			b.submit(next)
 		}
 	}
 	w.failure = err
 	retry.Tell(w.waiters, ledger.Receipt{}, err)
-}
-
-func (b *Book) forget(note *trust.Note) {
-	var batch kv.Batch
-	batch.Delete(rowOf(note))
-	b.ledger.Disk.Put(&batch)
-	b.unsaved = slices.DeleteFunc(b.unsaved, func(other *trust.Note) bool { return other == note })
 }
