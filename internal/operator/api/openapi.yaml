@@ -89,6 +89,7 @@ paths:
                 properties:
                   machines: {$ref: "#/components/schemas/Machines"}
                   unsure: {$ref: "#/components/schemas/Machines", description: "Those that may match too, because blocks were lost."}
+                  forgotten: {type: integer, description: "How many more may match, which joined and went in lost blocks."}
                   next: {$ref: "#/components/schemas/Key"}
         default: {$ref: "#/components/responses/Failure"}
 

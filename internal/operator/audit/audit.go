@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 )
@@ -47,7 +48,8 @@ type Result struct {
 	Gaps       []Gap
 	Recoveries []uint64
 	// Stamps say which height the log had at a time.
-	Stamps *stamp.Evidence
+	Stamps   *stamp.Evidence
+	branches []branch
 
 	// At is the chosen head, with the authority and the roster's credentials then.
 	At          trust.Header
@@ -69,6 +71,8 @@ type pass struct {
 	withdrawals oldWithdrawals
 	point       Point
 	directory   *trust.Directory
+	// runs are all that the log has had so far, after the one that stands for the blocks before the first.
+	runs []lineage.Run
 	// hashes are those of the heads from the height base on.
 	hashes  []trust.Hash
 	base    uint64
@@ -122,7 +126,7 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 		return nil, err
 	}
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
-		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}}
+		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}, runs: []lineage.Run{{}}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
 		Picked: map[uint32][]*trust.Credential{}, Notes: map[trust.PublicKey][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
 	p.stamped.reach(state.Head())
@@ -162,6 +166,9 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 			return fmt.Errorf("after block %d: %w", start.Height()+uint64(len(blocks)), err)
 		}
 		next, applied, err := start.Rehearse(blocks)
+		if err == nil {
+			err = p.noteBranches(applied, next)
+		}
 		if err != nil {
 			return err
 		}

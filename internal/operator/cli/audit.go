@@ -165,6 +165,10 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		return q.read(func(file io.Reader) (*audit.Result, error) { return whole.Revisit(a.ctx, file, q.point(height)) })
 	}
 	span := whole.Stamps.At(when)
+	if superseded, had := whole.HadRivalIn(span.Low, span.High); had && span.Bounded {
+		return nil, control.Errorf(control.Refused, "the log verifies, but another branch may have been in force at that time, and the file lacks its blocks").
+			WithHint("give --at a height: this branch had reached %d, and has had the other's revocations since %d", span.Low, superseded)
+	}
 	if span.Exact() {
 		a.note("By the signers' stamps, that time is height %d.", span.Low)
 		return revisit(span.Low)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -32,7 +33,7 @@ func (a *app) listCommand() *cobra.Command {
 		Short:   "List machines by name, depot, key, signer, token or state (on a signer or replica)",
 		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
-		RunE: a.run(func([]string) (err error) {
+		RunE: a.run(func([]string) error {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
@@ -40,7 +41,7 @@ func (a *app) listCommand() *cobra.Command {
 				return err
 			}
 			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
-				if q.Tokens, q.Issued, err = a.tokensMeant(token, tokenFile); err != nil {
+				if err := a.selectTokens(&q, token, tokenFile); err != nil {
 					return err
 				}
 			}
@@ -48,7 +49,7 @@ func (a *app) listCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			machines, incomplete := list.Machines, a.checkComplete(list.Unsure)
+			machines, incomplete := list.Machines, a.checkComplete(q, &list)
 			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
 				defer a.noteUnheard(list.Vantage)
 			}
@@ -75,47 +76,67 @@ func (a *app) listCommand() *cobra.Command {
 }
 
 // checkComplete refuses to pass a list for whole, if machines that it lacks may match.
-func (a *app) checkComplete(unsure []control.Machine) error {
-	if len(unsure) == 0 {
+func (a *app) checkComplete(q control.Query, list *service.Listing) error {
+	for _, m := range list.Unsure {
+		a.note("  %s in %s (%s, %s, vouched for by %s)", m.Name, m.Depot, m.MeshIP, m.State, cmp.Or(m.Voucher, "an unknown signer"))
+	}
+	var causes []string
+	missing, hint := "blocks were lost", "judge those by your own records; `meshlock list --state unknown` lists all that have not been on since"
+	if q.ByLabel {
+		missing = "the labels of some tokens are in lost blocks, or are from 0.8.0 and known only to their issuers"
+		hint = "on each signer named above, repeat this with --signer and its own name; judge the rest by your own records"
+	}
+	if len(list.Unsure) > 0 {
+		causes = append(causes, fmt.Sprintf("%s, and the log cannot tell whether the %s above should be in it", missing, terminal.Count(len(list.Unsure), "machine")))
+	} else {
+		hint = "it lacks no machine that is still in"
+	}
+	if list.Forgotten > 0 {
+		causes = append(causes, terminal.Count(list.Forgotten, "machine")+" joined and went in lost blocks, and left no record")
+	}
+	if len(causes) == 0 {
 		return nil
 	}
-	service.ListSome(a.note, unsure)
-	return control.Errorf(control.Refused, "the list may be incomplete: blocks were lost, and the log cannot tell whether the %s above should be in it",
-		terminal.Count(len(unsure), "machine")).WithHint("judge those by your own records; `meshlock list --state unknown` lists all that have not been on since")
+	return control.Errorf(control.Refused, "the list may be incomplete: %s", strings.Join(causes, "; ")).WithHint("%s", hint)
 }
 
-// tokensMeant returns at least one ID, and a height at which none had been issued. Its errors do not quote name, which may be a token given by mistake.
-func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64, _ error) {
+// selectTokens gives a query at least one token. Its errors do not quote name, which may be a token given by mistake.
+func (a *app) selectTokens(q *control.Query, name, file string) error {
 	switch {
 	case file != "":
 		token, err := a.readOwnToken(a.ledger(), file)
-		if err != nil {
-			return nil, 0, err
+		if err == nil {
+			q.Tokens, q.Issued = []trust.PublicKey{token.Grant.Key}, token.Pin.Height
 		}
-		return []trust.PublicKey{token.Grant.Key}, token.Pin.Height, nil
+		return err
 	case name == "":
-		return nil, 0, invalid("give a token's ID or label to --token, or a file to --token-file")
+		return invalid("give a token's ID or label to --token, or a file to --token-file")
 	}
 	const elsewhere = "a replica takes a token's whole ID, or --token-file; a signer also takes its label"
 	found, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
 	switch id := wholeID(name); {
 	case len(found) == 0 && id != trust.PublicKey{}:
-		return []trust.PublicKey{id}, 0, nil
+		q.Tokens = []trust.PublicKey{id}
+		return nil
 	case control.Is(err, control.Invalid):
-		return nil, 0, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
+		return invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
 	case err != nil:
-		return nil, 0, err
+		return err
 	case len(found) == 0:
-		return nil, 0, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer knows").WithHint("`meshlock token list --all` shows them")
+		return control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer knows").
+			WithHint("`meshlock token list --all` shows them; it lacks those of lost blocks, and those that other signers had finished with under 0.8.0")
 	}
-	ids, issued := make([]trust.PublicKey, len(found)), found[0].Issued
-	for i, t := range found {
-		ids[i], issued = t.ID, min(issued, t.Issued)
+	q.Issued = found[0].Issued
+	for _, t := range found {
+		q.Tokens, q.Issued = append(q.Tokens, t.ID), min(q.Issued, t.Issued)
+		if !proposal.NamesKey(name, t.ID) {
+			q.ByLabel, q.Issued = true, 0 // earlier tokens may have had the label too
+		}
 	}
 	if wholeID(name) == (trust.PublicKey{}) {
-		a.note("That is %s.", terminal.Count(len(ids), "token"))
+		a.note("That is %s.", terminal.Count(len(found), "token"))
 	}
-	return ids, issued, nil
+	return nil
 }
 
 func (a *app) printMachines(machines []control.Machine) {

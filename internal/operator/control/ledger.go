@@ -14,7 +14,7 @@ import (
 // The routes of the nodes that hold the whole log: signers and replicas.
 var (
 	MachinesRoute = Route[Query, Machines]{Path: "/v1/machines"}
-	// UnsureRoute lists those that MachinesRoute leaves out although they may match, because blocks were lost.
+	// UnsureRoute lists those that MachinesRoute leaves out although they may match, because blocks or their tokens' labels are missing.
 	UnsureRoute = Route[Query, Machines]{Path: "/v1/machines/unsure"}
 	// LostAdmissionsRoute takes a height.
 	LostAdmissionsRoute = Route[uint64, LostAdmissions]{Path: "/v1/machines/lost"}
@@ -45,6 +45,8 @@ type Query struct {
 	Tokens []trust.PublicKey `json:"tokens,omitempty"`
 	// Issued is a height at or below which none of them had admitted any.
 	Issued uint64 `json:"issued,omitempty"`
+	// ByLabel says that the Tokens are those known to have some label. Any token whose label is not known may have it too.
+	ByLabel bool `json:"by_label,omitempty"`
 }
 
 // LostAdmissions are those above some height that lie in lost blocks.

@@ -55,6 +55,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Denials())
 				v.Proposer, v.Furthest, v.Noting = r.Proposer, r.Feed().Furthest(), r.Noting
+				v.OldTokens = r.Book().OldTokens()
 				return v
 			}
 			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage, h, keys.Sealing.Public()}, nil

@@ -111,7 +111,7 @@ func TestAListHasOrNamesEveryMachineThatMatches(t *testing.T) {
 		{control.Query{Tokens: []trust.PublicKey{{8}}, Issued: f.State.Height()}, nil, nil},
 		{control.Query{Signer: f.State.Authority().Signers[2].Name}, []string{"till-rotated", "till-on"}, []string{off}},
 		{control.Query{Name: "till-*"}, []string{"till-rotated", "till-on"}, []string{off}},
-		{control.Query{Name: "till-off"}, nil, []string{off}},
+		{control.Query{Name: "till-off"}, []string{off}, nil},
 		{control.Query{Name: "till-on"}, []string{"till-on"}, nil},
 		{control.Query{Name: "till-*", Depot: "york"}, nil, nil},
 		{control.Query{Key: identityOf(rotated)[:12]}, []string{"till-rotated"}, nil},
@@ -206,5 +206,17 @@ func TestADecoyCannotTakeTheIdentityOfAMachineThatJoinedInLostBlocks(t *testing.
 		if got := f.resolve(identityOf(stolen)); !got.Ambiguous && got.Doubt == "" {
 			t.Errorf("with bindings (%v) it means %+v", bound, got.Machine)
 		}
+	}
+}
+
+func TestAnUnsealedRemovalMayBlockAnUnknownMachine(t *testing.T) {
+	f := newFleet()
+	f.admit(t, "known")
+	f.unseen("nameless")
+	f.recoverWith(t)
+	removal, denials := f.Remove(0, 1, 0, true), denial.NewSet(&f.State.Sight)
+	trusttest.Must(denials.Add(new(trust.Verifier), &trust.Denial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
+	if unsure := trusttest.Must(trusttest.Must(NewView(f.Ledger, denials).Unsure(control.Query{State: control.StateBlocked}))()); len(unsure) != 2 {
+		t.Errorf("it is unsure of %+v", unsure)
 	}
 }

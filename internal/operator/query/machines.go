@@ -2,7 +2,6 @@ package query
 
 import (
 	"path"
-	"slices"
 	"strings"
 
 	"meshlock/internal/core/proposal"
@@ -22,7 +21,11 @@ func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
 	return func() (control.Machines, error) {
 		found, err := find()
 		if err == nil && len(q.Tokens) > 0 {
-			found, err = v.Ledger.AdmittedBy(q.Tokens, found, earlier)
+			wanted := make(map[trust.PublicKey]bool, len(q.Tokens))
+			for _, token := range q.Tokens {
+				wanted[token] = true
+			}
+			found, err = v.Ledger.AdmittedBy(func(token trust.PublicKey) bool { return wanted[token] }, found, earlier)
 		}
 		return v.describeAll(found, q.State), err
 	}, nil
@@ -44,46 +47,6 @@ func (v View) describeAll(found []ledger.Machine, state string) control.Machines
 		}
 	}
 	return machines
-}
-
-// Unsure lists the machines that Machines leaves out although they may match, because blocks were lost.
-func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
-	gaps, earlier := v.Ledger.Gaps(), v.Ledger.Earlier()
-	if len(gaps) == 0 && len(earlier) == 0 {
-		return func() (control.Machines, error) { return nil, nil }, nil
-	}
-	filter, err := v.plan(q)
-	if err != nil {
-		return nil, err
-	}
-	// Uses are counted from the last recovery, which ended every earlier token.
-	if !slices.ContainsFunc(q.Tokens, func(token trust.PublicKey) bool { return v.Ledger.Directory().Token(token).Uses == 0 }) {
-		q.Issued = v.head.Height()
-	}
-	findSure, _ := v.Machines(q) // it has the same plan
-	findAll := v.Ledger.Search(ledger.Filter{Depot: q.Depot, Former: filter.Former})
-	signer, _ := proposal.FindSigner(v.head.Authority(), q.Signer)
-	return func() (control.Machines, error) {
-		sure, err := findSure()
-		oneHolder := q.Key != "" || q.Name != "" && !isPattern(q.Name)
-		if err != nil || oneHolder && slices.ContainsFunc(sure, func(m control.Machine) bool { return q.Key != "" || !m.Gone() }) {
-			return nil, err
-		}
-		listed := make(map[trust.PublicKey]bool, len(sure))
-		for i := range sure {
-			listed[sure[i].Identity] = true
-		}
-		all, err := findAll()
-		return v.describeAll(slices.DeleteFunc(all, func(m ledger.Machine) bool {
-			k := earlierOf(earlier, m)
-			voucher, known := v.voucherOf(m, k)
-			mayMatch := (q.Name == "" || m.Nameless() && (!m.Target().HasIdentity() || isPattern(q.Name) || m.HasName(q.Name)) || matchName(namePattern(q.Name), m.Name)) &&
-				(q.Key == "" || m.StandsIn()) &&
-				(q.Signer == "" || !known || voucher == signer) &&
-				(len(q.Tokens) == 0 || admittedInGap(gaps, m, k, q.Issued) || m.StandsIn() && k == nil && q.Issued < v.head.Summary.Recovered())
-			return listed[m.Identity] || !mayMatch
-		}), q.State), err
-	}, nil
 }
 
 // voucherOf goes by a stand-in's earlier credential, unless that was cut off: only then can it have a new voucher.

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
 )
@@ -24,6 +25,8 @@ type View struct {
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
 	// Noting lists the machines that this signer was asked to revoke, as far as the log may lack a note of that. It may be nil.
 	Noting func() []trust.Target
+	// OldTokens are those that an earlier release of this signer kept on its disk. The log has only some.
+	OldTokens []*migrate.Token
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
 	Furthest *trust.State
 	// Shown is the height of a head that is proved sealed, if the ledger lacks it.

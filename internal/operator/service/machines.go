@@ -116,10 +116,19 @@ func (s Service) vantage(ctx context.Context) (Vantage, error) {
 // A Listing is the machines that match a query.
 type Listing struct {
 	Machines control.Machines `json:"machines"`
-	// Unsure are left out although they may match, because blocks were lost.
+	// Unsure are left out although they may match, because blocks or their tokens' labels are missing.
 	Unsure control.Machines `json:"unsure,omitempty"`
+	// Forgotten counts others that may match: they joined and went in lost blocks, and left no record.
+	Forgotten int `json:"forgotten,omitempty"`
 	Vantage
 }
+
+var (
+	// certainStates are those that every machine with a record is known to be in, or not.
+	certainStates = []string{"", control.StateAny, control.StateUnknown, control.StateRevoked}
+	// goneStates ask for machines that have gone.
+	goneStates = []string{control.StateAny, control.StateRevoked, control.StateLeft}
+)
 
 // List answers from the node's own head. Call CatchUp first to answer for the network.
 func (s Service) List(ctx context.Context, q control.Query) (list Listing, err error) {
@@ -136,8 +145,13 @@ func (s Service) List(ctx context.Context, q control.Query) (list Listing, err e
 		return list, err
 	}
 	list.Machines, err = call(ctx, s, control.MachinesRoute, q)
-	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0) {
+	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0 || !slices.Contains(certainStates, q.State)) {
 		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
+	}
+	if err == nil && slices.Contains(goneStates, q.State) && (q.Key == "" || len(list.Machines) == 0) {
+		var lost control.LostAdmissions
+		lost, err = call(ctx, s, control.LostAdmissionsRoute, q.Issued)
+		list.Forgotten = lost.Forgotten
 	}
 	list.Machines, list.Unsure = s.seenOf(list.Machines), s.seenOf(list.Unsure)
 	if list.Machines == nil {

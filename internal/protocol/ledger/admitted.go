@@ -8,18 +8,14 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// AdmittedBy keeps those of some machines that one of the tokens admitted. It reads
+// AdmittedBy keeps those of some machines that a wanted token admitted. It reads
 // only the blocks that admitted them, so any goroutine may call it. A stand-in goes by its Earlier credential.
-func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine, earlier map[uint32]*trust.Credential) ([]Machine, error) {
+func (l *Ledger) AdmittedBy(wanted func(token trust.PublicKey) bool, machines []Machine, earlier map[uint32]*trust.Credential) ([]Machine, error) {
 	admission := func(m Machine) trust.Target {
 		if k := earlier[m.Slot]; k != nil && m.End == nil {
 			return k.Target()
 		}
 		return m.Target()
-	}
-	wanted := make(map[trust.PublicKey]bool, len(tokens))
-	for _, token := range tokens {
-		wanted[token] = token != trust.PublicKey{} // which stands for an admission by hand
 	}
 	heights := make([]uint64, len(machines))
 	for i, m := range machines {
@@ -42,7 +38,7 @@ func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine, earlie
 	return slices.DeleteFunc(machines, func(m Machine) bool { return !admitted[admission(m).Identity] }), nil
 }
 
-func (l *Ledger) admittedAt(height uint64, tokens map[trust.PublicKey]bool) (identities []trust.PublicKey, _ error) {
+func (l *Ledger) admittedAt(height uint64, wanted func(trust.PublicKey) bool) (identities []trust.PublicKey, _ error) {
 	if height == 0 || l.GapAt(height) != nil {
 		return nil, nil // nothing says which token it was
 	}
@@ -57,7 +53,7 @@ func (l *Ledger) admittedAt(height uint64, tokens map[trust.PublicKey]bool) (ide
 	for i := range entries {
 		e := &entries[i]
 		for item := range e.Update.Admissions {
-			if a := &e.Update.Admissions[item]; tokens[a.Token] && e.Outcomes[item].Refusal == 0 {
+			if a := &e.Update.Admissions[item]; a.Token != (trust.PublicKey{}) && wanted(a.Token) && e.Outcomes[item].Refusal == 0 {
 				identities = append(identities, a.Identity)
 			}
 		}

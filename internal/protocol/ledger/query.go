@@ -64,7 +64,7 @@ func (f *Filter) Matcher() func(Machine) bool {
 	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
 		return (f.Former || m.End == nil) &&
-			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name)) &&
+			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name) || m.StandsIn() && m.HasName(name)) &&
 			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
 	}

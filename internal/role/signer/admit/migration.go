@@ -37,6 +37,9 @@ func (b *Book) oldView() migrate.View {
 	return migrate.View{Head: b.cfg.head(), Directory: b.cfg.Ledger.Directory(), Verifier: b.cfg.Verifier}
 }
 
+// OldTokens returns those that an earlier release kept on this signer's disk. Any goroutine may read them.
+func (b *Book) OldTokens() []*migrate.Token { return b.migration.old.Tokens() }
+
 func (b *Book) oldEnded(grant *trust.Grant) bool {
 	return b.migration.old.Ended(b.oldView(), grant) || b.hasSuperseded() && b.cfg.head().GrantedBeforeRecords(b.cfg.Verifier, grant)
 }

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/stamp"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/audit"
+)
+
+// stampedExport writes a log in which each height h stood from 100h to 100h+90 seconds.
+func stampedExport(t *testing.T, n *trusttest.Network) (path string) {
+	var stamps []stamp.Stamp
+	for height := range n.State.Height() + 1 {
+		for i := range uint64(8) {
+			s := stamp.Stamp{Signer: trust.SignerID(i / 2), Head: n.HeadAt(height), Time: (100*height + i%2*90) * 1000}
+			s.Signature = n.Signers[s.Signer].Sealing.Sign(s.Statement(n.ID))
+			stamps = append(stamps, s)
+		}
+	}
+	var file bytes.Buffer
+	w := audit.NewWriter(&file, codec.Encode(&n.Genesis), stamps...)
+	for i := range n.Blocks {
+		w.Add(codec.Encode(&n.Blocks[i]))
+	}
+	path = trusttest.Must(filepath.Join(t.TempDir(), "mesh.log"), w.Close())
+	return trusttest.Must(path, os.WriteFile(path, file.Bytes(), 0o600))
+}
+
+func auditAt(t *testing.T, n *trusttest.Network, path string, seconds int64) (code int, said string) {
+	var out bytes.Buffer
+	code = Main(t.Context(), []string{"audit", path, "--network", n.ID.String(), "--at", time.Unix(seconds, 0).UTC().Format(time.RFC3339)}, nil, &out, &out)
+	return code, out.String()
+}
+
+func TestAuditRefusesATimeAtWhichALostBranchMayHaveBeenInForce(t *testing.T) {
+	for _, restartedAtOnce := range []bool{false, true} {
+		live, lost := trusttest.New(1, 4), trusttest.New(1, 4)
+		for _, n := range []*trusttest.Network{live, lost} {
+			n.BeginRun("first")
+			for range 3 {
+				n.Enrol(0, "oslo", 1)
+			}
+		}
+		if restartedAtOnce {
+			lost.BeginRun("after the backup")
+		}
+		lost.Enrol(0, "york", 1)
+		live.BeginRun("restored")
+		live.Supersede(lost.State)
+		path := stampedExport(t, live)
+		for height, want := range map[int64]int{2: 0, 4: 3, 5: 3, 6: 0} {
+			if code, said := auditAt(t, live, path, 100*height+50); code != want {
+				t.Errorf("the time of height %d gives exit code %d: %s", height, code, said)
+			}
+		}
+	}
+}
