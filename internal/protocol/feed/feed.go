@@ -275,6 +275,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAttestation(m)
 	case *wire.Branch:
 		f.onBranch(f.hear(link), m)
+	case *wire.AskEpochs:
+		f.onAskEpochs(f.hear(link), m)
+	case *wire.Epochs:
+		f.onEpochs(f.hear(link), m)
 	case *wire.AskBranch:
 		f.onAskBranch(f.hear(link), m)
 	case *wire.BranchPart:

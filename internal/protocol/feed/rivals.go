@@ -25,8 +25,8 @@ const (
 	fetchSilence, fetchTurn = 5 * time.Second, 5 * time.Minute
 	// strandedFor outlasts the pauses between a machine's showings of its head.
 	strandedFor = 30 * time.Second
-	// A snapshot may have snapshotSlotBytes for each slot, and snapshotProofBytes besides.
-	snapshotSlotBytes, snapshotProofBytes = 128, 8 << 20
+	// A snapshot may have snapshotSlotBytes for each slot, twice its proof as this node has that, and snapshotSlack besides.
+	snapshotSlotBytes, snapshotSlack = 128, 8 << 20
 )
 
 // rivalry is what has passed on one link about branches.
@@ -37,6 +37,9 @@ type rivalry struct {
 	showBranchAt time.Duration
 	// badBranchUntil is when its Branch is next verified, after one that proved nothing.
 	badBranchUntil time.Duration
+	// askedEpochs is unset unless it owes an answer to that.
+	askedEpochs   *wire.AskEpochs
+	askedEpochsAt time.Duration
 }
 
 // A rivalFetch is the snapshot of a verified rival head, as far as it has come from one source.
@@ -44,6 +47,7 @@ type rivalFetch struct {
 	source         *peer
 	trail          trust.Trail
 	snapshot       []byte
+	maxBytes       int
 	began, heardAt time.Duration
 }
 
@@ -57,6 +61,8 @@ type rivals struct {
 	held     []*trust.State
 	fetches  []*rivalFetch
 	offering bool
+	// traced are the other branches whose earlier epochs the node has asked for.
+	traced []*trust.Trail
 	// foreign is a rival head that too few current signers have sealed, or nil.
 	foreign *trust.Trail
 	// stranded is a head that the log has superseded, and that a machine still showed at strandedAt.
@@ -119,7 +125,9 @@ func awaitsSupersession(own, rival *trust.Trail) bool {
 }
 
 // BranchOf returns the message that shows a head.
-func BranchOf(head *trust.State) *wire.Branch {
+func BranchOf(head *trust.State) *wire.Branch { return branchOf(&head.Trail) }
+
+func branchOf(head *trust.Trail) *wire.Branch {
 	proof := head.Proof()
 	return &wire.Branch{Checkpoints: proof[max(0, len(proof)-wire.MaxBranchCheckpoints):]}
 }
@@ -137,7 +145,11 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 	if len(m.Checkpoints) == 0 || now < p.badBranchUntil || r.has(p, m.Checkpoints[len(m.Checkpoints)-1].Header.Hash()) {
 		return
 	}
-	trail, err := own.Branch(r.verifier, m.Checkpoints)
+	base, joins := r.nearestTrail(m.Checkpoints)
+	trail, err := base.Branch(r.verifier, m.Checkpoints)
+	if err != nil && !joins {
+		r.trace(p, m.Checkpoints[0].Header.Head())
+	}
 	if err != nil || !lineage.Parted(own.Lineage(), trail.Lineage()) {
 		p.badBranchUntil = now + branchGap
 		return
@@ -183,7 +195,8 @@ func (r *rivals) fetch(p *peer, trail trust.Trail) {
 	case slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return f.source.Link.Peer() == p.Link.Peer() }):
 	case len(r.fetches) >= maxRivals && !r.inAuthority(p):
 	default:
-		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, began: now, heardAt: now})
+		maxBytes := snapshotSlotBytes*int(trail.Summary.Slots) + 2*checkpointBytes(trail.Epochs) + snapshotSlack
+		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, maxBytes: maxBytes, began: now, heardAt: now})
 		r.send(p, wire.Encode(&wire.AskBranch{Head: trail.Head().Hash}))
 	}
 }
@@ -212,7 +225,7 @@ func (r *rivals) onBranchPart(p *peer, m *wire.BranchPart) {
 	}
 	f := r.fetches[at]
 	f.snapshot, f.heardAt = append(f.snapshot, m.Data...), r.env.Uptime()
-	if len(m.Data) == wire.BranchPartBytes && len(f.snapshot) <= snapshotProofBytes+snapshotSlotBytes*int(f.trail.Summary.Slots) {
+	if len(m.Data) == wire.BranchPartBytes && len(f.snapshot) <= f.maxBytes {
 		r.send(p, wire.Encode(&wire.AskBranch{Head: m.Head, Offset: uint64(len(f.snapshot))}))
 		return
 	}

@@ -15,7 +15,7 @@ const (
 )
 
 const (
-	// MaxBranchCheckpoints bounds the changes of authority that a rival branch can have made by itself.
+	// MaxBranchCheckpoints is how much of a proof a Branch shows. AskEpochs gets the rest.
 	MaxBranchCheckpoints = 64
 	// BranchPartBytes is the size of each part of a snapshot but the last.
 	BranchPartBytes = 32 << 10
