@@ -86,8 +86,8 @@ func (v *Voter) Advance(head *trust.State) {
 // Ready reports whether the voter has caught up, and so votes.
 func (v *Voter) Ready() bool { return v.ready && v.ballot.height > v.sealed }
 
-// Outrun tells the voter that a height is sealed. It is not ready until its head is that high.
-func (v *Voter) Outrun(height uint64) { v.sealed = max(v.sealed, height) }
+// Outrun tells the voter that a height is sealed. It is not ready until its head is that high, or until 0 takes that back.
+func (v *Voter) Outrun(height uint64) { v.sealed = height }
 
 // Doubt makes a voter that had caught up do so again, with a new roll call. It reports whether it had.
 func (v *Voter) Doubt() (had bool) {

@@ -48,7 +48,12 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if err := f.mayMoveTo(&next.Trail, applied != nil); err != nil {
 		return err
 	}
-	before := f.State().Head()
+	if from != nil {
+		if err := f.checkBearing(&next.Trail); err != nil {
+			return err
+		}
+	}
+	before, run := f.State().Head(), f.State().Summary.Extension.Lineage.Current()
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
@@ -73,6 +78,12 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	}
 	f.dropOvertaken()
 	f.GainOnShown()
+	f.gainOnFurthest()
+	if f.isServer() && (applied == nil || run != next.Summary.Extension.Lineage.Current()) {
+		for _, p := range f.peers {
+			f.tellBranch(p)
+		}
+	}
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
 	}

@@ -75,6 +75,8 @@ type Config struct {
 	Evidence EvidenceKeeper
 	// Attest is for a signer. It answers a machine that has lost state, or returns nil.
 	Attest func(wire.Question) *wire.Attestation
+	// Pilot is for a server.
+	Pilot Pilot
 }
 
 // A Role is what a node wants of a link.
@@ -114,7 +116,7 @@ type Feed struct {
 
 // New returns a feed on a store's head.
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
-	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}}
+	st := &station{env: env, verifier: verifier, store: store, config: config, startedAt: env.Uptime(), byLink: map[node.Link]*peer{}}
 	_, machine := store.(Jumper)
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
 	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
@@ -275,6 +277,9 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAttestation(m)
 	case *wire.Branch:
 		f.onBranch(f.hear(link), m)
+	case *wire.ReplicaHead:
+		f.hear(link).noteBranch(m)
+		return false // the replicas' group reads it too
 	case *wire.AskEpochs:
 		f.onAskEpochs(f.hear(link), m)
 	case *wire.Epochs:

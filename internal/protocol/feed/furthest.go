@@ -19,3 +19,10 @@ func (f *Feed) SetFurthest(state *trust.State) {
 		changed()
 	}
 }
+
+// gainOnFurthest follows each new head, which may be of another branch.
+func (f *Feed) gainOnFurthest() {
+	if f.furthest != nil && !f.State().YieldsTo(&f.furthest.Trail) {
+		f.furthest = nil
+	}
+}

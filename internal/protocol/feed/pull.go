@@ -279,6 +279,12 @@ func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
 }
 
 func (pl *puller) replayFailed(p *peer, err error) {
+	if errors.Is(err, errNoBearing) { // no fault of the source's
+		p.failures = 0
+		pl.rest(p)
+		pl.pullSoon()
+		return
+	}
 	p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed) || errors.Is(err, ErrOffPin)
 	pl.failed(p, err)
 }

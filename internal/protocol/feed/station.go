@@ -53,6 +53,7 @@ type station struct {
 	table *neighbour.Table
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
+	startedAt  time.Duration
 }
 
 // A peer is the other end of one link.
@@ -89,6 +90,7 @@ type peer struct {
 	lookout
 	release
 	rivalry
+	bearing
 }
 
 // State returns the verified head.
@@ -162,6 +164,7 @@ func (st *station) sendHave(p *peer) {
 	st.tellUpgraded(p)
 	st.announceBulk(p)
 	st.tellUnsure(p)
+	st.tellBranch(p)
 	mark := st.SyncSummary()
 	p.toldHeight = mark.Height
 	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))

@@ -109,9 +109,15 @@ func (w *Witness) PassShown(p *neighbour.Peer) {
 }
 
 // GainOnShown follows each new head. The one that reaches the shown head must agree with it.
+// A log that catches up along another branch will never have that head's blocks, and needs none of them.
 func (w *Witness) GainOnShown() {
 	w.stuckSince = w.table.Env.Uptime()
-	if w.shown != nil && w.shown.Height() <= w.table.State().Height() {
+	if w.shown == nil {
+		return
+	}
+	if own := w.table.State(); own.Height() < w.shown.Height() && own.YieldsTo(&w.shown.Trail) {
+		w.shown.Superseding = !own.Precedes(&w.shown.Trail)
+	} else {
 		reached := &w.shown.SealedHeader
 		w.shown = nil
 		w.OnWitness(reached)

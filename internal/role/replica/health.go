@@ -51,10 +51,13 @@ func (r *Replica) tickHealth() {
 	if h.unsaved++; r.group.Durable() >= h.owed {
 		h.unsaved, h.owed = 0, r.head().Height()
 	}
-	if h.lagging++; r.ledger.Stored() >= h.chased {
-		if h.lagging, h.chased = 0, r.group.Committed(); r.feed.Shown() != nil {
-			h.chased = max(h.chased, r.feed.Shown().Height())
-		}
+	sealed := r.group.Committed()
+	if shown := r.feed.Shown(); shown != nil {
+		sealed = max(sealed, shown.Height())
+	}
+	ofAnotherBranch := h.chased > max(sealed, r.head().Height())
+	if h.lagging++; r.ledger.Stored() >= h.chased || ofAnotherBranch {
+		h.lagging, h.chased = 0, sealed
 	}
 	switch g, leader := r.reign, r.links.linkTo(r.group.Leader()); {
 	case g != nil && g.driver.Busy():

@@ -126,6 +126,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:    r.advanced,
 		Denied:      r.denied,
+		Pilot:       feed.BySigners,
 		StoreFailed: r.ledger.Failed,
 		Fork:        r.ledger.Fork(),
 		Forked:      func(fork trust.Fork) { r.ledger.Failed(r.ledger.SaveFork(fork)) },

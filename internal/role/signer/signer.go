@@ -108,7 +108,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals, Attest: s.attest,
-		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
+		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) }, Pilot: feed.ByReplicas,
 	})
 	s.feed.Watch(guard.Review)
 	s.client = client.New(env, client.Config{

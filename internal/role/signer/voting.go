@@ -93,6 +93,9 @@ func (se *sealer) catchUp() {
 
 func (se *sealer) advanceVoter(next *trust.State) {
 	se.voter.Advance(next)
+	if se.feed.Shown() == nil {
+		se.voter.Outrun(0) // the head has reached the one that was shown, or has parted from it
+	}
 	if se.fatal(se.recallVote()) != nil {
 		return
 	}

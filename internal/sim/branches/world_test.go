@@ -42,6 +42,7 @@ type server struct {
 	*sim.Node
 	db, backup *kvtest.Memory
 	signer     *signer.Signer
+	replica    *replica.Replica
 }
 
 type machine struct {
@@ -74,9 +75,9 @@ func worldOf(t *testing.T, seed uint64, net *trusttest.Network, machines int) *w
 	w.check(log.Append(next, applied))
 	for i, at := range w.net.State.Authority().Coordinators {
 		s := &server{db: history.Clone()}
-		s.Node = w.Add(fmt.Sprint("replica-", i), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) error {
+		s.Node = w.Add(fmt.Sprint("replica-", i), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) (err error) {
 			s.db.Crash()
-			_, err := replica.Start(env, replica.Config{Key: at.Key, DB: s.db, Genesis: w.net.Genesis})
+			s.replica, err = replica.Start(env, replica.Config{Key: at.Key, DB: s.db, Genesis: w.net.Genesis})
 			return err
 		})
 		w.servers = append(w.servers, s)

@@ -1,0 +1,61 @@
+package branches
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/edge/kv/kvtest"
+)
+
+// One replica and some machines hold a lost branch that waits for approvers. The other servers come 2 s later than those.
+func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
+	t.Parallel()
+	for role, index := range map[string]int{"replica": 1, "signer": 6} {
+		for _, disk := range []string{"empty", "restored"} {
+			t.Run(disk+" "+role, func(t *testing.T) {
+				eachSeed(t, 3, func(w *world) {
+					lost, behind := w.servers[2], w.servers[index]
+					var branch *kvtest.Memory
+					w.fork(w.cast(), func() {
+						w.change(proposal.Edit{Budget: new(uint32(9))})
+						for range 8 {
+							w.admitStranger()
+						}
+						w.Run(time.Second)
+						branch = lost.db.Clone()
+					}, w.admitStranger)
+					w.Run(10 * time.Second)
+					for _, s := range w.servers {
+						s.PowerOff()
+					}
+					if lost.db, behind.db = branch, behind.backup.Clone(); disk == "empty" {
+						behind.db = kvtest.NewMemory()
+					}
+					lost.Restart()
+					behind.Restart()
+					w.Run(2 * time.Second)
+					for _, s := range w.servers {
+						if !s.Up() {
+							s.Restart()
+						}
+					}
+					w.Run(30 * time.Second)
+					w.check(w.servesTheLog(behind))
+				})
+			})
+		}
+	}
+}
+
+// servesTheLog says why a server is not ready at the log's head, or returns nil.
+func (w *world) servesTheLog(s *server) error {
+	switch {
+	case s.signer != nil && (s.signer.Ledger().State().Head() != w.head().Head() || !s.signer.Status().Ready):
+		return fmt.Errorf("the log is at height %d, and %s says %+v", w.head().Height(), s.Name, s.signer.Status())
+	case s.replica != nil && (s.replica.Ledger().State().Head() != w.head().Head() || !s.replica.Status().Ready):
+		return fmt.Errorf("the log is at height %d, and %s says %+v", w.head().Height(), s.Name, s.replica.Status())
+	}
+	return nil
+}
