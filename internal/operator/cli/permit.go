@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -129,21 +128,28 @@ func (a *app) createPermit(terms control.NewPermit, address string) (made create
 		return made, invalid("this signer has no permit port").
 			WithHint(`restart it with --permit-listen HOST:PORT, or with "listen" set in its config.json`)
 	}
-	key := trust.GenerateKey(rand.Reader)
+	var port trust.Coordinator
 	if ports.Listen != "" {
-		port, err := a.permitPort(cmp.Or(address, ports.Listen))
-		if err != nil {
+		if port, err = a.permitPort(cmp.Or(address, ports.Listen)); err != nil {
 			return made, err
 		}
+	}
+	created, err := a.service(a.signer()).CreatePermit(a.ctx, terms)
+	if err != nil {
+		return made, err
+	} else if created.Repeated {
+		a.note("The same command made this permit at height %d, so this is the same secret. For a new one, withdraw it first.", created.Height)
+	}
+	made.Permit = created.Permit
+	key := trust.NewKey(created.Seed)
+	if ports.Listen != "" {
 		made.Secret = permit.Permit{Signer: port, Key: key}.Reveal()
 	}
 	if ports.API != nil {
 		made.API, made.Bearer = ports.API, permit.Bearer(key)
 		made.Secret += fmt.Sprintf("URL: %s\nAuthorization: Bearer %s\n%s", made.API.URL, made.Bearer, made.API.Certificate)
 	}
-	terms.Key = key.Public()
-	made.Permit, err = a.service(a.signer()).IssuePermit(a.ctx, terms)
-	return made, err
+	return made, nil
 }
 
 func (a *app) permitPort(address string) (trust.Coordinator, error) {
@@ -200,18 +206,20 @@ names any signer's. The command succeeds once the log holds the withdrawal. If t
 cannot be sealed it exits with 5, and the signer keeps trying.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			p, err := a.findPermit(args[0])
-			if err == nil {
-				err = a.confirm("Withdraw the permit %q of %s?", p.Label, p.Issuer)
-			}
-			if err == nil {
+			p, logged, err := a.findPermit(args[0])
+			outcome := "Withdrawn"
+			switch {
+			case err != nil:
+			case logged:
+				outcome, err = fmt.Sprintf("The permit %q of %s is withdrawn already", p.Label, p.Issuer), a.service(a.signer()).AwaitSaved(a.ctx)
+			default:
 				err = a.withdrawPermit(p)
 			}
 			if err != nil {
 				return err
 			}
 			return a.print(control.None{}, func() {
-				a.say("Withdrawn. The tokens that it fetched still work; `meshlock token withdraw %q` stops them too.", p.Label)
+				a.say("%s. The tokens that it fetched still work; `meshlock token withdraw %q` stops them too.", outcome, p.Label)
 			})
 		}),
 	}
@@ -219,30 +227,43 @@ cannot be sealed it exits with 5, and the signer keeps trying.`,
 
 // findPermit turns a name into a key before anything changes, so a withdrawal that is read late cannot end a later permit
 // with the same label. It needs a quorum only to say that there is none.
-func (a *app) findPermit(name string) (control.Permit, error) {
-	named := func() ([]control.Permit, error) {
-		held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
-		return slices.DeleteFunc(held.Permits, func(p control.Permit) bool {
-			return (!p.Own || composed(p.Label) != composed(name)) && !proposal.NamesKey(name, p.Key)
-		}), err
-	}
+// Logged says that the log has its withdrawal already.
+func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
+	labelled := func(p control.Permit) bool { return composed(p.Label) == composed(name) }
+	other := func(p control.Permit) bool { return (!p.Own || !labelled(p)) && !proposal.NamesKey(name, p.Key) }
 	behind := a.catchUpWithin(service.Briefly)
-	found, err := named()
-	switch {
+	held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+	switch found := slices.DeleteFunc(slices.Clone(held.Permits), other); {
 	case err != nil:
-		return control.Permit{}, err
-	case len(found) == 0 && behind != nil:
-		return control.Permit{}, fmt.Errorf("this signer knows no such permit, but %w", behind)
-	case len(found) == 0:
-		return control.Permit{}, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
-			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
+		return p, false, err
+	case len(found) == 1:
+		return found[0], false, nil
 	case len(found) > 1:
-		return control.Permit{}, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
+		return p, false, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
+	case behind != nil:
+		return p, false, fmt.Errorf("this signer knows no such permit, but %w", behind)
 	}
-	return found[0], nil
+	withdrawn, err := call(a, a.signer(), control.PermitsWithdrawnRoute, control.None{})
+	if err != nil && !control.IsOtherRelease(err) {
+		return p, false, err
+	}
+	withdrawn = slices.DeleteFunc(withdrawn, other)
+	if len(withdrawn) == 0 {
+		return p, false, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
+			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
+	}
+	for _, namesake := range held.Permits {
+		if labelled(namesake) {
+			a.note("%s has a permit with that label too, which is not withdrawn. Its key is %s.", namesake.Issuer, short(namesake.Key))
+		}
+	}
+	return withdrawn[len(withdrawn)-1], true, nil
 }
 
 func (a *app) withdrawPermit(p control.Permit) error {
+	if err := a.confirm("Withdraw the permit %q of %s?", p.Label, p.Issuer); err != nil {
+		return err
+	}
 	_, err := call(a, a.signer(), control.WithdrawRoute, control.Withdrawal{IDs: []trust.PublicKey{p.Key}})
 	if control.Is(err, control.Unavailable) {
 		return control.AsError(fmt.Errorf("the permit may work again until the log holds its withdrawal: %w", err)).

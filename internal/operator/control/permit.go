@@ -11,12 +11,25 @@ import (
 // A signer's routes for permits. WithdrawRoute ends one, by its key.
 var (
 	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
-	PermitAddRoute  = Route[NewPermit, Permit]{Path: "/v1/permits/add"}
+	// PermitCreateRoute makes a permit and its secret, or gives those that the same request has made before.
+	PermitCreateRoute = Route[NewPermit, CreatedPermit]{Path: "/v1/permits/create"}
+	// PermitAddRoute logs the caller's own key, as commands of 0.9.0 ask.
+	PermitAddRoute = Route[NewPermit, Permit]{Path: "/v1/permits/add"}
+	// PermitsWithdrawnRoute lists those whose withdrawal is in the log, oldest first.
+	PermitsWithdrawnRoute = Route[None, []Permit]{Path: "/v1/permits/withdrawn"}
 	// PermitCheckRoute finds a live permit of the signer's own, with no quorum asked.
 	PermitCheckRoute = Route[trust.PublicKey, Permit]{Path: "/v1/permits/check"}
 	// FetchRoute issues a token on a permit.
 	FetchRoute = Route[TokenFetch, Token]{Path: "/v1/permits/fetch"}
 )
+
+// A CreatedPermit comes with the seed of its key, which is a secret.
+type CreatedPermit struct {
+	Permit
+	Seed trust.Hash `json:"seed"`
+	// Repeated says that an earlier request made it.
+	Repeated bool `json:"repeated,omitempty"`
+}
 
 // Permits are those that the log has not ended.
 type Permits struct {

@@ -69,6 +69,13 @@ func (d *permitDesk) routes(server *control.Server) {
 		return list, nil
 	})
 	control.Handle(server, control.PermitAddRoute, d.add)
+	control.Handle(server, control.PermitCreateRoute, d.create)
+	handle(server, d.signer, control.PermitsWithdrawnRoute, func(k signerRole, _ control.None) (list []control.Permit, _ error) {
+		for _, p := range k.role.Book().WithdrawnPermits() {
+			list = append(list, describePermit(k, p))
+		}
+		return list, nil
+	})
 	control.Handle(server, control.FetchRoute, d.fetch)
 	handle(server, d.signer, control.PermitCheckRoute, func(k signerRole, key trust.PublicKey) (control.Permit, error) {
 		p, err := k.role.Book().Permit(key)
@@ -88,20 +95,40 @@ func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
 	return described
 }
 
-func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
+func specOf(wanted control.NewPermit) (admit.PermitSpec, error) {
 	if wanted.Lifetime < time.Second {
-		return control.Permit{}, control.Errorf(control.Invalid, "a permit must last a second or more")
+		return admit.PermitSpec{}, control.Errorf(control.Invalid, "a permit must last a second or more")
 	}
 	scopes, err := control.ParseScopes(wanted.Scopes)
-	if err != nil {
-		return control.Permit{}, err
-	}
 	if len(wanted.Depots) == 0 && wanted.Depot != "" {
 		wanted.Depots = []string{wanted.Depot}
 	}
-	spec := admit.PermitSpec{
+	return admit.PermitSpec{
 		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots,
 		PerDay: wanted.PerDay, RevocationsPerDay: wanted.RevocationsPerDay, TokenLifetime: wanted.TokenLifetime,
+	}, err
+}
+
+func (d *permitDesk) create(ctx context.Context, wanted control.NewPermit) (control.CreatedPermit, error) {
+	spec, err := specOf(wanted)
+	if err != nil {
+		return control.CreatedPermit{}, err
+	}
+	return await(ctx, d.signer, func(k signerRole, done func(control.CreatedPermit, error)) {
+		k.role.CreatePermit(spec, wanted.Lifetime, func(p admit.Created, receipt ledger.Receipt, err error) {
+			if err != nil {
+				done(control.CreatedPermit{}, err)
+				return
+			}
+			onceSaved(k, control.CreatedPermit{Permit: describePermit(k, p.PermitInfo), Seed: p.Secret.Seed(), Repeated: p.Repeated}, receipt, nil, done)
+		})
+	})
+}
+
+func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
+	spec, err := specOf(wanted)
+	if err != nil {
+		return control.Permit{}, err
 	}
 	return await(ctx, d.signer, func(k signerRole, done func(control.Permit, error)) {
 		k.role.Book().IssuePermit(spec, wanted.Lifetime, func(p admit.PermitInfo, receipt ledger.Receipt, err error) {

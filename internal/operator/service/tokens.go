@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"math"
 	"strconv"
@@ -45,9 +46,15 @@ func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (con
 	return callOnceCaughtUp(ctx, s, control.FetchRoute, wanted)
 }
 
-// IssuePermit returns the permit once the log has it.
-func (s Service) IssuePermit(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
-	return callOnceCaughtUp(ctx, s, control.PermitAddRoute, wanted)
+// CreatePermit returns the permit once the log has it.
+func (s Service) CreatePermit(ctx context.Context, wanted control.NewPermit) (control.CreatedPermit, error) {
+	made, err := callOnceCaughtUp(ctx, s, control.PermitCreateRoute, wanted)
+	if control.IsOtherRelease(err) {
+		key := trust.GenerateKey(rand.Reader)
+		wanted.Key, made.Seed = key.Public(), key.Seed()
+		made.Permit, err = callOnceCaughtUp(ctx, s, control.PermitAddRoute, wanted)
+	}
+	return made, err
 }
 
 // callOnceCaughtUp asks again, within the timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.

@@ -137,8 +137,21 @@ func (s *Signer) spent(hash trust.Hash) bool {
 	return slices.ContainsFunc(s.state().Epochs, func(k trust.Checkpoint) bool { return slices.Contains(k.Summary.Authority.Disablements, hash) })
 }
 
+// isRemovedReplica reports whether the last replica that had an address or key is one no longer.
+func (b *base) isRemovedReplica(name string) bool {
+	for _, opening := range slices.Backward(b.state().Epochs) {
+		for _, was := range opening.Summary.Authority.Coordinators {
+			if was.Address == name || proposal.NamesKey(name, was.Key) {
+				return !slices.ContainsFunc(b.state().Authority().Coordinators, func(k trust.Coordinator) bool { return k.Key == was.Key })
+			}
+		}
+	}
+	return false
+}
+
 func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err error) {
 	current := s.state().Authority()
+	edit.DropReplicas = slices.DeleteFunc(slices.Clone(edit.DropReplicas), s.isRemovedReplica)
 	if p.Change, err = edit.Apply(current); err != nil {
 		return err
 	}

@@ -5,8 +5,14 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/admit"
 )
+
+// CreatePermit logs a permit whose secret follows from this signer's key.
+func (s *Signer) CreatePermit(spec admit.PermitSpec, lifetime time.Duration, done func(admit.Created, ledger.Receipt, error)) {
+	s.book.CreatePermit(spec, lifetime, admitter{s}.tokenSeed, done)
+}
 
 // checkPermit holds a request to revoke some machines to the scope, the depots and the daily count of one of the signer's permits.
 // It asks no quorum, since a revocation waits for nothing.

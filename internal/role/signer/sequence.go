@@ -129,6 +129,7 @@ func (s *Signer) settleSequences(outcomes []func()) {
 
 func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
 	own, _ := o.state().Authority().Find(o.cfg.Signing.Public())
+	var forgotten []trust.Record
 	for i := range applied {
 		block := &applied[i]
 		for e := range block.Entries {
@@ -141,10 +142,32 @@ func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
 				o.sequences[stream].remove(j)
 				receipt := ledger.Receipt{Update: entry.Update.Hash(), Head: trust.Head{Height: block.Header.Height, Hash: block.Hash}, Outcomes: entry.Outcomes}
 				outcomes = append(outcomes, func() { retry.Tell(j.waiters, receipt, nil) })
+			} else if entry.Update.Record != nil {
+				forgotten = append(forgotten, entry.Update.Record)
 			}
 		}
 	}
+	for _, record := range forgotten {
+		q := &o.sequences[trust.SequenceVouch]
+		for _, j := range slices.DeleteFunc(slices.Clone(q.jobs), func(j *job) bool { return !compete(record, j.update.Record) }) {
+			q.remove(j)
+			outcomes = append(outcomes, func() { retry.Tell(j.waiters, ledger.Receipt{}, retry.ErrOvertaken) })
+		}
+	}
 	return outcomes
+}
+
+// compete reports whether two records draw on a limit that the log does not check: a permit's day, or its label.
+func compete(sealed, waiting trust.Record) bool {
+	switch a := sealed.(type) {
+	case *trust.TokenBatch:
+		b, same := waiting.(*trust.TokenBatch)
+		return same && a.Permit == b.Permit && a.Permit != trust.PublicKey{}
+	case *trust.Permit:
+		b, same := waiting.(*trust.Permit)
+		return same && a.Label == b.Label
+	}
+	return false
 }
 
 // A submission puts one signed update to the replicas until it is cancelled.

@@ -3,7 +3,6 @@ package admit
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -136,51 +135,14 @@ func (b *Book) IsOwn(issuer trust.SignerID) bool {
 	return err == nil && id == issuer
 }
 
-// IssuePermit logs a permit that this signer will serve.
-func (b *Book) IssuePermit(spec PermitSpec, lifetime time.Duration, done func(PermitInfo, ledger.Receipt, error)) {
-	fail := func(err error) { done(PermitInfo{}, ledger.Receipt{}, err) }
-	b.whenTimeIsKnown(fail, func() {
-		id, _ := b.cfg.Signer.ID()
-		now, tooFast := b.cfg.Signer.IssuingTime(lifetime)
-		p := PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(now.Add(lifetime)))}
-		if err := cmp.Or(b.checkNewPermit(&p, lifetime), tooFast); err != nil {
-			fail(err)
-			return
-		}
-		b.cfg.submitAll([]trust.Update{trust.NewRecord(p.record())}, func(receipt ledger.Receipt, err error) {
-			p.Height = receipt.Head.Height
-			done(p, receipt, err)
-		})
-	})
-}
-
-func (b *Book) checkNewPermit(p *PermitInfo, lifetime time.Duration) error {
-	var labels []string
-	for _, other := range b.Permits() {
-		if other.Issuer == p.Issuer {
-			labels = append(labels, other.Label)
+// WithdrawnPermits lists the permits whose withdrawal is in the log, oldest first, with only their keys, labels and issuers.
+func (b *Book) WithdrawnPermits() (list []PermitInfo) {
+	for _, logged := range b.indexPermits().permits {
+		if record := logged.Record.(*trust.Permit); b.cfg.Ledger.Directory().Token(record.Key).Withdrawn {
+			list = append(list, PermitInfo{PermitSpec: PermitSpec{Key: record.Key, Label: record.Label}, Issuer: logged.Signer, Withdrawn: true})
 		}
 	}
-	for _, u := range b.cfg.Signer.Unsealed() {
-		if other, isPermit := u.Record.(*trust.Permit); isPermit {
-			labels = append(labels, other.Label)
-		}
-	}
-	switch {
-	case trust.CheckName(p.Label) != nil || slices.ContainsFunc(p.Depots, func(depot string) bool { return trust.CheckName(depot) != nil }):
-		return trust.ErrBadName
-	case len(p.Depots) > trust.MaxPermitDepots:
-		return fmt.Errorf("a permit names at most %d depots", trust.MaxPermitDepots)
-	case p.Key.Weak():
-		return errors.New("the permit has no usable key")
-	case p.scopes()&trust.ScopeTokens != 0 && p.PerDay == 0, p.scopes()&trust.ScopeRevoke != 0 && p.RevocationsPerDay == 0, p.TokenLifetime < time.Second || lifetime < time.Second:
-		return errors.New("a permit must allow at least one machine a day, and it and its tokens must last a second")
-	case len(labels) >= maxPermits:
-		return fmt.Errorf("a signer holds at most %d permits", maxPermits)
-	case slices.Contains(labels, p.Label):
-		return fmt.Errorf("there is already a permit called %q", p.Label)
-	}
-	return nil
+	return list
 }
 
 // Fetched is a token that a permit's holder asked for.
@@ -253,14 +215,16 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []b
 		return
 	}
 	b.issue([]TokenSpec{spec}, holder, origin, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
-		if err == nil {
-			done(Fetched{Token: tokens[0], Label: p.Label, Receipt: receipt}, nil)
-			return
-		}
-		// The record that the signer sent before a crash may have been sealed first.
-		repeated := errors.Is(err, trust.ErrRecorded) && b.repeat(&p, wanted, origin, done)
-		if !repeated {
+		// The first answer is made as a repeat's is, so that the two are the same.
+		repeated := (err == nil || errors.Is(err, trust.ErrRecorded)) && b.repeat(&p, wanted, origin, done)
+		switch {
+		case repeated:
+		case errors.Is(err, retry.ErrOvertaken):
+			b.spend(holder, wanted, origin, done)
+		case err != nil:
 			done(Fetched{}, err)
+		default:
+			done(Fetched{Token: tokens[0], Label: p.Label, Receipt: receipt}, nil)
 		}
 	})
 }

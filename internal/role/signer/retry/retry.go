@@ -1,14 +1,19 @@
-// Package retry has what the parts of a signer share for requests that must wait: the two errors that
+// Package retry has what the parts of a signer share for requests that must wait: the errors that
 // ask a caller to try again, and a bounded list of the callers that wait for one result.
 package retry
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 var (
 	// ErrBusy means that too much is waiting. Nothing was done; try again later.
 	ErrBusy = errors.New("the signer has too much waiting")
 	// ErrBehind means that the signer has yet to catch up with the log.
 	ErrBehind = errors.New("the signer is still catching up with the log")
+	// ErrOvertaken ends a record that was judged without one from before a crash. It can never be sealed, so judge its request again.
+	ErrOvertaken = fmt.Errorf("%w: a request from before its restart was sealed first", ErrBehind)
 )
 
 // MaxWaiters bounds the callers that wait for one result.
