@@ -24,6 +24,7 @@ import (
 	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // A Point chooses the last head at or below a height.
@@ -61,8 +62,8 @@ type Result struct {
 	Picked map[uint32][]*trust.Credential
 	// Endings are those of the Point's machines up to that head, in the log's order.
 	Endings []Ending
-	// Notes has the whole log's notes by identity, and PermitLabels its permits' labels by key, if the Point asks about machines.
-	Notes        map[trust.PublicKey][]*trust.Logged
+	// notes has the whole log's notes by machine, and PermitLabels its permits' labels by key, if the Point asks about machines.
+	notes        map[ledger.Subject][]*trust.Logged
 	PermitLabels map[trust.PublicKey]string
 }
 
@@ -128,7 +129,7 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
 		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}, runs: []lineage.Run{{}}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
-		Picked: map[uint32][]*trust.Credential{}, Notes: map[trust.PublicKey][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
+		Picked: map[uint32][]*trust.Credential{}, notes: map[ledger.Subject][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
 	p.stamped.reach(state.Head())
 
 	replays, ctx := errgroup.WithContext(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // An Ending is how a machine went out of the roster.
@@ -16,6 +17,17 @@ type Ending struct {
 	Cause *trust.Update
 	// Picked is what the Point picked among all its credentials.
 	Picked []*trust.Credential
+	// last is the credential or stand-in with which it went.
+	last *trust.Credential
+}
+
+// NotesOn returns the notes about a machine that was revoked, oldest first.
+func (r *Result) NotesOn(e Ending) (notes []*trust.Logged) {
+	for _, subject := range ledger.SubjectsOf(e.last, e.Cause) {
+		notes = append(notes, r.notes[subject]...)
+	}
+	ledger.SortNotes(notes)
+	return notes
 }
 
 // noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
@@ -30,7 +42,7 @@ func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Updat
 	if p.passed {
 		p.passedOn[k.Slot] = true
 	} else if picked := p.Picked[k.Slot]; picked != nil {
-		p.Endings = append(p.Endings, Ending{cmp.Or(p.earlier[k.Slot], k), height, cause, picked})
+		p.Endings = append(p.Endings, Ending{cmp.Or(p.earlier[k.Slot], k), height, cause, picked, k})
 		delete(p.Picked, k.Slot)
 	}
 }
@@ -57,7 +69,8 @@ func (p *pass) keepRecord(logged *trust.Logged) {
 		p.PermitLabels[record.Key] = record.Label
 	case *trust.Note:
 		for _, m := range record.Machines {
-			p.Notes[m.Identity] = append(p.Notes[m.Identity], logged)
+			subject := ledger.SubjectOf(m.Identity)
+			p.notes[subject] = append(p.notes[subject], logged)
 		}
 	}
 }

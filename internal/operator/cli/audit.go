@@ -23,7 +23,6 @@ import (
 	"meshlock/internal/operator/query"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
-	"meshlock/internal/protocol/ledger"
 )
 
 func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
@@ -215,21 +214,23 @@ func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
 	authority := r.Head.Authority()
 	m := query.Credential(authority, e.Machine)
 	m.State = control.StateRevoked
+	var when string
+	by, known := r.Stamps.TimeOf(e.Height)
+	if known {
+		when = fmt.Sprintf(", by %s on the signers' clocks", by.Add(time.Second-time.Millisecond).Format(time.RFC3339))
+	}
 	switch {
 	case e.Cause == nil:
-		m.Reason = fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d", e.Height)
+		m.Reason = fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d%s", e.Height, when)
 	case e.Cause.Kind == trust.KindLeave:
-		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", e.Height)
+		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d%s", e.Height, when)
 	default:
-		m.Reason = query.Revokers(authority, e.Cause, e.Height)
-		note := query.Note(authority, ledger.NoteOn(e.Cause, r.Notes[e.Machine.Identity]), func(key trust.PublicKey) string { return r.PermitLabels[key] })
+		note, later := query.Explain(authority, e.Cause, e.Height, r.NotesOn(e), func(key trust.PublicKey) string { return r.PermitLabels[key] })
+		m.Reason = query.Revokers(authority, e.Cause, e.Height) + when + later
 		m.Revoked = &control.Revoked{Height: e.Height, By: query.Deciders(authority, e.Cause), Note: note}
 	}
-	if by, known := r.Stamps.TimeOf(e.Height); known {
-		m.Reason += fmt.Sprintf(", by %s on the signers' clocks", by.Add(time.Second-time.Millisecond).Format(time.RFC3339))
-		if m.Revoked != nil {
-			m.Revoked.Time = by
-		}
+	if known && m.Revoked != nil {
+		m.Revoked.Time = by
 	}
 	return m
 }

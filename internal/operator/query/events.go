@@ -184,10 +184,13 @@ func identifyNoted(events []event, turn Turn) error {
 	for some := range slices.Chunk(noted, identifiedAtOnce) {
 		err := turn(func(l *ledger.Ledger) error {
 			for _, e := range some {
-				if m, err := l.Identified(e.Identity); err != nil {
-					return err
-				} else if m.Credential != nil {
+				m, err := l.Identified(e.Identity)
+				if err == nil && m.Credential != nil {
 					*e = e.about(m.Credential)
+					e.Detail, err = describeIfLater(l, m, e.Note)
+				}
+				if err != nil {
+					return err
 				}
 			}
 			return nil

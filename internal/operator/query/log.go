@@ -124,7 +124,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 
 // why is the end of a revocation's item. Its note has an entry of its own too, so a failure to read that is passed over.
 func (v View) why(u *trust.Update, revoked *trust.Credential) string {
-	if note, _ := v.noteOn(u, revoked.Identity); note != nil {
+	if note, _ := v.noteOn(u, revoked); note != nil {
 		return " (" + note.String() + ")"
 	}
 	return ""

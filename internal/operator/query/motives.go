@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"meshlock/internal/core/proposal"
@@ -56,8 +57,8 @@ func Deciders(a *trust.Authority, u *trust.Update) (names []string) {
 }
 
 // noteOn returns the note that explains why an update revoked a machine, or nil.
-func (v View) noteOn(revocation *trust.Update, identity trust.PublicKey) (*control.Note, error) {
-	all, err := v.Ledger.Notes(identity)
+func (v View) noteOn(revocation *trust.Update, k *trust.Credential) (*control.Note, error) {
+	all, err := v.Ledger.NotesOnRevoked(k, revocation)
 	return Note(v.head.Authority(), ledger.NoteOn(revocation, all), v.labels), err
 }
 
@@ -70,7 +71,7 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 	for _, approval := range p.Approvals {
 		approved.Approvals = append(approved.Approvals, trust.Vote{Signer: approval.Signer})
 	}
-	note, _ := v.noteOn(&approved, p.Machines[0].Identity) // a proposal can be judged without it
+	note, _ := v.noteOn(&approved, &p.Machines[0]) // a proposal can be judged without it
 	return note
 }
 
@@ -86,12 +87,30 @@ func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
 	if err != nil {
 		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err), nil
 	}
-	authority, text := v.head.Authority(), v.whoRevoked(u, m.End.Height)
-	note := Note(authority, ledger.NoteOn(u, all), v.labels)
-	if later := Note(authority, ledger.NoteAfter(u, m.End.Height, all), v.labels); note == nil && later != nil {
-		text += fmt.Sprintf("; a later request, to %s, gave %s", later.Signer, later)
+	note, later := Explain(v.head.Authority(), u, m.End.Height, all, v.labels)
+	return v.whoRevoked(u, m.End.Height) + later, &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(v.head.Authority(), u), Note: note}
+}
+
+// Explain picks, from all the notes about a machine, that of the request which caused its revocation at a height.
+// If there is none, it may describe a later request instead, as a clause to follow who revoked the machine.
+func Explain(a *trust.Authority, revocation *trust.Update, height uint64, all []*trust.Logged, label PermitLabels) (cause *control.Note, later string) {
+	cause = Note(a, ledger.NoteOn(revocation, all), label)
+	if note := Note(a, ledger.NoteAfter(revocation, height, all), label); cause == nil && note != nil {
+		later = fmt.Sprintf("; a later request, to %s, gave %s", note.Signer, note)
 	}
-	return text, &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(authority, u), Note: note}
+	return cause, later
+}
+
+// describeIfLater says so of a note by a signer that was asked only once others had revoked the machine.
+func describeIfLater(l *ledger.Ledger, m ledger.Machine, note *control.Note) (string, error) {
+	if note == nil || m.End == nil || m.End.Kind != trust.KindRevoke || m.End.Height > note.Height {
+		return "", nil
+	}
+	revocation, err := l.Ending(m)
+	if err != nil || slices.Contains(Deciders(l.State().Authority(), revocation), note.Signer) {
+		return "", err
+	}
+	return "a later request, which revoked nothing", nil
 }
 
 // noteItems are the items of a note in the log: one for each machine.

@@ -79,6 +79,9 @@ func (s Service) Revoke(ctx context.Context, order Order) (control.Revocation, e
 	if err == nil {
 		err = r.noteGone(ctx)
 	}
+	if err == nil {
+		r.reportOtherMotives(ctx)
+	}
 	return r.Revocation, err
 }
 
@@ -354,4 +357,32 @@ func (r *revocation) noteGone(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("the machines have gone, but the log has yet to note this request: %w", err)
+}
+
+// reportOtherMotives reads again the machines that were revoked before, since the request may have added to
+// their notes, and says if it has not. It only informs, so a failure leaves the result as it is.
+func (r *revocation) reportOtherMotives(ctx context.Context) {
+	motive := r.order.Motive
+	if motive == (control.Motive{}) || len(r.AlreadyGone) == 0 {
+		return
+	}
+	var identities []string
+	for _, m := range r.AlreadyGone {
+		identities = append(identities, m.Identity.String())
+	}
+	found, _ := call(ctx, r.service, control.ResolveRoute, identities)
+	others := 0
+	for i, now := range found {
+		if now.Machine == nil || now.Machine.Revoked == nil {
+			continue
+		}
+		r.AlreadyGone[i].Reason, r.AlreadyGone[i].Revoked = now.Machine.Reason, now.Machine.Revoked
+		note := cmp.Or(now.Machine.Revoked.Note, new(control.Note))
+		if note.Reason != cmp.Or(motive.Reason, note.Reason) || note.Actor != cmp.Or(motive.Actor, note.Actor) {
+			others++
+		}
+	}
+	if others > 0 {
+		r.service.note("An earlier request revoked %s, so the log does not give this reason or actor as the cause.", terminal.Count(others, "machine"))
+	}
 }

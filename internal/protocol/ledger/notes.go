@@ -112,8 +112,8 @@ func SortNotes(notes []*trust.Logged) {
 	})
 }
 
-// NotedSinceLeaving reports whether the log has any request to revoke a machine.
-func (l *Ledger) NotedSinceLeaving(m Machine) (bool, error) {
+// Noted reports whether the log has any request to revoke a machine.
+func (l *Ledger) Noted(m Machine) (bool, error) {
 	notes, err := l.Notes(m.Identity)
 	return len(notes) > 0, err
 }
