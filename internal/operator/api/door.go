@@ -15,6 +15,8 @@ import (
 var (
 	perSource    = limit{burst: 128, perSecond: 5}
 	allStrangers = limit{burst: 256, perSecond: 50}
+	// A stranger must leave as much of the shared allowance as it has lately tried to take, so the quietest go first.
+	lately = limit{burst: 128, perSecond: 1.0 / 60}
 )
 
 const (
@@ -44,6 +46,8 @@ func (a *allowance) hasRoom(l limit, now time.Time) bool {
 // A source is an IPv4 address, or an IPv6 network of 64 bits.
 type source struct {
 	allowance
+	// tries counts its connections of late, refused or not.
+	tries allowance
 	// welcomed is when it last showed a permit, or zero.
 	welcomed time.Time
 	// unproved are its open connections that have yet to show a permit, oldest first.
@@ -103,8 +107,16 @@ func (d *door) admit(address netip.Addr, now time.Time) (v, displaced *visitor) 
 	if !listed {
 		from = new(source)
 	}
+	if !listed && len(d.sources) < maxSources { // even one that is refused, so that its tries count
+		d.sources[network], listed = from, true
+	}
 	stranger := from.welcomed.IsZero()
-	if d.open >= maxConnections || stranger && (!from.hasRoom(perSource, now) || !d.strangers.hasRoom(allStrangers, now)) {
+	counts := from.tries.hasRoom(lately, now)
+	share := limit{allStrangers.burst - from.tries.used, allStrangers.perSecond}
+	if counts {
+		from.tries.used++
+	}
+	if d.open >= maxConnections || stranger && (!from.hasRoom(perSource, now) || !d.strangers.hasRoom(share, now)) {
 		return nil, nil
 	}
 	if !listed {

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -74,7 +75,7 @@ func Serve(listener net.Listener, certificate tls.Certificate, signer *control.C
 				w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 				return
 			}
-			if _, pattern := mux.Handler(r); pattern == "" {
+			if _, pattern := mux.Handler(r); pattern == "" || r.URL.EscapedPath() != path.Clean(r.URL.EscapedPath()) {
 				unknown.ServeHTTP(w, r)
 				return
 			}

@@ -144,6 +144,9 @@ func (a *app) audit(q auditQuestion, networkText, at string) (*audit.Result, err
 	} else if notHeight != nil {
 		height = math.MaxUint64
 	}
+	if info, err := os.Stat(q.path); err == nil && notTime == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		return nil, invalid("--at with a time reads the log more than once, and %s is a pipe", q.path).WithHint("save the log to a file first")
+	}
 	result, err := q.read(func(file io.Reader) (*audit.Result, error) {
 		return audit.Verify(a.ctx, file, network, q.point(height))
 	})

@@ -94,6 +94,11 @@ func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]co
 	if err != nil {
 		return nil, err
 	}
+	for _, heading := range table.Others {
+		if strings.Contains(strings.ToLower(heading), "depot") && len(table.Has("depot")) == 0 && defaults.Depot == "" {
+			return nil, invalid("%s has the column %q but none called depot, so its tokens would admit to any depot", csvFile, heading).WithHint("rename that column")
+		}
+	}
 	var requests []control.TokenRequest
 	var bad selection.Problems
 	lines := map[string]int{}

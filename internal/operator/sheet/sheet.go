@@ -155,12 +155,21 @@ func (l *layout) mayBeText(text string) bool {
 	return text != "" && staysText(text) && !plainNumber.MatchString(text) && !isAddress(text) && !hasKey.MatchString(text) && countKnown(looseCells(text), l.columns) == 0
 }
 
+// swallowsRows reports whether a cell is what lay between two ditto marks: the end of one row, and the start of another.
+func (l *layout) swallowsRows(cell string) bool {
+	cell, ends := strings.Trim(cell, " "), "\n"+string(l.separator)
+	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, l.separator) && strings.Contains(ends, cell[:1]) && strings.Contains(ends, cell[len(cell)-1:])
+}
+
 func (l *layout) row(record []string) Row {
 	row := Row{cells: map[string]string{}, Others: l.others(record)}
 	for i, cell := range record {
 		text := clean(cell)
 		if i >= len(l.heading) && text != "" {
 			row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(l.heading))
+		}
+		if l.swallowsRows(cell) {
+			row.Problem = "a lone quotation mark joins it to the next row; write the cell out in place of a ditto mark"
 		}
 		if i >= len(l.heading) || !slices.Contains(l.columns, l.heading[i]) {
 			continue

@@ -58,6 +58,8 @@ func TestBadFilesNameTheirCause(t *testing.T) {
 		"name,depot,Name\na,b,c\n":        "two columns are called name",
 		"PK\x03\x04\x00":                  "not CSV text",
 		"name,depot\n'total,b\nTotal,\n":  "total@b bad line 3",
+		"name,x\na,\"\nb,\"\n":            "bad line 2",
+		"x,name\n\",a\n\",b\n":            "bad line 2",
 		"name,depot\na,b,c\nd,e\n":        "bad line 2 d@e",
 		"name,depot\na,b\n\"c,d\ne,f\n":   "a@b bad line 3",
 		"name,depot\na,K\xf6ln\nb,york\n": "bad line 2 b@york",

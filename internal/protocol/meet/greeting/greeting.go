@@ -5,8 +5,8 @@
 //	Confirm  caller -> callee            the caller's Greeting, signed with its identity key
 //
 // The first two are Noise's NNpsk0, and the third is the first message under its keys. The pre-shared key comes
-// from the callee's fingerprint in the roster, so a stranger gets silence. That key proves no identity. The
-// signatures do: each covers its role, both ephemeral keys, both fingerprints and the Greeting, so none can be used twice.
+// from the callee's fingerprint in the roster, so a stranger gets silence, or a Decline from a busy machine.
+// That key proves no identity. The signatures do: each covers its role, both ephemeral keys, both fingerprints and the Greeting, so none can be used twice.
 //
 // Every datagram starts with a lane.Type and three bytes for a lane.Tag. Nothing here runs the gate.
 //
