@@ -2,17 +2,6 @@
 
 Each section has two runs that look the same to one node and need different answers. None of the open cases was tried on real processes.
 
-## K10: an approval on an old disk is lost by a restart
-
-A signer is restored to before its own discard, approves again before it has caught up, and restarts. Its disk holds an approval, and the log holds the discard of that signature.
-
-1. The discard came first, so the approval should stand.
-2. The approval came first. That disk was then imaged, the operator discarded the approval while running on another disk, and the image was put back. The discard must stand.
-
-The disk and the log are the same in both. The signer keeps to the discard, `proposal show` says so, and approving again works.
-Storing the wish to approve again, or signing with a random nonce, revives the approval in the second run.
-`TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart` is the expected failure.
-
 ## K11: a removal lapses when a change ends its approvals
 
 Signers that hold the removal when the change is sealed approve it again unasked. What remains is a removal that a node first sees, or still holds, with approvals that no longer count.

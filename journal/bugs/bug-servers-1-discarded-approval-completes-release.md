@@ -13,7 +13,6 @@ A node that refuses a denial for a discard sends back the signed discard (`wire.
 Holding a release back from every peer that is ahead would stop releases while blocks are lost.
 
 **Cost.** One new message, which 0.9.0 skips. A machine that has restarted since the discard, or has jumped over its block, takes the void release until a neighbour answers. It cannot tell that release from a good one.
-Agents of 0.9.0 keep it until they are upgraded. If such a release appears in mid-upgrade, a leader of 0.9.0 proposes blocks that upgraded signers refuse, so upgrade the replicas first.
-Signers of 0.9.0 keep it too, which at first stopped the log (recheck-2). The leader now leaves out the denials that they refuse. Those stay unsealed until the upgrade ends, and agents of 0.9.0 do not enforce them meanwhile (recheck-3).
+Nodes of 0.9.0 keep it until they are upgraded, which caused [recheck-2 and recheck-3](bug-recheck-2-and-3-old-nodes-keep-a-void-release.md).
 
 **Test.** `TestTheLogTakesNoReleaseThatNeedsADiscardedApproval`, `TestADiscardedApprovalCompletesNoRelease`, `TestSignersThatKeepAReleaseWhichTheLeaderLacksStallNothing`, and `servers/discarded-approval-completes-release`, which now also watches the outage.

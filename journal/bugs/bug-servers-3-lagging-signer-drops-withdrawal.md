@@ -6,10 +6,10 @@
 
 **Cause:** The signer keeps a closure up to its own height, and nothing for a label that it does not know. The command did not say so.
 
-**Fix:** The command refuses the part that the signer cannot decide. It says "nothing was withdrawn", or gives the height after which nothing was, and a repeat with a quorum completes it. Tokens that the signer knows of still end at once.
+**Fix:** The signer stores the request with its time. Once it has a quorum, it turns that time into a height by the signers' stamps, and withdraws the matching tokens up to that height by their keys. Tokens that it knows of still end at once. A mistyped name never reaches the log.
 
-**Wrong guesses:** Deciding after the signer's return was considered. A token issued just before the command and one issued just after give that signer the same blocks, but for the issuer's clock. The first must end and the second must not, so any clock error gives a wrong answer.
+**Wrong guesses:** The first fix only refused, and asked for a repeat. It held that a token from just before the command and one from just after look alike but for the issuer's clock. The stamps order them on a quorum's word.
 
-**Cost:** The operator must repeat the command.
+**Cost:** The signer can miss tokens from the last 5 s on a busy log, or more if stamps are lost or its clock is set forward meanwhile. If its clock is set back across a restart, it can end tokens from that much later.
 
-**Test:** `TestAWithdrawalOnALaggingSignerSaysWhatItLeavesUndone`. The script now accepts that refusal, repeats the command, and checks that a later token survives.
+**Test:** `TestAWithdrawalOnALaggingSignerEndsTheEarlierTokensAndNoLaterOne`, `TestAWithdrawalOnALaggingSignerIsLeftWithThatSigner`. The script repeats no command, and checks that a later token survives.

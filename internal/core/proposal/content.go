@@ -10,6 +10,9 @@ func (p *Proposal) VerifyContent(v *trust.Verifier) error {
 	if err := p.CheckNewKeys(); err != nil {
 		return err
 	}
+	if err := p.checkEnforced(); err != nil {
+		return err
+	}
 	if err := p.checkApprovals(v); err != nil {
 		return err
 	}

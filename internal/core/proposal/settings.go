@@ -10,6 +10,17 @@ import (
 	"meshlock/internal/core/trust"
 )
 
+// checkEnforced refuses new settings that the log has room for, and that no node would act on.
+func (p *Proposal) checkEnforced() error {
+	idle := func(s *trust.Settings) *trust.Settings {
+		return &trust.Settings{Tags: s.Tags, AccessRules: s.AccessRules, ExpireAfter: s.ExpireAfter}
+	}
+	if p.Change == nil || p.Change.Settings == nil || idle(&p.Proof[len(p.Proof)-1].Summary.Extension.Settings).Equal(idle(p.Change.Settings)) {
+		return nil
+	}
+	return fmt.Errorf("%w: this release enforces no access rules, tags or expiry", trust.ErrBadSettings)
+}
+
 // settings describes every difference between two Settings, since approvers sign them whole.
 func (d *description) settings(old, next *trust.Settings, authority *trust.Authority) {
 	if next.OldAgentsEnded && !old.OldAgentsEnded {

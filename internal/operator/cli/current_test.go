@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,6 +56,22 @@ func TestAReplicaThatCannotConfirmItsHeadAnswersOnlyWithLocal(t *testing.T) {
 	code, stdout, stderr := run("list", "--local")
 	if code != 0 || !strings.Contains(stdout, "laptop") || !strings.Contains(stderr, "own head, at height 7") {
 		t.Errorf("list --local: exit code %d, output %q, diagnostics %q", code, stdout, stderr)
+	}
+}
+
+func TestARetiredSignerCallsNoSecretWrong(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "secret")
+	if err := os.WriteFile(file, []byte("meshlock-secret-1-"+strings.Repeat("0", 64)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	code, said := standIn(t, home.Signer, func(server *control.Server) {
+		answer(server, control.StatusRoute, control.Status{Role: string(home.Signer), Height: 4, Authority: &control.Authority{}})
+		control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.Confirmation, error) {
+			return control.Confirmation{}, control.Errorf(control.Refused, "%v", trust.ErrNotSigner)
+		})
+	})("disable", "-y", "--secret-file", file)
+	if code != 5 || !strings.Contains(said, "may be old") {
+		t.Errorf("exit code %d: %s", code, said)
 	}
 }
 

@@ -46,7 +46,7 @@ signer's budget it makes proposals, and exits with code 7.
 
 Tokens that name no depot are not touched, nor are permits, and tokens that are
 issued afterwards work. An interrupted run is finished by running it again. If the
-depot has gained a token or a machine since an earlier closure, --yes is refused,
+depot has gained a token or a machine since it was last closed, --yes is refused,
 so that a late repeat spares those.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
@@ -96,7 +96,7 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
 		return result, err
 	}
-	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
+	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots, Closing: true})
 	if err != nil {
 		return result, fmt.Errorf("nothing was revoked: %w", err)
 	}

@@ -96,10 +96,11 @@ func (a *app) checkSpendable(secret trust.Secret) error {
 		return unlisted
 	}
 	err := a.service(a.client(anyRole...)).CatchUp(a.ctx, service.Briefly)
-	switch {
-	case err == nil:
+	if err == nil {
 		return a.checkListed(secret, "")
-	case control.Is(err, control.Unavailable):
+	}
+	status, down := a.runningStatus(a.client(anyRole...))
+	if down != nil || status.Role != string(home.Agent) {
 		return control.Errorf(control.Unavailable, "this node's head does not list that secret, and may be old: %v", err).
 			WithHint("give it on the node whose `meshlock status` shows the highest head")
 	}

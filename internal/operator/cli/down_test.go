@@ -75,6 +75,30 @@ func TestAWithdrawalOnALaggingSignerSaysWhatItLeavesUndone(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalOnALaggingSignerIsLeftWithThatSigner(t *testing.T) {
+	asked := make(chan []string, 3)
+	run := standIn(t, home.Signer, func(server *control.Server) {
+		control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.Confirmation, error) {
+			return control.Confirmation{}, control.Errorf(control.Unavailable, "no quorum")
+		})
+		answer(server, control.StatusRoute, control.Status{Height: 4, Authority: &control.Authority{}})
+		answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
+		control.Handle(server, control.PursueRoute, func(_ context.Context, p control.Pursuit) (control.None, error) {
+			asked <- slices.Concat(p.Depots, p.Names)
+			return control.None{}, nil
+		})
+		takeWithdrawals(server)
+	})
+	for argument, want := range map[string]string{"leaked": "leaked", "--depot=york": "york"} {
+		if code, said := run("token", "withdraw", "-y", argument); code != 5 || !strings.Contains(said, "keeps trying") || !slices.Equal(<-asked, []string{want}) {
+			t.Errorf("%s: exit code %d: %s", argument, code, said)
+		}
+	}
+	if code, said := run("token", "withdraw", "-y", strings.Repeat("secret", 20)); code != 5 || len(asked) > 0 {
+		t.Errorf("a secret was stored, or the exit code is %d: %s", code, said)
+	}
+}
+
 func TestAnUnlistedLabelIsWithdrawnOnlyWhereTokensMayBeUnlogged(t *testing.T) {
 	for _, c := range []struct {
 		rules  uint32

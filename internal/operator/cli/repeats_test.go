@@ -16,12 +16,12 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-// closeDepot runs `depot close` on a stand-in whose depots were first closed at a height, and returns what it was asked to withdraw.
+// closeDepot runs `depot close` on a stand-in whose depots were last closed at a height, and returns what it was asked to withdraw.
 func closeDepot(t *testing.T, depot string, closed uint64, machines control.Machines, tokens ...control.Token) (code int, said string, _ *control.Withdrawal) {
 	var asked *atomic.Pointer[control.Withdrawal]
 	code, said = standIn(t, home.Signer, func(server *control.Server) {
 		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
-		answer(server, control.FirstClosureRoute, closed)
+		answer(server, control.LastClosingRoute, closed)
 		answer(server, control.TokenListRoute, tokens)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {
@@ -49,6 +49,21 @@ func TestARepeatedClosureEndsNothingThatCameAfterTheFirst(t *testing.T) {
 		if refused := c.want == 3; code != c.want || (asked == nil) != refused || refused && !strings.Contains(said, "--yes "+early.Identity.String()+"`") {
 			t.Errorf("closed at %d, with %d machines and a %s token: exit code %d: %s", c.closed, len(c.machines), c.token, code, said)
 		}
+	}
+}
+
+func TestADepotIsClosedOnASignerThatIsYetToBeRestarted(t *testing.T) {
+	type oldWithdrawal struct {
+		IDs, Depots []string
+		Through     uint64
+	}
+	code, said := standIn(t, home.Signer, func(server *control.Server) {
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+		answer(server, control.MachinesRoute, control.Machines{})
+		answer(server, control.Route[oldWithdrawal, control.Receipt]{Path: control.WithdrawRoute.Path}, control.Receipt{Height: 10})
+	})("depot", "close", "--yes", "york")
+	if code != 0 || !strings.Contains(said, "at height 10") {
+		t.Errorf("exit code %d: %s", code, said)
 	}
 }
 

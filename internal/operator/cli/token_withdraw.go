@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,15 +52,21 @@ func (a *app) withdrawNamed(names []string, tokenFile string) error {
 	if plan.unmatched > 0 || slices.Contains(plan.Labels, trust.LabelLost) {
 		count += " and any from 0.8.0 or older that no signer lists"
 	}
+	if len(plan.unknown) > 0 {
+		count += ", and those that this signer has yet to hear of"
+	}
 	if err := a.confirm("Withdraw %s?", count); err != nil {
 		return err
+	}
+	if len(plan.unknown) > 0 {
+		return a.withdrawLater(client, plan.Withdrawal, plan.unknown, plan.behind)
 	}
 	receipt, err := a.withdraw(client, plan.Withdrawal)
 	if err != nil {
 		return err
 	} else if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
-		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet",
-			noSuchToken(plan.unmatched), receipt.Height)
+		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet; that has also ended any token labelled %s",
+			noSuchToken(plan.unmatched), receipt.Height, trust.LabelLost)
 	}
 	return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
 }
@@ -75,6 +82,9 @@ type withdrawalPlan struct {
 	listed int
 	// unmatched is the number of an argument that can only be the label of unlogged tokens, or 0.
 	unmatched int
+	// unknown are the arguments that name no token at a head which no quorum has confirmed, and behind says why none has.
+	unknown []string
+	behind  error
 }
 
 // planWithdrawal turns IDs, starts of IDs and labels into a request.
@@ -86,9 +96,8 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 		}
 		plan.IDs = append(plan.IDs, token.Grant.Key)
 	}
-	var behind error
 	if slices.ContainsFunc(names, func(name string) bool { return wholeID(name) == trust.PublicKey{} }) {
-		behind = a.catchUpWithin(service.Briefly) // a withdrawal is worth starting without a quorum too
+		plan.behind = a.catchUpWithin(service.Briefly) // a withdrawal is worth starting without a quorum too
 	}
 	each, err := a.findEach(client, names)
 	if err != nil {
@@ -103,8 +112,10 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 			plan.Labels = append(plan.Labels, name)
 		case id != trust.PublicKey{}:
 			plan.IDs = append(plan.IDs, id)
-		case behind != nil:
-			return plan, fmt.Errorf("nothing was withdrawn: argument %d names no token that this signer knows, but %w", i+1, behind)
+		case plan.behind != nil && trust.CheckName(composed(name)) == nil: // so it is no secret
+			plan.unknown = append(plan.unknown, name)
+		case plan.behind != nil:
+			return plan, fmt.Errorf("nothing was withdrawn: argument %d names no token that this signer knows, but %w", i+1, plan.behind)
 		default:
 			if may, err := a.mayLabelUnlogged(client, name); err != nil || !may {
 				return plan, cmp.Or(err, noSuchToken(i+1))
@@ -165,29 +176,49 @@ func wholeID(text string) (id trust.PublicKey) {
 func (a *app) withdraw(client *control.Client, w control.Withdrawal) (receipt control.Receipt, err error) {
 	if len(w.Depots)+len(w.Labels) > 0 {
 		if w.Through, err = a.service(client).ConfirmedHeight(a.ctx, a.timeout); err != nil {
-			return receipt, fmt.Errorf("the tokens may still work: %w; %s, so repeat the command on a signer that has a quorum", err, a.withdrawKnown(client, w))
+			return receipt, a.withdrawLater(client, w, nil, err)
 		}
 	}
 	receipt, err = call(a, client, control.WithdrawRoute, w)
+	if control.IsOtherRelease(err) && w.Closing {
+		w.Closing = false
+		receipt, err = call(a, client, control.WithdrawRoute, w)
+	}
 	if control.Is(err, control.Unavailable) && control.AsError(err).Hint == "" {
 		err = control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
 	}
 	return receipt, err
 }
 
-// withdrawKnown starts a withdrawal for the tokens that a signer without a quorum knows of, and says how far that goes.
-// The signer cannot finish it later, since the log does not show whether a token came before the command or after.
-func (a *app) withdrawKnown(client *control.Client, w control.Withdrawal) (outcome string) {
-	const nothing = "nothing was withdrawn"
+// withdrawLater leaves a withdrawal with a signer that has no quorum, and returns the command's failure.
+// The signer refuses the tokens that it knows of at once, and ends the others when it is back.
+func (a *app) withdrawLater(client *control.Client, w control.Withdrawal, unknown []string, cause error) error {
 	ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, service.Briefly))
 	defer cancel()
-	status, err := client.RunningStatus(ctx)
-	if err != nil {
-		return nothing
+	outcome := "nothing was withdrawn"
+	if status, err := client.RunningStatus(ctx); err == nil {
+		pursuit, pursued := control.Pursuit{Depots: w.Depots, Names: slices.Concat(w.Labels, unknown), Asked: time.Now()}, make(chan error, 1)
+		go func() { // it waits for the disk, and the refusal must not
+			_, err := control.PursueRoute.Call(ctx, client, pursuit)
+			pursued <- err
+		}()
+		w.Through = status.Height
+		started := startWithdrawal(ctx, client, w)
+		if started {
+			outcome = fmt.Sprintf("this signer was asked to end those that it knows of, and %s that was issued after height %d", outcome, w.Through)
+		}
+		if <-pursued == nil {
+			outcome = "this signer keeps trying, for the tokens that were issued until now"
+		}
 	}
-	w.Through = status.Height
-	if _, err := control.WithdrawRoute.Call(ctx, client, w); err != nil && !control.Is(err, control.Unavailable) {
-		return nothing
+	return fmt.Errorf("the tokens may still work: %w; %s: repeat the command on a signer that has a quorum", cause, outcome)
+}
+
+// startWithdrawal reports whether the signer may have taken a withdrawal on.
+func startWithdrawal(ctx context.Context, client *control.Client, w control.Withdrawal) bool {
+	if len(w.IDs)+len(w.Depots)+len(w.Labels) == 0 {
+		return false
 	}
-	return fmt.Sprintf("this signer was asked to end those that it knows of, and %s that was issued after height %d", nothing, w.Through)
+	_, err := control.WithdrawRoute.Call(ctx, client, w)
+	return err == nil || control.Is(err, control.Unavailable)
 }

@@ -24,13 +24,14 @@ func (f *upgradeFlags) bind(cmd *cobra.Command) {
 // setPolicy shows which nodes a step of an upgrade would leave behind, before it asks.
 func (a *app) setPolicy(edit control.Edit, flags *upgradeFlags) error {
 	edit.Rules, edit.EndOldAgents = ifGiven(flags.cmd, "rules", &flags.rules), flags.endOldAgents
-	vet := func(control.Review) error {
-		if edit.EndOldAgents {
-			return a.noteOldAgents()
-		} else if edit.Rules != nil {
-			return a.noteOldServers()
+	vet := func(control.Review) (err error) {
+		if edit.Rules != nil {
+			err = a.noteOldServers()
 		}
-		return nil
+		if err == nil && edit.EndOldAgents {
+			err = a.noteOldAgents()
+		}
+		return err
 	}
 	return a.proposeWith(control.Draft{Edit: edit}, proposalSteps{vet: vet})
 }

@@ -76,6 +76,16 @@ type Withdrawal struct {
 	Depots  []string `json:"depots,omitempty"`
 	Labels  []string `json:"labels,omitempty"`
 	Through uint64   `json:"through,omitempty"`
+	// Closing says that the depots' machines are to be revoked next.
+	Closing bool `json:"closing,omitempty"`
+}
+
+// A Pursuit has a signer that lacks a quorum withdraw tokens once it is back, if they were issued before a time.
+type Pursuit struct {
+	Depots []string `json:"depots,omitempty"`
+	// Names are labels, or the starts of IDs.
+	Names []string  `json:"names,omitempty"`
+	Asked time.Time `json:"asked"`
 }
 
 // Closed names the depots whose tokens were withdrawn.

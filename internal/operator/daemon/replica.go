@@ -39,7 +39,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	return s.serve(ctx, func(server *control.Server) {
 		ledgerRoutes(server, s)
 		handleStored(server, s, control.DisableRoute, func(k replicaRole, secret trust.Secret) (control.None, error) {
-			return control.None{}, k.role.Feed().Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
+			return control.None{}, k.role.Feed().Disable(secret)
 		})
 	})
 }

@@ -18,6 +18,15 @@ func (st *station) Board() *broadcast.Board { return st.board }
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
 func (st *station) Deny(d *trust.Denial) error { return st.board.Deny(d) }
 
+// Disable presents a disablement secret. A server that has been shown a later head than its own refuses a secret which that head has replaced.
+func (f *Feed) Disable(secret trust.Secret) error {
+	d := &trust.Denial{Kind: trust.DenyDisable, Secret: secret}
+	if err := d.CheckSigners(f.FurthestKnown().Authority()); err != nil {
+		return err
+	}
+	return f.Deny(d)
+}
+
 // WatchDenials calls news with each new denial, once it is on the links.
 func (st *station) WatchDenials(news func(*trust.Denial)) { st.board.WatchDenials(news) }
 

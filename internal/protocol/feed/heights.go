@@ -1,6 +1,11 @@
 package feed
 
-import "meshlock/internal/protocol/node"
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+)
 
 // HeightOf returns the height that the other end of a link has claimed, or 0.
 func (f *Feed) HeightOf(link node.Link) uint64 {
@@ -8,4 +13,18 @@ func (f *Feed) HeightOf(link node.Link) uint64 {
 		return p.Height
 	}
 	return 0
+}
+
+// Alone reports whether no peer has shown its head.
+func (f *Feed) Alone() bool {
+	return !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.Marked })
+}
+
+// FurthestKnown is the highest head that a server knows to be sealed, with or without its roster.
+func (f *Feed) FurthestKnown() *trust.Trail {
+	furthest := &f.Furthest().Trail
+	if shown := f.Shown(); shown != nil && shown.Height() > furthest.Height() {
+		return &shown.Trail
+	}
+	return furthest
 }

@@ -3,6 +3,7 @@ package stampbook
 import (
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/protocol/node"
 )
 
@@ -17,6 +18,15 @@ type Moment struct {
 func MomentAt(env node.Env, reading time.Time) Moment {
 	reading = reading.Round(0)
 	return Moment{reading, env.Uptime() - max(0, env.Now().Sub(reading))}
+}
+
+// Code implements codec.Value. Pass a decoded Time to MomentAt.
+func (m *Moment) Code(c *codec.Coder) {
+	unixMilli := uint64(max(0, m.Time.UnixMilli()))
+	codec.Uint(c, &unixMilli)
+	if c.Decoding() {
+		m.Time = time.UnixMilli(int64(unixMilli))
+	}
 }
 
 // Age errs toward long ago, since the wall clock may have been set back and the uptime stops in some pauses.

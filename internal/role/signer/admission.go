@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
 )
@@ -139,4 +140,15 @@ func (a admitter) AwaitTime(patience time.Duration, done func(error)) { a.s.Awai
 
 func (a admitter) IssuingTime(lifetime time.Duration) (time.Time, error) {
 	return a.s.IssuingTime(lifetime)
+}
+
+func (a admitter) NetworkTime() time.Time {
+	if now, known := a.s.networkTime(); known {
+		return now
+	}
+	return a.s.env.Now()
+}
+
+func (a admitter) HeightAt(moment stampbook.Moment, known uint64, done func(uint64)) {
+	a.s.heightAt(moment, known, done)
 }

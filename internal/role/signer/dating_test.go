@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/admit"
 )
 
 // withWrongClocks runs a test with the last signer's clock right, slow and fast. The replicas' clocks err the other way.
@@ -54,5 +57,34 @@ func TestNoClockMakesAReleasedRevocationSeemLater(t *testing.T) {
 		c.want(revoked.wait(), ErrReleased)
 		c.rest()
 		c.check(c.gate(target))
+	})
+}
+
+func TestAWithdrawalOnALaggingSignerEndsTheEarlierTokensAndNoLaterOne(t *testing.T) {
+	withWrongClocks(t, func(t *testing.T, c *cluster) {
+		issue := func() []*trust.Token {
+			return []*trust.Token{c.depotToken(0, "york"), c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour, Label: "leaked"})}
+		}
+		s := c.signers[3]
+		c.world.Isolate(s.node)
+		earlier, other := issue(), c.depotToken(0, "hull")
+		c.world.Run(time.Second)
+		c.check(s.Book().Pursue(admit.Pursuit{Depots: []string{"York"}, Names: []string{"leaked", "mistyped"}, Asked: s.env.Now()}))
+		c.world.Run(time.Second)
+		later := issue()
+		c.stop(3)
+		c.world.Run(time.Minute)
+		c.world.Heal()
+		s.node.Restart()
+		c.rest()
+		for _, token := range earlier {
+			c.want(c.judge(0, token).Refusal.Err(), trust.ErrTokenWithdrawn)
+		}
+		for _, token := range append(later, other) {
+			c.check(c.judge(0, token).Refusal.Err())
+		}
+		if len(c.entries(trust.KindClosure)) > 0 {
+			t.Error("a name has reached the log")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
 func (s *Signer) Disable(secret trust.Secret) error {
-	return s.feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
+	if id, listed := s.ownNumber(); s.dismissed || listed && s.state().Authority().Active(id) == nil {
+		return fmt.Errorf("%w, so no node would take the secret from this one; give it on a machine, a replica or a current signer", trust.ErrNotSigner)
+	}
+	return s.feed.Disable(secret)
 }
 
 // Inherit takes the denials of the process's last signer, which may be nil, and what ends tokens with them. Its disk may have taken none of it.

@@ -307,3 +307,18 @@ func TestWithdrawingALabelEndsItsWaitingAdmissions(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySignerTellsTheLastClosingOfADepotFromAWithdrawal(t *testing.T) {
+	c := newCluster(t, 4)
+	c.york(1)
+	var want uint64
+	for _, closing := range []bool{false, true, false, true} {
+		receipt := c.endSoFar(0, admit.Withdrawal{Depots: []string{"york"}, Closing: closing}).must()
+		c.settle()
+		got := c.signers[1].Book().LastClosing("York")
+		if closing && (got <= want || got > receipt.Head.Height) || !closing && got != want {
+			t.Errorf("after height %d the last closing is at %d, and was at %d", receipt.Head.Height, got, want)
+		}
+		want = got
+	}
+}

@@ -19,6 +19,8 @@ const standByStep = time.Second
 // An enactment is a signer's effort to put an approved proposal into force.
 type enactment struct {
 	started bool
+	// outOfReach holds back a release that was completed while the signer had no link.
+	outOfReach bool
 	// denials are those that it has sent out.
 	denials []trust.Hash
 	change  *submission
@@ -66,6 +68,9 @@ func (s *Signer) underWay(h *held) bool {
 // enact sends out the denials of a proposal that has enough approvals, and submits it.
 func (s *Signer) enact(h *held) error {
 	if s.underWay(h) || s.missing(h) > 0 {
+		return nil
+	}
+	if h.Kind == proposal.KindRelease && s.holdRelease(h) {
 		return nil
 	}
 	if h.Recovers() {
@@ -133,12 +138,12 @@ func (s *Signer) heldBack(h *held) error {
 			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", k.MeshAddress())
 		}
 	}
-	own := map[uint32]bool{}
+	own := map[trust.Target]bool{}
 	for _, k := range h.Revoked() {
-		own[k.Slot] = true
+		own[s.asLogged(k.Target())] = true
 	}
 	return s.Denials().CheckChange(h.Change, func(t trust.Target) *trust.Credential {
-		if own[t.Slot] {
+		if own[s.asLogged(t)] {
 			return nil
 		}
 		return directory.Meant(t)

@@ -10,16 +10,7 @@ import (
 
 // isRelay reports whether the signer or the machines would refuse one signer's denial of a machine.
 func (b *base) isRelay(machine trust.Target) bool {
-	return b.state().Settings().IsRelay(machine) || b.furthestKnown().Settings().IsRelay(machine)
-}
-
-// furthestKnown is the highest head that is known to be sealed, with or without its roster.
-func (b *base) furthestKnown() *trust.Trail {
-	furthest := &b.feed.Furthest().Trail
-	if shown := b.feed.Shown(); shown != nil && shown.Height() > furthest.Height() {
-		return &shown.Trail
-	}
-	return furthest
+	return b.state().Settings().IsRelay(machine) || b.feed.FurthestKnown().Settings().IsRelay(machine)
 }
 
 // missing returns how many more signers must approve a proposal, for this signer and for machines that have lost blocks.
@@ -38,5 +29,5 @@ func (b *base) stillCurrent(approvals []trust.Vote) []trust.Vote {
 
 // machinesTake reports whether a denial is in force here, and has approvals that count on machines.
 func (b *base) machinesTake(id trust.Hash) bool {
-	return b.Denials().Enforces(id) && b.Denials().Get(id).CheckSigners(b.furthestKnown().Authority()) == nil
+	return b.Denials().Enforces(id) && b.Denials().Get(id).CheckSigners(b.feed.FurthestKnown().Authority()) == nil
 }

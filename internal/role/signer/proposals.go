@@ -34,6 +34,8 @@ type proposalStore struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	discards  discards
+	// undated has the digests of the proposals that were approved in the last run, before the signer had caught up.
+	undated map[trust.Hash]bool
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
@@ -150,7 +152,7 @@ func (s *Signer) loadProposals() (err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
 	s.discountHeld()
-	return nil
+	return s.resumeApprovalsBehind()
 }
 
 func (dk *proposalStore) findHeld(digest trust.Hash) *held {
@@ -221,6 +223,9 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 		return Review{}, err
 	}
 	h.approvedBehind = !s.voter.Ready()
+	if h.approvedBehind && slices.Contains(s.proposals, h) {
+		s.keepApprovalBehind(h)
+	}
 	return s.review(h), nil
 }
 
@@ -302,7 +307,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
 	}
-	if changed || h.Kind == proposal.KindChange {
+	if changed && !h.outOfReach || h.Kind == proposal.KindChange {
 		if m := mailable(h); m != nil {
 			s.broadcast(m)
 		}
@@ -353,6 +358,9 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
+	if h.approvedBehind {
+		batch.Delete(rowKey(behindPrefix, h.digest))
+	}
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}
@@ -422,7 +430,7 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 	}
 	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
-		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
+		if !lacking || h.discarded || h.outOfReach || via.Backlog() >= mailBacklog {
 			continue
 		}
 		if m := mailable(h); m != nil {

@@ -233,3 +233,20 @@ func TestANewSignerStartsEmptyBeforeItIsAddedAndThenVotes(t *testing.T) {
 	c.signers[0].node.Crash() // so the quorum of four needs the new one
 	c.enrol(4, 1)
 }
+
+func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
+	c := newCluster(t, 4)
+	for _, edit := range []func(*trust.Change){
+		func(k *trust.Change) { k.Settings.ExpireAfter = 86400 },
+		func(k *trust.Change) { k.Settings.Tags = []trust.Tag{{Name: "till"}} },
+		func(k *trust.Change) {
+			k.AccessRules, k.Settings.AccessRules = []byte("none"), trust.ObjectHash([]byte("none"))
+		},
+	} {
+		p := trusttest.Must(c.signers[0].Draft(setBudget(7)))
+		p.Change.Settings = c.head().Settings().Clone()
+		edit(p.Change)
+		_, err := c.signers[0].Approve(p)
+		c.want(err, trust.ErrBadSettings)
+	}
+}

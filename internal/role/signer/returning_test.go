@@ -192,7 +192,6 @@ func TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded(t *testing.T) {
 	}
 }
 
-// This is an expected failure. The signer cannot tell its restart from a second restore, after which a discard must stand.
 func TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart(t *testing.T) {
 	c := newCluster(t, 5, threeApprove)
 	s, p := c.signers[1], c.approve(c.propose(0, setBudget(7)).must(), 1)
@@ -200,21 +199,68 @@ func TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart(t *testing.T) {
 	backup := s.db.Clone()
 	c.mustDiscard(1, p)
 	c.stopReplicas()
+	c.world.Run(time.Second) // the restore, since stamps cannot order what is less than a round trip apart
 	s.restartWith(backup)
 	c.approve(p, 1)
 	c.stop(1)
 	s.node.Restart()
 	c.startReplicas()
 	c.world.Run(3 * holdingsInterval)
-	switch review := trusttest.Must(s.Review(p)); {
-	case len(review.Proposal.Approvals) == 2:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses, !review.OwnRetracted:
+	if review := trusttest.Must(s.Review(p)); len(review.Proposal.Approvals) != 2 {
 		t.Errorf("the approval is lost; it shows as discarded: %t", review.OwnRetracted)
-	default:
-		t.Log("expected failure: the approval is lost")
 	}
 	c.submit(2, c.approve(p, 1, 2)).must()
+}
+
+func TestAnImageWithAnApprovalUndoesNoLaterDiscard(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	s, p := c.signers[1], c.propose(0, setBudget(7)).must()
+	c.stopReplicas()
+	c.stop(1)
+	s.node.Restart()
+	p = c.approve(p, 1)
+	c.stored(s)
+	image := s.db.Clone()
+	c.startReplicas()
+	c.rest()
+	c.mustDiscard(1, p)
+	s.restartWith(image)
+	c.world.Run(3 * holdingsInterval)
+	if !trusttest.Must(s.Review(p)).OwnRetracted {
+		t.Error("the approval is back")
+	}
+}
+
+// Nodes of 0.9.0 would keep such a release, and refuse its signer's revocations.
+func TestASignerThatWasOutOfReachSendsNoVoidRelease(t *testing.T) {
+	c := newCluster(t, 4)
+	c.hermit(c.enrol(0, 1)[0])
+	p := c.propose(0, Draft{Release: "signer-3"}).must()
+	c.awaitApprovals(1, 1)
+	c.stop(1)
+	c.mustDiscard(0, p)
+	c.world.Isolate(c.signers[1].node)
+	c.signers[1].node.Restart()
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		if _, isRelease := m.(*wire.Released); isRelease {
+			t.Error("the release was sent")
+		}
+		return true
+	}
+	c.approve(p, 1)
+	c.world.Run(5 * time.Second)
+	c.world.Heal()
+	c.world.Run(time.Minute)
+}
+
+func TestAReleaseThatIsCompletedOutOfReachNeedsNoReplica(t *testing.T) {
+	c := newCluster(t, 4)
+	peer, p := c.hermit(c.enrol(0, 1)[0]), c.propose(0, Draft{Release: "signer-3"}).must()
+	c.stopReplicas()
+	c.stop(1)
+	c.signers[1].node.Restart()
+	c.approve(p, 1)
+	c.await("the release", func() bool { return peer.Feed.Denials().From(3) == 1 })
 }
 
 func TestAReturningSignerDoesNotRenewADenialThatWasReleased(t *testing.T) {

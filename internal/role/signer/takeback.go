@@ -179,7 +179,10 @@ func (s *Signer) discountHeld() {
 func (s *Signer) discardsCaughtUp() {
 	s.discountHeld()
 	for _, h := range s.proposals {
-		h.approvedBehind = false
+		if h.approvedBehind {
+			h.approvedBehind = false
+			s.forgetApprovalBehind(h.digest)
+		}
 	}
 	s.logDiscards()
 }
@@ -256,6 +259,7 @@ func (s *Signer) CommitDiscard(p *proposal.Proposal, plan []trust.Discard) error
 	}
 	s.adoptOldDiscard(merged)
 	s.takeBack(plan)
+	s.forgetApprovalBehind(merged.digest)
 	if h == nil {
 		return nil
 	}

@@ -26,6 +26,7 @@ const (
 type Book struct {
 	cfg       Config
 	endings   endings
+	pursuits  []*pursuit
 	permits   permitIndex
 	migration migration
 	// caughtUp is set once the signer has first caught up, and stays set while it is behind again.
@@ -37,13 +38,14 @@ type Book struct {
 // Open resumes the withdrawals that the signer had yet to seal. Old is what an earlier release kept outside the log.
 func Open(cfg Config, old *migrate.Issued) (*Book, error) {
 	b := &Book{cfg: cfg, migration: migration{old: old}}
-	return b, b.loadEndings()
+	return b, errors.Join(b.loadEndings(), b.loadPursuits())
 }
 
 // CaughtUp starts the work that must not be done from an old head.
 func (b *Book) CaughtUp() {
 	b.caughtUp, b.confirmed = true, false
 	b.resumeEndings()
+	b.resumePursuits()
 	b.resumeOldWithdrawals()
 	b.Advanced()
 }

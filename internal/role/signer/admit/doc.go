@@ -21,6 +21,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/stampbook"
 )
 
 // Config is what a Book and its Desk share with the signer.
@@ -81,6 +82,10 @@ type Clock interface {
 	AwaitTime(patience time.Duration, done func(error))
 	// JudgingTime is the time by which things expire. With an error it is only this signer's guess.
 	JudgingTime() (time.Time, error)
+	// NetworkTime is JudgingTime without this signer's own clock, which binds no other issuer.
+	NetworkTime() time.Time
+	// HeightAt waits for a quorum, and then gives a height that was sealed by a moment. Known is the signer's own height then.
+	HeightAt(moment stampbook.Moment, known uint64, done func(sealed uint64))
 	// IssuingTime is the time from which a new token or permit lasts.
 	IssuingTime(lifetime time.Duration) (time.Time, error)
 }

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -31,6 +32,8 @@ type Withdrawal struct {
 	// so a request that the signer reads late ends no later token.
 	Depots, Labels []string
 	Through        uint64
+	// Closing says that the depots' machines are to be revoked next.
+	Closing bool
 }
 
 // Withdraw calls done once the log holds the whole withdrawal. Machines that the tokens admitted stay.
@@ -64,6 +67,9 @@ func (b *Book) updatesOf(w Withdrawal) ([]trust.Update, error) {
 		if trust.CheckName(depot) != nil {
 			return nil, fmt.Errorf("depot %q: %w", depot, trust.ErrBadName)
 		}
+		if w.Closing && w.Through > 0 {
+			updates = append(updates, trust.NewRecord(closingMark(depot)))
+		}
 		updates = append(updates, trust.NewRecord(&trust.Closure{Depot: depot, Through: w.Through}))
 	}
 	for _, label := range w.Labels {
@@ -91,10 +97,14 @@ func (b *Book) withFullNames(depots []string) []string {
 	return named
 }
 
-// FirstClosure returns the height at which the log first closed a depot's tokens, or 0 if it never has.
-func (b *Book) FirstClosure(depot string) uint64 {
-	for _, logged := range b.cfg.Ledger.Records() {
-		if closure, is := logged.Record.(*trust.Closure); is && closure.Depot != "" && SameDepot(closure.Depot, depot) {
+// closingMark tells the closing of a depot from a withdrawal of its tokens, for which a closure has no field. It ends no token
+// that the closure beside it spares, and is the record that a closing under 0.8.0 has too.
+func closingMark(depot string) *trust.Closure { return &trust.Closure{Depot: depot} }
+
+// LastClosing returns the height at which a depot was last closed, or 0 if it never was.
+func (b *Book) LastClosing(depot string) uint64 {
+	for _, logged := range slices.Backward(b.cfg.Ledger.Records()) {
+		if k, is := logged.Record.(*trust.Closure); is && *k == *closingMark(k.Depot) && SameDepot(k.Depot, depot) {
 			return logged.Height
 		}
 	}
@@ -173,6 +183,11 @@ func (b *Book) resumeEndings() {
 
 // Inherit takes on the unsealed withdrawals of the process's last Book, whose disk may have taken no writes.
 func (b *Book) Inherit(last *Book) {
+	for _, p := range last.pursuits {
+		if !slices.ContainsFunc(b.pursuits, func(stored *pursuit) bool { return bytes.Equal(stored.row(), p.row()) }) {
+			b.keepPursuit(&pursuit{depots: p.depots, names: p.names, asked: stampbook.MomentAt(b.cfg.Env, p.asked.Time), known: p.known})
+		}
+	}
 	if len(last.endings.unsealed) > 0 {
 		b.end(slices.Clone(last.endings.unsealed), func(ledger.Receipt, error) {})
 	}
