@@ -42,6 +42,12 @@ type BurstStore interface {
 	KeepBurst(news []*trust.Denial)
 }
 
+// A LazyStore is a Store that leaves forgotten denials on its disk, since a start forgets them again at the same head.
+// A start would enforce one that had only found no room, so such a store is told to erase it.
+type LazyStore interface {
+	EraseDenials(ids []trust.Hash)
+}
+
 // A Feed does for a Board what concerns heads and downloads.
 type Feed interface {
 	// ShowSummary sends a peer this node's sync summary.

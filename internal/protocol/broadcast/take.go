@@ -123,6 +123,9 @@ func (b *Board) keep(news *trust.Denial) {
 			b.spend(id)
 		}
 	}
+	if store, isLazy := b.store.(LazyStore); isLazy && len(crowdedOut) > 0 {
+		store.EraseDenials(crowdedOut)
+	}
 	if err := b.store.KeepDenials(news, forgotten); err != nil {
 		b.config.StoreFailed(err)
 	}

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
 )
@@ -56,6 +58,13 @@ func (k *keptDenials) KeepDenials(news *trust.Denial, forgotten []trust.Hash) er
 
 // KeepBurst implements broadcast.BurstStore.
 func (k *keptDenials) KeepBurst(news []*trust.Denial) { k.add(news...) }
+
+// EraseDenials implements broadcast.LazyStore. Until the view has all that the disk had, the last run may have enforced them.
+func (k *keptDenials) EraseDenials(ids []trust.Hash) {
+	if k.resumed {
+		k.journal.Erase(slices.DeleteFunc(ids, func(id trust.Hash) bool { return k.agent.denials.Get(id) != nil }))
+	}
+}
 
 // add stores a burst with one sync. The agent calls note after each write.
 func (k *keptDenials) add(denials ...*trust.Denial) {

@@ -143,7 +143,7 @@ func (a admitter) IssuingTime(lifetime time.Duration) (time.Time, error) {
 }
 
 func (a admitter) NetworkTime() time.Time {
-	if now, known := a.s.networkTime(); known {
+	if now, known := a.s.base.networkTime(); known {
 		return now
 	}
 	return a.s.env.Now()

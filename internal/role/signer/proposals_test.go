@@ -250,3 +250,19 @@ func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
 		c.want(err, trust.ErrBadSettings)
 	}
 }
+
+func TestAChangeIsSaidToWaitForTheNextHolderOfASlotThatItHasEmptied(t *testing.T) {
+	c := newCluster(t, 5)
+	first := c.enrol(0, 1)[0]
+	s := c.signers[0]
+	raise := &held{Proposal: *trusttest.Must(s.Draft(Draft{Edit: proposal.Edit{Approvals: new(4)}}))}
+	raise.Machines = trusttest.Must(s.credentials([]trust.Target{first}))
+	c.revoke(0, first).must()
+	next := c.enrol(0, 1)[0]
+	if next.Slot != first.Slot {
+		t.Fatal("the slot was not filled again")
+	}
+	c.stopReplicas()
+	c.approve(c.propose(1, Draft{Revoke: []trust.Target{next}}).must(), 0)
+	c.want(s.heldBack(raise), trust.ErrEndsDenial)
+}

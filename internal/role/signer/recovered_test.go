@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"flag"
 	"testing"
 	"time"
 
@@ -156,8 +155,6 @@ func TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
 		t.Errorf("the receipt is %+v", receipt)
 	}
 }
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
 func TestADeadSignersDenialOfAnUnknownMachineIsSealed(t *testing.T) {
 	t.Parallel()

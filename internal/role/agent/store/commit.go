@@ -17,7 +17,7 @@ var nothing = Write{Do: func(disk.Disk) error { return nil }}
 
 // save has what is due written, and the file made or grown if need be.
 func (j *Journal) save() {
-	if j.tmpfsCopy.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing) {
+	if j.tmpfsCopy.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing || j.rewritten < j.erased) {
 		j.write.Save()
 	}
 	if j.room < j.wanted() && !j.enlarge.Unsaved() {
@@ -66,7 +66,8 @@ func (j *Journal) prepare() Write {
 		j.markOverflow()
 		batch, size, _ = j.fitting()
 	}
-	if len(batch) == 0 {
+	erased := j.erased
+	if len(batch) == 0 && j.rewritten == erased {
 		return nothing
 	}
 	entries, added := make([][]byte, len(batch)), 0
@@ -74,10 +75,16 @@ func (j *Journal) prepare() Write {
 		entries[i], added = v.written, added+len(v.written)
 	}
 	kind := record.Added
-	if !j.log.takes(added+record.HeaderSize) || j.log.end-j.log.start > 2*size+slack {
+	if j.rewritten < erased || !j.log.takes(added+record.HeaderSize) || j.log.end-j.log.start > 2*size+slack {
 		kind, entries = record.Base, j.base(batch)
 	}
-	return Write{Done: func(err error) { j.wrote(batch, err) }, Do: func(disk.Disk) error { return unkept(j.log.put(kind, bodyOf(entries...))) }}
+	done := func(err error) {
+		if err == nil {
+			j.rewritten = erased
+		}
+		j.wrote(batch, err)
+	}
+	return Write{Done: done, Do: func(disk.Disk) error { return unkept(j.log.put(kind, bodyOf(entries...))) }}
 }
 
 // fitting returns the due items that fit, the size of all that is then kept, and whether a denial is left out.

@@ -47,6 +47,8 @@ type Journal struct {
 	recalled, remembered bool
 	// overflowing says that a denial has no room.
 	overflowing bool
+	// erased counts the calls of Erase, and rewritten those after which the file has had a new base.
+	erased, rewritten int
 }
 
 // An item is an entry that the journal is to keep.
@@ -211,6 +213,15 @@ func (j *Journal) End(ids []trust.Hash, height uint64) {
 			j.setEnd(it, height)
 		}
 	}
+}
+
+// Erase takes denials off the disk at once. It is for those that no head has ended, and that a start would therefore enforce.
+func (j *Journal) Erase(ids []trust.Hash) {
+	j.End(ids, 0)
+	j.forget(func(it *item) bool { return slices.Contains(ids, it.key) })
+	j.erased++
+	j.tmpfsCopy.rewrite()
+	j.save()
 }
 
 // HasDenials reports whether every denial is durable.

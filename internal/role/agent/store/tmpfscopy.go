@@ -151,6 +151,14 @@ func (s *TmpfsCopy) addDenial(encoded []byte) {
 	}
 }
 
+// rewrite has the copy written anew, without the denials that have left the journal.
+func (s *TmpfsCopy) rewrite() {
+	if s != nil && s.chain != nil {
+		s.held.baseSize = 0
+		s.file.Save()
+	}
+}
+
 // addBlocks follows a new head. Applied is the blocks since the last, or nil after a jump.
 func (s *TmpfsCopy) addBlocks(applied []trust.Applied) {
 	if s != nil {
