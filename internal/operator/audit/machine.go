@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -57,5 +58,18 @@ func (r *Result) resolve(text query.Text) control.Resolution {
 	if len(chosen) != 1 {
 		return text.Refusal(chosen)
 	}
+	if r.Nameless() > 0 && text.MayBeAnothersIdentity(candidates) {
+		return control.Resolution{Ambiguous: true, Problem: fmt.Sprintf("that is a node key of identity %s, and may also be the identity of a machine that is unknown since a recovery", chosen[0].Identity)}
+	}
 	return control.Resolution{Machine: new(query.Credential(r.Authority, chosen[0].Credential))}
+}
+
+// Nameless counts the machines at the chosen head of which the file gives neither the name nor the identity.
+func (r *Result) Nameless() (count int) {
+	for _, k := range r.Credentials {
+		if !k.Target().HasIdentity() && r.Earlier[k.Slot] == nil {
+			count++
+		}
+	}
+	return count
 }

@@ -125,11 +125,24 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 	}
 }
 
+// keep takes the latest report. Two copies of a machine may answer one poll: the one that passes traffic then counts, with the other's alarm.
 func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 	old, release := c.latest[author.Identity], report.TakeRelease()
-	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
-		c.latest[author.Identity] = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}
+	kept := old
+	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(precedence(report.Conditions), precedence(old.conditions)), cmp.Compare(report.Height, old.Height)) >= 0 {
+		kept = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}
 	}
+	if poll.Asked.Equal(old.asked) {
+		kept.conditions |= (old.conditions | report.Conditions) & wire.CloneAlarm
+	}
+	c.latest[author.Identity] = kept
+}
+
+func precedence(conditions wire.Condition) int {
+	if displaced := wire.CloneAlarm | wire.NoTraffic; conditions&displaced == displaced {
+		return 0
+	}
+	return 1
 }
 
 var conditionNames = []struct {

@@ -147,6 +147,9 @@ func (a *app) audit(q auditQuestion, networkText, at string) (*audit.Result, err
 	if info, err := os.Stat(q.path); err == nil && notTime == nil && info.Mode()&os.ModeNamedPipe != 0 {
 		return nil, invalid("--at with a time reads the log more than once, and %s is a pipe", q.path).WithHint("save the log to a file first")
 	}
+	if info, err := os.Stat(q.path); notTime == nil && err == nil && !info.Mode().IsRegular() {
+		return nil, invalid("--at TIME reads the log more than once, so %s must be a plain file and not a pipe", q.path)
+	}
 	result, err := q.read(func(file io.Reader) (*audit.Result, error) {
 		return audit.Verify(a.ctx, file, network, q.point(height))
 	})
@@ -167,6 +170,9 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		return q.read(func(file io.Reader) (*audit.Result, error) { return whole.Revisit(a.ctx, file, q.point(height)) })
 	}
 	span := whole.Stamps.At(when)
+	if founded := query.HeaderTime(&whole.Head.Epochs[0].Header); span.Exact() && span.Low == 0 && when.Before(founded) {
+		return nil, control.Errorf(control.Refused, "the log verifies, but its genesis is dated later, at %s", founded.Format(time.RFC3339)).WithHint("--at 0 answers for the genesis")
+	}
 	if superseded, had := whole.HadRivalIn(span.Low, span.High); had && span.Bounded {
 		return nil, control.Errorf(control.Refused, "the log verifies, but another branch may have been in force at that time, and the file lacks its blocks").
 			WithHint("give --at a height: this branch had reached %d, and has had the other's revocations since %d", span.Low, superseded)
@@ -200,7 +206,7 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 
 // absent explains why no machine of a name or key was in.
 func absent(r *audit.Result, name string, gone []control.Machine) error {
-	nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return k.Target().HasIdentity() || r.Earlier[k.Slot] != nil }))
+	nameless := r.Nameless()
 	goneForGood := slices.ContainsFunc(gone, func(m control.Machine) bool { return strings.EqualFold(name, m.Identity.String()) })
 	switch {
 	case nameless > 0 && !goneForGood:

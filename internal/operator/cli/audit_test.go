@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,5 +61,18 @@ func TestAuditRefusesATimeAtWhichALostBranchMayHaveBeenInForce(t *testing.T) {
 				t.Errorf("the time of height %d gives exit code %d: %s", height, code, said)
 			}
 		}
+	}
+}
+
+func TestAuditTrustsNobodyBeforeTheNetworkWasFounded(t *testing.T) {
+	n := trusttest.New(1, 4)
+	if code, said := auditAt(t, n, stampedExport(t, n), -3600); code != 3 {
+		t.Errorf("exit code %d: %s", code, said)
+	}
+}
+
+func TestAuditSaysThatATimeNeedsAFileThatCanBeReadAgain(t *testing.T) {
+	if code, said := auditAt(t, trusttest.New(1, 4), os.DevNull, 50); code != 2 || !strings.Contains(said, "pipe") {
+		t.Errorf("exit code %d: %s", code, said)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -134,6 +135,10 @@ func (a *app) tokenList() *cobra.Command {
 			if err := a.requireCurrent(a.signer()); err != nil {
 				return err
 			}
+			status, err := a.runningStatus(a.signer())
+			if err != nil {
+				return err
+			}
 			issued, err := call(a, a.signer(), control.TokenListRoute, control.None{})
 			if err == nil && all {
 				err = a.countEarlierUses(issued)
@@ -147,7 +152,8 @@ func (a *app) tokenList() *cobra.Command {
 					tokens = append(tokens, token)
 				}
 			}
-			return a.print(tokens, func() {
+			incomplete := a.checkTokensComplete(status.Authority, tokens)
+			return cmp.Or(a.print(tokens, func() {
 				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
 				for _, t := range tokens {
 					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
@@ -156,7 +162,7 @@ func (a *app) tokenList() *cobra.Command {
 				if hidden := len(issued) - len(tokens); hidden > 0 {
 					a.note("--all adds %s: used up, expired or withdrawn.", terminal.Count(hidden, "token"))
 				}
-			})
+			}), incomplete)
 		}),
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "also those that are used up, expired or withdrawn")

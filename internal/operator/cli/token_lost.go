@@ -3,15 +3,18 @@ package cli
 import (
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
 )
 
 // countLostUses adds to the fates of a file's tokens the uses that lie in lost blocks. Those say nothing of tokens, so a machine
 // that was admitted in them counts for the row that has its name. It returns the rows that other machines may have used up.
 func (a *app) countLostUses(out *tokenFile, fates map[trust.PublicKey]control.Token) (map[*tokenRow]bool, error) {
-	byHeight := map[uint64][]*tokenRow{}
+	byHeight, byName := map[uint64][]*tokenRow{}, map[roster.NameHash]*tokenRow{}
 	for _, row := range out.rows {
+		byName[trust.NameHashOf(row.cells[0])] = row
 		if t, judged := fates[row.ID]; judged && t.State != control.TokenValid && t.Used < t.Uses {
 			byHeight[row.Issued] = append(byHeight[row.Issued], row)
 		}
@@ -24,7 +27,7 @@ func (a *app) countLostUses(out *tokenFile, fates map[trust.PublicKey]control.To
 		}
 		named, others := map[*tokenRow]uint32{}, map[string]int{"": lost.Forgotten}
 		for _, m := range lost.Machines {
-			if row := out.find(m.Name); row != nil && row.admitsTo(m.Depot) && fates[row.ID].Used+named[row] < row.Uses && (m.Admitted == 0 || m.Admitted > row.Issued) {
+			if row := byName[nameHashOf(&m)]; row != nil && row.admitsTo(m.Depot) && fates[row.ID].Used+named[row] < row.Uses && (m.Admitted == 0 || m.Admitted > row.Issued) {
 				named[row]++
 			} else {
 				others[m.Depot]++
@@ -50,6 +53,35 @@ func (a *app) countLostUses(out *tokenFile, fates map[trust.PublicKey]control.To
 	return unsure, nil
 }
 
+// nameHashOf gives that of the real name, if an unknown machine's binding has it.
+func nameHashOf(m *control.Machine) roster.NameHash {
+	k := trust.Credential{Subject: trust.Subject{Identity: m.Identity, Name: m.Name}, Admitted: m.Admitted}
+	return k.NameHash()
+}
+
 func (r *tokenRow) admitsTo(depot string) bool {
 	return r.Depot == "" || slices.Contains([]string{trust.FoldName(r.Depot), trust.UnknownDepot(trust.DepotOf(r.Depot))}, trust.FoldName(depot))
+}
+
+// checkTokensComplete refuses to pass a list of tokens for whole, if it may lack some that work, or some of their uses.
+func (a *app) checkTokensComplete(authority *control.Authority, tokens []control.Token) error {
+	if authority.Rules < trust.RulesRecords {
+		return control.Errorf(control.Unavailable, "the list has only this signer's tokens, since the network has not switched to version %d", trust.RulesRecords).
+			WithHint("run the command on each of the other signers too")
+	}
+	var issued []uint64
+	for _, t := range tokens {
+		if t.State != control.TokenValid && t.Used < t.Uses {
+			issued = append(issued, t.Issued)
+		}
+	}
+	if len(issued) == 0 {
+		return nil
+	}
+	lost, err := call(a, a.signer(), control.LostAdmissionsRoute, slices.Min(issued))
+	if count := len(lost.Machines) + lost.Forgotten; count > 0 {
+		return control.Errorf(control.Refused, "the list may lack some ended tokens and their uses, since %s joined in lost blocks", terminal.Count(count, "machine")).
+			WithHint("it has every token that still works; `meshlock list --token ID` names the machines in doubt")
+	}
+	return err
 }

@@ -23,10 +23,27 @@ const (
 // A Turn runs a function on the ledger's goroutine, and waits for it.
 type Turn func(func(*ledger.Ledger) error) error
 
+// search returns the current and former machines that are wanted, and the ledger's Earlier credentials.
+func (turn Turn) search(wanted func(ledger.Machine) bool) ([]ledger.Machine, map[uint32]*trust.Credential, error) {
+	var find func() ([]ledger.Machine, error)
+	var earlier map[uint32]*trust.Credential
+	err := turn(func(l *ledger.Ledger) error {
+		find, earlier = l.Search(ledger.Filter{Former: true, Also: wanted}), l.Earlier()
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := find()
+	return found, earlier, err
+}
+
 // An event has the credential of its machine, if it concerns one that is known.
 type event struct {
 	control.Event
 	machine *trust.Credential
+	// noted is how a note names its machine.
+	noted trust.Target
 }
 
 func (e event) about(k *trust.Credential) event {
@@ -132,7 +149,7 @@ func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) 
 		by := Deciders(v.head.Authority(), u)
 		note := Note(v.head.Authority(), &trust.Logged{Height: header.Height, Signer: u.Signer, Record: u.Record}, v.labels)
 		for _, m := range u.Record.(*trust.Note).Machines {
-			events = append(events, event{Event: control.Event{Kind: u.Kind.String(), By: by, Identity: m.Identity, Note: note}})
+			events = append(events, event{Event: control.Event{Kind: u.Kind.String(), By: by, Identity: m.Identity, Note: note}, noted: m})
 		}
 	default:
 		if u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0 {
@@ -199,7 +216,27 @@ func identifyNoted(events []event, turn Turn) error {
 			return err
 		}
 	}
-	return nil
+	return identifyBySlot(slices.DeleteFunc(noted, func(e *event) bool { return e.machine != nil || !e.noted.StandsIn() }), turn)
+}
+
+// identifyBySlot is for notes that were made while blocks were missing, whose stand-ins the ledger never held.
+func identifyBySlot(noted []*event, turn Turn) error {
+	if len(noted) == 0 {
+		return nil
+	}
+	bySlot := map[uint32][]*event{}
+	for _, e := range noted {
+		bySlot[e.noted.Slot] = append(bySlot[e.noted.Slot], e)
+	}
+	holders, _, err := turn.search(func(m ledger.Machine) bool { return bySlot[m.Slot] != nil })
+	for _, m := range holders {
+		for _, e := range bySlot[m.Slot] {
+			if e.noted.MayName(m.Target()) {
+				*e = e.about(m.Credential)
+			}
+		}
+	}
+	return err
 }
 
 // eventFilter lets a gap through every filter, since any event may be missing there.

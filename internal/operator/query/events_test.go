@@ -76,3 +76,16 @@ func TestAFollowerThatStoppedInsideTheLastLostBlockIsToldOfTheGap(t *testing.T) 
 		t.Errorf("after the gap's own ID come %+v", again)
 	}
 }
+
+func TestANoteThatWasMadeBeforeARecoveryIsAnEventOfItsMachine(t *testing.T) {
+	f := newFleet()
+	k := f.Credential(f.unseen("laptop"))
+	targets := []trust.Target{trust.StandIn(k.Slot, f.State.Roster.Entry(k.Slot), f.State.Height()).Target()}
+	f.unseen("later")
+	f.recoverWith(t)
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(k.Slot).Target()}}))
+	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "burglary"})))
+	if got := f.events(control.EventQuery{Machine: "100.64.0.1", Depots: []string{"leeds"}}); len(got) != 3 || got[2].Note == nil {
+		t.Errorf("it has %q", told(got))
+	}
+}

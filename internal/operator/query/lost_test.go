@@ -8,7 +8,9 @@ import (
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 )
 
 // unseen admits a machine in a block that the ledger never gets.
@@ -218,5 +220,18 @@ func TestAnUnsealedRemovalMayBlockAnUnknownMachine(t *testing.T) {
 	trusttest.Must(denials.Add(new(trust.Verifier), &trust.Denial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
 	if unsure := trusttest.Must(trusttest.Must(NewView(f.Ledger, denials).Unsure(control.Query{State: control.StateBlocked}))()); len(unsure) != 2 {
 		t.Errorf("it is unsure of %+v", unsure)
+	}
+}
+
+// The log is read beside the goroutine that changes the directory, so it must do without that.
+func TestTheLogIsReadWithoutTheDirectory(t *testing.T) {
+	n, db := trusttest.New(1, 4), kvtest.NewMemory()
+	f := &fleet{n, trusttest.Must(ledger.Open(db, n.Genesis, new(trust.Verifier)))}
+	f.Commit(f.Rotate(f.admit(t, "till")))
+	f.recoverWith(t)
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(0).Target()}}))
+	f.Ledger = trusttest.Must(ledger.OpenHead(db, n.Genesis, new(trust.Verifier)))
+	if log := trusttest.Must(f.view().Log(control.LogRequest{Limit: 1})); !f.Ledger.Loading() || !slices.Equal(log[0].Items, []string{"till"}) {
+		t.Errorf("the log has %+v", log)
 	}
 }

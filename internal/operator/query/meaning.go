@@ -122,6 +122,12 @@ func lastToGo(candidates []Candidate, fit Fit) int {
 	return last
 }
 
+// MayBeAnothersIdentity reports whether the text has the form of a whole identity, and the candidates have it only as a node key.
+func (t Text) MayBeAnothersIdentity(candidates []Candidate) bool {
+	return t.isWholeKey() && len(t.text) > trust.MaxName &&
+		!slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Fit&byIdentity != 0 || standsFor(c.Credential, t.digits) })
+}
+
 // Refusal says why the text means no machine, when Choose gave none or several.
 func (t Text) Refusal(chosen []ledger.Machine) control.Resolution {
 	if len(chosen) == 0 {

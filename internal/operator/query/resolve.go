@@ -111,7 +111,7 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			}
 			if m := found[0]; len(nameless) > 0 && m.End != nil && m.End.Height <= lastLost && m.HasName(s.text) {
 				resolutions[i].Doubt = fmt.Sprintf("the last known %q has gone, but its name may have passed to one of %s", s.text, namelessText(nameless))
-			} else if len(nameless) > 0 && len(s.text) > trust.MaxName && !s.has(byIdentity) && !standsFor(m.Credential, s.digits) {
+			} else if len(nameless) > 0 && s.MayBeAnothersIdentity(s.candidates) {
 				resolutions[i].Doubt = fmt.Sprintf("%s is a node key of identity %s, but may also be the identity of one of %s", s.text, m.Identity, namelessText(nameless))
 			}
 		default:

@@ -82,17 +82,7 @@ func (v View) movedBy(change *trust.Update, before *trust.Authority, height uint
 
 // membersAt returns the machines that were in the roster after a block, each with the vouch that it had then, if that is known.
 func (v View) membersAt(height uint64, turn Turn) (members []*trust.Credential, _ error) {
-	var find func() ([]ledger.Machine, error)
-	var earlier map[uint32]*trust.Credential
-	err := turn(func(l *ledger.Ledger) error {
-		stayed := func(m ledger.Machine) bool { return m.End == nil || m.End.Height > height }
-		find, earlier = l.Search(ledger.Filter{Former: true, Also: stayed}), l.Earlier()
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	machines, err := find()
+	machines, earlier, err := turn.search(func(m ledger.Machine) bool { return m.End == nil || m.End.Height > height })
 	if err != nil {
 		return nil, err
 	}
