@@ -96,3 +96,15 @@ func TestTheDashboardNamesAReplicaThatIsDown(t *testing.T) {
 		n.open(url).shows("Replicas that cannot be reached from here: " + address)
 	}
 }
+
+func TestTheLatestRevocationNamesOnlyWhatItRevoked(t *testing.T) {
+	n := start(t, "till", "first", "second")
+	change, _ := localnet.Ask[control.Review](n.ctx, n.signer, "policy", "set", "--budget", "1", "--yes")
+	must(n.Signers[1].Run(n.ctx, "", "approve", change.ID, "--yes"))(t)
+	both, _ := localnet.Ask[control.Revocation](n.ctx, n.Signers[1], "revoke", "first", "second", "--yes")
+	must(n.signer.Run(n.ctx, "", "revoke", "first", "--yes"))(t)
+	must(n.signer.Run(n.ctx, "", "approve", both.Proposals[0].ID, "--yes"))(t)
+	page := n.open(n.dashboard())
+	page.shows("second, by ")
+	page.lacks("#revocation", "refused")
+}

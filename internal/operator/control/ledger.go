@@ -214,6 +214,8 @@ type LogEntry struct {
 	// Proposer is the one of them who proposed a revocation, if this node knows.
 	Proposer string   `json:"proposer,omitempty"`
 	Items    []string `json:"items"`
+	// Refused are the places in Items of the machines that the log's rules left as they were.
+	Refused []int `json:"refused,omitempty"`
 }
 
 // Authors is By as text, with the proposer marked.

@@ -31,7 +31,7 @@ func (r *revocations) follow(ctx context.Context, client *control.Client, recent
 		r.take(recent)
 	}
 	for pages := 0; r.searching() && pages < logPages; pages++ {
-		page, err := readLog(ctx, client, control.LogRequest{Before: r.before, Limit: logPage})
+		page, err := control.LogRoute.Call(ctx, client, control.LogRequest{Before: r.before, Limit: logPage})
 		if err != nil {
 			return err
 		}
@@ -43,14 +43,28 @@ func (r *revocations) follow(ctx context.Context, client *control.Client, recent
 func (r *revocations) take(page []control.LogEntry) {
 	i := slices.IndexFunc(page, isRevocation)
 	if i >= 0 {
-		r.newest = &page[i]
+		newest := page[i]
+		newest.Items = revoked(newest)
+		r.newest = &newest
 	}
 	if r.before = page[len(page)-1].Height; i >= 0 || r.before <= r.read {
 		r.read, r.before = r.top+1, 0
 	}
 }
 
-func isRevocation(e control.LogEntry) bool { return e.Kind == trust.KindRevoke.String() }
+func isRevocation(e control.LogEntry) bool {
+	return e.Kind == trust.KindRevoke.String() && (len(e.Refused) == 0 || len(e.Refused) < len(e.Items))
+}
+
+// revoked leaves out the machines that had already gone.
+func revoked(e control.LogEntry) (items []string) {
+	for i, item := range e.Items {
+		if !slices.Contains(e.Refused, i) {
+			items = append(items, item)
+		}
+	}
+	return items
+}
 
 // denied names the machines that an unsealed denial blocks.
 func denied(ctx context.Context, client *control.Client, status *control.Status) (names []string, err error) {

@@ -37,7 +37,7 @@ func TestTheNewestRevocationIsFoundHoweverFarBackAndNoOlderOneIsShown(t *testing
 			kinds = append(kinds, trust.KindRotate.String())
 		}
 		for again := true; again; again = search.searching() {
-			recent, err := readLog(t.Context(), client, control.LogRequest{Limit: logShown})
+			recent, err := control.LogRoute.Call(t.Context(), client, control.LogRequest{Limit: logShown})
 			if err == nil {
 				err = search.follow(t.Context(), client, recent)
 			}

@@ -37,15 +37,12 @@ func (s *source) search(ctx context.Context, q question) (*search, error) {
 	node := service.Service{Node: s.client, Timeout: callTimeout}
 	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer}}
 	if q.text != "" {
-		name, err := node.NameAsStored(ctx, q.text)
+		chosen, err := node.Resolve(ctx, q.text)
 		if err != nil {
 			return nil, err
 		}
-		found, err := control.ResolveRoute.Call(ctx, s.client, []string{name})
-		if err != nil {
-			return nil, err
-		}
-		result.Machine, result.Doubt = found[0].Machine, found[0].Doubt
+		_, found := chosen.Meaning(q.text)
+		result.Machine, result.Doubt = found.Machine, found.Doubt
 		queries = []control.Query{{Name: "*" + q.text + "*", State: control.StateAny}}
 		if result.Machine == nil {
 			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny})
@@ -58,7 +55,7 @@ func (s *source) search(ctx context.Context, q question) (*search, error) {
 		}
 		matches := slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return result.Machine != nil && m.Identity == result.Machine.Identity })
 		shown := min(len(matches), matchesShown)
-		result.Matches, result.More, result.Unsure = matches[:shown], len(matches)-shown, len(list.Unsure)
+		result.Matches, result.More, result.Unsure = matches[:shown], len(matches)-shown, len(list.Unsure)+list.Forgotten
 		if shown > 0 {
 			break
 		}

@@ -62,7 +62,7 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 	if !status.Started.Equal(s.started) {
 		s.started, s.polls, s.revocations = status.Started, polls{}, revocations{}
 	}
-	if o.Log, err = readLog(ctx, s.client, control.LogRequest{Limit: logShown}); err != nil {
+	if o.Log, err = control.LogRoute.Call(ctx, s.client, control.LogRequest{Limit: logShown}); err != nil {
 		return nil, err
 	}
 	if err := s.revocations.follow(ctx, s.client, o.Log); err != nil {
@@ -81,15 +81,6 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 		}
 	}
 	return o, s.polls.fill(ctx, s.client, o)
-}
-
-// readLog returns at least one entry, the newest first.
-func readLog(ctx context.Context, client *control.Client, request control.LogRequest) ([]control.LogEntry, error) {
-	log, err := control.LogRoute.Call(ctx, client, request)
-	for i := range log {
-		log[i].Items = shorten(log[i].Items)
-	}
-	return log, err
 }
 
 func shorten(items []string) []string {

@@ -114,6 +114,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		item := describeItem(u, i, v.named(outcome.Old))
 		if outcome.Refusal != 0 {
 			item += " (refused: " + outcome.Refusal.Error() + ")"
+			entry.Refused = append(entry.Refused, len(entry.Items))
 		} else if u.Revokes() {
 			item += v.why(u, outcome.Old)
 		}
