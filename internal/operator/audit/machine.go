@@ -73,3 +73,16 @@ func (r *Result) Nameless() (count int) {
 	}
 	return count
 }
+
+// CorrectsCutOffIn reports whether a block above one height and up to another moves a removed signer's cut-off.
+// Only that can undo a change to a machine without a trace.
+func (r *Result) CorrectsCutOffIn(low, high uint64) bool {
+	for i := 1; i < len(r.Head.Epochs); i++ {
+		before, opened := &r.Head.Epochs[i-1].Summary.Authority, &r.Head.Epochs[i]
+		removed := func(id trust.SignerID) bool { return before.Active(id) == nil }
+		if opened.Header.Height > low && opened.Header.Height <= high && slices.ContainsFunc(before.NewHandOvers(&opened.Summary.Authority), removed) {
+			return true
+		}
+	}
+	return false
+}

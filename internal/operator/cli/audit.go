@@ -77,6 +77,9 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 			if err != nil {
 				return err
 			}
+			if in := report.At.Machines; len(in) == 1 && machine != "" && isAnotherKeyOf(machine, &in[0]) {
+				a.note("That is a key which %s had at another height. The answer is for the machine.", in[0].Name)
+			}
 			var none error
 			if machine != "" && len(report.At.Machines) == 0 {
 				none = absent(result, q.machine, report.At.Gone)
@@ -181,7 +184,7 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		a.note("By the signers' stamps, that time is height %d.", span.Low)
 		return revisit(span.Low)
 	}
-	if q.machine != "" && span.Bounded && span.Low < span.High && !whole.HasGapIn(span.Low, span.High) {
+	if q.machine != "" && span.Bounded && span.Low < span.High && !whole.HasGapIn(span.Low, span.High) && !whole.CorrectsCutOffIn(span.Low, span.High) {
 		low, err := revisit(span.Low)
 		if err != nil {
 			return nil, err
@@ -202,6 +205,13 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 	}
 	return nil, control.Errorf(control.Refused, "the log verifies, but %s", span).
 		WithHint("give --at a height, such as %d; the log ends at height %d", span.Low, whole.Head.Height())
+}
+
+// isAnotherKeyOf reports whether a text led to a machine by a key that its credential does not have.
+func isAnotherKeyOf(text string, m *control.Machine) bool {
+	read, k := query.ReadText(text), trust.Credential{Admitted: m.Admitted}
+	k.Identity, k.NodeKey = m.Identity, m.NodeKey
+	return m.State != control.StateUnknown && read.StaysWith(m) && read.Fit(&k) == 0
 }
 
 // absent explains why no machine of a name or key was in.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 // stampedExport writes a log in which each height h stood from 100h to 100h+90 seconds.
-func stampedExport(t *testing.T, n *trusttest.Network) (path string) {
+func stampedExport(t *testing.T, n *trusttest.Network, unstamped ...uint64) (path string) {
 	var stamps []stamp.Stamp
 	for height := range n.State.Height() + 1 {
 		for i := range uint64(8) {
@@ -25,6 +26,7 @@ func stampedExport(t *testing.T, n *trusttest.Network) (path string) {
 			stamps = append(stamps, s)
 		}
 	}
+	stamps = slices.DeleteFunc(stamps, func(s stamp.Stamp) bool { return slices.Contains(unstamped, s.Head.Height) })
 	var file bytes.Buffer
 	w := audit.NewWriter(&file, codec.Encode(&n.Genesis), stamps...)
 	for i := range n.Blocks {
@@ -34,9 +36,9 @@ func stampedExport(t *testing.T, n *trusttest.Network) (path string) {
 	return trusttest.Must(path, os.WriteFile(path, file.Bytes(), 0o600))
 }
 
-func auditAt(t *testing.T, n *trusttest.Network, path string, seconds int64) (code int, said string) {
+func auditAt(t *testing.T, n *trusttest.Network, path string, seconds int64, flags ...string) (code int, said string) {
 	var out bytes.Buffer
-	code = Main(t.Context(), []string{"audit", path, "--network", n.ID.String(), "--at", time.Unix(seconds, 0).UTC().Format(time.RFC3339)}, nil, &out, &out)
+	code = Main(t.Context(), append([]string{"audit", path, "--network", n.ID.String(), "--at", time.Unix(seconds, 0).UTC().Format(time.RFC3339)}, flags...), nil, &out, &out)
 	return code, out.String()
 }
 
@@ -74,5 +76,21 @@ func TestAuditTrustsNobodyBeforeTheNetworkWasFounded(t *testing.T) {
 func TestAuditSaysThatATimeNeedsAFileThatCanBeReadAgain(t *testing.T) {
 	if code, said := auditAt(t, trusttest.New(1, 4), os.DevNull, 50); code != 2 || !strings.Contains(said, "pipe") {
 		t.Errorf("exit code %d: %s", code, said)
+	}
+}
+
+func TestAMachineThatChangedAndChangedBackIsNotTheSameThroughout(t *testing.T) {
+	n := trusttest.New(1, 5)
+	m := n.Enrol(4, "oslo", 1)[0]
+	key := m.Application.NodeKey.String()
+	n.Commit(n.Rotate(m))
+	for _, cutOff := range []uint64{0, 1, 0} {
+		n.Commit(n.Remove(4, 0, cutOff, true))
+	}
+	path := stampedExport(t, n, 1, 4)
+	for seconds, want := range map[int64]int{150: 3, 250: 0, 450: 3} {
+		if code, said := auditAt(t, n, path, seconds, "--machine", key); code != want || code == 0 && !strings.Contains(said, "another height") {
+			t.Errorf("at %d s, exit code %d: %s", seconds, code, said)
+		}
 	}
 }

@@ -62,7 +62,7 @@ so that a late repeat spares those.`,
 				return err
 			}
 			a.noteLiveTokens(result.LiveTokens)
-			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
+			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement), a.checkDepotsEmptied(result.Depots))
 		}),
 	}
 	motiveFlags(cmd, &motive)
@@ -145,6 +145,25 @@ func (a *app) machinesIn(client *control.Client, depots []string) ([]control.Mac
 		}
 	}
 	return machines, nil
+}
+
+// checkDepotsEmptied names the machines that a closure leaves in, because they may belong to another depot.
+func (a *app) checkDepotsEmptied(depots []string) error {
+	var addresses []string
+	for _, depot := range depots {
+		unsure, err := call(a, a.signer(), control.UnsureRoute, control.Query{Depot: depot})
+		if err != nil && !control.IsOtherRelease(err) {
+			return err
+		}
+		for _, m := range unsure {
+			addresses = append(addresses, m.MeshIP.String())
+		}
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	return control.Errorf(control.Refused, "some machines stay in, since the log has only a short form of their depot, which two depots share: %s", strings.Join(addresses, " ")).
+		WithHint("they joined in lost blocks; revoke by its mesh address each that your own records put in the closed depot")
 }
 
 func (a *app) printDepotClosure(closed depotClosure) {

@@ -37,7 +37,7 @@ can delay or drop traffic and sees who calls whom, but cannot read or admit anyt
 		Example: "  meshlock relay add hub1\n  meshlock relay add hub2 --address 203.0.113.9:7413 --address 203.0.113.9:443",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			m, err := a.findRelay(args[0])
+			m, err := a.findRelay("relay add", args[0])
 			if err != nil {
 				return err
 			}
@@ -82,7 +82,7 @@ func parseRelayAddresses(texts []string, own netip.Addr) (addresses []netip.Addr
 	return addresses, nil
 }
 
-func (a *app) findRelay(text string) (control.Machine, error) {
+func (a *app) findRelay(command, text string) (control.Machine, error) {
 	chosen, err := a.readSelection([]string{text}, machineFile{})
 	if err != nil {
 		return control.Machine{}, err
@@ -91,7 +91,7 @@ func (a *app) findRelay(text string) (control.Machine, error) {
 	if err != nil {
 		return control.Machine{}, err
 	}
-	return machines[0], a.service(a.ledger()).RefuseDoubtful(chosen, !a.yes)
+	return machines[0], a.service(a.ledger()).RefuseDoubtful(chosen, selection.Action{Command: command, Verb: "affect", Done: "proposed"}, !a.yes)
 }
 
 func (a *app) relayRemove() *cobra.Command {
@@ -100,30 +100,56 @@ func (a *app) relayRemove() *cobra.Command {
 		Short: "Propose to stop relaying through a machine, which stays a member (on a signer)",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			authority, err := a.currentAuthority()
+			identity, err := a.relayToRemove(args[0])
 			if err != nil {
 				return err
-			}
-			var identity trust.PublicKey
-			if identity.UnmarshalText([]byte(args[0])) != nil || !slices.ContainsFunc(authority.Relays, func(r control.Relay) bool { return r.Identity == identity }) {
-				m, err := a.findRelay(args[0])
-				if err != nil {
-					return err
-				}
-				identity = m.Identity
-				if i := slices.IndexFunc(authority.Relays, func(r control.Relay) bool { return r.Is(&m) }); i >= 0 {
-					identity = authority.Relays[i].Identity
-				}
 			}
 			return a.propose(control.Draft{Edit: control.Edit{DropRelays: []trust.PublicKey{identity}}})
 		}),
 	})
 }
 
+// relayToRemove returns the identity by which the settings know the machine that a text means.
+func (a *app) relayToRemove(text string) (identity trust.PublicKey, _ error) {
+	relays, err := a.listRelays()
+	if err != nil || identity.UnmarshalText([]byte(text)) == nil && slices.ContainsFunc(relays, func(r listedRelay) bool { return r.Identity == identity }) {
+		return identity, err
+	}
+	m, err := a.findRelay("relay remove", text)
+	if i := slices.IndexFunc(relays, func(r listedRelay) bool { return r.Is(&m) }); i >= 0 {
+		return relays[i].Identity, err
+	}
+	for _, r := range relays {
+		if trust.FoldName(composed(r.Name)) == trust.FoldName(composed(text)) || r.meshIP.String() == text {
+			return identity, control.Errorf(control.Refused, "%q no longer means the relay that is listed so; nothing was proposed", text).
+				WithHint("run `meshlock relay remove --yes %s`", r.Identity)
+		}
+	}
+	return m.Identity, err
+}
+
 type listedRelay struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
 	control.Relay
+	meshIP netip.Addr
+}
+
+func (a *app) listRelays() ([]listedRelay, error) {
+	authority, err := a.currentAuthority()
+	if err != nil {
+		return nil, err
+	}
+	listed := make([]listedRelay, len(authority.Relays))
+	for i, relay := range authority.Relays {
+		machines, err := a.service(a.ledger()).Find(a.ctx, selection.Of(relay.Identity.String()))
+		if listed[i].Relay = relay; err == nil {
+			listed[i].Name, listed[i].State, listed[i].meshIP = machines[0].Name, machines[0].State, machines[0].MeshIP
+		} else if !control.Is(err, control.NotFound) {
+			return nil, err
+		}
+	}
+	return listed, nil
 }
 
 func (a *app) relayList() *cobra.Command {
@@ -132,19 +158,9 @@ func (a *app) relayList() *cobra.Command {
 		Short: "List the relays that the log names (on a signer or replica)",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			authority, err := a.currentAuthority()
+			listed, err := a.listRelays()
 			if err != nil {
 				return err
-			}
-			listed := make([]listedRelay, len(authority.Relays))
-			for i, relay := range authority.Relays {
-				chosen := selection.Of(relay.Identity.String())
-				machines, err := a.service(a.ledger()).Find(a.ctx, chosen)
-				if listed[i].Relay = relay; err == nil {
-					listed[i].Name, listed[i].State = machines[0].Name, machines[0].State
-				} else if !control.Is(err, control.NotFound) {
-					return err
-				}
 			}
 			return a.print(listed, func() {
 				table := a.table("NAME", "STATE", "ADDRESSES", "IDENTITY")

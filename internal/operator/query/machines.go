@@ -94,8 +94,11 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
 	}
-	earlier := v.Ledger.Earlier()
+	earlier, twoDepots := v.Ledger.Earlier(), q.Depot != "" && v.Ledger.SharesShortForm(q.Depot)
 	filter.Also = func(m ledger.Machine) bool {
+		if twoDepots && m.Nameless() {
+			return false
+		}
 		k := earlierOf(earlier, m)
 		if signer != nil {
 			if voucher, known := v.voucherOf(m, k); !known || voucher != *signer {

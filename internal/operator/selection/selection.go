@@ -141,9 +141,15 @@ func (s *Selection) RequireIdentities() error {
 		WithHint("give the identity that `meshlock status` prints on the machine itself (in a file, in a column called identity)")
 }
 
+// An Action is how a refusal speaks of a command.
+type Action struct{ Command, Verb, Done string }
+
+// Revoking is the Action of `revoke`.
+var Revoking = Action{"revoke", "revoke", "revoked"}
+
 // Doubts refuses a text that may have been meant for another machine than it led to.
 // If a person attends, replacements give a warning instead.
-func (s *Selection) Doubts(attended bool) (warning string, _ error) {
+func (s *Selection) Doubts(action Action, attended bool) (warning string, _ error) {
 	var lost, replaced Problems
 	var identities []string
 	for _, p := range s.picks {
@@ -169,11 +175,11 @@ func (s *Selection) Doubts(attended bool) (warning string, _ error) {
 	}
 	switch {
 	case len(lost) > 0:
-		return "", control.Errorf(control.Refused, "nothing was revoked: %s", lost).
+		return "", control.Errorf(control.Refused, "nothing was %s: %s", action.Done, lost).
 			WithHint("give a mesh address from `meshlock list --state unknown`, or the identity of the one that has gone")
 	case len(replaced) > 0 && !attended:
-		return "", control.Errorf(control.Refused, "this may be a repeat that would revoke a replacement; nothing was revoked:\n  %s", replaced).
-			WithHint("leave those out; if you do mean the present holders, also run `meshlock revoke --yes %s`", strings.Join(identities, " "))
+		return "", control.Errorf(control.Refused, "this may be a repeat that would %s a replacement; nothing was %s:\n  %s", action.Verb, action.Done, replaced).
+			WithHint("leave those out; if you do mean the present holders, also run `meshlock %s --yes %s`", action.Command, strings.Join(identities, " "))
 	case len(replaced) > 0:
 		return fmt.Sprintf("These replace machines that were revoked:\n  %s", replaced), nil
 	}

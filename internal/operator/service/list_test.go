@@ -61,3 +61,19 @@ func TestAListByStateHasOrDoubtsEveryMachineInThatState(t *testing.T) {
 	w.expectList(control.Query{State: control.StateCutOff}, nil, []string{"till", nameless}, 0)
 	w.expectList(control.Query{State: control.StateUnknown}, []string{"web", "till", nameless}, nil, 0)
 }
+
+func TestAMachineIsInDoubtIfTwoDepotsHaveItsShortForm(t *testing.T) {
+	const one, other, nameless = "depot-1690", "depot-3071", "unknown-100.64.0.3"
+	for _, second := range []string{other, "york"} {
+		w := newWorld(t, 1)
+		w.commit(w.Admit(0, w.NewMachine(one), w.NewMachine(second)))
+		w.Commit(w.Admit(0, w.NewMachine(other)))
+		w.recover()
+		if second == other {
+			w.expectList(control.Query{Depot: one}, []string{"machine-0"}, []string{nameless}, 0)
+			w.expectList(control.Query{Depot: other}, []string{"machine-1"}, []string{nameless}, 0)
+		} else {
+			w.expectList(control.Query{Depot: other}, nil, []string{nameless}, 0)
+		}
+	}
+}

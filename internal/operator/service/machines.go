@@ -70,8 +70,8 @@ func (s Service) learn(chosen *selection.Selection, resolutions []control.Resolu
 
 // RefuseDoubtful keeps a workflow from acting on a text that may have been meant for another machine than it led to.
 // A person who attends, and is about to be asked, is told about replacements instead.
-func (s Service) RefuseDoubtful(chosen *selection.Selection, attended bool) error {
-	warning, err := chosen.Doubts(attended)
+func (s Service) RefuseDoubtful(chosen *selection.Selection, action selection.Action, attended bool) error {
+	warning, err := chosen.Doubts(action, attended)
 	if warning != "" {
 		s.note("%s", warning)
 	}
@@ -145,7 +145,7 @@ func (s Service) List(ctx context.Context, q control.Query) (list Listing, err e
 		return list, err
 	}
 	list.Machines, err = call(ctx, s, control.MachinesRoute, q)
-	if err == nil && (q.Name+q.Key+q.Signer != "" || len(q.Tokens) > 0 || !slices.Contains(certainStates, q.State)) {
+	if err == nil && (q.Name+q.Depot+q.Key+q.Signer != "" || len(q.Tokens) > 0 || !slices.Contains(certainStates, q.State)) {
 		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
 	}
 	if err == nil && slices.Contains(goneStates, q.State) && (q.Key == "" || len(list.Machines) == 0) {

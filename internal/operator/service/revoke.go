@@ -113,7 +113,7 @@ func (r *revocation) prepare(ctx context.Context) error {
 		err = r.plan(ctx)
 	}
 	if err == nil {
-		err = s.RefuseDoubtful(r.order.Machines, r.order.Confirm != nil)
+		err = s.RefuseDoubtful(r.order.Machines, selection.Revoking, r.order.Confirm != nil)
 	}
 	if err != nil || r.order.DryRun || r.order.Confirm == nil || len(r.Machines) == 0 {
 		return err

@@ -17,7 +17,8 @@ type earlier struct {
 	byName     map[string]uint32
 	byIdentity map[trust.PublicKey]uint32
 	byNodeKey  map[trust.NodeKey]uint32
-	// depots gives the name of each that is known, by what a stand-in calls it. It is nil before any recovery.
+	// depots gives the name of each that is known, by what a stand-in calls it.
+	// If two have one short form, it gives that. It is nil before any recovery.
 	depots map[string]string
 }
 
@@ -41,10 +42,24 @@ func (d *Loaded) loadEarlier(r reader) error {
 }
 
 func (e earlier) noteDepot(k *trust.Credential) {
-	if e.depots != nil && k != nil && !k.StandsIn() {
-		e.depots[trust.UnknownDepot(trust.DepotOf(k.Depot))] = k.Depot
+	if e.depots == nil || k == nil || k.StandsIn() {
+		return
+	}
+	short := trust.UnknownDepot(trust.DepotOf(k.Depot))
+	if e.sharesShortForm(k.Depot) {
+		e.depots[short] = short
+	} else {
+		e.depots[short] = k.Depot
 	}
 }
+
+func (e earlier) sharesShortForm(depot string) bool {
+	known := e.depots[trust.UnknownDepot(trust.DepotOf(depot))]
+	return known != "" && trust.FoldName(known) != trust.FoldName(depot)
+}
+
+// SharesShortForm reports whether another depot is known that the roster does not tell from this one. A Nameless machine may be in either.
+func (l *Ledger) SharesShortForm(depot string) bool { return l.earlier.sharesShortForm(depot) }
 
 // follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
@@ -68,7 +83,7 @@ func (e earlier) named(k *trust.Credential) *trust.Credential {
 	}
 	shown := *k
 	if shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot); e.bySlot[k.Slot] != nil {
-		shown.Name = e.bySlot[k.Slot].Name
+		shown.Name, shown.Depot = e.bySlot[k.Slot].Name, e.bySlot[k.Slot].Depot
 	}
 	return &shown
 }

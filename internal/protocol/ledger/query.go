@@ -61,11 +61,15 @@ type Filter struct {
 // Matcher leaves the key to the caller.
 func (f *Filter) Matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
-	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
+	short := trust.DepotOf(depot)
+	unknownDepot := trust.UnknownDepot(short)
+	hasShortForm := func(m Machine) bool {
+		return m.Depot == unknownDepot || m.Nameless() && trust.DepotOf(m.Depot) == short
+	}
 	return func(m Machine) bool {
 		return (f.Former || m.End == nil) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name) || m.StandsIn() && m.HasName(name)) &&
-			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
+			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && hasShortForm(m)) &&
 			(f.Also == nil || f.Also(m))
 	}
 }
