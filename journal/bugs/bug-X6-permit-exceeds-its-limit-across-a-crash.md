@@ -1,6 +1,6 @@
 # A permit exceeded its daily limit across a crash
 
-**Found by:** The record's check of the API's limits, in the work that did not land. Its test showed the bug here.
+**Found by:** The record's check of the API's limits, in the work that did not land. Its test showed the bug here, and newuser-2 did on real processes.
 
 **Showed as:** A permit for 20 machines a day got tokens for 30.
 

@@ -1,6 +1,6 @@
 # A restart reordered unsealed notes
 
-**Found by:** whole-3.
+**Found by:** whole-3 and storm-8.
 
 **Showed as:** The first reason replaced its correction. Without any restart, a correction back to the first reason was lost too.
 

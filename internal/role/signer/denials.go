@@ -26,7 +26,7 @@ func (s *Signer) Inherit(last *Signer) {
 		return
 	}
 	s.book.Inherit(last.book)
-	_ = s.fatal(s.notes.Inherit(last.notes))
+	s.notes.Inherit(last.notes)
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}

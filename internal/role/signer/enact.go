@@ -178,10 +178,8 @@ func (s *Signer) settleProposals() {
 	s.renewRemovals()
 }
 
-const keptConcluded = 64
-
 func (s *Signer) conclude(h *held) {
-	s.concluded = append(slices.Clone(s.concluded[max(0, len(s.concluded)+1-keptConcluded):]), h)
+	s.keepConcluded(h)
 	s.keepCutOffs(h)
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)

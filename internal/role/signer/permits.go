@@ -28,9 +28,16 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 	if err := permit.MayRevoke(machines); err != nil {
 		return err
 	}
-	within, err := s.notes.WithinLimit(key, targets, int(permit.RevocationsPerDay), s.networkTime().Truncate(permitDay), s.stamps.FirstSince)
+	today := s.networkTime().Truncate(permitDay)
+	unexplained, err := s.notes.Unexplained(s.ownDenied(permit.Issuer), func() uint64 { return s.stamps.FirstSince(today) })
+	if s.fatal(err) != nil {
+		return err
+	}
+	within, err := s.notes.WithinLimit(key, slices.Concat(targets, unexplained), int(permit.RevocationsPerDay), today, s.stamps.FirstSince)
 	if s.fatal(err) != nil || within {
 		return err
+	} else if len(unexplained) > 0 {
+		return admit.NotPermitted("the permit may revoke %d machines a day, and this would be more, counting any of today's whose request the signer has forgotten", permit.RevocationsPerDay)
 	}
 	return admit.NotPermitted("the permit may revoke %d machines a day, and this would be more", permit.RevocationsPerDay)
 }

@@ -114,7 +114,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -151,7 +151,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
 	}
 	s.book.Advanced()
-	_ = s.fatal(s.notes.Advanced())
+	s.notes.Advanced(applied)
 	s.desk.FlushSoon()
 	s.checkDrains()
 	s.roll.Advanced()

@@ -21,6 +21,7 @@ const (
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
 	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se", and package notes "Sm", "Sn" and "SN".
 
+	concludedPrefix  = "SC" // by number: a proposal that the log has lately settled
 	ownDiscardPrefix = "SD" // by the approval's hash: a discard that this signer has made
 	// Package migrate reads "Sr" and "Sb".
 )

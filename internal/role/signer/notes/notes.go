@@ -85,6 +85,7 @@ type Book struct {
 	numbered uint64
 	// silent has what KeepSilent was given in this run, since the disk may be slow to take it.
 	silent map[ledger.Subject]bool
+	alone  alone
 	// holding is set until the log can take notes. Meanwhile they are only stored.
 	holding bool
 	// dayBegan is a height below which no note counts against a daily limit, or 0 until that is first asked.
@@ -114,7 +115,7 @@ func Open(l *ledger.Live, signer Signer) (*Book, error) {
 }
 
 // Inherit takes on the unsealed notes of the process's last Book, whose disk may have taken no writes.
-func (b *Book) Inherit(last *Book) error {
+func (b *Book) Inherit(last *Book) {
 	maps.Copy(b.silent, last.silent)
 	b.numbered = max(b.numbered, last.numbered)
 	for _, theirs := range last.unsaved {
@@ -125,19 +126,18 @@ func (b *Book) Inherit(last *Book) error {
 			b.add(theirs.draft)
 		}
 	}
-	return nil
 }
 
 // Advanced follows each new head, which may be the first that can take notes.
-func (b *Book) Advanced() error {
+func (b *Book) Advanced(applied []trust.Applied) {
+	b.followRevocations(applied)
 	if !b.holding || !b.ledger.State().Authority().HasRecords() {
-		return nil
+		return
 	}
 	b.holding = false
 	for _, w := range slices.DeleteFunc(slices.Clone(b.unsaved), func(w *writing) bool { return len(w.follows) > 0 }) {
 		b.submit(w)
 	}
-	return nil
 }
 
 // Unsaved returns the machines of the notes that the log may still lack.
