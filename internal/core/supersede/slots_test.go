@@ -1,10 +1,12 @@
 package supersede
 
 import (
+	"flag"
 	"slices"
 	"testing"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 // Both branches give freed slots to newcomers, and then a recovery leaves the live one only stand-ins.
@@ -39,5 +41,63 @@ func TestANewcomerDoesNotEndWithItsSlotsLastMachine(t *testing.T) {
 	lost.Enrol(0, "oslo", 1)
 	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) > 0 {
 		t.Errorf("%v would be revoked", got)
+	}
+}
+
+// reuseASlot has the live branch give a slot that was free at the fork to a newcomer, whose credential a recovery then loses.
+func reuseASlot() (live, lost branch) {
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5)
+		b.BeginRun("founding")
+		b.machines = b.Enrol(0, "oslo", 4)
+		b.Commit(b.Revoke(0, b.machines[2]))
+	}
+	live.BeginRun("restored")
+	live.Enrol(1, "rome", 1)
+	live.Commit(live.Recover())
+	lost.Commit()
+	return live, lost
+}
+
+func TestANewcomerStaysIfTheRivalHasNotGivenOutItsAddress(t *testing.T) {
+	live, lost := reuseASlot()
+	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) > 0 {
+		t.Errorf("%v would be revoked", got)
+	}
+}
+
+func TestANewcomerStaysIfAnotherMachineHasItsAddressOnTheRival(t *testing.T) {
+	live, lost := reuseASlot()
+	lost.Commit(lost.Revoke(0, lost.machines[1]))
+	lost.Enrol(0, "oslo", 1)
+	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) != 1 || got[0].Slot != 1 {
+		t.Errorf("%v would be revoked, want the machine in slot 1", got)
+	}
+}
+
+func TestAStandInHasEndedThoughTheRivalsAddressesHaveWrapped(t *testing.T) {
+	live, lost := parted()
+	live.Commit(live.Recover())
+	lost.Commit(lost.Revoke(0, lost.machines[2]))
+	wrapped := *lost.State
+	wrapped.Summary.Extension.NextAddress -= 3
+	if got := Ended(live.State, &wrapped, live.Directory.Slot); len(got) != 1 || got[0].Slot != 2 {
+		t.Errorf("%v would be revoked, want the machine in slot 2", got)
+	}
+}
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+
+// This is an expected failure. The two heads would be the same if the newcomer had joined before the fork.
+func TestANewcomerStaysIfTheRivalRevokedAnotherMachineAtItsAddress(t *testing.T) {
+	live, lost := reuseASlot()
+	lost.Commit(lost.Revoke(0, lost.Enrol(0, "oslo", 1)...))
+	switch got := Ended(live.State, lost.State, live.Directory.Slot); {
+	case len(got) == 0:
+		t.Log("open, but passed: see docs/known-issues.md")
+	case *knownMisses || len(got) > 1 || got[0].Slot != 2:
+		t.Errorf("%v would be revoked", got)
+	default:
+		t.Log("expected failure: the newcomer would be revoked")
 	}
 }

@@ -47,19 +47,34 @@ func Shared(live, rival *trust.Trail) uint64 {
 // Ended returns, by slot, the live machines that were in the log before the branches parted and have gone on the rival.
 // Credential returns the one that a server has for an occupied slot. It is a stand-in only if no other is known.
 func Ended(live, rival *trust.State, credential func(slot uint32) *trust.Credential) (ended []trust.Target) {
-	shared := Shared(&live.Trail, &rival.Trail)
+	shared, wrapped := Shared(&live.Trail, &rival.Trail), mayHaveWrapped(rival)
 	for slot := range live.Roster.Depots() {
 		target := credential(slot).Target()
+		if rival.Holds(target) {
+			continue
+		}
 		wasShared := target.Since() <= shared
 		if target.StandsIn() {
 			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
-			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || mayHavePreceded(live, rival, slot, shared))
+			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 ||
+				mayHavePreceded(live, rival, slot, shared) && (wrapped || rival.Vacated(live.Roster.Entry(slot).HostIn(slot))))
 		}
-		if wasShared && !rival.Holds(target) {
+		if wasShared {
 			ended = append(ended, target)
 		}
 	}
 	return ended
+}
+
+// mayHaveWrapped reports whether a head shows signs of having used up the range of addresses, and begun again.
+func mayHaveWrapped(head *trust.State) bool {
+	last := head.Summary.LastHost()
+	for slot := range head.Roster.Depots() {
+		if head.Roster.Entry(slot).HostIn(slot) > last {
+			return true
+		}
+	}
+	return head.Summary.Admissions > uint64(last)
 }
 
 // mayHavePreceded reports whether a slot's live machine may have joined by the shared height, and have held the slot

@@ -125,7 +125,9 @@ func (s *Signer) isAncestor(rival *trust.State) bool {
 // permits which that branch may have ended. It reports whether the log has all that the branch calls for.
 func (s *Signer) repeat(rival *trust.State) bool {
 	live := s.state()
-	tokensEnded := s.book.EndShared(lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
+	shared := lineage.SharedAtMost(live.Lineage(), rival.Lineage())
+	s.endSharedEpoch(shared)
+	tokensEnded := s.book.EndShared(shared)
 	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {
 		if err := s.repeatRevocation(ended[:min(len(ended), trust.MaxItems)]); err != nil {
 			s.env.Log().Warn("cannot repeat the revocations of another branch", "error", err)

@@ -1,0 +1,52 @@
+package branches
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer"
+)
+
+// approveLate has a signer propose something, and take its approval back on a branch that is then lost and superseded.
+// Another signer then approves the file that still has the first approval.
+func (w *world) approveLate(c cast, draft signer.Draft) {
+	var file *proposal.Proposal
+	w.finish("a proposal", func(done func(error)) {
+		w.signers[0].signer.Propose(draft, func(p *proposal.Proposal, err error) {
+			file = p
+			done(err)
+		})
+	})
+	w.fork(c, func() {
+		proposer := w.signers[0].signer
+		plan, err := proposer.PlanDiscard(file)
+		w.check(err)
+		w.check(proposer.CommitDiscard(file, plan))
+		w.finish("the discard", proposer.AwaitDiscards)
+	}, w.admitStranger)
+	w.awaitTogether()
+	w.Run(5 * time.Second)
+	_, _ = w.signers[1].signer.Approve(file) // it may be refused, or stay short of approvals
+	w.Run(30 * time.Second)
+}
+
+func TestAnApprovalOfAChangeStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		w.approveLate(w.cast(), signer.Draft{Edit: proposal.Edit{Budget: new(uint32(99))}})
+		if w.head().Authority().Policy.Budget == 99 {
+			w.t.Error("the change was sealed on a discarded approval")
+		}
+	})
+}
+
+// This is an expected failure. A revocation's approvals name no epoch, and no surviving node has the discard.
+func TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		w.approveLate(c, signer.Draft{Revoke: []trust.Target{victim}})
+		w.expectFailure(!w.head().Holds(victim), "the machine was revoked on a discarded approval")
+	})
+}
