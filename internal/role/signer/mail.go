@@ -87,6 +87,7 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	case *wire.RollReport:
 		s.receiveReport(m)
 	case *wire.Proposed:
+		s.completeProof(&m.Proposal)
 		s.receiveCopy(&m.Proposal, s.trails(via))
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)

@@ -371,6 +371,9 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 // mailable returns nil for a proposal so large that it must travel as a file.
 func mailable(h *held) *wire.Proposed {
 	m := &wire.Proposed{Proposal: h.brief().Proposal}
+	if h.Recovers() && len(codec.Encode(m)) > wire.MaxProposed { // only then, since signers up to 0.9.0 need the whole proof
+		m.Proposal.Proof = []trust.Checkpoint{h.Proof[0], h.Proof[len(h.Proof)-1]}
+	}
 	if len(codec.Encode(m)) > wire.MaxProposed {
 		return nil
 	}

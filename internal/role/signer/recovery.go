@@ -100,6 +100,15 @@ func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 	return p, nil
 }
 
+// completeProof fills in a recovery that was mailed with only the ends of its proof. A signer that
+// has yet to fetch the head beyond the lost blocks cannot, and waits for the mail to be repeated.
+func (b *base) completeProof(p *proposal.Proposal) {
+	epochs, last := b.feed.Furthest().Epochs, p.Proof[len(p.Proof)-1]
+	if p.Recovers() && len(p.Proof) == 2 && uint64(last.Header.Epoch) < uint64(len(epochs)) {
+		p.Proof = append(slices.Clip(epochs[:last.Header.Epoch+1]), last)
+	}
+}
+
 // verifyRecovery checks a recovery by its own proof, since the signer's log may lack even its epoch.
 func (s *Signer) verifyRecovery(p *proposal.Proposal) (merged, known *held, err error) {
 	own := s.state()

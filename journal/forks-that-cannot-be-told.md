@@ -1,0 +1,73 @@
+# Forks and waits: what stays open
+
+Where two runs are given, they look the same to one node and need different answers. Scripts are in `e2e/outside`, and each passes with `control`.
+
+## K3: what a lost branch knew
+
+`forks/lost-withdrawal-admits-a-machine` shows that a withdrawn token works until a machine shows the lost branch.
+
+1. The servers lose power, and the machines are off. The token must work.
+2. The servers go back to an image from before the withdrawal, and the same machines are off.
+
+The same pair lets an address be given twice. A lost admission is not repeated, because a head has only the hash of its credential, and G5 asks for no more.
+
+A discard is in no head. [Changes are now ended](bugs/bug-K3-lost-discard-reopens-a-change.md), but the approval of a revocation names no epoch, and its bytes must stay.
+It is the same whether or not the lost branch discarded it. Each signer could discard all its open approvals when a branch turns up, which was not tried.
+`TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded` is the expected failure.
+
+## K4: forks that never heal
+
+None of these was tried on real processes.
+
+- **Signers restored with their memory, whose clocks do not leap.** A signer cannot tell that from not having stopped, so it draws no nonce, and both branches have one run.
+  The fork alarm shows. A server could tell the branches apart by its own log, and repeat the other's revocations, so a partial fix is possible. It was not tried: the two heads do not show
+  where they parted, so the signers could not tell a lost revocation from a later admission. `TestAForkWithinOneRunIsTakenUp` is the expected failure.
+- **A branch whose roster is lost.** Its checkpoint has only a hash of the roster, which does not say who was revoked.
+- **A block that restored signers seal from a lock.** It is in the old run, so a machine at that block is shown the same run, and a greater height, by a descendant and by the lost branch.
+  Only the blocks between would tell, and machines do not keep them. The next live block ends the doubt.
+
+## K5: an address that both branches gave out
+
+[The other cases are fixed](bugs/bug-K5-newcomer-revoked-for-a-lost-branch.md). A machine's credential is lost, and the lost branch has given out its address and has nobody there.
+
+1. The machine joined before the fork, and was revoked on the lost branch.
+2. It joined after the fork. On the lost branch another machine got the address, and was revoked.
+
+The signers revoke it, since joining again mends the second run and nothing mends the first. `TestANewcomerStaysIfTheRivalRevokedAnotherMachineAtItsAddress` is the expected failure.
+
+## K6: a rival block at a superseded height
+
+1. A machine that returns shows a header of the superseded branch. There must be no alarm.
+2. Lying signers seal a new header at the same height, and name the same run.
+
+No node has the hashes of the superseded blocks. The log is above that height, so such a block moves no machine that has followed the log, and a rival above it raises the alarm.
+`TestLiarsRaiseTheAlarmAtAHeightThatASupersededBranchHad` is the expected failure. It was not tried on real processes.
+
+## K7: a thief and a lagging signer end a machine's wait
+
+This was an inference. `machines/thief-and-lagging-signer-end-a-wait` now shows a revoked machine getting back in. The waiting machine has two answers of four:
+
+1. Two signers and the replicas are off. G6 lets the other two end the wait.
+2. One answer is a thief's, and the other signer was cut off while the revocation was sealed.
+
+The honest signer cannot tell the runs apart either. Asking for a quorum would close the second run for sealed revocations, and keep the machine silent in the first.
+That widens G6's exception to P6, so it is a change of the design, and was not made.
+
+## K28: restarted signers answer no machine while no replica runs
+
+`forks/restarted-signers-answer-no-machine` shows it. One signer cannot tell a restart from a restore, but the signers could call their roll through machines.
+**So a fix is possible, and was not tried.** It needs a second route for the signers' mail, with limits of its own. The machine errs by waiting, and `agent stop-waiting` ends that.
+
+## K48: a machine must join again
+
+`forks/machine-without-heads-stays-on-a-lost-epoch` shows the first half. The machine has only the hash that opened its epoch, and is shown a history without that epoch:
+
+1. The servers were restored to before the epoch.
+2. The epoch removed stolen signers, and they have made up the history.
+
+Following it would undo [an earlier fix](check-branches-and-restarts.md). The second half, a disk from before a re-vouch that lost blocks held, was not tried.
+
+## K49: `recover` refuses without the highest roster
+
+`forks/recover-waits-for-the-highest-roster` shows the refusal, and that the head's revocation is kept once its holder is back.
+A holder that withholds its roster looks like that one, which was only switched off. Going on would lose a revocation that the servers know to be sealed, so the refusal is right. The manual has the way round a liar.
