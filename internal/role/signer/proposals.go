@@ -372,7 +372,7 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 func mailable(h *held) *wire.Proposed {
 	m := &wire.Proposed{Proposal: h.brief().Proposal}
 	if h.Recovers() && len(codec.Encode(m)) > wire.MaxProposed { // only then, since signers up to 0.9.0 need the whole proof
-		m.Proposal.Proof = []trust.Checkpoint{h.Proof[0], h.Proof[len(h.Proof)-1]}
+		m.Proof = []trust.Checkpoint{h.Proof[0], h.Proof[len(h.Proof)-1]}
 	}
 	if len(codec.Encode(m)) > wire.MaxProposed {
 		return nil
