@@ -129,6 +129,8 @@ type Review struct {
 	RevokedFirst []Machine `json:"notices_sealed,omitempty"`
 	// LeftOver are the machines that stay blocked and unsealed after a change.
 	LeftOver []Machine `json:"notices_left_over,omitempty"`
+	// Completes has the IDs of the open proposals that have enough approvals after a change.
+	Completes []string `json:"completes,omitempty"`
 }
 
 // A DiscardPlan is a proposal's text, and the records that take the signer's approval of it back, if it has one.

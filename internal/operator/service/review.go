@@ -64,6 +64,9 @@ func listDenied(line func(string, ...any), review control.Review) {
 		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
 		commands(review.LeftOver)
 	}
+	for _, id := range review.Completes {
+		line("Fewer approvals are needed after it, which would COMPLETE the open proposal %s. First approve that, or have one of its approvers discard it.", id)
+	}
 }
 
 // DescribeNote gives a note its line, unless it is nil.

@@ -218,7 +218,7 @@ func (dk *proposalStore) checkNames(p *proposal.Proposal) error {
 
 // Approve adds this signer's approval, and then does as Import does.
 func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
-	h, err := s.take(p, true)
+	h, err := s.takeAsked(p, true)
 	if err != nil {
 		return Review{}, err
 	}
@@ -245,7 +245,7 @@ func (s *Signer) approveUnasked(p *proposal.Proposal) error {
 // Import keeps a proposal's approvals and sends them to the other signers. If
 // there are enough, it submits the proposal.
 func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
-	h, err := s.take(p, false)
+	h, err := s.takeAsked(p, false)
 	if err != nil {
 		return Review{}, err
 	}
@@ -255,7 +255,7 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 // Submit imports a proposal that has enough approvals, and waits until it is in
 // force. Repeating it gives the first receipt.
 func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) {
-	h, err := s.take(p, false)
+	h, err := s.takeAsked(p, false)
 	switch {
 	case err != nil:
 		done(ledger.Receipt{}, err)
@@ -268,7 +268,7 @@ func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) 
 	}
 }
 
-// take is an operator's hand on a proposal.
+// take holds a proposal, approves it if so asked, and enacts it once it has enough approvals.
 func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	merged, known, err := s.verifyCounted(p)
 	if err != nil {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -66,7 +67,7 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 		if backed {
 			return s.handOverAgain(own, id, d, kept)
 		}
-	case d.Change.Authority.Epoch == next && len(kept) == len(d.Change.Revouches):
+	case d.Change.Authority.Epoch == next && len(kept) == len(d.Change.Revouches) && s.fitsLog(d):
 		return s.pursueRemoval(own, d)
 	case backed:
 		// A hand-over and its re-vouches name no epoch.
@@ -80,6 +81,24 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 		return s.approveUnasked(p)
 	}
 	return nil
+}
+
+// fitsLog reports whether a removal may be submitted as it is. Its change replaces the whole authority, and names the one before
+// only by its epoch's number. So one from a lost branch would undo what this log has changed, and only its hand-over is renewed.
+func (s *Signer) fitsLog(d *trust.Denial) bool {
+	state, approved := s.state(), d.Change.Authority.Hash()
+	if slices.ContainsFunc(s.proposals, func(h *held) bool {
+		return h.Change != nil && slices.Equal(h.Statements()[0], d.Statement(state.Network))
+	}) {
+		return true
+	}
+	next := state.Authority().Next()
+	for id := range trust.SignerID(len(next.Signers)) {
+		next.Signers[id].HandOver = cmp.Or(d.Unmet(id, &state.Sight), next.Signers[id].HandOver)
+	}
+	plain := next.Hash()
+	next.FitPolicy()
+	return approved == plain || approved == next.Hash()
 }
 
 // stillKept also leaves out a machine whose new vouch is forged, for the log would never take that.

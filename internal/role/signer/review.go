@@ -37,8 +37,10 @@ type Review struct {
 	Unknown int
 	// Released lists the machines that this signer blocks and that the proposal lets back in.
 	Released []*trust.Credential
-	// LeftOver lists the machines that stay blocked and unsealed after a change, since the change does not revoke them.
+	// LeftOver lists the machines that stay blocked and unsealed after a change or a release.
 	LeftOver []*trust.Credential
+	// Completes has the IDs of the open proposals that have enough approvals after a change.
+	Completes []string
 }
 
 // Review verifies a proposal and does nothing with it.
@@ -96,6 +98,7 @@ func (s *Signer) review(h *held) Review {
 	if h.Kind != proposal.KindChange || h.Recovers() {
 		return r
 	}
+	r.Completes = s.completedBy(h.Change)
 	if r.Problem == nil && h.Missing() == 0 {
 		r.Problem = s.heldBack(h)
 	}
@@ -129,6 +132,9 @@ func (s *Signer) foretellDenials(r *Review, h *held) {
 	var released, leftOver []trust.Target
 	if h.Release != nil {
 		released = s.Denials().ReleasedBy(h.Release)
+	}
+	if h.Kind == proposal.KindRelease {
+		leftOver = s.Denials().DeniedBy(h.Release.Signer)
 	}
 	if h.Kind == proposal.KindChange {
 		for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
