@@ -11,11 +11,13 @@ A peer also sends its checkpoints to an unrecognised machine whose replicas are 
 
 **Rejected.** Holding every credential would rewrite megabytes at each rotation. The identity in a binding has only 8 bytes, which is too few to let a key read the log.
 
-**Cost.** With 15,000 re-vouched machines, about 2 MB of memory and 1.6 MB of disk on each machine, by arithmetic. No message changed.
+**Cost.** With 15,000 re-vouched machines, about 2 MB of memory and 1.6 MB of disk on each machine, by arithmetic.
 
 **Other limits tried.** 15,000 machines that were kept, signed again or handed over at a retirement; 9 removals that kept machines; 513 further epochs.
 
-**Left.** A machine waits for a server if `sign --again` re-vouched it among over 256, and every peer that it reaches jumped over those blocks, joined later, or replayed them under 0.9.0.
-`TestAMachineThatWasSignedAgainGetsItsRevouchFromAPeerThatJumped` shows that as an expected failure.
+**After a jump.** A peer that had jumped over `sign --again` still lacked those vouches. If a jump carries a full 256 credentials, the machine now asks its source for the skipped vouches, 64 at a time. That takes two new messages, which 0.9.0 skips, and fewer bytes than replaying those blocks.
+
+**Left.** A machine waits for a server if `sign --again` re-vouched it among over 256, and every peer that it reaches joined later, passed those blocks under 0.9.0, or lost its source just after its jump.
+Giving each new machine all earlier vouches would add up to 1.6 MB to every join, for good.
 
 **Tests.** Those of `vouches_test.go` in the agent; `joins/kept-machine-is-locked-out`, also with `replaced`.

@@ -263,6 +263,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
 		f.onRevouched(f.hear(link), m)
+	case *wire.AskVouches:
+		f.onAskVouches(f.hear(link), m)
+	case *wire.Vouches:
+		f.onVouches(f.hear(link), m)
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
 	case *wire.Fresh:

@@ -257,7 +257,11 @@ func (pl *puller) endJump(p *peer, overtaken bool) {
 			if len(revouched) > 0 {
 				pl.config.Revouches.KeepRevouched(next, revouched)
 			}
+			from := pl.State().Height()
 			err = pl.head.advance(p, next, nil)
+			if err == nil && from > 0 && len(revouched) == wire.MaxRevouched {
+				pl.askVouches(p, &wire.AskVouches{After: from})
+			}
 		} else {
 			pl.guess = pl.State().Roster
 		}

@@ -63,6 +63,8 @@ type pull struct {
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
+	// askedVouches is the request that it has yet to answer, or nil.
+	askedVouches *wire.AskVouches
 	// revouched came with its checkpoints. askedOwn is set while it owes an answer to AskOwn.
 	revouched []trust.Credential
 	askedOwn  bool

@@ -18,6 +18,9 @@ type RevouchKeeper interface {
 	// KeepRevouched gets a source's, unchecked. The head that should prove them
 	// is the stored one, or is about to be adopted.
 	KeepRevouched(head *trust.State, offered []trust.Credential)
+	// Vouches returns the bare vouches held, by rising slot. KeepVouches gets a source's, unchecked.
+	Vouches() []wire.SealedVouch
+	KeepVouches(head *trust.State, offered []wire.SealedVouch)
 }
 
 // revouchCache spares a crowd of jumps from each walking the directory.

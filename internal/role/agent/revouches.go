@@ -131,3 +131,9 @@ func (a revouchKeeper) KeepRevouched(head *trust.State, offered []trust.Credenti
 		a.foundSelf(new(offered[i]))
 	}
 }
+
+func (a revouchKeeper) Vouches() []wire.SealedVouch { return a.vouches.held }
+
+func (a revouchKeeper) KeepVouches(head *trust.State, offered []wire.SealedVouch) {
+	a.vouches.keep(head, offered)
+}
