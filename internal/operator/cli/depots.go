@@ -87,6 +87,10 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if err == nil {
 		err = a.refuseLateRepeat(client, depots, result.Machines)
 	}
+	var revoked []control.Machine
+	if err == nil {
+		revoked, err = a.revokedByLastClosure(client, depots)
+	}
 	if err != nil || a.dryRun {
 		return result, err
 	}
@@ -94,6 +98,9 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 		service.ListSome(a.note, result.Machines)
 	}
 	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
+		return result, err
+	}
+	if err := a.service(client).NoteRevoked(a.ctx, revoked, motive); err != nil { // first, since the next closure hides the last
 		return result, err
 	}
 	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots, Closing: true})

@@ -89,7 +89,16 @@ func (s Service) Revoke(ctx context.Context, order Order) (control.Revocation, e
 func (s Service) RevokeFound(ctx context.Context, machines []control.Machine, motive control.Motive) (control.Revocation, error) {
 	r := &revocation{service: s, order: Order{Motive: motive}, Revocation: control.Revocation{Machines: machines}}
 	err := r.carryOut(ctx)
+	if err == nil {
+		err = r.noteGone(ctx)
+	}
 	return r.Revocation, err
+}
+
+// NoteRevoked gives the log any motive that an interrupted RevokeFound has left out.
+func (s Service) NoteRevoked(ctx context.Context, machines []control.Machine, motive control.Motive) error {
+	r := &revocation{service: s, order: Order{Motive: motive}, Revocation: control.Revocation{AlreadyGone: machines}}
+	return r.noteGone(ctx)
 }
 
 func (r *revocation) pending() bool { return len(control.Pending(r.Proposals...)) > 0 }
