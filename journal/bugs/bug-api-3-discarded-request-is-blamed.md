@@ -10,6 +10,6 @@
 
 **Wrong guesses:** Marking notes as later, or with their request, would need a record that 0.9.0 misreads or refuses.
 
-**Cost:** None.
+**Cost:** None. If one signer has two open proposals for a machine, the later motive still stands for both, since a note does not name its proposal.
 
 **Test:** `TestARevocationIsNotPutDownToARequestThatCameToNothing`.

@@ -17,7 +17,7 @@ func (a *app) revokedByLastClosure(client *control.Client, depots []string) (rev
 		}
 		used[composed(depot)] = used[composed(depot)] || len(all) > 0
 		if depot == composed(depot) && !used[depot] { // any other spelling comes first
-			a.note("No machine has ever joined depot %q, as far as the log shows. `meshlock depot list` has the depots' names.", depot)
+			a.note("No machine has ever joined depot %q, as far as the log shows. `meshlock list` shows the depots.", depot)
 		}
 		closed, err := call(a, client, control.LastClosingRoute, depot)
 		if err != nil && !control.IsOtherRelease(err) {
