@@ -83,7 +83,6 @@ func New(env node.Env, verifier *trust.Verifier, cfg Config) *Guard {
 func (g *Guard) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := g.newLink(h)
 	l.Link, l.dialled = g.Env.Dial(address, peer, (*events)(l)), true
-	l.introduce()
 	if l.key = peer; peer != (trust.PublicKey{}) {
 		l.judge(g.cfg.Head())
 	}

@@ -73,12 +73,14 @@ func (l *link) hangUp(cause error) {
 
 func (l *link) Send(frame wire.Frame) {
 	if l.passes(frame) {
+		l.introduceDialler()
 		l.Link.Send(frame)
 	}
 }
 
 func (l *link) SendFirst(frame wire.Frame) {
 	if l.passes(frame) {
+		l.introduceDialler()
 		l.Link.SendFirst(frame)
 	}
 }
@@ -114,6 +116,14 @@ func (l *link) withhold(frame wire.Frame) {
 		l.withheld, l.overflowed = nil, true
 	default:
 		l.withheld, l.withheldBytes = append(l.withheld, frame), l.withheldBytes+len(frame)
+	}
+}
+
+// introduceDialler goes before a dialled link's first frame, or follows its handshake. Closing a link that has
+// anything queued finishes its handshake, so an introduction that was queued with the dial would make every dial cost one.
+func (l *link) introduceDialler() {
+	if l.dialled && !l.introduced {
+		l.introduce()
 	}
 }
 
@@ -229,6 +239,7 @@ type events link
 func (e *events) Opened(raw node.Link) {
 	l := (*link)(e)
 	l.key = raw.Peer()
+	l.introduceDialler()
 	if l.reconsider(); !l.closed {
 		l.handler.Opened(l)
 	}

@@ -91,7 +91,8 @@ type record struct {
 	// worked is the address at which it last answered.
 	worked       netip.AddrPort
 	shunnedUntil time.Duration
-	answering    int
+	// answering has the tickets of the calls that this machine is on its way to take.
+	answering []uint64
 }
 
 // New wraps an Env.
@@ -124,11 +125,15 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 // Answer goes to the relay at which a call waits for this machine.
 func (s *Ends) Answer(ring *wire.Ring) {
 	relay, named := s.Named(ring.Relay)
-	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil || s.recordOf(ring.Relay).answering >= maxAnswering {
+	if !named || ring.Ticket == 0 || s.cfg.Tunnel == nil || s.cfg.Own() == nil {
+		return
+	}
+	// A relay repeats a ring until the callee has come.
+	if answering := s.recordOf(ring.Relay).answering; len(answering) >= maxAnswering || slices.Contains(answering, ring.Ticket) {
 		return
 	}
 	e := s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket})
-	e.record.answering++
+	e.record.answering = append(e.record.answering, ring.Ticket)
 	e.dialNext()
 }
 

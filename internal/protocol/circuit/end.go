@@ -198,9 +198,7 @@ func (e *end) stopWaiting() {
 	if e.link != nil {
 		e.ends.cfg.Feed().Detach(e.link)
 	}
-	if e.call.Ticket != 0 {
-		e.record.answering--
-	}
+	e.record.answering = slices.DeleteFunc(e.record.answering, func(ticket uint64) bool { return ticket == e.call.Ticket })
 }
 
 // Closed implements node.Handler.

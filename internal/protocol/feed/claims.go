@@ -126,13 +126,16 @@ func (pl *puller) AwaitWave(height uint64) time.Duration { return pl.waves.Await
 // or for a source that has a whole roster to give. Each contact of a depot that is late
 // would otherwise fetch the same, and a busy peer would serve it to each of its callers.
 func (pl *puller) leftToTree(p *peer) bool {
+	now, own := pl.env.Uptime(), pl.State().Height()
+	if p.Contact && pl.crosses(p) && pl.BehindDownload(p.Link.RoundTrip()) && now < p.since+fetch.Limit-fetch.Patience {
+		return true
+	}
 	if !p.Patient && (p.Ahead == 0 || p.InTree() || !p.hurried) {
 		return false
 	}
 	if p.Patient && pl.AwaitWave(p.Height) > 0 {
 		return true
 	}
-	now, own := pl.env.Uptime(), pl.State().Height()
 	if p.Height > own+maxReplay {
 		return slices.ContainsFunc(pl.peers, func(source *peer) bool {
 			return source.Follow != 0 && source.failures == 0 && (source.Height > own+maxReplay || now-source.since < fetch.Patience)

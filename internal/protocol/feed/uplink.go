@@ -87,6 +87,12 @@ func (st *station) yields(p *peer) bool {
 	return p.Contact && st.env.Uptime()-p.since < fetch.Limit && st.crosses(p) && st.Queued(p.Link) && st.Downloading()
 }
 
+// BehindDownload reports whether a contact's round trip suggests that it queues on the line with a download of the depot's.
+// A late depot has many contacts that are ahead. If each were asked for the head too, that download would never end.
+func (st *station) BehindDownload(roundTrip time.Duration) bool {
+	return roundTrip >= longPath && st.Downloading()
+}
+
 // crosses reports whether what a peer sends is thought to come over this machine's uplink.
 func (st *station) crosses(p *peer) bool {
 	mate, _ := st.mate(p)

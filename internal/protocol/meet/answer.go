@@ -19,6 +19,10 @@ const (
 	// Callers must leave the machine's other work one part of time for every restShare that they take.
 	// While they owe more than maxRestOwed, Confirms wait and Calls are declined. So no denial waits long behind them.
 	restShare, maxRestOwed = 16, 2 * time.Millisecond
+	// Work for one caller that took over longestWork has mostly waited for the processor, which is no sign of a crowd.
+	longestWork = 2 * time.Millisecond
+	// Calls pass the machine's other work, and Confirms do not. So Calls are declined too while over maxUnread datagrams wait there.
+	maxUnread = 128
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -79,13 +83,13 @@ func (m *Meetings) forgetAnswers() {
 // charge follows work for a caller that began at an uptime.
 func (m *Meetings) charge(began time.Duration) {
 	took := m.Uptime() - began
-	m.answers.restUntil = max(m.answers.restUntil, began) + took + took/restShare
+	m.answers.restUntil = max(m.answers.restUntil, began) + took + min(took, longestWork)/restShare
 }
 
 func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
 
 func (m *Meetings) busy() bool {
-	return m.owesRest() || len(m.answers.waiting) > 0 || len(m.answers.recent) >= maxAnswers
+	return m.owesRest() || len(m.answers.waiting) > 0 || m.unread.Load() > maxUnread || len(m.answers.recent) >= maxAnswers
 }
 
 // inTurn does a caller's work now, or after the machine has had its rest.

@@ -1,6 +1,7 @@
 package meet
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/netip"
@@ -17,8 +18,12 @@ import (
 const (
 	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Links are due after two such waits.
 	resendAfter = 200 * time.Millisecond
-	// longestLead is the most that an unanswered Call holds links back, however slow the path or busy the callee.
+	// longestLead is the most that an unanswered Call holds links back, however slow the path.
 	longestLead = 2 * time.Second
+	// soleLead is the least lead of a Call that has no alternative: see sole. It covers a round trip through a full router both ways.
+	soleLead = 1500 * time.Millisecond
+	// busyLead is how long a callee may go on saying that it is busy. A relay could forge that word, and so gets only longestLead.
+	busyLead = 10 * time.Second
 	// maxResent is how many more Calls a machine may send again than it gets answers. Datagrams have
 	// no congestion control, and on a full line the copies would only queue behind their originals.
 	maxResent = 2 * circuit.PerDepot
@@ -59,6 +64,9 @@ type Call struct {
 	began, sentAt, linksAt time.Duration
 	heard                  bool
 	timer                  node.Timer
+	// sole says that traffic has no other way than the one that the Call takes, and that every agent answers Calls.
+	// Silence then nearly always means a full line or a slow machine, and a link would cost either several times as much.
+	sole bool
 }
 
 type asked struct {
@@ -82,8 +90,10 @@ func (m *Meetings) Call(callee Callee) *Call {
 			m.cfg.Shun(old.relay.Relay.Slot)
 		}
 	}
+	settings := m.cfg.Head().Settings()
+	c.sole = settings.OldAgentsEnded && len(settings.Relays) == 0
 	if !m.mute {
-		c.linksAt += min(2*c.pause(), longestLead)
+		c.linksAt += min(c.patience(), longestLead)
 	}
 	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
 	c.send()
@@ -137,6 +147,14 @@ func (c *Call) pause() time.Duration {
 	return max(resendAfter, c.m.roundTrip*5/4)
 }
 
+// patience is how long links wait for the response to a Call or a Confirm.
+func (c *Call) patience() time.Duration {
+	if c.sole {
+		return max(2*c.pause(), soleLead)
+	}
+	return 2 * c.pause()
+}
+
 // send sends the Call or the Confirm, once for each of the relays that a depot uses.
 func (c *Call) send() {
 	if c.session != nil {
@@ -145,8 +163,12 @@ func (c *Call) send() {
 		c.sendCall()
 	}
 	c.sends++
+	wait := c.pause()
+	if c.sole && c.session == nil { // a copy can only follow its original, and the round trip is yet to be measured
+		wait = min(wait<<c.sends, soleLead)
+	}
 	if c.sends < circuit.PerDepot {
-		c.timer = c.m.After(c.pause(), c.resend)
+		c.timer = c.m.After(wait, c.resend)
 	}
 }
 
@@ -193,7 +215,7 @@ func (c *Call) take(from lane.Origin, datagram []byte) {
 		c.takeReply(from, datagram)
 	case c.session != nil:
 	case kind == lane.Decline:
-		c.declined(c.outgoing.ReadDecline(datagram))
+		c.declined(c.outgoing.ReadDecline(datagram), slices.Contains(c.callee.Addresses, from.From))
 	case kind == lane.Answer && slices.Contains(c.callee.Addresses, from.From):
 		c.answered(datagram, func(s *Session) {
 			s.Endpoint, s.called = netip.AddrPortFrom(from.From.Addr(), s.Theirs.TunnelPort), from.From
@@ -221,7 +243,7 @@ func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 		c.hear()
 		c.linksAt = 0
 	case s == nil && path.tag == 0:
-		c.declined(c.outgoing.ReadDecline(reply.Datagram))
+		c.declined(c.outgoing.ReadDecline(reply.Datagram), false)
 	case s == nil:
 		c.answered(reply.Datagram, func(s *Session) {
 			c.shunSlower(path.Relay.Slot)
@@ -252,12 +274,16 @@ func (c *Call) hear() {
 	c.m.heardUntil = c.m.Uptime() + answerLife
 }
 
-func (c *Call) declined(reason greeting.Reason) {
+func (c *Call) declined(reason greeting.Reason, direct bool) {
+	until := c.began + longestLead
+	if direct {
+		until = c.began + busyLead
+	}
 	switch now := c.m.Uptime(); {
-	case reason == greeting.Busy && now-c.began < longestLead:
+	case reason == greeting.Busy && now < until:
 		c.hear()
-		wait := node.Jitter(c.m, resendAfter/2, resendAfter+now-c.began)
-		c.sends, c.sentAt, c.linksAt = 0, now+wait, min(now+wait+2*c.pause(), c.began+longestLead)
+		wait := node.Jitter(c.m, resendAfter/2, min(resendAfter+now-c.began, longestLead/2))
+		c.sends, c.sentAt, c.linksAt = 0, now+wait, min(now+wait+c.patience(), until)
 		c.timer.Stop()
 		c.timer = c.m.After(wait, c.send)
 	case reason != 0:
@@ -277,7 +303,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	c.hear()
 	now := m.Uptime()
 	took := max(0, now-c.sentAt)
-	m.roundTrip = (m.roundTrip + took) / 2
+	m.roundTrip = (cmp.Or(m.roundTrip, took) + took) / 2
 	own, admit := m.cfg.Gate.Greeting(), m.judge(theirs, c.began)
 	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim(took) {
 		c.giveUp()
@@ -288,7 +314,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	route(s)
 	own.Relayed, own.Keep = s.relayed(), s.Keep
 	c.session, c.confirm = s, channel.Confirm(own)
-	c.sends, c.linksAt = 0, now+2*c.pause()
+	c.sends, c.linksAt = 0, now+c.patience()
 	c.timer.Stop()
 	c.send()
 	if admit(s) != nil {

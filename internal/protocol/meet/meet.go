@@ -17,6 +17,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -88,6 +89,8 @@ type Meetings struct {
 	resent     int
 
 	answers answers
+	// unread counts the datagrams that have been handed over, and wait behind the machine's other work.
+	unread atomic.Int32
 
 	sessions map[greeting.ID]*Session
 	bySlot   map[uint32]*Session
@@ -112,6 +115,15 @@ func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 		} else {
 			other(from, probe)
 		}
+	})
+}
+
+// Hand is Take for the tunnel's goroutines.
+func (m *Meetings) Hand(from lane.Origin, datagram []byte, done func()) {
+	m.unread.Add(1)
+	m.Post(func() {
+		m.unread.Add(-1)
+		m.Take(from, datagram, done)
 	})
 }
 

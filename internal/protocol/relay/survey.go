@@ -14,7 +14,7 @@ type survey struct {
 	retry    func()
 	// begun is set once it has reached anything, which starts its time.
 	begun, resting bool
-	since          time.Duration
+	since, until   time.Duration
 }
 
 // Survey starts to count answers. It calls retry whenever Surveyed may have changed.
@@ -55,7 +55,7 @@ func (r *Relay) startSurvey() {
 	if s == nil || s.begun {
 		return
 	}
-	s.begun = true
+	s.begun, s.until = true, r.env.Uptime()+surveyLimit
 	if now := r.env.Uptime(); now-s.since > hedge {
 		r.search.budget = newBudget() // what it spent went nowhere
 		r.env.Post(func() { r.startAfresh(func(t *tie) bool { return t.untouched() && t.since < now }) })
@@ -72,7 +72,7 @@ func (r *Relay) startSurvey() {
 // Surveyed reports whether traffic with a peer need wait no longer. If it must, more machines are asked.
 func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	s := r.survey
-	if s == nil {
+	if s == nil || s.begun && r.env.Uptime() >= s.until { // the timer that ends it may wait behind blocks
 		return true
 	}
 	r.collect()

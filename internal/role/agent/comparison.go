@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -24,12 +25,17 @@ func (a *Agent) compare(s *meet.Session) {
 	otherDenials := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials
 	otherBranch := level && theirs.Head != own.Head || theirs.Forked && !own.Forked
 	cutOff := (a.relay.Source() == nil || a.feed.Overdue()) && !a.catchingUp()
-	if otherBranch || cutOff && (otherDenials || theirs.Height > own.Height) {
+	queued := theirs.Height > own.Height && a.feed.BehindDownload(s.RoundTrip)
+	if otherBranch || cutOff && !queued && (otherDenials || theirs.Height > own.Height) {
 		a.linkToCompare(s)
 	}
 	switch {
 	case theirs.Height > own.Height:
-		a.env.After(max(contactLinger, a.feed.AwaitWave(theirs.Height))+a.relay.Patience(), func() {
+		wait := max(contactLinger, a.feed.AwaitWave(theirs.Height)) + a.relay.Patience()
+		if queued {
+			wait = fetch.Limit
+		}
+		a.env.After(wait, func() {
 			if a.feed.SyncSummary().Height < theirs.Height && !a.catchingUp() && (otherDenials || !a.feed.Downloading()) {
 				a.linkToCompare(s)
 			}

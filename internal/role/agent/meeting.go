@@ -37,7 +37,7 @@ func (a *Agent) wrapMeetings() node.Env {
 
 // takeDatagram is called on the tunnel's goroutines.
 func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
-	a.env.Post(func() { a.meetings.Take(from, datagram, done) })
+	a.meetings.Hand(from, datagram, done)
 }
 
 // callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.

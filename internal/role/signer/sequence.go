@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/retry"
 )
@@ -187,13 +188,18 @@ func (o *outbox) submit(u trust.Update) *submission {
 			return
 		}
 		sub.call = o.client.Submit(&u, func(receipt client.Receipt, err error) {
+			wait := retryDelay
 			if sub.refusal = err; err == nil {
 				o.receipts.note(receipt.Head.Height)
 				o.adoptChecked(receipt.Blocks)
 				_ = o.feed.Offer(receipt.Blocks) // if they are ahead of the head, the feed fills the gap
+				// Each repeat would bring the block again, on the line that the feed needs for that.
+				if receipt.Head.Height > o.feed.State().Height() {
+					wait = fetch.Limit
+				}
 			}
 			if !sub.cancelled {
-				o.env.After(retryDelay, send)
+				o.env.After(wait, send)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wave"
 )
 
 func nothing() {}
@@ -293,7 +294,8 @@ func TestV2EvidenceWithoutEndLeavesAFullDiskRoomForWhoIsOut(t *testing.T) {
 		})
 		for _, head := range heads {
 			f.show(m, head, f.castSlots()...)
-			f.run(3 * poll)
+			f.mustKnow(m, m.slot(), head.Height())
+			f.run(wave.Round + poll) // the longest pause between two renewals
 		}
 		f.showPages(m, revoked.slot())
 		f.deny(f.denial(1, denied.tunnel.own.Target(), 1), m)

@@ -1,0 +1,133 @@
+package meet_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/sim"
+)
+
+var farEnd = netip.MustParseAddrPort("127.0.0.2:1")
+
+// A pair is one machine's Meetings, with the test as its gate, its tunnel and the other machine.
+type pair struct {
+	slowCallee
+	host     *stallingHost
+	world    *sim.World
+	meetings *meet.Meetings
+	other    *greeting.Party
+	theirs   *trust.Credential
+
+	sent [][]byte
+	// stall is how long each Call that the machine opens stalls it.
+	stall time.Duration
+}
+
+// A stallingHost has a clock that can run on within a callback.
+type stallingHost struct {
+	node.Env
+	onProbe  func(netip.AddrPort, []byte)
+	response []byte
+	stalled  time.Duration
+}
+
+func newPair(t *testing.T) *pair {
+	network := trusttest.New(1, 4)
+	machines := network.Enrol(0, "north", 2)
+	p := &pair{world: sim.NewWorld(1), slowCallee: slowCallee{own: network.Credential(machines[0])}, theirs: network.Credential(machines[1])}
+	t.Cleanup(p.world.Close)
+	p.host = new(stallingHost)
+	p.host.Env = p.world.Add("machine", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, func(node.Env) error { return nil }).Env()
+	p.other = &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
+	p.meetings = meet.New(p.host, meet.Config{
+		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: p, Tunnel: p,
+		Toward: func(uint32) []trust.Relay { return nil },
+	})
+	p.meetings.Show(p.own)
+	p.meetings.AcceptProbes(nil)
+	return p
+}
+
+func (p *pair) SendDatagram(_ lane.Origin, datagram []byte)         { p.sent = append(p.sent, datagram) }
+func (h *stallingHost) AcceptProbes(f func(netip.AddrPort, []byte)) { h.onProbe = f }
+func (h *stallingHost) SendProbe(_ netip.AddrPort, probe []byte)    { h.response = probe }
+func (h *stallingHost) Uptime() time.Duration                       { return h.Env.Uptime() + h.stalled }
+
+func (p *pair) Expects(greeting.Caller) bool {
+	p.host.stalled += p.stall
+	return true
+}
+
+func (p *pair) call() *meet.Call {
+	return p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: []netip.AddrPort{farEnd}, Done: func(*meet.Session) {}})
+}
+
+// isBusy has the other machine call.
+func (p *pair) isBusy() bool {
+	call := p.other.Call(greeting.Caller{Slot: p.theirs.Slot}, p.own.Fingerprint())
+	p.host.onProbe(farEnd, call.Call)
+	return call.ReadDecline(p.host.response) == greeting.Busy
+}
+
+func TestACallThatIsOnlySlowGetsFewCopiesAndNoLink(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	p.world.Run(390 * time.Millisecond)
+	if len(p.sent) != 1 {
+		t.Errorf("%d Calls were sent in one round trip of a free WAN", len(p.sent))
+	}
+	p.world.Run(time.Second)
+	if call.Lead() == 0 {
+		t.Error("a link is due within one round trip of a full line")
+	}
+	p.world.Run(110 * time.Millisecond)
+	if call.Lead() != 0 || len(p.sent) != 3 {
+		t.Errorf("after 1.5 s of silence, %d Calls have been sent and the link has %v to wait", len(p.sent), call.Lead())
+	}
+}
+
+func TestABusyCalleeIsCalledAgainAndNotDialled(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	for p.world.Elapsed() < time.Minute && call.Lead() > 0 {
+		for _, sent := range p.sent {
+			p.meetings.Take(lane.Origin{From: farEnd}, p.other.Decline(p.theirs.Fingerprint(), greeting.IDOf(sent), greeting.Busy), func() {})
+		}
+		p.sent = nil
+		p.world.Run(50 * time.Millisecond)
+	}
+	if took := p.world.Elapsed(); took <= 5*time.Second || took > 10*time.Second {
+		t.Errorf("a link was due after %v", took)
+	}
+}
+
+func TestACalleeThatLostTheProcessorForAMomentIsNotBusy(t *testing.T) {
+	p := newPair(t)
+	p.stall = 300 * time.Millisecond
+	for range 2 {
+		if p.isBusy() {
+			t.Error("it declined one of two callers")
+		}
+	}
+}
+
+func TestACalleeTakesNoMoreCallsWhileConfirmsQueueBehindItsOtherWork(t *testing.T) {
+	p := newPair(t)
+	for range 500 {
+		p.meetings.Hand(lane.Origin{From: farEnd}, nil, func() {})
+	}
+	if !p.isBusy() {
+		t.Error("it answered another Call")
+	}
+	p.world.Run(time.Second)
+	if p.isBusy() {
+		t.Error("it stays busy")
+	}
+}
