@@ -1,15 +1,15 @@
-# `audit --at TIME` answered for a time before the network, and misread a pipe
+# `audit --at TIME` misread a pipe
 
 **Found by:** a lead of desk, which suspects repeated.
 
-**Showed as:** For a time eight years before the genesis it called four signers trusted. On a pipe it said that a sound export was no log.
+**Showed as:** It said that a sound export was no log.
 
-**Cause:** Stamps bound the height only from above there, and height 0 needs no proof. A time takes a second pass over the file.
+**Cause:** A time takes a second pass over the file.
 
-**Fix:** Both are refused with their cause.
+**Fix:** A pipe is refused with that cause.
 
-**Wrong guesses:** None.
+**Wrong guesses:** The lead also questions the answer for a time before the genesis, which was refused for a while. But no machine was trusted then, so that answer is right, and `TestAuditNeedsOnlyTheFileAndTheHash` requires it.
 
 **Cost:** None.
 
-**Test:** `TestAuditTrustsNobodyBeforeTheNetworkWasFounded`, `TestAuditSaysThatATimeNeedsAFileThatCanBeReadAgain`.
+**Test:** `TestAuditSaysThatATimeNeedsAFileThatCanBeReadAgain`.

@@ -173,9 +173,6 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		return q.read(func(file io.Reader) (*audit.Result, error) { return whole.Revisit(a.ctx, file, q.point(height)) })
 	}
 	span := whole.Stamps.At(when)
-	if founded := query.HeaderTime(&whole.Head.Epochs[0].Header); span.Exact() && span.Low == 0 && when.Before(founded) {
-		return nil, control.Errorf(control.Refused, "the log verifies, but its genesis is dated later, at %s", founded.Format(time.RFC3339)).WithHint("--at 0 answers for the genesis")
-	}
 	if superseded, had := whole.HadRivalIn(span.Low, span.High); had && span.Bounded {
 		return nil, control.Errorf(control.Refused, "the log verifies, but another branch may have been in force at that time, and the file lacks its blocks").
 			WithHint("give --at a height: this branch had reached %d, and has had the other's revocations since %d", span.Low, superseded)

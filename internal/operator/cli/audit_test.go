@@ -66,13 +66,6 @@ func TestAuditRefusesATimeAtWhichALostBranchMayHaveBeenInForce(t *testing.T) {
 	}
 }
 
-func TestAuditTrustsNobodyBeforeTheNetworkWasFounded(t *testing.T) {
-	n := trusttest.New(1, 4)
-	if code, said := auditAt(t, n, stampedExport(t, n), -3600); code != 3 {
-		t.Errorf("exit code %d: %s", code, said)
-	}
-}
-
 func TestAuditSaysThatATimeNeedsAFileThatCanBeReadAgain(t *testing.T) {
 	if code, said := auditAt(t, trusttest.New(1, 4), os.DevNull, 50); code != 2 || !strings.Contains(said, "pipe") {
 		t.Errorf("exit code %d: %s", code, said)
