@@ -60,7 +60,7 @@ type Config struct {
 	Feed     *feed.Feed
 	Identity trust.PrivateKey
 	Verifier *trust.Verifier
-	// Own returns the machine's credential, or nil while its gate cannot be relied on.
+	// Own returns the machine's credential, or nil while it is no member.
 	Own func() *trust.Credential
 	// Gate returns a function that judges a credential at the view of the moment.
 	Gate func(*trust.Credential) func() error

@@ -167,14 +167,22 @@ func (s *search) guessWhileStale() {
 	machines := int(r.feed.State().Summary.Machines)
 	drawn := r.placing.answered
 	if machines > 0 {
-		drawn = r.head && r.chart.abroad().own >= smallDepot || r.env.Rand().IntN(machines) < staleAskers
+		drawn = r.head && r.rootAsks() || r.env.Rand().IntN(machines) < staleAskers
 	}
 	if machines > 0 && r.pings.wantsReplica() || leaves && (drawn || r.feed.Starved()) {
 		s.add(r.anyReplica(replicaBeat), routine, 0, nil)
 	}
 }
 
+// rootAsks reports whether a stale root tries another replica this time. Only those of very many small depots take turns.
+func (r *Relay) rootAsks() bool {
+	abroad := r.chart.abroad()
+	return abroad.own >= smallDepot || abroad.depots <= staleDepots || r.env.Rand().IntN(abroad.depots) < staleDepots
+}
+
 const (
+	// staleDepots is about how many small depots of a stale fleet try a replica each time, at most.
+	staleDepots = 512
 	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
 	staleAskers = 16
 	// doubters is how many ranks of a depot look outside it while it downloads.

@@ -24,6 +24,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -82,6 +83,8 @@ type Relay struct {
 	// reach may rest on another depot's word, which does for placing the machine. replicaSaid is a replica's last.
 	reach, replicaSaid Reach
 	knockDue, callsDue time.Duration
+	// Until letDownUntil, the machine does not rely on other depots for its heads.
+	letDownUntil time.Duration
 }
 
 // Reach says whether a machine can be dialled from outside its depot.
@@ -262,17 +265,33 @@ func (r *Relay) keepOutside(parents int) {
 			rest = min(max(rest, time.Duration(abroad.depots)*restPerDepot), crowdedHedge)
 		}
 		search := func() { r.pings.seekFar(abroad) }
-		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {
+		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.needsReplica() {
 			r.roam(min(farSpares, len(abroad.slots)), spare, search)
 		} else if up := r.roam(farSpares, followed, search); len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack) {
 			r.twin(up)
-			return // whoever it follows can be dialled, and so follows a replica
+			return // the depot that it follows can be dialled, and so follows a replica
 		}
 	}
 	if r.count(func(t *tie) bool { return t.replica() && t.use == followed && t.live() }) > 0 {
 		rest = longRest
 	}
 	r.keep(r.replicas(start, beat), 1, followed, rest)
+}
+
+// needsReplica reports whether the head of a small depot must follow a replica, and not another depot.
+// One that another depot can dial must, whatever the replicas find, or depots behind one NAT would follow each other in a ring.
+func (r *Relay) needsReplica() bool {
+	if r.feed.Stale() && len(r.far(true)) > 0 { // they give signs of life, and may be cut off all the same
+		r.letDownUntil = r.now + letDownFor
+	}
+	dialled := r.count(func(t *tie) bool { return t.dialledBack }) > 0 || slices.ContainsFunc(r.feed.Dependants(), r.fromAbroad)
+	return r.reach == Reachable || dialled || r.now < r.letDownUntil
+}
+
+// fromAbroad reports whether a link's other end has proved to be a machine of another depot.
+func (r *Relay) fromAbroad(link node.Link) bool {
+	slot, member := access.Member(link)
+	return member && r.feed.Sight().Entry(slot).Depot != r.depot
 }
 
 // SetCoordinators replaces Config.Coordinators.
@@ -343,6 +362,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 	case *wire.Depute:
 		r.rings.deputed(from, m)
 	case *wire.DialledBack:
+		from.dialledBack = m.Reached
 		if m.Reached {
 			r.reach = Reachable
 		} else if r.reach == ReachUnknown || from.replica() {

@@ -139,10 +139,12 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	return true
 }
 
-// Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents.
+// Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents,
+// and a head that follows another depot looks again at whether it needs a replica.
 func (r *Relay) Serves(link node.Link) bool {
 	untold := func(t *tie) bool { return t.below > 0 && t.answered && !t.reported.Parent }
-	if len(r.feed.Sight().Settings().Relays) > 0 && r.count(untold) > 0 {
+	detour := func(t *tie) bool { return t.far && t.use == followed }
+	if len(r.feed.Sight().Settings().Relays) > 0 && r.count(untold) > 0 || r.count(detour) > 0 && r.fromAbroad(link) {
 		r.repairIn(0)
 	}
 	return !r.placing.closesLoop(link)

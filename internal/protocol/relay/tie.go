@@ -30,8 +30,8 @@ type tie struct {
 	use   use
 	// answered is set once the other end has sent its mark, and proved once the roster has shown who that is.
 	opened, answered, proved bool
-	// knocked is set once it has been asked to dial back.
-	knocked bool
+	// knocked is set once it has been asked to dial back, and dialledBack if that has worked.
+	knocked, dialledBack bool
 	// wanted is set if the current pass of the repair loop has chosen it.
 	wanted bool
 	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.

@@ -41,6 +41,8 @@ const (
 	searchRound = 400 * time.Millisecond
 	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
 	detourTime = 3 * time.Second
+	// One that has gone stale follows a replica for letDownFor, before it relies on another depot again.
+	letDownFor = 10 * time.Minute
 	// A machine dials to look for news dialBurst times at once, and then once in dialGap.
 	dialBurst, dialGap = 12, time.Second
 	// DoubtAfter is how long traffic waits on a denial before the machine dials anyone about it. Nearly every denial is real.

@@ -40,7 +40,7 @@ func (a *Agent) wrapCircuits() node.Env {
 		Guarded: func() node.Env { return a.guard },
 		Feed:    func() *feed.Feed { return a.feed },
 		Head:    a.Head,
-		Own:     a.credentialIfIn,
+		Own:     a.credentialIfWhole,
 		Tunnel:  tunnel,
 		Lost:    a.lostCircuit,
 		Refused: a.shownByRelay,
@@ -56,14 +56,24 @@ func (a *Agent) lostCircuit(slot uint32, cause error) {
 	}
 }
 
-// credentialIfIn returns nil if the machine is out, or knows that its view lacks something that it once had.
+// credentialIfIn returns nil if the machine is out.
 func (a *Agent) credentialIfIn() *trust.Credential {
-	if a.self.gone || a.keys.departed || a.behind() || a.kept.awaited {
+	if a.self.gone || a.keys.departed {
 		return nil
 	}
 	return a.self.credential
 }
 
+// credentialIfWhole also returns nil if the machine knows that its view lacks something that it once had.
+func (a *Agent) credentialIfWhole() *trust.Credential {
+	if a.behind() || a.kept.awaited {
+		return nil
+	}
+	return a.credentialIfIn()
+}
+
+// startExchange lets even a machine that has lost state relay. The signers and the hidden depots, from which it must
+// catch up, reach it at a relay's ports. Relaying admits nobody, since the ends of a call judge each other.
 func (a *Agent) startExchange() {
 	a.exchange = exchange.New(a.env, exchange.Config{
 		Forwarder: a.cfg.Forwarder,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/wire"
@@ -173,4 +174,36 @@ func TestJunkCostsARelayABoundedNumberOfKeyExchanges(t *testing.T) {
 		t.Error("the relay still opened a request behind 500 false ones")
 	}
 	w.flows(a, b, 8*roundTrip, "relayed")
+}
+
+func TestARelayThatWaitsForTheSignersCarriesCallsButNoTrafficOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"read-only", "journal lost"} {
+		t.Run(loss, func(t *testing.T) {
+			w := newWAN(t, 58, 1)
+			hub, a, b, mute, out := w.relays[0].m, w.leaf("leeds", "random"), w.leaf("york", "random"), w.leaf("hull", "no UDP"), w.leaf("bath", "random")
+			w.world.Isolate(out.m.node)
+			w.commit(w.net.Revoke(0, out.m.keys))
+			w.awaitHead(hub, a.m, b.m, mute.m)
+			w.replica.PowerOff()
+			hub.flush()
+			hub.node.Crash()
+			losses[loss](hub)
+			hub.reported, hub.config.Volatile = 0, disktest.NewMemory()
+			hub.node.Restart()
+			w.world.Run(10 * time.Second)
+			w.world.Heal()
+			if w.stream(out, a, 3*time.Second); hub.Relaying().Calls > 0 {
+				t.Error("the relay served a machine that it knows to be revoked")
+			}
+			for _, caller := range []*site{a, mute} {
+				if gap := w.stream(caller, b, 5*time.Second); gap > 3*time.Second {
+					t.Errorf("%s had no reply for %v", caller.m.node, gap)
+				}
+			}
+			if err := w.reach(hub, a.address); err == nil || !hub.waitsForSigners() {
+				t.Errorf("the relay's own call: %v, with status %+v", err, hub.Status())
+			}
+		})
+	}
 }
