@@ -62,6 +62,8 @@ type poll struct {
 	asker     *peer
 	delivered []wire.Report
 	repeats   int
+	// standby is the last other link that has brought the poll.
+	standby *peer
 	// reported is set once this machine has answered, and finished once that was with all that it awaits.
 	reported, finished bool
 }
@@ -115,7 +117,7 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 	return func(reports []wire.Report) {
 		for batch := range slices.Chunk(reports, wire.MaxReports) {
-			if c.byLink[asker.Link] == asker && asker.Link.Backlog() < maxReportBacklog {
+			if c.attached(asker) && asker.Link.Backlog() < maxReportBacklog {
 				node.Send(asker.Link, &wire.Reports{Nonce: nonce, Reports: batch})
 			}
 		}
@@ -125,12 +127,17 @@ func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 // answerAgain moves a poll to a link that repeats it, if the link that brought it has ended, or if a server has called because it got no answer.
 func (c *census) answerAgain(open *poll, from *peer) {
 	asker, called := open.asker, !from.Chosen && c.inAuthority(from)
-	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.Link] == asker && !called {
+	if from != asker {
+		open.standby = from
+	}
+	if asker == nil || open.repeats == maxRepeats || c.attached(asker) && !called {
 		return
 	}
 	open.asker, open.deliver, open.repeats = from, c.reportsTo(from, open.Nonce), open.repeats+1
 	open.deliver(open.delivered)
 }
+
+func (c *census) attached(p *peer) bool { return p != nil && c.byLink[p.Link] == p }
 
 func (c *census) findPoll(nonce [16]byte) *poll {
 	if i := slices.IndexFunc(c.open, func(p *poll) bool { return p.Nonce == nonce }); i >= 0 {
@@ -222,6 +229,9 @@ func (c *census) collect(p *poll, reports []wire.Report) {
 	flush := func() {
 		if gathered := p.gathered; len(gathered) > 0 {
 			p.gathered = nil
+			if !c.attached(p.asker) && c.attached(p.standby) {
+				c.answerAgain(p, p.standby)
+			}
 			p.deliver(gathered)
 			if p.asker != nil && len(p.delivered) < maxKeptReports {
 				p.delivered = append(p.delivered, gathered...)

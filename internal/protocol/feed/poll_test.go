@@ -124,3 +124,24 @@ func TestAMachineWhoseParentHangsAnswersOnceByItsTwin(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportWhoseLinkHasClosedGoesUpAnotherThatBroughtThePoll(t *testing.T) {
+	for closed := range 2 {
+		w := newWorld(t, 1)
+		asker, machine, reports := w.add(w.State), w.add(w.State), 0
+		machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{SyncSummary: machine.Feed.SyncSummary()}, true })
+		var links [2]node.Link
+		for i := range links {
+			links[i] = machine.Env().Dial(asker.Address().String(), trust.PublicKey{}, machine)
+			machine.Feed.Attach(links[i], feed.Upstream)
+		}
+		w.Run(time.Second)
+		asker.Feed.Poll(wire.Poll{Nonce: [16]byte{1}}, func(more []wire.Report) { reports += len(more) })
+		w.Run(10 * time.Millisecond)
+		machine.Feed.Detach(links[closed])
+		links[closed].Close()
+		if w.Run(time.Second); reports != 1 {
+			t.Errorf("with link %d closed, %d reports came", closed, reports)
+		}
+	}
+}

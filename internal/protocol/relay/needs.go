@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -170,8 +171,17 @@ func (s *search) guessWhileStale() {
 		drawn = r.head && r.rootAsks() || r.env.Rand().IntN(machines) < staleAskers
 	}
 	if machines > 0 && r.pings.wantsReplica() || leaves && (drawn || r.feed.Starved()) {
-		s.add(r.anyReplica(replicaBeat), routine, 0, nil)
+		s.add(r.otherReplica(), routine, 0, nil)
 	}
+}
+
+// otherReplica draws one that the machine does not follow, unless there is only that.
+func (r *Relay) otherReplica() candidate {
+	list := r.replicas(0, replicaBeat)
+	if source := r.source(); source != nil && len(list) > 1 {
+		list = slices.DeleteFunc(list, func(c candidate) bool { return c.address == source.address && c.key == source.key })
+	}
+	return list[r.env.Rand().IntN(len(list))]
 }
 
 // rootAsks reports whether a stale root tries another replica this time. Only those of very many small depots take turns.
