@@ -55,6 +55,9 @@ type conn struct {
 	health   wire.Health
 	healthAt time.Duration
 	told     wire.Frame // the last of this replica's own
+	// followsFrom is the last head from which it asked for the log, until that is judged. onLog is the verdict.
+	followsFrom *wire.SyncSummary
+	onLog       bool
 	// toldStandby is the last wire.Standby that a signer was sent.
 	toldStandby wire.Frame
 	// head is the last that a replica has told, or nil. It was last told toldHead, in the tick toldHeadAt.

@@ -257,6 +257,7 @@ func (r *Replica) tick() {
 // received sorts a message by who may send it.
 func (r *Replica) received(from *conn, message wire.Message) {
 	r.noteForCanvass(from, message)
+	from.noteFollower(message)
 	handled := r.bridge.Handle(from.link, message) || r.feed.Handle(from.link, message) ||
 		from.role != roleStranger && r.handleStamps(from, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||

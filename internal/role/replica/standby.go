@@ -16,13 +16,27 @@ func (l *links) noteStandby(c *conn) {
 	}
 }
 
+// noteFollower hears only of those who may read the log, since the guard takes Follow out of a stranger's message.
+func (c *conn) noteFollower(message wire.Message) {
+	if m, is := message.(*wire.Have); is && m.Follow != 0 && !c.onLog {
+		c.followsFrom = &m.SyncSummary
+	}
+}
+
+// standbyKeys leaves out a signer of another network or branch, which could never vote.
 func (l *links) standbyKeys() *wire.Standby {
 	l.standby = slices.DeleteFunc(l.standby, func(c *conn) bool {
 		return c.closed || c.role != roleStranger || l.r.ticks > c.heard+silentTicks
 	})
 	var m wire.Standby
 	for _, c := range l.standby {
-		m.Keys = append(m.Keys, c.key)
+		if c.followsFrom != nil {
+			own, err := l.r.ledger.HeadAt(c.followsFrom.Height)
+			c.onLog, c.followsFrom = err == nil && [8]byte(own.Hash[:]) == c.followsFrom.Head, nil
+		}
+		if c.onLog {
+			m.Keys = append(m.Keys, c.key)
+		}
 	}
 	return &m
 }

@@ -10,16 +10,16 @@ import (
 )
 
 // checkQuorum holds back a change of the votes after which the running signers could seal nothing, since no later change
-// could undo that. It goes by the replicas' word, so it never holds back a removal.
+// could undo that. It goes by the replicas' word, so it never holds back a stolen signer's removal.
 func (s *Signer) checkQuorum(next *trust.Authority) error {
 	current := s.state().Authority()
-	sameVotes := !slices.ContainsFunc(next.ActiveIDs(), func(id trust.SignerID) bool { return next.Weight(id) != current.Weight(id) })
-	if sameVotes && next.Quorum() <= current.Quorum() || len(current.NewHandOvers(next)) > 0 {
+	sameVotes := !slices.ContainsFunc(slices.Concat(current.ActiveIDs(), next.ActiveIDs()), func(id trust.SignerID) bool { return next.Weight(id) != current.Weight(id) })
+	if sameVotes && next.Quorum() <= current.Quorum() || s.removesStolen(&trust.Change{Authority: *next}) {
 		return nil
 	}
 	votes, absent := 0, []string{}
 	for _, id := range next.ActiveIDs() {
-		if slices.ContainsFunc(s.client.Links(), func(replica node.Link) bool { return s.mayRun(replica, id, next.Signers[id].SealingKey) }) {
+		if slices.ContainsFunc(s.client.Links(), func(replica node.Link) bool { return s.saidToVote(replica, id, next.Signers[id].SealingKey) }) {
 			votes += next.Weight(id)
 		} else if next.Weight(id) > 0 {
 			absent = append(absent, next.Signers[id].Name)
@@ -28,14 +28,14 @@ func (s *Signer) checkQuorum(next *trust.Authority) error {
 	if votes >= next.Quorum() {
 		return nil
 	}
-	return fmt.Errorf("a seal would then take %d votes, and signers with only %d are running; it waits until more of these reach the replicas: %s",
+	return fmt.Errorf("a seal would then take %d votes, and signers with only %d could vote; it waits until more of these follow this network's log: %s; remove any that are lost for good",
 		next.Quorum(), votes, strings.Join(absent, ", "))
 }
 
-// mayRun gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers, and holds nothing back.
-func (s *Signer) mayRun(replica node.Link, id trust.SignerID, sealingKey trust.PublicKey) bool {
+// saidToVote gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers.
+func (s *Signer) saidToVote(replica node.Link, id trust.SignerID, sealingKey trust.PublicKey) bool {
 	health, standby := s.replicasSay[replica], s.standby[replica]
-	return health != nil && (standby == nil || slices.Contains(health.Voters, id) || slices.Contains(health.Idlers, id) || slices.Contains(standby.Keys, sealingKey))
+	return health != nil && slices.Contains(health.Voters, id) || standby != nil && slices.Contains(standby.Keys, sealingKey)
 }
 
 // resumeChanges follows each word of a replica on who runs.

@@ -1,11 +1,17 @@
 package signer
 
 import (
+	"net/netip"
+	"strings"
 	"testing"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 func TestAnAdditionWaitsUntilAQuorumWouldBeRunning(t *testing.T) {
@@ -20,4 +26,77 @@ func TestAnAdditionWaitsUntilAQuorumWouldBeRunning(t *testing.T) {
 	c.addSigner(4, kvtest.NewMemory())
 	added.must()
 	c.enrol(0, 1)
+}
+
+// wantHeld checks that the one open proposal waits for some signer, and that the log goes on meanwhile.
+func (c *cluster) wantHeld(absent string) {
+	c.t.Helper()
+	c.world.Run(3 * holdingsInterval)
+	if open := c.signers[0].Proposals(); len(open) != 1 || open[0].Problem == nil || !strings.Contains(open[0].Problem.Error(), absent) {
+		c.t.Fatalf("in epoch %d the open proposals are %+v", c.head().Authority().Epoch, open)
+	}
+	c.enrol(0, 1)
+}
+
+func (c *cluster) orderRemoval(id trust.SignerID, how proposal.Removal) *result[ledger.Receipt] {
+	c.t.Helper()
+	how.Signer = c.head().Authority().Signers[id].Name
+	return c.submit(1, c.approve(c.propose(0, Draft{Edit: proposal.Edit{Remove: []proposal.Removal{how}}}).must(), 1))
+}
+
+func sixSignersWithTwoLost(t *testing.T) *cluster {
+	c := newCluster(t, 6)
+	c.signers[4].node.Crash()
+	c.signers[5].node.Crash()
+	c.world.Run(holdingsInterval)
+	return c
+}
+
+func TestARetirementThatWouldEndTheQuorumWaitsForALostSignersRemoval(t *testing.T) {
+	c := sixSignersWithTwoLost(t)
+	c.orderRemoval(3, proposal.Removal{})
+	c.wantHeld(c.head().Authority().Signers[5].Name)
+	c.orderRemoval(5, proposal.Removal{}).must()
+	c.await("the retirement", func() bool { return c.head().Authority().Active(3) == nil })
+	c.enrol(0, 1)
+}
+
+func TestAStolenSignersRemovalNeverWaitsForTheReplicasWord(t *testing.T) {
+	c := sixSignersWithTwoLost(t)
+	c.orderRemoval(3, proposal.Removal{Stolen: true, CutOff: new(uint64)}).must()
+}
+
+func TestAnAdditionDoesNotCountSignersOfAnotherNetwork(t *testing.T) {
+	c := newCluster(t, 4)
+	cards := []trust.Signer{c.net.NewSigner(), c.net.NewSigner(), c.net.NewSigner()}
+	keys, trial := c.net.Signers[4], trusttest.New(2, 4).Genesis
+	c.world.Add("of-a-trial", netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
+		_, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: kvtest.NewMemory(), Genesis: trial, Coordinators: c.head().Authority().Coordinators})
+		c.check(err)
+		return nil
+	})
+	c.submit(1, c.approve(c.propose(0, Draft{Edit: proposal.Edit{AddSigners: cards}}).must(), 1))
+	c.wantHeld(cards[0].Name)
+}
+
+func TestOnlyAReplicasWordForASignerCountsThatSigner(t *testing.T) {
+	c := newCluster(t, 4)
+	c.world.Run(holdingsInterval)
+	s := c.signers[0]
+	larger, smaller := s.state().Authority().Next(), s.state().Authority().Next()
+	larger.Signers = append(larger.Signers, c.net.NewSigner(), c.net.NewSigner(), c.net.NewSigner())
+	smaller.Signers[3].HandOver = &trust.HandOver{}
+	larger.FitPolicy()
+	smaller.FitPolicy()
+	clear(s.standby) // as replicas of 0.9.0 leave it
+	c.check(s.checkQuorum(&smaller))
+	if s.checkQuorum(&larger) == nil {
+		t.Error("signers count of which no replica has said anything")
+	}
+	for link := range s.replicasSay {
+		s.replicasSay[link] = &wire.Health{Voters: []trust.SignerID{0, 3}, Idlers: []trust.SignerID{1, 2}}
+	}
+	if s.checkQuorum(&smaller) == nil {
+		t.Error("signers count that run and cannot vote")
+	}
 }
