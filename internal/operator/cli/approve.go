@@ -154,6 +154,9 @@ A cold signer approves by file, with no network and no running process:
 					return taken{Review: result.Review}, err
 				})
 			}
+			if genesisFile != "" || passphraseFile != "" {
+				return invalid("--genesis and --passphrase-file go with --offline")
+			}
 			client := a.signer()
 			return a.eachProposal(client, args, func(arg string) (taken, error) { return a.approveOnline(client, arg) })
 		}),

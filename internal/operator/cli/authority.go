@@ -69,6 +69,7 @@ func (f *removalFlags) bind(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.keep, "keep", nil, "the `identity` of a machine vouched for after the cut-off that is known to be good (repeatable)")
 	flags.BoolVar(&f.release, "release", false, "let back in the machines that its unsealed revocations block, instead of revoking them")
 	f.keepCSV.bind(cmd, "keep-csv", "a CSV `file` of such identities")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return refuseEmpty(cmd, "keep-csv") }
 }
 
 const removalHelp = `Run it on the signer that is to adopt the removed one's machines: one signature

@@ -28,6 +28,7 @@ Give the start of a token's ID, its label, or the token itself with --token-file
 
 A label or --depot ends every token that was issued with that label, or for that
 depot, so far. Later tokens work. --depot does not touch tokens that name no depot.`,
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "token-file") },
 		RunE: a.run(func(args []string) error {
 			if named := len(args) > 0 || tokenFile != ""; named == (len(depots) > 0) {
 				return invalid("give either the tokens' IDs or labels, or --token-file, or else --depot")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -69,7 +70,10 @@ func (node *Node) Keygen(ctx context.Context) error {
 func (node *Node) Start(flags ...string) error {
 	args := []string{string(node.Role), "run", "--dir", string(node.Dir)}
 	if node.Role == home.Agent {
-		args = append(args, "--userspace", "--listen", node.Listen())
+		args = append(args, "--userspace")
+		if !slices.Contains(flags, "--listen") {
+			args = append(args, "--listen", node.Listen())
+		}
 	}
 	log, err := os.OpenFile(node.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
