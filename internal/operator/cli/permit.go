@@ -169,11 +169,15 @@ func (a *app) permitList() *cobra.Command {
 			if err := a.requireCurrent(a.signer()); err != nil {
 				return err
 			}
+			status, err := a.runningStatus(a.signer())
+			if err != nil {
+				return err
+			}
 			held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
 			if err != nil {
 				return err
 			}
-			return a.print(held, func() {
+			return cmp.Or(a.print(held, func() {
 				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES", "SIGNER", "KEY", "MAY")
 				for _, p := range held.Permits {
 					ends := p.Expires.Format(time.RFC3339)
@@ -183,7 +187,7 @@ func (a *app) permitList() *cobra.Command {
 					table.Row(p.Label, cmp.Or(strings.Join(p.Depots, ", "), p.Depot), admit.Spending{Day: p.Day, Spent: p.Spent}.On(time.Now()).Spent, p.PerDay, ends, p.Issuer, short(p.Key), scopesText(p))
 				}
 				table.Flush()
-			})
+			}), checkSwitched(status.Authority, "permits"))
 		}),
 	})
 }
@@ -203,7 +207,9 @@ func (a *app) permitWithdraw() *cobra.Command {
 		Short:   "End a permit",
 		Long: `End a permit. A label names one of this signer's permits, and the start of a key
 names any signer's. The command succeeds once the log holds the withdrawal. If that
-cannot be sealed it exits with 5, and the signer keeps trying.`,
+cannot be sealed it exits with 5, and the signer keeps trying. If this signer has had a
+permit with the same label withdrawn before, --yes takes only the key, so that a late
+repeat spares the new permit.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			p, logged, err := a.findPermit(args[0])
@@ -233,14 +239,20 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 	other := func(p control.Permit) bool { return (!p.Own || !labelled(p)) && !proposal.NamesKey(name, p.Key) }
 	behind := a.catchUpWithin(service.Briefly)
 	held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
-	switch found := slices.DeleteFunc(slices.Clone(held.Permits), other); {
+	for _, namesake := range held.Permits {
+		if labelled(namesake) && other(namesake) {
+			a.note("%s has a permit with that label too, which is not withdrawn. Its key is %s.", namesake.Issuer, short(namesake.Key))
+		}
+	}
+	found := slices.DeleteFunc(held.Permits, other)
+	switch {
 	case err != nil:
 		return p, false, err
-	case len(found) == 1:
+	case len(found) == 1 && (!a.yes || !labelled(found[0]) || found[0].Withdrawn):
 		return found[0], false, nil
 	case len(found) > 1:
 		return p, false, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
-	case behind != nil:
+	case len(found) == 0 && behind != nil:
 		return p, false, fmt.Errorf("this signer knows no such permit, but %w", behind)
 	}
 	withdrawn, err := call(a, a.signer(), control.PermitsWithdrawnRoute, control.None{})
@@ -248,14 +260,15 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 		return p, false, err
 	}
 	withdrawn = slices.DeleteFunc(withdrawn, other)
-	if len(withdrawn) == 0 {
+	switch {
+	case len(found) == 1 && len(withdrawn) == 0:
+		return found[0], false, nil
+	case len(found) == 1:
+		return p, false, control.Errorf(control.Refused, "this may be a repeat, since an earlier permit with that label was withdrawn; nothing was changed").
+			WithHint("to end the present one, run `meshlock permit withdraw --yes %s`", short(found[0].Key))
+	case len(withdrawn) == 0:
 		return p, false, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
 			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
-	}
-	for _, namesake := range held.Permits {
-		if labelled(namesake) {
-			a.note("%s has a permit with that label too, which is not withdrawn. Its key is %s.", namesake.Issuer, short(namesake.Key))
-		}
 	}
 	return withdrawn[len(withdrawn)-1], true, nil
 }

@@ -63,11 +63,19 @@ func (r *tokenRow) admitsTo(depot string) bool {
 	return r.Depot == "" || slices.Contains([]string{trust.FoldName(r.Depot), trust.UnknownDepot(trust.DepotOf(r.Depot))}, trust.FoldName(depot))
 }
 
+// checkSwitched refuses to pass a list of tokens or permits for whole, while each signer knows only its own.
+func checkSwitched(authority *control.Authority, listed string) error {
+	if authority.Rules >= trust.RulesRecords {
+		return nil
+	}
+	return control.Errorf(control.Unavailable, "the list has only this signer's %s, since the network has not switched to version %d", listed, trust.RulesRecords).
+		WithHint("run the command on each of the other signers too")
+}
+
 // checkTokensComplete refuses to pass a list of tokens for whole, if it may lack some that work, or some of their uses.
 func (a *app) checkTokensComplete(authority *control.Authority, tokens []control.Token) error {
-	if authority.Rules < trust.RulesRecords {
-		return control.Errorf(control.Unavailable, "the list has only this signer's tokens, since the network has not switched to version %d", trust.RulesRecords).
-			WithHint("run the command on each of the other signers too")
+	if err := checkSwitched(authority, "tokens"); err != nil {
+		return err
 	}
 	var issued []uint64
 	for _, t := range tokens {
