@@ -85,6 +85,7 @@ func (r *reader) follow(text string) {
 
 func (r *reader) run(node *localnet.Node, line string) {
 	line = strings.NewReplacer("$(hostname)", node.Name, " ID", " "+r.proposal, "/var/lib/meshlock/"+string(node.Role), string(node.Dir)).Replace(line)
+	line = strings.ReplaceAll(line, "10.0.0.", "replica") // the addresses that deployment.md gives them
 	line = hostPort.ReplaceAllStringFunc(line, func(address string) string {
 		name, port, _ := strings.Cut(address, ":")
 		return r.host(name).IP.String() + ":" + port
@@ -166,9 +167,16 @@ func (r *reader) requireReplicas(names ...string) {
 
 func TestDailyOperation(t *testing.T) {
 	r := newReader(t)
-	r.follow(readAll(t, "../docs/operations.md"))
+	page := readAll(t, "../docs/operations.md")
+	replaced := regexp.MustCompile(`replica replace (\S+)`).FindStringSubmatch(page)[1]
+	if !strings.Contains(readAll(t, "../docs/deployment.md"), "--address "+replaced) {
+		t.Errorf("deployment.md makes no replica at %s", replaced)
+	}
+	r.shell(r.host("bob"), "meshlock revoke laptop1") // as deployment.md ends
+	r.follow(page)
 	r.host("replica3").Kill()
-	r.requireWorking()
+	r.shell(r.host("web1"), "meshlock rotate")
+	r.shell(r.host("laptop2"), "meshlock ping web1")
 	r.requireSigner("vault", control.SignerCurrent)
 	r.requireSigner("dave", control.SignerRetired)
 	r.requireReplicas("replica1", "replica2", "replica4")
