@@ -22,8 +22,8 @@ func (a *app) revokedByLastClosure(client *control.Client, depots []string) (rev
 		closed, err := call(a, client, control.LastClosingRoute, depot)
 		if err != nil && !control.IsOtherRelease(err) {
 			return nil, err
-		} else if closed > 0 && !slices.ContainsFunc(all, func(m control.Machine) bool { return m.Admitted > closed }) {
-			revoked = append(revoked, slices.DeleteFunc(all, func(m control.Machine) bool { return m.Revoked == nil || m.Revoked.Height <= closed })...)
+		} else if closed.Height > 0 && !closed.Lost && !slices.ContainsFunc(all, func(m control.Machine) bool { return m.Admitted > closed.Height }) {
+			revoked = append(revoked, slices.DeleteFunc(all, func(m control.Machine) bool { return m.Revoked == nil || m.Revoked.Height <= closed.Height })...)
 		}
 	}
 	return revoked, nil

@@ -19,19 +19,23 @@ func (a *app) refuseLateRepeat(client *control.Client, depots []string, machines
 		if control.IsOtherRelease(err) { // a signer of 0.9.0 knows of no closing
 			return nil
 		}
-		if err == nil && closed > 0 && tokens == nil {
+		if err == nil && closed.Height > 0 && tokens == nil {
 			tokens, err = call(a, client, control.TokenListRoute, control.None{})
 		}
 		if err != nil {
 			return err
-		} else if closed == 0 {
+		} else if closed.Height == 0 {
 			continue
 		}
-		earlier, later := splitAtClosure(machines, depot, closed)
-		leftOver = append(leftOver, earlier...)
+		earlier, later := splitAtClosure(machines, depot, closed.Height)
+		when := fmt.Sprintf("the tokens for depot %q were withdrawn at height %d", depot, closed.Height)
+		if closed.Lost {
+			when = fmt.Sprintf("depot %q may have been closed in the blocks that are lost from height %d on", depot, closed.Height)
+		} else {
+			leftOver = append(leftOver, earlier...)
+		}
 		if live := countLive(tokens, depot); later+live > 0 {
-			reopened = append(reopened, fmt.Sprintf("the tokens for depot %q were withdrawn at height %d, and it has since gained %s and %s",
-				depot, closed, terminal.Count(later, "machine"), terminal.Count(live, "live token")))
+			reopened = append(reopened, fmt.Sprintf("%s, and it has since gained %s and %s", when, terminal.Count(later, "machine"), terminal.Count(live, "live token")))
 		}
 	}
 	if len(reopened) == 0 {

@@ -21,7 +21,7 @@ func closeDepot(t *testing.T, depot string, closed uint64, machines control.Mach
 	var asked *atomic.Pointer[control.Withdrawal]
 	code, said = standIn(t, home.Signer, func(server *control.Server) {
 		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
-		answer(server, control.LastClosingRoute, closed)
+		answer(server, control.LastClosingRoute, control.Closing{Height: closed})
 		answer(server, control.TokenListRoute, tokens)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {

@@ -15,8 +15,8 @@ var (
 	TokenFindEachRoute = Route[[]string, [][]Token]{Path: "/v1/tokens/named-each"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
-	// LastClosingRoute returns the height of the last `depot close` of a depot, or 0 if there is none.
-	LastClosingRoute = Route[string, uint64]{Path: "/v1/tokens/last-closing"}
+	// LastClosingRoute finds the last `depot close` of a depot.
+	LastClosingRoute = Route[string, Closing]{Path: "/v1/tokens/last-closing"}
 	// PursueRoute returns once the request is on the signer's disk.
 	PursueRoute = Route[Pursuit, None]{Path: "/v1/tokens/pursue"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.

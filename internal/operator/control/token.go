@@ -80,6 +80,13 @@ type Withdrawal struct {
 	Closing bool `json:"closing,omitempty"`
 }
 
+// A Closing is the last `depot close` of a depot. Its Height is 0 if there is none.
+type Closing struct {
+	Height uint64 `json:"height"`
+	// Lost says that none is known, but that blocks are lost from Height on.
+	Lost bool `json:"lost,omitempty"`
+}
+
 // A Pursuit has a signer that lacks a quorum withdraw tokens once it is back, if they were issued before a time.
 type Pursuit struct {
 	Depots []string `json:"depots,omitempty"`

@@ -31,7 +31,10 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
 		return judgeTokens(ctx, s, asked)
 	})
-	handle(server, s, control.LastClosingRoute, func(k signerRole, depot string) (uint64, error) { return k.role.Book().LastClosing(depot), nil })
+	handle(server, s, control.LastClosingRoute, func(k signerRole, depot string) (control.Closing, error) {
+		height, lost := k.role.Book().LastClosing(depot)
+		return control.Closing{Height: height, Lost: lost}, nil
+	})
 	handleStored(server, s, control.PursueRoute, func(k signerRole, p control.Pursuit) (control.None, error) {
 		return control.None{}, k.role.Book().Pursue(admit.Pursuit(p))
 	})

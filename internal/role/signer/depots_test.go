@@ -315,7 +315,7 @@ func TestEverySignerTellsTheLastClosingOfADepotFromAWithdrawal(t *testing.T) {
 	for _, closing := range []bool{false, true, false, true} {
 		receipt := c.endSoFar(0, admit.Withdrawal{Depots: []string{"york"}, Closing: closing}).must()
 		c.settle()
-		got := c.signers[1].Book().LastClosing("York")
+		got, _ := c.signers[1].Book().LastClosing("York")
 		if closing && (got <= want || got > receipt.Head.Height) || !closing && got != want {
 			t.Errorf("after height %d the last closing is at %d, and was at %d", receipt.Head.Height, got, want)
 		}

@@ -52,6 +52,9 @@ func (b *Book) CaughtUp() {
 
 // Advanced follows each new head, which may be the one that switches to records.
 func (b *Book) Advanced() {
+	if b.endings.turnedAway {
+		b.resumeEndings()
+	}
 	if b.migration.state == migrationDue {
 		b.migrate()
 	}

@@ -129,7 +129,8 @@ func (b *Book) recorded() iter.Seq[trust.RecordedToken] {
 }
 
 func (b *Book) describeRecorded(token trust.RecordedToken, now time.Time) TokenInfo {
-	info := b.describe(token.Signer, token.TokenTerms, b.lapsed(token.Logged, token.Key) || b.closed(token), now)
+	closed := b.cfg.registry().Closed(token) || b.endings.closures.Closed(token) && b.IsOwn(token.Signer)
+	info := b.describe(token.Signer, token.TokenTerms, b.lapsed(token.Logged, token.Key) || closed, now)
 	if !token.Batch().Migrated {
 		info.Issued = token.Height
 	}
@@ -143,11 +144,12 @@ func (b *Book) lapsed(logged *trust.Logged, key trust.PublicKey) bool {
 }
 
 // describe judges a token. Ended says that something other than a withdrawal of its key has withdrawn it.
+// An unsealed withdrawal counts only for this signer's own tokens, since another issuer has yet to hear of it.
 func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, now time.Time) TokenInfo {
 	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
 	info.Used = b.cfg.Ledger.Directory().Token(t.Key).Uses
 	switch {
-	case ended || b.withdrawn(t.Key):
+	case ended, b.cfg.Ledger.Directory().Token(t.Key).Withdrawn, b.endings.keys[t.Key] && b.IsOwn(issuer):
 		info.Refusal = trust.ErrTokenWithdrawn
 	case info.Used >= info.Uses:
 		info.Refusal = trust.ErrTokenUsedUp

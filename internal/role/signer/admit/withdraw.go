@@ -2,6 +2,7 @@ package admit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,11 +19,15 @@ import (
 // let the signer go on trying after a restart. No command succeeds before the log has its update, so losing them is safe.
 const endingPrefix = "Se"
 
+const endingsAtOnce = 256
+
 // endings are the withdrawals and closures that this signer was asked for. It honours them before they are sealed.
 type endings struct {
 	unsealed []trust.Update
 	keys     map[trust.PublicKey]bool
 	closures trust.Registry
+	// turnedAway says that the signer's queue had no room for some, so the next head submits them again.
+	turnedAway bool
 }
 
 // A Withdrawal names tokens and permits to end, whoever issued them.
@@ -101,14 +106,18 @@ func (b *Book) withFullNames(depots []string) []string {
 // that the closure beside it spares, and is the record that a closing under 0.8.0 has too.
 func closingMark(depot string) *trust.Closure { return &trust.Closure{Depot: depot} }
 
-// LastClosing returns the height at which a depot was last closed, or 0 if it never was.
-func (b *Book) LastClosing(depot string) uint64 {
+// LastClosing returns the height at which a depot was last closed, or 0 if it never was. Where only lost blocks
+// could tell, it returns the first of those, since a closing that waited for approvals leaves no trace in the roster.
+func (b *Book) LastClosing(depot string) (height uint64, lost bool) {
 	for _, logged := range slices.Backward(b.cfg.Ledger.Records()) {
 		if k, is := logged.Record.(*trust.Closure); is && *k == *closingMark(k.Depot) && SameDepot(k.Depot, depot) {
-			return logged.Height
+			return logged.Height, false
 		}
 	}
-	return 0
+	if gap := b.cfg.Ledger.NextGap(0); gap != nil {
+		return gap.After + 1, true
+	}
+	return 0, false
 }
 
 func withdrawals(keys []trust.PublicKey) []trust.Update {
@@ -126,12 +135,21 @@ func (b *Book) end(updates []trust.Update, done func(ledger.Receipt, error)) {
 	b.submitEndings(updates, done)
 }
 
+// submitEndings goes part by part, since the signer's queue is bounded and admissions and revocations need it too.
 func (b *Book) submitEndings(updates []trust.Update, done func(ledger.Receipt, error)) {
-	b.cfg.submitAll(updates, func(receipt ledger.Receipt, err error) {
-		if _, refused := errors.AsType[trust.Refusal](err); err == nil || refused {
-			b.forgetEndings(updates)
+	part := updates[:min(len(updates), endingsAtOnce)]
+	b.cfg.submitAll(part, func(receipt ledger.Receipt, err error) {
+		if _, refused := errors.AsType[trust.Refusal](err); err != nil && !refused {
+			b.endings.turnedAway = b.endings.turnedAway || errors.Is(err, retry.ErrBusy)
+			done(receipt, err)
+			return
 		}
-		done(receipt, err)
+		b.forgetEndings(part)
+		if len(part) == len(updates) {
+			done(receipt, err)
+			return
+		}
+		b.submitEndings(updates[len(part):], func(last ledger.Receipt, later error) { done(last, cmp.Or(err, later)) })
 	})
 }
 
@@ -178,6 +196,7 @@ func (b *Book) loadEndings() error {
 
 // resumeEndings submits again what a restart interrupted. Sealing one of them twice changes nothing.
 func (b *Book) resumeEndings() {
+	b.endings.turnedAway = false
 	b.submitEndings(slices.Clone(b.endings.unsealed), func(ledger.Receipt, error) {})
 }
 
