@@ -108,8 +108,9 @@ func (m *machine) rotate(ctx context.Context, mayFail bool) (*trust.Credential, 
 // resumes reports whether the agent by itself finished a rotation that a crash had interrupted.
 func (l *life) resumes(ctx context.Context, wanted uint32) bool {
 	generation := func() uint32 { return l.credential.Load().Generation }
-	if before := generation(); before < wanted && l.isRotating() {
-		l.waitFor(ctx, func() bool { return generation() > before || l.life.Load() != l })
+	// An agent is still rotating after it has switched keys, until its disk has that head. So no later switch need come.
+	for generation() < wanted && l.life.Load() == l && l.isRotating() && ctx.Err() == nil {
+		remote.Sleep(ctx, 10*time.Millisecond)
 	}
 	return generation() >= wanted
 }
