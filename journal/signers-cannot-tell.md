@@ -35,6 +35,16 @@ Later work (a2454cdd, `journal/one-budget.md`) gave both kinds one room. That ne
 On real processes a later restart did the same, and [that is fixed](bugs/bug-K13-restart-enforces-a-refused-denial.md). What remains takes a restart between a denial and the head that follows it.
 A stolen founder's key at an old head is a stolen quorum there, and can show that machine any history.
 
+## storm-9: a stricter removal that comes second spares a kept machine
+
+A removal that keeps some machines is sealed. A stricter one then turns up, approved in the same epoch, which keeps none. The log cannot take a vouch back, so only a revocation would shut those machines out, and that is for good.
+
+1. Its approvers had found an intruder among the kept machines.
+2. It is a first draft, from before anybody had listed the good machines, and a signer that was behind has completed it.
+
+Approvals have no date. Revoking unasked would erase up to 1,000 good machines in the second run, though nobody approved a revocation. So the cut-off moves, and the kept machines stay.
+No alarm says so, which could be mended. `storm/late-stricter-removal-spares-a-kept-machine` is the expected failure.
+
 ## K63: a cut of the budget ends a denial
 
 A machine holds two denials by one signer. The log then shows a budget of one, spent on the first.
