@@ -15,7 +15,7 @@
 //
 // No date, change of authority or proof of theft lifts it. If its signer is removed, or its machine is named as a
 // relay, it becomes a leftover: the node still enforces it, no longer passes it on, and reports it until a person
-// revokes or releases the machine.
+// revokes or releases the machine. The same holds if a restore of the servers has lost its signer (branches.go).
 //
 // # A stolen key blocks one budget
 //

@@ -121,21 +121,21 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 	if !bySingleSigner(e.Denial) {
 		_, err := set.signersOf(e.Denial, set.whole)
 		switch {
-		case err == nil:
+		case err == nil && !set.foreign(e):
 			return open, true
 		case e.Kind == trust.DenyRemoval:
 			return ended, !set.stale(e)
 		case e.Kind == trust.DenyRelease:
 			// No leader can be given a release whose approvals have stopped counting. A signer that kept it would
 			// refuse every block with one of its denials. It stays only while the head may yet show it sealed.
-			return leftover, set.aboveHead(e) || e.CheckSigners(set.whole.Authority()) == nil
+			return leftover, set.aboveHead(e) || e.CheckSigners(set.whole.Authority()) == nil && !set.foreign(e)
 		default:
 			return leftover, true
 		}
 	}
 	removed := handOver(set.head.Authority(), e.Signer) != nil
 	switch {
-	case e.state == waiting && (removed || set.namesRelay(e.Denial)):
+	case e.state == waiting && (removed || set.foreign(e) || set.namesRelay(e.Denial)):
 		// The node has not taken it yet, and takes nothing from a removed key or against a relay. No leader can seal
 		// such a denial, so it would block its machine for good on every node that was catching up.
 		return 0, false
@@ -146,6 +146,8 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 		return waiting, true
 	case e.state == ended:
 		return ended, recent(e.endedAt, set.whole)
+	case set.foreign(e):
+		return leftover, true
 	case set.endedByLog(e.Denial):
 		return ended, true
 	}
@@ -181,11 +183,11 @@ func (set *Set) settled(d *trust.Denial) bool {
 }
 
 // endedByLog reports whether the whole head shows a single signer's denial released, or its signer's budget spent on other machines.
-// A node that was behind may have taken a denial on the chance of a refill. If the denial's epoch began with the budget spent, there was none.
+// A node that was behind may have taken a denial on the chance of a refill. If the denial's epoch began with the budget spent, there was none on this branch.
 func (set *Set) endedByLog(d *trust.Denial) bool {
 	if d.Kind == trust.DenySingleSigner && int(d.Epoch) < len(set.whole.Epochs) {
 		opening := &set.whole.Epochs[d.Epoch].Summary
-		if opening.DenialsFrom(d.Signer) > 0 && opening.Tallies[d.Signer].Spent >= opening.Authority.Policy.Budget {
+		if opening.DenialsFrom(d.Signer) > 0 && opening.Tallies[d.Signer].Spent >= opening.Authority.Policy.Budget && !set.refillMayBeLost(d, opening) {
 			return true
 		}
 	}

@@ -42,6 +42,9 @@ type entry struct {
 	lifted []*trust.Denial
 	// void is kept once it is set, because a recovery empties the log of discards for a while.
 	void bool
+	// failedCheck says that the signatures are not those of the keys checkedBy: see foreign.
+	failedCheck bool
+	checkedBy   []trust.PublicKey
 }
 
 func (e *entry) inForce() bool { return e != nil && (e.state == open || e.state == leftover) }
@@ -157,7 +160,7 @@ func (set *Set) place(e *entry) {
 }
 
 func (set *Set) placeRevocation(e *entry) {
-	if e.Kind == trust.DenySingleSigner {
+	if e.Kind == trust.DenySingleSigner && !set.foreign(e) {
 		set.taken[e.Signer] = append(set.taken[e.Signer], e)
 	}
 	e.left = 0

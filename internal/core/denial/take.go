@@ -197,7 +197,7 @@ func (set *Set) Restore(denials []*trust.Denial) {
 			e.state = waiting
 		}
 		// A store may keep a released denial for a while. That is told from an overtaken one only by the tally.
-		if bySingleSigner(d) && set.endedByLog(d) && !set.spentAll(d.Signer) {
+		if bySingleSigner(d) && set.endedByLog(d) && !set.spentAll(d.Signer) && !set.foreign(e) {
 			set.forget(e)
 		}
 	}

@@ -53,7 +53,7 @@ func (set *Set) fateOf(e *entry) Fate {
 		return Overtaken
 	case set.aboveHead(e):
 		return Pending
-	case e.state == leftover, e.Kind == trust.DenySingleSigner && set.unaffordable(e.Denial):
+	case e.state == leftover, e.Kind == trust.DenySingleSigner && (set.unaffordable(e.Denial) || set.awaitsLostRefill(e.Denial)):
 		return Unsealed
 	default:
 		return Pending
@@ -115,7 +115,7 @@ func (set *Set) Overspent() (ids []trust.SignerID) {
 				beyond = append(beyond, e.Denial)
 			}
 		}
-		if slices.ContainsFunc(beyond, func(d *trust.Denial) bool { return !set.budgetCutSince(d.Epoch) }) {
+		if slices.ContainsFunc(beyond, func(d *trust.Denial) bool { return !set.budgetCutSince(d.Epoch) && !set.awaitsLostRefill(d) }) {
 			ids = append(ids, id)
 		}
 	}

@@ -72,7 +72,7 @@ func (set *Set) Sealable() (updates []trust.Update) {
 	}
 	slices.SortFunc(revocations, byArrival)
 	for _, e := range revocations {
-		if e.state == open && !set.unaffordable(e.Denial) {
+		if e.state == open && !set.unaffordable(e.Denial) && !set.awaitsLostRefill(e.Denial) {
 			updates = append(updates, trust.NewSealedDenial(e.Denial))
 		}
 	}

@@ -140,10 +140,17 @@ func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trai
 		return "remove signer " + ours.Name
 	case removed && theirs.HandOver.Stolen && (!ours.HandOver.Covers(theirs.HandOver) || ours.HandOver.CutOff.Height > fork):
 		return fmt.Sprintf("remove signer %s as stolen, with a cut-off no later than height %d", ours.Name, min(theirs.HandOver.CutOff.Height, fork))
+	case before != nil && movedLater(before.HandOver, theirs.HandOver, fork) && ours.HandOver.CutOff == before.HandOver.CutOff:
+		return fmt.Sprintf("move the cut-off of signer %s to height %d", ours.Name, min(theirs.HandOver.CutOff.Height, fork))
 	case before != nil && theirs.HandOver == nil && ours.HandOver == nil && theirs.Votes != before.Votes && ours.Votes == before.Votes:
 		return fmt.Sprintf("give signer %s %d votes", ours.Name, theirs.Votes)
 	}
 	return ""
+}
+
+// movedLater reports whether a correction has let in machines that a stolen signer admitted before the fork.
+func movedLater(before, after *trust.HandOver, fork uint64) bool {
+	return before != nil && before.Stolen && after != nil && min(after.CutOff.Height, fork) > before.CutOff.Height
 }
 
 func signerWith(a *trust.Authority, key trust.PublicKey) *trust.Signer {

@@ -118,6 +118,25 @@ func TestALostCorrectionOfACutOffMustBeRepeated(t *testing.T) {
 	}
 }
 
+func TestALostMoveOfACutOffToALaterHeightMustBeRepeated(t *testing.T) {
+	var live, lost branch
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5)
+		b.BeginRun("founding")
+		b.Enrol(0, "oslo", 1)
+		b.Commit(b.Remove(0, 1, 1, true))
+	}
+	live.BeginRun("restored")
+	lost.Commit(lost.Remove(0, 1, 2, true))
+	if got := Unrepeated(&live.State.Trail, &lost.State.Trail); !slices.Equal(got, []string{"move the cut-off of signer signer-0 to height 2"}) {
+		t.Errorf("approvers are asked for %q", got)
+	}
+	live.Commit(live.Remove(0, 1, 2, true))
+	if got := Unrepeated(&live.State.Trail, &lost.State.Trail); got != nil {
+		t.Errorf("once it is repeated, approvers are asked for %q", got)
+	}
+}
+
 func TestALaterCutOffDoesNotKeepAnEarlierOne(t *testing.T) {
 	live, lost := parted()
 	lost.Commit(lost.Remove(0, 1, 1, true))

@@ -107,8 +107,7 @@ type link struct {
 	toldRemovals bool
 	// passed counts the new denials that it has been sent while the link was not a standing one.
 	passed int
-	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
-	forger bool
+	doubts doubts
 	// owed are the denials that it gets at the next repair.
 	owed []*trust.Denial
 	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
@@ -182,7 +181,7 @@ func (b *Board) HoldsAllOf(p *neighbour.Peer) bool {
 
 // Wants reports whether a denial that a peer has announced is worth fetching. Late depots go on offering those that a head has settled here.
 func (b *Board) Wants(p *neighbour.Peer, id trust.Hash) bool {
-	return !b.links.Of(p).forger && b.denials.Get(id) == nil && !slices.Contains(b.spent, nameOf(id))
+	return b.table.Env.Uptime() >= b.links.Of(p).doubts.largeUntil && b.denials.Get(id) == nil && !slices.Contains(b.spent, nameOf(id))
 }
 
 // Settle follows the start and each new head. The store forgets the denials that the head has ended, and those that it has brought into force are enforced.

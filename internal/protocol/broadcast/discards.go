@@ -1,8 +1,6 @@
 package broadcast
 
 import (
-	"errors"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
@@ -32,12 +30,12 @@ func (b *Board) refute(p *neighbour.Peer, d *trust.Denial) {
 
 // TakeDiscard passes any news on to every link, since the void denial has gone the same way.
 func (b *Board) TakeDiscard(from *neighbour.Peer, m *wire.Discarded) {
-	l := b.links.Of(from)
-	if l.forger {
+	l, now := b.links.Of(from), b.table.Env.Uptime()
+	if now < l.doubts.until[m.Discard.Signer] {
 		return
 	}
 	news, err := b.denials.AddDiscard(b.table.Verifier, &m.Discard)
-	l.forger = errors.Is(err, trust.ErrBadSignature)
+	l.doubts.note(m.Discard.Signer, err, false, now)
 	if !news {
 		return
 	}

@@ -24,12 +24,12 @@ func (b *Board) Deny(d *trust.Denial) error { return b.takeDenial(nil, d) }
 
 // Take takes a denial that a peer has sent.
 func (b *Board) Take(from *neighbour.Peer, d *trust.Denial) {
-	l := b.links.Of(from)
-	if l.forger {
+	l, signer, now := b.links.Of(from), newestSigner(d), b.table.Env.Uptime()
+	if now < l.doubts.until[signer] {
 		return
 	}
 	// Any other refusal may be down to the heads, or to what this node already holds.
-	l.forger = errors.Is(errors.Join(b.takeDenial(from, d), b.takeSealed(d)), trust.ErrBadSignature)
+	l.doubts.note(signer, errors.Join(b.takeDenial(from, d), b.takeSealed(d)), d.Kind != trust.DenySingleSigner, now)
 }
 
 func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {

@@ -81,6 +81,11 @@ func (r *rivals) Rivals() []*trust.State {
 	return r.held
 }
 
+// Contested reports whether a server holds a rival head, or is getting the roster of one.
+func (r *rivals) Contested() bool {
+	return len(r.Rivals()) > 0 || slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return r.env.Uptime()-f.heardAt <= fetchSilence })
+}
+
 // Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
 // signers vouch for that head, so a thief may have made it up, to have machines revoked.
 // It also names the signers that sealed the head, and reports nothing once they have all been removed as stolen.

@@ -79,7 +79,7 @@ func (g *reign) reviewDispute() {
 	}
 	name := g.nameOf(g.change())
 	other := func(s *submission) bool { return s.update.Change == nil || g.nameOf(s.update) != name }
-	othersWait := slices.ContainsFunc(g.pool.queued(), other) || len(g.feed.Denials().Sealable()) > 0
+	othersWait := slices.ContainsFunc(g.pool.queued(), other) || len(g.sealable()) > 0
 	if g.env.Uptime()-g.dispute.since >= max(firstPatience, g.setbackOf(g.change()).patience) && othersWait {
 		g.env.Log().Warn("building the block again without its change", "error", errDisputed)
 		g.setChangeAside()

@@ -40,6 +40,8 @@ type reign struct {
 	ignored, carried int
 	beacon           beaconRound
 	binder           binder
+	// postdatedUntil is the tick until which postdated denials wait, or 0 while there are none.
+	postdatedUntil int
 }
 
 func newReign(r *Replica) *reign {
@@ -147,7 +149,7 @@ func (g *reign) tick() {
 	if sealed := g.driver.Sealed(); busy && sealed != nil {
 		g.store(sealed)
 	}
-	if g.ticks%ticksPerSecond == 0 && g.owesSeal() || g.ticks == g.denialsAside.until {
+	if g.ticks%ticksPerSecond == 0 && g.owesSeal() || g.ticks == g.denialsAside.until || g.ticks == g.postdatedUntil {
 		g.considerSoon()
 	}
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
@@ -205,7 +207,7 @@ func (g *reign) consider() {
 	}
 	g.end()
 	backlog := g.pool.backlog(g.head())
-	backlog.urgent = backlog.urgent || len(g.feed.Denials().Sealable()) > 0
+	backlog.urgent = backlog.urgent || len(g.sealable()) > 0
 	switch wait, wanted := backlog.delay(g.env.Uptime() - g.lastBlock); {
 	case g.supersedingDue(), g.bindingDue():
 		g.build()
@@ -236,7 +238,7 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
+	k := packing{head: g.head(), denials: g.feed.Denials(), sealable: g.sealable(), setAside: g.setAside, inTurn: g.inTurn,
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	if g.ticks < g.denialsAside.until {
 		k.released = g.denialsAside.signers

@@ -16,6 +16,7 @@ type packing struct {
 	released []trust.SignerID
 	head     *trust.State
 	denials  *denial.Set
+	sealable []trust.Update
 	setAside func(*trust.Update) error
 	inTurn   func(changes []*submission) []*submission
 	builder  *trust.Builder
@@ -65,7 +66,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 // takeDenials seals releases and single signers' denials without their authors. They go before any submitted
 // revocation, so a thief cannot overtake a denial that the leader already holds. Nobody waits for an answer.
 func (k *packing) takeDenials() {
-	for _, u := range k.denials.Sealable() {
+	for _, u := range k.sealable {
 		if k.builder.Len() < blockItems && (u.Kind != trust.KindDenial || !slices.Contains(k.released, u.Signer)) {
 			_ = k.add(&u) // the denial stays in force, and the next block tries it again
 		}
