@@ -53,6 +53,11 @@ This was an inference. `machines/thief-and-lagging-signer-end-a-wait` now shows 
 The honest signer cannot tell the runs apart either. Asking for a quorum would close the second run for sealed revocations, and keep the machine silent in the first.
 That widens G6's exception to P6, so it is a change of the design, and was not made.
 
+## K18: honest sources blamed for a wrong state
+
+It did not show on real processes. Six agents were paused, or restarted without their heads, about 150 times while 4,000 blocks were sealed on a roster of 3,000 to 7,000. No agent refused anything from a source.
+A second such run had no wrong state either. The first sighting is still not traced. The warning costs that source a short rest, and no head is taken unverified.
+
 ## K28: restarted signers answer no machine while no replica runs
 
 `forks/restarted-signers-answer-no-machine` shows it. One signer cannot tell a restart from a restore, but the signers could call their roll through machines.

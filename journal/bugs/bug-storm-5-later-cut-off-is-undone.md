@@ -10,6 +10,13 @@
 
 **Wrong guesses.** None.
 
-**Cost.** Such a branch waits for approvers. A lost `sign --again` is still not asked for: a head cannot tell it from a rotation. It must be repeated, like a lost admission.
+**Cost.** Such a branch waits for approvers.
+
+**What remains.** A lost `sign --again` ends the same way, and the script's `again` is the expected failure. The lost head shows only that the machine's credential has another hash:
+
+1. Approvers vouched for it again, so the alarm should ask for that.
+2. It is the thief's, and rotated its key. An alarm would tell approvers to let it in, and hold the fork open meanwhile.
+
+The machine could tell the signers by showing its credential, which needs a new exchange. It errs by staying out, and repeating the command mends that.
 
 **Test.** `TestALostMoveOfACutOffToALaterHeightMustBeRepeated`, and the find's script.
