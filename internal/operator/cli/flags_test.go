@@ -23,7 +23,7 @@ func TestNoCommandsFlagDropsAnEarlierValue(t *testing.T) {
 					pair = [2]string{"1", "2"}
 				}
 				_, collects := f.Value.(pflag.SliceValue)
-				if f.Value.Set(pair[0]) != nil || f.Value.Set(pair[0]) != nil {
+				if errors.Join(f.Value.Set(pair[0]), f.Value.Set(pair[0])) != nil {
 					t.Errorf("%s --%s does not take the same value twice", cmd.CommandPath(), f.Name)
 				}
 				if err := f.Value.Set(pair[1]); (err == nil) != collects {

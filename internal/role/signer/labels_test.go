@@ -40,3 +40,16 @@ func TestAnotherSignersTokenIsListedAsLiveUntilItsWithdrawalIsSealed(t *testing.
 		t.Errorf("after the seal the live tokens are %+v", live())
 	}
 }
+
+func TestAWithdrawalThatFindsTheQueueFullIsSealedOnceThereIsRoom(t *testing.T) {
+	c := newCluster(t, 4)
+	token, s := c.depotToken(1, "york"), c.signers[0]
+	c.rest()
+	for i := range maxJobs {
+		_, err := s.enqueue(trust.NewRecord(&trust.Closure{Label: fmt.Sprint("till", i)}), nil)
+		c.check(err)
+	}
+	c.want(c.withdraw(0, token).wait(), ErrBusy)
+	c.settle()
+	c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+}
