@@ -18,20 +18,37 @@ func (p *impostor) forge(c *client, asked wire.Message) {
 		p.tell(c, &wire.Blocks{Blocks: []trust.SealedBlock{block}}, lure(c))
 		p.forgeAsides(c, parent)
 	case *wire.Pull:
-		turn := c.nextTurn(true)
-		block, next := p.forgeBlock(parent, turn)
-		switch head := p.store.State(); {
-		case head.Height() > m.After && turn%3 == 1: // a true head, for which the pages will be false
-			p.tell(c, &wire.Checkpoints{Checkpoints: head.Proof()})
-		case turn%2 == 0:
-			p.tell(c, &wire.Checkpoints{Checkpoints: next.Proof()})
+		const whole, all = 6, 8 // forgeries in each round
+		switch n := c.number + c.nextTurn(true) - 1; n % all {
+		case whole:
+			p.offerTrueBlocks(c, m.After)
+		case whole + 1:
+			p.offerForgedBlock(c, parent, n/all+1)
 		default:
-			p.tell(c, &wire.Blocks{Blocks: []trust.SealedBlock{block}, Pulled: true})
+			p.forgeWhole(c, parent, m.After, n%all+1)
 		}
+	case *wire.PullManifest:
+		p.offerPages(c)
+	case *wire.Get:
+		p.forgePiece(c, m)
 	case *wire.PullPages:
 		p.tell(c, p.forgePages(m.First))
 	case *wire.AskSources:
 		p.tell(c, &wire.Sources{Addresses: []netip.AddrPort{p.address}})
+	}
+}
+
+// forgeWhole answers a pull without chunks.
+func (p *impostor) forgeWhole(c *client, parent *trust.State, after uint64, turn int) {
+	block, next := p.forgeBlock(parent, turn)
+	switch head := p.store.State(); {
+	case head.Height() > after && turn%3 == 1: // a true head, for which the pages will be false
+		c.shown = head
+		p.tell(c, &wire.Checkpoints{Checkpoints: head.Proof()})
+	case turn%2 == 0:
+		p.tell(c, &wire.Checkpoints{Checkpoints: next.Proof()})
+	default:
+		p.tell(c, &wire.Blocks{Blocks: []trust.SealedBlock{block}, Pulled: true})
 	}
 }
 
@@ -72,17 +89,22 @@ func (p *impostor) forgeBlock(parent *trust.State, turn int) (trust.SealedBlock,
 	return applied[0].SealedBlock, next
 }
 
-// forgePages changes the address of the first machine on each page.
-func (p *impostor) forgePages(first uint32) *wire.Pages {
-	table := p.store.State().Roster
-	draft, answer := table.Edit(), new(wire.Pages)
-	for index := first; index < min(first+wire.PagesPerPull, table.Pages()); index++ {
+// forgeRoster changes the address of the first machine on each of some pages.
+func (p *impostor) forgeRoster(table roster.Roster, first, end uint32) roster.Roster {
+	draft := table.Edit()
+	for index := first; index < end; index++ {
 		entry := table.Entry(index * roster.PageSlots)
 		entry.Address, entry.Fingerprint = p.address, [16]byte{1}
 		draft.Set(index*roster.PageSlots, entry)
 	}
-	forged := draft.Finish()
-	for index := first; index < min(first+wire.PagesPerPull, table.Pages()); index++ {
+	return draft.Finish()
+}
+
+func (p *impostor) forgePages(first uint32) *wire.Pages {
+	table := p.store.State().Roster
+	end := min(first+wire.PagesPerPull, table.Pages())
+	forged, answer := p.forgeRoster(table, first, end), new(wire.Pages)
+	for index := first; index < end; index++ {
 		answer.Pages = append(answer.Pages, forged.Page(index))
 	}
 	return answer

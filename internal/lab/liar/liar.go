@@ -126,6 +126,8 @@ type impostor struct {
 	store    *store
 	source   node.Link
 	clients  map[node.Link]*client
+	// opened counts the clients so far, and rosters the rosters that they were offered.
+	opened, rosters int
 }
 
 // A client is a machine or a signer that takes the impostor for the replica.
@@ -138,6 +140,11 @@ type client struct {
 	mark          wire.SyncSummary
 	listened      bool
 	pulls, pushes int
+	// number is where it starts among the forgeries, so that a short lie to many victims tells them all.
+	number int
+	// shown is the true head for which it was last sent checkpoints.
+	shown   *trust.State
+	offered offer
 }
 
 // nextTurn picks among the lies. Answers have their own count, because a victim
@@ -192,7 +199,8 @@ func (p *impostor) tell(c *client, lies ...wire.Message) {
 
 // Opened implements node.Handler.
 func (p *impostor) Opened(link node.Link) {
-	c := &client{link: link}
+	c := &client{link: link, number: p.opened}
+	p.opened++
 	// Signers added since the genesis pass for machines, and are lied to as such.
 	if id, found := p.liar.config.Genesis.Summary.Authority.Find(link.Peer()); found {
 		c.signer = &id

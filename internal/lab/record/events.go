@@ -267,7 +267,9 @@ type Intrusion struct {
 	Key  trust.NodeKey `json:"key"`
 	// Bare is set for a WireGuard handshake with no contact before it.
 	Bare bool `json:"bare,omitempty"`
-	// Answered is when the target completed a handshake or replied, if it did.
+	// Call is how far its contact in datagrams got: "unheard", "declined", "answered", "refused" or "admitted".
+	Call string `json:"call,omitempty"`
+	// Answered is when the target admitted that contact, completed a handshake or replied, if it did.
 	Answered Time `json:"answered,omitempty"`
 }
 

@@ -24,46 +24,59 @@ const (
 )
 
 // Intrude answers the order of that name. An intruder is no agent, since an
-// agent stops by itself once it learns that it is out. It shows its credential,
-// and whatever the answer is, it then starts WireGuard and sends.
+// agent stops by itself once it learns that it is out. It shows its credential on a link and
+// in datagrams, and whatever the answer is, it then starts WireGuard and sends.
 func (w *Worker) Intrude(attempt Intrusion, _ *remote.None) error {
 	return w.recorded(func() error {
-		identity, key := trust.NewKey(attempt.Identity), agent.PublicNodeKey(attempt.Node)
-		if _, known := w.intruders.LoadOrStore(attempt.Place.ID, true); !known {
-			w.record.Add(record.Machine{ID: attempt.Place.ID, Role: record.Intruder, Depot: attempt.Depot, Identity: identity.Public()})
-		}
-		outcome := record.Intrusion{
-			ID: attempt.ID, At: w.clock.Now(), From: attempt.Place.ID, Target: attempt.Target.ID, Kind: attempt.Kind, Key: key, Bare: attempt.Bare,
-		}
-		defer func() { w.record.Add(outcome) }()
-		config := tunnel.Config{Listen: layout.Second(attempt.Address), Network: w.site.Network(attempt.Depot)}
-		t, err := w.newEndpoint(config, func() record.End { return record.End{Machine: attempt.Place.ID, At: w.clock.Now()} })
-		if err != nil {
-			return err
-		}
-		defer t.Close()
-		if err := t.SetIdentity(attempt.Node, attempt.Credential.MeshAddress()); err != nil {
-			return err
-		}
-		if !attempt.Bare {
-			if err := w.knock(identity, attempt); err != nil {
-				return err
-			}
-		}
-		target := trust.HostAddress(attempt.Target.Host)
-		if err := t.AddPeer(tunnel.Peer{Key: attempt.Target.Key, Address: target, Endpoint: layout.Second(attempt.Target.Address)}); err != nil {
-			return err
-		}
-		replies, done := w.talks.await(attempt.ID)
-		defer done()
-		ctx, cancel := context.WithTimeout(w.ctx, intruderPatience)
-		defer cancel()
-		outcome.Answered = repeatUntil(ctx, replies, resendAfter, func() { t.send(target, attempt.ID, false) })
-		if outcome.Answered == 0 && shookHands(t.Tunnel) {
-			outcome.Answered = w.clock.Now()
-		}
-		return nil
+		var outcome record.Intrusion
+		err := w.intrude(attempt, &outcome)
+		w.record.Add(outcome)
+		return err
 	})
+}
+
+func (w *Worker) intrude(attempt Intrusion, outcome *record.Intrusion) error {
+	identity, key := trust.NewKey(attempt.Identity), agent.PublicNodeKey(attempt.Node)
+	if _, known := w.intruders.LoadOrStore(attempt.Place.ID, true); !known {
+		w.record.Add(record.Machine{ID: attempt.Place.ID, Role: record.Intruder, Depot: attempt.Depot, Identity: identity.Public()})
+	}
+	*outcome = record.Intrusion{
+		ID: attempt.ID, At: w.clock.Now(), From: attempt.Place.ID, Target: attempt.Target.ID, Kind: attempt.Kind, Key: key, Bare: attempt.Bare,
+	}
+	config := tunnel.Config{Listen: layout.Second(attempt.Address), Network: w.site.Network(attempt.Depot)}
+	t, err := w.newEndpoint(config, func() record.End { return record.End{Machine: attempt.Place.ID, At: w.clock.Now()} })
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+	if err := t.SetIdentity(attempt.Node, attempt.Credential.MeshAddress()); err != nil {
+		return err
+	}
+	callAgain := func() {}
+	if !attempt.Bare {
+		call := w.call(t, identity, attempt)
+		defer call.report(outcome)
+		callAgain = call.repeat
+		if err := w.knock(identity, attempt); err != nil {
+			return err
+		}
+	}
+	target := trust.HostAddress(attempt.Target.Host)
+	if err := t.AddPeer(tunnel.Peer{Key: attempt.Target.Key, Address: target, Endpoint: layout.Second(attempt.Target.Address)}); err != nil {
+		return err
+	}
+	replies, done := w.talks.await(attempt.ID)
+	defer done()
+	ctx, cancel := context.WithTimeout(w.ctx, intruderPatience)
+	defer cancel()
+	outcome.Answered = repeatUntil(ctx, replies, resendAfter, func() {
+		callAgain()
+		t.send(target, attempt.ID, false)
+	})
+	if outcome.Answered == 0 && shookHands(t.Tunnel) {
+		outcome.Answered = w.clock.Now()
+	}
+	return nil
 }
 
 // shookHands reports whether WireGuard has completed a handshake.

@@ -221,10 +221,11 @@ type Cutting struct {
 // Target is a machine as an intruder sees it.
 type Target struct {
 	Peer
-	Identity trust.PublicKey
-	Key      trust.NodeKey
-	Address  netip.AddrPort
-	Height   uint64
+	Identity    trust.PublicKey
+	Key         trust.NodeKey
+	Fingerprint [16]byte
+	Address     netip.AddrPort
+	Height      uint64
 }
 
 // Intrusion is one attempt to reach a target with keys that should not work.

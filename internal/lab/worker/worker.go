@@ -283,7 +283,7 @@ func (w *Worker) Describe(id record.MachineID, target *Target) error {
 	if credential == nil {
 		return nil
 	}
-	*target = Target{Peer: Peer{id, credential.Host()}, Identity: credential.Identity, Key: credential.NodeKey, Address: m.Address}
+	*target = Target{Peer: Peer{id, credential.Host()}, Identity: credential.Identity, Key: credential.NodeKey, Fingerprint: credential.Fingerprint(), Address: m.Address}
 	if l := m.life.Load(); l != nil {
 		target.Height = l.stored.Load()
 	}

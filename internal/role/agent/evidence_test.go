@@ -524,25 +524,24 @@ func TestSourcesThatServeNoFrontCostNoTime(t *testing.T) {
 	f.talk(f.machines[2], f.machines[3])
 }
 
-func TestARootInMidFillDoesNotTellItsDepotToWaitForIt(t *testing.T) {
+func TestARootInMidFillDoesNotHoldItsDepotBack(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
-	root, told := f.machines[0], 0
+	root, others := f.machines[0], f.machines[1:]
 	f.leap()
 	f.world.Run(5 * time.Second)
 	f.starve(root, nil)
-	starved := f.drop
-	f.drop = func(from, to *sim.Node, message wire.Message) bool {
-		if _, is := message.(*wire.Coming); is && from == root.node {
-			told++
-		}
-		return starved(from, to, message)
-	}
 	root.empty()
 	f.world.Run(5 * time.Second)
 	f.net.Enrol(0, "elsewhere", 50) // a large block
 	f.publish()
-	if f.world.Run(3 * time.Second); told > 0 || root.Status().Relay.Followers == 0 {
-		t.Errorf("it told its %d followers %d times", root.Status().Relay.Followers, told)
+	f.world.Run(3 * time.Second)
+	if root.whole() || root.Status().Relay.Followers == 0 {
+		t.Fatalf("the root is whole: %t, with %d followers", root.whole(), root.Status().Relay.Followers)
+	}
+	for i, m := range others {
+		if !m.whole() {
+			t.Errorf("machine %d lacks the block", i+1)
+		}
 	}
 }
 
