@@ -113,6 +113,30 @@ func TestALANInTheMeshsRangeIsNamedAndWorksOnceExcluded(t *testing.T) {
 	p.b.await("meshlock doctor | grep 'packets for it leave in clear'")
 }
 
+// Such a host cannot be told from one on a carrier's NAT until it has joined.
+func TestALANInTheMeshsRangeThatIsTheUplinkIsNamedAfterTheJoin(t *testing.T) {
+	p := newPair(t)
+	inside := p.add("inside", 5)
+	p.core.run("ip address add 100.90.0.1/20 dev eth0; echo 1 >/proc/sys/net/ipv4/ip_forward")
+	p.b.run("ip route add default via %s", p.core.address)
+	inside.run("ip address flush dev eth0; ip address add 100.90.0.2/20 dev eth0; ip route add default via 100.90.0.1")
+	p.prepare(inside)
+
+	const cause = "100.90.0.2:7411 lies in the mesh.s range"
+	inside.run("meshlock join <token")
+	inside.await("meshlock status | grep '%s'", cause)
+	contains(t, inside.run("meshlock doctor"), "100.90.0.2:7411 lies in the mesh's range", "--exclude")
+	p.b.await("(meshlock ping inside 2>&1 || true) | grep '100.90.0.2:7411: .*which the mesh uses too'")
+
+	const exclude = "meshlock agent configure --exclude 100.90.0.0/20; systemctl restart meshlock-agent"
+	inside.run(exclude)
+	p.b.run(exclude)
+	inside.await("curl -sS --max-time 2 http://%s/", p.b.meshAddress())
+	p.b.run("meshlock ping --count 1 inside")
+	inside.untroubled()
+	p.b.untroubled()
+}
+
 func TestAReplicaInTheMeshsRangeIsNamed(t *testing.T) {
 	s := found(t, "100.90.0.1")
 	h := s.add("a", 2)
