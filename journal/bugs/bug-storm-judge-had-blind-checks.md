@@ -17,3 +17,6 @@
 **Cost.** A crowded host gives more breaches to trace.
 
 **Test.** Seed 401 gives the first check 48 cases, and it catches its doctored record. The other two catch theirs on seeds 303 and 401.
+
+**A false breach, from seed 57.** A slow join was told that its machine was revoked, and the load had just revoked it. `M3_M4_M6…` knew that reason only for a closed depot.
+It now accepts it if this join's own admission had been revoked by then. With that revocation taken out of the record, the breach returns.
