@@ -1,0 +1,24 @@
+"""What the scripts here share, on the network of ../storm/outage.py."""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "storm"))
+from outage import *
+
+
+def previous():
+    return need(os.environ.get("V0_9"), "V0_9 must name a binary of 0.9.0")
+
+
+def image(net):
+    """Keeps the servers' own files as the image, so that nothing shows the way back. Copies go on, for which every machine must be on."""
+    net.stop(*SERVERS)
+    for n in SERVERS:
+        sh(f"mv {n} {n}.image; cp -a {n}.image {n}")
+    net.start(*SERVERS), net.ready(SERVERS, 60)
+
+
+def roll_back(net):
+    net.kill(*(n for n in SERVERS if net.alive(n)))
+    for n in SERVERS:
+        sh(f"rm -r {n}; mv {n}.image {n}")
+    net.start(*SERVERS), net.ready(SERVERS, 60), lengthen(net, 3)
