@@ -37,7 +37,7 @@ can delay or drop traffic and sees who calls whom, but cannot read or admit anyt
 		Example: "  meshlock relay add hub1\n  meshlock relay add hub2 --address 203.0.113.9:7413 --address 203.0.113.9:443",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			m, err := a.findRelay("relay add", args[0])
+			m, err := a.findRelay("relay add", args[0], true)
 			if err != nil {
 				return err
 			}
@@ -82,7 +82,7 @@ func parseRelayAddresses(texts []string, own netip.Addr) (addresses []netip.Addr
 	return addresses, nil
 }
 
-func (a *app) findRelay(command, text string) (control.Machine, error) {
+func (a *app) findRelay(command, text string, takeReplacement bool) (control.Machine, error) {
 	chosen, err := a.readSelection([]string{text}, machineFile{})
 	if err != nil {
 		return control.Machine{}, err
@@ -91,7 +91,7 @@ func (a *app) findRelay(command, text string) (control.Machine, error) {
 	if err != nil {
 		return control.Machine{}, err
 	}
-	return machines[0], a.service(a.ledger()).RefuseDoubtful(chosen, selection.Action{Command: command, Verb: "affect", Done: "proposed"}, !a.yes)
+	return machines[0], a.service(a.ledger()).RefuseDoubtful(chosen, selection.Action{Command: command, Verb: "affect", Done: "proposed"}, takeReplacement)
 }
 
 func (a *app) relayRemove() *cobra.Command {
@@ -115,7 +115,7 @@ func (a *app) relayToRemove(text string) (identity trust.PublicKey, _ error) {
 	if err != nil || identity.UnmarshalText([]byte(text)) == nil && slices.ContainsFunc(relays, func(r listedRelay) bool { return r.Identity == identity }) {
 		return identity, err
 	}
-	m, err := a.findRelay("relay remove", text)
+	m, err := a.findRelay("relay remove", text, !a.yes)
 	if i := slices.IndexFunc(relays, func(r listedRelay) bool { return r.Is(&m) }); i >= 0 {
 		return relays[i].Identity, err
 	}

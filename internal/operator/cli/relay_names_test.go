@@ -25,14 +25,17 @@ func TestARelayCommandForARebuiltMachineGivesTheCommandThatWasMeant(t *testing.T
 		}
 		return found, nil
 	})
+	control.Handle(server, control.PreviewRoute, func(_ context.Context, d control.Draft) (control.Review, error) {
+		return control.Review{}, control.Errorf(control.Refused, "asked to add %s", d.Edit.SetRelays[0].Machine.Identity)
+	})
 	if err := server.Listen(dir); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(server.Close)
-	for verb, meant := range map[string]control.Machine{"add": rebuilt, "remove": old} {
+	for verb, want := range map[string]string{"add": "asked to add " + rebuilt.Identity.String(), "remove": "meshlock relay remove --yes " + old.Identity.String()} {
 		var out strings.Builder
 		code := Main(t.Context(), []string{"relay", verb, "hub", "--yes", "--dir", dir}, nil, &out, &out)
-		if code != 3 || !strings.Contains(out.String(), "meshlock relay "+verb+" --yes "+meant.Identity.String()) {
+		if code != 3 || !strings.Contains(out.String(), want) {
 			t.Errorf("%s: exit code %d: %s", verb, code, &out)
 		}
 	}
