@@ -65,7 +65,7 @@ func (c *Caller) awaitQuiet() {
 		c.Env.After(quietTree/2, c.awaitQuiet)
 		return
 	}
-	c.owed, c.queue = false, c.Census.settle(c.poll, c.Machines())
+	c.owed, c.queue = false, c.Census.missing(c.poll, c.Machines())
 	c.callMore()
 }
 
@@ -83,6 +83,16 @@ func (c *Caller) callMore() {
 			c.underWay++
 		}
 	}
+	if c.underWay == 0 && !c.owed {
+		c.Census.settle()
+	}
+}
+
+// settle follows the end of the latest poll's calls.
+func (c *Census) settle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settled = c.sent.Asked
 }
 
 func (c *Census) verifying() bool {
@@ -99,9 +109,9 @@ func (c *Census) noteCall(k *trust.Credential, change func(*call)) {
 	c.latest[k.Identity] = latest
 }
 
-// settle ends the wait for a poll's answers, and returns the machines to call. Those that were called longest ago come first, so that
+// missing returns the machines to call after a poll. Those that were called longest ago come first, so that
 // repeated polls reach all. Among equals a depot's first machines do, since they pass the poll on to the rest.
-func (c *Census) settle(poll Poll, machines iter.Seq[*trust.Credential]) (chosen []*trust.Credential) {
+func (c *Census) missing(poll Poll, machines iter.Seq[*trust.Credential]) (chosen []*trust.Credential) {
 	type candidate struct {
 		*trust.Credential
 		called time.Time
@@ -110,7 +120,6 @@ func (c *Census) settle(poll Poll, machines iter.Seq[*trust.Credential]) (chosen
 	var candidates []candidate
 	turns := map[string]int{}
 	c.mu.Lock()
-	c.settled = poll.Asked
 	for k := range machines {
 		if latest := c.latest[k.Identity]; latest.asked.Before(poll.Asked) && k.Admitted <= poll.Height {
 			candidates = append(candidates, candidate{k, latest.call.begun, turns[k.Depot]})

@@ -33,7 +33,7 @@ type Census struct {
 	// stamp is that of the newest poll, and sent is the newest that could reach the fleet.
 	stamp time.Time
 	sent  Poll
-	// settled is the stamp of the newest poll whose answers have stopped coming. It outdates all earlier answers.
+	// settled is the stamp of the newest poll that was sent, and whose direct calls have ended. It outdates all earlier answers.
 	settled time.Time
 	held    holdings
 }

@@ -78,7 +78,7 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 				return err
 			}
 			if in := report.At.Machines; len(in) == 1 && machine != "" && isAnotherKeyOf(machine, &in[0]) {
-				a.note("That is a key which %s had at another height. The answer is for the machine.", in[0].Name)
+				return control.Errorf(control.NotFound, "the log verifies: at height %d that key was not in force, and %s had another", result.At.Height, in[0].Name)
 			}
 			var none error
 			if machine != "" && len(report.At.Machines) == 0 {

@@ -62,12 +62,18 @@ func (a *app) checkFollowed(client *control.Client, q control.EventQuery) error 
 	switch _, meaning := chosen.Meaning(q.Machine); {
 	case err != nil:
 		return err
-	case meaning.Ambiguous, meaning.Machine == nil && !q.Wait:
+	case meaning.Ambiguous, meaning.Machine == nil && !q.Wait && !a.hasLostMachines(client):
 		return noSuchMachine(meaning)
 	case meaning.Machine == nil, meaning.Doubt != "":
 		a.note("Note that %s.", cmp.Or(meaning.Problem, meaning.Doubt))
 	}
 	return nil
+}
+
+// hasLostMachines reports whether a machine may have joined in lost blocks, so that only a gap's event tells of it.
+func (a *app) hasLostMachines(client *control.Client) bool {
+	lost, _ := call(a, client, control.LostAdmissionsRoute, 0)
+	return len(lost.Machines)+lost.Forgotten > 0
 }
 
 // printEvents gives each event a line. In JSON the lines have no envelope, since a stream has no end to close one.

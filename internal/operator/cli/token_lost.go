@@ -73,20 +73,11 @@ func checkSwitched(authority *control.Authority, listed string) error {
 }
 
 // checkTokensComplete refuses to pass a list of tokens for whole, if it may lack some that work, or some of their uses.
-func (a *app) checkTokensComplete(authority *control.Authority, tokens []control.Token) error {
-	if err := checkSwitched(authority, "tokens"); err != nil {
+func (a *app) checkTokensComplete(authority *control.Authority, withEnded bool) error {
+	if err := checkSwitched(authority, "tokens"); err != nil || !withEnded {
 		return err
 	}
-	var issued []uint64
-	for _, t := range tokens {
-		if t.State != control.TokenValid && t.Used < t.Uses {
-			issued = append(issued, t.Issued)
-		}
-	}
-	if len(issued) == 0 {
-		return nil
-	}
-	lost, err := call(a, a.signer(), control.LostAdmissionsRoute, slices.Min(issued))
+	lost, err := call(a, a.signer(), control.LostAdmissionsRoute, 0)
 	if count := len(lost.Machines) + lost.Forgotten; count > 0 {
 		return control.Errorf(control.Refused, "the list may lack some ended tokens and their uses, since %s joined in lost blocks", terminal.Count(count, "machine")).
 			WithHint("it has every token that still works; `meshlock list --token ID` names the machines in doubt")
