@@ -171,7 +171,10 @@ func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 		{[]string{"--at", "yesterday"}, 2, "neither a height nor a time"},
 		{[]string{"--network", strings.Repeat("0", 64)}, 3, "another network"},
 	} {
-		out, err := n.Run(n.ctx, "", append([]string{"audit", file, "--network", hash}, c.args...)...)
+		if !slices.Contains(c.args, "--network") {
+			c.args = append(c.args, "--network", hash)
+		}
+		out, err := n.Run(n.ctx, "", append([]string{"audit", file}, c.args...)...)
 		if said := fmt.Sprint(string(out), err); exitCode(err) != c.code || !strings.Contains(said, c.says) {
 			t.Errorf("audit %v: %s", c.args, said)
 		}
