@@ -6,12 +6,13 @@
 
 **Cause.** The signer sent the release on its first link, before it had read the blocks that it had missed.
 
-**Fix.** A release that is completed without any link waits until the signer has one, and has tried to catch up. The signer does not mail that proposal meanwhile either.
+**Fix.** Only in part. `replica/released.go` has an upgraded leader keep the rest of the log going, so it stays for as long as signers of 0.9.0 are supported.
 
-**Wrong guesses.** Signing later denials one epoch ahead would get them past old nodes, but a true release would then not end them.
+**Wrong guesses.** Holding a release back until its signer had tried to catch up. That let the revocation which it should end be sealed first ([resign-1](bug-resign-1-held-release-loses-to-its-denial.md)), and was undone.
+Signing later denials one epoch ahead would get them past old nodes, but a true release would then not end them.
 
-**Cost.** Such a release leaves a few seconds later, or over 10 s later if no quorum answers.
+**Cost.** None.
 
-**Left.** A signer that still runs 0.9.0 sends the void release, as does one that has links but is behind. No message makes a node of 0.9.0 drop it. While too many signers hold it, the released signer's own denials stay unsealed, and another signer must revoke. `replica/released.go` keeps the rest of the log going then, so it stays for as long as signers of 0.9.0 are supported. `recheck/void-release-stalls-old-signers` is the expected failure.
+**Left.** The void release is still sent, and no message makes a node of 0.9.0 drop it. A leader of 0.9.0 stops sealing, so upgrade the replicas first. While agents or too many signers of 0.9.0 hold it, the released signer's own denials are refused there, and another signer must revoke.
 
-**Test.** `TestASignerThatWasOutOfReachSendsNoVoidRelease`, `TestAReleaseThatIsCompletedOutOfReachNeedsNoReplica`, `recheck/void-release-stalls-an-old-leader`, `recheck/old-agents-refuse-a-signer-after-a-void-release`.
+**Test.** `TestSignersThatKeepAReleaseWhichTheLeaderLacksStallNothing`. The expected failures are `TestASignerThatWasOutOfReachSendsNoVoidRelease`, `recheck/void-release-stalls-old-signers`, `recheck/void-release-stalls-an-old-leader` and `recheck/old-agents-refuse-a-signer-after-a-void-release`.

@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"slices"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 )
@@ -13,11 +11,6 @@ func (f *Feed) HeightOf(link node.Link) uint64 {
 		return p.Height
 	}
 	return 0
-}
-
-// Alone reports whether no peer has shown its head.
-func (f *Feed) Alone() bool {
-	return !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.Marked })
 }
 
 // FurthestKnown is the highest head that a server knows to be sealed, with or without its roster.

@@ -19,8 +19,6 @@ const standByStep = time.Second
 // An enactment is a signer's effort to put an approved proposal into force.
 type enactment struct {
 	started bool
-	// outOfReach holds back a release that was completed while the signer had no link.
-	outOfReach bool
 	// denials are those that it has sent out.
 	denials []trust.Hash
 	change  *submission
@@ -68,9 +66,6 @@ func (s *Signer) underWay(h *held) bool {
 // enact sends out the denials of a proposal that has enough approvals, and submits it.
 func (s *Signer) enact(h *held) error {
 	if s.underWay(h) || s.missing(h) > 0 {
-		return nil
-	}
-	if h.Kind == proposal.KindRelease && s.holdRelease(h) {
 		return nil
 	}
 	if h.Recovers() {

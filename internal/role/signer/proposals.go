@@ -307,7 +307,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
 	}
-	if changed && !h.outOfReach || h.Kind == proposal.KindChange {
+	if changed || h.Kind == proposal.KindChange {
 		if m := mailable(h); m != nil {
 			s.broadcast(m)
 		}
@@ -433,7 +433,7 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 	}
 	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
-		if !lacking || h.discarded || h.outOfReach || via.Backlog() >= mailBacklog {
+		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
 			continue
 		}
 		if m := mailable(h); m != nil {

@@ -52,27 +52,3 @@ func (b *base) whyUnreleased(release *trust.Release) error {
 	}
 	return fmt.Errorf("%w: those of %s ended long ago, and `meshlock log` shows whether they were released or sealed", ErrNothingToRelease, name)
 }
-
-// holdRelease reports whether a release must wait. A signer without a link may have missed a discard that makes the release
-// void, and a node that has not seen that discard would let machines in. So once it has a link, the signer first tries to catch up.
-// A release needs no coordinator, so the signer sends it if no quorum answers.
-func (s *Signer) holdRelease(h *held) bool {
-	if !h.outOfReach && s.feed.Alone() {
-		h.outOfReach = true
-		s.awaitReach(h)
-	}
-	return h.outOfReach
-}
-
-func (s *Signer) awaitReach(h *held) {
-	if s.feed.Alone() && h.outOfReach {
-		s.env.After(standByStep, func() { s.awaitReach(h) })
-		return
-	}
-	s.ConfirmHead(holdingsInterval, func(error) {
-		if h.outOfReach {
-			h.outOfReach = false
-			s.standBy(h)
-		}
-	})
-}
