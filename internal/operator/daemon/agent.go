@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -35,15 +36,21 @@ type machine struct {
 	plan  meshPlan
 	// forwarder opens no socket unless the machine is a relay.
 	forwarder *forwarder.Forwarder
+	// handsOver is set if the next life is to get the mesh, and leftOpen once an orderly end has acted on that.
+	handsOver, leftOpen atomic.Bool
 }
 
 func closeMachine(l *life[*machine]) {
 	if l.role.agent == nil {
 		l.host.Fail(host.ErrStopped)
+		return
+	}
+	if l.role.handsOver.Load() {
+		l.role.leftOpen.Store(true)
 	} else {
 		l.role.mesh.Close() // while it has peers, which the resets of open connections must reach
-		l.role.agent.Close(host.ErrStopped)
 	}
+	l.role.agent.Close(host.ErrStopped)
 }
 
 type agentDaemon struct {
@@ -56,16 +63,23 @@ type agentDaemon struct {
 	writing  *writeLock
 	// memory stands in for a volatile directory, from one life to the next.
 	memory disk.Volatile
+	// last is the machine of a life that has ended, and has left its mesh open.
+	last atomic.Pointer[machine]
+}
+
+func newAgentDaemon(o Options) *agentDaemon {
+	saved, _ := o.Dir.Config() // if it is unreadable, any that can be read later is newer
+	d := &agentDaemon{supervisor: &supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, settings: o.Config, saved: saved,
+		bindings: &bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, writing: &writeLock{dir: o.Dir}}
+	d.mayWrite, d.start = d.writing.take, d.startMachine
+	return d
 }
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	saved, _ := o.Dir.Config() // if it is unreadable, any that can be read later is newer
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config, saved,
-		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}, disk.Volatile{}}
-	d.mayWrite = d.writing.take
+	d := newAgentDaemon(o)
 	defer d.writing.release()
-	d.start = d.startMachine
+	defer d.closeLastMesh()
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
 		control.Handle(server, control.ApplyRoute, d.apply)
@@ -107,6 +121,7 @@ func handleEnrolled[Q, R any](server *control.Server, d *agentDaemon, route cont
 }
 
 func (d *agentDaemon) startMachine() (*life[*machine], error) {
+	defer d.closeLastMesh()
 	plan, err := planMesh(d.settings)
 	if err != nil {
 		return nil, err
@@ -129,7 +144,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
 	m := &machine{plan: plan}
-	if m.mesh, err = plan.open(d); err != nil {
+	if m.mesh, err = d.openMesh(plan); err != nil {
 		return nil, err
 	}
 	var volatile disk.Disk = &d.memory
@@ -138,13 +153,13 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	living, end := context.WithCancel(context.Background())
 	if barred {
-		go d.awaitPredecessor(living)
+		go d.awaitPredecessor(living, m)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); m.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); d.releaseMachine(m); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, OnMesh: plan.tunnels, Conditions: m.allConditions,
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(), Forwarder: m.forwarder,
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(barred), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -100,6 +102,8 @@ type mesh struct {
 	relays                 *relays
 	resolvers, dhcpServers addressCache
 	met                    metFile
+	// admitted does the work of met for userspace networking, while the role may start again on this mesh.
+	admitted map[netip.Addr]*trust.Credential
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -134,11 +138,16 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 }
 
 // observer ends programs' connections with the machines that the agent shuts out.
-func (m *mesh) observer() agent.Observer {
-	if m.device == nil {
-		return agent.Observer{Parted: m.Part}
+func (m *mesh) observer(mayHandOver bool) agent.Observer {
+	if m.device != nil {
+		return m.met.observer(m.device.Inherited, m.Part)
 	}
-	return m.met.observer(m.device.Inherited, m.Part)
+	o := agent.Observer{Parted: m.Part, Met: slices.Collect(maps.Values(m.admitted))}
+	if mayHandOver {
+		m.admitted = map[netip.Addr]*trust.Credential{}
+		o.PeerAdded = func(p agent.Peer, _ *trust.Sight) { m.admitted[p.Address()] = p.Credential }
+	}
+	return o
 }
 
 // resume leaves a departed machine's interface as it was before the restart. A container's connection is reset only by sending into it.

@@ -13,11 +13,18 @@ import (
 )
 
 // close frees the machine's sockets and its device.
-func (m *machine) close() {
+func (d *agentDaemon) releaseMachine(m *machine) {
 	if m.forwarder != nil {
 		m.forwarder.Close()
 	}
-	m.mesh.close()
+	if !m.leftOpen.Load() {
+		m.mesh.close()
+		return
+	}
+	for address := range m.mesh.admitted { // in case the role failed while it was closing
+		m.mesh.RemovePeer(address)
+	}
+	d.last.Store(m)
 }
 
 func (m *machine) reportRelaying(status *control.Status) {

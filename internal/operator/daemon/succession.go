@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,8 @@ func (l *writeLock) release() {
 }
 
 // awaitPredecessor starts the role again once it can write, unless that life ends first.
-func (d *agentDaemon) awaitPredecessor(ctx context.Context) {
+// A userspace mesh holds programs' connections, so it is handed to the next life.
+func (d *agentDaemon) awaitPredecessor(ctx context.Context, m *machine) {
 	d.Log.Warn("the last agent is still in a write that hangs: this one writes nothing until that has ended")
 	for !d.writing.take() {
 		select {
@@ -56,7 +58,24 @@ func (d *agentDaemon) awaitPredecessor(ctx context.Context) {
 		case <-time.After(lingerCheck):
 		}
 	}
+	m.handsOver.Store(m.mesh.device == nil)
 	_ = d.pauseFor(ctx, func() error { return nil }) // a start that fails is tried again
+}
+
+// openMesh takes over the last life's, if that has left it and the settings are the same.
+func (d *agentDaemon) openMesh(plan meshPlan) (*mesh, error) {
+	if last := d.last.Load(); last != nil && reflect.DeepEqual(last.plan, plan) {
+		d.last.Store(nil)
+		return last.mesh, nil
+	}
+	d.closeLastMesh()
+	return plan.open(d)
+}
+
+func (d *agentDaemon) closeLastMesh() {
+	if last := d.last.Swap(nil); last != nil {
+		last.mesh.close()
+	}
 }
 
 // makeWay gives up what the next process needs, if the role has ended but this one has not.
