@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
@@ -40,16 +41,19 @@ func (r *Relay) standByRelays() {
 	onDuty := root || r.count(func(t *tie) bool { return t.wanted && t.deputed }) > 0
 	linked := onDuty && r.keepRelays(circuit.Ranked(r.feed.Sight(), r.depot))
 	r.rings.review(onDuty, linked)
-	if root && r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0 {
-		r.watchLine()
+	switch {
+	case !root:
+	case r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0:
+		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
+	case r.replicaSaid != Reachable && r.count((*tie).leadsUp) == 0 && r.count(func(t *tie) bool { return t.supplies() && t.beat == replicaBeat }) > 0:
+		r.watchRelay(relayQuiet) // a relay that has lost power cannot tell the depot so
 	}
 }
 
-// watchLine is for a root that follows nobody outside, whose beat would have shown that the depot's NAT has lost its links.
-// One relay is asked for signs of life instead. Doing that all day would cost about 30 MB.
-func (l *Links) watchLine() {
+// watchRelay asks one relay for a sign of life whenever that has been quiet for some time.
+func (l *Links) watchRelay(quiet time.Duration) {
 	first := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.answered })
-	if first >= 0 && l.reached(l.ties[first].heard()+pingTime) {
+	if first >= 0 && l.reached(l.ties[first].heard()+quiet) {
 		l.ties[first].ping()
 	}
 }

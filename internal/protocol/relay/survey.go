@@ -29,6 +29,9 @@ func (r *Relay) Survey(retry func()) {
 	}
 }
 
+// Moved says that the host has lost the address from which it dialled. Those links are dead, and nobody will say so.
+func (r *Relay) Moved() { r.startAfresh(func(*tie) bool { return true }) }
+
 // startAfresh closes some links, and forgets which dials have failed.
 func (r *Relay) startAfresh(closes func(*tie) bool) {
 	for _, t := range slices.Clone(r.ties) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
@@ -109,5 +110,41 @@ func TestADepotWhoseNATForgetsItsLinksStaysCallable(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestADepotIsCallableSoonAfterTheRelaysHaveLostPower(t *testing.T) {
+	t.Parallel()
+	for moment := range 6 {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			w := newWAN(t, uint64(moment), 2)
+			caller, callee := w.leaf("leeds", "easy"), w.leaf("york", "random")
+			w.world.Run(time.Duration(moment) * 700 * time.Millisecond)
+			for _, relay := range w.relays {
+				relay.m.flush()
+				relay.m.node.PowerOff()
+			}
+			w.world.Run(3 * time.Second)
+			for _, relay := range w.relays {
+				relay.m.node.Restart()
+			}
+			if gap := w.stream(caller, callee, 10*time.Second); gap > 5*time.Second {
+				t.Errorf("no reply for %v", gap)
+			}
+		})
+	}
+}
+
+func TestANameIsFoundThroughARelayWithoutTheCoordinator(t *testing.T) {
+	w := newWAN(t, 34, 1)
+	sought := w.hidden("york", 1)[0].credential()
+	caller := w.hidden("leeds", 1)[0] // has seen no name in a block
+	w.replica.PowerOff()
+	w.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		_, names := m.(*wire.NameAt)
+		return !names || from != w.relays[0].m.node // in a large fleet it knows few names
+	}
+	if found, err := w.find(caller.m, sought.Name); err != nil || *found != *sought {
+		t.Fatalf("it found %v: %v", found, err)
 	}
 }

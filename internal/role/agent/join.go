@@ -212,6 +212,9 @@ func (j *joining) admitted() bool {
 		return false
 	}
 	a.show(offered)
+	if a.keys.holds(offered) == nil {
+		a.rotation.displaced(offered)
+	}
 	// A page is enough to be admitted by, so its roster may yet have to come from the parent that it has.
 	if !a.relay.Placed(offered.Slot, offered.Depot) {
 		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, a.client.Answerer()) })

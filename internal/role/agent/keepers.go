@@ -158,11 +158,14 @@ type errand struct {
 }
 
 func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, answer func(wire.Message)) {
-	if slot == a.self.credential.Slot {
-		return
+	if slot != a.self.credential.Slot {
+		a.runErrandAt(a.addressOf(slot).String(), message, answer)
 	}
+}
+
+func (a *Agent) runErrandAt(address string, message func(node.Link) wire.Message, answer func(wire.Message)) {
 	e := &errand{message: message, answer: answer}
-	link := a.env.Dial(a.addressOf(slot).String(), trust.PublicKey{}, e)
+	link := a.env.Dial(address, trust.PublicKey{}, e)
 	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }
 

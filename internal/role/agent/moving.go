@@ -20,8 +20,8 @@ const (
 // moving keeps the machine findable when its address is not the one in the roster.
 type moving struct {
 	agent *Agent
-	// seenAs is its IP address on its latest link to a replica.
-	seenAs netip.Addr
+	// seenAs is its IP address on its latest link to a replica, and held the one that it had at the last check.
+	seenAs, held netip.Addr
 	// lost is the last address in the roster that the host lost, and better is one to take although the present one is there.
 	lost, better netip.Addr
 	probe        *client.Call
@@ -76,6 +76,12 @@ func (m *moving) check() {
 	}
 	m.leaveSecondAddress()
 	m.lookForBetter()
+	if was, now := m.held, m.address().Addr(); now != was {
+		m.held = now
+		if was.IsValid() && !m.usable(was).IsValid() {
+			a.env.Post(a.relay.Moved)
+		}
+	}
 	if m.address() == a.self.credential.Address {
 		return
 	}

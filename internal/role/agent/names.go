@@ -77,13 +77,14 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		a.lookUpName(name, found)
 		return
 	}
-	a.Reach(remembered.MeshAddress(), func(peer Peer, err error) {
-		if err == nil && !hasName(peer.Credential, name) {
+	gone := func() bool { return a.head.Gone(remembered.Target()) }
+	a.awaitPeer(a.slotOf(remembered.Host()), remembered.Host(), waiter{moot: gone, done: func(peer Peer, err error) {
+		if err == nil && !hasName(peer.Credential, name) || err != nil && gone() {
 			a.lookUpName(name, found)
 		} else {
 			found(peer.Credential, err)
 		}
-	})
+	}})
 }
 
 // InTouchWithin reports whether the machine has all the heads of its source, and that is

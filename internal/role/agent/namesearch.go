@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -94,15 +95,22 @@ func (s *nameSearch) askMachines() {
 	if slot, known := a.nameIndex.slotOf(a.older, a.self.credential, s.name); known {
 		s.try(slot)
 	}
-	for _, indexer := range indexersOf(a.older, a.self.credential.Slot, s.name, a.env.Rand()) {
-		s.pending++
-		a.runErrand(indexer, func(node.Link) wire.Message { return &wire.WhoIs{Name: s.name} }, func(m wire.Message) {
-			if at, ok := m.(*wire.NameAt); ok {
-				s.try(at.Slot)
-			}
-			s.settled()
-		})
+	for i, indexer := range indexersOf(a.older, a.self.credential.Slot, s.name, a.env.Rand()) {
+		s.askAt(a.addressOf(indexer).String())
+		if relays := a.circuits.Toward(indexer); len(relays) > 0 && a.head.Entry(indexer).Depot != a.head.Entry(a.ownSlot()).Depot {
+			s.askAt(circuit.Address(relays[i%len(relays)].Machine.Slot, indexer)) // not all by one, which may be down
+		}
 	}
+}
+
+func (s *nameSearch) askAt(address string) {
+	s.pending++
+	s.agent.runErrandAt(address, func(node.Link) wire.Message { return &wire.WhoIs{Name: s.name} }, func(m wire.Message) {
+		if at, ok := m.(*wire.NameAt); ok {
+			s.try(at.Slot)
+		}
+		s.settled()
+	})
 }
 
 func (s *nameSearch) try(slot uint32) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -75,7 +76,11 @@ type want struct {
 type waiter struct {
 	done  func(Peer, error)
 	until time.Duration
+	// moot, if set, reports whether a head has ended the reason to wait.
+	moot func() bool
 }
+
+func (w waiter) isMoot() bool { return w.moot != nil && w.moot() }
 
 // ErrUnreachable means that no link to a peer could be made.
 var ErrUnreachable = errors.New("cannot reach")
@@ -92,15 +97,20 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 
 // reachSlot is Reach for the machine in a slot. If host is not zero, only a machine with that address will do.
 func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error)) {
+	a.awaitPeer(slot, host, waiter{done: done})
+}
+
+func (a *Agent) awaitPeer(slot uint32, host roster.Host, caller waiter) {
 	if p := a.peers.At(slot); p != nil && p.Has(host) && a.denied() == nil {
-		done(p.Peer, nil)
+		caller.done(p.Peer, nil)
 	} else if w, err := a.wantFor(slot, host); err != nil {
-		done(Peer{}, err)
+		caller.done(Peer{}, err)
 	} else {
 		if len(w.waiters) == 0 && !w.busy {
 			w.dialAt = 0 // it is owed a fresh answer
 		}
-		w.waiters = append(w.waiters, waiter{done, a.env.Uptime() + wantLimit})
+		caller.until = a.env.Uptime() + wantLimit
+		w.waiters = append(w.waiters, caller)
 		w.need(wantLimit)
 	}
 }
@@ -182,6 +192,12 @@ func (w *want) need(lasting time.Duration) {
 // advance follows a change of the view. It dials a machine that the view has only now come to hold, to show or to allow.
 func (w *want) advance() {
 	a := w.agent
+	for _, caller := range w.waiters {
+		if caller.isMoot() {
+			a.env.Post(func() { caller.done(Peer{}, trust.ErrNoSuchMachine) })
+		}
+	}
+	w.waiters = slices.DeleteFunc(w.waiters, waiter.isMoot)
 	switch parted := w.parted() != nil; {
 	case w.over:
 	case w.host != 0 && !a.locates(w.host, w.slot):
