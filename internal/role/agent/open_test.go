@@ -1,0 +1,52 @@
+package agent_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+)
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+
+func expectFailure(t *testing.T, shown bool, fault string) {
+	t.Helper()
+	switch {
+	case !shown:
+		t.Log("open, but passed: see docs/known-issues.md")
+	case *knownMisses:
+		t.Error(fault)
+	default:
+		t.Log("expected failure:", fault)
+	}
+}
+
+func TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials(t *testing.T) {
+	w := newWAN(t, 1, 2)
+	caller, york := w.leaf("leeds", "easy"), w.hidden("york", 8)
+	york[0].m.node.Pause()
+	york[1].m.node.Pause()
+	must(w.relays[0].m.Deny(w.denialOf(0, york[7].m)))
+	gap := w.stream(caller, york[6], 15*time.Second)
+	if caller.got == 0 || york[6].m.Denials().Len() == 0 {
+		t.Fatal("the depot has not replaced its roots")
+	}
+	expectFailure(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
+}
+
+func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {
+	const roundTrip = 6 * time.Second
+	f, till, stolen, office, absent := cutOffDepot(t, 0)
+	f.talk(office, till)
+	office.node.Sheds, till.node.Sheds = func() bool { return true }, func() bool { return true }
+	f.world.Run(10 * time.Second)
+	f.know(office, stolen, absent, 10, 0)
+	f.world.Run(20 * time.Second)
+	if !f.send(stolen, till) {
+		t.Fatal("the till has heard before its hail")
+	}
+	office.node.Distance, office.node.Sheds, till.node.Sheds = roundTrip/2, nil, nil
+	hail(till, office)
+	f.world.Run(10 * roundTrip)
+	expectFailure(t, f.send(stolen, till), "the revoked machine still talks")
+}
