@@ -6,7 +6,7 @@
 
 **Cause.** The signer learns of both blocks only after the command, so it took the command for one that the release had ended.
 
-**Fix.** The signer notes when it was given the command. Once it has a quorum, it turns that moment into a height by the signers' stamps (`heightAt`), and denies again if the release was sealed by then. Its own clock only measures the time that has passed, so a wrong one does no harm.
+**Fix.** The signer notes when it was given the command. Once it has a quorum, it turns that moment into a height by the signers' stamps (`heightAt`), and denies again if the release and [the refill](bug-resign-6-retried-revoke-outlasts-a-release.md) were sealed by then. Its own clock only measures the time that has passed, so a wrong one does no harm.
 
 **Wrong guesses.** That the two orders look alike. They give the same blocks, but not the same stamps. A block's date would not do, since that is one replica's clock.
 

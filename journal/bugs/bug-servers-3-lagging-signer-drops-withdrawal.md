@@ -10,6 +10,6 @@
 
 **Wrong guesses:** The first fix only refused, and asked for a repeat. It held that a token from just before the command and one from just after look alike but for the issuer's clock. The stamps order them on a quorum's word.
 
-**Cost:** The signer can miss tokens from the last 5 s on a busy log, or more if stamps are lost or its clock is set forward meanwhile. If its clock is set back across a restart, it can end tokens from that much later.
+**Cost:** The signer can miss tokens from the last 5 s on a busy log, or more if stamps are lost or its clock is set forward meanwhile. A clock that was set back across a restart caused [resign-4](bug-resign-4-stored-withdrawal-ends-a-later-token.md).
 
 **Test:** `TestAWithdrawalOnALaggingSignerEndsTheEarlierTokensAndNoLaterOne`, `TestAWithdrawalOnALaggingSignerIsLeftWithThatSigner`. The script repeats no command, and checks that a later token survives.

@@ -7,29 +7,48 @@ import (
 	"meshlock/internal/protocol/node"
 )
 
-// A Moment is when a signer was given a command, by both of its own clocks.
+// A Moment is when a signer was given a command, by both of its own clocks and by the network's.
 type Moment struct {
-	// Time is the wall clock's reading, which is all that outlasts a restart.
-	Time   time.Time
-	uptime time.Duration
+	// network is the zero of Unix time if the signer did not know it.
+	wall, network time.Time
+	uptime        time.Duration
+	// resumed says that the signer has restarted since, so its uptime cannot show that the wall clock was set back.
+	resumed bool
+	// unknown says that the wall clock has been set back to before it.
+	unknown bool
 }
 
 // MomentAt returns the moment at which the wall clock had a reading, or the present if that is yet to come.
-func MomentAt(env node.Env, reading time.Time) Moment {
+// NetworkNow is the network's time, or zero.
+func MomentAt(env node.Env, reading, networkNow time.Time) Moment {
 	reading = reading.Round(0)
-	return Moment{reading, env.Uptime() - max(0, env.Now().Sub(reading))}
+	age := max(0, env.Now().Sub(reading))
+	return Moment{wall: reading, network: time.UnixMilli(max(0, networkNow.Add(-age).UnixMilli())), uptime: env.Uptime() - age}
 }
 
-// Code implements codec.Value. Pass a decoded Time to MomentAt.
+// Resumed returns a moment of the signer's last run, for use in this one.
+func (m Moment) Resumed(env node.Env) Moment {
+	age := env.Now().Sub(m.wall)
+	m.uptime, m.resumed, m.unknown = env.Uptime()-age, true, m.unknown || age < 0
+	return m
+}
+
+// Code implements codec.Value. Call Resumed on a decoded Moment.
 func (m *Moment) Code(c *codec.Coder) {
-	unixMilli := uint64(max(0, m.Time.UnixMilli()))
-	codec.Uint(c, &unixMilli)
-	if c.Decoding() {
-		m.Time = time.UnixMilli(int64(unixMilli))
+	for _, t := range []*time.Time{&m.wall, &m.network} {
+		unixMilli := uint64(max(0, t.UnixMilli()))
+		codec.Uint(c, &unixMilli)
+		if c.Decoding() {
+			*t = time.UnixMilli(int64(unixMilli))
+		}
 	}
 }
 
-// Age errs toward long ago, since the wall clock may have been set back and the uptime stops in some pauses.
-func (m Moment) Age(env node.Env) time.Duration {
-	return max(env.Uptime()-m.uptime, env.Now().Sub(m.Time))
+// NetworkTime returns what the network's clock read at the moment. It errs toward long ago,
+// since the wall clock may have been set back and the uptime stops in some pauses.
+func (m Moment) NetworkTime(env node.Env, networkNow time.Time) (then time.Time, known bool) {
+	if m.resumed && m.network.UnixMilli() > 0 {
+		return m.network, true
+	}
+	return networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall))), !m.unknown
 }

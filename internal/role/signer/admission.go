@@ -149,6 +149,8 @@ func (a admitter) NetworkTime() time.Time {
 	return a.s.env.Now()
 }
 
+func (a admitter) MomentAt(reading time.Time) stampbook.Moment { return a.s.momentAt(reading) }
+
 func (a admitter) HeightAt(moment stampbook.Moment, known uint64, done func(uint64)) {
 	a.s.heightAt(moment, known, done)
 }

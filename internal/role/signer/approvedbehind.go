@@ -33,7 +33,7 @@ func (a *approvalBehind) Code(c *codec.Coder) {
 
 func (dk *proposalStore) keepApprovalBehind(h *held) {
 	var batch kv.Batch
-	batch.Set(rowKey(behindPrefix, h.digest), codec.Encode(&approvalBehind{h.brief().Proposal, stampbook.MomentAt(dk.env, dk.env.Now()), dk.state().Height()}))
+	batch.Set(rowKey(behindPrefix, h.digest), codec.Encode(&approvalBehind{h.brief().Proposal, dk.momentAt(dk.env.Now()), dk.state().Height()}))
 	dk.disk.Put(&batch)
 }
 
@@ -52,7 +52,7 @@ func (s *Signer) resumeApprovalsBehind() error {
 	}
 	s.undated = map[trust.Hash]bool{}
 	for _, a := range approvals {
-		digest, given := digestOf(&a.Proposal), stampbook.MomentAt(s.env, a.given.Time)
+		digest, given := digestOf(&a.Proposal), a.given.Resumed(s.env)
 		s.undated[digest] = true
 		s.env.Post(func() {
 			s.heightAt(given, a.known, func(sealed uint64) {

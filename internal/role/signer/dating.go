@@ -14,6 +14,15 @@ import (
 // Missing stamps are asked for again after a pause that doubles from firstStampPause to lastStampPause.
 const firstStampPause, lastStampPause = 250 * time.Millisecond, 8 * time.Second
 
+// momentAt returns the moment at which the host's clock had a reading, in this run.
+func (b *base) momentAt(reading time.Time) stampbook.Moment {
+	now, known := b.networkTime()
+	if !known {
+		now = time.Time{}
+	}
+	return stampbook.MomentAt(b.env, reading, now)
+}
+
 // heightAt waits for a quorum, and then gives a height that was sealed by a moment. Known is the signer's own height then.
 // The result covers all that was sealed over stampbook.Precision earlier, unless stamps are lost or too many clocks are wrong.
 func (se *sealer) heightAt(moment stampbook.Moment, known uint64, done func(sealed uint64)) {
@@ -29,7 +38,11 @@ func (se *sealer) heightAt(moment stampbook.Moment, known uint64, done func(seal
 	se.ConfirmHead(holdingsInterval, orAgain(func() {
 		se.AwaitTime(holdingsInterval, orAgain(func() {
 			now, _ := se.networkTime()
-			se.awaitStamps(now.Add(-moment.Age(se.env)), known, firstStampPause, done)
+			if then, dated := moment.NetworkTime(se.env, now); dated {
+				se.awaitStamps(then, known, firstStampPause, done)
+			} else {
+				done(known)
+			}
 		}))
 	}))
 }

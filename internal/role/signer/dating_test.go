@@ -88,3 +88,59 @@ func TestAWithdrawalOnALaggingSignerEndsTheEarlierTokensAndNoLaterOne(t *testing
 		}
 	})
 }
+
+func TestARevocationFromBeforeTheRefillStaysReleased(t *testing.T) {
+	for name, given := range map[string][3]bool{"retried": {true, true}, "first given": {false, true}, "retried past the refill": {true, true, true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			target := c.enrol(0, 1)[0]
+			c.world.Isolate(c.signers[3].node)
+			steps := []Draft{{Release: "signer-3"}, refill("signer-3")}
+			for i := range given {
+				if given[i] {
+					c.revoke(3, target)
+				}
+				if i < len(steps) {
+					c.submit(1, c.approve(c.propose(0, steps[i]).must(), 1)).must()
+				}
+				c.world.Run(10 * time.Second)
+			}
+			c.world.Heal()
+			c.world.Run(time.Minute)
+			c.check(c.gate(target))
+		})
+	}
+}
+
+func TestAClockThatIsSetBackOverARestartEndsNoLaterToken(t *testing.T) {
+	for _, k := range []struct {
+		off       time.Duration
+		knewTime  bool
+		wantEarly error
+	}{{time.Minute, true, trust.ErrTokenWithdrawn}, {3 * time.Minute, true, trust.ErrTokenWithdrawn}, {time.Minute, false, nil}} {
+		t.Run(fmt.Sprint(k.off, k.knewTime), func(t *testing.T) {
+			c := newCluster(t, 4)
+			s := c.signers[3]
+			s.node.Skew = 2 * time.Minute
+			c.rest()
+			c.world.Isolate(s.node)
+			if !k.knewTime {
+				c.stop(3)
+				s.node.Restart()
+			}
+			earlier := c.depotToken(0, "york")
+			c.world.Run(time.Second)
+			c.check(s.Book().Pursue(admit.Pursuit{Depots: []string{"york"}, Asked: s.env.Now()}))
+			c.stop(3)
+			c.world.Run(time.Second)
+			later := c.depotToken(0, "york")
+			c.world.Run(k.off)
+			s.node.Skew = 0
+			c.world.Heal()
+			s.node.Restart()
+			c.rest()
+			c.check(c.judge(0, later).Refusal.Err())
+			c.want(c.judge(0, earlier).Refusal.Err(), k.wantEarly)
+		})
+	}
+}

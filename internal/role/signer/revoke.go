@@ -20,10 +20,10 @@ var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocati
 type revocation struct {
 	targets []trust.Target
 	waiters []func(ledger.Receipt, error)
-	// asked is when the command was last given, and known the signer's height then.
+	// asked is when the command was first given, and known the signer's height then.
 	asked stampbook.Moment
 	known uint64
-	// released is the height of the last release of the signer's denials of which it has learnt since, or 0.
+	// released is the height of the last release of the signer's denials of which it has learnt since the last repeat, or 0.
 	released uint64
 	// sealed is a height that the log had reached when the command was given. It is sought only after a release.
 	sealed *uint64
@@ -52,12 +52,11 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		if len(s.revocations) >= maxJobs {
 			return ErrBusy
 		}
-		at, s.revocations = len(s.revocations), append(s.revocations, new(revocation))
+		at = len(s.revocations)
+		s.revocations = append(s.revocations, &revocation{targets: slices.Clone(targets), asked: s.momentAt(s.env.Now()), known: s.state().Height()})
 	}
-	s.revocations[at] = &revocation{
-		targets: slices.Clone(targets), waiters: retry.Add(s.revocations[at].waiters, done),
-		asked: stampbook.MomentAt(s.env, s.env.Now()), known: s.state().Height(),
-	}
+	s.revocations[at].released = 0
+	s.revocations[at].waiters = retry.Add(s.revocations[at].waiters, done)
 	s.sealOwn()
 	s.settleRevocations()
 	return nil
@@ -142,7 +141,8 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 	return err != nil, receipt, err
 }
 
-// afterRelease denies some machines again if their command came after the release that has ended their denials.
+// afterRelease denies some machines again if their command came after the release that has ended their denials, and after
+// the change that ended the release. A signer that was not behind would have refused it until then.
 // It returns nil while the command goes on.
 func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Target) error {
 	if r.sealed == nil && r.released != unsealedRelease {
@@ -156,13 +156,20 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 		return nil
 	}
 	err, newer := ErrReleased, r.sealed != nil && r.released <= *r.sealed
-	if newer {
+	if newer && s.beganBy(s.Denials().From(id), *r.sealed) {
 		err = s.deny(left)
 	}
 	if err != nil && (newer || s.budget(id) > 0) && s.state().Authority().Approvals() > 1 { // its caller may have gone, so approvers decide
 		s.env.Post(func() { s.approveRevocation(left) })
 	}
 	return err
+}
+
+// beganBy reports whether an epoch had begun at a height.
+func (b *base) beganBy(epoch uint32, height uint64) bool {
+	return slices.ContainsFunc(b.state().Proof(), func(k trust.Checkpoint) bool {
+		return k.Header.Height <= height && k.Summary.Authority.Epoch >= epoch
+	})
 }
 
 // planRevocation returns those of the targets that need a denial, which it checks against the budget.

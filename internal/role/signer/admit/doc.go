@@ -84,6 +84,8 @@ type Clock interface {
 	JudgingTime() (time.Time, error)
 	// NetworkTime is JudgingTime without this signer's own clock, which binds no other issuer.
 	NetworkTime() time.Time
+	// MomentAt returns the moment at which the host's clock had a reading, in this run.
+	MomentAt(reading time.Time) stampbook.Moment
 	// HeightAt waits for a quorum, and then gives a height that was sealed by a moment. Known is the signer's own height then.
 	HeightAt(moment stampbook.Moment, known uint64, done func(sealed uint64))
 	// IssuingTime is the time from which a new token or permit lasts.

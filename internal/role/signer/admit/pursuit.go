@@ -60,7 +60,7 @@ func (b *Book) Pursue(p Pursuit) error {
 	if len(b.pursuits) >= maxPursuits {
 		return retry.ErrBusy
 	}
-	b.keepPursuit(&pursuit{depots: p.Depots, names: p.Names, asked: stampbook.MomentAt(b.cfg.Env, p.Asked), known: b.cfg.head().Height()})
+	b.keepPursuit(&pursuit{depots: p.Depots, names: p.Names, asked: b.cfg.Signer.MomentAt(p.Asked), known: b.cfg.head().Height()})
 	return nil
 }
 
@@ -82,7 +82,7 @@ func (b *Book) loadPursuits() error {
 			damage = fmt.Errorf("%w: row %x", ledger.ErrDamaged, key)
 			return false
 		}
-		p.asked = stampbook.MomentAt(b.cfg.Env, p.asked.Time)
+		p.asked = p.asked.Resumed(b.cfg.Env)
 		b.pursuits = append(b.pursuits, p)
 		return true
 	})

@@ -11,7 +11,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -204,7 +203,7 @@ func (b *Book) resumeEndings() {
 func (b *Book) Inherit(last *Book) {
 	for _, p := range last.pursuits {
 		if !slices.ContainsFunc(b.pursuits, func(stored *pursuit) bool { return bytes.Equal(stored.row(), p.row()) }) {
-			b.keepPursuit(&pursuit{depots: p.depots, names: p.names, asked: stampbook.MomentAt(b.cfg.Env, p.asked.Time), known: p.known})
+			b.keepPursuit(&pursuit{depots: p.depots, names: p.names, asked: p.asked.Resumed(b.cfg.Env), known: p.known})
 		}
 	}
 	if len(last.endings.unsealed) > 0 {
