@@ -6,7 +6,7 @@
 
 **Cause.** The guard took a log without a closing for proof that there had been none, though it had a gap.
 
-**Fix.** If no closing is known and blocks are lost, the guard supposes one in the first lost block.
+**Fix.** If blocks are lost and no closure came before them, the guard supposes one in the first lost block.
 
 **Wrong guesses.** Doubting only depots that lost a machine in the gap, as `revoke` does for names, would miss a closing that waited for approvals.
 

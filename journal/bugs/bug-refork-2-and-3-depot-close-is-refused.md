@@ -6,10 +6,12 @@
 
 **Cause.** The guard against a late repeat took any closure in the log for an earlier `depot close`, and asked for it by a route that 0.9.0 lacks.
 
-**Fix.** `depot close` logs a second closure, up to height 0, as a closing under 0.8.0 does when it is migrated. The guard goes by the last of those, on any signer. On a signer of 0.9.0 the command goes on without the guard.
+**Fix.** On a signer of 0.9.0 the command goes on without the guard.
 
-**Wrong guesses.** A new field in the closure would need a new version of the log's rules.
+**Wrong guesses.** A second record that marked each closing let repeats revoke later machines ([resign-2 and resign-3](bug-resign-2-and-3-repeated-closing-is-not-guarded.md)), and was undone. A new field in the closure would need a new version of the log's rules.
 
-**Cost.** `log` shows two `close-tokens` entries for each closed depot. A repeat of a closing that 0.9.0 began is not guarded, as it was not on 0.9.0.
+**Cost.** None.
 
-**Test.** `TestEverySignerTellsTheLastClosingOfADepotFromAWithdrawal`, `TestADepotIsClosedOnASignerThatIsYetToBeRestarted`, `refork/first-closure-is-taken-for-a-repeat`, `refork/depot-close-fails-before-the-signer-restarts`.
+**Left.** refork-3. A person can leave out `--yes`, and a script can use `token withdraw --depot` and `revoke`.
+
+**Test.** `TestADepotIsClosedOnASignerThatIsYetToBeRestarted`, `refork/depot-close-fails-before-the-signer-restarts`. `refork/first-closure-is-taken-for-a-repeat` is the expected failure.

@@ -12,4 +12,6 @@
 
 **Cost.** recheck-2 and recheck-3 are open again. They take nodes of 0.9.0, a discarded release, and an approval of it on a signer that has missed the discard.
 
+**Left.** If one signer returns with the denial just as another returns with the release, the first to arrive wins, as before the hold. The script with `outage` lost that race in 1 run of 5, and in 2 of 4 before the hold.
+
 **Test.** `TestAReleaseThatIsCompletedOutOfReachOutrunsItsDenial`, `resign/held-release-loses-to-its-denial`.

@@ -6,9 +6,9 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-// revokedByLastClosure returns the machines that a run of `depot close` revoked, if this run is its repeat.
+// revokedSinceClosure returns the machines that a run of `depot close` revoked, if this run is its repeat.
 // It also names each depot that has never had a machine.
-func (a *app) revokedByLastClosure(client *control.Client, depots []string) (revoked []control.Machine, _ error) {
+func (a *app) revokedSinceClosure(client *control.Client, depots []string) (revoked []control.Machine, _ error) {
 	used := map[string]bool{}
 	for _, depot := range depots {
 		all, err := call(a, client, control.MachinesRoute, control.Query{Depot: depot, State: control.StateAny})
@@ -19,7 +19,7 @@ func (a *app) revokedByLastClosure(client *control.Client, depots []string) (rev
 		if depot == composed(depot) && !used[depot] { // any other spelling comes first
 			a.note("No machine has ever joined depot %q, as far as the log shows. `meshlock list` shows the depots.", depot)
 		}
-		closed, err := call(a, client, control.LastClosingRoute, depot)
+		closed, err := call(a, client, control.FirstClosureRoute, depot)
 		if err != nil && !control.IsOtherRelease(err) {
 			return nil, err
 		} else if closed.Height > 0 && !closed.Lost && !slices.ContainsFunc(all, func(m control.Machine) bool { return m.Admitted > closed.Height }) {

@@ -15,7 +15,7 @@ func (a *app) refuseLateRepeat(client *control.Client, depots []string, machines
 	var reopened, leftOver []string
 	var tokens []control.Token
 	for _, depot := range depots {
-		closed, err := call(a, client, control.LastClosingRoute, depot)
+		closed, err := call(a, client, control.FirstClosureRoute, depot)
 		if control.IsOtherRelease(err) { // a signer of 0.9.0 knows of no closing
 			return nil
 		}

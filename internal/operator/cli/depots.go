@@ -46,8 +46,8 @@ signer's budget it makes proposals, and exits with code 7.
 
 Tokens that name no depot are not touched, nor are permits, and tokens that are
 issued afterwards work. An interrupted run is finished by running it again. If the
-depot has gained a token or a machine since it was last closed, --yes is refused,
-so that a late repeat spares those.`,
+depot has gained a token or a machine since its tokens were first withdrawn,
+--yes is refused, so that a late repeat spares those.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.run(func(depots []string) error {
@@ -89,7 +89,7 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	}
 	var revoked []control.Machine
 	if err == nil {
-		revoked, err = a.revokedByLastClosure(client, depots)
+		revoked, err = a.revokedSinceClosure(client, depots)
 	}
 	if err != nil || a.dryRun {
 		return result, err
@@ -100,10 +100,10 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
 		return result, err
 	}
-	if err := a.service(client).NoteRevoked(a.ctx, revoked, motive); err != nil { // first, since the next closure hides the last
+	if err := a.service(client).NoteRevoked(a.ctx, revoked, motive); err != nil {
 		return result, err
 	}
-	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots, Closing: true})
+	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
 	if err != nil {
 		return result, fmt.Errorf("nothing was revoked: %w", err)
 	}

@@ -16,12 +16,12 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-// closeDepot runs `depot close` on a stand-in whose depots were last closed at a height, and returns what it was asked to withdraw.
+// closeDepot runs `depot close` on a stand-in whose depots were first closed at a height, and returns what it was asked to withdraw.
 func closeDepot(t *testing.T, depot string, closed uint64, machines control.Machines, tokens ...control.Token) (code int, said string, _ *control.Withdrawal) {
 	var asked *atomic.Pointer[control.Withdrawal]
 	code, said = standIn(t, home.Signer, func(server *control.Server) {
 		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
-		answer(server, control.LastClosingRoute, control.Closing{Height: closed})
+		answer(server, control.FirstClosureRoute, control.Closing{Height: closed})
 		answer(server, control.TokenListRoute, tokens)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {

@@ -181,10 +181,6 @@ func (a *app) withdraw(client *control.Client, w control.Withdrawal) (receipt co
 		}
 	}
 	receipt, err = call(a, client, control.WithdrawRoute, w)
-	if control.IsOtherRelease(err) && w.Closing {
-		w.Closing = false
-		receipt, err = call(a, client, control.WithdrawRoute, w)
-	}
 	if control.Is(err, control.Unavailable) && control.AsError(err).Hint == "" {
 		err = control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
 	}

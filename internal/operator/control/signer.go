@@ -15,8 +15,8 @@ var (
 	TokenFindEachRoute = Route[[]string, [][]Token]{Path: "/v1/tokens/named-each"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
-	// LastClosingRoute finds the last `depot close` of a depot.
-	LastClosingRoute = Route[string, Closing]{Path: "/v1/tokens/last-closing"}
+	// FirstClosureRoute finds the first closure of a depot's tokens.
+	FirstClosureRoute = Route[string, Closing]{Path: "/v1/tokens/first-closure"}
 	// PursueRoute returns once the request is on the signer's disk.
 	PursueRoute = Route[Pursuit, None]{Path: "/v1/tokens/pursue"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.

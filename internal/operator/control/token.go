@@ -76,14 +76,12 @@ type Withdrawal struct {
 	Depots  []string `json:"depots,omitempty"`
 	Labels  []string `json:"labels,omitempty"`
 	Through uint64   `json:"through,omitempty"`
-	// Closing says that the depots' machines are to be revoked next.
-	Closing bool `json:"closing,omitempty"`
 }
 
-// A Closing is the last `depot close` of a depot. Its Height is 0 if there is none.
+// A Closing is the first closure of a depot's tokens. Its Height is 0 if there is none.
 type Closing struct {
 	Height uint64 `json:"height"`
-	// Lost says that none is known, but that blocks are lost from Height on.
+	// Lost says that blocks are lost from Height on, and that none came before them.
 	Lost bool `json:"lost,omitempty"`
 }
 

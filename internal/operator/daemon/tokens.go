@@ -31,8 +31,8 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
 		return judgeTokens(ctx, s, asked)
 	})
-	handle(server, s, control.LastClosingRoute, func(k signerRole, depot string) (control.Closing, error) {
-		height, lost := k.role.Book().LastClosing(depot)
+	handle(server, s, control.FirstClosureRoute, func(k signerRole, depot string) (control.Closing, error) {
+		height, lost := k.role.Book().FirstClosure(depot)
 		return control.Closing{Height: height, Lost: lost}, nil
 	})
 	handleStored(server, s, control.PursueRoute, func(k signerRole, p control.Pursuit) (control.None, error) {
@@ -40,7 +40,7 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	})
 	handle(server, s, control.ReadmittingRoute, readmitting)
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
-		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through, Closing: w.Closing}, receipting(k, done))
+		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through}, receipting(k, done))
 	})
 	handleLater(server, s, control.AdmitRoute, admitByHand)
 }

@@ -308,17 +308,32 @@ func TestWithdrawingALabelEndsItsWaitingAdmissions(t *testing.T) {
 	}
 }
 
-func TestEverySignerTellsTheLastClosingOfADepotFromAWithdrawal(t *testing.T) {
+// A signer of 0.9.0 logs nothing more for `depot close`.
+func TestEverySignerGoesByTheFirstClosureOfADepot(t *testing.T) {
 	c := newCluster(t, 4)
 	c.york(1)
-	var want uint64
-	for _, closing := range []bool{false, true, false, true} {
-		receipt := c.endSoFar(0, admit.Withdrawal{Depots: []string{"york"}, Closing: closing}).must()
-		c.settle()
-		got, _ := c.signers[1].Book().LastClosing("York")
-		if closing && (got <= want || got > receipt.Head.Height) || !closing && got != want {
-			t.Errorf("after height %d the last closing is at %d, and was at %d", receipt.Head.Height, got, want)
+	want := c.closeDepot(0, "york").must().Head.Height
+	c.york(1)
+	c.closeDepot(2, "york").must()
+	c.settle()
+	for depot, want := range map[string]uint64{"York": want, "hull": 0} {
+		if got, _ := c.signers[1].Book().FirstClosure(depot); got != want {
+			t.Errorf("%s counts as closed from %d, and not from %d", depot, got, want)
 		}
-		want = got
+	}
+}
+
+func TestAClosureThatIsSealedLateCountsFromTheFirstTokenThatItSpares(t *testing.T) {
+	c := newCluster(t, 4)
+	c.york(1)
+	late := admit.Withdrawal{Depots: []string{"york"}, Through: c.head().Height()}
+	c.depotToken(0, "york")
+	c.settle()
+	want := c.head().Height()
+	c.york(1)
+	c.end(3, late).must()
+	c.settle()
+	if got, _ := c.signers[1].Book().FirstClosure("york"); got != want {
+		t.Errorf("it counts as closed from %d, and not from %d", got, want)
 	}
 }

@@ -36,8 +36,6 @@ type Withdrawal struct {
 	// so a request that the signer reads late ends no later token.
 	Depots, Labels []string
 	Through        uint64
-	// Closing says that the depots' machines are to be revoked next.
-	Closing bool
 }
 
 // Withdraw calls done once the log holds the whole withdrawal. Machines that the tokens admitted stay.
@@ -71,9 +69,6 @@ func (b *Book) updatesOf(w Withdrawal) ([]trust.Update, error) {
 		if trust.CheckName(depot) != nil {
 			return nil, fmt.Errorf("depot %q: %w", depot, trust.ErrBadName)
 		}
-		if w.Closing && w.Through > 0 {
-			updates = append(updates, trust.NewRecord(closingMark(depot)))
-		}
 		updates = append(updates, trust.NewRecord(&trust.Closure{Depot: depot, Through: w.Through}))
 	}
 	for _, label := range w.Labels {
@@ -101,19 +96,24 @@ func (b *Book) withFullNames(depots []string) []string {
 	return named
 }
 
-// closingMark tells the closing of a depot from a withdrawal of its tokens, for which a closure has no field. It ends no token
-// that the closure beside it spares, and is the record that a closing under 0.8.0 has too.
-func closingMark(depot string) *trust.Closure { return &trust.Closure{Depot: depot} }
-
-// LastClosing returns the height at which a depot was last closed, or 0 if it never was. Where only lost blocks
-// could tell, it returns the first of those, since a closing that waited for approvals leaves no trace in the roster.
-func (b *Book) LastClosing(depot string) (height uint64, lost bool) {
-	for _, logged := range slices.Backward(b.cfg.Ledger.Records()) {
-		if k, is := logged.Record.(*trust.Closure); is && *k == *closingMark(k.Depot) && SameDepot(k.Depot, depot) {
-			return logged.Height, false
+// FirstClosure returns the height from which a depot counts as closed, or 0 if its tokens were never withdrawn. The log does not
+// tell `depot close` from a withdrawal. Lost blocks count as a closure, since one that waited for approvals leaves no trace in the roster.
+func (b *Book) FirstClosure(depot string) (height uint64, lost bool) {
+	gap := b.cfg.Ledger.NextGap(0)
+	for _, logged := range b.cfg.Ledger.Records() {
+		k, is := logged.Record.(*trust.Closure)
+		if !is || k.Depot == "" || !SameDepot(k.Depot, depot) || gap != nil && logged.Height > gap.After {
+			continue
 		}
+		height = logged.Height
+		for token := range b.recorded() { // a closure that was sealed late came before the tokens that it spares
+			if token.Height > k.Through && !token.Batch().Migrated && (token.Depot == "" || SameDepot(token.Depot, depot)) {
+				height = min(height, token.Height)
+			}
+		}
+		return height, false
 	}
-	if gap := b.cfg.Ledger.NextGap(0); gap != nil {
+	if gap != nil {
 		return gap.After + 1, true
 	}
 	return 0, false
