@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+
 	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
@@ -88,18 +90,43 @@ func (c *checker) checkStoredIsEnforced(m *machine) {
 
 // checkRestarts checks P4, and that a crash lost no head that had been reported.
 func (c *checker) checkRestarts() {
+	joined := c.joinsReported()
 	for _, m := range c.members {
 		for _, start := range m.starts[min(1, len(m.starts)):] {
 			before := m.stored.heightAt(start.At - 1)
 			c.order.expectf(start.Height >= before, "machine %d restarted at height %d after holding %d", m.ID, start.Height, before)
 			admitted, _ := c.log.membership(m.Identity)
-			if c.cloned[m.Identity] || admitted == 0 || m.dismissed <= start.At || start.Height < admitted && admitted > c.run.StartHeight {
-				continue // it has no one right key, or none yet
+			if c.cloned[m.Identity] || admitted == 0 || m.dismissed <= start.At {
+				continue // it has no one right key
+			}
+			newcomer, shown := admitted > c.run.StartHeight, len(start.Credential) > 0
+			if newcomer && !shown && start.At < cmp.Or(joined[m.ID], never) {
+				continue // its join is still under way, even if it has stored the block that admits it
+			}
+			if newcomer && shown && start.Height < admitted {
+				continue // its whole head has no key to compare with
 			}
 			problem := c.log.faultInCredential(m.Identity, start)
 			c.rotation.expectf(problem == "", "machine %d restarted at %.2f s with %s", m.ID, c.seconds(start.At), problem)
 		}
 	}
+}
+
+// joinsReported returns when each machine first said that it had stored a credential: by the receipt of its join, or by starting with one.
+func (c *checker) joinsReported() map[record.MachineID]record.Time {
+	joined := map[record.MachineID]record.Time{}
+	note := func(id record.MachineID, at record.Time) { joined[id] = min(cmp.Or(joined[id], never), at) }
+	for _, u := range c.updates {
+		if m := c.byIdentity[u.Identity]; m != nil && u.Kind == record.Join && u.isSaved() {
+			note(m.ID, u.receipt.At)
+		}
+	}
+	for _, start := range c.Starts {
+		if len(start.Credential) > 0 {
+			note(start.Machine, start.At)
+		}
+	}
+	return joined
 }
 
 // disabledFrom returns when a valid secret was first presented, or never.
