@@ -7,7 +7,7 @@
 **Cause.** Only servers know of discards, and a head does not show them.
 
 **Fix.** Signers that hold a rival branch approve a new epoch, if the present one began before the fork. A change is approved for one epoch, so that ends it. The fix comes from a2454cdd.
-Here the signers hold back while a change has all its approvals, or a removal is being enforced, since those must stand.
+Here the signers hold back while a recovery has all its approvals, or a removal is being enforced, since those must stand.
 
 **Wrong guesses.** None. `restore` does not show the fault, because ending its wait opens an epoch already.
 

@@ -74,3 +74,15 @@ func TestTheDenialsOfALostSignerAreLeftoversAndTakeNoRoomFromItsReplacement(t *t
 		live.want("with a denial by the replacement", each, 0, 1, 2, 3, 4, 5)
 	}
 }
+
+func TestADenialThatAnEpochEndedComesBackOnceItsBranchIsSuperseded(t *testing.T) {
+	live, lost := forked(t, func(b *board) { b.seal(1, 0, 1, 2) })
+	lost.refill(1)
+	set := live.set(trust.NewDenialIn(1, lost.ID, 1, lost.Signers[1].Signing, lost.machines[3].Target(), 1))
+	live.refill(2)
+	live.Supersede(lost.State)
+	set.Follow(&live.State.Sight, []trust.Applied{{}})
+	if live.want("after the supersession", set, 3); len(set.Promoted()) != 1 {
+		t.Error("the node is not told to enforce it")
+	}
+}

@@ -29,7 +29,8 @@ func (set *Set) Follow(next *trust.Sight, applied []trust.Applied) {
 	if moreEnded {
 		set.forgetReleasedIn(applied)
 	}
-	if newEpoch || jumped || moreEnded || mayVoid || next.Authority().Epoch != last.Authority().Epoch || set.reportsDue(lastWhole) {
+	superseded := !slices.Equal(set.whole.Summary.Extension.Lineage.Superseded, lastWhole.Summary.Extension.Lineage.Superseded)
+	if newEpoch || jumped || superseded || moreEnded || mayVoid || next.Authority().Epoch != last.Authority().Epoch || set.reportsDue(lastWhole) {
 		set.review()
 		return
 	}
@@ -106,6 +107,9 @@ func (set *Set) reviewOne(e *entry) {
 	if e.state != ended && next == ended {
 		e.endedAt = set.whole.Header.Time
 	}
+	if e.state == ended && next != ended && bySingleSigner(e.Denial) {
+		set.promoted = append(set.promoted, e.Denial)
+	}
 	e.state = next
 	set.place(e)
 }
@@ -144,7 +148,7 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 		return waiting, !set.endedByLog(e.Denial)
 	case e.state == waiting && !set.endedByLog(e.Denial):
 		return waiting, true
-	case e.state == ended:
+	case e.state == ended && (set.endedByLog(e.Denial) || !set.awaitsLostRefill(e.Denial)):
 		return ended, recent(e.endedAt, set.whole)
 	case set.foreign(e):
 		return leftover, true

@@ -14,9 +14,6 @@ import (
 // and replicas tell each other their branch, and a server takes no blocks on which the other kind could not go on sealing.
 // A server that tells nothing has no run yet, or runs a release up to 0.9.0. It counts for every branch.
 
-// bearingWait is how long a server that has started waits for that word. It then serves what it can get without.
-const bearingWait = 5 * time.Second
-
 var (
 	errNoBearing  = errors.New("too few servers have said which branch of the log they are on")
 	errLostBranch = errors.New("the blocks are of a branch of the log that the other servers are not on")
@@ -48,6 +45,15 @@ func (p Pilot) spare(a *trust.Authority) int {
 		return (len(a.Coordinators) - 1) / 2
 	}
 	return a.TotalVotes() - a.Quorum()
+}
+
+// patience is how long a server that has started waits for its pilots' word. It then takes what it can get without.
+// A signer's is short, since it cannot revoke a machine that it has yet to hear of.
+func (p Pilot) patience() time.Duration {
+	if p == ByReplicas {
+		return 500 * time.Millisecond
+	}
+	return 5 * time.Second
 }
 
 // A bearing is what a signer and a replica have told each other of their branches.
@@ -94,7 +100,7 @@ func (st *station) checkBearing(next *trust.Trail) error {
 	switch {
 	case weigh(func(p *peer) bool { return p.opposes(head) }) > spare:
 		return errLostBranch
-	case st.env.Uptime() < st.startedAt+bearingWait && weigh(func(p *peer) bool { return p.Marked && !p.opposes(head) }) <= spare:
+	case st.env.Uptime() < st.startedAt+pilot.patience() && weigh(func(p *peer) bool { return p.Marked && !p.opposes(head) }) <= spare:
 		return errNoBearing
 	}
 	return nil

@@ -23,10 +23,10 @@ func (s *Signer) keepRuns() {
 
 // endSharedEpoch approves a new epoch if this one began before the log forked. The other branch may have discarded
 // approvals, and no head shows which. A change is approved for one epoch, so this ends every approval of a change.
-// A change that has all its approvals stands, and ends the epoch itself.
+// A recovery or a removal that is out with all its approvals stands, and ends the epoch itself.
 func (s *Signer) endSharedEpoch(shared uint64) {
 	epochs := s.state().Epochs
-	approved := func(h *held) bool { return h.Change != nil && !h.discarded && s.missing(h) == 0 }
+	approved := func(h *held) bool { return h.EndsWait() && !h.discarded && s.missing(h) == 0 }
 	if epochs[len(epochs)-1].Header.Height > shared || slices.ContainsFunc(s.proposals, approved) || len(s.Denials().Removals()) > 0 {
 		return
 	}

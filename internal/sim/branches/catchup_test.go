@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 )
 
-// One replica and some machines hold a lost branch that waits for approvers. The other servers come 2 s later than those.
+// One replica and some machines hold a lost branch that waits for approvers. The other servers come later than those.
 func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 	t.Parallel()
 	for role, index := range map[string]int{"replica": 1, "signer": 6} {
@@ -35,7 +35,7 @@ func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 					}
 					lost.Restart()
 					behind.Restart()
-					w.Run(2 * time.Second)
+					w.Run(map[string]time.Duration{"replica": 2 * time.Second, "signer": 200 * time.Millisecond}[role])
 					for _, s := range w.servers {
 						if !s.Up() {
 							s.Restart()
@@ -47,6 +47,22 @@ func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASignerThatStartsWithoutReplicasTakesTheMachinesBlocksAtOnce(t *testing.T) {
+	eachSeed(t, 3, func(w *world) {
+		late := w.signers[3]
+		late.PowerOff()
+		w.admitStranger()
+		w.awaitTogether()
+		for _, replica := range w.servers[:3] {
+			replica.PowerOff()
+		}
+		late.Restart()
+		if w.Run(3 * time.Second); late.signer.Ledger().State().Head() != w.head().Head() {
+			w.t.Error("the signer does not know the newest machine, and so could not revoke it")
+		}
+	})
 }
 
 // servesTheLog says why a server is not ready at the log's head, or returns nil.

@@ -41,6 +41,24 @@ func TestAnApprovalOfAChangeStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T
 	})
 }
 
+func TestAnApprovalStaysDiscardedThoughAnApprovedAdditionWaits(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		absent := proposal.Edit{AddSigners: []trust.Signer{w.net.NewSigner(), w.net.NewSigner(), w.net.NewSigner()}}
+		w.finish("a proposal", func(done func(error)) {
+			w.signers[0].signer.Propose(signer.Draft{Edit: absent}, func(p *proposal.Proposal, err error) {
+				if err == nil {
+					_, _ = w.signers[1].signer.Approve(p) // it waits for the new signers to run
+				}
+				done(err)
+			})
+		})
+		w.approveLate(w.cast(), signer.Draft{Edit: proposal.Edit{Budget: new(uint32(99))}})
+		if w.head().Authority().Policy.Budget == 99 {
+			w.t.Error("the change was sealed on a discarded approval")
+		}
+	})
+}
+
 // This is an expected failure. A revocation's approvals name no epoch, and no surviving node has the discard.
 func TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
