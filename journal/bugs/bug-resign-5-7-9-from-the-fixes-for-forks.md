@@ -12,3 +12,4 @@
 
 **Cost.** Nodes of the live branch do not enforce such a denial between the new epoch and the supersession. A waiting addition must be proposed again after a fork.
 An empty or restored signer copies a lost branch if the live replicas answer over half a second late. The signer's cases of `TestAServerThatIsBehindAFork…` were narrowed to match, from 2 s to 0.2 s.
+They still failed while the other hosts were off, and so left the first dial unanswered. Those hosts now stay on. Start such a signer while the replicas run.

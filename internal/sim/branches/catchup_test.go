@@ -28,7 +28,7 @@ func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 					}, w.admitStranger)
 					w.Run(10 * time.Second)
 					for _, s := range w.servers {
-						s.PowerOff()
+						s.Crash() // a dial to a host that is off would not be repeated in time for a signer
 					}
 					if lost.db, behind.db = branch, behind.backup.Clone(); disk == "empty" {
 						behind.db = kvtest.NewMemory()
