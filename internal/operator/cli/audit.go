@@ -77,7 +77,7 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 			if err != nil {
 				return err
 			}
-			if in := report.At.Machines; len(in) == 1 && machine != "" && isAnotherKeyOf(machine, &in[0]) {
+			if in := report.At.Machines; len(in) == 1 && machine != "" && isAnotherKeyOf(machine, &in[0], result.Picked[in[0].Slot]) {
 				return control.Errorf(control.NotFound, "the log verifies: at height %d that key was not in force, and %s had another", result.At.Height, in[0].Name)
 			}
 			var none error
@@ -204,11 +204,12 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		WithHint("give --at a height, such as %d; the log ends at height %d", span.Low, whole.Head.Height())
 }
 
-// isAnotherKeyOf reports whether a text led to a machine by a key that its credential does not have.
-func isAnotherKeyOf(text string, m *control.Machine) bool {
+// isAnotherKeyOf reports whether a text led to a machine only by the node key of another of its credentials.
+func isAnotherKeyOf(text string, m *control.Machine, credentials []*trust.Credential) bool {
 	read, k := query.ReadText(text), trust.Credential{Admitted: m.Admitted}
-	k.Identity, k.NodeKey = m.Identity, m.NodeKey
-	return m.State != control.StateUnknown && read.StaysWith(m) && read.Fit(&k) == 0
+	k.Name, k.Identity, k.NodeKey = m.Name, m.Identity, m.NodeKey
+	return m.State != control.StateUnknown && read.StaysWith(m) && read.Fit(&k) == 0 &&
+		slices.ContainsFunc(credentials, func(other *trust.Credential) bool { return !other.StandsIn() && read.Fit(other) != 0 })
 }
 
 // absent explains why no machine of a name or key was in.
