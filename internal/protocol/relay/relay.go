@@ -258,6 +258,7 @@ func (r *Relay) keepOutside(parents int) {
 	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.placing.named) > 0 {
 		start, beat, rest = int(r.config.Slot), machineBeat, orphanRest // many may be here at once
 	}
+	hasReplica := r.count(func(t *tie) bool { return t.replica() && t.supplies() }) > 0
 	// A high rank is a head mostly for a moment, while its depot starts.
 	if r.listed() && !r.config.Direct && (r.chart.rank < smallDepot || r.reached(r.headSince+detourTime)) {
 		abroad := r.chart.abroad()
@@ -265,20 +266,25 @@ func (r *Relay) keepOutside(parents int) {
 			rest = min(max(rest, time.Duration(abroad.depots)*restPerDepot), crowdedHedge)
 		}
 		search := func() { r.pings.seekFar(abroad) }
-		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.needsReplica() {
+		mayDetour := abroad.depots > manyDepots && abroad.own < smallDepot && r.replicaSaid != Reachable
+		needsReplica := mayDetour && r.needsReplica()
+		if !mayDetour || needsReplica && hasReplica {
 			r.roam(min(farSpares, len(abroad.slots)), spare, search)
-		} else if up := r.roam(farSpares, followed, search); len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack) {
+		} else { // also while it dials a replica, since a spare brings no beacons and no polls
+			up := r.roam(farSpares, followed, search)
 			r.twin(up)
-			return // the depot that it follows can be dialled, and so follows a replica
+			if !needsReplica && (len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack)) {
+				return // the depot that it follows can be dialled, and so follows a replica
+			}
 		}
 	}
-	if r.count(func(t *tie) bool { return t.replica() && t.use == followed && t.live() }) > 0 {
+	if hasReplica {
 		rest = longRest
 	}
 	r.keep(r.replicas(start, beat), 1, followed, rest)
 }
 
-// needsReplica reports whether the head of a small depot must follow a replica, and not another depot.
+// needsReplica reports whether the head of a small depot must follow a replica whenever one answers.
 // One that another depot can dial must, whatever the replicas find, or depots behind one NAT would follow each other in a ring.
 func (r *Relay) needsReplica() bool {
 	if r.feed.Stale() && len(r.far(true)) > 0 { // they give signs of life, and may be cut off all the same

@@ -33,14 +33,19 @@ func amongAbsent(t *testing.T, absent int, depots []depot, test func(*fleet)) {
 	}
 }
 
+// hideFromReplicas lets only the first two machines dial anyone back.
+func (f *fleet) hideFromReplicas() {
+	f.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if back, is := m.(*wire.DialledBack); is {
+			back.Reached = from == f.machines[0].Node || from == f.machines[1].Node
+		}
+		return true
+	}
+}
+
 func TestSmallDepotsThatCanDialOnlyEachOtherKeepAReplica(t *testing.T) {
 	amongAbsent(t, 70, []depot{{size: 1}, {size: 1}}, func(f *fleet) {
-		f.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
-			if back, is := m.(*wire.DialledBack); is {
-				back.Reached = from == f.machines[0].Node || from == f.machines[1].Node
-			}
-			return true
-		}
+		f.hideFromReplicas()
 		f.idleFor(time.Minute)
 		for i, r := range f.relays {
 			if r.Status().Reach != relay.DialsOutOnly {
@@ -78,5 +83,49 @@ func TestASmallDepotWhoseReplicaIsCutOffTriesAnother(t *testing.T) {
 		f.idleFor(time.Minute)
 		f.seal(slices.DeleteFunc(slices.Clone(f.replicas), func(n *feedtest.Node) bool { return n.Feed.Followers() > 0 }))
 		f.expectHead("from another replica", f.machines, time.Minute)
+	})
+}
+
+// expectToFollowTheFirst checks that the second machine follows the first. A spare would bring it neither beacons nor polls.
+func (f *fleet) expectToFollowTheFirst() {
+	f.t.Helper()
+	if status := f.relays[1].Status(); status.Source == "" || status.FromReplica || f.machines[0].Feed.Followers() == 0 {
+		f.t.Fatalf("after %v the small depot says %+v", f.Elapsed(), status)
+	}
+}
+
+func TestAStaleSmallDepotFollowsAnotherWhileNoReplicaAnswers(t *testing.T) {
+	amongAbsent(t, 70, []depot{{size: 1}, {size: 2, hidden: true}}, func(f *fleet) {
+		f.idleFor(time.Minute)
+		f.Partition(f.nodes(f.machines), f.nodes(f.replicas))
+		f.idleFor(time.Minute)
+		if !f.machines[1].Feed.Stale() {
+			f.t.Fatal("fresh without a replica")
+		}
+		f.expectToFollowTheFirst()
+		f.Heal()
+		f.Partition(f.nodes(f.machines[1:]), f.nodes(f.replicas))
+		f.idleFor(time.Minute)
+		if f.machines[1].Feed.Stale() {
+			f.t.Fatal("stale beside a depot that has a replica again")
+		}
+	})
+}
+
+func TestASmallDepotThatItsNeighbourCanDialFollowsItWhileNoReplicaAnswers(t *testing.T) {
+	amongAbsent(t, 70, []depot{{size: 1}, {size: 1}}, func(f *fleet) {
+		f.hideFromReplicas()
+		f.idleFor(time.Minute)
+		f.Partition(f.nodes(f.machines[1:]), f.nodes(f.replicas))
+		f.idleFor(time.Minute)
+		f.expectToFollowTheFirst()
+		if f.machines[1].Feed.Stale() {
+			f.t.Fatal("stale beside a depot that has a replica")
+		}
+		f.Heal()
+		f.idleFor(time.Minute)
+		if status := f.relays[1].Status(); !status.FromReplica || f.machines[0].Feed.Followers() > 0 {
+			f.t.Fatalf("with the replicas in reach it says %+v, and its neighbour %+v", status, f.relays[0].Status())
+		}
 	})
 }
