@@ -10,6 +10,6 @@
 
 **Wrong guesses:** Waiting for the disk would stop the API from revoking while that hangs.
 
-**Cost:** On the day of an upgrade or a restore, that day's revocations without a reason count against the signer's permits. A permit's first revocation after a start reads the former machines once.
+**Cost:** It caused [reask-5](bug-reask-5-permit-is-charged-for-others.md). A permit's first revocation after a start reads the former machines once.
 
 **Test:** `TestARevocationWhoseNoteACrashLostCountsAgainstThePermit`.

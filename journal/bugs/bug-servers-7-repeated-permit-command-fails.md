@@ -6,7 +6,7 @@
 
 **Cause:** The command drew the secret, which was lost with it. The withdrawal looked only among permits that stand.
 
-**Fix:** The signer derives the secret from its key and the permit's terms, including the expiry, as it does for a token with an idempotency key. The same command gets the same permit while that is live. A withdrawal that finds the permit withdrawn on a confirmed head succeeds once that is saved.
+**Fix:** The signer derives the secret from its key and the permit's terms, including the expiry, as it does for a token with an idempotency key. The same command gets the same permit while that is [new](bug-reask-7-renewal-renews-nothing.md). A withdrawal that finds the permit withdrawn on a confirmed head succeeds once that is saved, [unless the label lives on](bug-reask-10-withdrawal-misses-a-moved-permit.md).
 
 **Wrong guesses:** A secret that followed from the label alone would have come back after a restore that lost its withdrawal.
 

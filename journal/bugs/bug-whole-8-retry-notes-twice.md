@@ -10,6 +10,6 @@
 
 **Wrong guesses:** None.
 
-**Cost:** `revoke NAME --yes` is also refused if an earlier holder of the name left after a request to revoke it was discarded. The identity works.
+**Cost:** It caused [reask-2](bug-reask-2-discarded-request-shields-a-name.md), whose fix leaves out the notes of discarded requests.
 
 **Test:** `TestARetryNotesNoMachineTwiceIfOneHasLeft`.

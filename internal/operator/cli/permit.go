@@ -239,8 +239,10 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 	other := func(p control.Permit) bool { return (!p.Own || !labelled(p)) && !proposal.NamesKey(name, p.Key) }
 	behind := a.catchUpWithin(service.Briefly)
 	held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+	elsewhere := false
 	for _, namesake := range held.Permits {
 		if labelled(namesake) && other(namesake) {
+			elsewhere = true
 			a.note("%s has a permit with that label too, which is not withdrawn. Its key is %s.", namesake.Issuer, short(namesake.Key))
 		}
 	}
@@ -266,7 +268,7 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 	case len(found) == 1:
 		return p, false, control.Errorf(control.Refused, "this may be a repeat, since an earlier permit with that label was withdrawn; nothing was changed").
 			WithHint("to end the present one, run `meshlock permit withdraw --yes %s`", short(found[0].Key))
-	case len(withdrawn) == 0:
+	case len(withdrawn) == 0 || elsewhere:
 		return p, false, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
 			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
 	}

@@ -48,3 +48,19 @@ func TestAPermitsLabelEndsOnlyWhatWasMeantAndNamesTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelIsNotWithdrawnAlreadyWhileAnotherSignersPermitHasIt(t *testing.T) {
+	old := control.Permit{Key: trust.PublicKey{1}, Label: "portal", Issuer: "alice", Own: true}
+	moved := control.Permit{Key: trust.PublicKey{2}, Label: "portal", Issuer: "bob"}
+	for name, want := range map[string]int{"portal": 4, short(old.Key): 0} {
+		code, said := standIn(t, home.Signer, func(server *control.Server) {
+			answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+			answer(server, control.PermitListRoute, control.Permits{Permits: []control.Permit{moved}})
+			answer(server, control.PermitsWithdrawnRoute, []control.Permit{old})
+			answer(server, control.SavedRoute, control.None{})
+		})("permit", "withdraw", "--yes", name)
+		if code != want {
+			t.Errorf("%s: exit code %d: %s", name, code, said)
+		}
+	}
+}

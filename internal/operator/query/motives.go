@@ -62,7 +62,8 @@ func (v View) noteOn(revocation *trust.Update, k *trust.Credential) (*control.No
 	return Note(v.head.Authority(), ledger.NoteOn(revocation, all), v.labels), err
 }
 
-// NoteOnProposal returns what one of its approvers has logged about the first machine of a proposed revocation, or nil.
+// NoteOnProposal returns what one of its approvers has logged about a proposed revocation, or nil.
+// It goes by the first machine that is still in, since another request may have revoked those before it.
 func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 	if p.Kind != proposal.KindRevoke || len(p.Machines) == 0 || len(p.Approvals) == 0 {
 		return nil
@@ -71,7 +72,8 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 	for _, approval := range p.Approvals {
 		approved.Approvals = append(approved.Approvals, trust.Vote{Signer: approval.Signer})
 	}
-	note, _ := v.noteOn(&approved, &p.Machines[0]) // a proposal can be judged without it
+	first := slices.IndexFunc(p.Machines, func(k trust.Credential) bool { return v.Ledger.Directory().Holder(k.Target()) != nil })
+	note, _ := v.noteOn(&approved, &p.Machines[max(first, 0)]) // a proposal can be judged without it
 	return note
 }
 

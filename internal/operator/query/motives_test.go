@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 )
 
@@ -37,5 +38,47 @@ func TestARetryOnAnotherSignerIsShownAsLater(t *testing.T) {
 	f.commit(t, f.Record(2, &trust.Note{Machines: targets, Reason: "INC-1"}))
 	if m := f.resolve("till").Machine; m.Revoked.Note != nil || !strings.Contains(m.Reason, `a later request, to signer-2, gave reason "INC-1"`) {
 		t.Errorf("%s, with the note %+v", m.Reason, m.Revoked.Note)
+	}
+}
+
+func TestADiscardedRequestGuardsNoName(t *testing.T) {
+	for steps, guarded := range map[string]bool{
+		"note discard leave": false, "note leave": true, "discard note leave": true, "note another's leave": true,
+		"note leave discard": true, "note discard leave note": true,
+	} {
+		f := newFleet()
+		pc := f.admit(t, "pc")
+		targets := []trust.Target{f.Credential(pc).Target()}
+		for step := range strings.FieldsSeq(steps) {
+			switch discard := (&trust.Discard{Statement: trust.Hash{1}, Approval: trust.Hash{2}}); step {
+			case "note":
+				f.commit(t, f.Record(1, &trust.Note{Machines: targets, Reason: "wrong sheet"}))
+			case "discard":
+				f.commit(t, f.Record(1, discard))
+			case "another's":
+				f.commit(t, f.Record(2, discard))
+			case "leave":
+				f.commit(t, f.Leave(pc))
+			}
+		}
+		f.admit(t, "pc")
+		if got := f.resolve("pc").Predecessor != nil; got != guarded {
+			t.Errorf("%s: the name is guarded: %t", steps, got)
+		}
+	}
+}
+
+func TestAProposalKeepsItsReasonOnceItsFirstMachineIsRevokedAlone(t *testing.T) {
+	for _, alone := range []string{"", "stolen"} {
+		f := newFleet()
+		gone := f.admit(t, "till0")
+		first, second := f.Credential(gone), f.Credential(f.admit(t, "till1"))
+		p := &proposal.Proposal{Kind: proposal.KindRevoke, Machines: []trust.Credential{*first, *second}, Approvals: []proposal.Approval{{Signer: 1}}}
+		f.commit(t, f.Record(1, &trust.Note{Machines: []trust.Target{first.Target(), second.Target()}, Reason: "sold"}))
+		f.commit(t, f.Revoke(1, gone))
+		f.commit(t, f.Record(1, &trust.Note{Machines: []trust.Target{first.Target()}, Reason: alone}))
+		if note := f.view().NoteOnProposal(p); note == nil || note.Reason != "sold" {
+			t.Errorf("after a revocation with the reason %q, the proposal's note is %+v", alone, note)
+		}
 	}
 }

@@ -217,7 +217,7 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
 			if m.End.Kind == trust.KindLeave {
-				if meant, err := v.Ledger.Noted(m); err != nil {
+				if meant, err := v.Ledger.Noted(m, v.records); err != nil {
 					return err
 				} else if !meant {
 					continue

@@ -112,10 +112,16 @@ func SortNotes(notes []*trust.Logged) {
 	})
 }
 
-// Noted reports whether the log has any request to revoke a machine.
-func (l *Ledger) Noted(m Machine) (bool, error) {
+// Noted reports whether the log has a request to revoke a machine that has left. Any goroutine may call it, with the ledger's Records.
+// A discard names no machines, so any that a note's signer made before the machine left is taken to have ended that request.
+func (l *Ledger) Noted(m Machine, records []*trust.Logged) (bool, error) {
 	notes, err := l.Notes(m.Identity)
-	return len(notes) > 0, err
+	return slices.ContainsFunc(notes, func(note *trust.Logged) bool {
+		return !slices.ContainsFunc(records, func(r *trust.Logged) bool {
+			_, isDiscard := r.Record.(*trust.Discard)
+			return isDiscard && r.Signer == note.Signer && note.Height <= r.Height && r.Height < m.End.Height
+		})
+	}), err
 }
 
 // Decided reports whether an update revoked its machines on a signer's word.

@@ -234,7 +234,7 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements
 		case m.End.Kind == trust.KindLeave:
 			// Even a blank note keeps a late repeat from revoking the next holder of the name.
 			var noted bool
-			noted, err = s.ledger.Noted(m)
+			noted, err = s.ledger.Noted(m, s.ledger.Records())
 			if guarded := noted && s.ledger.MayHaveRevokedName(m.NameHash()); !guarded && !s.notes.IsWriting(m.Identity) {
 				news.add(motive, targets[i])
 			}

@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
@@ -159,4 +161,33 @@ func TestARevocationWhoseNoteACrashLostCountsAgainstThePermit(t *testing.T) {
 	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
 	c.noteGone(mdm, targets[1]).must()
 	c.wantCause(targets[1], mdm)
+}
+
+func TestAPermitIsNotChargedForRevocationsFromBeforeItsSignersStore(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, mdm := c.enrol(1, 5), Motive{Permit: c.mdmPermit()}
+	c.revokeFor(Motive{}, targets[:2]...).must()
+	db := kvtest.NewMemory()
+	for _, target := range targets[2:4] {
+		c.rest()
+		c.signers[0].restartWith(db)
+		c.world.Run(time.Minute)
+		c.revokeFor(mdm, target).must()
+	}
+	c.want(c.revokeFor(mdm, targets[4]).wait(), admit.ErrNotPermitted)
+}
+
+func TestARenewalOfAPermitIsNotTakenForARepeat(t *testing.T) {
+	c := newCluster(t, 4)
+	create := func() error {
+		r := expect[admit.Created](c)
+		spec := admit.PermitSpec{Label: "imaging", PerDay: 5, TokenLifetime: time.Hour}
+		c.signers[0].CreatePermit(spec, 72*time.Hour, func(p admit.Created, _ ledger.Receipt, err error) { r.done(p, err) })
+		return r.wait()
+	}
+	c.check(create())
+	c.skipDays(2)
+	if err := create(); err == nil || !strings.Contains(err.Error(), "already a permit") {
+		t.Errorf("with a third of its life left, the same command gave %v", err)
+	}
 }

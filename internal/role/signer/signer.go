@@ -180,6 +180,7 @@ func (s *Signer) caughtUp() {
 	s.followReplicas()
 	s.sealDenials()
 	s.book.CaughtUp()
+	s.notes.CaughtUp(s.cfg.Past.Restored)
 	s.renewRemovals()
 	s.env.Post(s.renewRecovery)
 	s.broadcast(s.holdings())

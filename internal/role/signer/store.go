@@ -19,7 +19,7 @@ const (
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
 	cutOffPrefix   = "Sc" // by signer and approver: the cut-off of a removal that was voided
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
-	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se", and package notes "Sm", "Sn" and "SN".
+	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se", and package notes "Sm", "SM", "Sn" and "SN".
 
 	concludedPrefix  = "SC" // by number: a proposal that the log has lately settled
 	ownDiscardPrefix = "SD" // by the approval's hash: a discard that this signer has made

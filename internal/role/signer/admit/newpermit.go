@@ -44,9 +44,9 @@ func (b *Book) CreatePermit(spec PermitSpec, lifetime time.Duration, derive func
 			}
 		}
 		p, tooFast := b.dated(spec, lifetime)
-		now, _ := b.cfg.Signer.JudgingTime()
+		earliest := p.Expires.Add(-min(lifetime/10, 24*time.Hour)) // a permit that ends before that is not what was asked for
 		for _, made := range b.Permits() {
-			if b.IsOwn(made.Issuer) && made.Label == spec.Label && !made.Withdrawn && now.Before(made.Expires) && made.Key == secretFor(made.Expires).Public() {
+			if b.IsOwn(made.Issuer) && made.Label == spec.Label && !made.Withdrawn && !made.Expires.Before(earliest) && made.Key == secretFor(made.Expires).Public() {
 				b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
 					if _, ended := b.ownPermit(made.Key); err != nil || errors.Is(ended, ErrNoPermit) { // another signer may have withdrawn it
 						again(ledger.Receipt{}, err)

@@ -16,6 +16,7 @@ const (
 	draftPrefix    = "SN" // by number: a draft
 	oldDraftPrefix = "Sn" // by hash: an unsealed note of 0.9.0, which kept no order
 	silencePrefix  = "Sm" // by machine: that the signer was asked to revoke it with no motive
+	memoryRow      = "SM" // the height above which the store has those rows
 )
 
 // A draft is a note that the log may lack.
@@ -77,4 +78,21 @@ func (b *Book) KeepSilent(machines []trust.Target) {
 func (b *Book) KeptSilent(identity trust.PublicKey) bool {
 	_, err := b.ledger.Disk.Get(silenceRow(identity))
 	return b.silent[ledger.SubjectOf(identity)] || !errors.Is(err, kv.ErrNotFound)
+}
+
+// CaughtUp begins the memory of a store that is new, restored, or from a release that did not KeepSilent.
+func (b *Book) CaughtUp(restored bool) {
+	if _, known := b.memoryBegan(); restored || !known {
+		var batch kv.Batch
+		batch.Set([]byte(memoryRow), binary.BigEndian.AppendUint64(nil, b.ledger.State().Height()))
+		b.ledger.Disk.Put(&batch)
+	}
+}
+
+func (b *Book) memoryBegan() (height uint64, known bool) {
+	row, err := b.ledger.Disk.Get([]byte(memoryRow))
+	if err != nil || len(row) != 8 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(row), true
 }

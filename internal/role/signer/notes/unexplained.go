@@ -50,9 +50,10 @@ func (b *Book) readRevocations(from uint64) error {
 
 // Unexplained returns the machines that the signer has denied, or has revoked alone since about
 // the day began, for a request of which it has no trace. Any of its permits may have made that.
+// It leaves out what was revoked before the store's memory began, since no trace of that is to be expected.
 func (b *Book) Unexplained(denied []trust.Target, dayBegan func() uint64) ([]trust.Target, error) {
-	if !b.alone.read {
-		if err := b.readRevocations(dayBegan()); err != nil {
+	if began, known := b.memoryBegan(); known && !b.alone.read {
+		if err := b.readRevocations(max(dayBegan(), began+1)); err != nil {
 			return nil, err
 		}
 	}
