@@ -8,6 +8,6 @@
 
 **Fix.** A named relay opens its ports and carries calls for as long as it is a member. Its gate still judges both ends by all that it knows, and its own traffic still waits.
 
-**Cost.** Until the signers answer, a relay may pass on the call of a machine whose denial it has forgotten. The callee's gate refuses that. A relay that has lost every head does not know that it is one, and must first get a head at its own port or from a replica.
+**Cost.** Until the signers answer, a relay may pass on the call of a machine whose denial it has forgotten. The callee's gate refuses that. For a relay that has lost every head, see [repath-3](bug-repath-3-relay-without-heads-stays-shut.md).
 
 **Test.** `TestARelayThatWaitsForTheSignersCarriesCallsButNoTrafficOfItsOwn`, and `branchsite/waiting-relay-shuts-out-the-signers`.

@@ -66,9 +66,11 @@ type Config struct {
 	Gate func(*trust.Credential) func() error
 	// Rung gets the rings for the machine's own depot.
 	Rung func(wire.Ringer)
+	// Ports, if set, turns the ports that the head names into those to listen on. No call is carried unless the head names some.
+	Ports func(named []uint16) []uint16
 }
 
-// An Exchange does nothing until a head names its machine.
+// An Exchange carries no call until a head names its machine.
 type Exchange struct {
 	env   node.Env
 	cfg   Config
@@ -79,6 +81,8 @@ type Exchange struct {
 	udp     uint16
 	trouble error
 	reopen  node.Timer
+	// listening is the same as ports, unless the machine has lost the head that made it a relay.
+	listening []uint16
 	// secret makes the cookies.
 	secret [32]byte
 
@@ -138,8 +142,8 @@ func (x *Exchange) Review() {
 		_, _ = io.ReadFull(x.env.Entropy(), x.secret[:]) // it never fails
 		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Verifier: x.cfg.Verifier, Entropy: x.env.Entropy()}
 		x.opener, x.bridges, x.bridgeByTag = x.party.Opener(), map[uint64]*bridge{}, map[lane.Tag]*bridge{}
-		x.open()
 	}
+	x.listen()
 	for _, b := range x.bridges { // in any order, since closing one sends nothing
 		if b.refused() {
 			b.close()
@@ -215,6 +219,17 @@ func (x *Exchange) closeAll() {
 	}
 }
 
+func (x *Exchange) listen() {
+	ports := x.ports
+	if x.cfg.Ports != nil && x.cfg.Own() != nil {
+		ports = x.cfg.Ports(ports)
+	}
+	if !slices.Equal(ports, x.listening) {
+		x.listening = ports
+		x.open()
+	}
+}
+
 func (x *Exchange) open() {
 	if x.reopen != nil {
 		x.reopen.Stop()
@@ -223,7 +238,7 @@ func (x *Exchange) open() {
 		return
 	}
 	known := x.trouble != nil
-	x.udp, x.trouble = x.cfg.Forwarder.Open(x.ports, x.events())
+	x.udp, x.trouble = x.cfg.Forwarder.Open(x.listening, x.events())
 	if x.trouble == nil {
 		return
 	}

@@ -74,6 +74,7 @@ type Agent struct {
 	fork       storedFork
 	places     places
 	neighbours neighbours
+	relayPorts relayPorts
 	revouches  revouches
 	vouches    vouches
 	earlier    earlier

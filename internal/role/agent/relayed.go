@@ -89,7 +89,8 @@ func (a *Agent) startExchange() {
 				return err
 			}
 		},
-		Rung: func(ring wire.Ringer) { a.relay.Ring(ring) },
+		Rung:  func(ring wire.Ringer) { a.relay.Ring(ring) },
+		Ports: func(named []uint16) []uint16 { return a.relayPorts.review(named, a.feed.Sight().Height()) },
 	})
 }
 

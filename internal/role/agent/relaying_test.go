@@ -207,3 +207,27 @@ func TestARelayThatWaitsForTheSignersCarriesCallsButNoTrafficOfItsOwn(t *testing
 		})
 	}
 }
+
+func TestARelayThatHasLostItsHeadsListensAtItsPorts(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 58, 1)
+	hub := w.relays[0]
+	w.world.Isolate(hub.m.node)
+	hub.m.flush()
+	hub.m.node.Crash()
+	losses["heads and height lost"](hub.m)
+	hub.m.reported, hub.m.config.Volatile, hub.listening = 0, disktest.NewMemory(), nil
+	hub.m.node.Restart()
+	expect := func(when string, listening, relaying bool) {
+		t.Helper()
+		w.world.Run(time.Minute)
+		if (len(hub.listening) > 0) != listening || hub.m.Relaying().Relaying != relaying {
+			t.Fatalf("%s it listens at %v, with %+v", when, hub.listening, hub.m.Relaying())
+		}
+	}
+	expect("without a head", true, false)
+	w.world.Heal()
+	expect("with a head", true, true)
+	w.name()
+	expect("after its removal", false, false)
+}

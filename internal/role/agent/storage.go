@@ -74,6 +74,7 @@ func (a *Agent) load() error {
 	}
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
 	a.neighbours.file = store.AddValue(a.writer, neighboursFile, &a.neighbours)
+	a.relayPorts.file = store.AddValue(a.writer, relayPortsFile, &a.relayPorts)
 	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
 	a.vouches.file = store.AddValue(a.writer, vouchesFile, &a.vouches)
 	a.earlier.file = store.AddValue(a.writer, earlierFile, &a.earlier)

@@ -45,6 +45,8 @@ type site struct {
 	relaying *sim.Socket
 	handlers lane.Events
 	routes   map[lane.Tag]lane.Route
+	// listening are the ports that it was last told to open.
+	listening []uint16
 }
 
 func newWAN(t *testing.T, seed uint64, relays int) *wan {
@@ -177,7 +179,8 @@ func (s *site) sendPacket(to *site) {
 	}
 }
 
-func (s *site) Open(_ []uint16, events lane.Events) (uint16, error) {
+func (s *site) Open(ports []uint16, events lane.Events) (uint16, error) {
+	s.listening = ports
 	s.handlers, s.relaying = events, s.m.node.OpenSocket(relayPort, s.forward)
 	return relayPort, nil
 }
