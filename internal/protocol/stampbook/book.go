@@ -19,6 +19,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
 )
 
 // A tier says that heights which are age blocks below the head share one row for each width of them.
@@ -73,8 +74,10 @@ func (r *row) with(s stamp.Stamp) row {
 type Book struct {
 	ledger   *ledger.Live
 	verifier *trust.Verifier
-	// unwritten rows go to the disk with the next block, so stamps cost no sync and an idle server writes nothing.
+	// unwritten rows go to the disk with the next block, so on a busy log stamps cost no sync.
 	unwritten map[place]row
+	// keptAt is the last head for which Keep was called.
+	keptAt uint64
 	// thinnedAt is the head for which the rows were last thinned.
 	thinnedAt uint64
 	// reached is the height up to which stamps have come, or the head at the start.
@@ -147,6 +150,20 @@ func (b *Book) write() {
 	}
 	b.ledger.Disk.Put(&batch)
 	clear(b.unwritten)
+}
+
+// Keep writes the head's stamps once if no block follows soon. They alone show when it was sealed.
+func (b *Book) Keep(env node.Env) {
+	head := b.ledger.State().Height()
+	if head == b.keptAt {
+		return
+	}
+	b.keptAt = head
+	env.After(Every, func() {
+		if b.ledger.State().Height() == head {
+			b.write()
+		}
+	})
 }
 
 // Advanced follows each new head. It thins the rows that have grown old, and writes those that wait.

@@ -144,3 +144,24 @@ func TestAClockThatIsSetBackOverARestartEndsNoLaterToken(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoredWithdrawalOutlastsACrashOfEveryServer(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.signers[3]
+	c.world.Isolate(s.node)
+	token := c.depotToken(0, "york")
+	c.world.Run(8 * time.Second)
+	c.check(s.Book().Pursue(admit.Pursuit{Depots: []string{"york"}, Asked: s.env.Now()}))
+	c.stopReplicas()
+	for i := range c.signers {
+		c.stop(i)
+	}
+	c.world.Run(time.Second)
+	c.world.Heal()
+	for _, s := range c.signers {
+		s.node.Restart()
+	}
+	c.startReplicas()
+	c.world.Run(time.Minute)
+	c.want(c.judge(0, token).Refusal.Err(), trust.ErrTokenWithdrawn)
+}

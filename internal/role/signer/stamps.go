@@ -40,6 +40,7 @@ func (b *base) publishStamps(stamps []stamp.Stamp) {
 		stamps[i].Signature = b.cfg.Sealing.Sign(stamps[i].Statement(b.state().Network))
 	}
 	b.stamps.Add(stamps)
+	b.stamps.Keep(b.env)
 	for _, link := range b.client.Links() {
 		if link.Backlog() < mailBacklog {
 			node.Send(link, &wire.Stamps{List: stamps})
