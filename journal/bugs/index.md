@@ -436,22 +436,52 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 
 ## 0.9.1
 
+- [K10: an approval on an old disk was lost by a restart](bug-K10-approval-on-an-old-disk-is-lost.md)
 - [K12: replayed denials filled a machine that was behind](bug-K12-replayed-denials-fill-a-machine.md)
+- [K13: a restart enforced a denial that had found no room](bug-K13-restart-enforces-a-refused-denial.md)
 - [K14: a stolen signer could fill the servers' memory within minutes](bug-K14-thief-fills-servers-memory.md)
 - [K15: an agent that stayed root in another user's directory followed a link named `data`](bug-K15-root-follows-a-data-link.md)
+- [K17: a signer did not say that a change waits](bug-K17-held-change-is-not-said-to-wait.md)
 - [K23: a paused node acted on a command that had given up](bug-K23-paused-node-acts-on-a-failed-command.md)
 - [K24: a forward whose binding no disk had stored led to another machine after a reboot](bug-K24-unstored-forward-changes-machine.md)
+- [Paths and waits that stay open](bug-K25-K30-K40-K42-K43-K46-K47-K50-left-open.md)
+- [K3: a rollback of all servers reopened a discarded change](bug-K3-lost-discard-reopens-a-change.md)
 - [Fetching and storing evidence left a late fleet no time to catch up](bug-K31-evidence-starves-replay.md)
+- [A slow callee dialled the relay again at each ring](bug-K32-callee-dials-at-each-ring.md)
+- [A machine that had just started held its traffic for as long as one timer was late](bug-K32-survey-waits-for-a-late-timer.md)
+- [Each contact of a late depot fetched the head again](bug-K34-contacts-fetch-the-head-again.md)
+- [Calls that were only slow filled their depot's line](bug-K34-slow-calls-fill-the-line.md)
+- [K5: superseding a branch revoked a machine that joined after the fork](bug-K5-newcomer-revoked-for-a-lost-branch.md)
+- [A report was dropped with its link, although another link had brought the same poll](bug-K50-report-is-lost-with-a-trial-link.md)
+- [A flood kept new callers out of the API](bug-K51-flood-keeps-new-callers-out.md)
+- [K69: the lab's attacks missed chunks and datagrams](bug-K69-lab-attacks-missed-chunks-and-datagrams.md)
+- [A signer that was behind kept itself behind with receipts](bug-K73-late-signer-asks-for-receipts-again.md)
+- [K76: an expected failure passed now and then](bug-K76-expected-failure-passed.md)
 - [X1: the tests of power cuts deadlock now and then](bug-X1-power-cut-tests-deadlock.md)
 - [The test of relays between NATs failed once in CI](bug-X2-relay-test-fails-now-and-then.md)
+- [X3, in part: the lab awaits a rotation that it never asked for](bug-X3-lab-awaits-a-rotation-that-it-never-asked-for.md)
+- [X3: the lab expected a credential before the join had ended](bug-X3-lab-expects-a-credential-before-the-join-ends.md)
+- [X3: a lagging machine leaves its download to a parent that has not answered (open)](bug-X3-lagging-machine-waits-for-a-silent-parent.md)
+- [X3: random schedules break P6 when they share cores (open)](bug-X3-random-schedules-are-late-on-shared-cores.md)
 - [A late machine threw away blocks, and fetched a roster that it had passed](bug-X6-blocks-and-pages-thrown-away.md)
 - [X6: crossed handshakes lost a packet, and a lost response cost a new contact](bug-X6-crossed-handshakes-lose-a-packet.md)
 - [X6: a machine that a new page had just proved was sent nothing](bug-X6-new-reader-is-sent-nothing.md)
+- [A permit exceeded its daily limit across a crash](bug-X6-permit-exceeds-its-limit-across-a-crash.md)
 - [X6: a very short run on a read-only disk left no trace of its doubt](bug-X6-short-run-forgets-its-doubt.md)
 - [X7: six tests fail when `go test` runs on a busy host](bug-X7-tests-starve-each-other.md)
 - [`token withdraw` read every token once for each argument](bug-X8-withdrawal-asks-for-each-name.md)
 - [X9: joins that were under way when a stolen signer was removed](bug-X9-joins-under-way-at-a-removal.md)
 - [The API answered 403 to a revocation that it had carried out](bug-api-1-refusal-after-revoking.md)
+- [A cut-off signer's API called a trusted machine revoked](bug-api-2-old-head-calls-a-name-revoked.md)
+- [A revocation was put down to a request that had been discarded](bug-api-3-discarded-request-is-blamed.md)
+- [A repeated `revoke --reason` dropped the reason](bug-api-5-repeat-drops-a-reason.md)
+- [After a failover the log had no permit, actor or reason](bug-api-6-failover-loses-the-reason.md)
+- [One idempotency key got several strings for its token](bug-api-7-same-key-gets-other-text.md)
+- [Small depots behind one NAT followed each other, and no replica](bug-branchsite-1-small-depots-follow-each-other.md)
+- [A stale small depot without UDP almost never tried a replica](bug-branchsite-2-small-depot-never-tries-a-replica.md)
+- [A relay that waited for the signers closed the ports by which they reach it](bug-branchsite-3-waiting-relay-shuts-out-the-signers.md)
+- [After the relays lost power, hidden depots could not be called for 20 s more](bug-branchsite-5-rebooted-relay-carries-no-call.md)
+- [Behind NAT, with the replicas dead, a new name was not found](bug-branchsite-6-name-is-not-found-behind-nat.md)
 - [Where sites share a private range, newcomers followed themselves or another depot](bug-connectors-1-newcomers-follow-whoever-answers.md)
 - [A relay hid that its first UDP port was closed](bug-connectors-10-first-udp-port.md)
 - [Roots without a way out hid their depot from the relays](bug-connectors-3-roots-without-a-way-out.md)
@@ -471,17 +501,31 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [contracts-9: a sandboxed service that started on a read-only disk never saw it mended](bug-contracts-9-sandboxed-service-stays-read-only.md)
 - [SIGHUP ended each role](bug-contracts-lead-2-sighup-ends-a-role.md)
 - [core-1: a returning signer revoked a released machine](bug-core-1-returning-signer-revokes-released-machine.md)
+- [dashboard-1 to dashboard-10: the dashboard contradicts the commands](bug-dashboard-says-less-than-the-commands.md)
 - [`token create --csv` ignored `--label`](bug-desk-1-sheet-drops-label.md)
 - [desk-11 and desk-12: clocks that slipped in turn moved answers by time](bug-desk-11-desk-12-mended-clocks.md)
 - [A name with a separate accent led to its twin](bug-desk-13-decomposed-names.md)
+- [A signer's removal gave no event to the machines that it changed](bug-desk-15-cut-off-has-no-event.md)
 - [desk-16: a replica that died before Prometheus ran has no alert](bug-desk-16-dead-replica-raises-no-alert.md)
 - [A permit was not charged for machines that it had proposed earlier](bug-desk-2-permit-not-charged.md)
+- [A revocation was put down to a later request that revoked nothing](bug-desk-3-later-request-is-blamed.md)
+- [Commands took one text for different machines](bug-desk-4-one-meaning-for-a-text.md)
+- [With the lock off, `why` and `show` called a machine refused that was let in](bug-desk-5-why-ignores-the-lock.md)
 - [desk-7: a reason puts formulas and control characters into `list --csv`](bug-desk-7-reason-puts-a-formula-in-the-csv.md)
 - [desk-8: a permit for one depot is given an identity from another](bug-desk-8-permit-learns-another-depots-identity.md)
+- [`audit --at TIME` misread a pipe](bug-desk-lead-audit-at-odd-times.md)
+- [A copy that had stopped answered a poll for the one that worked](bug-desk-lead-stopped-copy-answers-for-a-machine.md)
 - [A depot could not be called for 27 s after its NAT forgot its links](bug-field-1-nat-forgets-links-to-relays.md)
 - [field-3: retries with a withdrawn permit keep out a good caller at the same address](bug-field-3-known-address-is-kept-out.md)
+- [`audit --at TIME` answered for the time of a superseded branch](bug-firstday-10-audit-answers-for-a-lost-branch.md)
+- [Repeats of a sealed change exited with 4](bug-firstday-11-repeat-of-a-sealed-change-fails.md)
+- [`doctor` called keys encrypted beside a copy in clear](bug-firstday-12-plain-keys-called-encrypted.md)
+- [`restore` replaced sound settings if the keys were missing](bug-firstday-13-restore-replaces-sound-settings.md)
+- [firstday-2: a lost branch with over 64 changes of authority was never superseded](bug-firstday-2-branch-of-many-epochs.md)
 - [A machine that only a lost branch admitted was never told](bug-firstday-5-lost-admission-is-never-noticed.md)
 - [Superseding a branch undid its removal of a stolen signer](bug-firstday-7-superseding-undoes-a-cut-off.md)
+- [firstday-8: in an old network, the proposal of `recover` reached no other signer](bug-firstday-8-recovery-too-large-to-mail.md)
+- [firstday-9: `disable` took a replaced secret](bug-firstday-9-disable-takes-a-replaced-secret.md)
 - [A call used up a starting machine's time for asking](bug-gate-1-unanswered-call-ends-the-asking.md)
 - [A relay cut the path of a machine that `revoke-keys` had kept](bug-gate-2-relay-drops-a-kept-machine.md)
 - [A beaten copy took the holder's relayed calls](bug-gate-3-beaten-copy-takes-rings.md)
@@ -492,14 +536,54 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [joins-2: a machine that was off during its re-vouch was locked out, if over 256 were re-vouched](bug-joins-2-kept-machine-is-locked-out.md)
 - [A call to a new machine waited for a whole download](bug-joins-3-call-to-newcomer-waits.md)
 - [One dropped request ended all downloads on a link](bug-joins-4-dropped-request-stops-downloads.md)
+- [A repeated `depot close` did not make up for a lost reason](bug-lead-depot-close-loses-its-reason.md)
+- [Four kinds of input were misread](bug-leads-input-that-was-misread.md)
 - [ledger-2 and firstday-6: a lost branch counted as a stored copy](bug-ledger-2-lost-branch-counted-as-a-copy.md)
 - [ledger-3 and firstday-3: a replica on a lost branch took the lead](bug-ledger-3-lost-branch-took-the-lead.md)
 - [ledger-4 and firstday-4: a server on a lost branch had its head confirmed](bug-ledger-4-lost-branch-had-its-head-confirmed.md)
 - [An old discard kept the signers from repeating a lost revocation](bug-ledger-5-old-discard-keeps-a-fork-open.md)
+- [ledger-6: retiring a signer after a restore stranded the lost branch's machines](bug-ledger-6-retirement-strands-a-branch.md)
 - [Servers took an old head of their own log for a forged branch](bug-ledger-7-own-old-head-taken-for-a-forgery.md)
+- [ledger-8: a fast clock hid other signers' live tokens](bug-ledger-8-fast-signer-hides-live-tokens.md)
+- [A power cut lost an export that had succeeded](bug-ledger-9-power-cut-loses-an-export.md)
+- [newuser-1: a lagging signer's release freed nobody](bug-newuser-1-release-frees-nobody.md)
+- [newuser-10: a flag's second value dropped the first](bug-newuser-10-second-file-hides-the-first.md)
+- [After a recovery `depot close` revoked a machine of another depot](bug-newuser-11-two-depots-with-one-short-form.md)
+- [The relay commands mishandled a name that had passed on](bug-newuser-12-relay-commands-and-a-rebuilt-machine.md)
+- [newuser-14: three steps of the manual failed as written](bug-newuser-14-manual-does-not-work-as-written.md)
+- [newuser-3 and storm-6: a retirement ended the quorum](bug-newuser-3-retirement-ends-the-quorum.md)
+- [newuser-4: an addition counted signers that could not vote](bug-newuser-4-added-signers-cannot-vote.md)
+- [newuser-5: over 4,096 labels were never all withdrawn](bug-newuser-5-many-labels-are-never-withdrawn.md)
+- [newuser-6: after a recovery a repeated `depot close` revoked later machines](bug-newuser-6-repeated-closure-after-a-recovery.md)
+- [newuser-7: before the switch `permit list` hid other signers' permits](bug-newuser-7-permit-list-before-the-switch.md)
+- [`audit --at TIME` called a machine the same throughout, though it had changed in between](bug-newuser-8-audit-compares-only-two-ends.md)
+- [A crash in an outage gave a permit its revocations again](bug-newuser-9-crash-refills-a-permit.md)
+- [A late repeat of `permit withdraw LABEL` ended the replacement](bug-newuser-lead-repeated-permit-withdrawal.md)
 - [`ping` said "direct" of a relayed path](bug-ping-calls-a-lost-path-direct.md)
+- [`log` could crash a server after a recovery](bug-reading-log-races-with-the-directory.md)
+- [`token list` passed for whole in mid-upgrade and after a recovery](bug-reading-token-list-is-not-whole.md)
+- [`permit withdraw` succeeded while a moved permit worked](bug-reask-10-withdrawal-misses-a-moved-permit.md)
+- [An open proposal was shown without its reason](bug-reask-12-open-proposal-loses-its-reason.md)
+- [A discarded proposal shielded the next holder of a name](bug-reask-2-discarded-request-shields-a-name.md)
+- [A permit was charged for an operator's revocations](bug-reask-5-permit-is-charged-for-others.md)
+- [Renewing a permit by the same command renewed nothing](bug-reask-7-renewal-renews-nothing.md)
+- [reask-1, -3, -4, -8 and -9: answers that other fixes broke or left wrong](bug-reask-answers-that-the-fixes-broke.md)
+- [recheck-2 and recheck-3: nodes of 0.9.0 kept a void release](bug-recheck-2-and-3-old-nodes-keep-a-void-release.md)
+- [recheck-4: an earlier release dropped a later revocation](bug-recheck-4-earlier-release-drops-a-revocation.md)
+- [recheck-6: machines vouched for a head that was old](bug-recheck-6-machines-vouch-for-an-old-head.md)
 - [refork-1: a depot's withdrawal missed a token that was issued for the same text](bug-refork-1-closure-misses-a-spelling.md)
+- [refork-2 and refork-3: a first `depot close` was refused](bug-refork-2-and-3-depot-close-is-refused.md)
+- [refork-4: an empty or restored server copied the lost branch](bug-refork-4-server-copies-the-lost-branch.md)
+- [refork-5: an emptied server waited for the blocks of a lost branch](bug-refork-5-server-waits-for-a-lost-branch.md)
 - [A hidden pair was silent after an end had rotated twice](bug-relay-waits-on-a-rotated-key.md)
+- [A small depot that went stale followed nobody](bug-repath-1-stale-small-depot-follows-nobody.md)
+- [A small depot whose only way out was its neighbour followed nobody](bug-repath-2-inner-depot-follows-nobody.md)
+- [A relay that had lost its heads kept its ports closed](bug-repath-3-relay-without-heads-stays-shut.md)
+- [resign-1: a held release lost to its own denial](bug-resign-1-held-release-loses-to-its-denial.md)
+- [resign-2 and resign-3: a repeated `depot close` revoked later machines again](bug-resign-2-and-3-repeated-closing-is-not-guarded.md)
+- [resign-4: a stored withdrawal ended a later token](bug-resign-4-stored-withdrawal-ends-a-later-token.md)
+- [resign-5, resign-7 and resign-9: faults in the fixes for forks](bug-resign-5-7-9-from-the-fixes-for-forks.md)
+- [resign-6: a retried `revoke` outlasted a release](bug-resign-6-retried-revoke-outlasts-a-release.md)
 - [retrial-1: `join` cut a host off from its second network](bug-retrial-1-second-network-taken-for-an-uplink.md)
 - [retrial-2: an agent that stayed root did not use a replaced data volume](bug-retrial-2-replaced-data-volume-is-not-used.md)
 - [retrial-4: a revoked peer's packets from the end of a freeze reached programs](bug-retrial-4-late-packets-pass-after-a-freeze.md)
@@ -508,37 +592,57 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [One slow callee sent a machine's other calls to links](bug-review-4-one-slow-callee-mutes-a-machine.md)
 - [Junk could fill a relay's loop with key exchanges](bug-review-7-junk-fills-a-relays-loop.md)
 - [False manifests of denials cost a stranger nothing](bug-review-8-false-denial-manifests.md)
+- [review-9: signers approved settings that nothing enforces](bug-review-9-settings-that-nothing-enforces.md)
 - [roaming-1: a lost packet hung a userspace download for good](bug-roaming-1-lost-packet-hangs-a-download.md)
 - [roaming-10: after a logout an agent without root never made its tmpfs copy again](bug-roaming-10-logout-ends-the-tmpfs-copy.md)
 - [roaming-11: `agent configure` saved settings with which no agent could start](bug-roaming-11-configure-saves-what-cannot-start.md)
+- [A hung disk's return reset a userspace agent's connections](bug-roaming-12-thaw-resets-userspace-connections.md)
 - [roaming-2: `join` ignored flags that were already saved, and opened every port](bug-roaming-2-join-ignores-saved-flags.md)
 - [roaming-3: an interrupted join lost its flags, and opened every port](bug-roaming-3-interrupted-join-loses-its-flags.md)
 - [roaming-4: a killed agent with a forward kept its lock on a hung disk](bug-roaming-4-forward-on-a-hung-disk.md)
 - [roaming-5: a change to userspace networking left the host cut off from its LAN](bug-roaming-5-userspace-keeps-the-fence.md)
 - [roaming-6: connections to a machine that rotated and was then cut off were not reset](bug-roaming-6-rotated-peer-is-cut-off-with-no-reset.md)
+- [A laptop that moved behind another NAT could not be called for 11 to 20 s](bug-roaming-7-moved-laptop-cannot-be-called.md)
+- [A laptop that woke called a rebuilt machine's name revoked](bug-roaming-8-rebuilt-name-is-called-revoked.md)
+- [A copy that was made in mid-join took the slot with no alarm](bug-roaming-9-copy-made-in-mid-join.md)
 - [servers-1: a discarded approval completed a release](bug-servers-1-discarded-approval-completes-release.md)
 - [servers-2: a release that nobody approved was called done](bug-servers-2-unapproved-release-is-called-done.md)
 - [A lagging signer seemed to keep a withdrawal that it could not finish](bug-servers-3-lagging-signer-drops-withdrawal.md)
 - [A repeated `depot close` revoked later machines](bug-servers-4-repeated-depot-close.md)
 - [servers-5: a discard took back another proposal's approval](bug-servers-5-discard-takes-back-another-removal.md)
 - [servers-6: a cut-off by time became a lagging signer's head](bug-servers-6-lagging-heir-dates-cut-off-too-early.md)
+- [A repeat of `permit create` or `permit withdraw` failed](bug-servers-7-repeated-permit-command-fails.md)
 - [servers-8: a returning signer revived discarded approvals](bug-servers-8-returning-signer-revives-discarded-revocation.md)
 - [Commands took a role that was down for one at height 0](bug-servers-9-empty-status-taken-for-height-0.md)
 - [A released signer could still revoke alone](bug-servers-lead-2-released-signer-revokes-alone.md)
+- [storm-1: a lost branch's removal undid later changes](bug-storm-1-lost-removal-undoes-later-changes.md)
+- [storm-2: a machine that held a lost signer's denial was taken for a forger](bug-storm-2-holder-taken-for-a-forger.md)
+- [storm-3: a lost signer's revocation was neither sealed nor reported](bug-storm-3-lost-signers-denial-is-not-reported.md)
+- [storm-4: a lost refill ended an honest revocation, and its signer's budget for good](bug-storm-4-lost-refill-ends-a-revocation.md)
+- [storm-5: superseding a branch undid a cut-off that was moved later](bug-storm-5-later-cut-off-is-undone.md)
+- [storm-7: lowering the approvals revoked machines unasked](bug-storm-7-lower-threshold-revokes-unasked.md)
+- [storm: three checks of the record's judge were blind](bug-storm-judge-had-blind-checks.md)
 - [suspects-10: `doctor` printed part of a proxy's password](bug-suspects-10-doctor-prints-a-password.md)
 - [suspects-6: a signer approved again what it had discarded](bug-suspects-6-signer-renews-what-it-discarded.md)
 - [suspects-7: a thief's proposal pinned another signer's cut-off](bug-suspects-7-thief-pins-a-cut-off.md)
+- [After a recovery `list --state` left machines out, and exited with 0](bug-suspects-8-list-by-state-is-not-whole.md)
 - [The test of a flood took every machine to be full](bug-test-flood-that-fills-nobody.md)
 - [tools-10: after a restore, a revocation with too few approvals was called enforced](bug-tools-10-approved-revocation-in-a-gap.md)
+- [`relay remove` left an `unknown` relay in place](bug-tools-2-unknown-relay-stays.md)
 - [After a recovery a repeated `revoke` took the replacement](bug-tools-3-repeat-after-recovery.md)
 - [Before the switch, a reason stopped a revocation and a leaver got no note](bug-tools-4-reason-holds-up-revocation.md)
 - [A depot's withdrawal from 0.8.0 ended nothing after the switch](bug-tools-5-mark-sealed-after-the-switch.md)
 - [tools-6: a signer that was behind never revoked a relay](bug-tools-6-late-signer-never-revokes-a-relay.md)
+- [A recovery hid a reason that was sealed](bug-tools-7-recovery-hides-a-reason.md)
+- [A follower that stopped inside the last lost block got no `gap` event](bug-tools-9-follower-misses-a-gap.md)
+- [`list --token LABEL` left machines out, and exited with 0](bug-upkeep-1-list-by-label-is-not-whole.md)
 - [upkeep-2 and suspects-5: lost servers and relays kept a fork open](bug-upkeep-2-suspects-5-lost-servers-keep-a-branch-open.md)
 - [A label that only an unlogged token had was not withdrawn](bug-upkeep-3-label-of-an-unlogged-token.md)
 - [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
 - [`revoke --wait` excused a depot or site that was cut off](bug-whole-1-wait-excuses-a-silent-site.md)
 - [A batch's effect was that of its first machine](bug-whole-2-batch-judged-by-first-machine.md)
+- [A restart reordered unsealed notes](bug-whole-3-restart-reorders-reasons.md)
 - [whole-5: a withdrawn permit reads the roster at a head that holds its withdrawal](bug-whole-5-withdrawn-permit-reads-later-roster.md)
 - [A circuit was closed with packets still on it](bug-whole-6-circuit-closed-with-packets-on-it.md)
+- [A retry noted a machine twice if it had left meanwhile](bug-whole-8-retry-notes-twice.md)
 - [A briefly paused machine took a revoked peer's queued packets](bug-whole-lead-1-paused-machine-answers-revoked-peer.md)
