@@ -584,6 +584,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [resign-4: a stored withdrawal ended a later token](bug-resign-4-stored-withdrawal-ends-a-later-token.md)
 - [resign-5, resign-7 and resign-9: faults in the fixes for forks](bug-resign-5-7-9-from-the-fixes-for-forks.md)
 - [resign-6: a retried `revoke` outlasted a release](bug-resign-6-retried-revoke-outlasts-a-release.md)
+- [resign-8: a restart of all servers dropped a stored withdrawal](bug-resign-8-restart-drops-a-stored-withdrawal.md)
 - [retrial-1: `join` cut a host off from its second network](bug-retrial-1-second-network-taken-for-an-uplink.md)
 - [retrial-2: an agent that stayed root did not use a replaced data volume](bug-retrial-2-replaced-data-volume-is-not-used.md)
 - [retrial-4: a revoked peer's packets from the end of a freeze reached programs](bug-retrial-4-late-packets-pass-after-a-freeze.md)

@@ -81,8 +81,8 @@ func TestAMachineThatChangedAndChangedBackIsNotTheSameThroughout(t *testing.T) {
 		n.Commit(n.Remove(4, 0, cutOff, true))
 	}
 	path := stampedExport(t, n, 1, 4)
-	for seconds, want := range map[int64]int{150: 3, 250: 0, 450: 3} {
-		if code, said := auditAt(t, n, path, seconds, "--machine", key); code != want || code == 0 && !strings.Contains(said, "another height") {
+	for seconds, want := range map[int64]int{150: 3, 250: 4, 450: 3} {
+		if code, said := auditAt(t, n, path, seconds, "--machine", key); code != want || code == 4 && !strings.Contains(said, "at height 2 that key was not in force") {
 			t.Errorf("at %d s, exit code %d: %s", seconds, code, said)
 		}
 	}
