@@ -23,6 +23,8 @@ const (
 	longestWork = 2 * time.Millisecond
 	// Calls pass the machine's other work, and Confirms do not. So Calls are declined too while over maxUnread datagrams wait there.
 	maxUnread = 128
+	// maxQueued is a few seconds' Calls.
+	maxQueued = 8192
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -50,8 +52,28 @@ type answers struct {
 	restUntil time.Duration
 	// waiting are the Confirms that wait for that, in order.
 	waiting []func()
+	// queue has the Calls that were told that the machine is busy, and queued their IDs. They are answered in order,
+	// since of callers that only try again at random, some would stay unlucky for many times the queue's length.
+	queue  []queuedCall
+	queued map[greeting.ID]bool
 	// resting is set while a timer will serve them.
 	resting bool
+}
+
+type queuedCall struct {
+	from netip.AddrPort
+	call []byte
+}
+
+func (s *answers) enqueue(from netip.AddrPort, call []byte) {
+	id := greeting.IDOf(call)
+	if s.queued[id] || s.find(id) != nil || len(s.queue) >= maxQueued {
+		return
+	}
+	if s.queued == nil {
+		s.queued = map[greeting.ID]bool{}
+	}
+	s.queue, s.queued[id] = append(s.queue, queuedCall{from, call}), true
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -88,7 +110,9 @@ func (m *Meetings) charge(began time.Duration) {
 
 func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
 
-func (m *Meetings) busy() bool {
+func (m *Meetings) busy() bool { return m.full() || len(m.answers.queue) > 0 }
+
+func (m *Meetings) full() bool {
 	return m.owesRest() || len(m.answers.waiting) > 0 || m.unread.Load() > maxUnread || len(m.answers.recent) >= maxAnswers
 }
 
@@ -106,8 +130,14 @@ func (m *Meetings) serveWaiting() {
 		s.waiting = s.waiting[1:]
 		work()
 	}
-	if len(s.waiting) == 0 {
-		s.waiting = nil
+	for len(s.queue) > 0 && !m.full() {
+		next := s.queue[0]
+		s.queue = s.queue[1:]
+		delete(s.queued, greeting.IDOf(next.call))
+		m.reply(next.from, next.call, false)
+	}
+	if len(s.waiting)+len(s.queue) == 0 {
+		s.waiting, s.queue, s.queued = nil, nil, nil
 	} else if !s.resting {
 		s.resting = true
 		m.After(maxRestOwed, func() {
@@ -120,8 +150,17 @@ func (m *Meetings) serveWaiting() {
 // called answers a Call that came to the machine's roster address.
 func (m *Meetings) called(from netip.AddrPort, call []byte) {
 	m.serveWaiting()
+	busy := m.busy()
+	m.reply(from, call, busy)
+	if busy {
+		m.answers.enqueue(from, call)
+		m.serveWaiting() // which sets the timer
+	}
+}
+
+func (m *Meetings) reply(from netip.AddrPort, call []byte, busy bool) {
 	defer m.charge(m.Uptime())
-	response, a := m.respond(call)
+	response, a := m.respond(call, busy)
 	if a != nil {
 		m.cfg.Tunnel.Listen()
 	}
@@ -137,7 +176,7 @@ func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 	if r.Ticket == 0 || !m.usable(r.From) {
 		return
 	}
-	response, a := m.respond(r.Call)
+	response, a := m.respond(r.Call, m.busy())
 	if response == nil || a != nil && len(a.rings) >= maxRings {
 		return
 	}
@@ -149,12 +188,12 @@ func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 }
 
 // respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
-func (m *Meetings) respond(call []byte) ([]byte, *answer) {
+func (m *Meetings) respond(call []byte, busy bool) ([]byte, *answer) {
 	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
 		return nil, nil
 	}
 	// A busy machine does not open the Call. Opening all the copies of a rush could leave it no time to serve any.
-	if id := greeting.IDOf(call); m.busy() && m.answers.find(id) == nil {
+	if id := greeting.IDOf(call); busy && m.answers.find(id) == nil {
 		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
 	}
 	in := m.party.ReadCall(call, m.fingerprint)

@@ -42,7 +42,7 @@ type lateEnv struct {
 
 func (e lateEnv) After(d time.Duration, f func()) node.Timer { return e.Env.After(d+e.by, f) }
 
-func TestAtThreeTimesItsLoadACalleeKeepsServingAndDeclinesTheRest(t *testing.T) { rushCallee(t, 0) }
+func TestAtThreeTimesItsLoadACalleeKeepsServingAndHasTheRestWait(t *testing.T) { rushCallee(t, 0) }
 
 func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) { rushCallee(t, 500*time.Millisecond) }
 
@@ -65,9 +65,11 @@ func rushCallee(t *testing.T, timersLateBy time.Duration) {
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
 	own, outgoing, busy := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, 0
+	told := map[*greeting.Outgoing]bool{}
 	var socket *sim.Socket
 	socket = w.Add("callers", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, datagram []byte) {
 		call := outgoing[greeting.IDOf(datagram)]
+		told[call] = true
 		if call.ReadDecline(datagram) == greeting.Busy {
 			busy++
 			return
@@ -85,7 +87,11 @@ func rushCallee(t *testing.T, timersLateBy time.Duration) {
 	}
 	served := callee.admitted
 	w.Run(time.Second)
-	if served < fit*3/4 || callee.admitted+busy != calls || ownWait > 50*time.Millisecond {
+	if len(told) != calls || callee.admitted < calls-busy {
+		t.Errorf("%d callers have heard nothing, or one that was answered at once is not in", calls-len(told))
+	}
+	w.Run(1500 * time.Millisecond) // letting every caller in takes three seconds
+	if served < fit*3/4 || timersLateBy == 0 && callee.admitted != calls || ownWait > 50*time.Millisecond {
 		t.Errorf("%d were served in time, %d in all and %d declined, and the machine's own work waited %v", served, callee.admitted, busy, ownWait)
 	}
 	t.Logf("it served %d of the %d that fit", served, fit)
