@@ -40,6 +40,38 @@ func TestAMachineThatWatchesADownloadIsSentProofOfItAndNoCopy(t *testing.T) {
 	}
 }
 
+func TestAParentSharesBlocksWholeUnlessItsHostIsOverloaded(t *testing.T) {
+	for _, stall := range []time.Duration{0, 600 * time.Millisecond} {
+		w := newWorld(t, 3)
+		source, root, leaf := w.source(), w.source(), w.source()
+		source.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
+		leaf.Link(root, feed.Upstream)
+		w.Run(time.Second)
+		w.Enrol(0, "oslo", 1000)
+		w.offer(source)
+		fetched, shared := 0, 0
+		w.Intercept = func(_, _ *sim.Node, message wire.Message) bool {
+			switch m := message.(type) {
+			case *wire.Piece:
+				fetched += len(m.Bytes)
+			case *wire.SharedChunk:
+				shared += len(m.Bytes)
+			}
+			return true
+		}
+		leaf.Feed.WatchDepot()
+		root.Link(source, feed.Visit)
+		for w.Elapsed() < time.Minute && root.Height() < w.State.Height() {
+			root.Block(stall)
+			w.Run(stall + 10*time.Millisecond)
+		}
+		w.awaitHead(leaf, 5*time.Second)
+		if fetched == 0 || stall == 0 && shared < fetched || stall > 0 && shared > fetched/4 {
+			t.Errorf("with stalls of %v, the leaf was sent %d bytes of %d", stall, shared, fetched)
+		}
+	}
+}
+
 func TestBlocksThatWaitForTheProcessorAreNotPulledAgain(t *testing.T) {
 	w := newWorld(t, 3)
 	n, parent, other := w.source(), w.source(), w.source()

@@ -60,7 +60,8 @@ func (pl *puller) onWatch(p *peer) {
 func (st *station) sharesWith(p, from *peer) bool {
 	now := st.env.Uptime()
 	// On an overloaded host every download lasts and every machine watches, though the uplink has room.
-	if now < st.table.CrowdedUntil && !st.leadsUp(p) {
+	// The waves' gauge lapses while the head stands still, and the download's own timer does not.
+	if (now < st.table.CrowdedUntil || st.plan.Slack > fetch.Patience/2) && !st.leadsUp(p) {
 		return false
 	}
 	return (now < p.watchesUntil || p.Follower != 0 && st.plan.Lasting(now) && !st.crosses(p) || st.leadsUp(p) && !st.leadsUp(from)) && p.Marked && p.Link.Backlog() <= maxSharedBacklog
