@@ -35,7 +35,7 @@ type depotRun struct {
 }
 
 // worstKnown bounds each known miss, as a multiple of its limit, so that a case which gets much worse still fails.
-var worstKnown = map[string]float64{"burst": 1.5, "single": 2, "deadline": 1.5, "copies": 1.25, "dials": 4}
+var worstKnown = map[string]float64{"burst": 1.5, "single": 2, "deadline": 1.5, "copies": 1.25, "dials": 4, "drip": 8}
 
 // expect fails the test if a figure is over its limit, unless that is a known miss.
 func (r *depotRun) expect(what string, got, limit float64) {
@@ -192,6 +192,24 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 			r.judge(bytes, r.timeFor(bytes)*3/2+c.costs, 8)
 		})
 	}
+}
+
+// Each chunk from the roots keeps the others waiting, though their line could carry the block in 3 s. The limit is that of a dripping replica.
+func TestOutcomeOfTwoRootsThatDrip(t *testing.T) {
+	t.Parallel()
+	r := newDepotRun(t, 1, 1000, 0)
+	r.settle()
+	r.begin(thin)
+	for _, root := range r.members[:2] {
+		root.Uplink = &sim.Uplink{BytesPerSecond: 4000}
+	}
+	r.members, r.known = r.members[2:], []string{"drip"}
+	before := r.issuer.Ledger().State().Height()
+	_, denialBytes := r.revokeThousand()
+	r.RunUntil(4*time.Minute, func() bool { return r.holds(before + 1) })
+	took, limit := r.Elapsed()-r.began, r.timeFor(denialBytes+r.sealedSince(before))*3/2+20*time.Second
+	t.Logf("the block took %v, and the limit is %v", took, limit)
+	r.expect("drip", took.Seconds(), limit.Seconds())
 }
 
 // A whole depot starts far behind, and every page of the roster has changed.
