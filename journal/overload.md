@@ -59,8 +59,62 @@ On 16 cores every machine reached the head. A machine's share is 160 ms there, a
 - **That all shared chunks could be thinned out.** The slowest enforcement of `thinner-link` took 65 s at 16 KiB a second, and 21, 24 and 56 s at 32 KiB. 0.9.0 took 25, 31 and 33 s beside those three. With only pages thinned out it took 30 s, in one run on another host.
 - That pacing renewals by the clock would do. Each answer brought a newer checkpoint, which made the awaited pages stale again.
 
+## What the late calls waited for
+
+A temporary patch logged every frame, datagram and dial, and each line's queue. It ran `full-uplink`, a third of `backlog-then-burst` and a fifth of `rush-small` on seven cores of a busy host. Late calls were read line by line.
+
+| The call waited for | State |
+|---|---|
+| A line that copies of Calls and needless handshakes had filled | [Fewer of both](bugs/bug-K34-slow-calls-fill-the-line.md) |
+| A link, after a callee had wrongly said that it was busy | [Fixed](bugs/bug-K34-slow-calls-fill-the-line.md) |
+| Its Confirm, behind thousands of others | [Fixed](bugs/bug-K34-slow-calls-fill-the-line.md) |
+| A line on which every contact fetched the head again | [Fixed](bugs/bug-K34-contacts-fetch-the-head-again.md) |
+| The late timer of a survey | [Fixed](bugs/bug-K32-survey-waits-for-a-late-timer.md) |
+| Lost datagrams, then a link, and a page of 10 kB because its depot lacked a rotation | Open |
+
+These runs are at full size, on a quiet host of 32 cores. The scenarios with fewer cores ran side by side. All kept P1 to P5.
+Two runs in which the cores waited over 100 s for the hardware are in brackets. The builds differ by the last of these fixes, and those marked * also had the attempt at K36 that is described below.
+
+| Scenario | Cores | Checks of P6 broken | Of | Before, on 32 cores |
+|---|---|---|---|---|
+| `large-depots` | 32 | 0, 0 | 21,980 | |
+| `thinner-link` | 6 | 0, 0* | 1,048 | |
+| `peak-fifth` | 32 | 33, 66* | 78,526 | 65, 606, 38 |
+| `full-uplink` | 10 to 12 | (457), 63, 52, 69* | 7,675 | 1.2% |
+| `backlog-then-burst` | 16 to 20 | (757), 554, 1,145, 871* | 12,740 | 19% |
+| `rush-small` | 32 | 4,583, 8,393, (22,085), 4,637* | 75,807 | 14%, 7% |
+
+Only `backlog-then-burst` has clearly gained.
+
+## Does the load fit?
+
+In the traces a first exchange costs a line about 1.3 kB each way. A payload is taken as 148 bytes with its headers, and each has a reply.
+
+**`full-uplink` does not fit from 25 to 30 s.** The largest depot's line carries 375 kB/s. Its 41 exchanges a second take 53.
+The 100 machines that are revoked at 30 s each send 50 payloads a second from 24.9 s on. About 48 of those transfers cross that line, which is 355 kB/s more.
+In the three undisturbed runs, no exchange that was due after 32 s was late. So all is well within 5 s of the overload's end.
+
+**`backlog-then-burst` fits, so its late calls are a bug that is still open.** The line carries 500 kB/s, and its 75 exchanges a second take 100.
+From 18 s on, about 130 transfers of 14 payloads a second add 275, and those that wait for the dead signers about 40. That is 83%, before the blocks of the backlog.
+Once the burst is saved, the load needs a quarter of the line. Yet calls stay late until the load stops at 60 s, nearly all of them to or from that depot.
+In the traces, the full router loses datagrams, so calls become links. The depot's one download gets no more of the line than any of those links, so the depot stays behind, and its contacts need pages.
+
+**`rush-small` probably does not fit the lab while the fleet catches up.** Nearly every late exchange goes to the machine that gets 1,460 calls a second.
+At [0.87 ms each](contact-in-datagrams.md) that machine needs 1.3 cores. It shares a process of about three with some 1,200 others, of which three in ten are catching up. Its actual share was not measured.
+The catching up ends at 5.6 to 8.6 s. In the undisturbed runs, 0, 238 and 2 exchanges that were due after 12 s were late, and none after 16 s. So recovery within 5 s is not shown for every run.
+
+**`peak-fifth`** uses about 70% of the host over its 80 s. All but one of its late exchanges were due in the first 4 s, while 2,400 machines catch up, or from 24 to 36 s, when 2,500 restart and 1,000 join.
+The need of those seconds was not measured, and those calls were not traced.
+
+## An attempt at K36
+
+A manifest without chunks holds a machine for up to 4 s, where W2 allows 2. We capped the hold of all such manifests together, until the first verified chunk.
+With a cap of 1.85 s, every case of `TestW2NoWordKeepsAMachineFromASource` passed. But an honest source at 5 kB/s needs over 2 s for its manifest and first chunk,
+so `TestW2ADownloadThatHasBegun…` failed, and with a cap of 2 s both tests did. The change was dropped. Counting the pieces of the first chunk as progress might satisfy both, but they cannot be verified.
+
 ## Not done
 
-- The late calls of `full-uplink`, `backlog-then-burst` and `rush-small` were not traced.
+- A replica still drops a poll's answers once a signer's link holds 4 MiB. The answers of 40,000 machines are about 3 MB.
+- A root still queues up to 2 MiB of a poll's answers ahead of its own requests.
 - review-5's waves, and review-6's hedges and pings by each peer's own pace, are unchanged.
 - A parent that has jumped has no blocks, so its children jump too: about 700 short jumps in the last traced run.

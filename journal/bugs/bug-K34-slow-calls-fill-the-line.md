@@ -14,6 +14,7 @@
 
 **Fix.** The introduction goes with a link's first frame. Without relays or agents of 0.8.0, copies back off and a link waits 1.5 s.
 One caller is charged 2 ms at most, a callee counts the Confirms in the host's queue, and a callee's own "busy" holds links back for 10 s.
+A busy callee also keeps up to 8,192 Calls unopened, and answers them in order. The gain of that queue does not stand clear of the lab's noise.
 
 **Cost.** In such a network a lost Call costs 0.4 s for 0.2, and a callee that answers no datagram is dialled 1.1 s later.
 

@@ -10,6 +10,6 @@
 
 **Cost.** For 30 s after a machine loses UDP, each of its calls waits about 0.4 s before it dials.
 
-**Not changed.** A callee that is busy for 2 s is still dialled.
+**The rest** of review-4 is in [the page on slow calls](bug-K34-slow-calls-fill-the-line.md).
 
 **Test.** `TestOneSlowCalleeDoesNotSendEveryOtherCallToALink`.
