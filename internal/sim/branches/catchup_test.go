@@ -12,7 +12,7 @@ import (
 // One replica and some machines hold a lost branch that waits for approvers. The other servers come later than those.
 func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 	t.Parallel()
-	for role, index := range map[string]int{"replica": 1, "signer": 6} {
+	for role, index := range map[string]int{"replica": 1, "signer": 6, "early signer": 6} {
 		for _, disk := range []string{"empty", "restored"} {
 			t.Run(disk+" "+role, func(t *testing.T) {
 				eachSeed(t, 3, func(w *world) {
@@ -28,21 +28,29 @@ func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 					}, w.admitStranger)
 					w.Run(10 * time.Second)
 					for _, s := range w.servers {
-						s.Crash() // a dial to a host that is off would not be repeated in time for a signer
+						if role == "signer" {
+							s.Crash() // a dial to a host that is off would not be repeated in time
+						} else {
+							s.PowerOff()
+						}
 					}
 					if lost.db, behind.db = branch, behind.backup.Clone(); disk == "empty" {
 						behind.db = kvtest.NewMemory()
 					}
 					lost.Restart()
 					behind.Restart()
-					w.Run(map[string]time.Duration{"replica": 2 * time.Second, "signer": 200 * time.Millisecond}[role])
+					w.Run(map[string]time.Duration{"replica": 2 * time.Second, "signer": 200 * time.Millisecond, "early signer": 2 * time.Second}[role])
 					for _, s := range w.servers {
 						if !s.Up() {
 							s.Restart()
 						}
 					}
 					w.Run(30 * time.Second)
-					w.check(w.servesTheLog(behind))
+					if err := w.servesTheLog(behind); role == "early signer" {
+						w.expectFailure(err != nil, "a signer that starts 2 s before the live servers copies the lost branch")
+					} else {
+						w.check(err)
+					}
 				})
 			})
 		}

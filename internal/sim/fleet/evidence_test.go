@@ -278,7 +278,7 @@ func TestV5ANewcomerTalksBeforeItsRosterIsWhole(t *testing.T) {
 
 // Anyone can show a machine any number of true heads, and each is a record.
 func TestV2EvidenceWithoutEndLeavesAFullDiskRoomForWhoIsOut(t *testing.T) {
-	direct(t, mostlyOff, func(f *fleet) {
+	variants(t, mostlyOff, []string{"in a burst", "one by one"}, func(f *fleet, pace string) {
 		m, peer, revoked, denied := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
 		f.mustTalk("P6", f.machines...)
 		f.island(m)
@@ -292,11 +292,15 @@ func TestV2EvidenceWithoutEndLeavesAFullDiskRoomForWhoIsOut(t *testing.T) {
 			}
 			f.commitRevocation(0, revoked)
 		})
+		const renewal = wave.Round + poll // the longest pause between two
 		for _, head := range heads {
 			f.show(m, head, f.castSlots()...)
-			f.mustKnow(m, m.slot(), head.Height())
-			f.run(wave.Round + poll) // the longest pause between two renewals
+			if pace == "one by one" {
+				f.mustKnow(m, m.slot(), head.Height())
+				f.run(renewal)
+			}
 		}
+		f.run(renewal)
 		f.showPages(m, revoked.slot())
 		f.deny(f.denial(1, denied.tunnel.own.Target(), 1), m)
 		f.run(2 * journalTime)
