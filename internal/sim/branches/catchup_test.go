@@ -16,44 +16,48 @@ func TestAServerThatIsBehindAForkCatchesUpAlongTheLiveBranch(t *testing.T) {
 		for _, disk := range []string{"empty", "restored"} {
 			t.Run(disk+" "+role, func(t *testing.T) {
 				eachSeed(t, 3, func(w *world) {
-					lost, behind := w.servers[2], w.servers[index]
-					var branch *kvtest.Memory
-					w.fork(w.cast(), func() {
-						w.change(proposal.Edit{Budget: new(uint32(9))})
-						for range 8 {
-							w.admitStranger()
-						}
-						w.Run(time.Second)
-						branch = lost.db.Clone()
-					}, w.admitStranger)
-					w.Run(10 * time.Second)
-					for _, s := range w.servers {
-						if role == "signer" {
-							s.Crash() // a dial to a host that is off would not be repeated in time
-						} else {
-							s.PowerOff()
-						}
-					}
-					if lost.db, behind.db = branch, behind.backup.Clone(); disk == "empty" {
-						behind.db = kvtest.NewMemory()
-					}
-					lost.Restart()
-					behind.Restart()
-					w.Run(map[string]time.Duration{"replica": 2 * time.Second, "signer": 200 * time.Millisecond, "early signer": 2 * time.Second}[role])
-					for _, s := range w.servers {
-						if !s.Up() {
-							s.Restart()
-						}
-					}
-					w.Run(30 * time.Second)
-					if err := w.servesTheLog(behind); role == "early signer" {
-						w.expectFailure(err != nil, "a signer that starts 2 s before the live servers copies the lost branch")
-					} else {
-						w.check(err)
-					}
+					w.catchUpBesideALostBranch(role, index, disk)
 				})
 			})
 		}
+	}
+}
+
+func (w *world) catchUpBesideALostBranch(role string, index int, disk string) {
+	lost, behind := w.servers[2], w.servers[index]
+	var branch *kvtest.Memory
+	w.fork(w.cast(), func() {
+		w.change(proposal.Edit{Budget: new(uint32(9))})
+		for range 8 {
+			w.admitStranger()
+		}
+		w.Run(time.Second)
+		branch = lost.db.Clone()
+	}, w.admitStranger)
+	w.Run(10 * time.Second)
+	for _, s := range w.servers {
+		if role == "signer" {
+			s.Crash() // a dial to a host that is off would not be repeated in time
+		} else {
+			s.PowerOff()
+		}
+	}
+	if lost.db, behind.db = branch, behind.backup.Clone(); disk == "empty" {
+		behind.db = kvtest.NewMemory()
+	}
+	lost.Restart()
+	behind.Restart()
+	w.Run(map[string]time.Duration{"replica": 2 * time.Second, "signer": 200 * time.Millisecond, "early signer": 2 * time.Second}[role])
+	for _, s := range w.servers {
+		if !s.Up() {
+			s.Restart()
+		}
+	}
+	w.Run(30 * time.Second)
+	if err := w.servesTheLog(behind); role == "early signer" {
+		w.expectFailure(err != nil, "a signer that starts 2 s before the live servers copies the lost branch")
+	} else {
+		w.check(err)
 	}
 }
 
