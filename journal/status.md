@@ -60,7 +60,9 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - Many new tests in Go, and the dashboard's, were not run without their fixes; the finds' scripts were. roaming-4, ledger-6, ledger-9, reask-4, reask-8 and reask-9 have only scripts.
 - `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Case 6.44 failed once on overloaded cores, and was not traced.
 - The outside cases use a quarter of a core each. Each now keeps to four cores, and the whole list takes 13 minutes on 32.
-- Not run: the soak, fuzzing of messages 248 and 249, `firm-peak-fifth`, the `-quarter` scenarios, `firm-day-fifth`, and the README's commands on two cores. The README's figures are still of 0.7.0.
+- On `firm-day-fifth`, run alternately three times, enforcement took 99 to 100 ms at p99, against 93, 94 and 121 ms on 0.9.0. This release kept every promise, and 0.9.0 broke P6 twice. `failover-quarter` was given too little time to finish.
+- `TestAFullUplinkSlowsADepot…` passes at 0.51 against a limit of 0.50, and its expected miss grew from 16.5 to 20.4 s. A 300-machine `large-depots` was once worse than on 0.9.0, and has not been compared again.
+- Not run: the soak, fuzzing of messages 248 and 249, `firm-peak-fifth`, the `-quarter` scenarios, and the README's commands on two cores. The README's figures are still of 0.7.0.
 
 ## Fault tests that changed
 
