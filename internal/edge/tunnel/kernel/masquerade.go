@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
-	"time"
 
 	nl "github.com/mdlayher/netlink"
 	ct "github.com/vishvananda/netlink/nl"
@@ -44,7 +43,7 @@ func (k socketKey) encode(e *nl.AttributeEncoder) error {
 
 // What package netlink lacks of the kernel's nfnetlink_conntrack.h.
 const (
-	ctNew, ctGet                        = 0, 1
+	ctNew, ctGet, ctDelete              = 0, 1, 2
 	ctNATSource, ctNATEnd               = 6, 13
 	ctNATAddress, ctNATPorts, ctNATPort = 1, 3, 1
 	ctEstablished, ctCloseWait          = 3, 5
@@ -119,10 +118,11 @@ func decodeOrigin(tuple []byte) (o origin) {
 	return o
 }
 
-// restore has the kernel translate a connection again, for some seconds of silence. It leaves alone one that the kernel still has, and reports that.
-func (t *tracker) restore(o, leaving origin, seconds int) (had bool) {
-	// If this fails, the connection goes on only if its guest sends first.
-	_, err := t.execute(ctNew, nl.Create|nl.Excl, func(e *nl.AttributeEncoder) {
+// restore has the kernel translate a connection again, for some seconds of silence. If it fails, the connection goes on only if its guest sends first.
+// Linux forgets masqueraded connections in the background, at no set time. So restore replaces an entry that is still there: Linux spares the new one.
+func (t *tracker) restore(o, leaving origin, seconds int) {
+	_, _ = t.execute(ctDelete, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_ORIG, socketKey{unix.IPPROTO_TCP, o}.encode) })
+	_, _ = t.execute(ctNew, nl.Create|nl.Excl, func(e *nl.AttributeEncoder) {
 		translate := func(end uint16, address [4]byte, port uint16) {
 			e.Nested(end, func(e *nl.AttributeEncoder) error {
 				e.Bytes(ctNATAddress, address[:])
@@ -148,27 +148,16 @@ func (t *tracker) restore(o, leaving origin, seconds int) (had bool) {
 			return nil
 		})
 	})
-	return errors.Is(err, unix.EEXIST)
 }
 
 // masqueradeAgain restores the guests' open connections. It must come before the interface is in service, when the host would reset them.
-// Linux forgets them in the background, and tells nobody when it has done. So one that it still has gets a second look.
 func (h *flowRecord) masqueradeAgain(own netip.Addr) {
-	const forgetting = 200 * time.Millisecond
-	if h.restoreAll(own) {
-		time.Sleep(forgetting)
-		h.restoreAll(own)
-	}
-}
-
-func (h *flowRecord) restoreAll(own netip.Addr) (hadAny bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	seconds := setting("netfilter/nf_conntrack_tcp_timeout_established")
 	for e := range h.flows.open() {
-		if e.origin != (origin{}) && h.tracker.restore(e.origin, originOf(netip.AddrPortFrom(own, e.port), e.peer), seconds) {
-			hadAny = true
+		if e.origin != (origin{}) {
+			h.tracker.restore(e.origin, originOf(netip.AddrPortFrom(own, e.port), e.peer), seconds)
 		}
 	}
-	return hadAny
 }
