@@ -45,13 +45,7 @@ No node has the hashes of the superseded blocks. The log is above that height, s
 
 ## K7: a thief and a lagging signer end a machine's wait
 
-This was an inference. `machines/thief-and-lagging-signer-end-a-wait` now shows a revoked machine getting back in. The waiting machine has two answers of four:
-
-1. Two signers and the replicas are off. G6 lets the other two end the wait.
-2. One answer is a thief's, and the other signer was cut off while the revocation was sealed.
-
-The honest signer cannot tell the runs apart either. Asking for a quorum would close the second run for sealed revocations, and keep the machine silent in the first.
-That widens G6's exception to P6, so it is a change of the design, and was not made.
+The machine cannot tell two honest signers from a thief and a signer that was cut off. It [now waits in both runs](bugs/bug-K7-thief-and-lagging-signer-end-a-wait.md).
 
 ## K18: honest sources blamed for a wrong state
 

@@ -19,8 +19,8 @@ func answer(n *trusttest.Network, signer int, q wire.Question, denials ...*trust
 	return attest.Sign(n.Signers[signer].Sealing, q, n.State, denials)
 }
 
-func TestItTakesMoreSignersThanMayLieAndTwoIfThereAreTwo(t *testing.T) {
-	for signers, needed := range map[int]int{1: 1, 2: 2, 3: 2, 4: 2, 7: 3, 12: 4} {
+func TestItTakesAnHonestSignerOfEveryQuorumAndTwoIfThereAreTwo(t *testing.T) {
+	for signers, needed := range map[int]int{1: 1, 2: 2, 3: 2, 4: 3, 5: 3, 7: 5, 12: 8} {
 		n := trusttest.New(1, signers)
 		tally := attest.NewTally(n.Entropy)
 		for i := range needed {
@@ -59,20 +59,20 @@ func TestAnAnswerCountsOnlyAtItsHeightAndWhileItsSignerDoes(t *testing.T) {
 	old := n.State
 	denial := trust.NewDenial(n.ID, 0, n.Signers[0].Signing, n.Credential(n.Enrol(0, "north", 1)[0]).Target(), 1)
 	tally := attest.NewTally(n.Entropy)
-	for signer := range 2 {
+	for signer := range 3 {
 		tally.Add(n.Verifier, &old.Sight, answer(n, signer, tally.NextQuestion(), denial))
 	}
 	if _, enough := tally.Count(&old.Sight, nobody); enough || len(tally.TakeDenials(&old.Sight)) > 0 {
 		t.Error("answers count below their height")
 	}
-	if _, enough := tally.Count(&n.State.Sight, nobody); !enough || len(tally.TakeDenials(&n.State.Sight)) != 2 {
+	if _, enough := tally.Count(&n.State.Sight, nobody); !enough || len(tally.TakeDenials(&n.State.Sight)) != 3 {
 		t.Error("answers do not count at their height")
 	}
 	if _, enough := tally.Count(&n.State.Sight, func(id trust.SignerID) bool { return id == 1 }); enough {
 		t.Error("a suspended signer counts")
 	}
 	n.Commit(n.Remove(1, 0, 0, true))
-	if _, enough := tally.Count(&n.State.Sight, nobody); enough {
+	if count, _ := tally.Count(&n.State.Sight, nobody); count != 2 {
 		t.Error("a removed signer counts")
 	}
 }
@@ -88,7 +88,7 @@ func TestAnAnswerFromAnotherBranchGivesWayToOneThatCounts(t *testing.T) {
 		}
 		tally := attest.NewTally(live.Entropy)
 		for _, from := range []*trusttest.Network{lost, live} {
-			for signer := range 2 {
+			for signer := range 3 {
 				tally.Add(live.Verifier, &live.State.Sight, answer(from, signer, tally.NextQuestion()))
 			}
 			if _, enough := tally.Count(&live.State.Sight, nobody); enough != (from == live) {

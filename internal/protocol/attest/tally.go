@@ -2,8 +2,8 @@
 //
 // Such a machine cannot take its neighbours' word, since they may be the very machines whose revocation it has
 // forgotten. It draws a nonce, and each signer that has caught up signs that nonce together with the name of its
-// head and its open denials. Once more signers than may lie have done so, one of them is honest. A machine that has
-// reached their heads and taken their denials therefore knows all that an honest signer knew after the machine started.
+// head and its open denials. The machine waits for so many answers that every quorum has an honest signer among them. Once it
+// has reached their heads, it therefore has every block that was sealed before it asked. It also takes their denials.
 //
 // Signers open no port, so other nodes carry the question to them and the answers back. None of those is trusted:
 // a node can only drop an answer. A [Router] does the carrying, and a [Tally] counts the answers.
@@ -13,17 +13,30 @@ import (
 	"io"
 	"slices"
 
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
 // Sign makes a signer's answer to a question.
 func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.Denial) *wire.Attestation {
-	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: head.Lineage().Point()}
+	return sign(key, q, head.Network, head.Lineage(), denials)
+}
+
+// SignLocked is Sign for a signer that is locked on the block after its head. That block may be sealed, so the answer names it.
+// If the block begins a run or is never sealed, no head reaches the answer, and the signer's next answer replaces it.
+func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []*trust.Denial) *wire.Attestation {
+	next := head.Lineage()
+	next.Height, next.Hash = locked.Height, locked.Hash()
+	return sign(key, q, head.Network, next, denials)
+}
+
+func sign(key trust.PrivateKey, q wire.Question, network trust.Hash, head lineage.Head, denials []*trust.Denial) *wire.Attestation {
+	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: head.Point()}
 	for _, d := range denials {
 		answer.Denials = append(answer.Denials, *d)
 	}
-	answer.Signature = key.Sign(answer.Statement(head.Network))
+	answer.Signature = key.Sign(answer.Statement(network))
 	return answer
 }
 
@@ -113,7 +126,7 @@ func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.Denial) {
 }
 
 // Count returns how many signers have answered with a head that the whole head has reached, and whether those are enough:
-// they must have more votes than may lie, and be two if there are two. A signer that a denial suspends does not count.
+// they must share more votes than may lie with every quorum, and be two if there are two. A signer that a denial suspends does not count.
 func (t *Tally) Count(head *trust.Sight, suspended func(trust.SignerID) bool) (signers int, enough bool) {
 	authority, votes := head.Authority(), 0
 	for _, answer := range t.answers {
@@ -123,7 +136,8 @@ func (t *Tally) Count(head *trust.Sight, suspended func(trust.SignerID) bool) (s
 		}
 	}
 	usable := len(slices.DeleteFunc(authority.ActiveIDs(), suspended))
-	return signers, votes > authority.Tolerance() && signers >= min(2, usable)
+	shared := votes + authority.Quorum() - authority.TotalVotes()
+	return signers, shared > authority.Tolerance() && signers >= min(2, usable)
 }
 
 // Confirms reports whether a quorum has answered with heads that the whole head has reached, and no signer with another.

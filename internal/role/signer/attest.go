@@ -10,6 +10,9 @@ func (s *Signer) attest(q wire.Question) *wire.Attestation {
 	if s.checkAwake(); !s.voter.Ready() {
 		return nil
 	}
+	if lock := s.voter.Standing().Lock; lock != nil {
+		return attest.SignLocked(s.cfg.Sealing, q, s.state(), &lock.Block.Header, s.Denials().Open())
+	}
 	return attest.Sign(s.cfg.Sealing, q, s.state(), s.Denials().Open())
 }
 

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/sim"
 )
 
-// G6: a machine whose host starts on a read-only disk passes no traffic until more signers than may lie have answered it.
+// G6: a machine whose host starts on a read-only disk passes no traffic until an honest signer of every quorum has answered it.
 
 // noteBoot follows a start of the machine's host, which leaves it only its disk.
 func (m *machine) noteBoot() {
@@ -33,7 +33,7 @@ func (t *fakeTunnel) checkAnswered() {
 	if m.answered == nil || t.agent == nil {
 		return
 	}
-	if len(m.answered) <= t.agent.Head().Authority().Tolerance() {
+	if a := t.agent.Head().Authority(); len(m.answered)+a.Quorum()-a.TotalVotes() <= a.Tolerance() {
 		t.f.fail("G6: %s started on a read-only disk, and passes traffic on the word of %d signers", m.Name, len(m.answered))
 	}
 	m.answered = nil

@@ -1,0 +1,53 @@
+package signer
+
+import (
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/attest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// endsWait asks every signer once. It returns whether those answers end the wait of a machine at some head.
+func (c *cluster) endsWait() func(*trust.State) bool {
+	tally := attest.NewTally(c.net.Entropy)
+	for _, s := range c.signers {
+		if answer := s.attest(tally.NextQuestion()); answer != nil {
+			tally.Add(c.net.Verifier, &c.head().Sight, answer)
+		}
+	}
+	return func(head *trust.State) bool {
+		_, enough := tally.Count(&head.Sight, func(trust.SignerID) bool { return false })
+		return enough
+	}
+}
+
+func TestSignersThatHoldASealedBlockOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.enrol(0, 1)
+	c.settle()
+	before := c.head()
+	c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		_, blocks := m.(*wire.Blocks)
+		_, proof := m.(*wire.Front)
+		for _, s := range c.signers {
+			if (blocks || proof) && to == s.node {
+				return false
+			}
+		}
+		return true
+	}
+	if receipt := c.send(c.admissionBy(0)).must(); receipt.Head.Height <= c.head().Height() {
+		t.Fatal("the sealed block was not withheld")
+	}
+	endsAt := c.endsWait()
+	if endsAt(before) {
+		t.Error("the answers end a wait below a sealed block")
+	}
+	c.world.Intercept = nil
+	if c.enrol(0, 1); !endsAt(c.head()) {
+		t.Error("the answers do not count once the machine has that block")
+	}
+}
