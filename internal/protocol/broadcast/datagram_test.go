@@ -178,3 +178,21 @@ func TestADepotWhoseRootsHaveJustFrozenHearsWithoutTheReplicas(t *testing.T) {
 		f.revoke(700*time.Millisecond, 9)
 	})
 }
+
+func TestDatagramsServeALeafAgainOnceTheForgeriesEnd(t *testing.T) {
+	eachSeed(t, func(f *fleet) {
+		forged := f.denialOf(9)
+		forged.Signature[0]++
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.Denial{forged}})
+		leaf := f.machines[160]
+		for i := range 500 {
+			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })
+		}
+		f.Run(2 * time.Second)
+		seen := f.watch(leaf)
+		f.revoke(10*time.Millisecond, 9)
+		if seen.datagrams != 2 {
+			f.t.Fatalf("the leaf got %+v", *seen)
+		}
+	})
+}

@@ -46,7 +46,8 @@ func (b *Board) forward(a arrival) {
 				continue // it has links of its own
 			}
 		}
-		hasDatagram := quick && b.datagramAddress(p).IsValid()
+		// A peer that has asked for the link still gets datagrams too, since it reads them again once the forgeries end.
+		hasDatagram := quick && b.datagramAddress(p).IsValid() && !b.links.Of(p).noDatagrams
 		switch {
 		case hasDatagram && p.Lazy: // its parent sees to the repair
 		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
@@ -87,7 +88,7 @@ func (b *Board) entryOf(p *neighbour.Peer) roster.Entry {
 // datagramAddress is valid for a machine of this depot that keeps a link to this one, and that datagrams should reach.
 // If the link comes from another address than the roster has, a NAT may lie between.
 func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
-	if p.Chosen || !p.Standing() || b.links.Of(p).noDatagrams {
+	if p.Chosen || !p.Standing() {
 		return netip.AddrPort{}
 	}
 	entry := b.entryOf(p)
