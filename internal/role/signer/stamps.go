@@ -48,18 +48,18 @@ func (b *base) publishStamps(stamps []stamp.Stamp) {
 	}
 }
 
-// whenDraftable calls draft at once, unless a cut-off's time is later than the signer's head. The head is then
-// the answer only if it is the latest, so a quorum is given a moment to say that. A theft cannot wait for the
-// coordinator, so the question also goes through the machines.
+// whenDraftable calls draft at once, unless the stamps at hand give no cut-off for a time. A quorum is then given a moment
+// to confirm the head, which is the answer only if it is the latest. Their stamps arrive ahead of their replies. A theft cannot
+// wait for the coordinator, so the question also goes through the machines.
 func (s *Signer) whenDraftable(d Draft, draft func()) {
-	unconfirmed := func(r proposal.Removal) bool {
+	untimed := func(r proposal.Removal) bool {
 		id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
 		if err == nil && !r.Before.IsZero() {
 			_, err = s.cutOffBy(r.Before, id)
 		}
-		return errors.Is(err, errHeadUnconfirmed)
+		return errors.Is(err, ErrUntimed)
 	}
-	if !slices.ContainsFunc(d.Edit.Remove, unconfirmed) {
+	if !slices.ContainsFunc(d.Edit.Remove, untimed) {
 		draft()
 		return
 	}

@@ -122,13 +122,6 @@ func TestOneWrongClockAmongTheOthersMovesNoCutOff(t *testing.T) {
 			c.enrol(3, 1)
 			theft, good := c.theft(), c.head().Height()
 			c.enrol(3, 1)
-			// The stamps of that block may still be on their way.
-			if got, err := c.cutOffAt(theft); err != nil {
-				c.want(err, ErrUntimed)
-			} else if got != good {
-				t.Fatalf("the cut-off is %d, want %d", got, good)
-			}
-			c.world.Run(10 * time.Millisecond)
 			c.wantCutOff(theft, good)
 		}
 	}
