@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 )
 
 const undefinedKind = 255
@@ -172,6 +173,23 @@ func FuzzMessage(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) { checkOneEncoding(t, Kind(kind), body) })
+}
+
+// FuzzVouches starts from lists at their cap and above it, which FuzzMessage's samples are too short to reach.
+func FuzzVouches(f *testing.F) {
+	f.Add(codec.Encode(&AskVouches{After: 1<<64 - 1, Slot: 1<<32 - 1}))
+	for _, count := range []int{0, 1, MaxVouches, MaxVouches + 1} {
+		vouch := VouchOf(&trust.Credential{Slot: 1<<32 - 1, Vouched: 1<<64 - 1})
+		f.Add(append([]byte{byte(count)}, bytes.Repeat(codec.Encode(&vouch), count)...))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		checkOneEncoding(t, new(AskVouches).Kind(), body)
+		var m Vouches
+		decodes := codec.Decode(bytes.Clone(body), &m) == nil
+		if read := checkOneEncoding(t, m.Kind(), body); read != decodes || read && len(m.List) > MaxVouches {
+			t.Fatalf("%d vouches in %d bytes: they decode: %t, and their frame is read: %t", len(m.List), len(body), decodes, read)
+		}
+	})
 }
 
 // FuzzStream covers the framing: Read takes exactly the bytes of one frame.

@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
 	"meshlock/internal/sim"
@@ -15,12 +16,14 @@ import (
 
 // FuzzSmallFiles gives a file right checksums and any body. The machine must start and find its peer.
 func FuzzSmallFiles(f *testing.F) {
-	files := []string{"revouches", "name-index", "notices", "neighbours", "denials", "relay-ports"}
+	files := []string{"revouches", "name-index", "notices", "neighbours", "denials", "relay-ports", "vouches", "earlier"}
 	one := func(v codec.Value) []byte { return append([]byte{1}, codec.Encode(v)...) }
 	f.Add(uint8(0), one(&trust.Credential{Slot: 1, Vouched: 9}))
 	f.Add(uint8(1), []byte{1, 7, 1})
 	f.Add(uint8(2), one(&trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 99}}}))
 	f.Add(uint8(5), []byte{1, 7, 99})
+	f.Add(uint8(6), one(new(wire.VouchOf(&trust.Credential{Slot: 1, Vouched: 9}))))
+	f.Add(uint8(7), one(&trust.Credential{}))
 	f.Fuzz(func(t *testing.T, file uint8, body []byte) {
 		fleet := newFleet(t, 1, 2)
 		m, name := fleet.machines[0], fleet.machines[1].keys.Application.Name
