@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"flag"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,7 +11,10 @@ import (
 
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
+	"meshlock/internal/sim/simtest"
 )
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
 func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	skipIfShort(t)
@@ -22,12 +26,15 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	}
 	expectExit(t, 0, "run", path, "--out", out)
 	// The scenario's shortest path is half of 8 ms and of 2 ms.
-	// Every pair can dial, but a call whose first packet is lost may go through a relay.
 	const shortest = 5
 	r, raw := readReport(t, out)
 	if r.Path.Count != r.Enforced.Count || r.Path.P50 < shortest || r.Excess.Max >= r.Enforced.Max || r.Machine.Syncs == 0 ||
 		r.FirstEnforced.Count == 0 || r.LoneEnforced.Count >= r.Enforced.Count || r.Paths.Direct <= 5*r.Paths.Relayed {
 		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
+	}
+	// Every pair can dial, but a call whose first packet is lost may go through a relay.
+	if r.Paths.Relayed != 0 {
+		simtest.ExpectedFailure(t, *knownMisses)("%d exchanges went through a relay, and %d directly", r.Paths.Relayed, r.Paths.Direct)
 	}
 }
 
@@ -52,7 +59,7 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 	r, raw := readReport(t, out)
 	for _, name := range report.Promises {
 		if promise := r.Promises[name]; name == "P6" && promise.Broken > 0 && promise.Broken <= promise.Checked/5 {
-			t.Logf("expected failure: %q", promise.Examples)
+			simtest.ExpectedFailure(t, *knownMisses)("P6 was broken in %d of %d checks: %q", promise.Broken, promise.Checked, promise.Examples)
 		} else if promise.Broken > 0 {
 			t.Errorf("%s was broken %d times: %q", name, promise.Broken, promise.Examples)
 		}

@@ -202,6 +202,7 @@ func (s *site) revokeAgain(p *past) {
 	if alarms := s.status(s.Signers[0]).Alarms; !strings.Contains(fmt.Sprint(alarms), address.String()) {
 		s.t.Errorf("no alarm names %v: %q", address, alarms)
 	}
+	s.t.Log("expected failure: the old revocation is not sealed until it is made again")
 	s.run(s.Signers[0], "revoke", "--yes", "blocked")
 }
 
@@ -217,7 +218,7 @@ func (s *site) expectServersToGoOn(p *past, version string) {
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
 	s.approve(s.Signers[2], p.proposal)
-	if version < "0.7.0" {
+	if version < "0.7.0" && !*knownMisses {
 		s.revokeAgain(p)
 	}
 	s.must(p.kept.Await(s.ctx, "past the proposal, with no denial open", func(status control.Status) bool { return p.enacted(status) && status.Denials == 0 }))

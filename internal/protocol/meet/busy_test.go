@@ -1,6 +1,7 @@
 package meet_test
 
 import (
+	"flag"
 	"net/netip"
 	"testing"
 	"time"
@@ -12,15 +13,17 @@ import (
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A slowCallee lets everyone in, and takes a millisecond of simulated time for each.
 type slowCallee struct {
 	meet.Gate
 	meet.Tunnel
-	node     *sim.Node
-	own      *trust.Credential
-	admitted int
+	node *sim.Node
+	own  *trust.Credential
+	// admitted has the callers that were let in. Each gives its number as its tunnel's port.
+	admitted map[uint16]bool
 }
 
 func (*slowCallee) Listen()                          {}
@@ -30,8 +33,10 @@ func (c *slowCallee) Greeting() *greeting.Greeting   { return &greeting.Greeting
 
 func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
 	c.node.Block(time.Millisecond)
-	c.admitted++
-	return func(*meet.Session) error { return nil }
+	return func(s *meet.Session) error {
+		c.admitted[s.Theirs.TunnelPort] = true
+		return nil
+	}
 }
 
 // A lateEnv runs its timers late, as a host does that has much else to do.
@@ -42,18 +47,25 @@ type lateEnv struct {
 
 func (e lateEnv) After(d time.Duration, f func()) node.Timer { return e.Env.After(d+e.by, f) }
 
-func TestAtThreeTimesItsLoadACalleeKeepsServingAndHasTheRestWait(t *testing.T) { rushCallee(t, 0) }
+func TestAtThreeTimesItsLoadACalleeKeepsServingAndHasTheRestWait(t *testing.T) {
+	rushCallee(t, 0, t.Errorf)
+}
 
-func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) { rushCallee(t, 500*time.Millisecond) }
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
-func rushCallee(t *testing.T, timersLateBy time.Duration) {
+// These callers call only once, so after the rush only the late timers serve the queue. That it drains slowly is an expected failure.
+func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) {
+	rushCallee(t, 500*time.Millisecond, simtest.ExpectedFailure(t, *knownMisses))
+}
+
+func rushCallee(t *testing.T, timersLateBy time.Duration, leftOut func(format string, args ...any)) {
 	const calls, fit = 3000, 1000
 	w, network := sim.NewWorld(1), trusttest.New(1, 4)
 	defer w.Close()
 	w.Network = sim.Network{Delay: 5 * time.Millisecond}
 	machines := network.Enrol(0, "north", 2)
 	idle := func(node.Env) error { return nil }
-	callee := &slowCallee{own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
+	callee := &slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
 	meetings := meet.New(lateEnv{callee.node.Env(), timersLateBy}, meet.Config{
 		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
 	})
@@ -64,35 +76,39 @@ func rushCallee(t *testing.T, timersLateBy time.Duration) {
 	})
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
-	own, outgoing, busy := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, 0
-	told := map[*greeting.Outgoing]bool{}
+	own, outgoing, numbers := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[*greeting.Outgoing]uint16{}
+	declines := map[*greeting.Outgoing]int{}
 	var socket *sim.Socket
 	socket = w.Add("callers", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, datagram []byte) {
 		call := outgoing[greeting.IDOf(datagram)]
-		told[call] = true
 		if call.ReadDecline(datagram) == greeting.Busy {
-			busy++
+			declines[call]++
 			return
 		}
 		_, channel := call.ReadAnswer(datagram)
-		socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own}))
+		socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own, TunnelPort: numbers[call]}))
 	})
 	var ownWait time.Duration
-	for range calls {
+	for number := range uint16(calls) {
 		call, posted := party.Call(greeting.Caller{Slot: own.Slot}, callee.own.Fingerprint()), w.Elapsed()
-		outgoing[greeting.IDOf(call.Call)] = call
+		outgoing[greeting.IDOf(call.Call)], numbers[call] = call, number
 		socket.Send(callee.node.Address(), call.Call)
 		meetings.Post(func() { ownWait = max(ownWait, w.Elapsed()-posted) })
 		w.Run(time.Second / calls)
 	}
-	served := callee.admitted
+	served := len(callee.admitted)
 	w.Run(time.Second)
-	if len(told) != calls || callee.admitted < calls-busy {
-		t.Errorf("%d callers have heard nothing, or one that was answered at once is not in", calls-len(told))
+	for call, number := range numbers {
+		if declines[call] > 1 || declines[call] == 0 && !callee.admitted[number] {
+			t.Fatalf("a second after the last call, caller %d has been declined %d times, and admitted: %t", number, declines[call], callee.admitted[number])
+		}
 	}
 	w.Run(1500 * time.Millisecond) // letting every caller in takes three seconds
-	if served < fit*3/4 || timersLateBy == 0 && callee.admitted != calls || ownWait > 50*time.Millisecond {
-		t.Errorf("%d were served in time, %d in all and %d declined, and the machine's own work waited %v", served, callee.admitted, busy, ownWait)
+	if served < fit*3/4 || ownWait > 50*time.Millisecond {
+		t.Errorf("%d were served in time, and the machine's own work waited %v", served, ownWait)
+	}
+	if len(callee.admitted) != calls {
+		leftOut("%d of %d callers are in, and the rest wait until they call again", len(callee.admitted), calls)
 	}
 	t.Logf("it served %d of the %d that fit", served, fit)
 }

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 const slowSeeds = 2
@@ -20,17 +21,17 @@ const slowSeeds = 2
 func behindALine(t *testing.T, sizes []int, test func(*fleet)) {
 	for _, size := range sizes {
 		for _, bytesPerSecond := range []int{15_000, 60_000, 2_000_000} {
-			for seed := range uint64(slowSeeds) {
-				t.Run(fmt.Sprint(size, " behind ", bytesPerSecond, " seed ", seed), func(t *testing.T) {
-					t.Parallel()
-					f, line := layOut(t, seed, []depot{{size: size}}, false), &sim.Uplink{BytesPerSecond: bytesPerSecond}
+			t.Run(fmt.Sprint(size, " behind ", bytesPerSecond), func(t *testing.T) {
+				t.Parallel()
+				simtest.Sample{Holding: []uint64{0, 1}}.Run(t, func(t *simtest.Trial) {
+					f, line := layOut(t.T, t.Seed, []depot{{size: size}}, false), &sim.Uplink{BytesPerSecond: bytesPerSecond}
 					for _, m := range f.machines {
 						m.Uplink = line
 					}
 					f.Run(10*time.Second + time.Duration(f.Rand().Int64N(int64(10*time.Second))))
 					test(f)
 				})
-			}
+			})
 		}
 	}
 }

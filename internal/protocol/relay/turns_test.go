@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // The small depots' roots keep spares, which are no leaves.
@@ -53,6 +55,21 @@ func TestTheLeavesOfALargeDepotTakeSeveralWavesAtOnceAndInTurn(t *testing.T) {
 			if count > spares+len(leaves)/6 {
 				f.t.Fatalf("%d leaves took blocks at %v", count, at)
 			}
+		}
+	})
+}
+
+var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+
+// A leaf must have a routine block by its turn. That it lacks the block after a second, unlike other machines, is an expected failure.
+func TestALeafGetsARoutineBlockWithinASecond(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		const limit = time.Second + 20*time.Millisecond
+		f.rotateFor(5 * time.Second)
+		began := f.Elapsed()
+		f.expectHead("by its turn", f.machines, limit+wave.Round)
+		if took := f.Elapsed() - began; took > limit {
+			simtest.ExpectedFailure(f.t, *knownMisses)("the last leaf took %v", took)
 		}
 	})
 }

@@ -155,3 +155,20 @@ func TestAMachineThatWasSignedAgainGetsItsRevouchFromAPeerThatJumped(t *testing.
 	sleeper.powerCycle()
 	f.talk(sleeper, peer)
 }
+
+// The vouches follow the head, so that they delay no revocation. If the source stops between the two, no running node has them.
+func TestAMachineThatWasSignedAgainReachesAPeerWhoseSourceStoppedAtTheJump(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	sleeper, peer := f.signedAgainBehindItsPeer()
+	f.replica.PowerOff()
+	sleeper.powerCycle()
+	talked := false
+	for i := 0; i < 100 && !talked; i++ {
+		f.world.Run(50 * time.Millisecond)
+		talked = f.send(sleeper, peer)
+	}
+	expectFailure(t, !talked, "the machine waits for a server")
+	f.replica.Restart()
+	f.awaitHead(sleeper)
+	f.talk(sleeper, peer)
+}

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // These tests race discards and releases against a signer that was away.
@@ -193,21 +194,37 @@ func TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded(t *testing.T) {
 }
 
 func TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart(t *testing.T) {
+	approveOnAnOldDisk(t, time.Second, t.Errorf)
+}
+
+// This is an expected failure. Stamps cannot order a discard and an approval that are less than a round trip apart.
+// The discard then stands, since it may be the later one, as in TestAnImageWithAnApprovalUndoesNoLaterDiscard.
+func TestAnApprovalOnAnOldDiskInTheInstantOfItsDiscardOutlastsARestart(t *testing.T) {
+	approveOnAnOldDisk(t, 0, simtest.ExpectedFailure(t, *knownMisses))
+}
+
+func approveOnAnOldDisk(t *testing.T, restoreTakes time.Duration, lost func(format string, args ...any)) {
 	c := newCluster(t, 5, threeApprove)
 	s, p := c.signers[1], c.approve(c.propose(0, setBudget(7)).must(), 1)
 	c.stored(s)
 	backup := s.db.Clone()
 	c.mustDiscard(1, p)
 	c.stopReplicas()
-	c.world.Run(time.Second) // the restore, since stamps cannot order what is less than a round trip apart
+	if restoreTakes > 0 {
+		c.world.Run(restoreTakes)
+	}
 	s.restartWith(backup)
 	c.approve(p, 1)
 	c.stop(1)
 	s.node.Restart()
 	c.startReplicas()
 	c.world.Run(3 * holdingsInterval)
-	if review := trusttest.Must(s.Review(p)); len(review.Proposal.Approvals) != 2 {
-		t.Errorf("the approval is lost; it shows as discarded: %t", review.OwnRetracted)
+	switch review := trusttest.Must(s.Review(p)); {
+	case len(review.Proposal.Approvals) == 2:
+	case review.OwnRetracted:
+		lost("the approval is lost, and shows as discarded")
+	default:
+		t.Error("the approval is lost without a trace")
 	}
 	c.submit(2, c.approve(p, 1, 2)).must()
 }

@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // throng has two depots of forty, in a roster of over 2,048 slots.
@@ -135,51 +136,65 @@ func errorUnless(holds bool, format string, args ...any) error {
 }
 
 func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
-	fillUplink(t, 500*time.Millisecond, (*fleet).within)
+	variants(t, throng, bothWays, func(f *fleet, way string) { f.fillUplink(way, 500*time.Millisecond, f.within) })
+}
+
+// An expected failure. The same script misses its limit on a few seeds.
+func TestW5NewsIsSometimesLateBehindAFullUplink(t *testing.T) {
+	t.Parallel()
+	simtest.Sample{Missing: []uint64{32}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+		directSeed(t.T, t.Seed, nil, throng, func(f *fleet) { f.fillUplink("called", 500*time.Millisecond, f.withinOr(t.Miss)) })
+	})
 }
 
 // An expected failure. A router that drops nothing holds seconds of handshakes, and no packet can pass those.
 func TestW5NewsWaitsBehindAnUnboundedQueue(t *testing.T) {
-	fillUplink(t, 0, func(f *fleet, limit time.Duration, promise string, check func() error) {
-		began := f.Elapsed()
-		if f.await(promise, check); f.Elapsed()-began > limit {
-			t.Logf("expected failure: %s took %v, and the limit is %v", promise, f.Elapsed()-began, limit)
-		}
-	})
+	variants(t, throng, bothWays, func(f *fleet, way string) { f.fillUplink(way, 0, f.withinOr(simtest.ExpectedFailure(t, *knownMisses))) })
 }
 
+// withinOr is like within, but only reports a check that holds late.
+func (f *fleet) withinOr(late func(format string, args ...any)) func(time.Duration, string, func() error) {
+	return func(limit time.Duration, promise string, check func() error) {
+		began := f.Elapsed()
+		f.await(promise, check)
+		if took := f.Elapsed() - began; took > limit {
+			late("%s took %v, and the limit is %v", promise, took, limit)
+		}
+	}
+}
+
+var bothWays = []string{"calling out", "called"}
+
 // fillUplink has every machine of one depot want every machine of the other. The contacts alone need half a minute of the line.
-func fillUplink(t *testing.T, queue time.Duration, newsWithin func(*fleet, time.Duration, string, func() error)) {
-	variants(t, throng, []string{"calling out", "called"}, func(f *fleet, way string) {
-		var inside, outside []*machine
-		uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: queue}
-		for i, m := range f.machines {
-			if i%2 == 0 {
-				m.Uplink, inside = uplink, append(inside, m)
-			} else {
-				outside = append(outside, m)
-			}
+func (f *fleet) fillUplink(way string, queue time.Duration, newsWithin func(time.Duration, string, func() error)) {
+	var inside, outside []*machine
+	uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: queue}
+	for i, m := range f.machines {
+		if i%2 == 0 {
+			m.Uplink, inside = uplink, append(inside, m)
+		} else {
+			outside = append(outside, m)
 		}
-		callers, callees := inside, outside
-		if way == "called" {
-			callers, callees = outside, inside
+	}
+	callers, callees := inside, outside
+	if way == "called" {
+		callers, callees = outside, inside
+	}
+	f.Network.Delay = 30 * time.Millisecond
+	f.await("progress", f.recovered)
+	f.run(5 * time.Second)
+	began, target, s := f.Elapsed(), f.extraTarget(0), f.signers[1]
+	f.during(8*time.Second, 5*poll, func() { _ = f.allSend(callers, callees) })
+	f.require(f.allSend(callers, callees) != nil, "the script: the uplink is not full")
+	s.signer.Revoke([]trust.Target{target}, f.receipts(s))
+	all := func(has func(*machine) bool) func() error {
+		return func() error {
+			_ = f.allSend(callers, callees)
+			return errorUnless(!slices.ContainsFunc(inside, func(m *machine) bool { return !has(m) }), "it has not reached the whole depot")
 		}
-		f.Network.Delay = 30 * time.Millisecond
-		f.await("progress", f.recovered)
-		f.run(5 * time.Second)
-		began, target, s := f.Elapsed(), f.extraTarget(0), f.signers[1]
-		f.during(8*time.Second, 5*poll, func() { _ = f.allSend(callers, callees) })
-		f.require(f.allSend(callers, callees) != nil, "the script: the uplink is not full")
-		s.signer.Revoke([]trust.Target{target}, f.receipts(s))
-		all := func(has func(*machine) bool) func() error {
-			return func() error {
-				_ = f.allSend(callers, callees)
-				return errorUnless(!slices.ContainsFunc(inside, func(m *machine) bool { return !has(m) }), "it has not reached the whole depot")
-			}
-		}
-		newsWithin(f, 2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
-		newsWithin(f, 5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
-		f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
-		f.Network = calm
-	})
+	}
+	newsWithin(2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
+	newsWithin(5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
+	f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
+	f.Network = calm
 }

@@ -23,17 +23,21 @@ func direct(t *testing.T, founded func() *founding, script func(*fleet)) {
 		from, count, log = *replay, 1, os.Stdout
 	}
 	for seed := from; seed < from+count; seed++ {
-		result := stage(seed, log, func(f *fleet) { f.populate(founded(), len(founded().cast)) }, func(f *fleet) {
-			for _, m := range f.machines {
-				m.direct = false
-				m.Restart()
-			}
-			f.run(3 * time.Second)
-			script(f)
-		})
-		if result.Err != nil {
-			t.Errorf("-replay %d: %v", seed, result.Err)
+		directSeed(t, seed, log, founded, script)
+	}
+}
+
+func directSeed(t *testing.T, seed uint64, log io.Writer, founded func() *founding, script func(*fleet)) {
+	result := stage(seed, log, func(f *fleet) { f.populate(founded(), len(founded().cast)) }, func(f *fleet) {
+		for _, m := range f.machines {
+			m.direct = false
+			m.Restart()
 		}
+		f.run(3 * time.Second)
+		script(f)
+	})
+	if result.Err != nil {
+		t.Errorf("-replay %d: %v", seed, result.Err)
 	}
 }
 

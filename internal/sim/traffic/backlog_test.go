@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // sealedSince returns the size of the blocks above a height.
@@ -35,23 +36,25 @@ func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 	for _, bytesPerSecond := range []int{thin, thin / 5, thin / 10, thin / 20} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			t.Parallel()
-			b := newBurst(1, members, absent, thin)
-			b.Run(20 * time.Second)
-			line, before := b.uplinks[0], b.issuer.Ledger().State().Height()
-			line.BytesPerSecond, line.Queue = bytesPerSecond, 500*time.Millisecond
-			var slots []uint32
-			for slot := range uint32(absent) {
-				slots = append(slots, members+slot)
-			}
-			began, earlier := b.Elapsed(), line.In
-			b.revokeMany(slots)
-			b.RunUntil(10*time.Minute, allHold(b.members, before+1))
-			size, took := b.sealedSince(before), b.Elapsed()-began
-			once := time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
-			copies := float64(line.In-earlier) / float64(size)
-			if t.Logf("a copy needs %v; it took %v, and %.1f times its bytes came in", once, took, copies); copies > 3 || took > 3*once+2*time.Second {
-				t.Error("that is too much")
-			}
+			simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+				b := newSeededBurst(t.Seed, 0, 1, members, absent, thin)
+				b.Run(20 * time.Second)
+				line, before := b.uplinks[0], b.issuer.Ledger().State().Height()
+				line.BytesPerSecond, line.Queue = bytesPerSecond, 500*time.Millisecond
+				var slots []uint32
+				for slot := range uint32(absent) {
+					slots = append(slots, members+slot)
+				}
+				began, earlier := b.Elapsed(), line.In
+				b.revokeMany(slots)
+				b.RunUntil(10*time.Minute, allHold(b.members, before+1))
+				size, took := b.sealedSince(before), b.Elapsed()-began
+				once := time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
+				copies := float64(line.In-earlier) / float64(size)
+				if t.Logf("a copy needs %v; it took %v, and %.1f times its bytes came in", once, took, copies); copies > 3 || took > 3*once+2*time.Second {
+					t.Miss("that is too much")
+				}
+			})
 		})
 	}
 }
@@ -111,30 +114,27 @@ func TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt(t *testing.T) {
 // A machine that lacks a peer's rotation needs a proof in each contact, so a depot that is late has a fuller line.
 func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			b := newBusyDepot(seed, 60)
-			b.signersAway(12 * time.Second)
-			for _, m := range slices.Concat(b.inside[:20], b.outside[:30]) {
-				m.agent.Rotate(func(agent.Rotation, error) {})
-			}
-			b.Run(10 * time.Second)
-			b.revokeMany(b.absent[:350])
-			b.absent = b.absent[350:]
-			b.flood(6 * time.Second)
-			ended := b.Elapsed()
-			b.Run(5 * time.Second)
-			sealed := b.issuer.Ledger().State().Height()
-			b.RunUntil(time.Minute, allHold(b.inside, sealed))
-			caughtUp := b.Elapsed() - ended
-			b.Run(2 * callLimit)
-			call := b.longest(b.calls, ended+callLimit)
-			if t.Logf("it had the heads %v after the flood, and later calls took %v at most", caughtUp, call); caughtUp > 15*time.Second || call > callLimit {
-				t.Error("the line has stayed full")
-			}
-		})
-	}
+	simtest.Sample{Holding: []uint64{0, 1}, Missing: []uint64{9}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+		b := newBusyDepot(t.Seed, 60)
+		b.signersAway(12 * time.Second)
+		for _, m := range slices.Concat(b.inside[:20], b.outside[:30]) {
+			m.agent.Rotate(func(agent.Rotation, error) {})
+		}
+		b.Run(10 * time.Second)
+		b.revokeMany(b.absent[:350])
+		b.absent = b.absent[350:]
+		b.flood(6 * time.Second)
+		ended := b.Elapsed()
+		b.Run(5 * time.Second)
+		sealed := b.issuer.Ledger().State().Height()
+		b.RunUntil(time.Minute, allHold(b.inside, sealed))
+		caughtUp := b.Elapsed() - ended
+		b.Run(2 * callLimit)
+		call := b.longest(b.calls, ended+callLimit)
+		if t.Logf("it had the heads %v after the flood, and later calls took %v at most", caughtUp, call); caughtUp > 15*time.Second || call > callLimit {
+			t.Miss("the line has stayed full")
+		}
+	})
 }
 
 // A depot that is late offers the signers a denial that their heads have settled.

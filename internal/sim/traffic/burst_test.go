@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A burst is many joins at one instant, into a few depots behind narrow uplinks.
@@ -45,12 +46,12 @@ func promptedAndNot(t *testing.T, test func(t *testing.T, prompted bool, turn ti
 }
 
 func newBurst(depots, members, absent, bytesPerSecond int) *burst {
-	return newBurstBelow(0, depots, members, absent, bytesPerSecond)
+	return newSeededBurst(1, 0, depots, members, absent, bytesPerSecond)
 }
 
-// newBurstBelow also leaves the lowest slots vacant, for the newcomers.
-func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
-	b := &burst{site: emptySite(1)}
+// newSeededBurst also leaves the lowest slots vacant, for the newcomers.
+func newSeededBurst(seed uint64, vacant, depots, members, absent, bytesPerSecond int) *burst {
+	b := &burst{site: emptySite(seed)}
 	b.network = trusttest.New(1, 12, func(a *trust.Authority) { a.Policy.Rest = 0 })
 	gone := b.network.Enrol(0, "gone", vacant)
 	b.Network.Delay = 30 * time.Millisecond
@@ -177,7 +178,7 @@ func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
 
 func revokeAmidNewRoots(t *testing.T, prompted bool, turn time.Duration) {
 	const vacant, depots, members, revocations = 200, 3, 50, 12
-	b := newBurstBelow(vacant, depots, members, revocations, 10e6/8)
+	b := newSeededBurst(1, vacant, depots, members, revocations, 10e6/8)
 	b.prompted = prompted
 	b.join(300)
 	for i := range revocations {
@@ -193,24 +194,26 @@ func revokeAmidNewRoots(t *testing.T, prompted bool, turn time.Duration) {
 // parent and asked for its place again, the roster would come over the uplink wherever that asking is slow.
 func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
 	t.Parallel()
-	const joins = 60
-	b := newBurst(1, 20, 2100, 10e6/8)
-	b.Run(20 * time.Second) // the signers wait for the machines that are off
-	b.Network.Delay = time.Millisecond
-	for _, replica := range b.replicas {
-		replica.Distance = 50 * time.Millisecond
-	}
-	crossed, askedAgain := b.crossings(), 0
-	b.Meter = func(_, to *sim.Node, what sim.Traffic, _ int) {
-		if what == sim.Probe && slices.Contains(b.replicas, to) {
-			askedAgain++
+	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+		const joins = 60
+		b := newSeededBurst(t.Seed, 0, 1, 20, 2100, 10e6/8)
+		b.Run(20 * time.Second) // the signers wait for the machines that are off
+		b.Network.Delay = time.Millisecond
+		for _, replica := range b.replicas {
+			replica.Distance = 50 * time.Millisecond
 		}
-	}
-	b.join(joins)
-	b.Run(callLimit)
-	rosters := len(crossed["*wire.Run"]) + len(crossed["*wire.Pages"]) // the offer of a roster in chunks is shown as Pages
-	t.Logf("the slowest join took %v; %d asked again, and %d rosters crossed", b.slowestJoin, askedAgain, rosters)
-	if b.pending > 0 || askedAgain > 0 || rosters > joins/10 {
-		t.Errorf("that is too many, and %d are still waiting", b.pending)
-	}
+		crossed, askedAgain := b.crossings(), 0
+		b.Meter = func(_, to *sim.Node, what sim.Traffic, _ int) {
+			if what == sim.Probe && slices.Contains(b.replicas, to) {
+				askedAgain++
+			}
+		}
+		b.join(joins)
+		b.Run(callLimit)
+		rosters := len(crossed["*wire.Run"]) + len(crossed["*wire.Pages"]) // the offer of a roster in chunks is shown as Pages
+		t.Logf("the slowest join took %v; %d asked again, and %d rosters crossed", b.slowestJoin, askedAgain, rosters)
+		if b.pending > 0 || askedAgain > 0 || rosters > joins/10 {
+			t.Miss("that is too many, and %d are still waiting", b.pending)
+		}
+	})
 }

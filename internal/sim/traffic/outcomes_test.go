@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,14 +16,12 @@ import (
 // These tests judge downloads by their outcomes alone: the time taken, the bytes that cross the uplink, and the dials across it.
 // They name no message, so they can compare schedulers.
 
-var outcomeSeeds = flag.Uint64("outcome-seeds", 3, "the seeds of each test of outcomes")
-
 const roundTrip = 60 * time.Millisecond
 
 // A depotRun is one depot behind a line whose router queues half a second. The signers have links to half of its machines.
 type depotRun struct {
 	*site
-	t       *testing.T
+	t       *simtest.Trial
 	line    *sim.Uplink
 	members []*machine
 
@@ -42,18 +39,20 @@ func (r *depotRun) expect(what string, got, limit float64) {
 	r.t.Helper()
 	switch {
 	case got <= limit:
-	case slices.Contains(r.known, what) && !*knownMisses && got <= limit*worstKnown[what]:
-		r.t.Log("expected failure: missed:", what)
+	case got > limit*worstKnown[what]:
+		r.t.Errorf("missed: %s, at %.2f times the limit, which is worse than any known miss", what, got/limit)
+	case slices.Contains(r.known, what) && !*knownMisses:
+		r.t.Logf("expected failure: missed: %s, at %.2f times the limit", what, got/limit)
 	default:
-		r.t.Errorf("missed: %s, at %.2f times the limit", what, got/limit)
+		r.t.Miss("missed: %s, at %.2f times the limit", what, got/limit)
 	}
 }
 
 const runMembers = 70
 
 // newDepotRun starts the depot on a wide line. Its machines miss some blocks, each of which changes one entry.
-func newDepotRun(t *testing.T, seed uint64, absent, missed int) *depotRun {
-	r := &depotRun{site: emptySite(seed), t: t, line: &sim.Uplink{BytesPerSecond: 8 * thin, Queue: 500 * time.Millisecond}}
+func newDepotRun(t *simtest.Trial, absent, missed int) *depotRun {
+	r := &depotRun{site: emptySite(t.Seed), t: t, line: &sim.Uplink{BytesPerSecond: 8 * thin, Queue: 500 * time.Millisecond}}
 	r.Network.Delay = roundTrip / 2
 	members, elsewhere := r.network.Enrol(0, "depot", runMembers), r.network.Enrol(0, "depot", absent)
 	held := r.network.State
@@ -122,13 +121,12 @@ func (r *depotRun) judge(bytes int, deadline time.Duration, dials int) {
 	r.expect("dials", float64(r.dialed), float64(dials))
 }
 
-func eachOutcomeSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
-	for seed := range simtest.Seeds(*outcomeSeeds) {
-		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-			t.Parallel()
-			test(t, seed)
-		})
-	}
+// eachOutcomeSeed runs a case on the first three seeds, and on those that are known to show a rare miss.
+func eachOutcomeSeed(t *testing.T, name string, missing []uint64, test func(*simtest.Trial)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		simtest.Sample{Holding: []uint64{0, 1, 2}[:simtest.Seeds(3)], Missing: missing, Strict: *knownMisses}.Run(t, test)
+	})
 }
 
 // One machine is revoked every second or so while the burst crosses.
@@ -136,8 +134,8 @@ func TestOutcomeOfABurstOfRevocations(t *testing.T) {
 	t.Parallel()
 	const lone = 12
 	for _, rate := range []int{thin, thin / 5, thin / 10} {
-		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
-			r := newDepotRun(t, seed, 1000+lone, 0)
+		eachOutcomeSeed(t, fmt.Sprint(rate), nil, func(t *simtest.Trial) {
+			r := newDepotRun(t, 1000+lone, 0)
 			r.known = map[int][]string{thin: {"burst"}, thin / 5: {"burst", "single", "deadline", "dials"}, thin / 10: {"burst", "single", "deadline", "copies", "dials"}}[rate]
 			r.settle()
 			r.begin(rate)
@@ -179,8 +177,8 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 		"frozen replica":   {func(r *depotRun) { source(r).Pause() }, 5 * time.Second},
 		"dripping replica": {func(r *depotRun) { source(r).Uplink = &sim.Uplink{BytesPerSecond: 6000} }, 20 * time.Second},
 	} {
-		eachOutcomeSeed(t, name, func(t *testing.T, seed uint64) {
-			r := newDepotRun(t, seed, 1000, 0)
+		eachOutcomeSeed(t, name, map[string][]uint64{"frozen root": {15}}[name], func(t *simtest.Trial) {
+			r := newDepotRun(t, 1000, 0)
 			r.settle()
 			r.begin(thin / 5)
 			before := r.issuer.Ledger().State().Height()
@@ -197,27 +195,29 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 // Each chunk from the roots keeps the others waiting, though their line could carry the block in 3 s. The limit is that of a dripping replica.
 func TestOutcomeOfTwoRootsThatDrip(t *testing.T) {
 	t.Parallel()
-	r := newDepotRun(t, 1, 1000, 0)
-	r.settle()
-	r.begin(thin)
-	for _, root := range r.members[:2] {
-		root.Uplink = &sim.Uplink{BytesPerSecond: 4000}
-	}
-	r.members, r.known = r.members[2:], []string{"drip"}
-	before := r.issuer.Ledger().State().Height()
-	_, denialBytes := r.revokeThousand()
-	r.RunUntil(4*time.Minute, func() bool { return r.holds(before + 1) })
-	took, limit := r.Elapsed()-r.began, r.timeFor(denialBytes+r.sealedSince(before))*3/2+20*time.Second
-	t.Logf("the block took %v, and the limit is %v", took, limit)
-	r.expect("drip", took.Seconds(), limit.Seconds())
+	simtest.Sample{Missing: []uint64{1}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+		r := newDepotRun(t, 1000, 0)
+		r.settle()
+		r.begin(thin)
+		for _, root := range r.members[:2] {
+			root.Uplink = &sim.Uplink{BytesPerSecond: 4000}
+		}
+		r.members = r.members[2:]
+		before := r.issuer.Ledger().State().Height()
+		_, denialBytes := r.revokeThousand()
+		r.RunUntil(4*time.Minute, func() bool { return r.holds(before + 1) })
+		took, limit := r.Elapsed()-r.began, r.timeFor(denialBytes+r.sealedSince(before))*3/2+20*time.Second
+		t.Logf("the block took %v, and the limit is %v", took, limit)
+		r.expect("drip", took.Seconds(), limit.Seconds())
+	})
 }
 
 // A whole depot starts far behind, and every page of the roster has changed.
 func TestOutcomeOfADepotThatWasAway(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{thin, thin / 5} {
-		eachOutcomeSeed(t, fmt.Sprint(rate), func(t *testing.T, seed uint64) {
-			r := newDepotRun(t, seed, 4000, 600)
+		eachOutcomeSeed(t, fmt.Sprint(rate), nil, func(t *simtest.Trial) {
+			r := newDepotRun(t, 4000, 600)
 			r.known = []string{"dials"}
 			r.begin(rate)
 			newest := r.network.State

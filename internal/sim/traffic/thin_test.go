@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 const thin = 1e6 / 8
@@ -126,27 +127,29 @@ func TestALoneJoinOnASlowPathWaitsForNoTurn(t *testing.T) {
 
 func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 	t.Parallel()
-	const members, absent = 70, 200
-	b := newBurst(1, members, absent, thin)
-	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-		switch m.(type) {
-		case *wire.Announcement: // a signer's link to the first root would leave the others nothing to do
-			return !b.signers[from] || to != b.members[0].Node
-		case *wire.Announced:
-			return from.Uplink != nil || b.signers[from]
-		case *wire.Blocks:
-			return to.Uplink == nil
+	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+		const members, absent = 70, 200
+		b := newSeededBurst(t.Seed, 0, 1, members, absent, thin)
+		b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+			switch m.(type) {
+			case *wire.Announcement: // a signer's link to the first root would leave the others nothing to do
+				return !b.signers[from] || to != b.members[0].Node
+			case *wire.Announced:
+				return from.Uplink != nil || b.signers[from]
+			case *wire.Blocks:
+				return to.Uplink == nil
+			}
+			return true
 		}
-		return true
-	}
-	var slots []uint32
-	for slot := range uint32(absent) {
-		slots = append(slots, members+slot)
-	}
-	b.revokeMany(slots)
-	if !b.RunUntil(7*time.Second, func() bool {
-		return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Denials().Len() == 0 })
-	}) {
-		t.Error("it has not reached every machine")
-	}
+		var slots []uint32
+		for slot := range uint32(absent) {
+			slots = append(slots, members+slot)
+		}
+		b.revokeMany(slots)
+		if !b.RunUntil(7*time.Second, func() bool {
+			return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Denials().Len() == 0 })
+		}) {
+			t.Miss("it has not reached every machine")
+		}
+	})
 }
