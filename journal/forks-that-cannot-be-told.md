@@ -54,8 +54,13 @@ A second such run had no wrong state either. The first sighting is still not tra
 
 ## K28: restarted signers answer no machine while no replica runs
 
-`forks/restarted-signers-answer-no-machine` shows it. One signer cannot tell a restart from a restore, but the signers could call their roll through machines.
-**So a fix is possible, and was not tried.** It needs a second route for the signers' mail, with limits of its own. The machine errs by waiting, and `agent stop-waiting` ends that.
+`forks/restarted-signers-answer-no-machine` shows it. [A clean, quick restart is fixed](bugs/bug-K28-restarted-signers-answer-no-machine.md). After a reboot, every running node sees the same in these runs:
+
+1. The signers lost power, and the machine lost nothing that matters.
+2. The signers went back to images from before a revocation. Only the replicas, which are off, and the waiting machine knew of it.
+
+Calling the roll through machines would end the wait in both runs, even if every machine had to vouch. A signer that was killed with no reboot could tell, if it wrote to `/run` before each vote and denial. That was not tried.
+The machine errs by waiting, and `agent stop-waiting` ends that.
 
 ## K48: a machine must join again
 

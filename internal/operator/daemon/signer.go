@@ -44,7 +44,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
+				Past: recalled, Farewell: takeFarewell(o.Dir), Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
 			})
 			if err != nil {
 				return nil, err
@@ -61,7 +61,11 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage, h, keys.Sealing.Public()}, nil
 		})
 		if err == nil {
-			l.release = past.keepUntil(l.release)
+			release := past.keepUntil(l.release)
+			l.release = func() {
+				leaveFarewell(o.Dir, l.role.role.Farewell())
+				release()
+			}
 		}
 		return l, err
 	})

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 
@@ -10,10 +11,10 @@ import (
 	"meshlock/internal/edge/home"
 )
 
-// VolatileDirs lists where an agent may keep files that must not fail with its disk. They last until the host restarts.
+// VolatileDirs lists where a node may keep files that must not fail with its disk. They last until the host restarts.
 func VolatileDirs(dir home.Dir) []string {
 	paths := []string{runPath(dir, "state")}
-	if own := os.Getenv("XDG_RUNTIME_DIR"); own != "" {
+	if own := cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), os.Getenv("RUNTIME_DIRECTORY")); own != "" {
 		paths = append(paths, filepath.Join(own, filepath.Base(paths[0])))
 	}
 	return paths

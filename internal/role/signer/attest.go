@@ -5,9 +5,9 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// attest answers a machine that has lost state. A signer that has not caught up may have lost as much, so it says nothing.
+// attest answers a machine that has lost state. A signer that may have lost as much says nothing.
 func (s *Signer) attest(q wire.Question) *wire.Attestation {
-	if s.checkAwake(); !s.voter.Ready() {
+	if s.checkAwake(); !s.knowsItsVotes() {
 		return nil
 	}
 	if lock := s.voter.Standing().Lock; lock != nil {

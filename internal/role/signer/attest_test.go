@@ -2,6 +2,7 @@ package signer
 
 import (
 	"testing"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/attest"
@@ -49,5 +50,48 @@ func TestSignersThatHoldASealedBlockOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
 	c.world.Intercept = nil
 	if c.enrol(0, 1); !endsAt(c.head()) {
 		t.Error("the answers do not count once the machine has that block")
+	}
+}
+
+func TestWithoutAReplicaARestartedSignerAnswersOnlyIfItHasLostNothing(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"none", "no farewell", "lost block", "lost denial", "long stop", "pause"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newCluster(t, 4)
+			s, targets := c.signers[0], c.enrol(0, 3)
+			c.world.Run(time.Second)
+			image := s.db.Clone()
+			c.revoke(0, targets[0]).must()
+			c.settle()
+			c.stopReplicas()
+			for _, target := range targets[1:] {
+				if fault != "lost block" {
+					image = s.db.Clone()
+					c.revoke(0, target)
+					c.world.Run(time.Second)
+				}
+			}
+			s.node.Crash()
+			switch s.farewell = s.Farewell(); fault {
+			case "no farewell":
+				s.farewell = Farewell{}
+			case "lost block", "lost denial":
+				s.db = image
+			case "long stop":
+				c.world.Run(shortestSleep)
+			}
+			for start := range 2 {
+				s.node.Restart()
+				if c.world.Run(time.Second); fault == "pause" && start == 0 {
+					s.node.Block(shortestSleep)
+				}
+				c.world.Run(time.Minute)
+				if answers := s.attest(wire.Question{}) != nil; answers != (fault == "none") || s.Status().Ready {
+					t.Fatalf("after start %d it answers: %t, and votes: %t", start, answers, s.Status().Ready)
+				}
+				s.node.Crash()
+				s.farewell = s.Farewell()
+			}
+		})
 	}
 }

@@ -52,6 +52,7 @@ type testSigner struct {
 	// past is the next start's too. It follows the signer only if remember is set.
 	past     Past
 	remember func(Past)
+	farewell Farewell
 	release  wire.Release
 }
 
@@ -106,7 +107,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, Farewell: s.farewell, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
 		if err == nil {
 			s.Signer = started
 			started.SayRelease(s.release)

@@ -54,6 +54,8 @@ type Config struct {
 	// It tells an old or empty store from a current one, so the loss of every store starts no rival log.
 	Past     Past
 	Remember func(Past)
+	// Farewell is that of the signer's last run, or zero.
+	Farewell Farewell
 	// LostWrites says that DB lacks writes that it had confirmed.
 	LostWrites bool
 	// OldPermits are those that a release up to 0.8.0 kept in a file. The signer logs them once the network has records.
@@ -119,6 +121,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 			return nil, err
 		}
 	}
+	s.checkFarewell()
 	s.storeHead()
 	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()

@@ -40,6 +40,8 @@ type voting struct {
 	votesFrom uint64
 	lender    lender
 	awake     awake
+	// unbroken says that the signer's Farewell matched at its start, and that its clocks have not leapt since.
+	unbroken bool
 	// last is a vote from before this run, on a head that the store has lost.
 	last *lastVote
 	// checked is the last block that was found valid, with its result.

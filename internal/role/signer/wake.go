@@ -22,7 +22,11 @@ type awake struct {
 // checkAwake comes before anything by which the signer stands for its head.
 func (se *sealer) checkAwake() {
 	last, now := se.voting.awake, awake{se.env.Uptime(), se.env.Now().Round(0)}
-	if se.voting.awake = now; max(now.uptime-last.uptime, now.time.Sub(last.time)) < shortestSleep || !se.voter.Doubt() {
+	if se.voting.awake = now; max(now.uptime-last.uptime, now.time.Sub(last.time)) < shortestSleep {
+		return
+	}
+	se.voting.unbroken = false
+	if !se.voter.Doubt() {
 		return
 	}
 	se.env.Log().Info("the signer's clock has leapt, so it asks whether its head is still the latest")
