@@ -123,6 +123,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
 	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
+	f.census.freshness = f.Freshness
 	f.Witness = monitor.NewWitness(st.table, monitor.WitnessConfig{
 		Fork: config.Fork, Forked: config.Forked, Outrun: config.Outrun, Blocks: store.Blocks, StoreFailed: st.storeFailed,
 		ShowBranch: func(p *neighbour.Peer) { st.showBranch(st.byLink[p.Link]) },

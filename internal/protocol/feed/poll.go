@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/monitor"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -37,10 +38,11 @@ const (
 // A census passes polls down the tree, and reports back up.
 type census struct {
 	*station
-	open     []*poll
-	identity trust.PrivateKey
-	describe func() (wire.Report, bool)
-	release  wire.Release
+	open      []*poll
+	identity  trust.PrivateKey
+	describe  func() (wire.Report, bool)
+	release   wire.Release
+	freshness *monitor.Freshness
 
 	// seen is when the latest polls were opened here, oldest first.
 	seen         []time.Duration
@@ -93,9 +95,9 @@ func (c *census) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
 // limit, so that silence says nothing about them.
 func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
-// onPoll takes polls only from a source, its twin, a signer or a replica.
+// onPoll takes polls only from a source, its twin, a signer or a replica, or from a spare that stands in for those.
 func (c *census) onPoll(from *peer, m *wire.Poll) {
-	if from.Follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) {
+	if from.Follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) && !c.standsInForSource(from) {
 		return
 	}
 	if open := c.findPoll(m.Nonce); open != nil {
@@ -112,6 +114,15 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 	if !c.isServer() {
 		opened.asker = from
 	}
+}
+
+// standsInForSource reports whether a peer is the far spare of a root that hears no source outside its depot.
+// Such a peer cannot use up the room for polls.
+func (c *census) standsInForSource(from *peer) bool {
+	return from.Spare && from.far && !c.isServer() && len(c.open) < pollCeiling && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		parentsTwin := p.Spare && p.Chosen && !p.far
+		return parentsTwin || p.far && p.Marked && p.Link.Silence() < 2*time.Duration(p.Follow)*time.Second
+	})
 }
 
 func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
@@ -168,10 +179,11 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 		return opened
 	}
 	// A parent that hangs is not given up for some seconds. Its machines then answer its twin.
-	// A follower whose link was still being opened is asked then too.
+	// A follower whose link was still being opened is asked then too. So are the roots that keep this machine as a spare,
+	// unless it is cut off itself: in an outage of all replicas, any machine's poll would reach the whole fleet that way.
 	c.env.After(spareWait, func() {
 		for _, p := range c.peers {
-			if p.Lazy && !p.InTree() || asks(p) && !slices.Contains(asked, p) {
+			if (p.Lazy || p.kept && !c.freshness.Overdue()) && !p.InTree() || asks(p) && !slices.Contains(asked, p) {
 				c.send(p, frame)
 			}
 		}

@@ -145,3 +145,48 @@ func TestAReportWhoseLinkHasClosedGoesUpAnotherThatBroughtThePoll(t *testing.T) 
 		}
 	}
 }
+
+func TestARootAnswersByItsFarSpareOnlyWhileItHearsNoSource(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut      bool
+		after    time.Duration
+		answered int
+	}{
+		"its source is heard":  {false, 5 * time.Second, 0},
+		"its source is silent": {true, 5 * time.Second, 2},
+		"no signer is heard":   {true, 20 * time.Second, 0},
+	} {
+		w := newWorld(t, 3)
+		asker, source := w.add(w.State), w.add(w.State)
+		var machines []*feedtest.Node
+		for i := range 3 {
+			m := w.add(w.State)
+			m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) {
+				return wire.Report{SyncSummary: m.Feed.SyncSummary(), Slot: uint32(i)}, true
+			})
+			machines = append(machines, m)
+		}
+		far, root, child := machines[0], machines[1], machines[2]
+		far.Link(asker, feed.Upstream)
+		child.Link(root, feed.Upstream)
+		up, spare := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root), root.Env().Dial(far.Address().String(), trust.PublicKey{}, root)
+		root.Feed.Far(up)
+		root.Feed.Follow(up, 1)
+		root.Feed.Far(spare)
+		root.Feed.Spare(spare, false)
+		if w.Run(time.Second); c.cut {
+			source.Pause()
+		}
+		w.Run(c.after)
+		next := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root) // a dial that is under way is no source
+		root.Feed.Far(next)
+		root.Feed.Follow(next, 1)
+		answered := 0
+		asker.Feed.Poll(wire.Poll{Nonce: [16]byte{1}}, func(reports []wire.Report) {
+			answered += len(slices.DeleteFunc(reports, func(r wire.Report) bool { return r.Slot == 0 }))
+		})
+		if w.Run(time.Second); answered != c.answered {
+			t.Errorf("%s: %d of the depot answered, want %d", name, answered, c.answered)
+		}
+	}
+}
