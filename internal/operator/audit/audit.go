@@ -220,7 +220,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 				return err
 			}
 			p.keepRecord(effects[0].Logged)
-			p.noteEffect(effects[0], block.Header.Height, u)
+			p.noteEffect(effects[0], block.Header.Height, &block.Entries[i])
 			p.directory.Record(effects[:1])
 			effects = effects[1:]
 		}

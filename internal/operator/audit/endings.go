@@ -14,7 +14,7 @@ type Ending struct {
 	// Height is that of the block which ended it, or of the last of the lost blocks among which it went.
 	Height uint64
 	// Cause is the update that revoked it or by which it left. It is nil if that update is lost.
-	Cause *trust.Update
+	Cause *trust.Entry
 	// Picked is what the Point picked among all its credentials.
 	Picked []*trust.Credential
 	// last is the credential or stand-in with which it went.
@@ -23,11 +23,11 @@ type Ending struct {
 
 // NotesOn returns the notes about a machine that was revoked, oldest first.
 func (r *Result) NotesOn(e Ending) (notes []*trust.Logged) {
-	for _, subject := range ledger.SubjectsOf(e.last, e.Cause) {
+	for _, subject := range ledger.SubjectsOf(e.last, &e.Cause.Update) {
 		notes = append(notes, r.notes[subject]...)
 	}
 	ledger.SortNotes(notes)
-	return notes
+	return ledger.WithoutOtherRequests(notes, e.Cause, e.Height)
 }
 
 // noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
@@ -38,7 +38,7 @@ func (p *pass) noteCredential(k *trust.Credential) {
 }
 
 // noteEnding keeps the end of a machine, if the Point asks about that machine and has not been passed.
-func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Update) {
+func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Entry) {
 	if p.passed {
 		p.passedOn[k.Slot] = true
 	} else if picked := p.Picked[k.Slot]; picked != nil {
@@ -48,7 +48,7 @@ func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Updat
 }
 
 // noteEffect follows an effect that may end a machine, or give it a credential.
-func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Update) {
+func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
 	if e.New != nil {
 		p.noteCredential(e.New)
 	} else if e.Old != nil {

@@ -239,12 +239,12 @@ func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
 	switch {
 	case e.Cause == nil:
 		m.Reason = fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d%s", e.Height, when)
-	case e.Cause.Kind == trust.KindLeave:
+	case e.Cause.Update.Kind == trust.KindLeave:
 		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d%s", e.Height, when)
 	default:
-		note, later := query.Explain(authority, e.Cause, e.Height, r.NotesOn(e), func(key trust.PublicKey) string { return r.PermitLabels[key] })
-		m.Reason = query.Revokers(authority, e.Cause, e.Height) + when + later
-		m.Revoked = &control.Revoked{Height: e.Height, By: query.Deciders(authority, e.Cause), Note: note}
+		note, later := query.Explain(authority, &e.Cause.Update, e.Height, r.NotesOn(e), func(key trust.PublicKey) string { return r.PermitLabels[key] })
+		m.Reason = query.Revokers(authority, &e.Cause.Update, e.Height) + when + later
+		m.Revoked = &control.Revoked{Height: e.Height, By: query.Deciders(authority, &e.Cause.Update), Note: note}
 	}
 	if known && m.Revoked != nil {
 		m.Revoked.Time = by

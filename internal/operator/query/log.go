@@ -116,7 +116,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 			item += " (refused: " + outcome.Refusal.Error() + ")"
 			entry.Refused = append(entry.Refused, len(entry.Items))
 		} else if u.Revokes() {
-			item += v.why(u, outcome.Old)
+			item += v.why(e, header.Height, outcome.Old)
 		}
 		entry.Items = append(entry.Items, item)
 	}
@@ -124,8 +124,8 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 }
 
 // why is the end of a revocation's item. Its note has an entry of its own too, so a failure to read that is passed over.
-func (v View) why(u *trust.Update, revoked *trust.Credential) string {
-	if note, _ := v.noteOn(u, revoked); note != nil {
+func (v View) why(e *trust.Entry, height uint64, revoked *trust.Credential) string {
+	if note, _ := v.noteOn(e, height, revoked); note != nil {
 		return " (" + note.String() + ")"
 	}
 	return ""

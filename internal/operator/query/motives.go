@@ -56,10 +56,10 @@ func Deciders(a *trust.Authority, u *trust.Update) (names []string) {
 	return names
 }
 
-// noteOn returns the note that explains why an update revoked a machine, or nil.
-func (v View) noteOn(revocation *trust.Update, k *trust.Credential) (*control.Note, error) {
-	all, err := v.Ledger.NotesOnRevoked(k, revocation)
-	return Note(v.head.Authority(), ledger.NoteOn(revocation, all), v.labels), err
+// noteOn returns the note that explains why an entry at a height revoked a machine, or nil.
+func (v View) noteOn(revocation *trust.Entry, height uint64, k *trust.Credential) (*control.Note, error) {
+	all, err := v.Ledger.NotesOnRevoked(k, revocation, height)
+	return Note(v.head.Authority(), ledger.NoteOn(&revocation.Update, all), v.labels), err
 }
 
 // NoteOnProposal returns what one of its approvers has logged about a proposed revocation, or nil.
@@ -68,27 +68,26 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 	if p.Kind != proposal.KindRevoke || len(p.Machines) == 0 || len(p.Approvals) == 0 {
 		return nil
 	}
-	var approved trust.Update
-	for _, approval := range p.Approvals {
-		approved.Approvals = append(approved.Approvals, trust.Vote{Signer: approval.Signer})
-	}
-	first := slices.IndexFunc(p.Machines, func(k trust.Credential) bool { return v.Ledger.Directory().Holder(k.Target()) != nil })
-	note, _ := v.noteOn(&approved, &p.Machines[max(first, 0)]) // a proposal can be judged without it
+	stillIn := func(t trust.Target) bool { return v.Ledger.Directory().Holder(t) != nil }
+	first := max(slices.IndexFunc(p.Machines, func(k trust.Credential) bool { return stillIn(k.Target()) }), 0)
+	batch := ledger.ProposedBatch(p.Targets()[first/trust.MaxItems], stillIn, p.Approvals...)
+	note, _ := v.noteOn(batch, v.head.Height(), &p.Machines[first]) // a proposal can be judged without it
 	return note
 }
 
 // describeRevoked says in words and in fields when a machine was revoked, by whom and why.
 func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
 	block, blockErr := v.Ledger.Decoded(m.End.Height)
-	u, err := v.Ledger.Ending(m)
+	ending, err := v.Ledger.Ending(m)
 	var all []*trust.Logged
 	err = cmp.Or(blockErr, err)
 	if err == nil {
-		all, err = v.Ledger.NotesOnRevoked(m.Credential, u)
+		all, err = v.Ledger.NotesOnRevoked(m.Credential, ending, m.End.Height)
 	}
 	if err != nil {
 		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err), nil
 	}
+	u := &ending.Update
 	note, later := Explain(v.head.Authority(), u, m.End.Height, all, v.labels)
 	return v.whoRevoked(u, m.End.Height) + later, &control.Revoked{Height: m.End.Height, Time: HeaderTime(&block.Header), By: Deciders(v.head.Authority(), u), Note: note}
 }
@@ -109,7 +108,7 @@ func describeIfLater(l *ledger.Ledger, m ledger.Machine, note *control.Note) (st
 		return "", nil
 	}
 	revocation, err := l.Ending(m)
-	if err != nil || slices.Contains(Deciders(l.State().Authority(), revocation), note.Signer) {
+	if err != nil || slices.Contains(Deciders(l.State().Authority(), &revocation.Update), note.Signer) {
 		return "", err
 	}
 	return "a later request, which revoked nothing", nil

@@ -6,9 +6,9 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// Ending returns the update that took a former machine out of the roster. It is
+// Ending returns the entry that took a former machine out of the roster. It is
 // shared, and must not be changed.
-func (l *Ledger) Ending(m Machine) (*trust.Update, error) {
+func (l *Ledger) Ending(m Machine) (*trust.Entry, error) {
 	block, err := l.Decoded(m.End.Height)
 	if err != nil {
 		return nil, err
@@ -17,5 +17,5 @@ func (l *Ledger) Ending(m Machine) (*trust.Update, error) {
 	if i < 0 {
 		return nil, damaged("block %d does not end machine %s", m.End.Height, m.Identity)
 	}
-	return &block.Entries[i].Update, nil
+	return &block.Entries[i], nil
 }

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"meshlock/internal/core/trust"
@@ -51,6 +52,8 @@ type Ledger struct {
 	recordRows uint64
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
+	// blockNotes has, by height, the notes that ListMachines has read. Each machine of a batch asks for the same ones.
+	blockNotes sync.Map
 	// grown is the channel that Grown has given out for this head, if any.
 	grown chan struct{}
 }

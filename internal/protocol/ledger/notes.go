@@ -85,9 +85,14 @@ func (l *Ledger) Notes(identity trust.PublicKey) ([]*trust.Logged, error) {
 	return l.notesUnder(SubjectOf(identity))
 }
 
-// NotesOnRevoked is Notes for all the SubjectsOf a machine.
-func (l *Ledger) NotesOnRevoked(k *trust.Credential, revocation *trust.Update) ([]*trust.Logged, error) {
-	return l.notesUnder(SubjectsOf(k, revocation)...)
+// NotesOnRevoked is Notes for all the SubjectsOf a machine that was revoked at a height, WithoutOtherRequests.
+func (l *Ledger) NotesOnRevoked(k *trust.Credential, revocation *trust.Entry, height uint64) ([]*trust.Logged, error) {
+	subjects := SubjectsOf(k, &revocation.Update)
+	notes, err := l.notesUnder(subjects...)
+	if len(notes) > 1 && len(revocation.Update.Approvals) > 0 {
+		err = l.ListMachines(notes, subjects...)
+	}
+	return WithoutOtherRequests(notes, revocation, height), err
 }
 
 func (r reader) notesUnder(subjects ...Subject) (notes []*trust.Logged, _ error) {
@@ -147,13 +152,17 @@ func NoteAfter(revocation *trust.Update, height uint64, notes []*trust.Logged) *
 func lastWord(notes []*trust.Logged, wanted func(*trust.Logged) bool) *trust.Logged {
 	var blanked []trust.SignerID
 	for _, logged := range slices.Backward(notes) {
-		if n := logged.Record.(*trust.Note); n.Reason == "" && n.Actor == "" && n.Permit == (trust.PublicKey{}) {
+		if isBlank(logged.Record.(*trust.Note)) {
 			blanked = append(blanked, logged.Signer)
 		} else if wanted(logged) && !slices.Contains(blanked, logged.Signer) {
 			return logged
 		}
 	}
 	return nil
+}
+
+func isBlank(n *trust.Note) bool {
+	return n.Reason == "" && n.Actor == "" && n.Permit == trust.PublicKey{}
 }
 
 // AskedBy returns the machines of a signer's notes that name a permit, from a height upward.

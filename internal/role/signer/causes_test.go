@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
@@ -18,7 +19,9 @@ func (c *cluster) wantCause(target trust.Target, want Motive) {
 	c.rest()
 	l := c.signers[3].ledger
 	var got Motive
-	if note := ledger.NoteOn(trusttest.Must(l.Ending(trusttest.Must(l.Machine(target.Identity)))), trusttest.Must(l.Notes(target.Identity))); note != nil {
+	m := trusttest.Must(l.Machine(target.Identity))
+	ending := trusttest.Must(l.Ending(m))
+	if note := ledger.NoteOn(&ending.Update, trusttest.Must(l.NotesOnRevoked(m.Credential, ending, m.End.Height))); note != nil {
 		got = notes.MotiveOf(note.Record.(*trust.Note))
 	}
 	if got != want {
@@ -164,4 +167,66 @@ func TestARetryNotesNoMachineTwiceIfOneHasLeft(t *testing.T) {
 	if got := len(c.entries(trust.KindNote)); got != 1 {
 		t.Errorf("the log has %d notes", got)
 	}
+}
+
+func TestEachOfTwoOpenProposalsKeepsItsOwnMotive(t *testing.T) {
+	for _, spans := range [][2][2]int{{{0, 2}, {0, 3}}, {{0, 3}, {0, 2}}, {{0, 2}, {1, 3}}} {
+		for _, motives := range [][2]Motive{{{Reason: "first"}, {Reason: "second"}}, {{}, {Actor: "erin"}}, {{Actor: "ann"}, {}}} {
+			for winner := range 2 {
+				t.Run(fmt.Sprint(spans, motives[0].Actor, motives[1].Actor, winner), func(t *testing.T) {
+					c := newCluster(t, 4)
+					targets := c.enrol(1, 3)
+					draft := func(i int) Draft { return Draft{Revoke: targets[spans[i][0]:spans[i][1]], Motive: motives[i]} }
+					proposals := []*proposal.Proposal{c.propose(0, draft(0)).must(), c.propose(0, draft(1)).must()}
+					c.rest()
+					c.signers[0].restartWith(c.signers[0].db)
+					c.rest()
+					c.propose(0, draft(0)).must()
+					causes := map[trust.Target]Motive{}
+					for _, i := range []int{1 - winner, winner} {
+						for _, target := range draft(i).Revoke {
+							causes[target] = motives[i]
+						}
+					}
+					for _, i := range []int{winner, 1 - winner} {
+						c.submit(1, c.approve(proposals[i], 1)).must()
+					}
+					for _, target := range targets {
+						c.wantCause(target, causes[target])
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestARepeatFillsInTheReasonOfOneMachineOfABatch(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, first, whole := c.enrol(1, 2), Motive{Actor: "ann"}, Motive{Actor: "ann", Reason: "sold"}
+	c.submit(1, c.approve(c.propose(0, Draft{Revoke: targets, Motive: first}).must(), 1)).must()
+	c.rest()
+	c.noteGone(whole, targets[0]).must()
+	c.wantCause(targets[0], whole)
+	c.wantCause(targets[1], first)
+}
+
+func TestASignerThatLostItsDiskBlamesNoLaterRequestOfTheSameDay(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, mdm := c.enrol(1, 1), Motive{Permit: c.mdmPermit()}
+	c.revokeFor(Motive{}, targets...).must()
+	c.signers[0].restartWith(kvtest.NewMemory())
+	c.world.Run(time.Minute)
+	c.noteGone(mdm, targets...).must()
+	c.wantCause(targets[0], Motive{})
+}
+
+func TestAProposalKeepsItsMotiveOnceItHasShrunkToAnother(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, first, alone := c.enrol(1, 3), Motive{Reason: "first"}, Motive{Reason: "stolen"}
+	p := c.propose(0, Draft{Revoke: targets, Motive: first}).must()
+	c.mustDiscard(0, c.propose(0, Draft{Revoke: targets[:2], Motive: Motive{Reason: "wrong sheet"}}).must())
+	c.revokeFor(alone, targets[2]).must()
+	c.submit(1, c.approve(p, 1)).must()
+	c.wantCause(targets[0], first)
+	c.wantCause(targets[2], alone)
 }

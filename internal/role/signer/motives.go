@@ -40,7 +40,7 @@ func (s *Signer) checkMotive(motive Motive, targets []trust.Target) error {
 
 // RevokeFor is Revoke with a motive. The denials leave first, and done also waits until the log has the motive.
 func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledger.Receipt, error)) {
-	enforced, _ := s.ownRequests()
+	enforced := s.enforcedRequests()
 	err := s.checkMotive(motive, s.present(targets))
 	if err == nil {
 		err = s.deny(targets)
@@ -79,21 +79,17 @@ func (set subjects) add(targets []trust.Target) {
 	}
 }
 
-// ownRequests returns the machines that are blocked on this signer's word, and those for which it awaits other approvers.
-func (s *Signer) ownRequests() (enforced, proposed subjects) {
+// enforcedRequests returns the machines that are blocked on this signer's word.
+func (s *Signer) enforcedRequests() subjects {
 	id, _ := s.id()
-	enforced, proposed = subjects{}, subjects{}
+	enforced := subjects{}
 	enforced.add(s.ownDenied(id))
 	for _, h := range s.proposals {
-		switch {
-		case !h.approvedBy(id):
-		case s.missing(h) == 0:
+		if h.approvedBy(id) && s.missing(h) == 0 {
 			enforced.add(slices.Concat(h.Targets()...))
-		case !h.discarded:
-			proposed.add(slices.Concat(h.Targets()...))
 		}
 	}
-	return enforced, proposed
+	return enforced
 }
 
 // A statement is what is to be said about some machines.
@@ -182,20 +178,17 @@ func (s *Signer) Endorse(p *proposal.Proposal) (Review, error) {
 
 func (s *Signer) approveFor(p *proposal.Proposal, motive Motive) (Review, error) {
 	id, _ := s.id()
-	targets := slices.Concat(p.Targets()...)
-	signed, proposed := s.ownRequests()
-	if h := s.findHeld(digestOf(p)); h != nil && !h.discarded && h.approvedBy(id) {
-		signed.add(targets)
-	}
+	h := s.findHeld(digestOf(p))
+	repeat := h != nil && !h.discarded && h.approvedBy(id)
 	if motive == (Motive{}) {
 		// This comes first, so that the log never has the revocation beside the note of a request that came to nothing.
-		if _, err := s.noteRequest(slices.DeleteFunc(slices.Clone(targets), proposed.has), motive, signed); err != nil {
+		if err := s.noteProposal(p, motive, repeat); err != nil {
 			return Review{}, err
 		}
 	}
 	review, err := s.Approve(p)
-	if err == nil && (motive != Motive{} || review.Missing == 0) { // or else another open proposal may still come first
-		_, err = s.noteRequest(targets, motive, signed)
+	if err == nil && motive != (Motive{}) {
+		err = s.noteProposal(p, motive, repeat)
 	}
 	return review, err
 }
@@ -251,11 +244,12 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements
 // afterword returns what a request adds to the log about a machine that has been revoked, if anything.
 func (s *Signer) afterword(m ledger.Machine, motive Motive, lastDay func() uint64) (nothing Motive, _ error) {
 	id, _ := s.id()
-	revocation, err := s.ledger.Ending(m)
+	ending, err := s.ledger.Ending(m)
 	if err != nil {
 		return nothing, err
 	}
-	logged, loggedErr := s.ledger.NotesOnRevoked(m.Credential, revocation)
+	revocation := &ending.Update
+	logged, loggedErr := s.ledger.NotesOnRevoked(m.Credential, ending, m.End.Height)
 	cause, err := s.notes.Latest(m.Identity)
 	if err := cmp.Or(loggedErr, err); err != nil {
 		return nothing, err
@@ -271,8 +265,8 @@ func (s *Signer) afterword(m ledger.Machine, motive Motive, lastDay func() uint6
 	if note != nil && !s.notes.IsWriting(m.Identity) {
 		cause = notes.MotiveOf(note.Record.(*trust.Note))
 	}
-	if cause == nothing && len(revocation.Approvals) == 0 && !s.notes.KeptSilent(m.Identity) && m.End.Height >= lastDay() {
-		return motive, nil // a crash has lost the note. Of older revocations an old disk or release may just know nothing.
+	if cause == nothing && len(revocation.Approvals) == 0 && !s.notes.KeptSilent(m.Identity) && s.notes.Remembers(m.End.Height) && m.End.Height >= lastDay() {
+		return motive, nil // a crash has lost the note. Of older revocations an old disk may just know nothing.
 	}
 	if said, _ := cause.Repeated(motive); said != cause && (cause.Reason == "" || said.Reason == cause.Reason) {
 		return said, nil

@@ -77,7 +77,7 @@ func (b *Book) askedLate(permit, identity trust.PublicKey) (bool, error) {
 	}
 	id, _ := b.signer.ID()
 	revocation, err := b.ledger.Ending(m)
-	if err != nil || ledger.Decided(revocation, id) {
+	if err != nil || ledger.Decided(&revocation.Update, id) {
 		return false, err
 	}
 	logged, err := b.ledger.Notes(identity)

@@ -157,6 +157,26 @@ func (b *Book) Latest(identity trust.PublicKey) (Motive, error) {
 	return motive, err
 }
 
+// OnBatch returns the signer's last word about a machine as part of a batch, and whether that note fits the batch.
+func (b *Book) OnBatch(batch *trust.Entry, machine trust.Target) (_ Motive, fits bool, _ error) {
+	id, _ := b.signer.ID()
+	all, err := b.ledger.Notes(machine.Identity)
+	if err := cmp.Or(err, b.ledger.ListMachines(all, ledger.SubjectOf(machine.Identity))); err != nil {
+		return Motive{}, false, b.signer.Fatal(err)
+	}
+	for _, w := range b.unsaved {
+		if slices.Contains(w.Machines, machine) {
+			all = append(all, &trust.Logged{Signer: id, Record: &w.Note})
+		}
+	}
+	for _, logged := range slices.Backward(ledger.WithoutOtherRequests(all, batch, b.ledger.State().Height())) {
+		if note := logged.Record.(*trust.Note); logged.Signer == id {
+			return MotiveOf(note), ledger.Fits(note, batch), nil
+		}
+	}
+	return Motive{}, false, nil
+}
+
 func (b *Book) lastSealed(identity trust.PublicKey) (_ Motive, height uint64, _ error) {
 	id, unnumbered := b.signer.ID()
 	logged, err := b.ledger.Notes(identity)

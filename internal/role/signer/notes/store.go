@@ -89,6 +89,12 @@ func (b *Book) CaughtUp(restored bool) {
 	}
 }
 
+// Remembers reports whether the store is old enough to know of a KeepSilent for what was revoked at a height.
+func (b *Book) Remembers(height uint64) bool {
+	began, known := b.memoryBegan()
+	return known && height > began
+}
+
 func (b *Book) memoryBegan() (height uint64, known bool) {
 	row, err := b.ledger.Disk.Get([]byte(memoryRow))
 	if err != nil || len(row) != 8 {

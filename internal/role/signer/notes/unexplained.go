@@ -38,9 +38,9 @@ func (b *Book) readRevocations(from uint64) error {
 		return m.End != nil && m.End.Kind == trust.KindRevoke && m.End.Revoker == id && m.End.Height >= from
 	}})()
 	for _, m := range revoked {
-		if u, err := b.ledger.Ending(m); err != nil {
+		if e, err := b.ledger.Ending(m); err != nil {
 			return err
-		} else if len(u.Approvals) == 0 {
+		} else if len(e.Update.Approvals) == 0 {
 			b.alone.machines = append(b.alone.machines, m.Target())
 		}
 	}
