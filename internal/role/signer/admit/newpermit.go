@@ -24,51 +24,61 @@ type Created struct {
 // CreatePermit is IssuePermit for a spec that has no key. The secret follows from the permit's terms, by a function that only
 // this signer can compute. So a repeat gets the permit of a request whose answer was lost, and the signer stores no secret.
 func (b *Book) CreatePermit(spec PermitSpec, lifetime time.Duration, derive func([]byte) [32]byte, done func(Created, ledger.Receipt, error)) {
-	secretFor := func(expires time.Time) trust.PrivateKey {
-		terms := (&PermitInfo{PermitSpec: spec, Expires: expires}).record()
-		terms.Key = trust.PublicKey{} // no token's origin begins with that
-		return trust.NewKey(derive(fmt.Append(codec.Encode(terms), int64(lifetime))))
-	}
+	request := permitRequest{spec, lifetime, derive}
 	b.whenTimeIsKnown(func(err error) { done(Created{}, ledger.Receipt{}, err) }, func() {
-		again := func(_ ledger.Receipt, err error) {
-			if err != nil && !errors.Is(err, retry.ErrOvertaken) {
-				done(Created{}, ledger.Receipt{}, err)
-				return
-			}
-			b.CreatePermit(spec, lifetime, derive, done)
-		}
-		for _, u := range b.cfg.Signer.Unsealed() {
-			if p, isPermit := u.Record.(*trust.Permit); isPermit && p.Key == secretFor(timeOf(p.Expires)).Public() {
-				b.cfg.Signer.Submit(*u, again)
-				return
-			}
-		}
-		p, tooFast := b.dated(spec, lifetime)
-		earliest := p.Expires.Add(-min(lifetime/10, 24*time.Hour)) // a permit that ends before that is not what was asked for
-		for _, made := range b.Permits() {
-			if b.IsOwn(made.Issuer) && made.Label == spec.Label && !made.Withdrawn && !made.Expires.Before(earliest) && made.Key == secretFor(made.Expires).Public() {
-				b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
-					if _, ended := b.ownPermit(made.Key); err != nil || errors.Is(ended, ErrNoPermit) { // another signer may have withdrawn it
-						again(ledger.Receipt{}, err)
-						return
-					}
-					done(Created{made, secretFor(made.Expires), true}, ledger.Receipt{Head: trust.Head{Height: made.Height}}, nil)
-				})
-				return
-			}
-		}
-		for b.cfg.registry().Find(secretFor(p.Expires).Public()) != nil { // it was made and withdrawn within this second
-			p.Expires = p.Expires.Add(time.Second)
-		}
-		secret := secretFor(p.Expires)
-		p.Key = secret.Public()
-		b.logPermit(p, lifetime, tooFast, func(p PermitInfo, receipt ledger.Receipt, err error) {
+		b.tryPermit(request, func(created Created, receipt ledger.Receipt, err error) {
 			if errors.Is(err, retry.ErrOvertaken) {
-				again(receipt, err)
+				b.CreatePermit(spec, lifetime, derive, done)
 				return
 			}
-			done(Created{PermitInfo: p, Secret: secret}, receipt, err)
+			done(created, receipt, err)
 		})
+	})
+}
+
+// A permitRequest is the arguments of CreatePermit.
+type permitRequest struct {
+	spec     PermitSpec
+	lifetime time.Duration
+	derive   func([]byte) [32]byte
+}
+
+func (r permitRequest) secret(expires time.Time) trust.PrivateKey {
+	terms := (&PermitInfo{PermitSpec: r.spec, Expires: expires}).record()
+	terms.Key = trust.PublicKey{} // no token's origin begins with that
+	return trust.NewKey(r.derive(fmt.Append(codec.Encode(terms), int64(r.lifetime))))
+}
+
+// tryPermit is one attempt of CreatePermit. It ends with retry.ErrOvertaken if the request must be judged again on a later head.
+func (b *Book) tryPermit(r permitRequest, done func(Created, ledger.Receipt, error)) {
+	overtaken := func(_ ledger.Receipt, err error) { done(Created{}, ledger.Receipt{}, cmp.Or(err, retry.ErrOvertaken)) }
+	for _, u := range b.cfg.Signer.Unsealed() {
+		if p, isPermit := u.Record.(*trust.Permit); isPermit && p.Key == r.secret(timeOf(p.Expires)).Public() {
+			b.cfg.Signer.Submit(*u, overtaken)
+			return
+		}
+	}
+	p, tooFast := b.dated(r.spec, r.lifetime)
+	earliest := p.Expires.Add(-min(r.lifetime/10, 24*time.Hour)) // a permit that ends before that is not what was asked for
+	for _, made := range b.Permits() {
+		if b.IsOwn(made.Issuer) && made.Label == r.spec.Label && !made.Withdrawn && !made.Expires.Before(earliest) && made.Key == r.secret(made.Expires).Public() {
+			b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
+				if _, ended := b.ownPermit(made.Key); err != nil || errors.Is(ended, ErrNoPermit) { // another signer may have withdrawn it
+					overtaken(ledger.Receipt{}, err)
+					return
+				}
+				done(Created{made, r.secret(made.Expires), true}, ledger.Receipt{Head: trust.Head{Height: made.Height}}, nil)
+			})
+			return
+		}
+	}
+	for b.cfg.registry().Find(r.secret(p.Expires).Public()) != nil { // it was made and withdrawn within this second
+		p.Expires = p.Expires.Add(time.Second)
+	}
+	secret := r.secret(p.Expires)
+	p.Key = secret.Public()
+	b.logPermit(p, r.lifetime, tooFast, func(p PermitInfo, receipt ledger.Receipt, err error) {
+		done(Created{PermitInfo: p, Secret: secret}, receipt, err)
 	})
 }
 
