@@ -178,7 +178,7 @@ func (set *Set) placeRevocation(e *entry) {
 
 // weigh counts an entry into the totals, or out of them if sign is -1.
 func (set *Set) weigh(e *entry, sign int) {
-	if e.inForce() && e.Kind != trust.DenyRelease {
+	if e.inForce() && e.Kind != trust.DenyRelease && e.Kind != trust.DenyDisable {
 		set.enforced += sign
 	}
 	if e.spreads() {

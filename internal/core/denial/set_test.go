@@ -163,7 +163,9 @@ func TestOnlyACurrentSecretSwitchesTheLockOff(t *testing.T) {
 		}
 	}
 	add(&trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret(b.Secret.Hash())}, trust.ErrWrongSecret, false)
-	add(valid, nil, true)
+	if add(valid, nil, true); set.InForce() != 0 {
+		t.Error("the secret counts as a denial that awaits a seal")
+	}
 	b.commit(b.Change(func(c *trust.Change) { c.Authority.Disablements = []trust.Hash{{1}} }))
 	add(valid, trust.ErrWrongSecret, false)
 }

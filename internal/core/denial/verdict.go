@@ -42,7 +42,7 @@ func (set *Set) Enforces(id trust.Hash) bool { return set.byID[id].inForce() }
 // LockOff reports whether a secret that the newest authority lists was presented.
 func (set *Set) LockOff() bool { return set.secrets > 0 }
 
-// InForce counts the revocations, removals and secrets that are in force.
+// InForce counts the revocations and removals that are in force, and await a seal.
 func (set *Set) InForce() int { return set.enforced }
 
 // DeniedBy returns the machines that a signer's own denials name, in the order of arrival. It includes those that wait.

@@ -72,7 +72,7 @@ func (s signer) choose() {
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.
 // That ends some time after its last news, since a fleet may have none that can be dialled.
 func (s signer) unheard() bool {
-	return (s.feed.Denials().InForce() > 0 || s.feed.Overdue()) && len(s.far(true)) == 0 && s.now-s.searchBegan < urgentFor
+	return (s.feed.Denials().InForce() > 0 || s.feed.Denials().LockOff() || s.feed.Overdue()) && len(s.far(true)) == 0 && s.now-s.searchBegan < urgentFor
 }
 
 func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.Furthest().Roster.Entry(slot).Depot }
