@@ -156,7 +156,7 @@ func TestG1WhatTheCoordinatorDelaysOrRepeatsRevivesNoTokenAndEndsNoLaterOne(t *t
 	s.wantWithdrawn(joined)
 	s.wantWithdrawn(fetched)
 	f.repeat(submits())
-	s.must("signer3", "token", "withdraw", "--depot", "york") // this is sealed after that signer's late closure
+	s.exits(4, "signer3", "token", "withdraw", "--depot", "york") // of an unused depot; it is sealed after that signer's late closure
 	if err := <-s.joinWith(later.Secret, "till"); err != nil {
 		t.Errorf("a later token has ended: %v", err)
 	}

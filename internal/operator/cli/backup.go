@@ -55,6 +55,9 @@ of the keys when one machine is.
 Every block and every file is verified first, and the file appears only once it is whole.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
+			if passphraseFile != "" && !withKeys {
+				return invalid("--passphrase-file goes with --with-keys")
+			}
 			passphrase, err := a.givenPassphrase(passphraseFile)
 			if err != nil {
 				return err

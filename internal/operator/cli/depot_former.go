@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/role/signer/admit"
 )
 
 // revokedSinceClosure returns the machines that a run of `depot close` revoked, if this run is its repeat.
@@ -27,4 +28,30 @@ func (a *app) revokedSinceClosure(client *control.Client, depots []string) (revo
 		}
 	}
 	return revoked, nil
+}
+
+// unusedDepots returns those of some depots that are known to have had no machine and no token, up to a height or later.
+func (a *app) unusedDepots(depots []string, height uint64) []string {
+	client := a.signer()
+	client.Require(height)
+	unused := slices.Clone(depots)
+	drop := func(used string) {
+		unused = slices.DeleteFunc(unused, func(depot string) bool { return used != "" && admit.SameDepot(composed(used), composed(depot)) })
+	}
+	for _, depot := range depots {
+		if machines, err := call(a, client, control.MachinesRoute, control.Query{Depot: depot, State: control.StateAny}); err != nil || len(machines) > 0 {
+			drop(depot)
+		}
+	}
+	if status, err := a.runningStatus(client); len(unused) == 0 || err != nil || checkSwitched(status.Authority, "tokens") != nil {
+		return nil
+	}
+	tokens, err := call(a, client, control.TokenListRoute, control.None{})
+	if err != nil {
+		return nil
+	}
+	for _, token := range tokens {
+		drop(token.Depot)
+	}
+	return unused
 }

@@ -229,6 +229,10 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err != nil {
 		return err
 	}
+	if unused := a.unusedDepots(depots, receipt.Height); len(unused) > 0 { // it may be mistyped, so the command must not succeed
+		return control.Errorf(control.NotFound, "the log has no machine or token of %s; the withdrawal was sealed all the same at height %d, for every depot given", depotNames(unused), receipt.Height).
+			WithHint("`meshlock token list` shows the depots whose tokens still work")
+	}
 	closed := control.Closed{Receipt: receipt, Depots: depots}
 	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
 }

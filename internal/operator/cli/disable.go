@@ -225,7 +225,8 @@ With --genesis it is compared with those in a genesis file, which needs no netwo
 	}
 	secretFileFlag(cmd, &secretFile)
 	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check against this genesis `file` instead of a running node")
-	return a.withLocal(cmd)
+	a.withLocal(cmd).MarkFlagsMutuallyExclusive("genesis", "local")
+	return cmd
 }
 
 func (a *app) checkListed(secret trust.Secret, genesisFile string) error {

@@ -34,6 +34,9 @@ func (a *app) listCommand() *cobra.Command {
 		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
+			if asCSV && a.json {
+				return invalid("--csv does not go with --json")
+			}
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
@@ -46,14 +49,19 @@ func (a *app) listCommand() *cobra.Command {
 				}
 			}
 			list, err := a.service(a.ledger()).List(a.ctx, q)
+			var unchecked error
+			if q.ByLabel && control.IsOtherRelease(err) {
+				unchecked, q.ByLabel = fmt.Errorf("the list may be incomplete, if a token that the signer does not list has that label too: %w", err), false
+				list, err = a.service(a.ledger()).List(a.ctx, q)
+			}
 			if err != nil {
 				return err
 			}
-			machines, incomplete := list.Machines, a.checkComplete(q, &list)
+			machines, incomplete := list.Machines, cmp.Or(a.checkComplete(q, &list), unchecked)
 			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
 				defer a.noteUnheard(list.Vantage)
 			}
-			if asCSV && !a.json {
+			if asCSV {
 				return cmp.Or(printMachinesCSV(a.out, machines), incomplete)
 			}
 			if len(machines) == 0 && !a.json && incomplete == nil {

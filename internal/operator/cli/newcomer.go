@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/doctor"
 )
 
 // proposeServers proposes a change that may add a signer or a replica, and says what one needs in order to find the log.
@@ -20,8 +21,35 @@ func (a *app) proposeServers(edit control.Edit) error {
 		if flags := newcomerFlags(&p); flags != "" {
 			a.note("Most replicas are not those of the genesis, so a new server is sure to find the log only if it is first run with:\n  %s", flags)
 		}
-		return nil
+		err := a.checkNewReplicas(&p)
+		if err != nil && a.dryRun {
+			a.note("This would be refused now: %v.", err)
+			return nil
+		}
+		return err
 	}})
+}
+
+// checkNewReplicas refuses new replicas that do not run, if the group would have no majority without them. No later change could undo that.
+func (a *app) checkNewReplicas(p *proposal.Proposal) error {
+	group := p.Change.Authority.Coordinators
+	isNew := func(replica trust.Coordinator) bool { return !slices.Contains(p.Authority().Coordinators, replica) }
+	if !slices.ContainsFunc(group, isNew) {
+		return nil
+	}
+	running, absent := 0, []string{}
+	for i, err := range doctor.Reach(a.ctx, group) {
+		if err == nil {
+			running++
+		} else if isNew(group[i]) {
+			absent = append(absent, fmt.Sprintf("%s (%v)", group[i].Address, err))
+		}
+	}
+	if 2*running > len(group) || len(absent) == 0 {
+		return nil
+	}
+	return control.Errorf(control.Unavailable, "only %d of the %d replicas would be running, which is no majority; these new ones do not answer: %s", running, len(group), strings.Join(absent, ", ")).
+		WithHint("nothing was proposed; start each with `meshlock replica run --genesis FILE`, and repeat the command")
 }
 
 // newcomerFlags names the current replicas, if a majority of them could run without any that the genesis names.

@@ -95,6 +95,8 @@ func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
 		return invalid("a permit needs a label, and must allow at least one machine a day")
 	case scopes&trust.ScopeRevoke == 0 && cmd.Flags().Changed("revocations-per-day"):
 		return invalid("--revocations-per-day goes with --may revoke")
+	case scopes&trust.ScopeTokens == 0 && (cmd.Flags().Changed("token-expires") || cmd.Flags().Changed("address")):
+		return invalid("--token-expires and --address go with --may tokens")
 	case scopes&trust.ScopeTokens == 0 && cmd.Flags().Changed("per-day"):
 		return invalid("--per-day goes with --may tokens").WithHint("--revocations-per-day limits revocations")
 	}

@@ -124,6 +124,9 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 			}
 			options.Config.Listen = cmp.Or(provision, options.Config.Listen)
 			options.Config.API, options.Config.APICertificate = cmp.Or(api, options.Config.API), cmp.Or(certificate, options.Config.APICertificate)
+			if certificate != "" && options.Config.API == "" {
+				return invalid("--api-certificate goes with --api")
+			}
 			keys, err := a.serviceKeys(options.Dir, passphraseFile, systemCredentials)
 			if err != nil {
 				return err

@@ -87,7 +87,7 @@ used up, and replaces those that have expired, were withdrawn or came from a sig
 since removed.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
-		PreRunE: refuseEmptyDepot,
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "csv", "out") },
 		RunE: a.run(func([]string) error {
 			request.Depot = composed(request.Depot)
 			if err := service.CheckTokenRequest(request); err != nil {
