@@ -59,6 +59,9 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	if preview.Done {
 		return a.print(control.Outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
 	}
+	if len(draft.Edit.Remove) > 0 {
+		a.noteUnloggedTokens()
+	}
 	if steps.vet != nil {
 		if err := steps.vet(preview); err != nil {
 			return err

@@ -22,7 +22,15 @@ func (a *app) tokensThatReadmit(machines []control.Machine) control.SomeTokens {
 	if err != nil {
 		a.note("The tokens that still work could not be listed: %v. `meshlock token list` shows them.", err)
 	}
+	a.noteUnloggedTokens()
 	return live
+}
+
+// noteUnloggedTokens goes with an answer that names live tokens, while each signer knows only its own.
+func (a *app) noteUnloggedTokens() {
+	if status, err := a.runningStatus(a.signer()); err == nil && checkSwitched(status.Authority, "tokens") != nil {
+		a.note("Until the network has switched to the new rules, this signer knows only its own tokens. Run `meshlock token list` on each of the others.")
+	}
 }
 
 // noteLiveTokens tells the operator what a revocation has left working.

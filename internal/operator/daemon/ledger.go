@@ -145,7 +145,13 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
 	handleQuery(server, s, control.LookUpRoute, query.View.LookUp)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
-		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
+		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) {
+			view := k.view()
+			if signing, is := any(k).(signerRole); is { // no other view needs this copy
+				view.Proposals = signing.role.KnownProposals()
+			}
+			return view, nil
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -23,7 +24,7 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 	if request.Before > 0 {
 		height = min(height, request.Before-1)
 	}
-	log, withdrawals := []control.LogEntry{}, v.newWithdrawalReader()
+	log, withdrawals, proposals := []control.LogEntry{}, v.newWithdrawalReader(), sync.OnceValue(v.proposalIDs)
 	for ; len(log) < min(request.Limit, maxLogEntries); height-- {
 		if height == 0 {
 			log = append(log, genesisEntry(state))
@@ -43,10 +44,31 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 		}
 		for i := len(entries) - 1; i >= 0; i-- {
 			withdrawals.note(len(log), &state.Epochs[block.Header.Epoch].Summary.Authority, &entries[i])
-			log = append(log, v.logEntry(&block.Header, &entries[i]))
+			entry := v.logEntry(&block.Header, &entries[i])
+			if d, is := entries[i].Update.Record.(*trust.Discard); is && proposals()[d.Statement] != "" {
+				entry.Items[0] += ", in proposal " + proposals()[d.Statement]
+			}
+			log = append(log, entry)
 		}
 	}
 	return withdrawals.describe(log), nil
+}
+
+// proposalIDs gives the ID of a known proposal by the hash of each of its statements, or "" if several share that.
+func (v View) proposalIDs() map[trust.Hash]string {
+	ids := map[trust.Hash]string{}
+	for i := range v.Proposals {
+		id := v.Proposals[i].ID()
+		for _, statement := range v.Proposals[i].Statements() {
+			hash := statement.Hash()
+			if other, shared := ids[hash]; shared && other != id {
+				ids[hash] = ""
+			} else {
+				ids[hash] = id
+			}
+		}
+	}
+	return ids
 }
 
 func genesisEntry(state *trust.State) control.LogEntry {

@@ -25,6 +25,8 @@ type View struct {
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
 	// Noting lists the machines that this signer was asked to revoke, as far as the log may lack a note of that. It may be nil.
 	Noting func() []trust.Target
+	// Proposals are those that a signer knows. The log has only the hash of a statement whose approval is discarded.
+	Proposals []proposal.Proposal
 	// OldTokens are those that an earlier release of this signer kept on its disk. The log has only some.
 	OldTokens []*migrate.Token
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/edge/kv"
 )
 
@@ -37,4 +38,14 @@ func (dk *proposalStore) loadConcluded() (err error) {
 		dk.concluded[i].rebase(dk.state())
 	}
 	return err
+}
+
+// KnownProposals returns those that are open, discarded here or lately settled, without their approvals.
+func (dk *proposalStore) KnownProposals() (known []proposal.Proposal) {
+	for _, h := range slices.Concat(dk.concluded, dk.proposals) {
+		p := h.Proposal
+		p.Approvals = nil
+		known = append(known, p)
+	}
+	return known
 }
