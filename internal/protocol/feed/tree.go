@@ -133,7 +133,7 @@ func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 // SetTop says whether a machine has no live link up into its depot. It may still follow a lower one, on trial.
 func (st *station) SetTop(top bool) { st.top = top }
 
-// hasParent reports whether this node follows a machine of its own depot.
+// hasParent reports whether this node follows a machine of its own depot that has answered.
 func (st *station) hasParent() bool {
-	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && st.inDepot(p) })
+	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && p.Marked && st.inDepot(p) })
 }
