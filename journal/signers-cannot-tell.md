@@ -43,7 +43,7 @@ A removal that keeps some machines is sealed. A stricter one then turns up, appr
 2. It is a first draft, from before anybody had listed the good machines, and a signer that was behind has completed it.
 
 Approvals have no date. Revoking unasked would erase up to 1,000 good machines in the second run, though nobody approved a revocation. So the cut-off moves, and the kept machines stay.
-No alarm says so, which could be mended. `storm/late-stricter-removal-spares-a-kept-machine` is the expected failure.
+[An alarm and the commands now name them](bugs/bug-storm-9-stricter-removal-spares-a-kept-machine.md). Cutting them off reversibly needs a block that 0.9.0 refuses.
 
 ## K63: a cut of the budget ends a denial
 

@@ -145,6 +145,9 @@ func (a *app) vouchAgain(identities []string, file machineFile) error {
 		}
 	}
 	if len(cutOff) == 0 {
+		if _, err := call(a, client, control.RevouchRoute, control.Targets(machines)); err != nil { // that ends any alarm about them
+			return err
+		}
 		if err := a.awaitSaved(); err != nil {
 			return err
 		}

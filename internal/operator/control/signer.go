@@ -127,6 +127,8 @@ type Review struct {
 	Released []Machine `json:"notices_ended,omitempty"`
 	// RevokedFirst are the machines that a change revokes, because their denials could not be sealed after it.
 	RevokedFirst []Machine `json:"notices_sealed,omitempty"`
+	// StaysIn are the machines that a removal would cut off, had an earlier removal not kept them.
+	StaysIn []Machine `json:"stays_in,omitempty"`
 	// LeftOver are the machines that stay blocked and unsealed after a change.
 	LeftOver []Machine `json:"notices_left_over,omitempty"`
 	// Completes has the IDs of the open proposals that have enough approvals after a change.

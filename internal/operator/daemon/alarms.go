@@ -58,7 +58,7 @@ func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
 				"Its machines stay there until you have revoked those: %s", len(undecided), strings.Join(names, ", "))
 		}
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s. "+
-			"The signers withdraw every token and permit from before the fork", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
+			"The signers withdraw every token and permit from before the fork, and discard their earlier approvals of open revocations", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
 	}
 	if height, sealers := f.Foreign(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed: %s. It is not superseded. "+

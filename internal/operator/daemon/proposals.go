@@ -184,6 +184,7 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		return machines
 	}
 	review.ShutOut, review.Released, review.LeftOver = describe(r.ShutOut), describe(r.Released), describe(r.LeftOver)
+	review.StaysIn = describe(r.StaysIn)
 	review.Completes = r.Completes
 	if r.Proposal.Change != nil {
 		for _, k := range r.Proposal.Revoked() {

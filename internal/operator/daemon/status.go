@@ -11,7 +11,8 @@ import (
 	"meshlock/internal/operator/query"
 )
 
-const forkAlarm = "fork: two rival blocks were sealed, so more signers than the policy tolerates have lied, or were restored to old disks"
+const forkAlarm = "fork: two rival blocks were sealed, so more signers than the policy tolerates have lied, or were restored to old disks. " +
+	"Unless the servers raise a branch alarm too, this will not heal, and the machines on the other branch must join again"
 
 // status answers even while the role is down.
 func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Status, error) {

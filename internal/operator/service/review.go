@@ -64,6 +64,10 @@ func listDenied(line func(string, ...any), review control.Review) {
 		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
 		commands(review.LeftOver)
 	}
+	if count := len(review.StaysIn); count > 0 {
+		line("It does NOT shut out %s that an earlier removal kept. Revoke any that must go:", terminal.Count(count, "machine"))
+		commands(review.StaysIn)
+	}
 	for _, id := range review.Completes {
 		line("Fewer approvals are needed after it, which would COMPLETE the open proposal %s. First approve that, or have one of its approvers discard it.", id)
 	}

@@ -22,6 +22,8 @@ var errNoStart = errors.New("the block does not carry this signer's start")
 type annexWishes struct {
 	// nonce is nil once a sealed block has carried it.
 	nonce *lineage.Nonce
+	// starts counts the nonces that this process has drawn.
+	starts int
 	// supersedes is set while the log has all that a rival branch asks for, and has yet to supersede it.
 	supersedes *trust.Supersession
 	// told is the last message to the replicas, and toldAbout what that was made from.
@@ -33,6 +35,7 @@ type annexWishes struct {
 func (se *sealer) drawNonce() {
 	seed := trust.GenerateKey(se.env.Entropy()).Seed()
 	se.annex.nonce = new(lineage.Nonce(seed[:]))
+	se.annex.starts++
 	se.tellAnnex()
 }
 
@@ -127,6 +130,8 @@ func (s *Signer) repeat(rival *trust.State) bool {
 	live := s.state()
 	shared := lineage.SharedAtMost(live.Lineage(), rival.Lineage())
 	s.endSharedEpoch(shared)
+	s.discardShared()
+	s.noteLostVouches(rival)
 	tokensEnded := s.book.EndShared(shared)
 	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {
 		if err := s.repeatRevocation(ended[:min(len(ended), trust.MaxItems)]); err != nil {

@@ -181,7 +181,13 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		if i := slices.IndexFunc(edit.Remove, func(r proposal.Removal) bool { return r.Release }); i >= 0 && s.unreleased(edit.Remove[i].Signer) {
 			return fmt.Errorf("the removal is sealed already, without a release: run `meshlock signer release %s`", edit.Remove[i].Signer)
 		}
-		return ErrNothingToDo
+		var kept []*trust.Credential
+		for _, r := range edit.Remove {
+			if id, err := proposal.FindSigner(current, r.Signer); err == nil && r.Stolen {
+				kept = append(kept, s.keptSince(1, id, current.Signers[id].HandOver, func(t trust.Target) bool { return slices.Contains(keep, t) })...)
+			}
+		}
+		return cmp.Or(errStillIn(kept), ErrNothingToDo)
 	}
 	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
 		return err

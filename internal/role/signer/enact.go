@@ -176,6 +176,9 @@ func (s *Signer) settleProposals() {
 func (s *Signer) conclude(h *held) {
 	s.keepConcluded(h)
 	s.keepCutOffs(h)
+	if h.Missing() == 0 {
+		s.noteSpared(h.Change)
+	}
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)
 		return

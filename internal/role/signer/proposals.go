@@ -39,6 +39,7 @@ type proposalStore struct {
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
+	doubts   map[trust.Target]doubt
 }
 
 // A held proposal is verified, and has at least one approval unless it is discarded.
@@ -55,6 +56,8 @@ type held struct {
 	// approvedBehind says that the operator approved it in this run before the signer had caught up. An old
 	// disk may then have repeated an approval that was discarded, so the signer approves again if it finds that.
 	approvedBehind bool
+	// approvedIn is the number of the start or pause after which this signer last approved it, or 0 if that was in another process.
+	approvedIn int
 
 	enactment
 }
@@ -152,7 +155,7 @@ func (s *Signer) loadProposals() (err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
 	s.discountHeld()
-	return s.resumeApprovalsBehind()
+	return errors.Join(s.loadDoubts(), s.resumeApprovalsBehind())
 }
 
 func (dk *proposalStore) findHeld(digest trust.Hash) *held {
@@ -296,6 +299,9 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	}
 	changed := known == nil || known.discarded || merged.hasNews(known)
 	h := s.hold(merged, known)
+	if approve {
+		h.approvedIn = s.annex.starts
+	}
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
 	}

@@ -10,11 +10,12 @@ import (
 )
 
 // checkQuorum holds back a change of the votes after which the running signers could seal nothing, since no later change
-// could undo that. It goes by the replicas' word, so it never holds back a stolen signer's removal.
+// could undo that. It goes by any one replica's word, so it holds back only the seal, which the replicas
+// together could withhold anyway. A removal is in force meanwhile, as a denial.
 func (s *Signer) checkQuorum(next *trust.Authority) error {
 	current := s.state().Authority()
 	sameVotes := !slices.ContainsFunc(slices.Concat(current.ActiveIDs(), next.ActiveIDs()), func(id trust.SignerID) bool { return next.Weight(id) != current.Weight(id) })
-	if sameVotes && next.Quorum() <= current.Quorum() || s.removesStolen(&trust.Change{Authority: *next}) {
+	if sameVotes && next.Quorum() <= current.Quorum() {
 		return nil
 	}
 	votes, absent := 0, []string{}

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -61,9 +62,24 @@ func TestARetirementThatWouldEndTheQuorumWaitsForALostSignersRemoval(t *testing.
 	c.enrol(0, 1)
 }
 
-func TestAStolenSignersRemovalNeverWaitsForTheReplicasWord(t *testing.T) {
+func TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft(t *testing.T) {
 	c := sixSignersWithTwoLost(t)
-	c.orderRemoval(3, proposal.Removal{Stolen: true, CutOff: new(uint64)}).must()
+	thiefs := c.enrol(3, 1)[0]
+	c.orderRemoval(3, proposal.Removal{Stolen: true, CutOff: new(uint64)})
+	c.world.Run(time.Second)
+	shutOut := func() {
+		if c.gate(thiefs) == nil {
+			t.Fatal("the thief's machine is in")
+		}
+	}
+	shutOut()
+	c.wantHeld(c.head().Authority().Signers[5].Name)
+	c.orderRemoval(5, proposal.Removal{})
+	c.await("the removal", func() bool {
+		shutOut()
+		return c.head().Authority().Active(3) == nil
+	})
+	c.enrol(0, 1)
 }
 
 func TestAnAdditionDoesNotCountSignersOfAnotherNetwork(t *testing.T) {

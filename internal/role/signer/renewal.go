@@ -37,6 +37,11 @@ func (s *Signer) renewRemovals() {
 		clear(s.renewals.verified)
 		return
 	}
+	for _, d := range s.Denials().Removals() {
+		if s.Denials().Enforces(d.ID()) {
+			s.noteSpared(d.Change)
+		}
+	}
 	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
 		if d := s.strictestRemoval(id); d != nil {
 			if err := s.renewRemoval(own, id, d); err != nil {

@@ -33,6 +33,8 @@ type Review struct {
 	// those that it cuts off.
 	Adopted int
 	ShutOut []*trust.Credential
+	// StaysIn lists those that it would cut off, had an earlier removal not kept them.
+	StaysIn []*trust.Credential
 	// Unknown counts those that may be either or neither, since the signer has never had their credentials.
 	Unknown int
 	// Released lists the machines that this signer blocks and that the proposal lets back in.
@@ -106,6 +108,7 @@ func (s *Signer) review(h *held) Review {
 	if len(removed) == 0 {
 		return r
 	}
+	r.StaysIn = s.staysIn(h.Change)
 	kept := map[trust.Target]bool{}
 	for _, item := range h.Change.Revouches {
 		kept[item.Machine] = true
@@ -185,6 +188,9 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 		return s.endOf(slices.Concat(batches...), func(u *trust.Update) bool {
 			return len(u.Approvals) > 0 && slices.ContainsFunc(batches, func(batch []trust.Target) bool { return slices.Equal(batch, u.Targets) })
 		})
+	}
+	if err := s.unfinished(h.Change); err != nil {
+		return ledger.Receipt{}, err
 	}
 	opening := &s.state().Epochs[h.Change.Authority.Epoch]
 	receipt, err := s.ledger.Find(opening.Header.Height, func(e *trust.Entry) bool {

@@ -24,6 +24,9 @@ func (b *base) isCutOff(target trust.Target) bool {
 // Revouch vouches again for machines that are cut off. It passes over those
 // that are not, so it is safe to repeat.
 func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error)) {
+	for _, target := range targets {
+		s.letStay(target)
+	}
 	items, err := s.revouches(targets, s.state().Authority())
 	switch {
 	case err != nil:

@@ -54,6 +54,8 @@ type Status struct {
 	LockOff bool
 	Stale   bool
 	Fork    *trust.Fork
+	// Alarms name the machines that are in, or out, against an operator's order.
+	Alarms []string
 	// Releases holds those of the servers that it has heard, by link key.
 	Releases map[trust.PublicKey]wire.Release
 	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
@@ -72,7 +74,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.voters()
-	status.Releases = s.rollout.Releases()
+	status.Releases, status.Alarms = s.rollout.Releases(), s.doubtAlarms()
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}

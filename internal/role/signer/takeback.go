@@ -152,6 +152,29 @@ func (s *Signer) followDiscards(applied []trust.Applied) {
 	if slices.ContainsFunc(applied, func(block trust.Applied) bool { return slices.ContainsFunc(block.Entries, isDiscard) }) {
 		s.discountHeld()
 	}
+	if slices.ContainsFunc(applied, func(block trust.Applied) bool {
+		annex, err := block.Annex()
+		return err == nil && annex.Supersedes != nil
+	}) {
+		s.env.Post(s.discardShared) // it may have been off while the others held the branch
+	}
+}
+
+// discardShared takes back the approvals of open revocations that this signer may have discarded on a lost branch. Those name
+// no epoch, so a new one does not end them. The signer has forgotten nothing that it did since its latest start or pause.
+func (s *Signer) discardShared() {
+	own, err := s.id()
+	talks := func(k trust.Credential) bool { return !s.Denials().Blocks(k.Target()) }
+	for _, h := range slices.Clone(s.proposals) {
+		open := err == nil && h.Kind == proposal.KindRevoke && h.approvedBy(own) && h.Missing() > 0
+		if !open || h.approvedIn == s.annex.starts || !slices.ContainsFunc(h.Machines, talks) {
+			continue
+		}
+		plan, err := s.PlanDiscard(h.copy())
+		s.env.Log().Warn("discarding an approval that a lost branch may have discarded; repeat the revocation if it is still wanted", "proposal", h.ID(), "error", err)
+		s.takeBack(plan)
+		s.discountHeld()
+	}
 }
 
 // discountHeld applies the discards to the held proposals, and forgets those that nobody approves any more.

@@ -9,27 +9,38 @@ import (
 	"meshlock/internal/role/signer"
 )
 
-// approveLate has a signer propose something, and take its approval back on a branch that is then lost and superseded.
-// Another signer then approves the file that still has the first approval.
-func (w *world) approveLate(c cast, draft signer.Draft) {
-	var file *proposal.Proposal
+func (w *world) proposeFile(draft signer.Draft) (file *proposal.Proposal) {
 	w.finish("a proposal", func(done func(error)) {
 		w.signers[0].signer.Propose(draft, func(p *proposal.Proposal, err error) {
 			file = p
 			done(err)
 		})
 	})
-	w.fork(c, func() {
-		proposer := w.signers[0].signer
-		plan, err := proposer.PlanDiscard(file)
-		w.check(err)
-		w.check(proposer.CommitDiscard(file, plan))
-		w.finish("the discard", proposer.AwaitDiscards)
-	}, w.admitStranger)
+	return file
+}
+
+func (w *world) discardFile(file *proposal.Proposal) {
+	proposer := w.signers[0].signer
+	plan, err := proposer.PlanDiscard(file)
+	w.check(err)
+	w.check(proposer.CommitDiscard(file, plan))
+	w.finish("the discard", proposer.AwaitDiscards)
+}
+
+// approveHealed has a second signer approve a file once the fork has healed.
+func (w *world) approveHealed(file *proposal.Proposal) {
 	w.awaitTogether()
 	w.Run(5 * time.Second)
 	_, _ = w.signers[1].signer.Approve(file) // it may be refused, or stay short of approvals
 	w.Run(30 * time.Second)
+}
+
+// approveLate has a signer propose something, and take its approval back on a branch that is then lost and superseded.
+// Another signer then approves the file that still has the first approval.
+func (w *world) approveLate(c cast, draft signer.Draft) {
+	file := w.proposeFile(draft)
+	w.fork(c, func() { w.discardFile(file) }, w.admitStranger)
+	w.approveHealed(file)
 }
 
 func TestAnApprovalOfAChangeStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T) {
@@ -59,12 +70,46 @@ func TestAnApprovalStaysDiscardedThoughAnApprovedAdditionWaits(t *testing.T) {
 	})
 }
 
-// This is an expected failure. A revocation's approvals name no epoch, and no surviving node has the discard.
 func TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		draft := signer.Draft{Revoke: []trust.Target{victim}}
+		if w.approveLate(c, draft); !w.head().Holds(victim) {
+			w.t.Fatal("the machine was revoked on a discarded approval")
+		}
+		if w.approveHealed(w.proposeFile(draft)); w.head().Holds(victim) {
+			w.t.Error("the revocation cannot be repeated")
+		}
+	})
+}
+
+func TestAnApprovalFromAfterTheRestoreOutlastsTheSupersession(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		var file *proposal.Proposal
+		w.fork(c, w.admitStranger, func() {
+			w.admitStranger()
+			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+		})
+		if w.approveHealed(file); w.head().Holds(victim) {
+			w.t.Error("the approval was lost")
+		}
+	})
+}
+
+// This is an expected failure. Only the file has the approval, and it is the same whether or not that was discarded.
+func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
 		c := w.cast()
 		victim := c.victims[0].target
-		w.approveLate(c, signer.Draft{Revoke: []trust.Target{victim}})
+		var file *proposal.Proposal
+		w.fork(c, func() {
+			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+			w.discardFile(file)
+		}, w.admitStranger)
+		w.approveHealed(file)
 		w.expectFailure(!w.head().Holds(victim), "the machine was revoked on a discarded approval")
 	})
 }

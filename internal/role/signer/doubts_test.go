@@ -1,0 +1,64 @@
+package signer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/ledger"
+)
+
+func TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn(t *testing.T) {
+	t.Parallel()
+	for _, sameCutOff := range []bool{false, true} {
+		c := newCluster(t, 5)
+		c.enrol(0, 1)
+		late, early := c.head().Height(), uint64(0)
+		if sameCutOff {
+			early = late
+		}
+		machines := c.enrol(0, 3)
+		intruder, accepted, agreed := machines[0], machines[1], machines[2]
+		c.lockSigners(func() { c.approve(c.propose(1, stolen("signer-0", late, machines...)).must(), 2) })
+		strict := c.submit(4, c.approve(c.propose(3, stolen("signer-0", early, agreed)).must(), 4))
+		c.world.Run(time.Second)
+		c.world.Intercept = nil
+		names := func(what, text string) {
+			t.Helper()
+			if !strings.Contains(text, "meshlock revoke") || !strings.Contains(text, intruder.Identity.String()) || strings.Contains(text, agreed.Identity.String()) {
+				t.Errorf("%s says %q", what, text)
+			}
+		}
+		names("the command", strict.wait().Error())
+		c.world.Run(time.Minute)
+		names("its repeat", c.propose(3, stolen("signer-0", early, agreed)).wait().Error())
+		c.signers[1].node.Crash()
+		c.signers[1].node.Restart()
+		c.world.Run(time.Minute)
+		for _, s := range c.signers[1:] {
+			names("the alarm", strings.Join(s.Status().Alarms, ""))
+			s.Revouch([]trust.Target{accepted}, func(_ ledger.Receipt, err error) { c.check(err) })
+		}
+		c.revoke(1, intruder).must()
+		c.world.Run(time.Minute)
+		for _, s := range c.signers[1:] {
+			if alarms := s.Status().Alarms; len(alarms) > 0 {
+				t.Errorf("the alarm stays: %q", alarms)
+			}
+		}
+	}
+}
+
+func TestThePlanOfACorrectionNamesTheMachinesThatStayIn(t *testing.T) {
+	c := newCluster(t, 5)
+	c.enrol(0, 1)
+	late := c.head().Height()
+	kept := c.enrol(0, 1)[0]
+	c.enact(stolen("signer-0", late, kept), 1, 2)
+	c.settle()
+	if plan := trusttest.Must(c.signers[1].Review(c.propose(1, stolen("signer-0", 0)).must())); len(plan.StaysIn) != 1 || plan.StaysIn[0].Target() != kept {
+		t.Errorf("the plan has %v", plan.StaysIn)
+	}
+}
