@@ -7,7 +7,7 @@
 **Cause.** A kept machine gets the heir's vouch, which no cut-off of the stolen key reaches. Signers compared removals by their cut-offs alone.
 
 **Fix.** A signer that sees an approved removal overtaken stores the machines that it would have shut out. It raises `lapsed` with their names and the `revoke` command, and commands about that removal exit with 3 and print the same.
-A repeat of a sealed removal that leaves out a kept machine is refused in that way too, and the plan of a correction lists those machines.
+The plan of a later correction lists the kept machines that stay in.
 
 **Wrong guesses.** None. The machines are not shut out unasked: [the log has only revocation for that](../signers-cannot-tell.md), which is for good.
 

@@ -129,6 +129,18 @@ func (dk *proposalStore) unfinished(change *trust.Change) error {
 	return errStillIn(dk.doubted(func(d doubt) bool { return d.spared && slices.Contains(stolen, d.stolen) && !change.Keeps(d.machine) }))
 }
 
+// disputed returns the kept machines that an overtaken removal of a signer would have shut out.
+// This signer may have proposed that, and never heard of its last approval.
+func (dk *proposalStore) disputed(id trust.SignerID) []*trust.Credential {
+	kept := dk.doubted(func(d doubt) bool { return d.spared && d.stolen == id })
+	for _, h := range dk.concluded {
+		if len(kept) == 0 && slices.Contains(dk.thefts(h.Change), id) {
+			kept = dk.keptSince(h.Change.Authority.Epoch, id, handOverIn(&h.Proposal, id), h.Change.Keeps)
+		}
+	}
+	return kept
+}
+
 func errStillIn(kept []*trust.Credential) error {
 	if len(kept) == 0 {
 		return nil

@@ -184,9 +184,10 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		var kept []*trust.Credential
 		for _, r := range edit.Remove {
 			if id, err := proposal.FindSigner(current, r.Signer); err == nil && r.Stolen {
-				kept = append(kept, s.keptSince(1, id, current.Signers[id].HandOver, func(t trust.Target) bool { return slices.Contains(keep, t) })...)
+				kept = append(kept, s.disputed(id)...)
 			}
 		}
+		kept = slices.DeleteFunc(kept, func(k *trust.Credential) bool { return slices.Contains(keep, k.Target()) })
 		return cmp.Or(errStillIn(kept), ErrNothingToDo)
 	}
 	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
