@@ -12,8 +12,8 @@ Where two runs are given, they look the same to one node and need different answ
 The same pair lets an address be given twice. A lost admission is not repeated, because a head has only the hash of its credential, and G5 asks for no more.
 
 A discard is in no head. [Changes are now ended](bugs/bug-K3-lost-discard-reopens-a-change.md), but the approval of a revocation names no epoch, and its bytes must stay.
-It is the same whether or not the lost branch discarded it. Each signer could discard all its open approvals when a branch turns up, which was not tried.
-`TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded` is the expected failure.
+So [each signer discards those that it holds](bugs/bug-K3-lost-discard-reopens-a-revocation.md). One that was given on the lost branch survives only in a file, which is the same whether or not that branch discarded it.
+`TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded` is the expected failure.
 
 ## K4: forks that never heal
 
