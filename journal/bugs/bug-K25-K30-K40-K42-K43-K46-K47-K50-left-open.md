@@ -21,9 +21,7 @@ Half of a2454cdd's fix was tried: the third and fourth machines asked for a beat
 since those still hung from the frozen roots. The other half has the new root dial the callee, on a new kind of link. The trial was undone.
 The test is `TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials`.
 
-**K43: a liar fills the flood of questions to the signers.** A question does not prove who asked it. Keeping room for each neighbour would pass
-`TestALyingMachineLeavesRoomInTheFloodForOthers` and fix little: one hop later, the honest question and the liar's come from the same neighbour.
-A fix needs questions that their machines sign, which is a new message. It takes a member that lies while no honest replica runs, and root can end the wait.
+**K43: a liar fills the flood of questions to the signers.** [Machines now sign their questions](bug-K43-liar-fills-the-flood-of-questions.md).
 
 **K46: a machine moves while the replicas and its six keepers are off.** A network with a relay finds it, since a ring goes by slot: `TestAMachineThatMovesBehindAnotherNATIsCalledAtOnce` does so with the replica dead.
 Without one, the mover and the caller must pick the same running third machine from the roster alone. Any fixed number of keepers can be off, so both would have to walk

@@ -15,6 +15,9 @@ const (
 	// Within that time a node takes maxRoutes questions from machines, and as many from each server.
 	// It takes maxPerMachine from any one machine, and floods maxFloods.
 	maxRoutes, maxPerMachine, maxFloods = 1024, 32, 64
+	// Signed questions have room of their own: a node floods maxSigned, of which one machine may have asked maxPerAsker.
+	// A signer answers as many on each link.
+	maxSigned, maxPerAsker = 32, 2
 	// maxBacklog is where an answer is dropped rather than delay the feed.
 	maxBacklog = 1 << 20
 )
@@ -31,9 +34,12 @@ type Config struct {
 
 // A Router is one node's part in carrying questions and answers. Call its methods only from its Env.
 type Router struct {
-	env    node.Env
-	cfg    Config
-	routes []*route // oldest first
+	env node.Env
+	cfg Config
+	// routes are those of unsigned questions. Both lists have the oldest first.
+	routes, signed []*route
+	// latest has the time of each machine's last signed question, so that a replay takes nobody's room.
+	latest map[trust.PublicKey]uint64
 }
 
 // A route leads back to the node from which a question first came.
@@ -42,45 +48,83 @@ type route struct {
 	from     node.Link
 	byServer bool
 	opened   time.Duration
+	// asker is the identity that signed the question, if one did.
+	asker trust.PublicKey
 	// passed lists the signers whose answers have gone back.
 	passed []trust.PublicKey
 }
 
 // NewRouter returns a router without routes.
-func NewRouter(env node.Env, cfg Config) *Router { return &Router{env: env, cfg: cfg} }
+func NewRouter(env node.Env, cfg Config) *Router {
+	return &Router{env: env, cfg: cfg, latest: map[trust.PublicKey]uint64{}}
+}
+
+func (r *Router) expired(old *route) bool { return r.env.Uptime()-old.opened >= routeLife }
 
 // Asked takes a question. A signer answers on every link, since some paths may drop the answer. Other nodes pass the question on once.
 func (r *Router) Asked(from node.Link, m *wire.AskSigners) {
-	r.routes = slices.DeleteFunc(r.routes, func(old *route) bool { return r.env.Uptime()-old.opened >= routeLife })
+	r.routes = slices.DeleteFunc(r.routes, r.expired)
 	isSigner := r.cfg.Answer != nil
 	byServer := r.cfg.Head().Authority().Lists(from.Peer()) && !AskedBy(m.Question, from.Peer()) // its own have a machine's limits
 	next := &route{AskSigners: *m, from: from, byServer: byServer, opened: r.env.Uptime()}
-	if !isSigner && r.find(m.Question) != nil || !r.hasRoom(next, m.Flood && !isSigner) {
+	if !isSigner && find(r.routes, m.Question) != nil || !r.hasRoom(next, m.Flood && !isSigner) {
 		return
 	}
 	r.routes = append(r.routes, next)
-	if !isSigner {
+	r.pass(next, m)
+}
+
+// AskedSigned is Asked for a signed question. It drops one that the head does not show to be a member's.
+func (r *Router) AskedSigned(from node.Link, m *wire.SignedQuestion) {
+	r.signed = slices.DeleteFunc(r.signed, r.expired)
+	isSigner, asker, head := r.cfg.Answer != nil, m.Asker.Identity, r.cfg.Head()
+	taken, byAsker := 0, 0
+	for _, known := range r.signed {
+		if isSigner && known.from.Peer() != from.Peer() {
+			continue
+		}
+		taken++
+		if known.asker == asker {
+			byAsker++
+		}
+	}
+	if taken >= maxSigned || byAsker >= maxPerAsker || !isSigner && m.Time <= r.latest[asker] {
+		return
+	}
+	if head.Current(&m.Asker) != nil || !r.cfg.Verifier.Verify(asker, m.Statement(head.Network), m.Signature) {
+		return
+	}
+	next := &route{AskSigners: wire.AskSigners{Question: m.Question, Flood: true}, from: from, opened: r.env.Uptime(), asker: asker}
+	r.signed, r.latest[asker] = append(r.signed, next), m.Time
+	r.pass(next, m)
+}
+
+// pass answers the message that opened a route, or sends it on.
+func (r *Router) pass(opened *route, m wire.Message) {
+	if r.cfg.Answer == nil {
 		frame := wire.Encode(m)
-		for _, link := range r.cfg.Onward(from, m.Flood) {
+		for _, link := range r.cfg.Onward(opened.from, opened.Flood) {
 			link.Send(frame)
 		}
-	} else if answer := r.cfg.Answer(m.Question); answer != nil {
-		sendAnswer(from, answer)
+	} else if answer := r.cfg.Answer(opened.Question); answer != nil {
+		sendAnswer(opened.from, answer)
 	}
 }
 
 // Answered passes an answer back. It verifies the answer first, so that a forgery cannot take the real one's place.
+// Anyone can repeat a signed question without its signature, so a question may have two routes.
 func (r *Router) Answered(answer *wire.Attestation) {
-	back := r.find(answer.Question)
-	if back != nil && isNews(r.cfg.Verifier, r.cfg.Head(), answer, back.passed) {
-		back.passed = append(back.passed, answer.Key)
-		sendAnswer(back.from, answer)
+	for _, back := range []*route{find(r.routes, answer.Question), find(r.signed, answer.Question)} {
+		if back != nil && isNews(r.cfg.Verifier, r.cfg.Head(), answer, back.passed) {
+			back.passed = append(back.passed, answer.Key)
+			sendAnswer(back.from, answer)
+		}
 	}
 }
 
-func (r *Router) find(q wire.Question) *route {
-	if i := slices.IndexFunc(r.routes, func(known *route) bool { return known.Question == q }); i >= 0 {
-		return r.routes[i]
+func find(routes []*route, q wire.Question) *route {
+	if i := slices.IndexFunc(routes, func(known *route) bool { return known.Question == q }); i >= 0 {
+		return routes[i]
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package attest_test
 
 import (
-	"flag"
 	"net/netip"
 	"testing"
 	"time"
@@ -39,35 +38,64 @@ func TestAServerThatAsksWithoutEndTakesNobodyElsesRoom(t *testing.T) {
 	}
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
+func signedBy(n *trusttest.Network, m *trusttest.Machine, q wire.Question) *wire.SignedQuestion {
+	signed := &wire.SignedQuestion{Question: q, Time: uint64(q.Attempt), Asker: *n.Credential(m)}
+	signed.Signature = m.Identity.Sign(signed.Statement(n.ID))
+	return signed
+}
 
 // One machine's flood reaches a node by several neighbours, so the limit for each neighbour does not contain it.
+// The honest question comes by one of the same neighbours.
 func TestALyingMachineLeavesRoomInTheFloodForOthers(t *testing.T) {
-	n, world := trusttest.New(1, 4), sim.NewWorld(1)
-	defer world.Close()
-	onward := new(countingLink)
-	var router *attest.Router
-	world.Add("machine", netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) error {
-		router = attest.NewRouter(env, attest.Config{
-			Head:   func() *trust.Sight { return &n.State.Sight },
+	for _, role := range []string{"machine", "signer"} {
+		n, world := trusttest.New(1, 4), sim.NewWorld(1)
+		defer world.Close()
+		members, onward := n.Enrol(0, "north", 2), new(countingLink)
+		liar, honest := members[0], members[1]
+		cfg := attest.Config{
+			Verifier: n.Verifier, Head: func() *trust.Sight { return &n.State.Sight },
 			Onward: func(node.Link, bool) []node.Link { return []node.Link{onward} },
+		}
+		if role == "signer" {
+			cfg.Answer = func(q wire.Question) *wire.Attestation { return answer(n, 0, q) }
+		}
+		var router *attest.Router
+		world.Add(role, netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) error {
+			router = attest.NewRouter(env, cfg)
+			return nil
 		})
-		return nil
-	})
-	world.Run(time.Millisecond)
-	tally := attest.NewTally(n.Entropy)
-	for i := range 100 {
-		router.Asked(&countingLink{peer: trust.PublicKey{0xff, byte(i % 2)}}, &wire.AskSigners{Question: tally.NextQuestion(), Flood: true})
-	}
-	before := onward.sent
-	router.Asked(&countingLink{peer: trust.PublicKey{0xff, 2}}, &wire.AskSigners{Question: tally.NextQuestion(), Flood: true})
-	const fault = "an honest machine's question is dropped"
-	switch {
-	case onward.sent > before:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error(fault)
-	default:
-		t.Log("expected failure:", fault)
+		world.Run(time.Millisecond)
+		neighbour, direct := &countingLink{peer: trust.PublicKey{0xff}}, &countingLink{peer: liar.Identity.Public()}
+		lies, tally := attest.NewTally(n.Entropy), attest.NewTally(n.Entropy)
+		var recorded []*wire.SignedQuestion
+		for i := range 10 {
+			recorded = append(recorded, signedBy(n, honest, tally.NextQuestion()))
+			router.AskedSigned(neighbour, recorded[i])
+			world.Run(time.Minute)
+		}
+		question := signedBy(n, honest, tally.NextQuestion())
+		router.Asked(direct, &wire.AskSigners{Question: question.Question, Flood: true})
+		for i := range 100 {
+			forged, stranger := signedBy(n, liar, lies.NextQuestion()), signedBy(n, liar, lies.NextQuestion())
+			key := trust.GenerateKey(n.Entropy)
+			forged.Asker, stranger.Asker.Identity, stranger.Signature = question.Asker, key.Public(), key.Sign(stranger.Statement(n.ID))
+			for _, m := range []*wire.SignedQuestion{recorded[i%len(recorded)], forged, stranger} {
+				router.AskedSigned(direct, m)
+			}
+			for _, link := range []node.Link{neighbour, direct} {
+				router.Asked(link, &wire.AskSigners{Question: lies.NextQuestion(), Flood: true})
+				router.AskedSigned(link, signedBy(n, liar, lies.NextQuestion()))
+			}
+		}
+		if onward.sent > len(recorded)+64+2 {
+			t.Errorf("the %s has passed on %d questions", role, onward.sent)
+		}
+		before := neighbour.sent
+		if router.AskedSigned(neighbour, question); role == "machine" {
+			router.Answered(answer(n, 0, question.Question))
+		}
+		if neighbour.sent != before+1 {
+			t.Errorf("the %s gives %d answers to the honest question", role, neighbour.sent-before)
+		}
 	}
 }

@@ -28,6 +28,15 @@ func (f *Feed) AskSigners(question *wire.AskSigners, heard func(*wire.Attestatio
 	}
 }
 
+// AskSigned sends a signed question on every link. It must have the nonce that was given to AskSigners.
+func (f *Feed) AskSigned(question *wire.SignedQuestion) {
+	for _, p := range f.peers {
+		if p.Introduced {
+			node.Send(p.Link, question)
+		}
+	}
+}
+
 func (f *Feed) askSigners(p *peer) {
 	if question := f.attesting.asking; question != nil {
 		node.Send(p.Link, question)
@@ -47,10 +56,21 @@ func (f *Feed) towardSigners(from node.Link, flood bool) (links []node.Link) {
 	return links
 }
 
+// carries reports whether a question that came on a link is one for the router.
+func (f *Feed) carries(link node.Link, q wire.Question) bool {
+	isOwn := f.attesting.asking != nil && f.attesting.asking.Nonce == q.Nonce
+	return !isOwn && (f.isServer() || !f.Sight().Authority().Lists(link.Peer()) || attest.AskedBy(q, link.Peer()))
+}
+
 func (f *Feed) onAskSigners(link node.Link, m *wire.AskSigners) {
-	isOwn := f.attesting.asking != nil && f.attesting.asking.Nonce == m.Nonce
-	if !isOwn && (f.isServer() || !f.Sight().Authority().Lists(link.Peer()) || attest.AskedBy(m.Question, link.Peer())) {
+	if f.carries(link, m.Question) {
 		f.attesting.router.Asked(link, m)
+	}
+}
+
+func (f *Feed) onSignedQuestion(link node.Link, m *wire.SignedQuestion) {
+	if f.carries(link, m.Question) {
+		f.attesting.router.AskedSigned(link, m)
 	}
 }
 

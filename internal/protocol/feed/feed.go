@@ -278,6 +278,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.TakeFork(m.Fork)
 	case *wire.AskSigners:
 		f.onAskSigners(link, m)
+	case *wire.SignedQuestion:
+		f.onSignedQuestion(link, m)
 	case *wire.Attestation:
 		f.onAttestation(m)
 	case *wire.Branch:

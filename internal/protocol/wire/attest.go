@@ -11,6 +11,7 @@ const MaxAttestation = 4 << 20
 
 func init() {
 	define[AskSigners](64)
+	define[SignedQuestion](2 << 10)
 	define[Attestation](MaxAttestation)
 }
 
@@ -39,6 +40,35 @@ func (*AskSigners) Kind() Kind { return 210 }
 func (m *AskSigners) Code(c *codec.Coder) {
 	m.Question.Code(c)
 	c.Bool(&m.Flood)
+}
+
+// A SignedQuestion is flooded like an AskSigners, and proves which machine asks, so that each machine can be held to its share.
+type SignedQuestion struct {
+	Question
+	// Time is the asker's clock, in Unix milliseconds. It is compared only with the times of the same machine's other questions.
+	Time      uint64
+	Asker     trust.Credential
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*SignedQuestion) Kind() Kind { return 59 }
+
+// Code implements codec.Value.
+func (m *SignedQuestion) Code(c *codec.Coder) {
+	m.codeSigned(c)
+	m.Asker.Code(c)
+	m.Signature.Code(c)
+}
+
+func (m *SignedQuestion) codeSigned(c *codec.Coder) {
+	m.Question.Code(c)
+	codec.Uint(c, &m.Time)
+}
+
+// Statement is what the asker signs with its identity key.
+func (m *SignedQuestion) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("machine asks", network, codec.Func(m.codeSigned))
 }
 
 // An Attestation is a signer's answer: all that it knew after the question was asked. It goes back the way that the question came.

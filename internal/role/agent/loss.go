@@ -89,6 +89,12 @@ func (w *lossWait) ask(pause time.Duration) {
 		return
 	}
 	a.feed.AskSigners(&wire.AskSigners{Question: w.tally.NextQuestion(), Flood: pause > firstAskPause}, w.heard)
+	if pause == lastAskPause && a.self.credential != nil {
+		// A liar may have filled the flood. This question has an attempt of its own, so that its answers take only its route.
+		signed := &wire.SignedQuestion{Question: w.tally.NextQuestion(), Time: uint64(a.env.Now().UnixMilli()), Asker: *a.self.credential}
+		signed.Signature = a.identity.Sign(signed.Statement(a.keys.network))
+		a.feed.AskSigned(signed)
+	}
 	w.timer = a.env.After(node.Jitter(a.env, pause*3/4, pause*5/4), func() { w.ask(min(2*pause, lastAskPause)) })
 }
 

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/attest"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
 )
@@ -121,3 +125,38 @@ func TestSignersThatRestartWithoutAReplicaAnswerAWaitingMachine(t *testing.T) {
 		})
 	}
 }
+
+func TestG6AMachineThatFloodsQuestionsKeepsNoOtherWaiting(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		w.awaitTogether()
+		for _, replica := range w.servers[:len(w.servers)-len(w.signers)] {
+			replica.PowerOff()
+		}
+		m, liar := w.machines[len(w.machines)/2-1], w.machines[len(w.machines)-1]
+		var links []node.Link
+		for _, other := range w.machines[:len(w.machines)-1] {
+			links = append(links, liar.Env().Dial(other.Address().String(), other.Key, deaf{}))
+			node.Send(links[len(links)-1], &wire.Introduce{Credentials: []trust.Credential{*liar.agent.Status().Credential}})
+		}
+		lies := attest.NewTally(w.net.Entropy)
+		node.Every(liar.Env(), 5*time.Millisecond, 6*time.Millisecond, func() {
+			for _, link := range links {
+				node.Send(link, &wire.AskSigners{Question: lies.NextQuestion(), Flood: true})
+			}
+		})
+		w.Run(5 * time.Second)
+		m.bootReadOnly()
+		if w.Run(2 * time.Second); !m.waits() {
+			w.t.Fatal("the flood was not full")
+		}
+		if !w.RunUntil(25*time.Second, func() bool { return !m.waits() }) {
+			w.t.Error(m.agent.Status().NoTraffic)
+		}
+	})
+}
+
+type deaf struct{}
+
+func (deaf) Opened(node.Link)                 {}
+func (deaf) Received(node.Link, wire.Message) {}
+func (deaf) Closed(node.Link, error)          {}
