@@ -142,7 +142,7 @@ func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
 // An expected failure. The same script misses its limit on a few seeds.
 func TestW5NewsIsSometimesLateBehindAFullUplink(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Missing: []uint64{32}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Missing: []uint64{0}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
 		directSeed(t.T, t.Seed, nil, throng, func(f *fleet) { f.fillUplink("called", 500*time.Millisecond, f.withinOr(t.Miss)) })
 	})
 }

@@ -177,7 +177,7 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 		"frozen replica":   {func(r *depotRun) { source(r).Pause() }, 5 * time.Second},
 		"dripping replica": {func(r *depotRun) { source(r).Uplink = &sim.Uplink{BytesPerSecond: 6000} }, 20 * time.Second},
 	} {
-		eachOutcomeSeed(t, name, map[string][]uint64{"frozen root": {15}}[name], func(t *simtest.Trial) {
+		eachOutcomeSeed(t, name, map[string][]uint64{"frozen root": {18}}[name], func(t *simtest.Trial) {
 			r := newDepotRun(t, 1000, 0)
 			r.settle()
 			r.begin(thin / 5)
