@@ -10,6 +10,6 @@
 
 **Wrong guesses.** That the two orders look alike. They give the same blocks, but not the same stamps. A block's date would not do, since that is one replica's clock.
 
-**Cost.** A returning signer decides only once it has a quorum. If the stamps are lost, or the release was sealed in the last 5 s before the command on a busy log, the revocation becomes a proposal as before. A command does not outlast a restart of its signer.
+**Cost.** A returning signer decides only once it has a quorum. If the stamps are lost, or the release was sealed in the last 5 s before the command on a busy log, the signer raises `lapsed`. A restart dropped the command, which was [tally-3](bug-tally-3-restart-drops-a-revocation.md).
 
 **Test.** `TestAnEarlierReleaseDropsNoLaterRevocation`, `TestNoClockMakesAReleasedRevocationSeemLater`, `recheck/earlier-release-drops-a-later-revocation`.

@@ -10,6 +10,6 @@
 
 **Wrong guesses.** Keeping the first time is not enough: the first command may itself come between the two releases.
 
-**Cost.** Such a revocation becomes a proposal, or must be repeated if one approval is enough.
+**Cost.** Such a revocation raises `lapsed`, and must be repeated.
 
 **Test.** `TestARevocationFromBeforeTheRefillStaysReleased`, `resign/second-release-does-not-stop-a-revocation`.

@@ -297,8 +297,9 @@ func TestAReturningSignerDoesNotRenewADenialThatWasReleased(t *testing.T) {
 	c.want(revoked.wait(), trust.ErrBudgetSpent)
 	c.settle()
 	c.check(c.gate(target))
-	c.awaitApprovals(0, 1) // the command may have come after the release, so approvers are asked
+	c.wantLapsed(true) // the approvers may never have seen the denial
 	c.revoke(3, target).must()
+	c.wantLapsed(false)
 }
 
 func TestADiscardEndsAForgottenApprovalThatTheLastReleaseGave(t *testing.T) {

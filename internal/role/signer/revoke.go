@@ -4,34 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/retry"
 )
 
 // ErrReleased refuses a revocation whose denial no node would enforce.
 var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocations; revoke on another signer, or run `meshlock signer refill`", trust.ErrBudgetSpent)
-
-// A revocation is a command that waits for its machines to go.
-type revocation struct {
-	targets []trust.Target
-	waiters []func(ledger.Receipt, error)
-	// asked is when the command was first given, and known the signer's height then.
-	asked stampbook.Moment
-	known uint64
-	// released is the height of the last release of the signer's denials of which it has learnt since the last repeat, or 0.
-	released uint64
-	// sealed is a height that the log had reached when the command was given. It is sought only after a release.
-	sealed *uint64
-	dating bool
-}
-
-// unsealedRelease stands for the height of a release that the log lacks.
-const unsealedRelease = math.MaxUint64
 
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
@@ -47,16 +28,11 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 	if err := s.deny(targets); err != nil {
 		return err
 	}
-	at := slices.IndexFunc(s.revocations, func(r *revocation) bool { return slices.Equal(r.targets, targets) })
-	if at < 0 {
-		if len(s.revocations) >= maxJobs {
-			return ErrBusy
-		}
-		at = len(s.revocations)
-		s.revocations = append(s.revocations, &revocation{targets: slices.Clone(targets), asked: s.momentAt(s.env.Now()), known: s.state().Height()})
+	r, err := s.revocationOf(targets)
+	if err != nil {
+		return err
 	}
-	s.revocations[at].released = 0
-	s.revocations[at].waiters = retry.Add(s.revocations[at].waiters, done)
+	r.mayBeReleased, r.waiters = false, retry.Add(r.waiters, done)
 	s.sealOwn()
 	s.settleRevocations()
 	return nil
@@ -89,8 +65,12 @@ func (s *Signer) denialEpoch() uint32 { return s.feed.Furthest().Authority().Epo
 // settleRevocations answers each command whose machines have all gone, or can no longer go on this signer's budget.
 func (s *Signer) settleRevocations() {
 	for _, r := range slices.Clone(s.revocations) {
-		if settled, receipt, err := s.resultOf(r); settled {
-			s.revocations = slices.DeleteFunc(s.revocations, func(other *revocation) bool { return other == r })
+		if r.lapsed > 0 {
+			s.expireLapsed(r)
+		} else if settled, receipt, err := s.resultOf(r); settled {
+			if r.lapsed == 0 {
+				s.forgetRevocation(r)
+			}
 			waiters := r.waiters
 			r.waiters = nil
 			retry.Tell(waiters, receipt, err)
@@ -98,11 +78,14 @@ func (s *Signer) settleRevocations() {
 	}
 }
 
-// noteRelease keeps the commands that wait from denying again what a release has ended.
+// noteRelease keeps the commands that wait from denying again what a release has ended. An unsealed release has height 0.
 func (s *Signer) noteRelease(release *trust.Release, height uint64) {
 	for _, r := range s.revocations {
 		if s.isOwn(release.Signer) {
-			r.released = max(r.released, height)
+			r.mayBeReleased = true
+			if height > 0 {
+				r.release, r.releasedAt = *release, height
+			}
 		}
 	}
 }
@@ -120,7 +103,9 @@ func (s *Signer) noteReleasesIn(applied []trust.Applied) {
 func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, err error) {
 	left := slices.DeleteFunc(slices.Clone(r.targets), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
 	if len(left) == 0 {
-		receipt, err = s.endedAlone(r.targets)
+		if len(r.waiters) > 0 {
+			receipt, err = s.endedAlone(r.targets)
+		}
 		return true, receipt, err
 	}
 	id, err := s.id()
@@ -131,7 +116,7 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
 	case slices.ContainsFunc(left, s.isRelay):
 		err = trust.ErrRelay
-	case ended && r.released > 0:
+	case ended && r.mayBeReleased:
 		err = s.afterRelease(id, r, left)
 	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
 		err = s.deny(left)
@@ -145,31 +130,30 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 // the change that ended the release. A signer that was not behind would have refused it until then.
 // It returns nil while the command goes on.
 func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Target) error {
-	if r.sealed == nil && r.released != unsealedRelease {
+	if r.sealed == nil {
 		if !r.dating {
 			r.dating = true
 			s.heightAt(r.asked, r.known, func(sealed uint64) {
 				r.sealed = &sealed
+				if r.undatable {
+					r.sealed = &r.known
+				}
 				s.env.Post(s.settleRevocations)
 			})
 		}
 		return nil
 	}
-	err, newer := ErrReleased, r.sealed != nil && r.released <= *r.sealed
-	if newer && s.beganBy(s.Denials().From(id), *r.sealed) {
+	proof, from := s.state().Proof(), s.Denials().From(id)
+	then := &proof[max(0, len(proof)-len(trust.Above(proof, *r.sealed))-1)].Summary
+	err, newer := ErrReleased, then.DenialsFrom(id) >= from || r.release.Before >= from && r.releasedAt <= *r.sealed
+	if newer && then.Authority.Epoch >= from {
 		err = s.deny(left)
 	}
-	if err != nil && (newer || s.budget(id) > 0) && s.state().Authority().Approvals() > 1 { // its caller may have gone, so approvers decide
-		s.env.Post(func() { s.approveRevocation(left) })
+	if err != nil && (newer || s.budget(id) > 0) { // the signer was away, so the approvers may not have seen its denials
+		r.lapsed = max(1, s.state().Header.Time)
+		s.saveRevocation(r)
 	}
 	return err
-}
-
-// beganBy reports whether an epoch had begun at a height.
-func (b *base) beganBy(epoch uint32, height uint64) bool {
-	return slices.ContainsFunc(b.state().Proof(), func(k trust.Checkpoint) bool {
-		return k.Header.Height <= height && k.Summary.Authority.Epoch >= epoch
-	})
 }
 
 // planRevocation returns those of the targets that need a denial, which it checks against the budget.

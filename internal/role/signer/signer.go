@@ -116,7 +116,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadWords, s.loadRevocations, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -182,6 +182,7 @@ func (s *Signer) caughtUp() {
 	s.storeHead()
 	s.followReplicas()
 	s.sealDenials()
+	s.env.Post(s.settleRevocations)
 	s.book.CaughtUp()
 	s.notes.CaughtUp(s.cfg.Past.Restored)
 	s.renewRemovals()

@@ -74,7 +74,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.voters()
-	status.Releases, status.Alarms = s.rollout.Releases(), s.doubtAlarms()
+	status.Releases, status.Alarms = s.rollout.Releases(), append(s.doubtAlarms(), s.lapsedAlarms()...)
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}

@@ -1,0 +1,98 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+func (c *cluster) wantLapsed(want bool) {
+	c.t.Helper()
+	if alarms := c.signers[3].Status().Alarms; len(alarms) > 0 != want {
+		c.t.Errorf("the alarms are %q", alarms)
+	}
+}
+
+func (c *cluster) stopAndStart(signer int) {
+	c.stop(signer)
+	c.signers[signer].node.Restart()
+}
+
+func TestAReturningSignerApprovesNoRevocationThatWasReleased(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 1)
+	c.world.Isolate(c.signers[3].node)
+	c.revoke(3, targets[0])
+	c.releaseAndRefill()
+	c.propose(0, Draft{Revoke: targets}).must()
+	c.world.Run(time.Minute)
+	c.world.Heal()
+	c.world.Run(time.Minute)
+	c.check(c.gate(targets[0]))
+	c.stopAndStart(3)
+	c.world.Run(time.Minute)
+	c.check(c.gate(targets[0]))
+	c.wantLapsed(true)
+}
+
+func TestARevocationThatFollowedAReleaseGoesOn(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"after restarts": func(c *cluster) {
+			c.stopAndStart(3)
+			c.stopAndStart(3)
+		},
+		"if the release comes before its block": func(c *cluster) {
+			release := trust.Release{Signer: 3, Before: 1}
+			c.check(c.signers[3].feed.Deny(trust.NewReleaseDenial(release, c.net.Approve(release.Statement(c.net.ID)))))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWrongClocks(t, func(t *testing.T, c *cluster) {
+				target := c.enrol(0, 1)[0]
+				c.rest()
+				c.world.Isolate(c.signers[3].node)
+				c.releaseAndRefill()
+				c.world.Run(time.Minute)
+				c.revoke(3, target)
+				meanwhile(c)
+				c.world.Run(time.Second)
+				c.world.Heal()
+				c.awaitGone(target)
+				c.rest()
+				c.stopAndStart(3)
+				if len(c.signers[3].revocations) > 0 {
+					t.Error("the command is still stored")
+				}
+			})
+		})
+	}
+}
+
+func TestNoRestartRenewsAReleasedRevocation(t *testing.T) {
+	for _, name := range []string{"restarted", "restored", "never told the time"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			s, target := c.signers[3], c.enrol(0, 1)[0]
+			s.node.Skew = 30 * time.Second
+			c.rest()
+			if c.world.Isolate(s.node); name == "never told the time" {
+				c.stopAndStart(3)
+			}
+			c.revoke(3, target)
+			c.stop(3)
+			image := s.db.Clone()
+			c.releaseAndRefill()
+			c.world.Run(time.Minute)
+			s.node.Skew = 0
+			c.world.Heal()
+			s.node.Restart()
+			if c.world.Run(time.Minute); name == "restored" {
+				s.restartWith(image)
+				c.world.Run(time.Minute)
+			}
+			c.check(c.gate(target))
+			c.wantLapsed(true)
+		})
+	}
+}
