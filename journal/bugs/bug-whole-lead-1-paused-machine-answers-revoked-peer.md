@@ -10,6 +10,6 @@
 
 **Cost.** Each such freeze lasts 0.25 s longer for traffic.
 
-**Left.** A revocation that has not arrived by then is enforced when it does, as after any delay on the network. What programs sent during the freeze may still leave for the revoked peer. An agent that listens only on loopback has no stamps.
+**Left.** A revocation that has not arrived by then is enforced when it does, as after any delay on the network. What programs sent during the freeze [is now held too](bug-tally-8-paused-machine-sends-to-revoked-peer.md). An agent that listens only on loopback has no stamps.
 
 **Tests.** `TestPacketsThatWaitedOutAFreezeGiveWayToNews`; `whole/paused-machine-answers-revoked-peer`.

@@ -25,6 +25,8 @@ type transport interface {
 	BatchSize() int
 	// opened returns the socket, between Open and Close.
 	opened() sockets.PacketConn
+	// awaitNews waits for a moment if the process has just been frozen.
+	awaitNews()
 }
 
 // A watchedBind is a conn.Bind that shows a Tunnel the handshakes that pass
@@ -188,5 +190,7 @@ func (b *plainBind) opened() sockets.PacketConn {
 	defer b.mu.Unlock()
 	return b.socket
 }
+
+func (b *plainBind) awaitNews() {}
 
 func (b *plainBind) BatchSize() int { return 1 }

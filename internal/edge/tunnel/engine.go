@@ -194,8 +194,13 @@ func (e *engine) resend(datagram []byte, to netip.AddrPort) {
 	watchedBind{e.bind, e.tunnel, &e.outbox}.sendFirst(datagram, &endpoint{to: to})
 }
 
+// Read is where packets wait after a freeze. No lock that a removal needs is held here, and letOut has yet to check them.
 func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
-	return e.outbox.pop(buffers, sizes, offset)
+	n, err := e.outbox.pop(buffers, sizes, offset)
+	if n > 0 {
+		e.bind.awaitNews()
+	}
+	return n, err
 }
 
 func (e *engine) Write(buffers [][]byte, offset int) (int, error) {

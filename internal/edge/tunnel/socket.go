@@ -35,6 +35,7 @@ type systemBind struct {
 	// source, if set, is the address to send from until a peer has called another.
 	source netip.Addr
 	socket atomic.Pointer[net.UDPConn]
+	thaw   thaw
 
 	// turn lets peers send a train each while the socket is full.
 	turn  sync.Mutex
@@ -56,7 +57,7 @@ func (b *systemBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	}
 	socket := opened.(*net.UDPConn)
 	b.socket.Store(socket)
-	return []conn.ReceiveFunc{newTrainReader(socket).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
+	return []conn.ReceiveFunc{newTrainReader(socket, &b.thaw).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
 }
 
 // tuneSocket ignores failures: the socket may have one IP version only, and the agent no privilege.
@@ -79,7 +80,7 @@ type trainReader struct {
 	socket *ipv4.PacketConn // its batches suit either IP version
 	room   []ipv4.Message
 	unread []ipv4.Message
-	thaw   thaw
+	thaw   *thaw
 
 	// These are of the train in hand.
 	rest    []byte
@@ -88,8 +89,8 @@ type trainReader struct {
 	arrived time.Time
 }
 
-func newTrainReader(socket *net.UDPConn) *trainReader {
-	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, trainsAtOnce)}
+func newTrainReader(socket *net.UDPConn, thaw *thaw) *trainReader {
+	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, trainsAtOnce), thaw: thaw}
 	for i := range r.room {
 		r.room[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 192)}
 	}
@@ -244,5 +245,7 @@ func (b *systemBind) opened() sockets.PacketConn {
 	}
 	return nil
 }
+
+func (b *systemBind) awaitNews() { time.Sleep(b.thaw.sendDelay(time.Now())) }
 
 func (b *systemBind) BatchSize() int { return conn.IdealBatchSize }

@@ -7,15 +7,15 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 )
 
-// A process that was frozen finds its peers' packets waiting beside any revocation of those peers. The packets are quicker
+// A process that was frozen finds packets from and for its peers waiting beside any revocation of those peers. The packets are quicker
 // to handle, so they are held back for a moment. A freeze of shortestSleep also makes the agent ask what it has missed.
 const shortestFreeze, newsFirst, pulseEvery = 500 * time.Millisecond, 250 * time.Millisecond, 250 * time.Millisecond
 
 // A thaw notices a freeze by the kernel's stamp on the oldest datagram, or by a late pulse if the socket was quiet for most of it.
-// The pulse stops once the socket has been quiet for longer than a session lasts.
+// The pulse stops once nothing has been read or sent for longer than a session lasts.
 type thaw struct {
-	mu                  sync.Mutex
-	lastRead, holdUntil time.Time
+	mu                            sync.Mutex
+	lastRead, lastSent, holdUntil time.Time
 	// pulseDue is zero while there is no pulse.
 	pulseDue time.Time
 }
@@ -24,9 +24,6 @@ type thaw struct {
 func (t *thaw) delay(arrived, now time.Time) (hold time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.pulseDue.IsZero() {
-		t.planPulse(now)
-	}
 	t.checkPulse(now)
 	if !arrived.IsZero() && min(now.Sub(arrived), now.Sub(t.lastRead)) >= shortestFreeze {
 		t.holdUntil = now.Add(newsFirst)
@@ -36,9 +33,20 @@ func (t *thaw) delay(arrived, now time.Time) (hold time.Duration) {
 	return hold
 }
 
-// checkPulse is for whichever runs first after a freeze, the reader or the pulse.
+// sendDelay returns how long to hold packets that the machine's programs have sent.
+func (t *thaw) sendDelay(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.checkPulse(now)
+	t.lastSent = now
+	return max(0, t.holdUntil.Sub(now))
+}
+
+// checkPulse is for whichever runs first after a freeze: the reader, the sender or the pulse. It starts a pulse that has stopped.
 func (t *thaw) checkPulse(now time.Time) {
-	if now.Sub(t.pulseDue) >= shortestFreeze {
+	if t.pulseDue.IsZero() {
+		t.planPulse(now)
+	} else if now.Sub(t.pulseDue) >= shortestFreeze {
 		t.pulseDue, t.holdUntil = now, now.Add(newsFirst)
 	}
 }
@@ -54,7 +62,7 @@ func (t *thaw) pulse() {
 	now := time.Now()
 	t.checkPulse(now)
 	t.pulseDue = time.Time{}
-	if now.Sub(t.lastRead) < device.RejectAfterTime {
+	if min(now.Sub(t.lastRead), now.Sub(t.lastSent)) < device.RejectAfterTime {
 		t.planPulse(now)
 	}
 }

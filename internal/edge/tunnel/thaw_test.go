@@ -8,6 +8,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/conn"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/edgetest"
 )
 
@@ -54,6 +55,32 @@ func TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence(t *testing.T) {
 		}
 		if hold := reader.delay(thawed, thawed.Add(newsFirst)); hold != 0 {
 			t.Errorf("the next was held for another %v", hold)
+		}
+	})
+}
+
+func TestPacketsThatProgramsSentDuringAFreezeGiveWayToNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bind := new(systemBind)
+		e := &engine{bind: bind}
+		e.outbox.init()
+		send := func() (held time.Duration) {
+			began := time.Now()
+			e.outbox.push([][]byte{echoRequest(trust.HostAddress(1), trust.HostAddress(2), 0)}, 0)
+			_, _ = e.Read([][]byte{make([]byte, 1<<16)}, []int{0}, 16)
+			return time.Since(began)
+		}
+		for _, silence := range []time.Duration{0, 3 * time.Second, time.Hour} {
+			time.Sleep(silence)
+			if send() != 0 {
+				t.Errorf("a silence of %v was taken for a freeze", silence)
+			}
+		}
+		bind.thaw.mu.Lock()
+		bind.thaw.pulseDue = time.Now().Add(-7 * time.Second) // and neither the pulse nor the socket's reader has run
+		bind.thaw.mu.Unlock()
+		if first, next := send(), send(); first != newsFirst || next != 0 {
+			t.Errorf("the first packet was held for %v, and the next for %v", first, next)
 		}
 	})
 }
