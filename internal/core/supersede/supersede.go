@@ -2,7 +2,7 @@
 //
 // Machines on that branch enforce its revocations, departures and changes of authority. They move
 // to a head that supersedes their own, so that head must keep all of those. Signers repeat the
-// revocations and departures unasked. Changes of authority are for approvers to repeat.
+// revocations and departures unasked. Releases and changes of authority are for approvers to repeat.
 //
 // The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
 package supersede
@@ -90,12 +90,15 @@ func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool 
 	return host <= parting.LastHost() && (!theirs.Occupied() || theirs.HostIn(slot) > host)
 }
 
-// Unrepeated names the changes of authority and settings that the rival made after
+// Unrepeated names the releases, and the changes of authority and settings, that the rival made after
 // the branches parted, and that the live log has not made since then.
 func Unrepeated(live, rival *trust.Trail) (changes []string) {
+	for _, release := range Unreleased(live, rival) {
+		changes = append(changes, "end the unsealed revocations of signer "+live.Authority().Signers[release.Signer].Name+", with `meshlock signer release`")
+	}
 	shared := sharedEpochs(live, rival)
 	if shared == len(rival.Epochs) {
-		return nil
+		return changes
 	}
 	base, theirs := &live.Epochs[shared-1].Summary, &rival.Summary
 	for _, p := range parts {

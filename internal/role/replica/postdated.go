@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 )
 
@@ -13,6 +14,9 @@ const postdatedTicks = 3 * ticksPerSecond
 // denial looks postdated if it follows a refill on a lost branch, so such denials wait until no branch has turned up.
 func (g *reign) sealable() []trust.Update {
 	updates := g.feed.Denials().Sealable()
+	if len(updates) > 0 {
+		updates = g.withoutReleased(updates)
+	}
 	postdated := func(u trust.Update) bool { return u.Kind == trust.KindDenial && g.head().Summary.Postdated(u.Denial) }
 	switch {
 	case !slices.ContainsFunc(updates, postdated):
@@ -22,6 +26,16 @@ func (g *reign) sealable() []trust.Update {
 	}
 	if g.ticks < g.postdatedUntil {
 		return slices.DeleteFunc(updates, postdated)
+	}
+	return updates
+}
+
+// withoutReleased leaves out the denials that a rival branch has released. They stay in force until approvers have repeated the release.
+func (g *reign) withoutReleased(updates []trust.Update) []trust.Update {
+	for _, rival := range g.feed.Rivals() {
+		for _, release := range supersede.Unreleased(&g.head().Trail, &rival.Trail) {
+			updates = slices.DeleteFunc(updates, func(u trust.Update) bool { return u.Kind == trust.KindDenial && release.Ends(u.Denial) })
+		}
 	}
 	return updates
 }

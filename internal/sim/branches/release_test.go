@@ -1,0 +1,75 @@
+package branches
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer"
+)
+
+func (w *world) release(name string) {
+	w.finish("a release", func(done func(error)) {
+		w.signers[0].signer.Propose(signer.Draft{Release: name}, func(p *proposal.Proposal, err error) {
+			if err == nil {
+				_, err = w.signers[1].signer.Approve(p)
+			}
+			done(err)
+		})
+	})
+}
+
+func TestADenialThatALostBranchReleasedIsNotSealed(t *testing.T) {
+	t.Parallel()
+	for name, early := range map[string]bool{"its holder returns before the supersession": true, "its holder returns afterwards": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 2, func(w *world) { loseRelease(w, early) })
+		})
+	}
+}
+
+func loseRelease(w *world, returnsEarly bool) {
+	c := w.cast()
+	till, laptop := c.victims[0].target, c.victims[1]
+	w.fork(c, func() {
+		laptop.Restart()
+		w.Run(time.Second)
+		w.awaitTogether()
+		for _, replica := range w.servers[1:3] {
+			replica.PowerOff()
+		}
+		w.Run(10 * time.Second)
+		w.signers[2].signer.Revoke([]trust.Target{till}, func(ledger.Receipt, error) {})
+		if w.Run(20 * time.Second); laptop.agent.Status().Denials != 1 {
+			w.t.Fatal("the denial did not spread")
+		}
+		laptop.PowerOff()
+		w.release("signer-2")
+		w.Run(20 * time.Second)
+		for _, replica := range w.servers[1:3] {
+			replica.Restart()
+		}
+		w.await(func() error {
+			if w.head().Summary.DenialsFrom(2) == 0 {
+				return errors.New("the release is not sealed")
+			}
+			return nil
+		})
+	}, w.admitStranger)
+	w.Run(20 * time.Second)
+	if superseded := len(w.head().Summary.Extension.Lineage.Superseded) > 0; superseded || returnsEarly {
+		laptop.Restart()
+		w.Run(20 * time.Second)
+	}
+	w.release("signer-2")
+	w.awaitTogether()
+	if !laptop.Up() {
+		laptop.Restart()
+	}
+	if w.Run(20 * time.Second); !w.head().Holds(till) {
+		w.t.Fatal("the released machine is revoked")
+	}
+}
