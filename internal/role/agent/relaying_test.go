@@ -231,3 +231,28 @@ func TestARelayThatHasLostItsHeadsListensAtItsPorts(t *testing.T) {
 	w.name()
 	expect("after its removal", false, false)
 }
+
+func TestARelayThatHasLostItsLastHeadsListensAtItsNewPort(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 59, 1)
+	hub, before := w.relays[0], w.net.State
+	w.commit(w.net.Set(func(s *trust.Settings) {
+		s.Relays = []trust.Relay{{Machine: hub.credential().Target(), Addresses: []netip.AddrPort{netip.AddrPortFrom(hub.m.node.Address().Addr(), 443)}}}
+	}))
+	w.awaitHead(hub.m)
+	w.world.Isolate(hub.m.node)
+	for range 2 { // the first start must not overwrite the stored ports
+		hub.m.flush()
+		hub.m.node.Crash()
+		losses["heads and height lost"](hub.m)
+		must(agent.ProvisionHead(hub.m.disk, before))
+		hub.m.reported, hub.m.config.Volatile, hub.listening = 0, disktest.NewMemory(), nil
+		hub.m.node.Restart()
+		w.world.Run(5 * time.Second)
+		if !slices.Contains(hub.listening, 443) || !slices.Contains(hub.listening, relayPort) {
+			t.Fatalf("at the old head it listens at %v", hub.listening)
+		}
+	}
+	w.world.Heal()
+	w.await(time.Minute, "the old ports to close", func() bool { return slices.Equal(hub.listening, []uint16{443}) })
+}

@@ -24,9 +24,13 @@ func (r *relayPorts) Code(c *codec.Coder) {
 }
 
 // review takes the ports that the head at a height names, and returns those to listen on.
-// A head that names none closes them only if it is not from before they were given.
+// A head from before the stored ports were given only adds to them, since it may be old or of another branch.
 func (r *relayPorts) review(named []uint16, height uint64) []uint16 {
-	if !slices.Equal(named, r.ports) && (len(named) > 0 || height >= r.since) {
+	if height < r.since {
+		older := slices.DeleteFunc(slices.Clone(named), func(port uint16) bool { return slices.Contains(r.ports, port) })
+		return slices.Concat(r.ports, older)
+	}
+	if !slices.Equal(named, r.ports) {
 		r.ports, r.since = named, height
 		r.file.Save()
 	}
