@@ -268,6 +268,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskVouches(f.hear(link), m)
 	case *wire.Vouches:
 		f.onVouches(f.hear(link), m)
+	case *wire.MoreVouches:
+		f.onMoreVouches(f.hear(link))
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
 	case *wire.Fresh:

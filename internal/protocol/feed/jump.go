@@ -260,7 +260,7 @@ func (pl *puller) endJump(p *peer, overtaken bool) {
 			from := pl.State().Height()
 			err = pl.head.advance(p, next, nil)
 			if err == nil && from > 0 && len(revouched) == wire.MaxRevouched {
-				pl.askVouches(p, &wire.AskVouches{After: from})
+				pl.fetchVouches(p, from)
 			}
 		} else {
 			pl.guess = pl.State().Roster

@@ -36,6 +36,9 @@ type puller struct {
 	// guess is the State's roster with what an unfinished jump has fetched. It proves nothing.
 	guess roster.Roster
 
+	// skippedAfter is where the first jump of this run began that left vouches out, or 0.
+	skippedAfter uint64
+
 	pullPosted bool
 	// paused says that the last pull asked nobody, since what had come was yet to be handled.
 	paused bool
@@ -63,8 +66,7 @@ type pull struct {
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
-	// askedVouches is the request that it has yet to answer, or nil.
-	askedVouches *wire.AskVouches
+	vouching
 	// revouched came with its checkpoints. askedOwn is set while it owes an answer to AskOwn.
 	revouched []trust.Credential
 	askedOwn  bool

@@ -11,6 +11,7 @@ const MaxVouches = 64
 func init() {
 	define[AskVouches](32)
 	define[Vouches](MaxVouches << 8)
+	define[MoreVouches](8)
 }
 
 // A SealedVouch is a re-vouch, and the height that logged it.
@@ -54,3 +55,12 @@ func (*Vouches) Kind() Kind { return 249 }
 
 // Code implements codec.Value.
 func (m *Vouches) Code(c *codec.Coder) { codec.List(c, &m.List, MaxVouches) }
+
+// MoreVouches says that the sender has fetched vouches which its earlier answers lacked.
+type MoreVouches struct{}
+
+// Kind implements Message.
+func (*MoreVouches) Kind() Kind { return 250 }
+
+// Code implements codec.Value.
+func (*MoreVouches) Code(*codec.Coder) {}

@@ -172,3 +172,39 @@ func TestAMachineThatWasSignedAgainReachesAPeerWhoseSourceStoppedAtTheJump(t *te
 	f.awaitHead(sleeper)
 	f.talk(sleeper, peer)
 }
+
+func TestMachinesThatJumpBehindTheirRootGetTheVouchesThatItFetchesLater(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	depot, cutOff := slices.Clone(f.machines), f.net.State.Height()
+	sleeper, all := f.sleeperAmong(1100)
+	for _, m := range depot {
+		m.node.PowerOff()
+	}
+	f.commit(f.net.Remove(3, 1, cutOff, true))
+	f.signAgain(all)
+	f.churn(300)
+	f.world.Network = sim.Network{Delay: oneWay}
+	f.world.Partition([]*sim.Node{depot[2].node, depot[3].node}, []*sim.Node{f.replica})
+	// The replica stalls between the roots' jump and their vouches.
+	asked := false
+	f.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		if _, asks := m.(*wire.AskVouches); asks && to == f.replica {
+			asked = true
+		}
+		return true
+	}
+	for _, m := range depot {
+		m.powerCycle()
+	}
+	f.await(time.Minute, "a request for vouches", func() bool { return asked })
+	f.replica.Pause()
+	f.world.Run(2 * time.Second)
+	f.replica.Resume()
+	f.world.Run(10 * time.Second)
+	for _, n := range []*sim.Node{f.replica, depot[0].node, depot[1].node} {
+		n.PowerOff()
+	}
+	sleeper.powerCycle()
+	f.talk(sleeper, depot[3])
+}
