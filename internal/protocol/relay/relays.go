@@ -38,16 +38,23 @@ func (r *Relay) standByRelays() {
 		return
 	}
 	root := r.head && (r.config.Direct || r.chart.rank < smallDepot || r.reached(r.headSince+detourTime))
-	onDuty := root || r.count(func(t *tie) bool { return t.wanted && t.deputed }) > 0
+	deputy := r.count(func(t *tie) bool { return t.wanted && t.deputed }) > 0
+	onDuty := root || deputy
 	linked := onDuty && r.keepRelays(circuit.Ranked(r.feed.Sight(), r.depot))
 	r.rings.review(onDuty, linked)
-	switch {
-	case !root:
-	case r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0:
+	switch source := r.source(); {
+	case !onDuty:
+	case r.shutIn():
 		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
-	case r.replicaSaid != Reachable && r.count((*tie).leadsUp) == 0 && r.count(func(t *tie) bool { return t.supplies() && t.beat == replicaBeat }) > 0:
-		r.watchRelay(relayQuiet) // a relay that has lost power cannot tell the depot so
+	case r.replicaSaid != Reachable && (deputy || r.count((*tie).leadsUp) == 0) && source != nil && source.replica():
+		// A relay that has lost power cannot tell the depot so. High ranks may be many on one line, and have a slower beat.
+		r.watchRelay(max(relayQuiet, time.Duration(source.beat)*time.Second))
 	}
+}
+
+// shutIn reports whether the machine follows nothing outside its depot.
+func (r *Relay) shutIn() bool {
+	return r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0
 }
 
 // watchRelay asks one relay for a sign of life whenever that has been quiet for some time.
