@@ -19,8 +19,6 @@ const (
 	ringLife = 500 * time.Millisecond
 	// One link may bring ringRate rings a second, after the first ringBurst.
 	ringRate, ringBurst = 1000, 2000
-	// A deputy has deputyTime to reach a relay, which allows for several addresses that do not answer.
-	deputyTime = 2 * answerTime
 )
 
 // rings is the way from a relay to a machine that is called. A ring enters the depot at a machine that has a link to the relay,
@@ -29,7 +27,7 @@ const (
 //   - Others hang from it. It then gets the rings for machines that have no link to the parent.
 //   - As a deputy, it has reached a relay.
 //
-// A root that reaches no relay makes deputies of two machines below it. They link to the relays in its place, and pass rings up
+// A root that reaches no relay makes deputies of a few machines below it. They link to the relays in its place, and pass rings up
 // as well as down. So however long the relays are away, only a few machines of a depot dial them.
 type rings struct {
 	*Relay
@@ -42,10 +40,11 @@ type rings struct {
 	deputies map[node.Link]*rate.Limiter
 	// deputiesDue is when deputies are next chosen. It is zero while the machine lacks no relay.
 	deputiesDue time.Duration
+	rota        rota
 }
 
 func newRings(r *Relay) rings {
-	return rings{Relay: r, reports: map[node.Link]wire.RingReport{}, deputies: map[node.Link]*rate.Limiter{}}
+	return rings{Relay: r, reports: map[node.Link]wire.RingReport{}, deputies: map[node.Link]*rate.Limiter{}, rota: rota{turns: map[node.Link]turn{}}}
 }
 
 // children returns the links that higher machines of the depot keep to this one.
@@ -61,9 +60,11 @@ func (s *rings) review(onDuty, linked bool) {
 	dependants, children := s.feed.Dependants(), s.children()
 	maps.DeleteFunc(s.reports, func(link node.Link, _ wire.RingReport) bool { return !slices.Contains(dependants, link) })
 	maps.DeleteFunc(s.deputies, func(link node.Link, _ *rate.Limiter) bool { return !slices.Contains(children, link) })
+	maps.DeleteFunc(s.rota.turns, func(link node.Link, _ turn) bool { return !slices.Contains(dependants, link) })
 	switch {
 	case !onDuty || linked:
 		s.deputiesDue = 0
+		s.rota.restart(s.now)
 		s.depute(children, nil)
 	case s.deputiesDue == 0:
 		s.deputiesDue = s.now + detourTime + s.slack
@@ -73,6 +74,11 @@ func (s *rings) review(onDuty, linked bool) {
 	}
 	if s.deputiesDue != 0 {
 		s.reached(s.deputiesDue)
+		for _, link := range children {
+			if s.deputies[link] == nil && s.isVeteran(link) {
+				s.appoint(link)
+			}
+		}
 	}
 	relayed := linked || slices.ContainsFunc(children, s.hasRelay)
 	for _, t := range s.ties {
@@ -84,35 +90,6 @@ func (s *rings) review(onDuty, linked bool) {
 }
 
 func (s *rings) hasRelay(child node.Link) bool { return s.reports[child].Relayed }
-
-// chooseDeputies keeps those that have reached a relay, and draws others for the rest.
-func (s *rings) chooseDeputies(children []node.Link) []node.Link {
-	var proved, others []node.Link
-	for _, i := range s.env.Rand().Perm(len(children)) {
-		switch slot, _ := access.Member(children[i]); {
-		case s.chart.denied(slot):
-		case s.hasRelay(children[i]):
-			proved = append(proved, children[i])
-		default:
-			others = append(others, children[i])
-		}
-	}
-	ranked := slices.Concat(proved, others)
-	return ranked[:min(len(ranked), feed.Roots)]
-}
-
-// depute makes deputies of exactly the chosen children. Each must report anew, so one that has died is not chosen again.
-func (s *rings) depute(children, chosen []node.Link) {
-	for _, link := range children {
-		if slices.Contains(chosen, link) {
-			s.deputies[link], s.reports[link] = rate.NewLimiter(ringRate, ringBurst), wire.RingReport{Parent: s.reports[link].Parent}
-			node.Send(link, &wire.Depute{On: true})
-		} else if s.deputies[link] != nil {
-			delete(s.deputies, link)
-			node.Send(link, &wire.Depute{})
-		}
-	}
-}
 
 // deputed takes a parent's word that this machine is its deputy, or is so no longer.
 func (s *rings) deputed(by *tie, m *wire.Depute) {
@@ -128,6 +105,9 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	case *wire.RingReport:
 		if len(r.feed.Sight().Settings().Relays) > 0 && slices.Contains(r.feed.Dependants(), link) { // only then does a review forget it
 			r.rings.reports[link] = *m
+			if slot, member := access.Member(link); member && m.Relayed && r.rings.deputies[link] != nil {
+				r.rings.rota.succeeded(slot)
+			}
 		}
 	case wire.Ringer:
 		if limit := r.rings.deputies[link]; limit != nil && r.rings.allows(limit) {
@@ -142,6 +122,9 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 // Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents,
 // and a head that follows another depot looks again at whether it needs a replica.
 func (r *Relay) Serves(link node.Link) bool {
+	if _, known := r.rings.rota.turns[link]; !known && len(r.feed.Sight().Settings().Relays) > 0 {
+		r.rings.rota.turns[link] = turn{linkedAt: r.env.Uptime()}
+	}
 	untold := func(t *tie) bool { return t.below > 0 && t.answered && !t.reported.Parent }
 	detour := func(t *tie) bool { return t.far && t.use == followed }
 	if len(r.feed.Sight().Settings().Relays) > 0 && r.count(untold) > 0 || r.count(detour) > 0 && r.fromAbroad(link) {

@@ -148,3 +148,93 @@ func TestANameIsFoundThroughARelayWithoutTheCoordinator(t *testing.T) {
 		t.Fatalf("it found %v: %v", found, err)
 	}
 }
+
+func TestWhoeverKeepsADepotCallableNoticesThatTheRelayHasLostPower(t *testing.T) {
+	t.Parallel()
+	for name, rank := range map[string]int{"second root": 1, "deputy": 2, "alone at home": 16} {
+		t.Run(name, func(t *testing.T) {
+			w := newWAN(t, 35, 1)
+			caller, york, hub := w.leaf("leeds", "easy"), w.hidden("york", rank+1), w.relays[0]
+			if name == "alone at home" {
+				w.world.Partition(nodesOf(york[:rank]...), nodesOf(york[rank]))
+			} else {
+				w.shutIn(york[:rank])
+			}
+			w.world.Run(time.Minute)
+			w.churn(1)
+			w.world.Run(2 * time.Second)
+			hub.m.flush()
+			hub.m.node.PowerOff()
+			w.world.Run(time.Second)
+			hub.m.node.Restart()
+			w.await(8*time.Second, "a new link", func() bool { return hub.m.node.LinkedTo(york[rank].m.node) })
+			w.flows(caller, york[rank], 2*time.Second, "direct")
+		})
+	}
+}
+
+// shutIn leaves machines no way to the replica or the relays.
+func (w *wan) shutIn(sites []*site) {
+	w.world.Partition(nodesOf(sites...), append(nodesOf(w.relays...), w.replica))
+}
+
+// deputies follows who is a deputy, and who has told a parent that it has reached a relay.
+func (w *wan) deputies() (onDuty, relayed map[*sim.Node]bool) {
+	onDuty, relayed = map[*sim.Node]bool{}, map[*sim.Node]bool{}
+	w.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		switch m := message.(type) {
+		case *wire.Depute:
+			if onDuty[to] = true; !m.On {
+				delete(onDuty, to)
+			}
+		case *wire.RingReport:
+			relayed[from] = relayed[from] || m.Relayed
+		}
+		return true
+	}
+	return onDuty, relayed
+}
+
+func TestADepotsOnlyWayOutIsFoundAndRemembered(t *testing.T) {
+	t.Parallel()
+	for size, limit := range map[int]time.Duration{24: 45 * time.Second, 140: 90 * time.Second} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w := newWAN(t, 36, 1)
+			york := w.hidden("york", size)
+			office := york[size-5].m
+			_, relayed := w.deputies()
+			w.shutIn(slices.Delete(york, size-5, size-4))
+			w.await(limit, "the search", func() bool { return relayed[office.node] })
+			for _, off := range []time.Duration{time.Second, 25 * time.Second} {
+				w.world.Run(time.Second)
+				office.flush()
+				office.node.PowerOff()
+				w.world.Run(off)
+				clear(relayed)
+				office.node.Restart()
+				w.await(3*time.Second, "the deputy's return", func() bool { return relayed[office.node] })
+			}
+		})
+	}
+}
+
+func TestFewMachinesDialRelaysThatAreDown(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 37, 1)
+	secondRoot := w.hidden("york", 40)[1].m.node
+	onDuty, _ := w.deputies()
+	staysFew := func(when string) {
+		for range 12 {
+			w.world.Run(5 * time.Second)
+			delete(onDuty, secondRoot) // it dials in any case
+			if len(onDuty) > 4 {
+				t.Fatalf("%s there are %d deputies", when, len(onDuty))
+			}
+		}
+	}
+	w.relays[0].m.node.PowerOff()
+	staysFew("while the roots have a replica")
+	w.replica.PowerOff()
+	w.world.Run(time.Minute)
+	staysFew("after each machine has had a turn")
+}
