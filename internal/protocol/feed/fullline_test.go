@@ -7,6 +7,8 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/fetch"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 // On a full line any one stream stalls for seconds, and every contact is ahead.
@@ -35,4 +37,30 @@ func TestAContactOnAFullLineLeavesTheHeadToTheDepotsDownloadForAWhile(t *testing
 		t.Error("a second copy crossed the line")
 	}
 	w.awaitHead(leaf, fetch.Limit)
+}
+
+func TestALateContactOnAFullLineIsNotToldOfEveryBlock(t *testing.T) {
+	w := newWorld(t, 3)
+	ahead, late := w.source(), w.source()
+	late.Distance = 300 * time.Millisecond
+	late.Link(ahead, feed.Patient)
+	w.Run(3 * time.Second)
+	marks := 0
+	w.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		_, mark := m.(*wire.Have)
+		if mark && to == late.Node {
+			marks++
+		}
+		return mark
+	}
+	for range 20 {
+		w.rotate(1)
+		w.offer(ahead)
+		w.Run(200 * time.Millisecond)
+	}
+	if marks != 1 {
+		t.Errorf("it was told of %d heads", marks)
+	}
+	w.Intercept = nil
+	w.awaitHead(late, 2*fetch.Limit)
 }

@@ -43,7 +43,7 @@ func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
 	height := ps.State().Height()
 	batches := map[uint64]*batch{}
 	for _, p := range ps.peers {
-		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(&p.Peer) {
+		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || ps.knowsItIsLate(p) || !chosen(&p.Peer) {
 			continue
 		}
 		var b *batch
@@ -55,6 +55,12 @@ func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
 		}
 		ps.pushTo(p, b)
 	}
+}
+
+// knowsItIsLate reports whether a passing peer behind a full router has yet to reach the last head of which it was told.
+// A late depot has hundreds of such links, and each would be told of every block.
+func (ps *pusher) knowsItIsLate(p *peer) bool {
+	return !p.Standing() && !ps.inAuthority(p) && p.toldHeight > p.Height && p.Link.RoundTrip() >= fullTrip
 }
 
 // A batch is all the blocks that some followers lack.

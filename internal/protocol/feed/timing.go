@@ -17,6 +17,8 @@ const (
 	FirstRanks, rankStep = 16, time.Second
 	// A round trip has stood in a queue if it takes longPath, and longQueue more than is usual.
 	longPath, longQueue = 350 * time.Millisecond, 250 * time.Millisecond
+	// One of fullTrip has met a full router, through which a stream gets about one packet in that time.
+	fullTrip = 500 * time.Millisecond
 
 	// Blocks or a denial of more than bulkBytes cost an uplink more than a link's handshake does.
 	bulkBytes = 2 << 10

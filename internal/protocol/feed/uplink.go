@@ -93,6 +93,12 @@ func (st *station) BehindDownload(roundTrip time.Duration) bool {
 	return roundTrip >= longPath && st.Downloading()
 }
 
+// Choked reports whether a link is too slow for a page that only stands in for the blocks between two heights.
+// The page would come after its contact has given up, and would take the line from the download that ends the need for all pages.
+func Choked(link node.Link, from, to uint64) bool {
+	return link.RoundTrip() >= fullTrip && !far(from, to)
+}
+
 // crosses reports whether what a peer sends is thought to come over this machine's uplink.
 func (st *station) crosses(p *peer) bool {
 	mate, _ := st.mate(p)

@@ -236,12 +236,15 @@ func (s *Session) supersedes(a *answer) bool {
 }
 
 // declineOutdated spares a caller its wait, if its roster is from before this machine's last rotation.
+// Where silence would hold links back, a caller that knows neither fingerprint gets what a busy machine tells anybody.
 func (m *Meetings) declineOutdated(call []byte) []byte {
-	if m.previous == [16]byte{} {
-		return nil
+	if m.previous != [16]byte{} {
+		if in := m.party.ReadCall(call, m.previous); in != nil {
+			return in.Decline(greeting.UseLink)
+		}
 	}
-	if in := m.party.ReadCall(call, m.previous); in != nil {
-		return in.Decline(greeting.UseLink)
+	if m.soleWay() {
+		return m.party.Decline(m.fingerprint, greeting.IDOf(call), greeting.Busy)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type stallingHost struct {
 	onProbe  func(netip.AddrPort, []byte)
 	response []byte
 	stalled  time.Duration
+	// trip is how long a knock takes.
+	trip time.Duration
 }
 
 func newPair(t *testing.T) *pair {
@@ -59,6 +61,8 @@ func (p *pair) SendDatagram(_ lane.Origin, datagram []byte)         { p.sent = a
 func (h *stallingHost) AcceptProbes(f func(netip.AddrPort, []byte)) { h.onProbe = f }
 func (h *stallingHost) SendProbe(_ netip.AddrPort, probe []byte)    { h.response = probe }
 func (h *stallingHost) Uptime() time.Duration                       { return h.Env.Uptime() + h.stalled }
+
+func (h *stallingHost) Knock(_ string, done func(bool)) { h.After(h.trip, func() { done(true) }) }
 
 func (p *pair) Expects(greeting.Caller) bool {
 	p.host.stalled += p.stall
@@ -129,5 +133,33 @@ func TestACalleeTakesNoMoreCallsWhileConfirmsQueueBehindItsOtherWork(t *testing.
 	p.world.Run(time.Second)
 	if p.isBusy() {
 		t.Error("it stays busy")
+	}
+}
+
+func TestCallsThatAreLostOnASlowPathAreRepeatedBeforeALinkIsDue(t *testing.T) {
+	for _, trip := range []time.Duration{700 * time.Millisecond, time.Minute} {
+		p := newPair(t)
+		p.host.trip = trip
+		call := p.call()
+		for p.world.Elapsed() < time.Minute && call.Lead() > 0 {
+			p.world.Run(call.Lead())
+		}
+		if took := p.world.Elapsed(); took < 3*time.Second || took > 3500*time.Millisecond || len(p.sent) != 5 {
+			t.Errorf("at a round trip of %v, a link was due after %v and %d Calls", trip, took, len(p.sent))
+		}
+	}
+}
+
+func TestACallForAForgottenFingerprintTurnsToALinkInOneRoundTrip(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	p.host.onProbe(farEnd, p.sent[0]) // the machine stands in for a callee with another fingerprint
+	p.meetings.Take(lane.Origin{From: netip.MustParseAddrPort("127.0.0.3:1")}, p.host.response, func() {})
+	if call.Lead() == 0 {
+		t.Error("a Decline from another address ended the Call")
+	}
+	p.meetings.Take(lane.Origin{From: farEnd}, p.host.response, func() {})
+	if call.Lead() != 0 {
+		t.Errorf("the link has %v to wait", call.Lead())
 	}
 }

@@ -351,9 +351,10 @@ func (c *contact) swapProofs() {
 	if c.swapped || gate.ByDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
-	if c.swapped = true; ours < theirs {
+	choked := feed.Choked(c.link, min(ours, theirs), max(ours, theirs))
+	if c.swapped = true; ours < theirs && (!choked || !a.feed.Downloading()) {
 		a.feed.AskProof(c.link, slot)
-	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
+	} else if ours > theirs && !choked && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true
 		access.HandOver(c.link, min(theirs, a.feed.Height(c.link)), theirs) // it may not have taken all that it was sent
 	}

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
 
@@ -70,4 +71,64 @@ func TestAMachineThatStaysFarBehindDoesNotFetchPagesForEveryBlock(t *testing.T) 
 	}
 	f.commit(f.net.Revoke(0, revoked.keys)) // with no denial
 	f.await(5*time.Second, "the revocation", func() bool { return len(m.Status().Peers) == 0 })
+}
+
+// farApart returns two machines at the round trip of a full router, and counts the pages that the first is sent.
+func farApart(t *testing.T, passes func(wire.Message) bool) (f *fleet, late, other *machine, pages *int) {
+	f, pages = newFleet(t, 1, 1), new(int)
+	late, other = f.machines[0], f.enrol(0, "south", 1)[0]
+	f.world.Run(10 * time.Second)
+	late.node.Distance = 300 * time.Millisecond
+	f.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		if front, is := m.(*wire.Front); is && to == late.node {
+			*pages += len(front.Pages)
+		}
+		return to != late.node || passes(m)
+	}
+	return f, late, other, pages
+}
+
+func TestAMachineOnAFullLineAsksForNoPageBesideItsDepotsDownload(t *testing.T) {
+	f, late, rotated, pages := farApart(t, func(wire.Message) bool { return true })
+	late.node.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
+	for range 20 {
+		f.net.Enrol(0, "absent", 50)
+	}
+	f.publish()
+	f.awaitHead(rotated)
+	f.rotate(rotated)
+	f.world.Run(2 * time.Second)
+	_ = f.reach(rotated, late.Status().Address)
+	if *pages > 0 || late.atHead() {
+		t.Errorf("%d pages crossed the line; the download is over: %t", *pages, late.atHead())
+	}
+	f.await(time.Minute, "the head", late.atHead)
+	f.talk(rotated, late)
+}
+
+func TestAMachineOnAFullLineIsNotHandedItsPageByEachCaller(t *testing.T) {
+	f, late, caller, pages := farApart(t, func(m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Blocks, *wire.Checkpoints, *wire.Proof, *wire.Receipt:
+			return false
+		}
+		return true
+	})
+	for range 20 {
+		f.net.Enrol(0, "absent", 1)
+	}
+	f.publish()
+	late.Rotate(func(agent.Rotation, error) {})
+	f.world.Run(5 * time.Second)
+	if err := f.reach(caller, late.Status().Address); *pages > 0 || err == nil {
+		t.Errorf("%d pages crossed the line, and the call gave %v", *pages, err)
+	}
+	// The path may be slow by nature, and the caller all that the machine can reach.
+	f.world.Partition([]*sim.Node{late.node}, []*sim.Node{f.replica})
+	late.node.PowerOff()
+	f.world.Run(10 * time.Second)
+	f.world.Intercept, caller.node.Sheds = nil, func() bool { return true }
+	late.node.Restart()
+	f.world.Run(5 * time.Second)
+	must(f.reach(caller, late.Status().Address))
 }
