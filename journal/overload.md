@@ -1,7 +1,7 @@
 # What an overloaded fleet spends its time on
 
 This continues [peak.md](peak.md). The loops that were removed are in [the chunks' page](bugs/bug-review-2-late-machines-draw-copies.md), [the evidence's](bugs/bug-K31-evidence-starves-replay.md) and [the calls'](bugs/bug-review-4-one-slow-callee-mutes-a-machine.md).
-**The bytes no longer run away. The peaks still break P6, and a starved host still breaks P2.**
+**The bytes no longer run away, and a full line clears while the load goes on. The peaks still break P6, and a starved host still breaks P2.**
 
 ## Method
 
@@ -70,10 +70,11 @@ A temporary patch logged every frame, datagram and dial, and each line's queue. 
 | Its Confirm, behind thousands of others | [Fixed](bugs/bug-K34-slow-calls-fill-the-line.md) |
 | A line on which every contact fetched the head again | [Fixed](bugs/bug-K34-contacts-fetch-the-head-again.md) |
 | The late timer of a survey | [Fixed](bugs/bug-K32-survey-waits-for-a-late-timer.md) |
-| Lost datagrams, then a link, and a page of 10 kB because its depot lacked a rotation | Open |
+| Lost datagrams, then a link, and a page of 10 kB because its depot lacked a rotation | [Narrowed](bugs/bug-K34-contacts-send-a-late-depot-pages.md) |
+| An Answer, from a callee that could not open the Call | [Fixed](bugs/bug-K32-outdated-caller-gets-silence.md) |
 
 These runs are at full size, on a quiet host of 32 cores. The scenarios with fewer cores ran side by side. All kept P1 to P5.
-Two runs in which the cores waited over 100 s for the hardware are in brackets. The builds differ by the last of these fixes, and those marked * also had the attempt at K36 that is described below.
+Two runs in which the cores waited over 100 s for the hardware are in brackets. The builds are from before the last two rows, and those marked * also had the attempt at K36 that is described below.
 
 | Scenario | Cores | Checks of P6 broken | Of | Before, on 32 cores |
 |---|---|---|---|---|
@@ -84,7 +85,14 @@ Two runs in which the cores waited over 100 s for the hardware are in brackets. 
 | `backlog-then-burst` | 16 to 20 | (757), 554, 1,145, 871* | 12,740 | 19% |
 | `rush-small` | 32 | 4,583, 8,393, (22,085), 4,637* | 75,807 | 14%, 7% |
 
-Only `backlog-then-burst` has clearly gained.
+The fixes of the last two rows were compared with f99a48c4 alternately, on 20 and 12 cores of a quiet host. Every run kept P1 to P5.
+
+| Scenario | Build | Checks of P6 broken | The last late exchange of the load was due by | Slowest update, s |
+|---|---|---|---|---|
+| `backlog-then-burst` | Before | 767, 766, 646 | 60 s, when the load stops | 49, 62, 54 |
+| | After | 87, 240, 327 | 32, 44, 40 s | 28, 35, 38 |
+| `full-uplink` | Before | 52, 75, 56 | 36, 32, 32 s | 13, 12, 12 |
+| | After | 57, 51, 57 | 32 s | 13, 12, 12 |
 
 ## Does the load fit?
 
@@ -94,17 +102,36 @@ In the traces a first exchange costs a line about 1.3 kB each way. A payload is 
 The 100 machines that are revoked at 30 s each send 50 payloads a second from 24.9 s on. About 48 of those transfers cross that line, which is 355 kB/s more.
 In the three undisturbed runs, no exchange that was due after 32 s was late. So all is well within 5 s of the overload's end.
 
-**`backlog-then-burst` fits, so its late calls are a bug that is still open.** The line carries 500 kB/s, and its 75 exchanges a second take 100.
-From 18 s on, about 130 transfers of 14 payloads a second add 275, and those that wait for the dead signers about 40. That is 83%, before the blocks of the backlog.
-Once the burst is saved, the load needs a quarter of the line. Yet calls stay late until the load stops at 60 s, nearly all of them to or from that depot.
-In the traces, the full router loses datagrams, so calls become links. The depot's one download gets no more of the line than any of those links, so the depot stays behind, and its contacts need pages.
+**`backlog-then-burst` has no room from 18 s until its burst is enforced, at 28 to 31 s.** It was traced with 1,800 machines, the full load and the same line of 500 kB/s.
+From 20 to 24 s the largest depot offers that line 340 to 370 kB/s each way in payloads and pings, and about 120 in the datagrams of contacts. The router's queue grows from 18 s on, before any contact has turned to a link.
+An earlier estimate of 83% left out the payloads that each exchange repeats every 0.2 s.
+**Afterwards the load fits, and two runs of three had late calls more than 5 s later. That part is a bug, and is open.** The depot's download gets 3 kB/s a stream until the queue has gone, and until then its calls to and from rotated machines fail.
 
-**`rush-small` probably does not fit the lab while the fleet catches up.** Nearly every late exchange goes to the machine that gets 1,460 calls a second.
-At [0.87 ms each](contact-in-datagrams.md) that machine needs 1.3 cores. It shares a process of about three with some 1,200 others, of which three in ten are catching up. Its actual share was not measured.
-The catching up ends at 5.6 to 8.6 s. In the undisturbed runs, 0, 238 and 2 exchanges that were due after 12 s were late, and none after 16 s. So recovery within 5 s is not shown for every run.
+**`rush-small` does not fit the lab while the fleet catches up.** Nearly every late exchange goes to the machine that gets 1,460 calls a second. At [0.87 ms each](contact-in-datagrams.md) that machine needs 1.3 cores.
+It shares a process of about three with some 1,200 others, of which three in ten are catching up.
+In a trace at a fifth of the size, on seven cores of a busy host, its Confirms waited 1.4 to 2 s in a queue of up to 380. So it served about 190 a second of 290. All 166 late exchanges were due in the first 6 s.
+Two things made more work there. Callers dialled while their Confirms waited, and callers with old rosters got no answer. The first now wait longer, and the second are declined. The scenario was not run again.
+At full size the catching up ended at 5.6 to 8.6 s, and 0, 238 and 2 exchanges that were due after 12 s were late. So recovery within 5 s is not shown for every run.
 
-**`peak-fifth`** uses about 70% of the host over its 80 s. All but one of its late exchanges were due in the first 4 s, while 2,400 machines catch up, or from 24 to 36 s, when 2,500 restart and 1,000 join.
-The need of those seconds was not measured, and those calls were not traced.
+**`peak-fifth` does not fit 32 cores in its first 4 s, or from 26 s to about 39 s.** All but one of its late exchanges were due in the first 4 s, or from 24 to 36 s.
+Its events were run one at a time with 400 machines and the full roster, and the workers' processor time was multiplied by 20. That is one run on a busy host, which probably overstates each cost.
+
+| Work | Core-seconds at full size |
+|---|---|
+| 2,480 machines catch up, at 38 ms each | 95 |
+| 2,500 restart, at 22 ms each | 54 |
+| 1,000 join | 36 |
+| Every machine verifies those joins, by [an estimate](peak.md#what-the-load-must-cost) | 70 |
+| Every machine takes the 180 concurrent updates | 120 |
+
+The exchanges take 5 cores, and the steady updates an estimated 6. The other 21 need 4.5 s for the first row, and 13 s for the rest, which all begin within 2 s.
+In a trace with 1,200 machines on seven cores, 48 of 74 late exchanges were due from 27 to 30 s. Each step of a call then waited 0.5 to 2 s for the processor, and newcomers waited up to 6 s before their first Call. No loop was found.
+
+## An attempt at K30
+
+Each machine was allowed four unfinished contacts to one other depot, and an unanswered one gave up its place after 1.5 s. `TestW5NewsWaitsBehindAnUnboundedQueue` then kept its limits, where its denial had taken 21 s.
+But a machine with traffic for 40 switched-off machines of a depot did not reach a running one there in a minute, where it had taken 0.1 s. Fair turns would still take 15 s. The change was dropped.
+Until the first answer, a depot that is mostly off looks the same as one behind a long queue. Pacing only after a slow answer was not tried.
 
 ## An attempt at K36
 
@@ -116,5 +143,8 @@ so `TestW2ADownloadThatHasBegun…` failed, and with a cap of 2 s both tests did
 
 - A replica still drops a poll's answers once a signer's link holds 4 MiB. The answers of 40,000 machines are about 3 MB.
 - A root still queues up to 2 MiB of a poll's answers ahead of its own requests.
-- review-5's waves, and review-6's hedges and pings by each peer's own pace, are unchanged.
+- review-5's waves are unchanged. In the trace of `peak-fifth`, callers with newer fingerprints took about 25 machines a second out of their turns at most, for 4 s each. That is under a tenth of the fleet. Its other causes were not measured.
+- review-6's hedges and pings do not go by each peer's own pace.
+- A roster's patch counts as small, so on a full line many machines fetch it at once. One traced depot took about 20 copies of 28 kB in 10 s. Its newcomers each fetched a whole roster from a signer, too.
+- While the signers are down, a depot's overdue machines open 20 to 40 links a second to compare denials and to answer hails.
 - A parent that has jumped has no blocks, so its children jump too: about 700 short jumps in the last traced run.
