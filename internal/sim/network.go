@@ -138,15 +138,25 @@ func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) nod
 		p.world.After(p.lead()+2*far, func() { l.stirred = p.world.now }) // TCP's answer
 	}
 	p.world.After(p.lead()+3*p.world.latency()+4*p.node.distanceTo(to), func() { l.connect(address, peer) })
-	p.world.After(p.lead()+dialTimeout, l.expireDial)
+	limit := dialTimeout
+	if p.patient {
+		limit *= 2
+	}
+	p.world.After(p.lead()+limit, func() { l.expireDial(limit) })
 	return l
 }
 
-func (l *link) expireDial() {
+func (p *process) Patiently(dial func()) {
+	p.patient = true
+	dial()
+	p.patient = false
+}
+
+func (l *link) expireDial(limit time.Duration) {
 	switch {
 	case l.other != nil:
-	case l.Silence() < dialTimeout:
-		l.world.After(dialTimeout-l.Silence(), l.expireDial)
+	case l.Silence() < limit:
+		l.world.After(limit-l.Silence(), func() { l.expireDial(limit) })
 	default:
 		l.abort(ErrTimeout)
 	}

@@ -23,6 +23,8 @@ type process struct {
 	accept node.Handler
 	probes func(netip.AddrPort, []byte)
 	links  []*link
+	// patient is set during Patiently.
+	patient bool
 
 	paused bool
 	held   []func() // the callbacks that fell due during a pause or a block

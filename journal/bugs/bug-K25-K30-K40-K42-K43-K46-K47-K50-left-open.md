@@ -27,9 +27,7 @@ The test is `TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials`.
 Without one, the mover and the caller must pick the same running third machine from the roster alone. Any fixed number of keepers can be off, so both would have to walk
 the roster until some answer, and every call to a machine that is only off would pay for that walk. The script is `machines/moved-while-all-keepers-are-off`.
 
-**K47: at a round trip of 5 s, peers pass on no revocation.** Denials cross on links, and a dial is given up after 5 s of silence, so no link opens at all.
-A longer limit would let strangers hold handshakes for longer. The other way is to carry denials and heads inside the tunnel.
-`TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears` shows it at 6 s.
+**K47: at a round trip of 5 s, peers pass on no revocation.** [A dial after a hail now waits longer](bug-K47-no-revocation-at-a-long-round-trip.md).
 
 **K30: a router that queues seconds of handshakes delays a denial.** The handshakes are those of many machines, so they would have to share an estimate of the line's queue and pace their dials by it.
 The test is `TestW5NewsWaitsBehindAnUnboundedQueue`.

@@ -89,10 +89,25 @@ func (h *Host) admit(conn net.Conn) {
 	}
 }
 
+// Patiently implements node.Env.
+func (h *Host) Patiently(dial func()) {
+	h.patient = true
+	dial()
+	h.patient = false
+}
+
+// patience is how long a link that is opening may be silent.
+func (h *Host) patience(patient bool) time.Duration {
+	if patient {
+		return 2 * h.config.Limits.Handshake
+	}
+	return h.config.Limits.Handshake
+}
+
 // Dial implements node.Env.
 func (h *Host) Dial(address string, peer trust.PublicKey, handler node.Handler) node.Link {
-	ctx, cancel := context.WithTimeout(context.Background(), h.config.Limits.Handshake)
-	l := &link{host: h, handler: handler, cancelDial: cancel}
+	ctx, cancel := context.WithTimeout(context.Background(), h.patience(h.patient))
+	l := &link{host: h, handler: handler, patient: h.patient, cancelDial: cancel}
 	l.stir()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -152,7 +167,7 @@ func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) e
 }
 
 func (l *link) newTransport(conn net.Conn) *transport {
-	return &transport{Conn: conn, host: l.host, link: l, latest: time.Now().Add(handshakeSteps * l.host.config.Limits.Handshake)}
+	return &transport{Conn: conn, host: l.host, link: l, patience: l.host.patience(l.patient), latest: time.Now().Add(handshakeSteps * l.host.config.Limits.Handshake)}
 }
 
 // handshake opens the link and starts its reader.
@@ -171,6 +186,8 @@ func (t *transport) handshake(want trust.PublicKey) error {
 			}
 			return nil, nil
 		}
+		t.patience = t.host.patience(true) // the caller's dial may be patient
+		t.stir()
 		stream = tls.Server(t, config)
 	} else {
 		if c := t.host.claimTo(sockets.AddrPort(conn.RemoteAddr())); c != claimNothing {

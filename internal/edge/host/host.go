@@ -72,6 +72,7 @@ type Host struct {
 	waiting  waitingRooms
 	lent     map[*byte]bool // the large frames that this round has sent to strangers
 	held     []*link        // whose frames leave when the running callback returns
+	patient  bool           // during Patiently
 	asker    *link          // whose message is being handled
 
 	probesIn, probesOut atomic.Int32 // waiting to be handled or sent

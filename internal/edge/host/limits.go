@@ -26,7 +26,8 @@ type Limits struct {
 	// Of the frames that wait, one address's count as half of it at most.
 	Intake int
 	// Handshake is how long a link that is opening may be silent. The default is 5 s.
-	// It must be open after handshakeSteps times that.
+	// That doubles for a patient dial, and for a caller whose greeting has been answered.
+	// It must be open after handshakeSteps times Handshake.
 	Handshake time.Duration
 	// Stall is how long a write, a half-sent frame or the first frame of an
 	// accepted link may keep the Host waiting. The default is 20 s.

@@ -19,6 +19,7 @@ import (
 type link struct {
 	host     *Host
 	accepted bool
+	patient  bool         // it was dialled during Patiently
 	source   netip.Addr   // of an accepted link
 	heard    atomic.Int64 // uptime at the last frame
 	// stirred is the uptime at the last bytes, or else at the dial. arriving is set while they are part of a frame.

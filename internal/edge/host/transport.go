@@ -23,6 +23,8 @@ type transport struct {
 	// greeting is what the lobby has read and TLS has not. hasTurn is set while that is answered, and queued if others wait.
 	greeting        []byte
 	hasTurn, queued bool
+	// patience is how long the handshake may be silent.
+	patience time.Duration
 	// latest is when the handshake must be over, however much of it keeps arriving.
 	latest time.Time
 	// spokeAt is when its first flight was sent, a round trip before the handshake ends.
@@ -71,7 +73,7 @@ func (t *transport) Read(p []byte) (int, error) {
 // stir notes a sign of life, which gives a handshake more time.
 func (t *transport) stir() {
 	if t.link.stir(); t.reader == nil {
-		_ = t.SetDeadline(time.Now().Add(min(t.host.config.Limits.Handshake, time.Until(t.latest)))) // a broken socket fails its next use
+		_ = t.SetDeadline(time.Now().Add(min(t.patience, time.Until(t.latest)))) // a broken socket fails its next use
 	}
 }
 

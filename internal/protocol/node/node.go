@@ -51,6 +51,8 @@ type Env interface {
 	// must prove that key. The link accepts frames at once; h then gets
 	// Opened, or Closed if the attempt fails or is silent for a few seconds.
 	Dial(address string, peer trust.PublicKey, h Handler) Link
+	// Patiently calls dial, whose dials may be silent for twice as long, and so bear twice the round trip.
+	Patiently(dial func())
 	// Nest opens a link whose bytes the node itself carries, inside another link. With a handler
 	// it is like Dial. Without one it is the answering end, which goes to Accept's handler, and the Link is nil.
 	Nest(nesting Nesting, peer trust.PublicKey, h Handler) (Link, Inlet)

@@ -15,6 +15,14 @@ import (
 // at once to one depot, whose line may be full, and maxVisits in all, for the hub's own.
 const maxVisits, maxVisitsToDepot = 16, 3
 
+// longestRoundTrip is what a patient dial bears. It is twice what WireGuard's own handshake does.
+const longestRoundTrip = 2 * answerTime
+
+// lingers reports whether a patient dial has been silent for so long that its peer probably cannot be dialled. It goes on, but takes no other's turn.
+func (t *tie) lingers() bool {
+	return t.patient && !t.answered && (t.link.Silence() >= answerTime || t.quick && t.link.Silence() >= trialTime)
+}
+
 // hails evens out two peers of which one is cut off. A live tunnel makes no new contact, and perhaps only one
 // of its ends can dial the other. So both ping, and whichever is answered with a different mark dials.
 // Each also tells the other its mark through the tunnel, which stands in for an answer that does not come.
@@ -96,7 +104,7 @@ func (s *hails) compare(h *hail, theirs wire.SyncSummary) {
 	switch behind := theirs.Height < own.Height || theirs.Height == own.Height && theirs.Denials != own.Denials && !onlyLate; {
 	case !behind && !h.ahead && theirs != own:
 		h.ahead = true
-		s.pings.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: !h.quick}, mate: h.depot == s.depot}, theirs)
+		s.pings.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: true, quick: h.quick}, mate: h.depot == s.depot}, theirs)
 	case behind && !h.behind:
 		if h.behind, h.visitAt = true, s.env.Uptime()+s.feed.RankWait(); !slices.Contains(s.waiting, h) {
 			s.waiting = append(s.waiting, h)
@@ -111,7 +119,7 @@ func (s *hails) compare(h *hail, theirs wire.SyncSummary) {
 func (s *hails) visit() {
 	visits, toDepot := 0, map[roster.Depot]int{}
 	for _, t := range s.ties {
-		if t.hail != nil && t.use == trial {
+		if t.hail != nil && t.use == trial && !t.lingers() {
 			visits++
 			toDepot[t.hail.depot]++
 		}
@@ -127,7 +135,7 @@ func (s *hails) visit() {
 		}
 		visits++
 		toDepot[h.depot]++
-		s.try(candidate{address: h.address.String(), hail: h, patient: !h.quick})
+		s.try(candidate{address: h.address.String(), hail: h, patient: true, quick: h.quick})
 		return true
 	})
 	if len(s.waiting) > 0 && s.timer == nil && !s.stopped {

@@ -31,8 +31,9 @@ type candidate struct {
 	newcomer bool
 	// hail is set for a peer that is visited because of one.
 	hail *hail
-	// patient marks one that is known to be running, perhaps at a long round trip. Each step of its handshake has answerTime.
-	patient bool
+	// patient marks one that is known to be running, perhaps at a long round trip. Each step of its handshake has longestRoundTrip.
+	// Quick says that it has answered a ping within pingTime.
+	patient, quick bool
 	// origin is set for a lead of the search.
 	origin Origin
 	// question, if set, is sent in place of starting the feed.
@@ -251,7 +252,12 @@ func (l *Links) dial(to candidate) *tie {
 	wait = min(wait*time.Duration(1+l.count((*tie).slow)), crowdedHedge)
 	now := l.env.Uptime()
 	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedge: node.Jitter(l.env, wait, 2*wait)}
-	t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t)
+	dial := func() { t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t) }
+	if to.patient {
+		l.env.Patiently(dial)
+	} else {
+		dial()
+	}
 	if to.question != nil {
 		node.Send(t.link, to.question)
 	}

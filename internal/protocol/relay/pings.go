@@ -136,7 +136,7 @@ func (g *pings) tryStranger() {
 	}
 }
 
-func (t *tie) followsOnTrial() bool { return t.use == trial && t.beat != 0 }
+func (t *tie) followsOnTrial() bool { return t.use == trial && t.beat != 0 && !t.lingers() }
 
 // tryCaller lists a caller for a first roster, in case the replicas do not give the machine its place first.
 func (g *pings) tryCaller(from netip.AddrPort) {

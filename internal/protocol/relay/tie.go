@@ -149,7 +149,7 @@ func (t *tie) judge() {
 		return
 	case t.trialEnd != 0 && t.slow() && !l.reached(min(t.heard()+trialTime, t.since+longRest)):
 		return // its handshake is getting on
-	case t.patient && !t.answered && !l.reached(min(t.heard()+answerTime, t.since+longRest)):
+	case t.patient && !t.answered && !l.reached(min(t.heard()+longestRoundTrip, t.since+longRest)):
 		return
 	case delivered > t.delivered && !l.feed.KeepsUp(l.Source(), t.link):
 		t.delivered, t.usefulAt = delivered, l.now

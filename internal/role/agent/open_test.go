@@ -48,5 +48,13 @@ func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {
 	office.node.Distance, office.node.Sheds, till.node.Sheds = roundTrip/2, nil, nil
 	hail(till, office)
 	f.world.Run(10 * roundTrip)
-	expectFailure(t, f.send(stolen, till), "the revoked machine still talks")
+	if f.send(stolen, till) {
+		t.Error("the revoked machine still talks")
+	}
+}
+
+func TestAHailEvensOutTwoPeersAtRoundTripsThatOnlyAPatientDialBears(t *testing.T) {
+	for _, slowDatagrams := range []bool{true, false} {
+		evenOutSlowly(t, slowDatagrams, 5*time.Second, 6*time.Second, 9*time.Second)
+	}
 }
