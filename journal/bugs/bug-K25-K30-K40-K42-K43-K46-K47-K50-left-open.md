@@ -20,7 +20,7 @@ from a quiet network until a beat is missed. So P6's 5 s needs faster beats belo
 Half of a2454cdd's fix was tried: the third and fourth machines asked for a beat each second. Calls to the third then took under 5 s, but calls to the fifth and seventh still took 9 to 11 s,
 since those still hung from the frozen roots. The other half has the new root dial the callee, on a new kind of link. The trial was undone.
 A second trial worked. The third machine kept links to the relays, shouted denials, and told each callee by datagram to test its parents. In simulated depots of 8 and 130, calls then took at most 3.1 s and denials 0.8 s.
-But that idle machine is no root and pays for the links, which T5 forbids, and relays hold half as many links again. So it was not kept.
+But that idle machine is no root and pays for the links, which T5 forbids, and relays hold half as many links again. Three tests of relayed calls also failed, two of them on the extra links. So it was not kept.
 The test is `TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials`.
 
 **K43: a liar fills the flood of questions to the signers.** [Machines now sign their questions](bug-K43-liar-fills-the-flood-of-questions.md).
