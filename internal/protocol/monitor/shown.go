@@ -70,6 +70,10 @@ func (w *Witness) OnCheckpoints(p *neighbour.Peer, m *wire.Checkpoints) {
 		w.compareEpochs(m.Checkpoints)
 		return
 	}
+	if removedBelow(&trail, p.Link.Peer()) {
+		w.links.Of(p).doubtedUntil = w.table.Env.Uptime() + doubtFor
+		return
+	}
 	if w.shown == nil {
 		w.stuckSince = w.table.Env.Uptime()
 		w.table.Env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", w.table.State().Height(), "by", p.Link.Remote())
@@ -83,6 +87,14 @@ func (w *Witness) OnCheckpoints(p *neighbour.Peer, m *wire.Checkpoints) {
 	if w.config.Outrun != nil {
 		w.config.Outrun()
 	}
+}
+
+// removedBelow reports whether a key is that of a signer which was removed before a trail's head. It may read neither
+// that head's block nor its roster, so a server that took the head from it could neither catch up nor recover.
+func removedBelow(trail *trust.Trail, key trust.PublicKey) bool {
+	before := trail.Back(trail.Height() - 1)
+	_, wasSigner := before.Authority().Find(key)
+	return wasSigner && !before.Authority().Lists(key)
 }
 
 // compareEpochs looks for a fork at the first of some checkpoints that opened no epoch of ours.
