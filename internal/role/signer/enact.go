@@ -32,12 +32,18 @@ func (e *enactment) stopTimer() {
 	}
 }
 
+// stop ends the effort, and leaves those who wait waiting.
+func (e *enactment) stop() {
+	e.stopTimer()
+	e.change.cancel()
+	*e = enactment{waiters: e.waiters}
+}
+
 // end stops the effort and tells those who wait.
 func (e *enactment) end(receipt ledger.Receipt, err error) {
 	waiters := e.waiters
-	e.stopTimer()
-	e.change.cancel()
-	*e = enactment{}
+	e.waiters = nil
+	e.stop()
 	retry.Tell(waiters, receipt, err)
 }
 

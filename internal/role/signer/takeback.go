@@ -291,7 +291,11 @@ func (s *Signer) CommitDiscard(p *proposal.Proposal, plan []trust.Discard) error
 		return nil
 	}
 	h.discarded, h.approvedBehind = true, false
-	h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
+	if s.missing(h) == 0 {
+		h.stop() // the other signers go on, so those who wait are told how it ends
+	} else {
+		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
+	}
 	s.saveProposal(h)
 	s.discountHeld()
 	return nil
