@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -197,14 +198,27 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 		return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])
 	})
 	if errors.Is(err, ledger.ErrLost) && opening.Fulfils(h.Change) {
-		return ledger.Receipt{Head: s.state().Head()}, nil
+		return ledger.Receipt{Head: s.state().Head()}, s.leftUndone(h)
 	} else if errors.Is(err, ledger.ErrNotFound) && h.Recovers() {
 		return receipt, fmt.Errorf("%w: another change came first; the signers that approved this recovery do so again, and `meshlock recover` says whether one is still needed", trust.ErrWrongEpoch)
 	} else if errors.Is(err, ledger.ErrNotFound) {
 		return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
 	}
 	receipt.Outcomes = nil
-	return receipt, s.fatal(err)
+	return receipt, cmp.Or(s.fatal(err), s.leftUndone(h))
+}
+
+// leftUndone is for a proposal whose change is sealed. A rival may have had the same change, with other revocations or no release.
+func (s *Signer) leftUndone(h *held) error {
+	switch {
+	case !s.revokedAll(h):
+		return fmt.Errorf("%w: another proposal made this change first, without all these revocations; use `meshlock revoke` if they are still wanted", trust.ErrWrongEpoch)
+	case h.Release == nil || s.Denials().From(h.Release.Signer) >= h.Release.Before:
+	case s.Denials().Void(h.ReleaseDenial()) && len(s.Denials().ReleasedBy(h.Release)) == 0: // a discard ended a release of nobody
+	default:
+		return fmt.Errorf("%w: this change was sealed without its release; use `meshlock signer release` for machines that are still blocked", trust.ErrWrongEpoch)
+	}
+	return nil
 }
 
 // problem applies the rules that need the log to an unsettled proposal.

@@ -1,0 +1,17 @@
+# A void removal revoked a machine that had been released
+
+**Found by:** tally-4, on real processes.
+
+**How it showed:** A retirement that would revoke a machine was replaced by one with `--release`, which was sealed. A signer that was cut off then approved the first. When it returned, the machine was revoked for good.
+
+**Cause:** A change's revocations are signed as plain approvals, which name no epoch. The last approver sent them out without knowing whether the change could still be sealed.
+
+**Fix:** A signer sends out nothing of a change that revokes machines until a quorum has confirmed its head. The denials that those revocations replace block the machines meanwhile.
+
+**Still open:** The removal of a stolen signer goes out at once, with its revocations. Two runs look the same to its last approver, who reaches no replica. In one all replicas are down, and the thief must be shut out now. In the other only the approver is cut off, and a rival with `--release` is sealed. Closing this needs revocations that name their change, which nodes of 0.9.0 would refuse. A last approver on 0.9.0 does not wait either.
+
+**Wrong guess:** Sending the removal at once and holding back only its revocations. A node that has a removal takes no denial from that key. In the simulator, signers that got the removal without the revocations did not block the denied machine.
+
+**Cost:** One roll call. In an outage, a retirement that revokes machines is not enforced until a quorum answers, and neither is a release that comes with it.
+
+**Tests:** `TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing`, `TestARetirementThatIsApprovedInAnOutageRevokesAfterIt`, and `tally/voided-removal-still-revokes`. `TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing` is an expected failure.
