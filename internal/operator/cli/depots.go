@@ -102,6 +102,8 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	}
 	if err := a.service(client).NoteRevoked(a.ctx, revoked, motive); err != nil {
 		return result, err
+	} else if len(revoked) > 0 && motive != (control.Motive{}) {
+		a.note("Machines that were revoked earlier keep the reason and actor that were given then. `meshlock revoke` adds any that was left out.")
 	}
 	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
 	if err != nil {

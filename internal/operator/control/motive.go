@@ -15,6 +15,8 @@ var (
 	RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
 	// NoteGoneRoute logs the request to revoke machines that have already gone, where the log lacks it.
 	NoteGoneRoute = Route[Motivated, None]{Path: "/v1/revoke/gone"}
+	// NoteLostRoute logs a motive for those of some revoked machines whose note a crash has lately lost.
+	NoteLostRoute = Route[Motivated, None]{Path: "/v1/revoke/lost"}
 )
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.

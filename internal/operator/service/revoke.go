@@ -77,7 +77,7 @@ func (s Service) Revoke(ctx context.Context, order Order) (control.Revocation, e
 		err = r.findEarlierReceipt(ctx, gone)
 	}
 	if err == nil {
-		err = r.noteGone(ctx)
+		err = r.noteGone(ctx, control.NoteGoneRoute)
 	}
 	if err == nil {
 		r.reportOtherMotives(ctx)
@@ -90,7 +90,7 @@ func (s Service) RevokeFound(ctx context.Context, machines []control.Machine, mo
 	r := &revocation{service: s, order: Order{Motive: motive}, Revocation: control.Revocation{Machines: machines}}
 	err := r.carryOut(ctx)
 	if err == nil {
-		err = r.noteGone(ctx)
+		err = r.noteGone(ctx, control.NoteGoneRoute)
 	}
 	return r.Revocation, err
 }
@@ -98,7 +98,7 @@ func (s Service) RevokeFound(ctx context.Context, machines []control.Machine, mo
 // NoteRevoked gives the log any motive that an interrupted RevokeFound has left out.
 func (s Service) NoteRevoked(ctx context.Context, machines []control.Machine, motive control.Motive) error {
 	r := &revocation{service: s, order: Order{Motive: motive}, Revocation: control.Revocation{AlreadyGone: machines}}
-	return r.noteGone(ctx)
+	return r.noteGone(ctx, control.NoteLostRoute)
 }
 
 func (r *revocation) pending() bool { return len(control.Pending(r.Proposals...)) > 0 }
@@ -352,7 +352,7 @@ func (r *revocation) findEarlierReceipt(ctx context.Context, gone []control.Mach
 }
 
 // noteGone has the log record the request for those machines that had left, and the motive of an interrupted run for the others.
-func (r *revocation) noteGone(ctx context.Context) error {
+func (r *revocation) noteGone(ctx context.Context, route control.Route[control.Motivated, control.None]) error {
 	s, motive := r.service, r.order.Motive
 	gone := slices.DeleteFunc(slices.Clone(r.AlreadyGone), func(m control.Machine) bool { return m.State != control.StateLeft && motive == control.Motive{} })
 	if len(gone) == 0 {
@@ -361,7 +361,7 @@ func (r *revocation) noteGone(ctx context.Context) error {
 	if r.pending() {
 		s.Timeout = min(s.Timeout, Briefly)
 	}
-	_, err := call(ctx, s, control.NoteGoneRoute, control.Motivated{Machines: control.Targets(gone), Motive: motive})
+	_, err := call(ctx, s, route, control.Motivated{Machines: control.Targets(gone), Motive: motive})
 	if err == nil || control.IsOtherRelease(err) || r.pending() { // proposals are of use without a quorum, and the signer keeps trying
 		return nil
 	}

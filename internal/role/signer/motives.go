@@ -197,12 +197,22 @@ func (s *Signer) approveFor(p *proposal.Proposal, motive Motive) (Review, error)
 //
 // The same request may just have revoked other machines, so it is too late to refuse it. A motive that its permit does not cover is left out.
 func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error)) {
-	news, err := s.unnoted(targets, motive)
+	s.noteGone(targets, motive, true, done)
+}
+
+// NoteLost is NoteGone for machines that the request does not name, and that an interrupted run of it may have revoked.
+// So may any other request have, so it only makes up for notes that a crash has lately lost.
+func (s *Signer) NoteLost(targets []trust.Target, motive Motive, done func(error)) {
+	s.noteGone(targets, motive, false, done)
+}
+
+func (s *Signer) noteGone(targets []trust.Target, motive Motive, named bool, done func(error)) {
+	news, err := s.unnoted(targets, motive, named)
 	for i := 0; i < len(news) && err == nil; i++ {
 		err = s.checkMotive(motive, news[i].machines)
 	}
 	if errors.Is(err, admit.ErrNotPermitted) || errors.Is(err, admit.ErrNoPermit) {
-		s.NoteGone(targets, Motive{}, done)
+		s.noteGone(targets, Motive{}, named, done)
 		return
 	}
 	if err == nil {
@@ -215,7 +225,7 @@ func (s *Signer) NoteGone(targets []trust.Target, motive Motive, done func(error
 	s.notes.Await(targets, done)
 }
 
-func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements, _ error) {
+func (s *Signer) unnoted(targets []trust.Target, motive Motive, named bool) (news statements, _ error) {
 	if _, err := s.id(); err != nil {
 		return nil, err
 	}
@@ -223,7 +233,7 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements
 	machines, err := s.ledger.Machines(targets)
 	for i := 0; i < len(machines) && err == nil; i++ {
 		switch m := machines[i]; {
-		case m.End == nil:
+		case m.End == nil, !named && m.End.Height < lastDay():
 		case m.End.Kind == trust.KindLeave:
 			// Even a blank note keeps a late repeat from revoking the next holder of the name.
 			var noted bool
@@ -233,7 +243,7 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements
 			}
 		case m.End.Kind == trust.KindRevoke && motive != Motive{}:
 			var said Motive
-			if said, err = s.afterword(m, motive, lastDay); said != (Motive{}) {
+			if said, err = s.afterword(m, motive, named, lastDay); said != (Motive{}) {
 				news.add(said, targets[i])
 			}
 		}
@@ -242,7 +252,7 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive) (news statements
 }
 
 // afterword returns what a request adds to the log about a machine that has been revoked, if anything.
-func (s *Signer) afterword(m ledger.Machine, motive Motive, lastDay func() uint64) (nothing Motive, _ error) {
+func (s *Signer) afterword(m ledger.Machine, motive Motive, named bool, lastDay func() uint64) (nothing Motive, _ error) {
 	id, _ := s.id()
 	ending, err := s.ledger.Ending(m)
 	if err != nil {
@@ -268,7 +278,7 @@ func (s *Signer) afterword(m ledger.Machine, motive Motive, lastDay func() uint6
 	if cause == nothing && len(revocation.Approvals) == 0 && !s.notes.KeptSilent(m.Identity) && s.notes.Remembers(m.End.Height) && m.End.Height >= lastDay() {
 		return motive, nil // a crash has lost the note. Of older revocations an old disk may just know nothing.
 	}
-	if said, _ := cause.Repeated(motive); said != cause && (cause.Reason == "" || said.Reason == cause.Reason) {
+	if said, _ := cause.Repeated(motive); named && said != cause && (cause.Reason == "" || said.Reason == cause.Reason) {
 		return said, nil
 	}
 	return nothing, nil

@@ -64,3 +64,17 @@ func TestAPermitIsChargedOnTheDayThatItActs(t *testing.T) {
 	c.revokeFor(mdm, targets[:2]...).must()
 	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
 }
+
+func TestAClosureMakesUpOnlyForNotesThatWereLost(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, closure := c.enrol(1, 3), Motive{Reason: "lease ended", Actor: "facilities"}
+	c.revokeFor(Motive{}, targets[0]).must()
+	c.revokeFor(Motive{Actor: closure.Actor}, targets[1]).must()
+	c.revoke(0, targets[2]).must() // with no trace of its request, as after a crash
+	noted := expect[bool](c)
+	c.signers[0].NoteLost(targets, closure, func(err error) { noted.done(true, err) })
+	noted.must()
+	for i, want := range []Motive{{}, {Actor: closure.Actor}, closure} {
+		c.wantCause(targets[i], want)
+	}
+}
