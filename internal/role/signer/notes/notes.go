@@ -120,7 +120,7 @@ func (b *Book) Inherit(last *Book) {
 	b.numbered = max(b.numbered, last.numbered)
 	for _, theirs := range last.unsaved {
 		same := func(w *writing) bool {
-			return w.number == theirs.number && bytes.Equal(codec.Encode(w.draft), codec.Encode(theirs.draft))
+			return w.number == theirs.number && bytes.Equal(codec.Encode(&w.Note), codec.Encode(&theirs.Note))
 		}
 		if !slices.ContainsFunc(b.unsaved, same) {
 			b.add(theirs.draft)
@@ -153,8 +153,11 @@ func (b *Book) Latest(identity trust.PublicKey) (Motive, error) {
 	if w := b.latest[ledger.SubjectOf(identity)]; w != nil {
 		return MotiveOf(&w.Note), nil
 	}
-	motive, _, err := b.lastSealed(identity)
-	return motive, err
+	own, err := b.sealed(identity)
+	if len(own) == 0 {
+		return Motive{}, err
+	}
+	return MotiveOf(own[len(own)-1].Record.(*trust.Note)), nil
 }
 
 // OnBatch returns the signer's last word about a machine as part of a batch, and whether that note fits the batch.
@@ -177,23 +180,29 @@ func (b *Book) OnBatch(batch *trust.Entry, machine trust.Target) (_ Motive, fits
 	return Motive{}, false, nil
 }
 
-func (b *Book) lastSealed(identity trust.PublicKey) (_ Motive, height uint64, _ error) {
+// sealed returns the signer's own notes about a machine, oldest first.
+func (b *Book) sealed(identity trust.PublicKey) ([]*trust.Logged, error) {
 	id, unnumbered := b.signer.ID()
 	logged, err := b.ledger.Notes(identity)
-	for _, note := range slices.Backward(logged) {
-		if unnumbered == nil && note.Signer == id {
-			return MotiveOf(note.Record.(*trust.Note)), note.Height, nil
-		}
-	}
-	return Motive{}, 0, b.signer.Fatal(err)
+	return slices.DeleteFunc(logged, func(note *trust.Logged) bool { return unnumbered != nil || note.Signer != id }), b.signer.Fatal(err)
 }
 
-// isSealed reports whether the log has gained a draft's note since that was written.
-func (b *Book) isSealed(d *draft) bool {
-	return !slices.ContainsFunc(d.Machines, func(m trust.Target) bool {
-		motive, height, _ := b.lastSealed(m.Identity)
-		return height <= d.height || motive != MotiveOf(&d.Note)
-	})
+// sealedAt returns the height by which the log had gained a draft's note, whatever has followed that, or 0.
+func (b *Book) sealedAt(d *draft) (height uint64) {
+	for _, m := range d.Machines {
+		own, _ := b.sealed(m.Identity)
+		if d.number == 0 { // it has no height, so an earlier note that says the same is no sign
+			own = own[max(len(own)-1, 0):]
+		}
+		at := slices.IndexFunc(own, func(note *trust.Logged) bool {
+			return note.Height > d.height && MotiveOf(note.Record.(*trust.Note)) == MotiveOf(&d.Note)
+		})
+		if at < 0 {
+			return 0
+		}
+		height = max(height, own[at].Height)
+	}
+	return height
 }
 
 // Write logs a motive for some machines, however many. Await tells when that is saved.
@@ -257,7 +266,7 @@ func (b *Book) add(d *draft) *writing {
 }
 
 func (b *Book) submit(w *writing) {
-	if b.isSealed(w.draft) {
+	if b.sealedAt(w.draft) > 0 {
 		b.finish(w, nil)
 		return
 	}
@@ -273,6 +282,16 @@ func (b *Book) submit(w *writing) {
 func (b *Book) finish(w *writing, err error) {
 	var batch kv.Batch
 	batch.Delete(w.row())
+	followers := slices.DeleteFunc(slices.Clone(b.unsaved), func(other *writing) bool { return !other.follows[w] })
+	if len(followers) > 0 { // a note from before this one is not theirs, even if it says the same
+		before := max(b.sealedAt(w.draft), 1) - 1
+		for _, next := range followers {
+			if next.number > 0 {
+				next.height = max(next.height, w.height, before)
+				batch.Set(next.row(), codec.Encode(next.draft))
+			}
+		}
+	}
 	b.ledger.Disk.Put(&batch)
 	b.unsaved = slices.DeleteFunc(b.unsaved, func(other *writing) bool { return other == w })
 	for _, m := range w.Machines {
@@ -280,7 +299,7 @@ func (b *Book) finish(w *writing, err error) {
 			delete(b.latest, subject)
 		}
 	}
-	for _, next := range slices.DeleteFunc(slices.Clone(b.unsaved), func(other *writing) bool { return !other.follows[w] }) {
+	for _, next := range followers {
 		delete(next.follows, w)
 		if len(next.follows) == 0 {
 			b.submit(next)

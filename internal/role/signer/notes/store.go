@@ -22,7 +22,7 @@ const (
 // A draft is a note that the log may lack.
 type draft struct {
 	trust.Note
-	// number gives the order of writing, and height the signer's head at that time.
+	// number gives the order of writing, and height is one that the note must be sealed above.
 	number, height uint64
 }
 
