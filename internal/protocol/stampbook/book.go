@@ -35,6 +35,8 @@ func (t tier) below(head uint64) uint64 { return (max(head, t.age) - t.age) / t.
 
 const (
 	rowPrefix = "T"
+	// reachedRow holds Book.reached. A store without it asks for all stamps.
+	reachedRow = rowPrefix
 	// maxAhead is how far above the server's own head a stamp may be, which bounds what a lying signer can have stored.
 	maxAhead = 1024
 	// maxUnwritten is how many rows may wait for the next block's write.
@@ -80,8 +82,10 @@ type Book struct {
 	keptAt uint64
 	// thinnedAt is the head for which the rows were last thinned.
 	thinnedAt uint64
-	// reached is the height up to which stamps have come, or the head at the start.
+	// reached is the height below which stamps have come without a hole.
 	reached uint64
+	// fetches say how far the stamps have come on the newest link to each server.
+	fetches map[trust.PublicKey]*fetch
 	// postponed are the requests to repeat at the next head, by the server that is asked.
 	postponed map[trust.PublicKey]request
 }
@@ -89,7 +93,11 @@ type Book struct {
 // Open returns the book that is beside a ledger.
 func Open(l *ledger.Live, v *trust.Verifier) *Book {
 	head := l.State().Height()
-	return &Book{ledger: l, verifier: v, unwritten: map[place]row{}, thinnedAt: head, reached: head, postponed: map[trust.PublicKey]request{}}
+	b := &Book{ledger: l, verifier: v, unwritten: map[place]row{}, thinnedAt: head, fetches: map[trust.PublicKey]*fetch{}, postponed: map[trust.PublicKey]request{}}
+	if value, err := l.Disk.Get([]byte(reachedRow)); err == nil && len(value) == 8 {
+		b.reached = min(binary.BigEndian.Uint64(value), head)
+	}
+	return b
 }
 
 func (b *Book) placeOf(s *stamp.Stamp) place {
@@ -135,7 +143,6 @@ func (b *Book) Add(stamps []stamp.Stamp) (news []stamp.Stamp) {
 			continue
 		}
 		b.unwritten[at], news = merged, append(news, s)
-		b.reached = max(b.reached, min(s.Head.Height, head.Height()))
 	}
 	if len(b.unwritten) > maxUnwritten {
 		b.write()
@@ -147,6 +154,9 @@ func (b *Book) write() {
 	var batch kv.Batch
 	for at, r := range b.unwritten {
 		batch.Set(at.key(), codec.Encode(&r))
+	}
+	if len(b.unwritten) > 0 {
+		batch.Set([]byte(reachedRow), binary.BigEndian.AppendUint64(nil, b.reached))
 	}
 	b.ledger.Disk.Put(&batch)
 	clear(b.unwritten)

@@ -64,6 +64,8 @@ type conn struct {
 	head       *lineage.Head
 	toldHead   trust.Head
 	toldHeadAt int
+	// wantsStamps is what it asked for as a stranger, or nil.
+	wantsStamps *wire.GetStamps
 }
 
 func (c *conn) send(message wire.Message) {
@@ -111,7 +113,11 @@ func (l *links) follow(others []trust.Coordinator) {
 		}
 	}
 	for _, c := range l.inOrder() {
+		was := c.role
 		l.name(c)
+		if was == roleStranger && c.role != roleStranger {
+			l.r.beginStamps(c)
+		}
 	}
 	l.dial()
 }
@@ -202,7 +208,7 @@ func (l *links) Opened(link node.Link) {
 		return
 	}
 	l.closeSurplus(c)
-	l.r.stamps.Opened(link)
+	l.r.beginStamps(c)
 	if c.role == roleReplica {
 		l.r.tellHead(c)
 		c.send(l.r.group.Presence())

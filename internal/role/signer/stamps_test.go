@@ -219,3 +219,44 @@ func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 		t.Errorf("a time after the crossing gave %d, %v", height, err)
 	}
 }
+
+func TestAnAddedSignerFetchesTheStampsFromBeforeItsTime(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(3, 1)
+	theft, good := c.theft(), c.head().Height()
+	c.enrol(3, 1)
+	added := c.recruit("recruit")
+	c.world.Run(time.Second)
+	if span, _ := added.stamps.At(theft); !span.Exact() || span.Low != good {
+		t.Errorf("it puts height %d at %+v", good, span)
+	}
+}
+
+func TestASignerThatRestartsBetweenBlocksAndStampsStillFetchesThem(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.signers[0]
+	s.node.Crash()
+	c.enrol(3, 1)
+	theft, good := c.theft(), c.head().Height()
+	c.enrol(3, 1)
+	pages, asked := false, uint64(0)
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if request, is := m.(*wire.GetStamps); is && from == s.node {
+			asked = request.From
+		}
+		stamps, is := m.(*wire.Stamps)
+		return pages || !is || stamps.Page == nil
+	}
+	for range 3 {
+		s.restartWith(s.db)
+		c.rest()
+		c.enrol(3, 1)
+		c.rest()
+		c.stored(s)
+		pages = true
+	}
+	c.wantCutOff(theft, good)
+	if asked <= good {
+		t.Errorf("with no stamp missing, it asked again from height %d", asked)
+	}
+}
