@@ -112,6 +112,7 @@ var classes = []struct {
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{admit.ErrNoPermit, control.NotFound, "`meshlock permit list` shows them"},
 	{admit.ErrNotPermitted, control.Forbidden, ""},
+	{admit.ErrOnlyIssuerKnows, control.Unavailable, ""},
 	{admit.ErrOtherTerms, control.Refused, "use a new idempotency key for each new token"},
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
 	{ledger.ErrNotFound, control.NotFound, ""},

@@ -176,3 +176,18 @@ func TestADepotsWithdrawalThatIsSealedAfterTheSwitchEndsEverySignersTokens(t *te
 	c.joinNew(york, "york").must()
 	c.joinNew(later, "leeds").must()
 }
+
+func TestASignerDoesNotGuessThatAnothersOldTokenHasEnded(t *testing.T) {
+	c := startCluster(t, trusttest.New(1, 4, trusttest.FirstRules), 1)
+	d := &oldDisk{cluster: c}
+	live, byID := d.listed("york", "tills", false, 1), d.listed("", "", false, 0)
+	c.signers[1].node.Crash()
+	c.end(2, admit.Withdrawal{Keys: append(d.oldMarks(), byID.Grant.Key)}).must()
+	for _, step := range []func(){c.rest, c.switchRules} {
+		step()
+		c.rest()
+		_, err := c.signers[0].Book().JudgeTokens([]admit.Issued{{Grant: live.Grant}})()
+		c.want(err, admit.ErrOnlyIssuerKnows)
+		c.want(c.judge(0, byID).Refusal, trust.ErrTokenWithdrawn)
+	}
+}

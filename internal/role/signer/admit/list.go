@@ -3,6 +3,7 @@ package admit
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"errors"
 	"iter"
 	"slices"
@@ -175,6 +176,10 @@ func (b *Book) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
 	list, earlier, from := make([]TokenInfo, len(tokens)), map[trust.PublicKey][]int{}, recovered
 	for i := range tokens {
 		t := &tokens[i]
+		if t.Height >= recovered && b.onlyIssuerKnows(&t.Grant, now(t.Issuer)) {
+			err := fmt.Errorf("%w: repeat the command on %s, once that is upgraded", ErrOnlyIssuerKnows, b.cfg.head().Authority().Signers[t.Issuer].Name)
+			return func() ([]TokenInfo, error) { return nil, err }
+		}
 		list[i] = b.describe(t.Issuer, new(termsOf(&t.Grant, "")), t.Height < recovered || !b.standsOnRecord(&t.Grant), now(t.Issuer))
 		list[i].Issued = t.Height
 		if t.Height < recovered {

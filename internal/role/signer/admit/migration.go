@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ import (
 // Any other token from before the switch, such as one that the disk had lost, is logged when a machine shows its grant.
 
 var errMigrating = fmt.Errorf("%w: it has yet to log this token, which an earlier release issued", retry.ErrBusy)
+
+// ErrOnlyIssuerKnows refuses to guess what became of another signer's token.
+var ErrOnlyIssuerKnows = errors.New("only its issuer can tell whether a token from 0.8.0 or older still works")
 
 type migration struct {
 	old   *migrate.Issued
@@ -58,10 +62,25 @@ func (b *Book) checkUnrecorded(grant *trust.Grant) error {
 		return nil
 	case !b.cfg.head().GrantedBeforeRecords(b.cfg.Verifier, grant):
 		return trust.ErrTokenUnrecorded
-	case b.closed(trust.RecordedToken{Logged: &trust.Logged{Record: &trust.TokenBatch{Migrated: true}}, TokenTerms: new(b.oldTerms(grant))}):
+	case b.closed(asMigrated(new(b.oldTerms(grant)))):
 		return trust.ErrTokenWithdrawn
 	}
 	return errMigrating
+}
+
+// onlyIssuerKnows reports whether checkUnrecorded calls another signer's token withdrawn only for want of its row,
+// which has its label and says whether it came after a depot's marks.
+func (b *Book) onlyIssuerKnows(grant *trust.Grant, now time.Time) bool {
+	if b.IsOwn(grant.Issuer) || b.cfg.registry().Find(grant.Key) != nil || !errors.Is(b.checkUnrecorded(grant), trust.ErrTokenWithdrawn) {
+		return false
+	}
+	terms := new(termsOf(grant, ""))
+	ended := b.withdrawn(grant.Key) || b.hasSuperseded() || b.closed(asMigrated(terms))
+	return b.describe(grant.Issuer, terms, ended, now).Refusal == 0
+}
+
+func asMigrated(terms *trust.TokenTerms) trust.RecordedToken {
+	return trust.RecordedToken{Logged: &trust.Logged{Record: &trust.TokenBatch{Migrated: true}}, TokenTerms: terms}
 }
 
 // migrateShown logs a token for which checkGrant gave errMigrating, and then judges it again. It comes after the
