@@ -140,7 +140,7 @@ To set it up:     meshlock init --help`,
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
-	refuseSecondValues(root)
+	guardFlags(root)
 	root.SetHelpCommandGroupID(groupUpkeep)
 	root.SetCompletionCommandGroupID(groupUpkeep)
 	return root

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"math/big"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,15 +23,29 @@ func (v *singleValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
-// refuseSecondValues guards the flags of all commands below one, except the flags that collect their values.
+// A decimal is a whole number in base 10. By itself pflag takes a leading zero to mean base 8.
+type decimal struct{ pflag.Value }
+
+func (v decimal) Set(text string) error {
+	number, valid := new(big.Int).SetString(text, 10)
+	if !valid {
+		return errors.New("it takes a whole decimal number")
+	}
+	return v.Value.Set(number.String())
+}
+
+// guardFlags guards the flags of all commands below one, except the flags that collect their values.
 // It leaves the parent's own alone, so a wrapper's --dir and --timeout can be overridden.
-func refuseSecondValues(parent *cobra.Command) {
+func guardFlags(parent *cobra.Command) {
 	for _, cmd := range parent.Commands() {
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
 			if _, collects := f.Value.(pflag.SliceValue); !collects {
+				if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
+					f.Value = decimal{f.Value}
+				}
 				f.Value = &singleValue{Value: f.Value}
 			}
 		})
-		refuseSecondValues(cmd)
+		guardFlags(cmd)
 	}
 }

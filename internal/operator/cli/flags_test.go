@@ -61,3 +61,13 @@ func TestAWrappersDirectoryAndTimeoutCanBeOverridden(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersAreDecimal(t *testing.T) {
+	for text, want := range map[string]string{"0200": "200", "09": "9", "0x10": "", "-1": "", "4294967296": ""} {
+		cmd, _, _ := Root().Find([]string{"token", "create"})
+		uses := cmd.Flags().Lookup("uses").Value
+		if err := uses.Set(text); (err != nil) != (want == "") || err == nil && uses.String() != want {
+			t.Errorf("--uses %s is %s: %v", text, uses, err)
+		}
+	}
+}
