@@ -53,7 +53,7 @@ holds the whole log, so a backup matters when all of them are lost, and a backup
 of the keys when one machine is.
 
 Every block and every file is verified first, and the file appears only once it is whole.`,
-		Args: cobra.ExactArgs(1),
+		Args: oneOutputFile,
 		RunE: a.run(func(args []string) error {
 			if passphraseFile != "" && !withKeys {
 				return invalid("--passphrase-file goes with --with-keys")

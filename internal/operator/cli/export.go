@@ -40,7 +40,7 @@ func (a *app) exportCommand() *cobra.Command {
 	return a.withLocal(&cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the whole log to a file, for `audit` (on a signer or replica)",
-		Args:  cobra.ExactArgs(1),
+		Args:  oneOutputFile,
 		RunE: a.run(func(args []string) error {
 			result, err := a.export(args[0])
 			if err != nil {

@@ -49,3 +49,11 @@ func guardFlags(parent *cobra.Command) {
 		guardFlags(cmd)
 	}
 }
+
+// oneOutputFile checks the arguments of a command that writes a file, and cannot write to standard output.
+func oneOutputFile(cmd *cobra.Command, args []string) error {
+	if len(args) == 1 && args[0] == "-" {
+		return invalid("this cannot go to standard output: give the name of a file")
+	}
+	return cobra.ExactArgs(1)(cmd, args)
+}

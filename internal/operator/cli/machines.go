@@ -43,9 +43,11 @@ func (a *app) listCommand() *cobra.Command {
 			if err := refuseEmpty(cmd, "name", "depot", "key", "signer", "state"); err != nil {
 				return err
 			}
+			var unlisted error
 			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
-				if err := a.selectTokens(&q, token, tokenFile); err != nil {
-					return err
+				// A whole ID may have admitted machines although the signer does not list its token.
+				if unlisted = a.selectTokens(&q, token, tokenFile); len(q.Tokens) == 0 {
+					return unlisted
 				}
 			}
 			list, err := a.service(a.ledger()).List(a.ctx, q)
@@ -58,6 +60,9 @@ func (a *app) listCommand() *cobra.Command {
 				return err
 			}
 			machines, incomplete := list.Machines, cmp.Or(a.checkComplete(q, &list), unchecked)
+			if len(machines) == 0 {
+				incomplete = cmp.Or(incomplete, unlisted)
+			}
 			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
 				defer a.noteUnheard(list.Vantage)
 			}
@@ -122,9 +127,11 @@ func (a *app) selectTokens(q *control.Query, name, file string) error {
 	}
 	const elsewhere = "a replica takes a token's whole ID, or --token-file; a signer also takes its label"
 	found, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
-	switch id := wholeID(name); {
-	case len(found) == 0 && id != trust.PublicKey{}:
+	if id := wholeID(name); len(found) == 0 && id != (trust.PublicKey{}) {
 		q.Tokens = []trust.PublicKey{id}
+	}
+	switch {
+	case len(q.Tokens) > 0 && control.Is(err, control.Invalid): // a replica lists no tokens
 		return nil
 	case control.Is(err, control.Invalid):
 		return invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)

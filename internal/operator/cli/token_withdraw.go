@@ -68,8 +68,29 @@ func (a *app) withdrawNamed(names []string, tokenFile string) error {
 	} else if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
 		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet; that has also ended any token labelled %s",
 			noSuchToken(plan.unmatched), receipt.Height, trust.LabelLost)
+	} else if err := a.refusePermits(client, names, plan.unlisted); err != nil {
+		return fmt.Errorf("the arguments were withdrawn at height %d, but %w", receipt.Height, err)
 	}
 	return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
+}
+
+// refusePermits fails if any of some arguments, which have been withdrawn as IDs, is a permit's key.
+func (a *app) refusePermits(client *control.Client, names []string, unlisted []int) error {
+	if len(unlisted) == 0 {
+		return nil
+	}
+	permits, err := call(a, client, control.PermitsWithdrawnRoute, control.None{})
+	if err != nil && !control.IsOtherRelease(err) {
+		return err
+	}
+	for _, i := range unlisted {
+		if at := slices.IndexFunc(permits, func(p control.Permit) bool { return p.Key == wholeID(names[i]) }); at >= 0 {
+			return control.Errorf(control.NotFound, "argument %d is a permit's key, so the tokens that the permit fetched may still work", i+1).
+				WithHint("to end them, give its label, %q", permits[at].Label)
+		}
+	}
+	a.note("Argument %d is the ID of no token that this signer lists. Check it with `meshlock token list --all`.", unlisted[0]+1)
+	return nil
 }
 
 // noSuchToken gives an argument's number, since its text may be a token that was given by mistake.
@@ -83,6 +104,8 @@ type withdrawalPlan struct {
 	listed int
 	// unmatched is the number of an argument that can only be the label of unlogged tokens, or 0.
 	unmatched int
+	// unlisted are the indexes of the arguments that are whole IDs, of no token that the signer lists.
+	unlisted []int
 	// unknown are the arguments that name no token at a head which no quorum has confirmed, and behind says why none has.
 	unknown []string
 	behind  error
@@ -112,7 +135,7 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 		case name == trust.LabelLost: // no signer can list such a token until a machine shows it
 			plan.Labels = append(plan.Labels, name)
 		case id != trust.PublicKey{}:
-			plan.IDs = append(plan.IDs, id)
+			plan.IDs, plan.unlisted = append(plan.IDs, id), append(plan.unlisted, i)
 		case plan.behind != nil && trust.CheckName(composed(name)) == nil: // so it is no secret
 			plan.unknown = append(plan.unknown, name)
 		case plan.behind != nil:

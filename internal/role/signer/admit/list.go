@@ -3,8 +3,8 @@ package admit
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"

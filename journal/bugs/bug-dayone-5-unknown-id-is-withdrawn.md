@@ -1,0 +1,15 @@
+# Any 64 hexadecimal digits were "Withdrew 1 token"
+
+**Found by.** The report dayone.
+
+**Showed as.** With a permit's key or a mistyped ID, `token withdraw` and `list --token` exited with 0, and the token still admitted machines.
+
+**Cause.** A whole ID was taken unchecked, for tokens of 0.8.0 or of lost blocks.
+
+**Fix.** In part. `token withdraw` exits with 4 for a permit's key, and gives the label. On a signer, `list --token` exits with 4 for an unlisted ID that matches no machine. **A mistyped ID is still withdrawn with exit code 0,** now with a note. Exiting with 4 there was not tried: over 25 outside scripts fill the log by withdrawing made-up IDs, and must change with it.
+
+**Wrong guesses.** None.
+
+**Cost.** One more call for an unlisted ID.
+
+**Tests.** `TestAWholeIDThatNamesNoTokenIsNoSuccess`, which logs the open case, and `dayone/unknown-token-id-is-called-withdrawn`.
