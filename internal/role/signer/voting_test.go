@@ -123,6 +123,7 @@ func TestC23NoVoteLeavesBeforeItIsOnDisk(t *testing.T) {
 		for cut := range 3 { // at the prepare, at the commit, and after both
 			c := newCluster(t, 4)
 			s, block, rival := c.signers[0], c.blockOf(c.admissionBy(1)), c.blockOf(c.admissionBy(2))
+			c.stored(s) // or a write of its start would be counted as the prepare's
 			failAt(s.db, kind, cut, s.node.PowerOff)
 			prepared := s.outcome(prepare(block)).Outcome == sealing.Signed
 			committed := s.outcome(c.commit(block)).Outcome == sealing.Signed
