@@ -24,12 +24,8 @@ func (c *cluster) endsWait() func(*trust.State) bool {
 	}
 }
 
-func TestSignersThatHoldASealedBlockOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	c.enrol(0, 1)
-	c.settle()
-	before := c.head()
+// lockOn has an update sealed, and leaves the signers with only their locks.
+func (c *cluster) lockOn(u trust.Update) {
 	c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
 		_, blocks := m.(*wire.Blocks)
 		_, proof := m.(*wire.Front)
@@ -40,16 +36,49 @@ func TestSignersThatHoldASealedBlockOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
 		}
 		return true
 	}
-	if receipt := c.send(c.admissionBy(0)).must(); receipt.Head.Height <= c.head().Height() {
-		t.Fatal("the sealed block was not withheld")
+	if receipt := c.send(u).must(); receipt.Head.Height <= c.head().Height() {
+		c.t.Fatal("the sealed block was not withheld")
 	}
+}
+
+func TestSignersThatHoldASealedRevocationOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 1)
+	c.settle()
+	before := c.head()
+	c.lockOn(c.steal(0, trust.Update{Kind: trust.KindRevoke, Targets: targets}))
 	endsAt := c.endsWait()
 	if endsAt(before) {
 		t.Error("the answers end a wait below a sealed block")
 	}
+	for i := range c.signers {
+		c.revoke(i, targets...)
+	}
+	if c.head().Height() != before.Height() || !c.endsWait()(before) {
+		t.Error("answers that carry a denial of that machine do not end the wait")
+	}
 	c.world.Intercept = nil
 	if c.enrol(0, 1); !endsAt(c.head()) {
 		t.Error("the answers do not count once the machine has that block")
+	}
+}
+
+func TestALockThatShutsNobodyOutEndsAWaitAndConfirmsNoHead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.enrol(0, 1)
+	c.settle()
+	c.lockOn(c.admissionBy(0))
+	if !c.endsWait()(c.head()) {
+		t.Error("the machine must wait for a seal that may never come")
+	}
+	tally := attest.NewSignersTally(c.net.Entropy, c.signers[0].cfg.Sealing.Public())
+	for _, s := range c.signers {
+		tally.Add(c.net.Verifier, &c.head().Sight, s.attest(tally.NextQuestion()))
+	}
+	if tally.Confirms(&c.head().Sight) {
+		t.Error("a signer's head is confirmed below a sealed block")
 	}
 }
 

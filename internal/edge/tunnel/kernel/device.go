@@ -68,6 +68,8 @@ type Device struct {
 	links   atomic.Pointer[[]int]
 	record  flowRecord
 	renewal atomic.Pointer[renewal]
+	// arrivals keeps packets from the host while connections are restored, when it would reset them.
+	arrivals sync.RWMutex
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -121,6 +123,8 @@ func (d *Device) Start(send func(packets [][]byte)) {
 // Write implements tunnel.Device.
 func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
 	d.record.watch(buffers, offset)
+	d.arrivals.RLock()
+	defer d.arrivals.RUnlock()
 	return d.current().Write(buffers, offset)
 }
 
@@ -218,7 +222,9 @@ func (d *Device) keepInterface(inService bool) error {
 		inService = false
 	}
 	if err == nil && d.address.IsValid() && !inService {
+		d.arrivals.Lock()
 		d.record.masqueradeAgain(d.address)
+		d.arrivals.Unlock()
 	}
 	if err == nil && link.Attrs().Flags&net.FlagUp == 0 {
 		err = netlink.LinkSetUp(link)

@@ -121,7 +121,8 @@ func decodeOrigin(tuple []byte) (o origin) {
 // restore has the kernel translate a connection again, for some seconds of silence. If it fails, the connection goes on only if its guest sends first.
 // Linux forgets masqueraded connections in the background, at no set time. So restore replaces an entry that is still there: Linux spares the new one.
 func (t *tracker) restore(o, leaving origin, seconds int) {
-	_, _ = t.execute(ctDelete, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_ORIG, socketKey{unix.IPPROTO_TCP, o}.encode) })
+	arriving := socketKey{unix.IPPROTO_TCP, leaving.reversed()} // which also names an entry that has taken the connection for the host's own
+	_, _ = t.execute(ctDelete, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_REPLY, arriving.encode) })
 	_, _ = t.execute(ctNew, nl.Create|nl.Excl, func(e *nl.AttributeEncoder) {
 		translate := func(end uint16, address [4]byte, port uint16) {
 			e.Nested(end, func(e *nl.AttributeEncoder) error {
