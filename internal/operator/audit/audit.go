@@ -65,6 +65,8 @@ type Result struct {
 	// notes has the whole log's notes by machine, and PermitLabels its permits' labels by key, if the Point asks about machines.
 	notes        map[ledger.Subject][]*trust.Logged
 	PermitLabels map[trust.PublicKey]string
+	// discards are kept along with the notes.
+	discards []*trust.Logged
 }
 
 type pass struct {

@@ -27,7 +27,7 @@ func (r *Result) NotesOn(e Ending) (notes []*trust.Logged) {
 		notes = append(notes, r.notes[subject]...)
 	}
 	ledger.SortNotes(notes)
-	return ledger.WithoutOtherRequests(notes, e.Cause, e.Height)
+	return ledger.History{Network: r.Head.Network, Records: r.discards}.WithoutOtherRequests(notes, e.Cause, e.Height)
 }
 
 // noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
@@ -67,6 +67,8 @@ func (p *pass) keepRecord(logged *trust.Logged) {
 	switch record := logged.Record.(type) {
 	case *trust.Permit:
 		p.PermitLabels[record.Key] = record.Label
+	case *trust.Discard:
+		p.discards = append(p.discards, logged)
 	case *trust.Note:
 		for _, m := range record.Machines {
 			subject := ledger.SubjectOf(m.Identity)

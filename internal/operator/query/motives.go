@@ -56,9 +56,13 @@ func Deciders(a *trust.Authority, u *trust.Update) (names []string) {
 	return names
 }
 
+func (v View) history() ledger.History {
+	return ledger.History{Network: v.head.Network, Records: v.records}
+}
+
 // noteOn returns the note that explains why an entry at a height revoked a machine, or nil.
 func (v View) noteOn(revocation *trust.Entry, height uint64, k *trust.Credential) (*control.Note, error) {
-	all, err := v.Ledger.NotesOnRevoked(k, revocation, height)
+	all, err := v.Ledger.NotesOnRevoked(k, revocation, height, v.history())
 	return Note(v.head.Authority(), ledger.NoteOn(&revocation.Update, all), v.labels), err
 }
 
@@ -82,7 +86,7 @@ func (v View) describeRevoked(m ledger.Machine) (string, *control.Revoked) {
 	var all []*trust.Logged
 	err = cmp.Or(blockErr, err)
 	if err == nil {
-		all, err = v.Ledger.NotesOnRevoked(m.Credential, ending, m.End.Height)
+		all, err = v.Ledger.NotesOnRevoked(m.Credential, ending, m.End.Height, v.history())
 	}
 	if err != nil {
 		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err), nil

@@ -38,19 +38,58 @@ func Fits(note *trust.Note, batch *trust.Entry) bool {
 	return len(named) == 0
 }
 
+// A History is a network's Records. It tells which proposals were discarded.
+type History struct {
+	Network trust.Hash
+	Records []*trust.Logged
+}
+
+// History returns the ledger's, which any goroutine may read later.
+func (l *Ledger) History() History { return History{l.State().Network, l.Records()} }
+
+// Stands reports whether a note Fits a batch, and its signer has not discarded its proposal since, up to a height.
+// A blank note may have been written for this batch with the very list of a smaller proposal, so that one's discard leaves it.
+func (h History) Stands(logged *trust.Logged, batch *trust.Entry, height uint64) bool {
+	note := logged.Record.(*trust.Note)
+	since, _ := slices.BinarySearchFunc(h.Records, logged.Height+1, func(r *trust.Logged, at uint64) int { return cmp.Compare(r.Height, at) })
+	for _, r := range h.Records[since:] {
+		if r.Height > height {
+			break
+		}
+		if d, is := r.Record.(*trust.Discard); is && r.Signer == logged.Signer {
+			ends := func(list []trust.Target) bool { return d.Statement == trust.RevokeStatement(h.Network, list).Hash() }
+			if ends(batch.Update.Targets) || !isBlank(note) && ends(note.Machines) {
+				return false
+			}
+		}
+	}
+	return Fits(note, batch)
+}
+
+// ofSmallerProposal reports whether a note fits a batch only because the batch's other machines have gone, given an earlier
+// note that fits. A signer that approves a batch which has shrunk writes a blank note, and so it does before a smaller proposal's.
+func ofSmallerProposal(note, said *trust.Note, batch *trust.Entry) bool {
+	switch whole := len(batch.Update.Targets); {
+	case said == nil || len(note.Machines) == whole:
+		return false
+	case isBlank(note):
+		return len(said.Machines) == whole
+	default:
+		return len(note.Machines) < len(said.Machines) || len(note.Machines) == len(said.Machines) && isBlank(said)
+	}
+}
+
 // WithoutOtherRequests takes from the sorted notes about a machine those that belong to other batches than the one which
-// revoked it. They follow a note of the same signer that Fits, and do more than fill in what that left out, once the batch is sealed.
-func WithoutOtherRequests(notes []*trust.Logged, revocation *trust.Entry, height uint64) []*trust.Logged {
-	if len(revocation.Update.Approvals) == 0 {
+// revoked it. They follow a note of the same signer that Stands, and do more than fill in what that left out, once the batch is sealed.
+func (h History) WithoutOtherRequests(notes []*trust.Logged, revocation *trust.Entry, height uint64) []*trust.Logged {
+	if len(notes) < 2 || len(revocation.Update.Approvals) == 0 {
 		return notes
 	}
 	var kept []*trust.Logged
 	fitting := map[trust.SignerID]*trust.Note{}
 	for _, logged := range notes {
 		note, said := logged.Record.(*trust.Note), fitting[logged.Signer]
-		// A smaller proposal's note fits too, if the batch's other machines have gone.
-		smaller := said != nil && len(note.Machines) < len(said.Machines) && !isBlank(note)
-		if Fits(note, revocation) && !smaller || said != nil && logged.Height > height && fillsIn(note, said) {
+		if h.Stands(logged, revocation, height) && !ofSmallerProposal(note, said, revocation) || said != nil && logged.Height > height && fillsIn(note, said) {
 			fitting[logged.Signer] = note
 		} else if said != nil {
 			continue

@@ -86,13 +86,13 @@ func (l *Ledger) Notes(identity trust.PublicKey) ([]*trust.Logged, error) {
 }
 
 // NotesOnRevoked is Notes for all the SubjectsOf a machine that was revoked at a height, WithoutOtherRequests.
-func (l *Ledger) NotesOnRevoked(k *trust.Credential, revocation *trust.Entry, height uint64) ([]*trust.Logged, error) {
+func (l *Ledger) NotesOnRevoked(k *trust.Credential, revocation *trust.Entry, height uint64, history History) ([]*trust.Logged, error) {
 	subjects := SubjectsOf(k, &revocation.Update)
 	notes, err := l.notesUnder(subjects...)
 	if len(notes) > 1 && len(revocation.Update.Approvals) > 0 {
 		err = l.ListMachines(notes, subjects...)
 	}
-	return WithoutOtherRequests(notes, revocation, height), err
+	return history.WithoutOtherRequests(notes, revocation, height), err
 }
 
 func (r reader) notesUnder(subjects ...Subject) (notes []*trust.Logged, _ error) {

@@ -21,7 +21,7 @@ func (c *cluster) wantCause(target trust.Target, want Motive) {
 	var got Motive
 	m := trusttest.Must(l.Machine(target.Identity))
 	ending := trusttest.Must(l.Ending(m))
-	if note := ledger.NoteOn(&ending.Update, trusttest.Must(l.NotesOnRevoked(m.Credential, ending, m.End.Height))); note != nil {
+	if note := ledger.NoteOn(&ending.Update, trusttest.Must(l.NotesOnRevoked(m.Credential, ending, m.End.Height, l.History()))); note != nil {
 		got = notes.MotiveOf(note.Record.(*trust.Note))
 	}
 	if got != want {
@@ -229,4 +229,62 @@ func TestAProposalKeepsItsMotiveOnceItHasShrunkToAnother(t *testing.T) {
 	c.submit(1, c.approve(p, 1)).must()
 	c.wantCause(targets[0], first)
 	c.wantCause(targets[2], alone)
+}
+
+func TestASmallerProposalLeavesTheMotiveOfOneThatHasShrunk(t *testing.T) {
+	for _, motives := range [][2]Motive{{{Actor: "ann"}, {}}, {{}, {Actor: "erin"}}} {
+		for _, outcome := range []string{"discarded", "open", "approved"} {
+			t.Run(motives[0].Actor+motives[1].Actor+" "+outcome, func(t *testing.T) {
+				c := newCluster(t, 4)
+				targets, want := c.enrol(1, 3), motives[0]
+				p := c.propose(0, Draft{Revoke: targets, Motive: want}).must()
+				c.revokeFor(Motive{Reason: "stolen"}, targets[2]).must()
+				switch smaller := c.propose(0, Draft{Revoke: targets[:2], Motive: motives[1]}).must(); outcome {
+				case "discarded":
+					c.rest()
+					c.mustDiscard(0, smaller)
+				case "approved":
+					p, want = smaller, motives[1]
+				}
+				c.rest()
+				c.submit(1, c.approve(p, 1)).must()
+				c.wantCause(targets[0], want)
+				c.wantCause(targets[2], Motive{Reason: "stolen"})
+			})
+		}
+	}
+}
+
+// Release 0.9.0 wrote no note if its last word was the same. Approve writes none either.
+func TestADiscardedProposalsNoteHidesNoLaterOne(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, sold := c.enrol(1, 3), Motive{Reason: "sold"}
+	p := c.propose(0, Draft{Revoke: targets[:2], Motive: Motive{Reason: "wrong sheet"}}).must()
+	larger := c.propose(0, Draft{Revoke: targets, Motive: sold}).must()
+	c.rest()
+	c.mustDiscard(0, p)
+	c.mustDiscard(0, larger)
+	c.rest()
+	again := trusttest.Must(c.signers[0].Approve(trusttest.Must(c.signers[0].Draft(Draft{Revoke: targets[:2]}))))
+	c.submit(1, c.approve(again.Proposal, 1)).must()
+	c.wantCause(targets[0], sold)
+}
+
+func TestAProposalThatIsMadeAgainKeepsItsMotive(t *testing.T) {
+	for _, motive := range []Motive{{}, {Actor: "ann"}} {
+		c := newCluster(t, 4)
+		targets := c.enrol(1, 3)
+		proposeBoth := func() *proposal.Proposal {
+			p := c.propose(0, Draft{Revoke: targets[:2], Motive: motive}).must()
+			c.mustDiscard(0, c.propose(0, Draft{Revoke: targets, Motive: Motive{Actor: "erin"}}).must())
+			c.rest()
+			return p
+		}
+		c.mustDiscard(0, proposeBoth())
+		third := c.propose(0, Draft{Revoke: targets[:2], Motive: motive}).must()
+		c.rest()
+		c.mustDiscard(0, third)
+		c.submit(1, c.approve(proposeBoth(), 1)).must()
+		c.wantCause(targets[0], motive)
+	}
 }

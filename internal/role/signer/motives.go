@@ -259,7 +259,7 @@ func (s *Signer) afterword(m ledger.Machine, motive Motive, named bool, lastDay 
 		return nothing, err
 	}
 	revocation := &ending.Update
-	logged, loggedErr := s.ledger.NotesOnRevoked(m.Credential, ending, m.End.Height)
+	logged, loggedErr := s.ledger.NotesOnRevoked(m.Credential, ending, m.End.Height, s.ledger.History())
 	cause, err := s.notes.Latest(m.Identity)
 	if err := cmp.Or(loggedErr, err); err != nil {
 		return nothing, err

@@ -160,21 +160,22 @@ func (b *Book) Latest(identity trust.PublicKey) (Motive, error) {
 	return MotiveOf(own[len(own)-1].Record.(*trust.Note)), nil
 }
 
-// OnBatch returns the signer's last word about a machine as part of a batch, and whether that note fits the batch.
+// OnBatch returns the signer's last word about a machine as part of a batch, and whether that note Stands for the batch.
 func (b *Book) OnBatch(batch *trust.Entry, machine trust.Target) (_ Motive, fits bool, _ error) {
 	id, _ := b.signer.ID()
 	all, err := b.ledger.Notes(machine.Identity)
 	if err := cmp.Or(err, b.ledger.ListMachines(all, ledger.SubjectOf(machine.Identity))); err != nil {
 		return Motive{}, false, b.signer.Fatal(err)
 	}
+	history, head := b.ledger.History(), b.ledger.State().Height()
 	for _, w := range b.unsaved {
 		if slices.Contains(w.Machines, machine) {
-			all = append(all, &trust.Logged{Signer: id, Record: &w.Note})
+			all = append(all, &trust.Logged{Height: head, Signer: id, Record: &w.Note})
 		}
 	}
-	for _, logged := range slices.Backward(ledger.WithoutOtherRequests(all, batch, b.ledger.State().Height())) {
+	for _, logged := range slices.Backward(history.WithoutOtherRequests(all, batch, head)) {
 		if note := logged.Record.(*trust.Note); logged.Signer == id {
-			return MotiveOf(note), ledger.Fits(note, batch), nil
+			return MotiveOf(note), history.Stands(logged, batch, head), nil
 		}
 	}
 	return Motive{}, false, nil
