@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/doctor"
+	"meshlock/internal/operator/daemon"
 )
 
 // proposeServers proposes a change that may add a signer or a replica, and says what one needs in order to find the log.
@@ -37,12 +37,21 @@ func (a *app) checkNewReplicas(p *proposal.Proposal) error {
 	if !slices.ContainsFunc(group, isNew) {
 		return nil
 	}
+	// The signer calls them, since only its service may have the settings of a proxy.
+	failures, err := call(a, a.signer(), control.ReachRoute, group)
+	if control.IsOtherRelease(err) {
+		a.note("The signer runs another release, so this command calls the replicas itself. Give it the signer's HTTPS_PROXY, if any.")
+		failures, err = daemon.ReachInWords(a.ctx, group)
+	}
+	if err != nil {
+		return err
+	}
 	running, absent := 0, []string{}
-	for i, err := range doctor.Reach(a.ctx, group) {
-		if err == nil {
+	for i, failure := range failures {
+		if failure == "" {
 			running++
 		} else if isNew(group[i]) {
-			absent = append(absent, fmt.Sprintf("%s (%v)", group[i].Address, err))
+			absent = append(absent, fmt.Sprintf("%s (%s)", group[i].Address, failure))
 		}
 	}
 	if 2*running > len(group) || len(absent) == 0 {

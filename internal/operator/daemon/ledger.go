@@ -129,6 +129,7 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	fleetRoutes(server, s)
 	gapRoute(server, s)
 	eventsRoute(server, s)
+	control.Handle(server, control.ReachRoute, ReachInWords)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.Confirmation, error)) {
 		k.role.ConfirmHead(patience, func(err error) { done(control.Confirmation{Height: new(k.height())}, err) })
 	})

@@ -6,7 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/doctor"
+	"meshlock/internal/operator/daemon"
 )
 
 // reachTime keeps a replica that hangs from holding up the page.
@@ -39,7 +39,7 @@ func checkReplicas(ctx context.Context, status *control.Status) replicas {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reachTime)
 	defer cancel()
-	for i, err := range doctor.Reach(ctx, targets) {
+	for i, err := range daemon.Reach(ctx, targets) {
 		if err != nil {
 			r.Down = append(r.Down, targets[i].Address)
 		}

@@ -2,17 +2,11 @@ package doctor
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/host"
-	"meshlock/internal/edge/sockets"
-	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/wire"
+	"meshlock/internal/operator/daemon"
 )
 
 // checkReplicas opens a link to each replica, which must prove its key.
@@ -21,7 +15,7 @@ func (e *exam) checkReplicas(ctx context.Context) {
 	if len(replicas) == 0 {
 		return
 	}
-	errs := Reach(ctx, replicas)
+	errs := daemon.Reach(ctx, replicas)
 	if !known && slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
 		e.found(Warning, "replicas", "run this again once the process answers", "not all of the first ones can be reached, and only the process knows which are current")
 		return
@@ -33,7 +27,7 @@ func (e *exam) checkReplicas(ctx context.Context) {
 		case err == nil:
 			up++
 			continue
-		case errors.Is(err, errUnproved):
+		case errors.Is(err, daemon.ErrUnproved):
 			mute++
 			next = "if `meshlock doctor` on that replica passes, something on the way answers in its place, such as a captive portal or a proxy that inspects TLS"
 		}
@@ -72,55 +66,3 @@ func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 	}
 	return replicas, true
 }
-
-// errUnproved does not say whether the replica hangs, has been replaced, or is well behind something that intercepts connections.
-var errUnproved = errors.New("something accepts connections there, and did not prove the replica's key")
-
-// Reach opens a link to each replica, and returns for each why that failed, or nil.
-func Reach(ctx context.Context, replicas []trust.Coordinator) []error {
-	errs := make([]error, len(replicas))
-	var group sync.WaitGroup
-	for i, replica := range replicas {
-		group.Go(func() { errs[i] = reach(ctx, replica) })
-	}
-	group.Wait()
-	return errs
-}
-
-func reach(ctx context.Context, replica trust.Coordinator) error {
-	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: trust.GenerateKey(rand.Reader)})
-	if err != nil {
-		return err
-	}
-	defer h.Stop()
-	outcome, listening := make(knock, 1), make(chan bool, 1)
-	h.Post(func() {
-		h.Dial(replica.Address, replica.Key, outcome)
-		h.Knock(replica.Address, func(accepted bool) { listening <- accepted })
-	})
-	var accepted bool
-	select {
-	case accepted = <-listening:
-	case <-ctx.Done():
-	}
-	select {
-	case err = <-outcome:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if accepted && err != nil && !errors.Is(err, node.ErrBusy) {
-		return fmt.Errorf("%w: %w", errUnproved, err)
-	}
-	return err
-}
-
-// knock hears whether a link opened, and then hangs up.
-type knock chan error
-
-func (k knock) Opened(link node.Link) {
-	link.Close()
-	k <- nil
-}
-
-func (knock) Received(node.Link, wire.Message)  {}
-func (k knock) Closed(_ node.Link, cause error) { k <- cause }
