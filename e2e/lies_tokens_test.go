@@ -137,6 +137,7 @@ func TestG1WhatTheCoordinatorDelaysOrRepeatsRevivesNoTokenAndEndsNoLaterOne(t *t
 	permit := s.must("signer1", "permit", "create", "pipeline")
 	key := harness.Must(localnet.Ask[control.Permits](s.ctx, s.Signers[0], "permit", "list"))(t).Permits[0].Key
 	early := harness.Must(s.Token(s.ctx, "--depot", "leeds"))(t)
+	s.must("signer1", "token", "create", "--depot", "york")
 
 	// An admission, a fetch and a closure are all signed, and then wait while another signer ends the first two.
 	f.hold(func(p passage) bool { return submits()(p) && p.name != "signer2" })
@@ -156,7 +157,7 @@ func TestG1WhatTheCoordinatorDelaysOrRepeatsRevivesNoTokenAndEndsNoLaterOne(t *t
 	s.wantWithdrawn(joined)
 	s.wantWithdrawn(fetched)
 	f.repeat(submits())
-	s.exits(4, "signer3", "token", "withdraw", "--depot", "york") // of an unused depot; it is sealed after that signer's late closure
+	s.must("signer3", "token", "withdraw", "--depot", "york") // this is sealed after that signer's late closure
 	if err := <-s.joinWith(later.Secret, "till"); err != nil {
 		t.Errorf("a later token has ended: %v", err)
 	}

@@ -34,31 +34,7 @@ func TestADenialThatALostBranchReleasedIsNotSealed(t *testing.T) {
 func loseRelease(w *world, returnsEarly bool) {
 	c := w.cast()
 	till, laptop := c.victims[0].target, c.victims[1]
-	w.fork(c, func() {
-		laptop.Restart()
-		w.Run(time.Second)
-		w.awaitTogether()
-		for _, replica := range w.servers[1:3] {
-			replica.PowerOff()
-		}
-		w.Run(10 * time.Second)
-		w.signers[2].signer.Revoke([]trust.Target{till}, func(ledger.Receipt, error) {})
-		if w.Run(20 * time.Second); laptop.agent.Status().Denials != 1 {
-			w.t.Fatal("the denial did not spread")
-		}
-		laptop.PowerOff()
-		w.release("signer-2")
-		w.Run(20 * time.Second)
-		for _, replica := range w.servers[1:3] {
-			replica.Restart()
-		}
-		w.await(func() error {
-			if w.head().Summary.DenialsFrom(2) == 0 {
-				return errors.New("the release is not sealed")
-			}
-			return nil
-		})
-	}, w.admitStranger)
+	w.fork(c, func() { w.denyAndRelease(till, laptop) }, w.admitStranger)
 	w.Run(20 * time.Second)
 	if superseded := len(w.head().Summary.Extension.Lineage.Superseded) > 0; superseded || returnsEarly {
 		laptop.Restart()
@@ -72,4 +48,48 @@ func loseRelease(w *world, returnsEarly bool) {
 	if w.Run(20 * time.Second); !w.head().Holds(till) {
 		w.t.Fatal("the released machine is revoked")
 	}
+}
+
+// denyAndRelease seals the release of a denial that only the laptop, which is off, still holds.
+func (w *world) denyAndRelease(till trust.Target, laptop *machine) {
+	laptop.Restart()
+	w.Run(time.Second)
+	w.awaitTogether()
+	for _, replica := range w.servers[1:3] {
+		replica.PowerOff()
+	}
+	w.Run(10 * time.Second)
+	w.signers[2].signer.Revoke([]trust.Target{till}, func(ledger.Receipt, error) {})
+	if w.Run(20 * time.Second); laptop.agent.Status().Denials != 1 {
+		w.t.Fatal("the denial did not spread")
+	}
+	laptop.PowerOff()
+	w.release("signer-2")
+	w.Run(20 * time.Second)
+	for _, replica := range w.servers[1:3] {
+		replica.Restart()
+	}
+	w.await(func() error {
+		if w.head().Summary.DenialsFrom(2) == 0 {
+			return errors.New("the release is not sealed")
+		}
+		return nil
+	})
+}
+
+// This is an expected failure. Until the lost branch turns up, the servers see the same as if there had been no release.
+func TestAReleasedDenialThatComesBeforeItsLostBranchIsNotSealed(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		c := w.cast()
+		till, laptop := c.victims[0].target, c.victims[1]
+		w.fork(c, func() { w.denyAndRelease(till, laptop) }, func() {
+			w.admitStranger()
+			laptop.Restart()
+			w.Run(20 * time.Second)
+		})
+		w.Run(20 * time.Second)
+		w.release("signer-2")
+		w.awaitTogether()
+		w.expectFailure(!w.head().Holds(till), "the released machine is revoked")
+	})
 }
