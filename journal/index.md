@@ -166,6 +166,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [The baseline](baseline.md)
 - [The figures that 0.6.0 is timed against](before-denials.md)
 - [Figures of versions up to 0.5.0](figures-to-0.5.md)
+- [Figures of 0.6.0 to 0.8.0 on one host](figures-to-0.8.md)
 - [Giving etcd a fair run](comparing-with-etcd.md)
 - [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
 - [The roofline of a revocation, and the measured floor](roofline.md)

@@ -436,6 +436,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 
 ## 0.9.1
 
+- [8.29 again: a busy kernel forgot a container's connection after the repair](bug-8.29-late-forgetting-loses-container-connections.md)
 - [K10: an approval on an old disk was lost by a restart](bug-K10-approval-on-an-old-disk-is-lost.md)
 - [K12: replayed denials filled a machine that was behind](bug-K12-replayed-denials-fill-a-machine.md)
 - [K13: a restart enforced a denial that had found no room](bug-K13-restart-enforces-a-refused-denial.md)
@@ -445,16 +446,23 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [K23: a paused node acted on a command that had given up](bug-K23-paused-node-acts-on-a-failed-command.md)
 - [K24: a forward whose binding no disk had stored led to another machine after a reboot](bug-K24-unstored-forward-changes-machine.md)
 - [Paths and waits that stay open](bug-K25-K30-K40-K42-K43-K46-K47-K50-left-open.md)
+- [K28: restarted signers answered no waiting machine (narrowed)](bug-K28-restarted-signers-answer-no-machine.md)
 - [K3: a rollback of all servers reopened a discarded change](bug-K3-lost-discard-reopens-a-change.md)
+- [K3: a rollback of all servers reopened a discarded revocation](bug-K3-lost-discard-reopens-a-revocation.md)
 - [Fetching and storing evidence left a late fleet no time to catch up](bug-K31-evidence-starves-replay.md)
 - [A slow callee dialled the relay again at each ring](bug-K32-callee-dials-at-each-ring.md)
+- [A caller with an old roster waited 1.5 s for nothing](bug-K32-outdated-caller-gets-silence.md)
 - [A machine that had just started held its traffic for as long as one timer was late](bug-K32-survey-waits-for-a-late-timer.md)
 - [Each contact of a late depot fetched the head again](bug-K34-contacts-fetch-the-head-again.md)
+- [A late depot's contacts kept its line full with pages](bug-K34-contacts-send-a-late-depot-pages.md)
 - [Calls that were only slow filled their depot's line](bug-K34-slow-calls-fill-the-line.md)
+- [K43: a lying machine filled the flood of questions to the signers](bug-K43-liar-fills-the-flood-of-questions.md)
+- [K47: at a round trip of 5 s, peers passed a cut-off machine no revocation](bug-K47-no-revocation-at-a-long-round-trip.md)
 - [K5: superseding a branch revoked a machine that joined after the fork](bug-K5-newcomer-revoked-for-a-lost-branch.md)
 - [A report was dropped with its link, although another link had brought the same poll](bug-K50-report-is-lost-with-a-trial-link.md)
 - [A flood kept new callers out of the API](bug-K51-flood-keeps-new-callers-out.md)
 - [K69: the lab's attacks missed chunks and datagrams](bug-K69-lab-attacks-missed-chunks-and-datagrams.md)
+- [K7: a thief and a lagging signer ended a machine's wait](bug-K7-thief-and-lagging-signer-end-a-wait.md)
 - [A signer that was behind kept itself behind with receipts](bug-K73-late-signer-asks-for-receipts-again.md)
 - [K76: an expected failure passed now and then](bug-K76-expected-failure-passed.md)
 - [X1: the tests of power cuts deadlock now and then](bug-X1-power-cut-tests-deadlock.md)
@@ -501,7 +509,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [contracts-9: a sandboxed service that started on a read-only disk never saw it mended](bug-contracts-9-sandboxed-service-stays-read-only.md)
 - [SIGHUP ended each role](bug-contracts-lead-2-sighup-ends-a-role.md)
 - [core-1: a returning signer revoked a released machine](bug-core-1-returning-signer-revokes-released-machine.md)
+- [A disablement counted as an unsealed denial](bug-dashboard-disablement-counted-as-unsealed.md)
+- [The log named a discard only by its statement](bug-dashboard-discard-without-its-proposal.md)
 - [dashboard-1 to dashboard-10: the dashboard contradicts the commands](bug-dashboard-says-less-than-the-commands.md)
+- [A first `depot close` put its reason on earlier revocations](bug-dayone-1-closure-takes-the-blame.md)
+- [Restoring a signer erased a revocation's actor](bug-dayone-2-restored-signer-erases-an-actor.md)
+- [An added signer never got the stamps from before it was added](bug-dayone-3-added-signer-lacks-stamps.md)
+- [A restart between fetching blocks and stamps lost those stamps](bug-dayone-4-restart-loses-stamps.md)
+- [Any 64 hexadecimal digits were "Withdrew 1 token"](bug-dayone-5-unknown-id-is-withdrawn.md)
+- [A repeated `token create --csv` replaced another signer's live tokens](bug-dayone-6-sheet-replaces-live-tokens.md)
+- [`--uses 0200` admitted 128 machines](bug-dayone-7-padded-number-is-octal.md)
 - [`token create --csv` ignored `--label`](bug-desk-1-sheet-drops-label.md)
 - [desk-11 and desk-12: clocks that slipped in turn moved answers by time](bug-desk-11-desk-12-mended-clocks.md)
 - [A name with a separate accent led to its twin](bug-desk-13-decomposed-names.md)
@@ -526,6 +543,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Superseding a branch undid its removal of a stolen signer](bug-firstday-7-superseding-undoes-a-cut-off.md)
 - [firstday-8: in an old network, the proposal of `recover` reached no other signer](bug-firstday-8-recovery-too-large-to-mail.md)
 - [firstday-9: `disable` took a replaced secret](bug-firstday-9-disable-takes-a-replaced-secret.md)
+- [Some flags were accepted and then ignored](bug-flags-accepted-and-ignored.md)
 - [A call used up a starting machine's time for asking](bug-gate-1-unanswered-call-ends-the-asking.md)
 - [A relay cut the path of a machine that `revoke-keys` had kept](bug-gate-2-relay-drops-a-kept-machine.md)
 - [A beaten copy took the holder's relayed calls](bug-gate-3-beaten-copy-takes-rings.md)
@@ -536,6 +554,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [joins-2: a machine that was off during its re-vouch was locked out, if over 256 were re-vouched](bug-joins-2-kept-machine-is-locked-out.md)
 - [A call to a new machine waited for a whole download](bug-joins-3-call-to-newcomer-waits.md)
 - [One dropped request ended all downloads on a link](bug-joins-4-dropped-request-stops-downloads.md)
+- [`backup -` wrote a file called `-`](bug-lead-backup-to-a-dash.md)
 - [A repeated `depot close` did not make up for a lost reason](bug-lead-depot-close-loses-its-reason.md)
 - [Four kinds of input were misread](bug-leads-input-that-was-misread.md)
 - [ledger-2 and firstday-6: a lost branch counted as a stored copy](bug-ledger-2-lost-branch-counted-as-a-copy.md)
@@ -546,6 +565,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Servers took an old head of their own log for a forged branch](bug-ledger-7-own-old-head-taken-for-a-forgery.md)
 - [ledger-8: a fast clock hid other signers' live tokens](bug-ledger-8-fast-signer-hides-live-tokens.md)
 - [A power cut lost an export that had succeeded](bug-ledger-9-power-cut-loses-an-export.md)
+- [A depot's only machine with a way out waited minutes to become a deputy](bug-links-1-only-way-out-waits-to-be-deputy.md)
+- [Machines that jumped behind their root never got the skipped vouches](bug-links-2-leaves-miss-skipped-vouches.md)
+- [A relay that lost its last heads went back to its old port](bug-links-3-relay-goes-back-to-its-old-port.md)
+- [Deputies, second roots and laptops at home did not watch their relay](bug-links-4-lost-relay-link-goes-unnoticed.md)
 - [newuser-1: a lagging signer's release freed nobody](bug-newuser-1-release-frees-nobody.md)
 - [newuser-10: a flag's second value dropped the first](bug-newuser-10-second-file-hides-the-first.md)
 - [After a recovery `depot close` revoked a machine of another depot](bug-newuser-11-two-depots-with-one-short-form.md)
@@ -560,12 +583,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A crash in an outage gave a permit its revocations again](bug-newuser-9-crash-refills-a-permit.md)
 - [A late repeat of `permit withdraw LABEL` ended the replacement](bug-newuser-lead-repeated-permit-withdrawal.md)
 - [`ping` said "direct" of a relayed path](bug-ping-calls-a-lost-path-direct.md)
+- [quorum-1: a stolen signer's removal ended the quorum](bug-quorum-1-stolen-signers-removal-ends-the-quorum.md)
 - [`log` could crash a server after a recovery](bug-reading-log-races-with-the-directory.md)
 - [`token list` passed for whole in mid-upgrade and after a recovery](bug-reading-token-list-is-not-whole.md)
 - [`permit withdraw` succeeded while a moved permit worked](bug-reask-10-withdrawal-misses-a-moved-permit.md)
+- [reask-11: a revocation was put down to another proposal](bug-reask-11-second-proposal-is-blamed.md)
 - [An open proposal was shown without its reason](bug-reask-12-open-proposal-loses-its-reason.md)
 - [A discarded proposal shielded the next holder of a name](bug-reask-2-discarded-request-shields-a-name.md)
 - [A permit was charged for an operator's revocations](bug-reask-5-permit-is-charged-for-others.md)
+- [reask-6: a signer that had lost its disk blamed a later request](bug-reask-6-emptied-signer-blames-a-permit.md)
 - [Renewing a permit by the same command renewed nothing](bug-reask-7-renewal-renews-nothing.md)
 - [reask-1, -3, -4, -8 and -9: answers that other fixes broke or left wrong](bug-reask-answers-that-the-fixes-broke.md)
 - [recheck-2 and recheck-3: nodes of 0.9.0 kept a void release](bug-recheck-2-and-3-old-nodes-keep-a-void-release.md)
@@ -579,21 +605,29 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A small depot that went stale followed nobody](bug-repath-1-stale-small-depot-follows-nobody.md)
 - [A small depot whose only way out was its neighbour followed nobody](bug-repath-2-inner-depot-follows-nobody.md)
 - [A relay that had lost its heads kept its ports closed](bug-repath-3-relay-without-heads-stays-shut.md)
+- [`replica set` took replicas that were not running](bug-replicas-that-do-not-run.md)
 - [resign-1: a held release lost to its own denial](bug-resign-1-held-release-loses-to-its-denial.md)
 - [resign-2 and resign-3: a repeated `depot close` revoked later machines again](bug-resign-2-and-3-repeated-closing-is-not-guarded.md)
 - [resign-4: a stored withdrawal ended a later token](bug-resign-4-stored-withdrawal-ends-a-later-token.md)
 - [resign-5, resign-7 and resign-9: faults in the fixes for forks](bug-resign-5-7-9-from-the-fixes-for-forks.md)
 - [resign-6: a retried `revoke` outlasted a release](bug-resign-6-retried-revoke-outlasts-a-release.md)
 - [resign-8: a restart of all servers dropped a stored withdrawal](bug-resign-8-restart-drops-a-stored-withdrawal.md)
+- [retell-1 and retell-5: a repair reset a container's busy connections](bug-retell-1-repair-resets-busy-connections.md)
+- [retell-2: after an upgrade, a revocation was put down to a discarded proposal](bug-retell-2-upgrade-blames-a-discarded-proposal.md)
+- [retell-3: a smaller proposal replaced the motive of one that had shrunk](bug-retell-3-smaller-proposal-replaces-the-motive.md)
+- [retell-4: a change of replicas was refused on a signer behind a proxy](bug-retell-4-replica-change-refused-behind-a-proxy.md)
 - [retrial-1: `join` cut a host off from its second network](bug-retrial-1-second-network-taken-for-an-uplink.md)
 - [retrial-2: an agent that stayed root did not use a replaced data volume](bug-retrial-2-replaced-data-volume-is-not-used.md)
 - [retrial-4: a revoked peer's packets from the end of a freeze reached programs](bug-retrial-4-late-packets-pass-after-a-freeze.md)
+- [review-12: a burst of forgeries ended a machine's datagrams for good](bug-review-12-forgeries-end-datagrams-for-good.md)
 - [A late machine was sent every download of its depot, and pulled blocks that it had](bug-review-2-late-machines-draw-copies.md)
+- [An overloaded parent went back to sharing every chunk](bug-review-3-brake-lapses-under-load.md)
 - [A callee stayed busy for as long as one timer was late](bug-review-4-busy-until-a-late-timer.md)
 - [One slow callee sent a machine's other calls to links](bug-review-4-one-slow-callee-mutes-a-machine.md)
 - [Junk could fill a relay's loop with key exchanges](bug-review-7-junk-fills-a-relays-loop.md)
 - [False manifests of denials cost a stranger nothing](bug-review-8-false-denial-manifests.md)
 - [review-9: signers approved settings that nothing enforces](bug-review-9-settings-that-nothing-enforces.md)
+- [rewait-1: a machine waited for a block that nobody could seal](bug-rewait-1-wait-for-a-block-without-a-seal.md)
 - [roaming-1: a lost packet hung a userspace download for good](bug-roaming-1-lost-packet-hangs-a-download.md)
 - [roaming-10: after a logout an agent without root never made its tmpfs copy again](bug-roaming-10-logout-ends-the-tmpfs-copy.md)
 - [roaming-11: `agent configure` saved settings with which no agent could start](bug-roaming-11-configure-saves-what-cannot-start.md)
@@ -616,18 +650,29 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [servers-8: a returning signer revived discarded approvals](bug-servers-8-returning-signer-revives-discarded-revocation.md)
 - [Commands took a role that was down for one at height 0](bug-servers-9-empty-status-taken-for-height-0.md)
 - [A released signer could still revoke alone](bug-servers-lead-2-released-signer-revokes-alone.md)
+- [stamps-1: a cut-off by time was refused while its stamps were on their way](bug-stamps-1-cut-off-is-refused-while-stamps-travel.md)
 - [storm-1: a lost branch's removal undid later changes](bug-storm-1-lost-removal-undoes-later-changes.md)
 - [storm-2: a machine that held a lost signer's denial was taken for a forger](bug-storm-2-holder-taken-for-a-forger.md)
 - [storm-3: a lost signer's revocation was neither sealed nor reported](bug-storm-3-lost-signers-denial-is-not-reported.md)
 - [storm-4: a lost refill ended an honest revocation, and its signer's budget for good](bug-storm-4-lost-refill-ends-a-revocation.md)
 - [storm-5: superseding a branch undid a cut-off that was moved later](bug-storm-5-later-cut-off-is-undone.md)
 - [storm-7: lowering the approvals revoked machines unasked](bug-storm-7-lower-threshold-revokes-unasked.md)
+- [storm-9: a machine that a laxer removal kept stayed in, and nothing said so](bug-storm-9-stricter-removal-spares-a-kept-machine.md)
 - [storm: three checks of the record's judge were blind](bug-storm-judge-had-blind-checks.md)
 - [suspects-10: `doctor` printed part of a proxy's password](bug-suspects-10-doctor-prints-a-password.md)
 - [suspects-6: a signer approved again what it had discarded](bug-suspects-6-signer-renews-what-it-discarded.md)
 - [suspects-7: a thief's proposal pinned another signer's cut-off](bug-suspects-7-thief-pins-a-cut-off.md)
 - [After a recovery `list --state` left machines out, and exited with 0](bug-suspects-8-list-by-state-is-not-whole.md)
+- [tally-1: a supersession dropped a sealed release](bug-tally-1-supersession-drops-a-release.md)
+- [tally-2: two returning signers revoked a released machine](bug-tally-2-returning-signers-revoke-a-released-machine.md)
+- [tally-3: a restart dropped a revocation that came after the release](bug-tally-3-restart-drops-a-revocation.md)
+- [A void removal revoked a machine that had been released](bug-tally-4-void-removal-revokes.md)
+- [A void removal was called done](bug-tally-5-void-removal-is-called-done.md)
+- [A retired signer blocked sealing and recovery after a restore](bug-tally-6-retired-signer-blocks-a-recovery.md)
+- [A proposal was called discarded, and then sealed](bug-tally-7-live-proposal-is-called-discarded.md)
+- [tally-8: a paused machine sent its queued packets to a peer that was revoked meanwhile](bug-tally-8-paused-machine-sends-to-revoked-peer.md)
 - [The test of a flood took every machine to be full](bug-test-flood-that-fills-nobody.md)
+- [Answers left out the tokens of old signers, and did not say so](bug-tokens-of-old-signers-left-out.md)
 - [tools-10: after a restore, a revocation with too few approvals was called enforced](bug-tools-10-approved-revocation-in-a-gap.md)
 - [`relay remove` left an `unknown` relay in place](bug-tools-2-unknown-relay-stays.md)
 - [After a recovery a repeated `revoke` took the replacement](bug-tools-3-repeat-after-recovery.md)
@@ -640,10 +685,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [upkeep-2 and suspects-5: lost servers and relays kept a fork open](bug-upkeep-2-suspects-5-lost-servers-keep-a-branch-open.md)
 - [A label that only an unlogged token had was not withdrawn](bug-upkeep-3-label-of-an-unlogged-token.md)
 - [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
+- [vouch-1: no alarm asked for a lost `sign --again`](bug-vouch-1-lost-vouch-raises-no-alarm.md)
 - [`revoke --wait` excused a depot or site that was cut off](bug-whole-1-wait-excuses-a-silent-site.md)
 - [A batch's effect was that of its first machine](bug-whole-2-batch-judged-by-first-machine.md)
 - [A restart reordered unsealed notes](bug-whole-3-restart-reorders-reasons.md)
 - [whole-5: a withdrawn permit reads the roster at a head that holds its withdrawal](bug-whole-5-withdrawn-permit-reads-later-roster.md)
 - [A circuit was closed with packets still on it](bug-whole-6-circuit-closed-with-packets-on-it.md)
 - [A retry noted a machine twice if it had left meanwhile](bug-whole-8-retry-notes-twice.md)
+- [whole-K64: `fleet` called a depot silent that reached only other depots](bug-whole-K64-fleet-misses-a-depot.md)
 - [A briefly paused machine took a revoked peer's queued packets](bug-whole-lead-1-paused-machine-answers-revoked-peer.md)
+- [`token withdraw --depot` succeeded for a depot that never existed](bug-withdrawal-for-a-mistyped-depot.md)
