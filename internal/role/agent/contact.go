@@ -79,6 +79,15 @@ type contact struct {
 	began, heardAt, keepUntil time.Duration
 	dialTime                  time.Duration
 	timer                     node.Timer
+	// dialledAt is no earlier than the moment from which its link counts silence.
+	dialledAt time.Duration
+}
+
+func (c *contact) dial(address string) {
+	a := c.agent
+	a.contacts.dialled++
+	c.link = a.env.Dial(address, trust.PublicKey{}, c)
+	c.dialledAt = a.env.Uptime()
 }
 
 // startOver follows a change of this machine's own credential.
@@ -266,8 +275,10 @@ func (c *contact) heed(m *wire.TurnedAway) {
 }
 
 // answered reports whether anything has come from the other end, if only a part of its handshake.
+// The clock is read before the silence, so that a stall between the two cannot pass for an answer.
 func (c *contact) answered() bool {
-	return c.open || c.link.Silence()+time.Millisecond < c.agent.env.Uptime()-c.began
+	now := c.agent.env.Uptime()
+	return c.open || now-c.link.Silence() > c.dialledAt
 }
 
 // peer returns the live peer at the other end, or nil.

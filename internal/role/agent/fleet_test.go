@@ -52,6 +52,8 @@ type machine struct {
 	config agent.Config
 	// lag, if it is set at the start, delays all that the agent posts.
 	lag time.Duration
+	// wrap, if it is set at the start, comes between the agent and its host.
+	wrap func(node.Env) node.Env
 
 	reported uint64 // the highest head, over all its starts
 	restored bool
@@ -165,6 +167,9 @@ func (m *machine) boot(env node.Env) error {
 	}
 	if m.lag > 0 {
 		env = laggingEnv{env, m}
+	}
+	if m.wrap != nil {
+		env = m.wrap(env)
 	}
 	m.Agent, err = agent.Start(datagramEnv{env, m}, config)
 	return err

@@ -26,6 +26,8 @@ const (
 	errandLimit = 3 * time.Second
 	// keepersEach is the number of keepers in the depot, and again in others.
 	keepersEach = 3
+	// reprobeAfter is the first pause before silent keepers are asked again. The pauses double.
+	reprobeAfter = 500 * time.Millisecond
 )
 
 // askKeepers asks a slot's keepers what they hold of it.
@@ -77,6 +79,8 @@ type search struct {
 	asked, holding   []uint32
 	askedAt, again   time.Duration
 	visited, fetched bool
+	// reprobeAt is when those that have not answered are asked again, if the want's first packet still waits then.
+	reprobeAt time.Duration
 }
 
 func (w *want) askKeepers() {
@@ -93,12 +97,20 @@ func (w *want) askKeepers() {
 			}
 		}
 		s.again = min(s.again, now+announceInterval)
-		for _, keeper := range s.asked {
-			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
-		}
+		w.probeKeepers()
 	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.relay.Afford(relay.LongShot):
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
+	case !s.fetched && now >= s.reprobeAt && now-w.began < wantLimit:
+		w.probeKeepers()
+	}
+}
+
+func (w *want) probeKeepers() {
+	a, s, now := w.agent, &w.search, w.agent.env.Uptime()
+	s.reprobeAt = now + reprobeAfter + (now - s.askedAt)
+	for _, keeper := range s.asked {
+		a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
 	}
 }
 

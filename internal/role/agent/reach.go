@@ -298,8 +298,7 @@ func (w *want) dial() bool {
 			}
 			c := a.newContact(w)
 			w.contacts[address] = c
-			a.contacts.dialled++
-			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
+			c.dial(address.String())
 		}
 	}
 	return true

@@ -267,8 +267,7 @@ func (w *want) pursueDetour() time.Duration {
 	if address := relay.Addresses[0]; w.contacts[address] == nil && w.mayDial() {
 		c := a.newContact(w)
 		c.relayed, w.contacts[address] = true, c
-		a.contacts.dialled++
-		c.link = a.env.Dial(circuit.Address(relay.Machine.Slot, w.slot), trust.PublicKey{}, c)
+		c.dial(circuit.Address(relay.Machine.Slot, w.slot))
 	}
 	return directLead
 }
