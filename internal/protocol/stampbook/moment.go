@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 )
 
@@ -51,4 +52,27 @@ func (m Moment) NetworkTime(env node.Env, networkNow time.Time) (then time.Time,
 		return m.network, true
 	}
 	return networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall))), !m.unknown
+}
+
+// setBackRows bounds the rows that ClocksWentBack reads, since it holds up the server.
+const setBackRows = 1 << 14
+
+// ClocksWentBack reports whether the date of a resumed moment is in doubt, because blocks that followed it may have earlier stamps.
+// Known is the signer's height at the moment. No single other signer can cause that doubt.
+func (b *Book) ClocksWentBack(m Moment, known uint64, networkNow time.Time) bool {
+	if !m.resumed {
+		return false
+	}
+	if m.unknown || m.network.After(networkNow) {
+		return true
+	}
+	stamps, _ := b.Page(known, setBackRows)
+	last, wentBack := map[trust.SignerID]uint64{}, map[trust.SignerID]bool{}
+	for _, s := range stamps {
+		if s.Time < last[s.Signer] {
+			wentBack[s.Signer] = true
+		}
+		last[s.Signer] = s.Time
+	}
+	return len(wentBack) > 1
 }

@@ -96,3 +96,34 @@ func TestNoRestartRenewsAReleasedRevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectedClocksRenewNoReleasedRevocation(t *testing.T) {
+	for name, away := range map[string]time.Duration{"before the command's date": time.Second, "after the command's date": 3 * time.Minute} {
+		t.Run("the signer returns "+name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			setClocks := func(skew time.Duration) {
+				for _, s := range c.signers {
+					s.node.Skew = skew
+				}
+				for _, r := range c.replicas {
+					r.node.Skew = skew
+				}
+				c.world.Run(30 * time.Second)
+			}
+			setClocks(2 * time.Minute)
+			target := c.enrol(0, 1)[0]
+			c.rest()
+			c.world.Isolate(c.signers[3].node)
+			c.revoke(3, target)
+			c.stop(3)
+			setClocks(0)
+			c.releaseAndRefill()
+			c.world.Run(away)
+			c.world.Heal()
+			c.signers[3].node.Restart()
+			c.world.Run(time.Minute)
+			c.check(c.gate(target))
+			c.wantLapsed(true)
+		})
+	}
+}

@@ -135,7 +135,7 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 			r.dating = true
 			s.heightAt(r.asked, r.known, func(sealed uint64) {
 				r.sealed = &sealed
-				if r.undatable {
+				if now, _ := s.base.networkTime(); r.undatable || s.stamps.ClocksWentBack(r.asked, r.known, now) {
 					r.sealed = &r.known
 				}
 				s.env.Post(s.settleRevocations)
