@@ -1,6 +1,7 @@
 package supersede
 
 import (
+	"strings"
 	"testing"
 
 	"meshlock/internal/core/trust"
@@ -22,7 +23,7 @@ func TestAReleaseOfTheRivalMustBeRepeated(t *testing.T) {
 		refill(refills[0])
 		lost.Commit(lost.release(3))
 		refill(refills[1])
-		if changes := Unrepeated(&live.State.Trail, &lost.State.Trail); len(changes) != 1 {
+		if changes := Unrepeated(&live.State.Trail, &lost.State.Trail); len(changes) != 1 || strings.Contains(changes[0], "signer refill") != (refills[1] > 0) {
 			t.Errorf("refills %v: the changes are %q", refills, changes)
 		}
 		live.Commit(live.release(3))

@@ -94,7 +94,11 @@ func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool 
 // the branches parted, and that the live log has not made since then.
 func Unrepeated(live, rival *trust.Trail) (changes []string) {
 	for _, release := range Unreleased(live, rival) {
-		changes = append(changes, "end the unsealed revocations of signer "+live.Authority().Signers[release.Signer].Name+", with `meshlock signer release`")
+		change := "end the unsealed revocations of signer " + live.Authority().Signers[release.Signer].Name + ", with `meshlock signer release`"
+		if rival.Authority().Epoch >= release.Before && live.Authority().Active(release.Signer) != nil {
+			change += ", and then let it revoke again, with `meshlock signer refill`"
+		}
+		changes = append(changes, change)
 	}
 	shared := sharedEpochs(live, rival)
 	if shared == len(rival.Epochs) {
