@@ -87,6 +87,10 @@ Two runs in which the cores waited over 100 s for the hardware are in brackets. 
 
 The fixes of the last two rows were compared with f99a48c4 alternately, on 20 and 12 cores of a quiet host. Every run kept P1 to P5.
 
+**"After" is b0267eed, and not today's code.** That build measured a silent path with a TCP knock, held links back for up to 3.5 s, and withheld pages for a whole download. Calls on paths that are slow by nature were then late.
+So [the knock was dropped](bugs/bug-relink-2-knock-holds-back-a-link.md), and [pages wait only 1 to 2 s](bugs/bug-relink-1-distant-call-waits-for-a-download.md).
+The scenarios were not run again, and much of the gain in `backlog-then-burst` may be gone. The next section's times of recovery for these two scenarios are also of b0267eed.
+
 | Scenario | Build | Checks of P6 broken | The last late exchange of the load was due by | Slowest update, s |
 |---|---|---|---|---|
 | `backlog-then-burst` | Before | 767, 766, 646 | 60 s, when the load stops | 49, 62, 54 |

@@ -14,6 +14,8 @@
 **Fix.** At a round trip of 0.5 s or more, and within 256 blocks, no page is handed over, and none is asked for beside the depot's download. A passing peer there is told of a newer head once.
 A caller waits twelve round trips before it dials, from 1.5 s up to 3.5 s, and repeats its Call meanwhile. Without an Answer it measures the path with a knock.
 
+**Most of this was undone.** [The knock and the longer wait](bug-relink-2-knock-holds-back-a-link.md) are gone, and [pages wait only 1 to 2 s](bug-relink-1-distant-call-waits-for-a-download.md). The figures and costs below are of the first version.
+
 **Wrong guesses.**
 
 - That the links were the root. Holding them all back for 4 s changed nothing while the pages went on: 2,306 checks of P6 broken, against 2,323 and 2,446. Without the pages it was 2,017, and with all of the fix 1,166 and 1,252.
@@ -22,5 +24,5 @@ A caller waits twelve round trips before it dials, from 1.5 s up to 3.5 s, and r
 **Cost.** On such a path a contact that needs a newer head waits for blocks, even if the path is slow by nature. A machine that had missed its own rotation and 20 blocks was reached in 3.8 s, at a round trip of 0.6 s.
 A callee that takes TCP but no datagram is dialled later than before if the round trip is over 125 ms, and after 3.5 s from 290 ms on. So is one that answers no knock.
 
-**Tests.** `TestAMachineOnAFullLineAsksForNoPageBesideItsDepotsDownload`, `TestAMachineOnAFullLineIsNotHandedItsPageByEachCaller`, `TestALateContactOnAFullLineIsNotToldOfEveryBlock`,
-`TestCallsThatAreLostOnASlowPathAreRepeatedBeforeALinkIsDue`. The scenario still breaks P6: see [the trace](../overload.md).
+**Tests.** `TestAMachineOnAFullLineGivesItsDepotsDownloadOnlyAHeadStart`, `TestAMachineOnAFullLineIsHandedItsPageOnlyIfNoBlocksCome`, `TestALateContactOnAFullLineIsNotToldOfEveryBlock`.
+The scenario still breaks P6: see [the trace](../overload.md).

@@ -93,10 +93,10 @@ func (st *station) BehindDownload(roundTrip time.Duration) bool {
 	return roundTrip >= longPath && st.Downloading()
 }
 
-// Choked reports whether a link is too slow for a page that only stands in for the blocks between two heights.
-// The page would come after its contact has given up, and would take the line from the download that ends the need for all pages.
-func Choked(link node.Link, from, to uint64) bool {
-	return link.RoundTrip() >= fullTrip && !far(from, to)
+// Choked reports whether a link has met a full router, and a page would only stand in for the blocks between two heights.
+// The page would take the line from the download that ends the need for all pages.
+func (st *station) Choked(link node.Link, from, to uint64) bool {
+	return link.RoundTrip() >= fullTrip && st.Queued(link) && !far(from, to)
 }
 
 // crosses reports whether what a peer sends is thought to come over this machine's uplink.

@@ -22,8 +22,6 @@ const (
 	longestLead = 2 * time.Second
 	// soleLead is the least lead of a Call that has no alternative: see sole. It covers a round trip through a full router both ways.
 	soleLead = 1500 * time.Millisecond
-	// On a slow path it has the lead for leadTrips of the round trips that its answer or a knock has shown, and slowLead at most.
-	leadTrips, slowLead = 12, 3500 * time.Millisecond
 	// busyLead is how long a callee may go on saying that it is busy. A relay could forge that word, and so gets only longestLead.
 	busyLead = 10 * time.Second
 	// maxResent is how many more Calls a machine may send again than it gets answers. Datagrams have
@@ -40,8 +38,6 @@ type Callee struct {
 	Addresses []netip.AddrPort
 	// Keep says that it is a peer on a circuit, for which a better path is wanted.
 	Keep bool
-	// Dated says that the caller's roster may be far behind. A callee of 0.9.0 ignores a Call for a fingerprint that it has forgotten.
-	Dated bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
 	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
@@ -71,9 +67,6 @@ type Call struct {
 	// sole says that traffic has no other way than the one that the Call takes, and that every agent answers Calls.
 	// Silence then nearly always means a full line or a slow machine, and a link would cost either several times as much.
 	sole bool
-	// knocking is set from the knock until its outcome.
-	knocking   bool
-	knockTimer node.Timer
 }
 
 type asked struct {
@@ -103,9 +96,6 @@ func (m *Meetings) Call(callee Callee) *Call {
 	}
 	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
 	c.send()
-	if c.sole && !m.mute && !callee.Dated {
-		c.knockTimer = m.After(c.linksAt-now-resendAfter, c.knock)
-	}
 	return c
 }
 
@@ -119,37 +109,7 @@ func (c *Call) Lead() time.Duration {
 	if c == nil {
 		return 0
 	}
-	if c.Unreached() {
-		return min(resendAfter, c.began+slowLead-c.m.Uptime())
-	}
 	return max(0, c.linksAt-c.m.Uptime())
-}
-
-// Unreached reports whether links wait only because the callee's host has not answered the knock. It may be off, or have moved.
-func (c *Call) Unreached() bool {
-	return c != nil && c.knocking && c.m.Uptime() >= c.linksAt && c.m.Uptime() < c.began+slowLead
-}
-
-// knock measures the path by TCP, just before links are due. If the path is quick, the Calls are not getting through and only a link will do.
-// If it is slow, they may have been lost in a full router. Links would keep that router full, since they cost more and TCP sends their losses again.
-func (c *Call) knock() {
-	sentAt := c.m.Uptime()
-	for _, address := range slices.Compact(slices.Clone(c.callee.Addresses)) {
-		c.knocking = true
-		c.m.Knock(address.String(), func(listening bool) {
-			if c.knocking && listening {
-				c.linksAt = max(c.linksAt, c.began+leadFor(c.m.Uptime()-sentAt))
-			}
-			c.knocking = false
-		})
-	}
-}
-
-func (c *Call) stopKnocking() {
-	c.knocking = false
-	if c.knockTimer != nil {
-		c.knockTimer.Stop()
-	}
 }
 
 // Unheard reports whether the Call was made, and not one datagram has come back.
@@ -170,7 +130,6 @@ func (m *Meetings) Mute() bool { return m.mute }
 func (c *Call) Cancel() {
 	if c != nil && c.m.calling[c.callee.Slot] == c {
 		c.timer.Stop()
-		c.stopKnocking()
 		c.linksAt = 0
 		delete(c.m.calls, greeting.IDOf(c.outgoing.Call))
 		delete(c.m.calling, c.callee.Slot)
@@ -194,17 +153,10 @@ func (c *Call) pause() time.Duration {
 
 // patience is how long links wait for the response to a Call or a Confirm.
 func (c *Call) patience() time.Duration {
-	switch {
-	case !c.sole:
-		return 2 * c.pause()
-	case c.session != nil:
-		return max(2*c.pause(), leadFor(c.session.RoundTrip))
+	if c.sole {
+		return max(2*c.pause(), soleLead)
 	}
-	return max(2*c.pause(), soleLead)
-}
-
-func leadFor(roundTrip time.Duration) time.Duration {
-	return min(max(leadTrips*roundTrip, soleLead), slowLead)
+	return 2 * c.pause()
 }
 
 // send sends the Call or the Confirm, once for each of the relays that a depot uses.
@@ -221,12 +173,6 @@ func (c *Call) send() {
 	}
 	if c.sends < circuit.PerDepot {
 		c.timer = c.m.After(wait, c.resend)
-	} else if c.sole && !c.heard {
-		c.timer = c.m.After(longestLead/2, func() {
-			if c.Lead() > 0 {
-				c.resend()
-			}
-		})
 	}
 }
 
@@ -328,7 +274,6 @@ func (c *Call) shunSlower(answerer uint32) {
 }
 
 func (c *Call) hear() {
-	c.stopKnocking()
 	c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1)
 	c.m.heardUntil = c.m.Uptime() + answerLife
 }

@@ -36,8 +36,7 @@ type stallingHost struct {
 	onProbe  func(netip.AddrPort, []byte)
 	response []byte
 	stalled  time.Duration
-	// trip is how long a knock takes.
-	trip time.Duration
+	knocks   int
 }
 
 func newPair(t *testing.T) *pair {
@@ -62,7 +61,7 @@ func (h *stallingHost) AcceptProbes(f func(netip.AddrPort, []byte)) { h.onProbe 
 func (h *stallingHost) SendProbe(_ netip.AddrPort, probe []byte)    { h.response = probe }
 func (h *stallingHost) Uptime() time.Duration                       { return h.Env.Uptime() + h.stalled }
 
-func (h *stallingHost) Knock(_ string, done func(bool)) { h.After(h.trip, func() { done(true) }) }
+func (h *stallingHost) Knock(string, func(bool)) { h.knocks++ }
 
 func (p *pair) Expects(greeting.Caller) bool {
 	p.host.stalled += p.stall
@@ -136,17 +135,13 @@ func TestACalleeTakesNoMoreCallsWhileConfirmsQueueBehindItsOtherWork(t *testing.
 	}
 }
 
-func TestCallsThatAreLostOnASlowPathAreRepeatedBeforeALinkIsDue(t *testing.T) {
-	for _, trip := range []time.Duration{700 * time.Millisecond, time.Minute} {
-		p := newPair(t)
-		p.host.trip = trip
-		call := p.call()
-		for p.world.Elapsed() < time.Minute && call.Lead() > 0 {
-			p.world.Run(call.Lead())
-		}
-		if took := p.world.Elapsed(); took < 3*time.Second || took > 3500*time.Millisecond || len(p.sent) != 5 {
-			t.Errorf("at a round trip of %v, a link was due after %v and %d Calls", trip, took, len(p.sent))
-		}
+// A machine may call thousands that are off, and only dials are limited in number.
+func TestAnUnansweredCallOpensNoConnectionAndHoldsLinksForTwoSecondsAtMost(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	p.world.Run(2 * time.Second)
+	if call.Lead() > 0 || p.host.knocks > 0 {
+		t.Errorf("the link has %v to wait, after %d connections", call.Lead(), p.host.knocks)
 	}
 }
 

@@ -362,7 +362,8 @@ func (c *contact) swapProofs() {
 	if c.swapped || gate.ByDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
-	choked := feed.Choked(c.link, min(ours, theirs), max(ours, theirs))
+	// Blocks get only a head start, since their download may outlast the contact's patience.
+	choked := a.env.Uptime()-c.heardAt < contactLinger && a.feed.Choked(c.link, min(ours, theirs), max(ours, theirs))
 	if c.swapped = true; ours < theirs && (!choked || !a.feed.Downloading()) {
 		a.feed.AskProof(c.link, slot)
 	} else if ours > theirs && !choked && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {

@@ -88,7 +88,14 @@ func farApart(t *testing.T, passes func(wire.Message) bool) (f *fleet, late, oth
 	return f, late, other, pages
 }
 
-func TestAMachineOnAFullLineAsksForNoPageBesideItsDepotsDownload(t *testing.T) {
+// reachCountingPages makes a call, and returns how many pages had come after 3 s.
+func reachCountingPages(f *fleet, from, to *machine, pages *int) (early int, err error) {
+	f.world.After(3*time.Second, func() { early = *pages })
+	err = f.reach(from, to.Status().Address)
+	return early, err
+}
+
+func TestAMachineOnAFullLineGivesItsDepotsDownloadOnlyAHeadStart(t *testing.T) {
 	f, late, rotated, pages := farApart(t, func(wire.Message) bool { return true })
 	late.node.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
 	for range 20 {
@@ -98,15 +105,14 @@ func TestAMachineOnAFullLineAsksForNoPageBesideItsDepotsDownload(t *testing.T) {
 	f.awaitHead(rotated)
 	f.rotate(rotated)
 	f.world.Run(2 * time.Second)
-	_ = f.reach(rotated, late.Status().Address)
-	if *pages > 0 || late.atHead() {
-		t.Errorf("%d pages crossed the line; the download is over: %t", *pages, late.atHead())
+	if early, err := reachCountingPages(f, rotated, late, pages); early > 0 || err != nil || late.atHead() {
+		t.Errorf("%d pages came at once, and the call gave %v; the download is over: %t", early, err, late.atHead())
 	}
 	f.await(time.Minute, "the head", late.atHead)
 	f.talk(rotated, late)
 }
 
-func TestAMachineOnAFullLineIsNotHandedItsPageByEachCaller(t *testing.T) {
+func TestAMachineOnAFullLineIsHandedItsPageOnlyIfNoBlocksCome(t *testing.T) {
 	f, late, caller, pages := farApart(t, func(m wire.Message) bool {
 		switch m.(type) {
 		case *wire.Blocks, *wire.Checkpoints, *wire.Proof, *wire.Receipt:
@@ -120,8 +126,8 @@ func TestAMachineOnAFullLineIsNotHandedItsPageByEachCaller(t *testing.T) {
 	f.publish()
 	late.Rotate(func(agent.Rotation, error) {})
 	f.world.Run(5 * time.Second)
-	if err := f.reach(caller, late.Status().Address); *pages > 0 || err == nil {
-		t.Errorf("%d pages crossed the line, and the call gave %v", *pages, err)
+	if early, err := reachCountingPages(f, caller, late, pages); early > 0 || err != nil {
+		t.Errorf("%d pages came at once, and the call gave %v", early, err)
 	}
 	// The path may be slow by nature, and the caller all that the machine can reach.
 	f.world.Partition([]*sim.Node{late.node}, []*sim.Node{f.replica})

@@ -240,14 +240,17 @@ func (w *want) plan() {
 func (w *want) pursue() time.Duration {
 	a, now := w.agent, w.agent.env.Uptime()
 	w.callFirst()
-	if w.call.Unreached() {
-		w.lookElsewhere()
-	}
 	if lead := w.call.Lead(); lead > 0 {
 		return lead
 	}
 	if w.dialAt > 0 && !w.answered() && !w.busy {
-		w.lookElsewhere()
+		if w.missed || now-w.began >= searchAfter {
+			w.askKeepers()
+		}
+		if a.mayBeFarBehind() {
+			a.noteWaiting()
+			a.relay.Urge(relay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
+		}
 	}
 	w.planDetour()
 	if now >= w.dialAt {
@@ -257,18 +260,6 @@ func (w *want) pursue() time.Duration {
 		}
 	}
 	return min(w.dialAt-now, searchAfter/3, w.pursueDetour())
-}
-
-// lookElsewhere is for a machine that does not answer at its known addresses.
-func (w *want) lookElsewhere() {
-	a := w.agent
-	if w.missed || a.env.Uptime()-w.began >= searchAfter {
-		w.askKeepers()
-	}
-	if a.mayBeFarBehind() {
-		a.noteWaiting()
-		a.relay.Urge(relay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
-	}
 }
 
 // dial reports whether there was room for it.
