@@ -157,7 +157,7 @@ func (a *app) vouchAgain(identities []string, file machineFile) error {
 	if err := a.confirm("Vouch for %s?", terminal.Count(len(cutOff), "machine")); err != nil {
 		return err
 	}
-	receipt, err := call(a, client, control.RevouchRoute, control.Targets(cutOff))
+	receipt, err := call(a, client, control.RevouchRoute, control.Targets(machines))
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (e *exam) checkStatus(s *control.Status) {
 			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
 		}
 		if r.Proposals > 0 {
-			e.found(Warning, "proposals", "meshlock proposal list", "%d waiting for approvals", r.Proposals)
+			e.found(Warning, "proposals", "meshlock proposal list", "%d waiting to be approved or sealed", r.Proposals)
 		}
 	}
 }

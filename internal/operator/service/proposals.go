@@ -28,7 +28,11 @@ func (s Service) settle(ctx context.Context, review control.Review) (_ control.O
 	answer, err = call(ctx, s, control.SubmitRoute, review.Proposal)
 	if control.Is(err, control.Unavailable) {
 		if now, _ := call(ctx, s, control.ReviewRoute, review.Proposal); now.Denied {
-			err = s.unsealed(ctx, "proposal "+review.ID+" is approved and spreading as a denial, which machines enforce, but is not sealed yet")
+			spreading := "proposal " + review.ID + " is approved and spreading as a denial, which machines enforce, but is not sealed yet"
+			if now.Problem != "" {
+				spreading += ": " + now.Problem
+			}
+			err = s.unsealed(ctx, spreading)
 		} else if now.Done {
 			err = unsaved("proposal " + review.ID)
 		} else if now.Problem != "" {

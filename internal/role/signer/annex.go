@@ -130,7 +130,7 @@ func (s *Signer) repeat(rival *trust.State) bool {
 	live := s.state()
 	shared := lineage.SharedAtMost(live.Lineage(), rival.Lineage())
 	s.endSharedEpoch(shared)
-	s.discardShared()
+	s.discardShared(func(h *held) bool { return h.date.height <= shared })
 	s.noteLostVouches(rival)
 	tokensEnded := s.book.EndShared(shared)
 	if ended := supersede.Ended(live, rival, s.bestCredential); len(ended) > 0 {

@@ -62,7 +62,9 @@ func (dk *proposalStore) letStay(machine trust.Target) {
 func (dk *proposalStore) doubted(wanted func(doubt) bool) []*trust.Credential {
 	var machines []trust.Target
 	for _, d := range dk.doubts {
-		if wanted(d) && dk.isCutOff(d.machine) != d.spared {
+		cutOff := dk.isCutOff(d.machine)
+		stillOut := !d.spared && cutOff && dk.ledger.Directory().Target(d.machine).Voucher == d.stolen
+		if wanted(d) && (stillOut || d.spared && !cutOff) {
 			machines = append(machines, d.machine)
 		}
 	}
@@ -130,15 +132,8 @@ func (dk *proposalStore) unfinished(change *trust.Change) error {
 }
 
 // disputed returns the kept machines that an overtaken removal of a signer would have shut out.
-// This signer may have proposed that, and never heard of its last approval.
 func (dk *proposalStore) disputed(id trust.SignerID) []*trust.Credential {
-	kept := dk.doubted(func(d doubt) bool { return d.spared && d.stolen == id })
-	for _, h := range dk.concluded {
-		if len(kept) == 0 && slices.Contains(dk.thefts(h.Change), id) {
-			kept = dk.keptSince(h.Change.Authority.Epoch, id, handOverIn(&h.Proposal, id), h.Change.Keeps)
-		}
-	}
-	return kept
+	return dk.doubted(func(d doubt) bool { return d.spared && d.stolen == id })
 }
 
 func errStillIn(kept []*trust.Credential) error {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +49,9 @@ func TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn(t *testing.T) {
 				t.Errorf("the alarm stays: %q", alarms)
 			}
 		}
+		if err := c.propose(3, stolen("signer-0", early, agreed)).wait(); !errors.Is(err, ErrNothingToDo) {
+			t.Errorf("a repeat after the operator has decided: %v", err)
+		}
 	}
 }
 
@@ -60,5 +64,29 @@ func TestThePlanOfACorrectionNamesTheMachinesThatStayIn(t *testing.T) {
 	c.settle()
 	if plan := trusttest.Must(c.signers[1].Review(c.propose(1, stolen("signer-0", 0)).must())); len(plan.StaysIn) != 1 || plan.StaysIn[0].Target() != kept {
 		t.Errorf("the plan has %v", plan.StaysIn)
+	}
+}
+
+func TestADraftThatWasNeverApprovedAsksForNoRevocation(t *testing.T) {
+	c := newCluster(t, 5)
+	kept := c.enrol(0, 1)[0]
+	c.propose(1, stolen("signer-0", 0)).must()
+	c.enact(stolen("signer-0", 0, kept), 1, 2)
+	c.settle()
+	if err := c.propose(1, stolen("signer-0", 0)).wait(); !errors.Is(err, ErrNothingToDo) {
+		t.Error(err)
+	}
+}
+
+func TestALostVouchIsNotBlamedForAnotherSignersRemoval(t *testing.T) {
+	c := newCluster(t, 5)
+	machine := c.enrol(0, 1)[0]
+	c.enact(stolen("signer-0", 0), 1, 2)
+	c.settle()
+	for voucher, want := range map[trust.SignerID]int{0: 1, 3: 0} {
+		c.signers[1].doubts[machine] = doubt{machine: machine, stolen: voucher}
+		if alarms := c.signers[1].Status().Alarms; len(alarms) != want {
+			t.Errorf("a doubt about signer %d raises %q", voucher, alarms)
+		}
 	}
 }

@@ -98,7 +98,7 @@ func (s *Signer) enactOnHead(h *held, confirmed bool) error {
 			}
 		}
 		// The approvals of its revocations name no epoch, so they would count even if another change had made this one void.
-		// A removal waits with them, because it stops the denials that they replace. A thief's cannot wait.
+		// A removal waits with them, because it stops the denials that they replace. A thief's goes out as a denial at once.
 		if !confirmed && !s.revokedAll(h) && !s.removesStolen(h.Change) {
 			s.enactOnceConfirmed(h)
 			return nil

@@ -58,6 +58,7 @@ type held struct {
 	approvedBehind bool
 	// approvedIn is the number of the start or pause after which this signer last approved it, or 0 if that was in another process.
 	approvedIn int
+	date       approvalDate
 
 	enactment
 }
@@ -150,6 +151,7 @@ func (s *Signer) loadProposals() (err error) {
 	for _, h := range s.proposals {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
+		s.loadDate(h)
 		s.adoptOldDiscard(h)
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
@@ -300,7 +302,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	changed := known == nil || known.discarded || merged.hasNews(known)
 	h := s.hold(merged, known)
 	if approve {
-		h.approvedIn = s.annex.starts
+		s.dateGiven(h)
 	}
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
@@ -324,7 +326,9 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 // hold adds a verified proposal to those held, or its approvals to the known copy.
 func (s *Signer) hold(merged, known *held) *held {
 	if known != nil {
+		before := known.Approvals
 		known.Approvals = merged.Approvals
+		s.dateReceived(known, before)
 		return known
 	}
 	merged.charged, merged.proposed = merged.Approvals[0].Signer, len(merged.Approvals) == 1 && len(s.retractors(merged)) == 0
@@ -336,6 +340,7 @@ func (s *Signer) hold(merged, known *held) *held {
 		merged.order = s.proposals[n-1].order + 1
 	}
 	s.proposals = append(s.proposals, merged)
+	s.dateReceived(merged, nil)
 	return merged
 }
 
@@ -364,6 +369,7 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
+	batch.Delete(rowKey(datePrefix, h.digest))
 	if h.approvedBehind {
 		batch.Delete(rowKey(behindPrefix, h.digest))
 	}

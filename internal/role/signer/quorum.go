@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 )
@@ -29,8 +31,30 @@ func (s *Signer) checkQuorum(next *trust.Authority) error {
 	if votes >= next.Quorum() {
 		return nil
 	}
-	return fmt.Errorf("a seal would then take %d votes, and signers with only %d could vote; it waits until more of these follow this network's log: %s; remove any that are lost for good",
-		next.Quorum(), votes, strings.Join(absent, ", "))
+	if len(s.client.Links()) == 0 {
+		return errors.New("no replica can be reached to say which signers could vote")
+	}
+	advice := "remove any that are lost for good"
+	for _, id := range current.NewHandOvers(next) {
+		if current.Weight(id) > 0 {
+			advice += fmt.Sprintf("; if %s still runs, keep it running until the seal, which may need its vote", current.Signers[id].Name)
+		}
+	}
+	return fmt.Errorf("a seal would then take %d votes, and signers with only %d could vote; it waits until more of these follow this network's log: %s; %s",
+		next.Quorum(), votes, strings.Join(absent, ", "), advice)
+}
+
+// quorumProblem says which approved change checkQuorum holds back, if any.
+func (s *Signer) quorumProblem() string {
+	for _, h := range s.proposals {
+		if !h.started || h.discarded || h.Kind != proposal.KindChange || h.Recovers() || s.settled(h) {
+			continue
+		}
+		if err := s.checkQuorum(&h.Change.Authority); err != nil {
+			return fmt.Sprintf("proposal %s is approved, but not sealed: %v", h.ID(), err)
+		}
+	}
+	return ""
 }
 
 // saidToVote gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers.

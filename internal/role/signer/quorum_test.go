@@ -2,6 +2,7 @@ package signer
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,11 @@ func TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft(t 
 	}
 	shutOut()
 	c.wantHeld(c.head().Authority().Signers[5].Name)
+	if !slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool {
+		return strings.Contains(c.signers[i].Status().Problem, "if signer-3 still runs, keep it running")
+	}) {
+		t.Error("no status says what the removal waits for")
+	}
 	c.orderRemoval(5, proposal.Removal{})
 	c.await("the removal", func() bool {
 		shutOut()

@@ -94,6 +94,7 @@ func (s *Signer) Status() Status {
 			status.Problem = q.jobs[0].sending.problem().Error()
 		}
 	}
+	status.Problem = cmp.Or(status.Problem, s.quorumProblem())
 	if s.voidedRecovery() != nil {
 		status.Problem = "another change has voided the approved recovery, so it admits nobody until that is approved again: run `meshlock recover`"
 	}

@@ -23,6 +23,7 @@ const (
 
 	concludedPrefix  = "SC" // by number: a proposal that the log has lately settled
 	ownDiscardPrefix = "SD" // by the approval's hash: a discard that this signer has made
+	datePrefix       = "SA" // by digest: an approvalDate
 	doubtPrefix      = "SQ" // by identity: a doubt
 	// Package migrate reads "Sr" and "Sb".
 )

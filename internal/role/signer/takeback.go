@@ -152,22 +152,21 @@ func (s *Signer) followDiscards(applied []trust.Applied) {
 	if slices.ContainsFunc(applied, func(block trust.Applied) bool { return slices.ContainsFunc(block.Entries, isDiscard) }) {
 		s.discountHeld()
 	}
-	if slices.ContainsFunc(applied, func(block trust.Applied) bool {
-		annex, err := block.Annex()
-		return err == nil && annex.Supersedes != nil
-	}) {
-		s.env.Post(s.discardShared) // it may have been off while the others held the branch
+	for _, block := range applied {
+		if annex, err := block.Annex(); err == nil {
+			s.followBranches(block.Header.Height, &annex)
+		}
 	}
 }
 
 // discardShared takes back the approvals of open revocations that this signer may have discarded on a lost branch. Those name
 // no epoch, so a new one does not end them. The signer has forgotten nothing that it did since its latest start or pause.
-func (s *Signer) discardShared() {
+func (s *Signer) discardShared(beforeFork func(*held) bool) {
 	own, err := s.id()
 	talks := func(k trust.Credential) bool { return !s.Denials().Blocks(k.Target()) }
 	for _, h := range slices.Clone(s.proposals) {
 		open := err == nil && h.Kind == proposal.KindRevoke && h.approvedBy(own) && h.Missing() > 0
-		if !open || h.approvedIn == s.annex.starts || !slices.ContainsFunc(h.Machines, talks) {
+		if !open || !beforeFork(h) || h.approvedIn == s.annex.starts || !slices.ContainsFunc(h.Machines, talks) {
 			continue
 		}
 		plan, err := s.PlanDiscard(h.copy())
@@ -200,6 +199,7 @@ func (s *Signer) discountHeld() {
 
 // discardsCaughtUp follows each time that the signer has caught up, and so knows all its own discards.
 func (s *Signer) discardsCaughtUp() {
+	s.env.Post(s.datesCaughtUp) // the last blocks that it replayed are yet to be followed
 	s.discountHeld()
 	for _, h := range s.proposals {
 		if h.approvedBehind {

@@ -99,6 +99,57 @@ func TestAnApprovalFromAfterTheRestoreOutlastsTheSupersession(t *testing.T) {
 	})
 }
 
+// restoreProposer puts the first signer alone back on its backup.
+func (w *world) restoreProposer() {
+	s := w.signers[0]
+	s.PowerOff()
+	s.db = s.backup.Clone()
+	s.Restart()
+}
+
+func TestAnApprovalFromAfterTheForkOutlastsAReplayOfTheSupersession(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		var file *proposal.Proposal
+		w.fork(c, w.admitStranger, func() {
+			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+			w.Run(time.Second)
+			w.backUp()
+			w.admitStranger()
+		})
+		w.awaitTogether()
+		w.restoreProposer()
+		w.Run(time.Minute)
+		if w.approveHealed(file); w.head().Holds(victim) {
+			w.t.Error("the approval was lost")
+		}
+	})
+}
+
+func TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession(t *testing.T) {
+	eachSeed(t, 2, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		w.fork(c, w.admitStranger, w.admitStranger)
+		w.awaitTogether()
+		file := w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+		w.Run(time.Second)
+		before := w.signers[0].signer
+		for w.restoreProposer(); w.signers[0].signer == before; {
+			w.Run(time.Microsecond)
+		}
+		mailed := *file
+		mailed.Proof = file.Proof[:1]
+		_, err := w.signers[0].signer.Import(&mailed)
+		w.check(err)
+		w.Run(time.Minute)
+		if w.approveHealed(file); w.head().Holds(victim) {
+			w.t.Error("the approval was lost")
+		}
+	})
+}
+
 // This is an expected failure. Only the file has the approval, and it is the same whether or not that was discarded.
 func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
