@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +66,30 @@ func TestADownloadOutlivesALostSegmentWhileBuffersAreShort(t *testing.T) {
 	go func() { _, _ = sender.Write(make([]byte, size)) }()
 	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
 	if got, err := io.CopyN(io.Discard, reader, size); err != nil {
+		t.Fatalf("got %d bytes: %v", got, err)
+	}
+}
+
+func TestADownloadOutlivesManyQuickLossesOfOneSegment(t *testing.T) {
+	t.Parallel()
+	const pieces, piece = 200, 100
+	near, far := must(userspace.New()), must(userspace.New())
+	must(0, near.SetAddress(server.Prev()))
+	must(0, far.SetAddress(server))
+	var mended atomic.Bool
+	wire(t, near, far, func(header.TCP) bool { return true })
+	wire(t, far, near, func(segment header.TCP) bool { return mended.Load() || !bytes.Contains(segment.Payload(), []byte("lost")) })
+	listener := must(far.Listen(echoPort))
+	reader, sender := must(near.Dial(t.Context(), netip.AddrPortFrom(server, echoPort))), must(listener.Accept())
+	_, _ = sender.Write([]byte("lost"))
+	for range pieces { // each shows the sender that its last copy was lost too
+		time.Sleep(5 * time.Millisecond)
+		_, _ = sender.Write(make([]byte, piece))
+	}
+	time.Sleep(time.Second)
+	mended.Store(true)
+	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
+	if got, err := io.CopyN(io.Discard, reader, pieces*piece); err != nil {
 		t.Fatalf("got %d bytes: %v", got, err)
 	}
 }

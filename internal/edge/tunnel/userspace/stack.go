@@ -66,6 +66,7 @@ func New() (*Stack, error) {
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		new(tcpip.TCPSACKEnabled(true)),
+		new(tcpip.TCPRecovery(0)), // no RACK: its quick copies count towards the 15 after which the stack gives up
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {
