@@ -6,12 +6,10 @@
 
 **Cause:** A change's revocations are signed as plain approvals, which name no epoch. The last approver sent them out without knowing whether the change could still be sealed.
 
-**Fix:** A signer sends out nothing of a change that revokes machines until a quorum has confirmed its head. The denials that those revocations replace block the machines meanwhile.
+**Tried and undone:** A signer sent out nothing of a retirement that revokes machines until a quorum had confirmed its head. Any other change then overtook the retirement after an outage, which was [worse](bug-repeal-2-approved-retirement-is-dropped.md).
 
-**Still open:** The removal of a stolen signer goes out at once, with its revocations. Two runs look the same to its last approver, who reaches no replica. In one all replicas are down, and the thief must be shut out now. In the other only the approver is cut off, and a rival with `--release` is sealed. Closing this needs revocations that name their change, which nodes of 0.9.0 would refuse. A last approver on 0.9.0 does not wait either.
+**Still open:** A removal goes out at once, with its revocations. Two runs look the same to its last approver, who reaches no replica. In one all replicas are down, and the removal must be in force now. In the other only the approver is cut off, and a rival with `--release` is sealed. Closing this needs revocations that name their change, which nodes of 0.9.0 would refuse.
 
 **Wrong guess:** Sending the removal at once and holding back only its revocations. A node that has a removal takes no denial from that key. In the simulator, signers that got the removal without the revocations did not block the denied machine.
 
-**Cost:** One roll call. In an outage, a retirement that revokes machines is not enforced until a quorum answers, and neither is a release that comes with it.
-
-**Tests:** `TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing`, `TestARetirementThatIsApprovedInAnOutageRevokesAfterIt`, and `tally/voided-removal-still-revokes`. `TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing` is an expected failure.
+**Tests:** `TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing`, `TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing` and `tally/voided-removal-still-revokes` are expected failures.

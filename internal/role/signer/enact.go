@@ -18,9 +18,7 @@ const standByStep = time.Second
 
 // An enactment is a signer's effort to put an approved proposal into force.
 type enactment struct {
-	// confirming says that it waits for a quorum to confirm the head, and has sent nothing.
-	confirming bool
-	started    bool
+	started bool
 	// denials are those that it has sent out.
 	denials []trust.Hash
 	change  *submission
@@ -72,9 +70,7 @@ func (s *Signer) underWay(h *held) bool {
 }
 
 // enact sends out the denials of a proposal that has enough approvals, and submits it.
-func (s *Signer) enact(h *held) error { return s.enactOnHead(h, false) }
-
-func (s *Signer) enactOnHead(h *held, confirmed bool) error {
+func (s *Signer) enact(h *held) error {
 	if s.underWay(h) || s.missing(h) > 0 {
 		return nil
 	}
@@ -97,12 +93,6 @@ func (s *Signer) enactOnHead(h *held, confirmed bool) error {
 				return err
 			}
 		}
-		// The approvals of its revocations name no epoch, so they would count even if another change had made this one void.
-		// A removal waits with them, because it stops the denials that they replace. A thief's goes out as a denial at once.
-		if !confirmed && !s.revokedAll(h) && !s.removesStolen(h.Change) {
-			s.enactOnceConfirmed(h)
-			return nil
-		}
 		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
 			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
 		}
@@ -124,25 +114,6 @@ func (s *Signer) enactOnHead(h *held, confirmed bool) error {
 	h.started = true
 	s.submitChange(h)
 	return nil
-}
-
-func (s *Signer) enactOnceConfirmed(h *held) {
-	if h.confirming {
-		return
-	}
-	h.confirming = true
-	s.ConfirmHead(holdingsInterval, func(err error) {
-		wanted := h.confirming && !s.settled(h)
-		h.confirming = false
-		if !wanted {
-			return
-		}
-		if err != nil {
-			s.standBy(h)
-		} else if err := s.enactOnHead(h, true); err != nil {
-			h.end(ledger.Receipt{}, err)
-		}
-	})
 }
 
 // submitChange puts a change to the replicas for as long as nothing has to come before it.

@@ -64,9 +64,11 @@ func staysInAfterAVoidRemoval(t *testing.T, how proposal.Removal) bool {
 	return true
 }
 
+// This is an expected failure. A retirement that waited for a quorum instead would be lost to any other change.
 func TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
+	fail := simtest.ExpectedFailure(t, *knownMisses)
 	if !staysInAfterAVoidRemoval(t, proposal.Removal{}) {
-		t.Error("the released machine is revoked")
+		fail("the released machine is revoked")
 	}
 }
 
@@ -91,4 +93,13 @@ func TestARetirementThatIsApprovedInAnOutageRevokesAfterIt(t *testing.T) {
 		c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
 		c.want(c.gate(denied), trust.ErrNoSuchMachine)
 	}
+}
+
+func TestARetirementThatIsApprovedInAnOutageOutlastsALaterChange(t *testing.T) {
+	c, _, revoking, _ := rivalRemovals(t, proposal.Removal{})
+	c.approve(revoking, 2)
+	c.approve(trusttest.Must(c.signers[1].Draft(setSecret(1))), 1, 2)
+	c.world.Run(time.Minute)
+	c.startReplicas()
+	c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
 }
