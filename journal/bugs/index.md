@@ -437,6 +437,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 ## 0.9.1
 
 - [8.29 again: a busy kernel forgot a container's connection after the repair](bug-8.29-late-forgetting-loses-container-connections.md)
+- [8.6: a moved peer was now and then found 5 s late](bug-8.6-moved-peer-found-five-seconds-late.md)
 - [K10: an approval on an old disk was lost by a restart](bug-K10-approval-on-an-old-disk-is-lost.md)
 - [K12: replayed denials filled a machine that was behind](bug-K12-replayed-denials-fill-a-machine.md)
 - [K13: a restart enforced a denial that had found no room](bug-K13-restart-enforces-a-refused-denial.md)
@@ -602,9 +603,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [refork-4: an empty or restored server copied the lost branch](bug-refork-4-server-copies-the-lost-branch.md)
 - [refork-5: an emptied server waited for the blocks of a lost branch](bug-refork-5-server-waits-for-a-lost-branch.md)
 - [A hidden pair was silent after an end had rotated twice](bug-relay-waits-on-a-rotated-key.md)
+- [A call on a long path waited for a whole download](bug-relink-1-distant-call-waits-for-a-download.md)
+- [A knock held back a link that was needed](bug-relink-2-knock-holds-back-a-link.md)
 - [A small depot that went stale followed nobody](bug-repath-1-stale-small-depot-follows-nobody.md)
 - [A small depot whose only way out was its neighbour followed nobody](bug-repath-2-inner-depot-follows-nobody.md)
 - [A relay that had lost its heads kept its ports closed](bug-repath-3-relay-without-heads-stays-shut.md)
+- [repeal-1: corrected clocks renewed a released revocation](bug-repeal-1-corrected-clocks-renew-a-revocation.md)
+- [repeal-2: a fully approved retirement vanished](bug-repeal-2-approved-retirement-is-dropped.md)
+- [repeal-3: the branch alarm's advice left a signer unable to revoke](bug-repeal-3-healed-fork-leaves-a-signer-released.md)
+- [repeal-4: the branch alarm named two signers at once](bug-repeal-4-alarm-names-two-signers.md)
 - [`replica set` took replicas that were not running](bug-replicas-that-do-not-run.md)
 - [resign-1: a held release lost to its own denial](bug-resign-1-held-release-loses-to-its-denial.md)
 - [resign-2 and resign-3: a repeated `depot close` revoked later machines again](bug-resign-2-and-3-repeated-closing-is-not-guarded.md)
@@ -628,6 +635,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [False manifests of denials cost a stranger nothing](bug-review-8-false-denial-manifests.md)
 - [review-9: signers approved settings that nothing enforces](bug-review-9-settings-that-nothing-enforces.md)
 - [rewait-1: a machine waited for a block that nobody could seal](bug-rewait-1-wait-for-a-block-without-a-seal.md)
+- [rewait-2: a restored signer discarded a good approval after a fork had healed](bug-rewait-2-restored-signer-discards-a-good-approval.md)
+- [rewait-3: a discarded draft made `revoke-keys` ask for a revocation](bug-rewait-3-discarded-draft-asks-for-a-revocation.md)
+- [rewait-4: `revoke-keys` asked to revoke an accepted machine](bug-rewait-4-accepted-machine-is-still-to-be-revoked.md)
+- [rewait-5: a settled fork's alarm returned after a theft](bug-rewait-5-old-fork-alarm-returns-after-a-theft.md)
+- [rewait-6: an alarm outlasted a mixed `sign --again`](bug-rewait-6-alarm-outlasts-a-mixed-sign-again.md)
+- [rewait-7: `doctor` said that an approved removal waited for approvals](bug-rewait-7-doctor-misses-a-removal-that-waits.md)
 - [roaming-1: a lost packet hung a userspace download for good](bug-roaming-1-lost-packet-hangs-a-download.md)
 - [roaming-10: after a logout an agent without root never made its tmpfs copy again](bug-roaming-10-logout-ends-the-tmpfs-copy.md)
 - [roaming-11: `agent configure` saved settings with which no agent could start](bug-roaming-11-configure-saves-what-cannot-start.md)
@@ -685,6 +698,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [upkeep-2 and suspects-5: lost servers and relays kept a fork open](bug-upkeep-2-suspects-5-lost-servers-keep-a-branch-open.md)
 - [A label that only an unlogged token had was not withdrawn](bug-upkeep-3-label-of-an-unlogged-token.md)
 - [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
+- [A userspace sender gave up a connection within a second](bug-userspace-sender-gives-up-after-quick-losses.md)
 - [vouch-1: no alarm asked for a lost `sign --again`](bug-vouch-1-lost-vouch-raises-no-alarm.md)
 - [`revoke --wait` excused a depot or site that was cut off](bug-whole-1-wait-excuses-a-silent-site.md)
 - [A batch's effect was that of its first machine](bug-whole-2-batch-judged-by-first-machine.md)

@@ -94,7 +94,8 @@ func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool 
 // the branches parted, and that the live log has not made since then.
 func Unrepeated(live, rival *trust.Trail) (changes []string) {
 	for _, release := range Unreleased(live, rival) {
-		change := "end the unsealed revocations of signer " + live.Authority().Signers[release.Signer].Name + ", with `meshlock signer release`"
+		signer := live.Authority().Signers[release.Signer] // a later one may have its name
+		change := "end the unsealed revocations of signer " + signer.Name + " (" + signer.SigningKey.String() + "), with `meshlock signer release`"
 		if rival.Authority().Epoch >= release.Before && live.Authority().Active(release.Signer) != nil {
 			change += ", and then let it revoke again, with `meshlock signer refill`"
 		}

@@ -78,7 +78,9 @@ func TestADownloadOutlivesManyQuickLossesOfOneSegment(t *testing.T) {
 	must(0, far.SetAddress(server))
 	var mended atomic.Bool
 	wire(t, near, far, func(header.TCP) bool { return true })
-	wire(t, far, near, func(segment header.TCP) bool { return mended.Load() || !bytes.Contains(segment.Payload(), []byte("lost")) })
+	wire(t, far, near, func(segment header.TCP) bool {
+		return mended.Load() || !bytes.Contains(segment.Payload(), []byte("lost"))
+	})
 	listener := must(far.Listen(echoPort))
 	reader, sender := must(near.Dial(t.Context(), netip.AddrPortFrom(server, echoPort))), must(listener.Accept())
 	_, _ = sender.Write([]byte("lost"))
