@@ -2,15 +2,12 @@ package e2e
 
 import (
 	"errors"
-	"flag"
 	"testing"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/operator/localnet"
 	"meshlock/internal/sim/simtest"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
 // This is an expected failure. Only a note says that the depot is unknown, so a script takes the real one for closed.
 func TestClosingADepotThatNeverExistedFails(t *testing.T) {
@@ -19,7 +16,7 @@ func TestClosingADepotThatNeverExistedFails(t *testing.T) {
 	harness.Must(harness.Join(ctx, network, network.Signers[0], "till", "york"))(t)
 	_, err := network.Signers[0].Run(ctx, "", "depot", "close", "--yes", "yrok")
 	if err == nil {
-		simtest.ExpectedFailure(t, *knownMisses)("closing a mistyped depot exits with 0")
+		simtest.ExpectedFailure(t)("closing a mistyped depot exits with 0")
 	} else if failure, failed := errors.AsType[*localnet.Failure](err); !failed || failure.Code != 4 {
 		t.Error(err)
 	}

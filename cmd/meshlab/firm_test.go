@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"flag"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,8 +12,6 @@ import (
 	"meshlock/internal/lab/report"
 	"meshlock/internal/sim/simtest"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
 func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	skipIfShort(t)
@@ -34,7 +31,7 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	}
 	// Every pair can dial, but a call whose first packet is lost may go through a relay.
 	if r.Paths.Relayed != 0 {
-		simtest.ExpectedFailure(t, *knownMisses)("%d exchanges went through a relay, and %d directly", r.Paths.Relayed, r.Paths.Direct)
+		simtest.ExpectedFailure(t)("%d exchanges went through a relay, and %d directly", r.Paths.Relayed, r.Paths.Direct)
 	}
 }
 
@@ -59,7 +56,7 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 	r, raw := readReport(t, out)
 	for _, name := range report.Promises {
 		if promise := r.Promises[name]; name == "P6" && promise.Broken > 0 && promise.Broken <= promise.Checked/5 {
-			simtest.ExpectedFailure(t, *knownMisses)("P6 was broken in %d of %d checks: %q", promise.Broken, promise.Checked, promise.Examples)
+			simtest.ExpectedFailure(t)("P6 was broken in %d of %d checks: %q", promise.Broken, promise.Checked, promise.Examples)
 		} else if promise.Broken > 0 {
 			t.Errorf("%s was broken %d times: %q", name, promise.Broken, promise.Examples)
 		}

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"flag"
 	"slices"
 	"strings"
 	"testing"
@@ -15,9 +14,8 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
+	"meshlock/internal/sim/simtest"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
 
 // A depot has two roots of 0.8.0 and an upgraded machine below them, under upgraded servers. Its laptop is off.
 type depot struct {
@@ -109,12 +107,6 @@ func TestAnAgentOfTheOldReleaseTakesARelease(t *testing.T) {
 	if shown := d.run(d.Signers[0], "show", "laptop"); !strings.Contains(shown, "trusted") {
 		t.Fatalf("the release has not let the machine back in:\n%s", shown)
 	}
-	switch err := d.holds(d.roots[0], 0, 2*time.Second); {
-	case err == nil:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error("the old agent still blocks the released machine")
-	default:
-		t.Log("expected failure: the old agent still blocks the released machine")
-	}
+	err := d.holds(d.roots[0], 0, 2*time.Second)
+	simtest.ExpectFault(t, err != nil, "the old agent still blocks the released machine")
 }

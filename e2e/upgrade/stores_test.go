@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
+	"meshlock/internal/sim/simtest"
 )
 
 // The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
@@ -202,7 +203,7 @@ func (s *site) revokeAgain(p *past) {
 	if alarms := s.status(s.Signers[0]).Alarms; !strings.Contains(fmt.Sprint(alarms), address.String()) {
 		s.t.Errorf("no alarm names %v: %q", address, alarms)
 	}
-	s.t.Log("expected failure: the old revocation is not sealed until it is made again")
+	simtest.ExpectedFailure(s.t)("the old revocation is not sealed until it is made again")
 	s.run(s.Signers[0], "revoke", "--yes", "blocked")
 }
 
@@ -218,7 +219,7 @@ func (s *site) expectServersToGoOn(p *past, version string) {
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
 	s.approve(s.Signers[2], p.proposal)
-	if version < "0.7.0" && !*knownMisses {
+	if version < "0.7.0" && !simtest.Strict() {
 		s.revokeAgain(p)
 	}
 	s.must(p.kept.Await(s.ctx, "past the proposal, with no denial open", func(status control.Status) bool { return p.enacted(status) && status.Denials == 0 }))

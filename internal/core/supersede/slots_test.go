@@ -1,12 +1,12 @@
 package supersede
 
 import (
-	"flag"
 	"slices"
 	"testing"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/sim/simtest"
 )
 
 // Both branches give freed slots to newcomers, and then a recovery leaves the live one only stand-ins.
@@ -86,18 +86,13 @@ func TestAStandInHasEndedThoughTheRivalsAddressesHaveWrapped(t *testing.T) {
 	}
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
 // This is an expected failure. The two heads would be the same if the newcomer had joined before the fork.
 func TestANewcomerStaysIfTheRivalRevokedAnotherMachineAtItsAddress(t *testing.T) {
 	live, lost := reuseASlot()
 	lost.Commit(lost.Revoke(0, lost.Enrol(0, "oslo", 1)...))
-	switch got := Ended(live.State, lost.State, live.Directory.Slot); {
-	case len(got) == 0:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses || len(got) > 1 || got[0].Slot != 2:
+	got := Ended(live.State, lost.State, live.Directory.Slot)
+	if len(got) > 1 || len(got) == 1 && got[0].Slot != 2 {
 		t.Errorf("%v would be revoked", got)
-	default:
-		t.Log("expected failure: the newcomer would be revoked")
 	}
+	simtest.ExpectFault(t, len(got) > 0, "the newcomer would be revoked")
 }

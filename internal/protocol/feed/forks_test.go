@@ -1,7 +1,6 @@
 package feed_test
 
 import (
-	"flag"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // The holder stands for a machine that had another key under that number, and still offers its denial.
@@ -29,21 +29,6 @@ func TestADenialWithAnotherBranchsKeyStopsNoOtherDenialOnItsLink(t *testing.T) {
 	w.await("a later denial under that number", time.Second, func() bool { return child.Feed.Denials().Blocks(target(2)) })
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
-// expectFailure reports a fault that docs/known-issues.md lists.
-func expectFailure(t *testing.T, shown bool, fault string) {
-	t.Helper()
-	switch {
-	case !shown:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error(fault)
-	default:
-		t.Log("expected failure: " + fault)
-	}
-}
-
 // This is an expected failure. The signers were restored with their memory, and began no run.
 func TestAForkWithinOneRunIsTakenUp(t *testing.T) {
 	live, lost := newWorld(t, 3), newWorld(t, 3)
@@ -61,7 +46,7 @@ func TestAForkWithinOneRunIsTakenUp(t *testing.T) {
 	if live.Run(time.Minute); !server.Feed.Forked() {
 		t.Error("there is no fork alarm")
 	}
-	expectFailure(t, !asked, "the server does not ask for the roster that has the lost revocation")
+	simtest.ExpectFault(t, !asked, "the server does not ask for the roster that has the lost revocation")
 }
 
 // This is an expected failure. No node can tell the header from one of the superseded branch.
@@ -76,5 +61,5 @@ func TestLiarsRaiseTheAlarmAtAHeightThatASupersededBranchHad(t *testing.T) {
 	if live.Run(time.Minute); server.Feed.Fork() == nil {
 		t.Error("the server keeps no evidence")
 	}
-	expectFailure(t, !server.Feed.Forked(), "there is no fork alarm")
+	simtest.ExpectFault(t, !server.Feed.Forked(), "there is no fork alarm")
 }

@@ -1,7 +1,6 @@
 package meet_test
 
 import (
-	"flag"
 	"net/netip"
 	"testing"
 	"time"
@@ -51,11 +50,9 @@ func TestAtThreeTimesItsLoadACalleeKeepsServingAndHasTheRestWait(t *testing.T) {
 	rushCallee(t, 0, t.Errorf)
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
 // These callers call only once, so after the rush only the late timers serve the queue. That it drains slowly is an expected failure.
 func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) {
-	rushCallee(t, 500*time.Millisecond, simtest.ExpectedFailure(t, *knownMisses))
+	rushCallee(t, 500*time.Millisecond, simtest.ExpectedFailure(t))
 }
 
 func rushCallee(t *testing.T, timersLateBy time.Duration, leftOut func(format string, args ...any)) {

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -59,8 +58,6 @@ func TestTheLeavesOfALargeDepotTakeSeveralWavesAtOnceAndInTurn(t *testing.T) {
 	})
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
 // A leaf must have a routine block by its turn. That it lacks the block after a second, unlike other machines, is an expected failure.
 func TestALeafGetsARoutineBlockWithinASecond(t *testing.T) {
 	eachSeed(t, false, func(f *fleet) {
@@ -69,7 +66,7 @@ func TestALeafGetsARoutineBlockWithinASecond(t *testing.T) {
 		began := f.Elapsed()
 		f.expectHead("by its turn", f.machines, limit+wave.Round)
 		if took := f.Elapsed() - began; took > limit {
-			simtest.ExpectedFailure(f.t, *knownMisses)("the last leaf took %v", took)
+			simtest.ExpectedFailure(f.t)("the last leaf took %v", took)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/sim/simtest"
 )
 
 // This is an expected failure. Until the search ends the depot cannot be called, and a first exchange may take 5 s.
@@ -21,7 +22,7 @@ func TestTheFirstSearchForADepotsOnlyWayOutIsQuick(t *testing.T) {
 	began := w.world.Elapsed()
 	w.await(90*time.Second, "the search", func() bool { return relayed[office] })
 	took := w.world.Elapsed() - began
-	expectFailure(t, took > 5*time.Second, fmt.Sprint("the search took ", took))
+	simtest.ExpectFault(t, took > 5*time.Second, fmt.Sprint("the search took ", took))
 }
 
 // This is an expected failure. Nothing on its disk says that it is a relay.
@@ -38,7 +39,7 @@ func TestARelayThatHasLostItsHeadsAndItsPortsListensWithoutAReplica(t *testing.T
 	hub.m.reported, hub.m.config.Volatile, hub.listening = 0, disktest.NewMemory(), nil
 	hub.m.node.Restart()
 	w.world.Run(time.Minute)
-	expectFailure(t, len(hub.listening) == 0, "it listens at no relay's port")
+	simtest.ExpectFault(t, len(hub.listening) == 0, "it listens at no relay's port")
 	w.world.Heal()
 	w.replica.Restart()
 	w.await(time.Minute, "its ports", func() bool { return len(hub.listening) > 0 })

@@ -1,25 +1,12 @@
 package agent_test
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 	"time"
+
+	"meshlock/internal/sim/simtest"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
-func expectFailure(t *testing.T, shown bool, fault string) {
-	t.Helper()
-	switch {
-	case !shown:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error(fault)
-	default:
-		t.Log("expected failure:", fault)
-	}
-}
 
 func TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials(t *testing.T) {
 	w := newWAN(t, 1, 2)
@@ -31,7 +18,7 @@ func TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials(t *testing.T) {
 	if caller.got == 0 || york[6].m.Denials().Len() == 0 {
 		t.Fatal("the depot has not replaced its roots")
 	}
-	expectFailure(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
+	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
 }
 
 func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {

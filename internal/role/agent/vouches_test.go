@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // crowd admits machines that never run, on the word of signer 3.
@@ -167,7 +168,7 @@ func TestAMachineThatWasSignedAgainReachesAPeerWhoseSourceStoppedAtTheJump(t *te
 		f.world.Run(50 * time.Millisecond)
 		talked = f.send(sleeper, peer)
 	}
-	expectFailure(t, !talked, "the machine waits for a server")
+	simtest.ExpectFault(t, !talked, "the machine waits for a server")
 	f.replica.Restart()
 	f.awaitHead(sleeper)
 	f.talk(sleeper, peer)

@@ -14,6 +14,6 @@ func TestSignersThatHoldASealedRotationOnlyAsALockEndNoWaitBelowIt(t *testing.T)
 	c := startCluster(t, network, 1)
 	before := c.head()
 	if c.lockOn(network.Rotate(m)); c.endsWait()(before) {
-		simtest.ExpectedFailure(t, *knownMisses)("the answers end a wait at a head that still has the old key")
+		simtest.ExpectedFailure(t)("the answers end a wait at a head that still has the old key")
 	}
 }

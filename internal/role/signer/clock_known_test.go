@@ -17,6 +17,6 @@ func TestOneFastClockDoesNotEndItsOwnSignersToken(t *testing.T) {
 	c.world.Run(time.Minute)
 	if err := c.joinNew(token, "york").wait(); err != nil {
 		c.want(err, trust.ErrTokenExpired)
-		simtest.ExpectedFailure(t, *knownMisses)("a token for an hour is refused after a minute: %v", err)
+		simtest.ExpectedFailure(t)("a token for an hour is refused after a minute: %v", err)
 	}
 }

@@ -37,7 +37,7 @@ func TestAStolenSignersRemovalNeverWaitsForTheReplicasWord(t *testing.T) {
 		}
 	}
 	if c.enrol(0, 1); c.head().Authority().Active(3) != nil {
-		simtest.ExpectedFailure(t, *knownMisses)("the stolen key keeps its vote and its approval, while other updates are sealed")
+		simtest.ExpectedFailure(t)("the stolen key keeps its vote and its approval, while other updates are sealed")
 	}
 	c.world.Intercept = nil
 	relink()

@@ -200,7 +200,7 @@ func TestAnApprovalThatIsGivenOnAnOldDiskOutlastsARestart(t *testing.T) {
 // This is an expected failure. Stamps cannot order a discard and an approval that are less than a round trip apart.
 // The discard then stands, since it may be the later one, as in TestAnImageWithAnApprovalUndoesNoLaterDiscard.
 func TestAnApprovalOnAnOldDiskInTheInstantOfItsDiscardOutlastsARestart(t *testing.T) {
-	approveOnAnOldDisk(t, 0, simtest.ExpectedFailure(t, *knownMisses))
+	approveOnAnOldDisk(t, 0, simtest.ExpectedFailure(t))
 }
 
 func approveOnAnOldDisk(t *testing.T, restoreTakes time.Duration, lost func(format string, args ...any)) {
@@ -259,10 +259,8 @@ func TestASignerThatWasOutOfReachSendsNoVoidRelease(t *testing.T) {
 	c.world.Isolate(c.signers[1].node)
 	c.signers[1].node.Restart()
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		if _, isRelease := m.(*wire.Released); isRelease && *knownMisses {
-			t.Error("the release was sent")
-		} else if isRelease {
-			t.Log("expected failure: the release was sent")
+		if _, isRelease := m.(*wire.Released); isRelease {
+			simtest.ExpectedFailure(t)("the release was sent")
 		}
 		return true
 	}

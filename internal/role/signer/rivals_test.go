@@ -66,7 +66,7 @@ func staysInAfterAVoidRemoval(t *testing.T, how proposal.Removal) bool {
 
 // This is an expected failure. A retirement that waited for a quorum instead would be lost to any other change.
 func TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
-	fail := simtest.ExpectedFailure(t, *knownMisses)
+	fail := simtest.ExpectedFailure(t)
 	if !staysInAfterAVoidRemoval(t, proposal.Removal{}) {
 		fail("the released machine is revoked")
 	}
@@ -74,7 +74,7 @@ func TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
 
 // This is an expected failure. The signer cannot tell its own isolation from an outage, in which a thief's removal must go out.
 func TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
-	fail := simtest.ExpectedFailure(t, *knownMisses)
+	fail := simtest.ExpectedFailure(t)
 	if !staysInAfterAVoidRemoval(t, proposal.Removal{Stolen: true, CutOff: new(uint64)}) {
 		fail("the released machine is revoked")
 	}

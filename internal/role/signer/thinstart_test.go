@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // Any machine may be the only holder of a later head, so signers that start together go on asking
@@ -32,14 +33,8 @@ func TestALargeDepotOnAThinLineDelaysSealingByAMinuteAtMostAndNoRevocation(t *te
 		t.Fatalf("%d signers vote, and the first says %q; the revocation is enforced: %v", r.ready(), waiting, follower.Feed.Denials().Blocks(stolen))
 	}
 	const untilR4 = 10 * time.Second // which is a second more than the 20 s that it promises
-	switch r.world.Run(untilR4); {
-	case r.ready() == 4:
-		t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		t.Error("the signers still wait after 20 s")
-	default:
-		t.Log("expected failure: the signers still wait after 20 s")
-	}
+	r.world.Run(untilR4)
+	simtest.ExpectFault(t, r.ready() != 4, "the signers still wait after 20 s")
 	r.resumesWithin(confirm.Longest-8*time.Second-untilR4, 4)
 	if !r.world.RunUntil(5*time.Second, func() bool { return r.head().Gone(stolen) }) {
 		t.Fatal("the revocation is not sealed")

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/sim/simtest"
 )
 
 // One replica and some machines hold a lost branch that waits for approvers. The other servers come later than those.
@@ -55,7 +56,7 @@ func (w *world) catchUpBesideALostBranch(role string, index int, disk string) {
 	}
 	w.Run(30 * time.Second)
 	if err := w.servesTheLog(behind); role == "early signer" {
-		w.expectFailure(err != nil, "a signer that starts 2 s before the live servers copies the lost branch")
+		simtest.ExpectFault(w.t, err != nil, "a signer that starts 2 s before the live servers copies the lost branch")
 	} else {
 		w.check(err)
 	}

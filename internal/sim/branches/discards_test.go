@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/sim/simtest"
 )
 
 func (w *world) proposeFile(draft signer.Draft) (file *proposal.Proposal) {
@@ -161,6 +162,6 @@ func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 			w.discardFile(file)
 		}, w.admitStranger)
 		w.approveHealed(file)
-		w.expectFailure(!w.head().Holds(victim), "the machine was revoked on a discarded approval")
+		simtest.ExpectFault(w.t, !w.head().Holds(victim), "the machine was revoked on a discarded approval")
 	})
 }

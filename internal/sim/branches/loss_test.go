@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
+	"meshlock/internal/sim/simtest"
 )
 
 // bootReadOnly gives the machine evidence of a loss, so that it waits for the signers.
@@ -111,7 +112,7 @@ func TestSignersThatRestartWithoutAReplicaAnswerAWaitingMachine(t *testing.T) {
 				m.bootReadOnly()
 				w.Run(patience)
 				if !restored {
-					w.expectFailure(m.waits(), "the machine still waits")
+					simtest.ExpectFault(w.t, m.waits(), "the machine still waits")
 					for _, replica := range replicas {
 						replica.Restart()
 					}

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/sim/simtest"
 )
 
 func (w *world) release(name string) {
@@ -90,6 +91,6 @@ func TestAReleasedDenialThatComesBeforeItsLostBranchIsNotSealed(t *testing.T) {
 		w.Run(20 * time.Second)
 		w.release("signer-2")
 		w.awaitTogether()
-		w.expectFailure(!w.head().Holds(till), "the released machine is revoked")
+		simtest.ExpectFault(w.t, !w.head().Holds(till), "the released machine is revoked")
 	})
 }

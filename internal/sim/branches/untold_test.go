@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A locked signer cannot tell whether its block has a seal. If the block could shut a machine out, the wait is an expected failure.
@@ -36,7 +37,7 @@ func TestAWaitEndsThoughTheReplicasDiedBetweenVotesAndSeal(t *testing.T) {
 				w.Intercept = nil
 				m.bootReadOnly()
 				if w.Run(patience); !harmless {
-					w.expectFailure(m.waits(), "the machine still waits, though it reaches every signer")
+					simtest.ExpectFault(w.t, m.waits(), "the machine still waits, though it reaches every signer")
 				} else if m.waits() {
 					w.t.Error("the machine still waits, though the block shuts nobody out")
 				}
@@ -98,6 +99,6 @@ func TestADenialThatComesLongBeforeItsLostRefillIsNotTakenForAThiefs(t *testing.
 			}
 		})
 		w.Run(patience)
-		w.expectFailure(w.head().Summary.DenialsFrom(0) == trust.AllEpochs, "the log has ended all the denials of an honest signer")
+		simtest.ExpectFault(w.t, w.head().Summary.DenialsFrom(0) == trust.AllEpochs, "the log has ended all the denials of an honest signer")
 	})
 }

@@ -1,7 +1,6 @@
 package branches
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -142,21 +141,6 @@ func (idleTunnel) RemovePeer(netip.Addr)                  {}
 func (w *world) check(err error) {
 	if w.t.Helper(); err != nil {
 		w.t.Fatal(err)
-	}
-}
-
-var knownMisses = flag.Bool("known-misses", false, "fail the tests of known issues that show their faults")
-
-// expectFailure reports a fault that docs/known-issues.md lists.
-func (w *world) expectFailure(shown bool, fault string) {
-	w.t.Helper()
-	switch {
-	case !shown:
-		w.t.Log("open, but passed: see docs/known-issues.md")
-	case *knownMisses:
-		w.t.Error(fault)
-	default:
-		w.t.Log("expected failure: " + fault)
 	}
 }
 

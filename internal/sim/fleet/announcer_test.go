@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // An announcer has the place and key of a replica or a relay. It says all that might make others wait for it, and gives nothing.
@@ -173,10 +174,10 @@ func TestW2NoWordKeepsAMachineFromASource(t *testing.T) {
 				switch {
 				case says == "drips bytes":
 					f.mustFetch(20*time.Second, liars)
-				case slices.Contains(emptyOffers, says) && !*knownMisses:
+				case slices.Contains(emptyOffers, says) && !simtest.Strict():
 					waited := f.mustFetch(5*time.Second, liars)
 					if waited > 2*time.Second+trips {
-						t.Logf("expected failure: one that %s holds a machine for %v", says, waited)
+						simtest.ExpectedFailure(t)("one that %s holds a machine for %v", says, waited)
 					}
 				default:
 					f.mustFetch(2*time.Second, liars)

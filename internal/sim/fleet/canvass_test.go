@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,8 +9,6 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
-
-var knownMisses = flag.Bool("known-misses", false, "fail the cases that are known to miss a limit")
 
 // The signers start together and need the word of a machine that they cannot dial, so the replicas poll it.
 // If its answer is lost with the link, that should cost no more than the wait for the next poll.

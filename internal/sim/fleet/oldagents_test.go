@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/sim/simtest"
 )
 
 // These are expected failures while agents of 0.8.0 are supported, whose roster has no room for a binding. Ending that support must mend each.
@@ -32,12 +33,10 @@ func TestG7NoNameOrAddressHasASecondOwnerWhileOldAgentsAreSupported(t *testing.T
 				n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
 			}
 			switch failed := givenAgain(n, n.Enrol(0, "oslo", 2)[0]); {
-			case failed && (ended || *knownMisses):
+			case failed && ended:
 				t.Errorf("%s has a second owner; support has ended: %t", name, ended)
-			case failed:
-				t.Logf("expected failure: %s has a second owner", name)
 			case !ended:
-				t.Logf("open, but passed: %s has one owner; see docs/known-issues.md", name)
+				simtest.ExpectFault(t, failed, name+" has a second owner")
 			}
 		}
 	}

@@ -142,14 +142,14 @@ func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
 // An expected failure. The same script misses its limit on a few seeds.
 func TestW5NewsIsSometimesLateBehindAFullUplink(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Missing: []uint64{0}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Missing: []uint64{0}}.Run(t, func(t *simtest.Trial) {
 		directSeed(t.T, t.Seed, nil, throng, func(f *fleet) { f.fillUplink("called", 500*time.Millisecond, f.withinOr(t.Miss)) })
 	})
 }
 
 // An expected failure. A router that drops nothing holds seconds of handshakes, and no packet can pass those.
 func TestW5NewsWaitsBehindAnUnboundedQueue(t *testing.T) {
-	variants(t, throng, bothWays, func(f *fleet, way string) { f.fillUplink(way, 0, f.withinOr(simtest.ExpectedFailure(t, *knownMisses))) })
+	variants(t, throng, bothWays, func(f *fleet, way string) { f.fillUplink(way, 0, f.withinOr(simtest.ExpectedFailure(t))) })
 }
 
 // withinOr is like within, but only reports a check that holds late.

@@ -13,8 +13,6 @@ var sweep = flag.Uint64("sweep", 0, "run each test that has a sample of seeds on
 type Sample struct {
 	// The test must meet its limits on each seed in Holding. On those in Missing, a miss is an expected failure.
 	Holding, Missing []uint64
-	// Strict makes an expected failure fail too.
-	Strict bool
 }
 
 // A Trial is a test on one seed of a Sample.
@@ -36,7 +34,7 @@ func (s Sample) Run(t *testing.T, test func(*Trial)) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			trial := &Trial{T: t, Seed: seed, excused: !s.Strict && slices.Contains(s.Missing, seed)}
+			trial := &Trial{T: t, Seed: seed, excused: !Strict() && slices.Contains(s.Missing, seed)}
 			test(trial)
 			if trial.excused && !trial.missed {
 				t.Log("open, but passed: look for another seed with -sweep")
@@ -49,16 +47,9 @@ func (s Sample) Run(t *testing.T, test func(*Trial)) {
 func (t *Trial) Miss(format string, args ...any) {
 	t.Helper()
 	t.missed = true
-	ExpectedFailure(t, !t.excused)(format, args...)
-}
-
-// ExpectedFailure returns a function that logs a fault which docs/known-issues.md lists, or fails the test if strict is set.
-func ExpectedFailure(tb testing.TB, strict bool) func(format string, args ...any) {
-	if strict {
-		return tb.Errorf
-	}
-	return func(format string, args ...any) {
-		tb.Helper()
-		tb.Logf("expected failure: "+format, args...)
+	if t.excused {
+		ExpectedFailure(t)(format, args...)
+	} else {
+		t.Errorf(format, args...)
 	}
 }

@@ -37,7 +37,7 @@ func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			t.Parallel()
 			missing := map[int][]uint64{thin / 20: {67}}[bytesPerSecond]
-			simtest.Sample{Holding: []uint64{1}, Missing: missing, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+			simtest.Sample{Holding: []uint64{1}, Missing: missing}.Run(t, func(t *simtest.Trial) {
 				b := newSeededBurst(t.Seed, 0, 1, members, absent, thin)
 				b.Run(20 * time.Second)
 				line, before := b.uplinks[0], b.issuer.Ledger().State().Height()
@@ -115,7 +115,7 @@ func TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt(t *testing.T) {
 // A machine that lacks a peer's rotation needs a proof in each contact, so a depot that is late has a fuller line.
 func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Holding: []uint64{0, 1}, Missing: []uint64{11}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Holding: []uint64{0, 1}, Missing: []uint64{11}}.Run(t, func(t *simtest.Trial) {
 		b := newBusyDepot(t.Seed, 60)
 		b.signersAway(12 * time.Second)
 		for _, m := range slices.Concat(b.inside[:20], b.outside[:30]) {

@@ -194,7 +194,7 @@ func revokeAmidNewRoots(t *testing.T, prompted bool, turn time.Duration) {
 // parent and asked for its place again, the roster would come over the uplink wherever that asking is slow.
 func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}}.Run(t, func(t *simtest.Trial) {
 		const joins = 60
 		b := newSeededBurst(t.Seed, 0, 1, 20, 2100, 10e6/8)
 		b.Run(20 * time.Second) // the signers wait for the machines that are off

@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 const (
@@ -196,8 +196,6 @@ func within(limit time.Duration, waits []*wait, from, to time.Duration) float64 
 	return float64(len(waits)) / float64(begun)
 }
 
-var knownMisses = flag.Bool("known-misses", false, "fail the long overload on the two limits that it is known to miss")
-
 // Other traffic alone would fill the line for a while. Early in that, 100 machines are revoked.
 func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 	t.Parallel()
@@ -239,8 +237,8 @@ func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 				t.Error("the line takes longer to clear than it took to fill")
 			}
 			report := t.Errorf
-			if c.overload > c.head && !*knownMisses {
-				report = func(format string, args ...any) { t.Logf("expected failure: "+format, args...) }
+			if c.overload > c.head {
+				report = simtest.ExpectedFailure(t)
 			}
 			if head >= c.head {
 				report("a head took %v, and the limit is %v: see journal/bugs/bug-9.1-late-depot-never-catches-up.md", head, c.head)

@@ -41,8 +41,8 @@ func (r *depotRun) expect(what string, got, limit float64) {
 	case got <= limit:
 	case got > limit*worstKnown[what]:
 		r.t.Errorf("missed: %s, at %.2f times the limit, which is worse than any known miss", what, got/limit)
-	case slices.Contains(r.known, what) && !*knownMisses:
-		r.t.Logf("expected failure: missed: %s, at %.2f times the limit", what, got/limit)
+	case slices.Contains(r.known, what) && !simtest.Strict():
+		simtest.ExpectedFailure(r.t)("missed: %s, at %.2f times the limit", what, got/limit)
 	default:
 		r.t.Miss("missed: %s, at %.2f times the limit", what, got/limit)
 	}
@@ -125,7 +125,7 @@ func (r *depotRun) judge(bytes int, deadline time.Duration, dials int) {
 func eachOutcomeSeed(t *testing.T, name string, missing []uint64, test func(*simtest.Trial)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		simtest.Sample{Holding: []uint64{0, 1, 2}[:simtest.Seeds(3)], Missing: missing, Strict: *knownMisses}.Run(t, test)
+		simtest.Sample{Holding: []uint64{0, 1, 2}[:simtest.Seeds(3)], Missing: missing}.Run(t, test)
 	})
 }
 
@@ -195,7 +195,7 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 // Each chunk from the roots keeps the others waiting, though their line could carry the block in 3 s. The limit is that of a dripping replica.
 func TestOutcomeOfTwoRootsThatDrip(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Missing: []uint64{1}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Missing: []uint64{1}}.Run(t, func(t *simtest.Trial) {
 		r := newDepotRun(t, 1000, 0)
 		r.settle()
 		r.begin(thin)

@@ -127,7 +127,7 @@ func TestALoneJoinOnASlowPathWaitsForNoTurn(t *testing.T) {
 
 func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 	t.Parallel()
-	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}, Strict: *knownMisses}.Run(t, func(t *simtest.Trial) {
+	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}}.Run(t, func(t *simtest.Trial) {
 		const members, absent = 70, 200
 		b := newSeededBurst(t.Seed, 0, 1, members, absent, thin)
 		b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
