@@ -77,5 +77,5 @@ A pinned seed lasts only until the protocols change: all three of the first pins
 
 ## Fuzzing
 
-These targets ran for 55 s each with one worker on busy cores, and found nothing: `FuzzVouches` (new; messages 248 and 249), `FuzzMessage`, `FuzzPursuit`, `FuzzDraft` and `FuzzApprovalBehind` (all three new),
+These targets ran for 55 s each with one worker on busy cores, and found nothing: `FuzzVouches` (new; messages 248 and 249), `FuzzMessage`, `FuzzPursuit`, `FuzzDraft` and what is now the signer's `FuzzRows` (all three new),
 `FuzzSmallFiles` (now also `vouches` and `earlier`), `FuzzJournal`, `FuzzRead`, `FuzzVerify`, `FuzzVerifyAcrossAGap`, `FuzzEvents`, `FuzzReadIssued`, the stamps' `FuzzList`, `FuzzProposal`, `FuzzUpdate` and `FuzzAdd`.
