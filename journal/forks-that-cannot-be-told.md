@@ -20,8 +20,7 @@ So [each signer discards those that it holds](bugs/bug-K3-lost-discard-reopens-a
 None of these was tried on real processes.
 
 - **Signers restored with their memory, whose clocks do not leap.** A signer cannot tell that from not having stopped, so it draws no nonce, and both branches have one run.
-  The fork alarm shows. A server could tell the branches apart by its own log, and repeat the other's revocations, so a partial fix is possible. It was not tried: the two heads do not show
-  where they parted, so the signers could not tell a lost revocation from a later admission. `TestAForkWithinOneRunIsTakenUp` is the expected failure.
+  [One case is fixed, and a fix for the rest was tried and undone](bugs/bug-K4-fork-within-one-run.md). `TestAForkWithinOneRunIsTakenUp` and `TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations` are the expected failures.
 - **A branch whose roster is lost.** Its checkpoint has only a hash of the roster, which does not say who was revoked.
 - **A block that restored signers seal from a lock.** It is in the old run, so a machine at that block is shown the same run, and a greater height, by a descendant and by the lost branch.
   Only the blocks between would tell, and machines do not keep them. The next live block ends the doubt.

@@ -48,16 +48,19 @@ func Shared(live, rival *trust.Trail) uint64 {
 // Credential returns the one that a server has for an occupied slot. It is a stand-in only if no other is known.
 func Ended(live, rival *trust.State, credential func(slot uint32) *trust.Credential) (ended []trust.Target) {
 	shared, wrapped := Shared(&live.Trail, &rival.Trail), mayHaveWrapped(rival)
+	// Signers that were restored with their memory begin a run late, so only the shared epochs are beyond doubt.
+	certain := live.Epochs[sharedEpochs(&live.Trail, &rival.Trail)-1].Header.Height
 	for slot := range live.Roster.Depots() {
 		target := credential(slot).Target()
 		if rival.Holds(target) {
 			continue
 		}
-		wasShared := target.Since() <= shared
+		// A machine was never on a rival that has not given out its address, or has another machine there.
+		mayHaveGone := wrapped || rival.Vacated(live.Roster.Entry(slot).HostIn(slot))
+		wasShared := target.Since() <= certain || target.Since() <= shared && mayHaveGone
 		if target.StandsIn() {
 			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
-			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 ||
-				mayHavePreceded(live, rival, slot, shared) && (wrapped || rival.Vacated(live.Roster.Entry(slot).HostIn(slot))))
+			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || mayHavePreceded(live, rival, slot, shared) && mayHaveGone)
 		}
 		if wasShared {
 			ended = append(ended, target)

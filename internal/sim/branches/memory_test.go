@@ -1,0 +1,115 @@
+package branches
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/role/agent"
+	"meshlock/internal/sim/simtest"
+)
+
+// Worlds with one seed are the same until they are treated differently. So each stands for the servers as they
+// come back from one image with their memory, and a machine carries a lost branch from one to another on its disk.
+
+// imaged returns a world at the moment of that image.
+func imaged(t *testing.T) (*world, cast) {
+	w := newWorld(t, 1, 16)
+	c := w.cast()
+	w.admitStranger()
+	w.awaitTogether()
+	return w, c
+}
+
+// loseBranch seals some blocks after the image, of which the first revokes one of the victims. It returns the holders, switched off.
+func loseBranch(t *testing.T, victim, blocks int) []*machine {
+	w, c := imaged(t)
+	switchOff(c.others)
+	w.revoke(c.victims[victim])
+	w.seal(blocks - 1)
+	w.Run(time.Second)
+	switchOff(c.holders)
+	return c.holders
+}
+
+func (w *world) seal(blocks int) {
+	for range blocks {
+		w.admitStranger()
+	}
+	w.awaitTogether()
+}
+
+// bringBack starts a machine on the disk that its twin has on a lost branch, and lets the fleet settle.
+func (w *world) bringBack(m, twin *machine) {
+	*m.disk = *twin.disk.Clone()
+	m.Restart()
+	w.Run(patience)
+}
+
+// The servers cannot tell this branch from lost blocks of their own. A restart, with its machines away, begins a run that can.
+func TestARestartHealsAHigherBranchThatWasLostWithinOneRun(t *testing.T) {
+	t.Parallel()
+	lost := loseBranch(t, 0, 8)
+	w, c := imaged(t)
+	switchOff(c.holders)
+	w.revoke(c.victims[1])
+	w.seal(2)
+	if w.bringBack(c.holders[0], lost[0]); w.signers[0].signer.Feed().Lost() == nil {
+		t.Fatal("the servers do not stop")
+	}
+	c.holders[0].PowerOff()
+	for _, s := range w.servers {
+		s.Restart()
+	}
+	w.awaitSealing()
+	w.rotate(c.others[0])
+	c.holders[0].Restart()
+	w.Run(patience)
+	w.awaitTogether()
+	if w.head().Holds(c.victims[0].target) || w.head().Holds(c.victims[1].target) {
+		t.Error("the log lacks a revocation")
+	}
+}
+
+// The signers begin a run only once their clocks are corrected, so the branches seem to share the blocks before that.
+func TestAMachineThatJoinedBeforeRestoredSignersClocksLeaptStays(t *testing.T) {
+	t.Parallel()
+	lost := loseBranch(t, 0, 8)
+	w, c := imaged(t)
+	switchOff(c.holders)
+	newcomer := w.join()
+	w.awaitTogether()
+	for _, s := range w.servers {
+		s.Skew = time.Hour
+	}
+	w.Run(patience)
+	w.rotate(c.others[0])
+	// The lost head has another machine in the newcomer's place, which the judge would take for its end.
+	w.machines = slices.DeleteFunc(w.machines, func(m *machine) bool { return m == newcomer })
+	w.bringBack(c.holders[0], lost[0])
+	w.awaitTogether()
+	if w.head().Holds(c.victims[0].target) || !w.head().Holds(newcomer.target) {
+		t.Errorf("the log has the revoked machine: %t, and the newcomer: %t", w.head().Holds(c.victims[0].target), w.head().Holds(newcomer.target))
+	}
+}
+
+// That the log repeats neither revocation is an expected failure. Superseding one branch by its run and height would cover the other too.
+func TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations(t *testing.T) {
+	t.Parallel()
+	w, c := imaged(t)
+	switchOff(c.holders)
+	for range 6 {
+		w.rotate(c.others[0])
+	}
+	for i, blocks := range []int{4, 2} {
+		holder, victim := c.holders[i], c.victims[i]
+		w.bringBack(holder, loseBranch(t, i, blocks)[i])
+		if !holder.agent.State().Gone(victim.target) {
+			t.Errorf("%s has taken back a revocation", holder.Name)
+		}
+		if w.head().Holds(victim.target) && !slices.Contains(holder.agent.Status().Alarms, agent.AlarmFork) {
+			t.Errorf("%s raises no alarm", holder.Name)
+		}
+		simtest.ExpectFault(t, w.head().Holds(victim.target), "the log lacks a lost branch's revocation")
+	}
+}
