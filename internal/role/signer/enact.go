@@ -80,8 +80,13 @@ func (s *Signer) enact(h *held) error {
 		s.env.Post(s.followRecovery)
 		return nil
 	}
-	revocations := h.Revocations()
-	denials := slices.Clone(revocations)
+	h.denials = nil
+	if h.Kind != proposal.KindChange {
+		if err := s.sendRevocations(h); err != nil {
+			return err
+		}
+	}
+	var denials []*trust.Denial
 	if d := h.ReleaseDenial(); d != nil && !s.Denials().Void(d) { // a removal can outlast the release that came with it
 		denials = append(denials, d)
 	}
@@ -97,7 +102,19 @@ func (s *Signer) enact(h *held) error {
 			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
 		}
 	}
-	h.denials = nil
+	if err := s.sendDenials(h, denials); err != nil {
+		return err
+	}
+	h.stopTimer()
+	h.started = true
+	if h.Kind == proposal.KindChange {
+		s.revokeUnlessVoid(h)
+	}
+	s.submitChange(h)
+	return nil
+}
+
+func (s *Signer) sendDenials(h *held, denials []*trust.Denial) error {
 	for _, d := range denials {
 		d.Approvals = s.stillCurrent(d.Approvals)
 		if err := s.feed.Deny(d); err != nil {
@@ -105,14 +122,19 @@ func (s *Signer) enact(h *held) error {
 		}
 		h.denials = append(h.denials, d.ID())
 	}
+	return nil
+}
+
+func (s *Signer) sendRevocations(h *held) error {
+	revocations := h.Revocations()
+	if err := s.sendDenials(h, revocations); err != nil {
+		return err
+	}
 	for _, d := range revocations {
 		if err := s.sealApproved(d); err != nil {
 			return err
 		}
 	}
-	h.stopTimer()
-	h.started = true
-	s.submitChange(h)
 	return nil
 }
 
@@ -184,6 +206,9 @@ func (s *Signer) conclude(h *held) {
 	s.keepCutOffs(h)
 	if h.Missing() == 0 {
 		s.noteSpared(h.Change)
+	}
+	if h.Kind == proposal.KindChange && !h.discarded && s.outlastsEpoch(h) {
+		s.revokeUnlessVoid(h) // a restart may have ended the wait
 	}
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)
