@@ -62,7 +62,7 @@ depot has gained a token or a machine since its tokens were first withdrawn,
 				return err
 			}
 			a.noteLiveTokens(result.LiveTokens)
-			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement), a.checkDepotsEmptied(result.Depots))
+			return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement), a.checkDepotsEmptied(result.Depots), a.refuseUnusedDepots(result.Depots, result.Closure))
 		}),
 	}
 	motiveFlags(cmd, &motive)
@@ -231,12 +231,23 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err != nil {
 		return err
 	}
-	if unused := a.unusedDepots(depots, receipt.Height); len(unused) > 0 { // it may be mistyped, so the command must not succeed
-		return control.Errorf(control.NotFound, "the log has no machine or token of %s; the withdrawal was sealed all the same at height %d, for every depot given", depotNames(unused), receipt.Height).
-			WithHint("`meshlock token list` shows the depots whose tokens still work")
+	if err := a.refuseUnusedDepots(depots, &receipt); err != nil {
+		return err
 	}
 	closed := control.Closed{Receipt: receipt, Depots: depots}
 	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
+}
+
+// refuseUnusedDepots keeps a closure from succeeding if a depot may be mistyped. A dry run has no receipt.
+func (a *app) refuseUnusedDepots(depots []string, closure *control.Receipt) error {
+	if closure == nil {
+		return nil
+	}
+	if unused := a.unusedDepots(depots, closure.Height); len(unused) > 0 {
+		return control.Errorf(control.NotFound, "the log has no machine or token of %s; the withdrawal was sealed all the same at height %d, for every depot given", depotNames(unused), closure.Height).
+			WithHint("`meshlock token list` shows the depots whose tokens still work")
+	}
+	return nil
 }
 
 func depotNames(depots []string) string {

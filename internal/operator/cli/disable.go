@@ -208,6 +208,9 @@ With --genesis it is compared with those in a genesis file, which needs no netwo
 			if err == nil {
 				err = a.checkListed(secret, genesisFile)
 			}
+			if err == nil && genesisFile == "" {
+				err = a.checkUnspent()
+			}
 			if err != nil {
 				return err
 			}
@@ -227,6 +230,16 @@ With --genesis it is compared with those in a genesis file, which needs no netwo
 	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check against this genesis `file` instead of a running node")
 	a.withLocal(cmd).MarkFlagsMutuallyExclusive("genesis", "local")
 	return cmd
+}
+
+// checkUnspent fails while the lock is off. A node does not say which of the listed secrets it was given.
+func (a *app) checkUnspent() error {
+	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	if err == nil && status.LockOff {
+		return control.Errorf(control.Refused, "the lock is off, so this secret or another of its set has been spent").
+			WithHint("`meshlock enable` replaces the whole set")
+	}
+	return err
 }
 
 func (a *app) checkListed(secret trust.Secret, genesisFile string) error {
