@@ -120,9 +120,9 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 		a.env.SendProbe(from, codec.Encode(probe))
 		return
 	}
-	for _, w := range a.wants {
+	if w := a.room.bySlot[probe.Slot]; w != nil {
 		s := &w.search
-		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return w.slot == probe.Slot && a.addressOf(keeper) == from }); i >= 0 {
+		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return a.addressOf(keeper) == from }); i >= 0 {
 			keeper := s.asked[i]
 			if s.asked = slices.Delete(s.asked, i, i+1); probe.Held {
 				s.visited, s.holding = true, append(s.holding, keeper)

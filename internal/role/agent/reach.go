@@ -71,6 +71,8 @@ type want struct {
 	// met says that it is over because the machine became a peer.
 	over, met bool
 	waiters   []waiter
+	// queued says that it waits in the agent's wantQueue.
+	queued bool
 }
 
 type waiter struct {
@@ -186,7 +188,7 @@ func (w *want) need(lasting time.Duration) {
 		lasting = wantLimit
 	}
 	w.until = max(w.until, w.agent.env.Uptime()+lasting)
-	w.plan()
+	w.planInTurn()
 }
 
 // advance follows a change of the view. It dials a machine that the view has only now come to hold, to show or to allow.
@@ -233,7 +235,7 @@ func (w *want) plan() {
 		next = min(next, w.waiters[0].until-now)
 	}
 	stop(&w.timer)
-	w.timer = a.env.After(min(next, time.Second), w.plan)
+	w.timer = a.env.After(min(next, time.Second), w.planInTurn)
 }
 
 // pursue looks for the machine, and returns the time until it is to go on.
@@ -410,7 +412,9 @@ func (w *want) tell(peer Peer, err error) {
 }
 
 func (w *want) finish(peer Peer) {
-	w.over = true
+	if w.over = true; !w.met && w.dialAt == 0 && w.call.Unheard() { // it was too late to dial
+		w.agent.room.noteFailure(w.slot, w.agent.env.Uptime())
+	}
 	w.call.Cancel()
 	stop(&w.timer)
 	w.agent.dropWant(w)

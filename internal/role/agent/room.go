@@ -32,6 +32,7 @@ type wantRoom struct {
 	// failed holds when a dial to each slot last came to nothing.
 	failed   map[uint32]time.Duration
 	prunedAt time.Duration
+	queue    wantQueue
 }
 
 func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {

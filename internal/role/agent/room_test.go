@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 )
 
 func TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes(t *testing.T) {
@@ -48,5 +49,53 @@ func TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes(t *testing.
 				}
 			}
 		})
+	}
+}
+
+// A slowHost gives its agent about a twentieth of a core: each system call takes twenty times as long.
+type slowHost struct {
+	node.Env
+	machine *machine
+}
+
+func (h slowHost) SendProbe(to netip.AddrPort, probe []byte) {
+	h.machine.node.Block(200 * time.Microsecond)
+	h.Env.SendProbe(to, probe)
+}
+
+func (h slowHost) Dial(address string, peer trust.PublicKey, handler node.Handler) node.Link {
+	h.machine.node.Block(time.Millisecond)
+	return h.Env.Dial(address, peer, handler)
+}
+
+func TestAMachineWithTooLittleTimeForThoseThatAreOffReachesThoseThatAreOn(t *testing.T) {
+	t.Parallel()
+	const count = 3000
+	f := newFleet(t, 1, 6)
+	m, first, sent := f.machines[0], f.net.State.Roster.Slots(), 0
+	for range count / 250 {
+		f.net.Enrol(1, "dark", 250)
+	}
+	f.publish()
+	m.wrap = func(env node.Env) node.Env { return slowHost{env, m} }
+	m.node.Restart()
+	f.awaitHead(f.machines...)
+	var poll func()
+	poll = func() { // the tunnel asks for each once a second
+		for range count / 10 {
+			m.tunnel.events.Need(trust.HostAddress(roster.SlotHost(first + uint32(sent%count))))
+			sent++
+		}
+		f.world.After(100*time.Millisecond, poll)
+	}
+	poll()
+	for i, healthy := range f.machines[1:] {
+		f.world.Run(time.Second + time.Duration(i)*2*time.Second) // the first comes just behind all the first attempts
+		began := f.world.Elapsed()
+		for !f.send(m, healthy) {
+			if f.world.Run(time.Second); f.world.Elapsed()-began > 2*time.Second {
+				t.Fatalf("%s is not reached", healthy.node.Name)
+			}
+		}
 	}
 }
