@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/audit"
+	"meshlock/internal/sim/simtest"
 )
 
 // stampedExport writes a log in which each height h stood from 100h to 100h+90 seconds.
@@ -86,4 +87,16 @@ func TestAMachineThatChangedAndChangedBackIsNotTheSameThroughout(t *testing.T) {
 			t.Errorf("at %d s, exit code %d: %s", seconds, code, said)
 		}
 	}
+}
+
+// This is an expected failure. No machine has shown the branch that began after height 4, so the file has no trace of it.
+func TestAuditRefusesTheTimeOfALostBranchThatNobodyHasBroughtBack(t *testing.T) {
+	live := trusttest.New(1, 4)
+	live.BeginRun("first")
+	for range 3 {
+		live.Enrol(0, "oslo", 1)
+	}
+	live.BeginRun("restored")
+	code, _ := auditAt(t, live, stampedExport(t, live), 450)
+	simtest.ExpectFault(t, code == 0, "it answers for that time")
 }

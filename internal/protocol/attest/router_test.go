@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 func TestAServerThatAsksWithoutEndTakesNobodyElsesRoom(t *testing.T) {
@@ -98,4 +99,29 @@ func TestALyingMachineLeavesRoomInTheFloodForOthers(t *testing.T) {
 			t.Errorf("the %s gives %d answers to the honest question", role, neighbour.sent-before)
 		}
 	}
+}
+
+// This is an expected failure. Each member has two of the 32 places for signed questions.
+func TestSixteenLyingMachinesLeaveRoomInTheFloodForOthers(t *testing.T) {
+	n, world := trusttest.New(1, 4), sim.NewWorld(1)
+	defer world.Close()
+	members, neighbour, onward := n.Enrol(0, "north", 17), new(countingLink), new(countingLink)
+	var router *attest.Router
+	world.Add("machine", netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) error {
+		router = attest.NewRouter(env, attest.Config{
+			Verifier: n.Verifier, Head: func() *trust.Sight { return &n.State.Sight },
+			Onward: func(node.Link, bool) []node.Link { return []node.Link{onward} },
+		})
+		return nil
+	})
+	world.Run(time.Millisecond)
+	questions := attest.NewTally(n.Entropy)
+	for range 3 {
+		for _, liar := range members[1:] {
+			router.AskedSigned(neighbour, signedBy(n, liar, questions.NextQuestion()))
+		}
+	}
+	before := onward.sent
+	router.AskedSigned(neighbour, signedBy(n, members[0], questions.NextQuestion()))
+	simtest.ExpectFault(t, onward.sent == before, "the honest question is not passed on")
 }

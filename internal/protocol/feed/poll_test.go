@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // pollers returns nodes that all follow each other, and a machine follows the first.
@@ -156,37 +157,48 @@ func TestARootAnswersByItsFarSpareOnlyWhileItHearsNoSource(t *testing.T) {
 		"its source is silent": {true, 5 * time.Second, 2},
 		"no signer is heard":   {true, 20 * time.Second, 0},
 	} {
-		w := newWorld(t, 3)
-		asker, source := w.add(w.State), w.add(w.State)
-		var machines []*feedtest.Node
-		for i := range 3 {
-			m := w.add(w.State)
-			m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) {
-				return wire.Report{SyncSummary: m.Feed.SyncSummary(), Slot: uint32(i)}, true
-			})
-			machines = append(machines, m)
-		}
-		far, root, child := machines[0], machines[1], machines[2]
-		far.Link(asker, feed.Upstream)
-		child.Link(root, feed.Upstream)
-		up, spare := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root), root.Env().Dial(far.Address().String(), trust.PublicKey{}, root)
-		root.Feed.Far(up)
-		root.Feed.Follow(up, 1)
-		root.Feed.Far(spare)
-		root.Feed.Spare(spare, false)
-		if w.Run(time.Second); c.cut {
-			source.Pause()
-		}
-		w.Run(c.after)
-		next := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root) // a dial that is under way is no source
-		root.Feed.Far(next)
-		root.Feed.Follow(next, 1)
-		answered := 0
-		asker.Feed.Poll(wire.Poll{Nonce: [16]byte{1}}, func(reports []wire.Report) {
-			answered += len(slices.DeleteFunc(reports, func(r wire.Report) bool { return r.Slot == 0 }))
-		})
-		if w.Run(time.Second); answered != c.answered {
+		if answered := answersByAFarSpare(t, c.cut, c.after); answered != c.answered {
 			t.Errorf("%s: %d of the depot answered, want %d", name, answered, c.answered)
 		}
 	}
+}
+
+// This is an expected failure. A machine that has heard no signer for 15 s passes no poll on, since a liar could flood the fleet that way.
+func TestADepotAnswersByASpareThatHearsNoSigner(t *testing.T) {
+	simtest.ExpectFault(t, answersByAFarSpare(t, true, 20*time.Second) == 0, "the depot's running machines are silent")
+}
+
+// answersByAFarSpare polls a depot of two through its root's spare, some time after that root's source may have stopped.
+func answersByAFarSpare(t *testing.T, cut bool, after time.Duration) int {
+	w := newWorld(t, 3)
+	asker, source := w.add(w.State), w.add(w.State)
+	var machines []*feedtest.Node
+	for i := range 3 {
+		m := w.add(w.State)
+		m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) {
+			return wire.Report{SyncSummary: m.Feed.SyncSummary(), Slot: uint32(i)}, true
+		})
+		machines = append(machines, m)
+	}
+	far, root, child := machines[0], machines[1], machines[2]
+	far.Link(asker, feed.Upstream)
+	child.Link(root, feed.Upstream)
+	up, spare := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root), root.Env().Dial(far.Address().String(), trust.PublicKey{}, root)
+	root.Feed.Far(up)
+	root.Feed.Follow(up, 1)
+	root.Feed.Far(spare)
+	root.Feed.Spare(spare, false)
+	if w.Run(time.Second); cut {
+		source.Pause()
+	}
+	w.Run(after)
+	next := root.Env().Dial(source.Address().String(), trust.PublicKey{}, root) // a dial that is under way is no source
+	root.Feed.Far(next)
+	root.Feed.Follow(next, 1)
+	answered := 0
+	asker.Feed.Poll(wire.Poll{Nonce: [16]byte{1}}, func(reports []wire.Report) {
+		answered += len(slices.DeleteFunc(reports, func(r wire.Report) bool { return r.Slot == 0 }))
+	})
+	w.Run(time.Second)
+	return answered
 }

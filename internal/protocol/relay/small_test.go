@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // amongAbsent runs some depots of a fleet in which so many others, of 40 machines each, are off. The replicas take no datagrams.
@@ -127,5 +128,18 @@ func TestASmallDepotThatItsNeighbourCanDialFollowsItWhileNoReplicaAnswers(t *tes
 		if status := f.relays[1].Status(); !status.FromReplica || f.machines[0].Feed.Followers() > 0 {
 			f.t.Fatalf("with the replicas in reach it says %+v, and its neighbour %+v", status, f.relays[0].Status())
 		}
+	})
+}
+
+// This is an expected failure. The depot goes back to a replica only once it is stale.
+func TestASmallDepotWhoseSourceIsCutOffGetsARevocationAtOnce(t *testing.T) {
+	amongAbsent(t, 70, []depot{{size: 1}, {size: 2, hidden: true}}, func(f *fleet) {
+		f.idleFor(time.Minute)
+		f.Partition(f.nodes(f.machines[:1]), f.nodes(f.replicas))
+		f.seal(f.replicas)
+		began := f.Elapsed()
+		f.expectHead("after the cut", f.machines[1:], 45*time.Second)
+		took := f.Elapsed() - began
+		simtest.ExpectFault(f.t, took > 5*time.Second, fmt.Sprint("the head took ", took))
 	})
 }

@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -43,4 +46,39 @@ func TestARelayThatHasLostItsHeadsAndItsPortsListensWithoutAReplica(t *testing.T
 	w.world.Heal()
 	w.replica.Restart()
 	w.await(time.Minute, "its ports", func() bool { return len(hub.listening) > 0 })
+}
+
+// This is an expected failure. The ends turn to TLS only after two contacts that carried nothing.
+func TestAFirstCallIsQuickAtASiteThatDropsOnlyWireGuard(t *testing.T) {
+	w := newWAN(t, 22, 2)
+	router := netip.AddrFrom4([4]byte{192, 0, 2, 200})
+	hotel, other := w.depot("hotel", 3, sim.NewNAT(router))[2], w.leaf("york", "easy")
+	w.passes = func(from *site, to netip.AddrPort, d []byte) bool {
+		return !lane.IsWireGuard(d) || from != hotel && to.Addr() != router
+	}
+	gap := w.stream(hotel, other, 15*time.Second)
+	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
+}
+
+// This is an expected failure. A small depot that follows another tests its links to the relays only every 25 s.
+func TestASmallDepotIsCallableSoonAfterTheRelaysHaveLostPower(t *testing.T) {
+	w := newWAN(t, 1, 2)
+	for i := range 65 {
+		w.depot(fmt.Sprint("open-", i), 1, nil)
+	}
+	caller, callee := w.leaf("leeds", "public"), w.hidden("york", 1)[0]
+	for range 4 { // these blocks stand in for beacons, without which the depot would go back to a replica
+		w.commit()
+		w.world.Run(10 * time.Second)
+	}
+	for _, relay := range w.relays {
+		relay.m.flush()
+		relay.m.node.PowerOff()
+	}
+	w.world.Run(3 * time.Second)
+	for _, relay := range w.relays {
+		relay.m.node.Restart()
+	}
+	gap := w.stream(caller, callee, 40*time.Second)
+	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/sim/simtest"
 )
 
 func TestADenialThatFoundNoRoomDoesNotComeIntoForceAtARestart(t *testing.T) {
@@ -28,4 +29,20 @@ func TestADenialThatFoundNoRoomDoesNotComeIntoForceAtARestart(t *testing.T) {
 			f.mute(m, first)
 		})
 	}
+}
+
+// This is an expected failure. The restart comes between the second denial and the head that admits its machine.
+func TestAMachineThatRestartsWhileItIsBehindBlocksOneBudget(t *testing.T) {
+	f := newFleetOf(t, 1, 4, 2, func(a *trust.Authority) { a.Policy.Budget = 1 })
+	first, m := f.machines[0], f.machines[1]
+	f.withholdDenials()
+	m.deny(f.denialOf(3, first))
+	newcomer := f.net.Credential(f.net.Enrol(0, "south", 1)[0]).Target()
+	m.deny(trust.NewDenial(f.net.ID, 3, f.net.Signers[3].Signing, newcomer, 1))
+	m.flush()
+	m.node.Restart()
+	f.publish()
+	f.awaitHead(m)
+	f.mute(m, first)
+	simtest.ExpectFault(t, m.Denials().Blocks(newcomer), "the machine blocks a second budget")
 }

@@ -22,7 +22,17 @@ func TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials(t *testing.T) {
 }
 
 func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {
-	const roundTrip = 6 * time.Second
+	if talksAfterAHail(t, 6*time.Second) {
+		t.Error("the revoked machine still talks")
+	}
+}
+
+// This is an expected failure. Both ends give a handshake up after 10 s of silence.
+func TestAHailEvensOutTwoPeersAtARoundTripOfOverTenSeconds(t *testing.T) {
+	simtest.ExpectFault(t, talksAfterAHail(t, 11*time.Second), "the revoked machine still talks")
+}
+
+func talksAfterAHail(t *testing.T, roundTrip time.Duration) bool {
 	f, till, stolen, office, absent := cutOffDepot(t, 0)
 	f.talk(office, till)
 	office.node.Sheds, till.node.Sheds = func() bool { return true }, func() bool { return true }
@@ -35,9 +45,7 @@ func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {
 	office.node.Distance, office.node.Sheds, till.node.Sheds = roundTrip/2, nil, nil
 	hail(till, office)
 	f.world.Run(10 * roundTrip)
-	if f.send(stolen, till) {
-		t.Error("the revoked machine still talks")
-	}
+	return f.send(stolen, till)
 }
 
 func TestAHailEvensOutTwoPeersAtRoundTripsThatOnlyAPatientDialBears(t *testing.T) {

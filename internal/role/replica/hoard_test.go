@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/sim/simtest"
 )
 
 func TestAThiefMakesServersKeepFewKeysInADay(t *testing.T) {
@@ -29,4 +31,17 @@ func TestAThiefMakesServersKeepFewKeysInADay(t *testing.T) {
 			t.Errorf("%s: a real token can then not be withdrawn", name)
 		}
 	}
+}
+
+// This is an expected failure. The log never forgets a key, so only the rate has a bound.
+func TestTheKeysThatAThiefMakesServersKeepHaveABound(t *testing.T) {
+	n, l := trusttest.New(1, 4), newLimiter(Limits{})
+	u := trust.Update{Kind: trust.KindWithdraw, Tokens: make([]trust.PublicKey, trust.MaxItems)}
+	var byDay [3]int
+	for now := time.Duration(0); now < 72*time.Hour; now += time.Minute {
+		for l.allowUpdate(now, &u, n.Directory) {
+			byDay[now/(24*time.Hour)] += trust.MaxItems
+		}
+	}
+	simtest.ExpectFault(t, byDay[2] > 0, fmt.Sprint("the keys that are taken on each day are ", byDay))
 }

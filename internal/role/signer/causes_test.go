@@ -16,17 +16,20 @@ import (
 // wantCause checks the motive to which the log puts a machine's revocation down.
 func (c *cluster) wantCause(target trust.Target, want Motive) {
 	c.t.Helper()
+	if got := c.causeOf(target); got != want {
+		c.t.Errorf("the revocation is put down to %+v, want %+v", got, want)
+	}
+}
+
+func (c *cluster) causeOf(target trust.Target) Motive {
 	c.rest()
 	l := c.signers[3].ledger
-	var got Motive
 	m := trusttest.Must(l.Machine(target.Identity))
 	ending := trusttest.Must(l.Ending(m))
 	if note := ledger.NoteOn(&ending.Update, trusttest.Must(l.NotesOnRevoked(m.Credential, ending, m.End.Height, l.History()))); note != nil {
-		got = notes.MotiveOf(note.Record.(*trust.Note))
+		return notes.MotiveOf(note.Record.(*trust.Note))
 	}
-	if got != want {
-		c.t.Errorf("the revocation is put down to %+v, want %+v", got, want)
-	}
+	return Motive{}
 }
 
 func (c *cluster) skipDays(days time.Duration) {

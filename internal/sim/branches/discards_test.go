@@ -165,3 +165,21 @@ func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 		simtest.ExpectFault(w.t, !w.head().Holds(victim), "the machine was revoked on a discarded approval")
 	})
 }
+
+// This is an expected failure. The signer starts again before any block has carried the nonce that would date its approval.
+func TestAnApprovalFromAfterTheForkOutlastsARestartBeforeTheNextBlock(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		c := w.cast()
+		victim := c.victims[0].target
+		var file *proposal.Proposal
+		w.fork(c, w.admitStranger, func() {
+			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+			w.Run(time.Second)
+			w.signers[0].Restart()
+			w.awaitSealing()
+			w.admitStranger()
+		})
+		w.approveHealed(file)
+		simtest.ExpectFault(w.t, w.head().Holds(victim) && len(w.signers[0].signer.Status().Alarms) == 0, "the approval was discarded, with no alarm")
+	})
+}
