@@ -6,12 +6,10 @@
 
 **Cause.** A whole ID was taken unchecked, for tokens of 0.8.0 or of lost blocks.
 
-**Fix.** `token withdraw` still seals the withdrawal of any whole ID. It then looks the ID up at the receipt's height, and exits with 4 if the log has no such token. For a permit's key it gives the label. On a signer, `list --token` exits with 4 for an unlisted ID that matches no machine.
+**Fix.** In part. `token withdraw` exits with 4 for a permit's key, and gives the label. On a signer, `list --token` exits with 4 for an unlisted ID that matches no machine. **A mistyped ID is still withdrawn with exit code 0,** now with a note. A real token of 0.8.0 or of lost blocks is just as unknown to the log, and its withdrawal must succeed.
 
-**What remains.** Before the switch to version 3 only its issuer knows a token, so a mistyped ID looks like another signer's. The command then exits with 0, with a note.
+**Wrong guesses.** Exiting with 4 after the seal was built and undone. It called such real tokens missing though they were withdrawn, and broke 23 scripts that relied on the released behaviour.
 
-**Wrong guesses.** None.
+**Cost.** One more call for an unlisted ID.
 
-**Cost.** Three more calls for an unlisted ID. A real token that the log lacks is withdrawn with exit code 4 too. The outside scripts that fill the log by withdrawing made-up IDs now accept that code.
-
-**Tests.** `TestAWholeIDThatNamesNoTokenIsNoSuccess`, `TestAWholeIDIsWithdrawnOnASignerThatDidNotKnowItsToken` (a guard), and `dayone/unknown-token-id-is-called-withdrawn`.
+**Tests.** `TestAWholeIDThatNamesNoTokenIsNoSuccess`, which logs the open case, and `dayone/unknown-token-id-is-called-withdrawn`.

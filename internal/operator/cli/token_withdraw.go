@@ -68,18 +68,17 @@ func (a *app) withdrawNamed(names []string, tokenFile string) error {
 	} else if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
 		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet; that has also ended any token labelled %s",
 			noSuchToken(plan.unmatched), receipt.Height, trust.LabelLost)
-	} else if err := a.refuseUnlisted(client, names, plan.unlisted, receipt.Height); err != nil {
+	} else if err := a.refusePermits(client, names, plan.unlisted); err != nil {
 		return fmt.Errorf("the arguments were withdrawn at height %d, but %w", receipt.Height, err)
 	}
 	return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
 }
 
-// refuseUnlisted fails if any of some arguments, which were withdrawn as IDs at a height, is a permit's key or may be mistyped.
-func (a *app) refuseUnlisted(client *control.Client, names []string, unlisted []int, height uint64) error {
+// refusePermits fails if any of some arguments, which have been withdrawn as IDs, is a permit's key.
+func (a *app) refusePermits(client *control.Client, names []string, unlisted []int) error {
 	if len(unlisted) == 0 {
 		return nil
 	}
-	client.Require(height) // the signer may have lacked the token before
 	permits, err := call(a, client, control.PermitsWithdrawnRoute, control.None{})
 	if err != nil && !control.IsOtherRelease(err) {
 		return err
@@ -90,20 +89,7 @@ func (a *app) refuseUnlisted(client *control.Client, names []string, unlisted []
 				WithHint("to end them, give its label, %q", permits[at].Label)
 		}
 	}
-	authority, err := a.authority()
-	if err != nil {
-		return err
-	} else if authority.Rules < trust.RulesRecords { // only its issuer knows a token
-		a.note("Argument %d is the ID of no token that this signer lists. Check it with `meshlock token list --all` on its issuer.", unlisted[0]+1)
-		return nil
-	}
-	each, err := a.findEach(client, names)
-	if err != nil {
-		return err
-	}
-	if at := slices.IndexFunc(unlisted, func(i int) bool { return len(each[i]) == 0 }); at >= 0 {
-		return fmt.Errorf("%w in the log", noSuchToken(unlisted[at]+1))
-	}
+	a.note("Argument %d is the ID of no token that this signer lists. Check it with `meshlock token list --all`.", unlisted[0]+1)
 	return nil
 }
 
