@@ -105,6 +105,7 @@ var classes = []struct {
 	{signer.ErrNotSwitched, control.Unavailable, "the switch follows by itself; to go on without a server, approve `meshlock policy set --rules 3`"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
+	{signer.ErrOverruled, control.Refused, "revoke again if the machines must stay out"},
 	{signer.ErrNothingLost, control.Refused, ""},
 	{signer.ErrNothingToRelease, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},

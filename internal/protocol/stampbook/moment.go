@@ -17,6 +17,8 @@ type Moment struct {
 	resumed bool
 	// unknown says that the wall clock has been set back to before it.
 	unknown bool
+	// early says that the wall clock may not speak for a later date than the network's.
+	early bool
 }
 
 // MomentAt returns the moment at which the wall clock had a reading, or the present if that is yet to come.
@@ -45,13 +47,29 @@ func (m *Moment) Code(c *codec.Coder) {
 	}
 }
 
-// NetworkTime returns what the network's clock read at the moment. It errs toward long ago,
-// since the wall clock may have been set back and the uptime stops in some pauses.
+// ErringEarly returns the moment for a command that should sooner lapse than be dated too late.
+func (m Moment) ErringEarly() Moment {
+	m.early = true
+	return m
+}
+
+// NetworkTime returns what the network's clock read at the moment. It errs toward long ago, since the wall clock may
+// have been set back, and a pause may stop both clocks. The network's time was slow if the signer had just slept.
 func (m Moment) NetworkTime(env node.Env, networkNow time.Time) (then time.Time, known bool) {
-	if m.resumed && m.network.UnixMilli() > 0 {
-		return m.network, true
+	byAge := networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall)))
+	latest := m.network
+	if !m.early && m.wall.After(latest) {
+		latest = m.wall
 	}
-	return networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall))), !m.unknown
+	switch {
+	case m.network.UnixMilli() <= 0:
+		return byAge, !m.unknown
+	case m.resumed:
+		return m.network, true
+	case latest.Before(byAge):
+		return latest, true
+	}
+	return byAge, true
 }
 
 // setBackRows bounds the rows that ClocksWentBack reads, since it holds up the server.

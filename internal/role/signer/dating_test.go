@@ -54,7 +54,7 @@ func TestNoClockMakesAReleasedRevocationSeemLater(t *testing.T) {
 		c.world.Run(time.Minute)
 		c.signers[3].node.Skew = 0
 		c.world.Heal()
-		c.want(revoked.wait(), ErrReleased)
+		c.want(revoked.wait(), ErrOverruled)
 		c.rest()
 		c.check(c.gate(target))
 	})

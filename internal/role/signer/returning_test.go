@@ -292,7 +292,7 @@ func TestAReturningSignerDoesNotRenewADenialThatWasReleased(t *testing.T) {
 	}
 	c.world.Run(time.Minute) // its links end, so it gets both blocks at once
 	c.world.Heal()
-	c.want(revoked.wait(), trust.ErrBudgetSpent)
+	c.want(revoked.wait(), ErrOverruled)
 	c.settle()
 	c.check(c.gate(target))
 	c.wantLapsed(true) // the approvers may never have seen the denial

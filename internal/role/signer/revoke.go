@@ -14,6 +14,9 @@ import (
 // ErrReleased refuses a revocation whose denial no node would enforce.
 var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocations; revoke on another signer, or run `meshlock signer refill`", trust.ErrBudgetSpent)
 
+// ErrOverruled ends a command that a release has followed. It is no ErrBudgetSpent, on which the command would ask for approvals.
+var ErrOverruled = errors.New("approvers have released this signer's revocations since the command was given")
+
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
 // returns, and done gets the receipt, as endOf describes it. Repeating it spends
@@ -133,7 +136,7 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 	if r.sealed == nil {
 		if !r.dating {
 			r.dating = true
-			s.heightAt(r.asked, r.known, func(sealed uint64) {
+			s.heightAt(r.asked.ErringEarly(), r.known, func(sealed uint64) {
 				r.sealed = &sealed
 				if now, _ := s.base.networkTime(); r.undatable || s.stamps.ClocksWentBack(r.asked, r.known, now) {
 					r.sealed = &r.known
@@ -146,7 +149,9 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 	proof, from := s.state().Proof(), s.Denials().From(id)
 	then := &proof[max(0, len(proof)-len(trust.Above(proof, *r.sealed))-1)].Summary
 	err, newer := ErrReleased, then.DenialsFrom(id) >= from || r.release.Before >= from && r.releasedAt <= *r.sealed
-	if newer && then.Authority.Epoch >= from {
+	if !newer {
+		err = ErrOverruled
+	} else if then.Authority.Epoch >= from {
 		err = s.deny(left)
 	}
 	if err != nil && (newer || s.budget(id) > 0) { // the signer was away, so the approvers may not have seen its denials
