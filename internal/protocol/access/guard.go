@@ -64,8 +64,7 @@ type Guard struct {
 	node.Env
 	cfg      Config
 	verifier *trust.Verifier
-	// settled is the head that frames are sent by. It follows Head once the wave
-	// has gone out, so the last thing that a reader gets is the block that ends it.
+	// settled follows Head once the wave has gone out.
 	settled *trust.Sight
 	posted  bool
 
@@ -140,6 +139,14 @@ func (g *Guard) Review() {
 			l.reconsider()
 		}
 	})
+}
+
+// sendsBy returns the head that frames are sent by. It lags by one block at most, so a reader gets the block that ends it and no more.
+func (g *Guard) sendsBy() *trust.Sight {
+	if head := g.cfg.Head(); head != nil && (g.settled == nil || head.Height() > g.settled.Height()+1) {
+		return head
+	}
+	return g.settled
 }
 
 // Unproved returns the slots claimed by those that wait for their pages of the head.

@@ -87,7 +87,7 @@ func (l *link) SendFirst(frame wire.Frame) {
 
 // passes reports whether a frame may leave now. If not, it keeps the frame for later.
 func (l *link) passes(frame wire.Frame) bool {
-	if head := l.guard.settled; head != nil && l.standing.reader && l.standing.yieldsTo(head) {
+	if head := l.guard.sendsBy(); head != nil && l.standing.reader && l.standing.yieldsTo(head) {
 		l.judge(head)
 		l.wait()
 	}

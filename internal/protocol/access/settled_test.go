@@ -36,3 +36,28 @@ func TestAReaderThatANewPageProvesStaysOneUntilTheGuardHasSettled(t *testing.T) 
 		t.Errorf("the reader was sent %d frames", link.sent)
 	}
 }
+
+func TestAReaderGetsAWaveThatEndsItOnlyIfThatIsOneBlock(t *testing.T) {
+	for later, want := range []int{1, 0} {
+		network := trusttest.New(1, 4)
+		reader := network.Enrol(0, "depot", 1)[0]
+		head := new(network.State.Sight)
+		env, role := new(bareEnv), new(keeper)
+		guard := access.New(env, network.Verifier, access.Config{Head: func() *trust.Sight { return head }})
+		guard.Accept(role)
+		guard.Review()
+		link := &bareLink{key: reader.Identity.Public()}
+		env.door.Opened(link)
+		link.handler.Received(link, &wire.Introduce{Credentials: []trust.Credential{*network.Credential(reader)}})
+
+		network.Commit(network.Revoke(0, reader))
+		for range later {
+			network.Enrol(0, "depot", 1)
+		}
+		head = new(network.State.Sight)
+		role.links[0].Send(wire.Encode(&wire.Blocks{}))
+		if link.sent != want {
+			t.Errorf("with %d later blocks, the reader was sent %d frames", later, link.sent)
+		}
+	}
+}
