@@ -3,10 +3,9 @@ package host
 import (
 	"cmp"
 	"errors"
-	"sync"
-	"syscall"
 	"time"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -72,10 +71,4 @@ func (l *Limits) fillDefaults() {
 // RoomForDials is how many a process that accepts few links can have under way.
 func RoomForDials() int { return defaultLinks() / 2 }
 
-var defaultLinks = sync.OnceValue(func() int {
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		files.Cur = 1024
-	}
-	return int(min(files.Cur/10*9, maxLinks))
-})
+func defaultLinks() int { return min(sockets.MaxOpen()/10*9, maxLinks) }

@@ -7,6 +7,7 @@ package sockets
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"syscall"
@@ -120,4 +121,13 @@ func AddrPort(address net.Addr) netip.AddrPort {
 // Unmap turns an IPv4 address that is mapped into IPv6 back into IPv4.
 func Unmap(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// MaxOpen is how many sockets and other files the process may have open.
+func MaxOpen() int {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return 1024
+	}
+	return int(min(files.Cur, math.MaxInt32))
 }

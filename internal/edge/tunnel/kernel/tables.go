@@ -84,13 +84,22 @@ type owner struct {
 	socket *nl.Conn
 }
 
+// patience is how long a write waits for the kernel.
+const patience = 5 * time.Second
+
+// keep tries a second time if the first ran out of time, since the process may have been paused.
 func (o *owner) keep(chains []chain) error {
-	return o.write(func() error { return keepTable(o.Conn, ownedTable, chains) })
+	transaction, began := func() error { return keepTable(o.Conn, ownedTable, chains) }, time.Now()
+	err := o.write(transaction)
+	if err != nil && time.Since(began) >= patience {
+		return o.write(transaction)
+	}
+	return err
 }
 
 // write never waits for long, and leaves no answers behind a failure, which the next write would take for its own.
 func (o *owner) write(transaction func() error) error {
-	const patience, quiet = 5 * time.Second, 50 * time.Millisecond
+	const quiet = 50 * time.Millisecond
 	_ = o.socket.SetDeadline(time.Now().Add(patience)) // it fails only if closed
 	err := transaction()
 	for unread := err != nil; unread; {

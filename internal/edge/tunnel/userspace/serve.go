@@ -70,26 +70,50 @@ func (s *Stack) accept(v *service, handle func(*session)) {
 	}
 }
 
-// admit makes room at the limit only at the cost of a caller that holds more
-// than this one, so that no machine's connections, dead or alive, keep another out.
+// admit keeps to the limit of the listener, and to that of all listeners together.
 func (s *Stack) admit(v *service, c *session) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(v.sessions) >= s.maxConnections {
-		held, most := map[netip.Addr]int{}, c.caller
-		for _, other := range v.sessions {
-			if held[other.caller]++; held[other.caller] > held[most] {
-				most = other.caller
-			}
-		}
-		if held[most] <= held[c.caller]+1 {
-			return false
-		}
-		oldest := slices.IndexFunc(v.sessions, func(other *session) bool { return other.caller == most })
-		v.sessions[oldest].cut()
-		v.sessions = slices.Delete(v.sessions, oldest, oldest+1)
+	newcomer := holder{v, c.caller}
+	if !makeRoom([]*service{v}, s.maxConnections, newcomer) || !makeRoom(s.services, s.maxSessions, newcomer) {
+		return false
 	}
 	v.sessions = append(v.sessions, c)
+	return true
+}
+
+// A holder is one caller at one listener.
+type holder struct {
+	service *service
+	caller  netip.Addr
+}
+
+// makeRoom does so at the limit only at the cost of a holder that has more
+// than the newcomer, so that no machine's connections, dead or alive, keep another out.
+func makeRoom(services []*service, limit int, newcomer holder) bool {
+	open := 0
+	for _, v := range services {
+		open += len(v.sessions)
+	}
+	if open < limit {
+		return true
+	}
+	held, most := map[holder]int{}, holder{}
+	for _, v := range services {
+		for _, other := range v.sessions {
+			h := holder{v, other.caller}
+			if held[h]++; held[h] > held[most] {
+				most = h
+			}
+		}
+	}
+	if held[most] <= held[newcomer]+1 {
+		return false
+	}
+	v := most.service
+	oldest := slices.IndexFunc(v.sessions, func(other *session) bool { return other.caller == most.caller })
+	v.sessions[oldest].cut()
+	v.sessions = slices.Delete(v.sessions, oldest, oldest+1)
 	return true
 }
 

@@ -22,6 +22,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
 )
 
@@ -34,7 +35,9 @@ type Stack struct {
 	pool pool
 
 	maxConnections int
-	probeEvery     time.Duration
+	// maxSessions bounds all listeners together. A session takes a file, and the agent needs some to hear of revocations.
+	maxSessions int
+	probeEvery  time.Duration
 
 	// alive ends at Close, and takes relays with it.
 	alive context.Context
@@ -61,6 +64,7 @@ func New() (*Stack, error) {
 		link: &link{Endpoint: channel.New(0, tunnel.MTU, "")},
 
 		maxConnections: maxConnections,
+		maxSessions:    sockets.MaxOpen() / 4 * 3,
 		probeEvery:     probeEvery,
 	}
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
