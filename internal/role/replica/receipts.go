@@ -81,6 +81,9 @@ func (r *Replica) sendReceipt(w waiter, height uint64) {
 	}
 	r.counts.Receipts++
 	w.conn.send(&wire.Receipt{Tag: w.tag})
+	if w.tag&wire.Brief != 0 && hasOldAgents(r.head()) { // one of those may be unable to read the proof
+		w.conn.send(&wire.Saved{Tag: w.tag, Height: height})
+	}
 }
 
 func (r *Replica) proof(height uint64) wire.Frame {
