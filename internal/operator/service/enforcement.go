@@ -75,7 +75,7 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 			blocked = append(blocked, m.Identity.String())
 		}
 	}
-	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0}, true)
+	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0}, refused, true)
 	if err != nil || len(blocked) == 0 {
 		return enforcement, err
 	}
@@ -92,28 +92,37 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 
 // AwaitLockOff waits until every machine has its lock off. It excuses none, since a machine that is off would start with its lock on.
 func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error) {
-	return s.await(ctx, control.FleetQuery{LockOff: true}, false)
+	return s.await(ctx, control.FleetQuery{LockOff: true}, nil, false)
 }
 
 // await waits for the machines to reach the node's head, and to have what else the query asks for.
-func (s Service) await(ctx context.Context, query control.FleetQuery, excuseOff bool) (*control.Enforcement, error) {
+func (s Service) await(ctx context.Context, query control.FleetQuery, refused []control.Machine, excuseOff bool) (*control.Enforcement, error) {
 	started := time.Now()
 	status, err := s.RunningStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
+	trees := newFormerTrees(refused, func(depot string) (control.Machines, error) {
+		return call(ctx, s, control.MachinesRoute, control.Query{Depot: depot})
+	})
+	judge := func(fleet *control.Fleet, excuse bool) *control.Enforcement {
+		if time.Since(started) < reparenting {
+			trees.markStranded(fleet)
+		}
+		return sortOut(fleet, excuse)
+	}
 	var fleet control.Fleet
 	query.Height, query.Limit = status.Height, math.MaxInt32
 	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
-		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return sortOut(quiet, excuseOff).Complete })
+		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return judge(quiet, excuseOff).Complete })
 	}
 	if control.IsFleetBusy(err) {
 		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
 	} else if err != nil {
 		return nil, err
 	}
-	e, unseen := sortOut(&fleet, excuseOff && time.Since(started) > pollAgain+quietFleet), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
+	e, unseen := judge(&fleet, excuseOff && time.Since(started) > pollAgain+quietFleet), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
 	e.Off, e.Unconfirmed, e.Seconds = slices.DeleteFunc(e.Off, unseen), slices.DeleteFunc(e.Unconfirmed, unseen), time.Since(started).Seconds()
 	return e, nil
 }
