@@ -1,17 +1,22 @@
-# census-1 and census-2: a pause postdated a waiting command
+# census-1: a pause postdated a waiting revocation
 
-**Found by.** The report census. 0.9.0 does not have census-2, so an earlier fix caused it.
+**Found by.** The report census. The report paused found two faults in the first fix.
 
-**Showed as.** A signer took a command in an outage, and its virtual machine was then paused. On its return it revoked a machine that had been released meanwhile, or withdrew tokens that had been issued meanwhile.
+**Showed as.** A signer took a `revoke` in an outage, and its virtual machine was then paused. On its return it revoked the machine, which had been released meanwhile.
 
 **Cause.** Within one run, a command was dated by its age. Such a pause stops both of the host's clocks, so the age was too short.
 
-**Fix.** The date is never later than the network's time that was stored with the command. A withdrawal may use the host's clock instead, if that was later.
+**Fix.** A revocation's date is never later than the network's time at the command, plus any sleep since the signer last heard that time.
 
-**Wrong guesses.** That the stored time would do for withdrawals too. It is slow on a laptop that has just slept, and the withdrawal would miss the tokens of that sleep.
+**Wrong guesses.**
 
-**What remains.** A signer that has heard no quorum since its start has only the age. A pause just before a command looks the same as one just after it, so a withdrawal that exited with 5 can miss the tokens of such a pause until it is repeated.
+- Leaving the sleep out. A laptop that had just woken then dropped a good revocation (paused-1).
+- Bounding withdrawals of tokens too. A withdrawal just after a pause then missed the tokens of that pause (paused-2).
 
-**Cost.** A revocation that is given just after a pause or sleep, on a signer that is cut off, lapses with an alarm if that signer was released during it.
+**What remains.** A pause just before a command looks the same as one just after it, if the signer hears nobody between.
+So a revocation after a pause lapses, with an alarm, if its signer was released during the pause. A withdrawal errs the other way, since a leaked token must end: before a pause it also ends the tokens of that pause (census-2 and paused-4).
+A withdrawal just after a sleep misses the tokens of that sleep if the signer then restarts (paused-3). No fix was tried for that. A signer that has heard no quorum since its start has only the age.
 
-**Tests.** `TestAPauseDoesNotPostdateAMoment`, `census/paused-signer-renews-a-released-revocation` and `census/paused-signer-withdraws-later-tokens`.
+**Cost.** The lapse above.
+
+**Tests.** `TestAPauseDoesNotPostdateABoundedMoment`, `census/paused-signer-renews-a-released-revocation`, and the scripts of `paused`.

@@ -17,8 +17,8 @@ type Moment struct {
 	resumed bool
 	// unknown says that the wall clock has been set back to before it.
 	unknown bool
-	// early says that the wall clock may not speak for a later date than the network's.
-	early bool
+	// latest bounds the date in this run, unless it is zero.
+	latest time.Time
 }
 
 // MomentAt returns the moment at which the wall clock had a reading, or the present if that is yet to come.
@@ -47,29 +47,26 @@ func (m *Moment) Code(c *codec.Coder) {
 	}
 }
 
-// ErringEarly returns the moment for a command that should sooner lapse than be dated too late.
-func (m Moment) ErringEarly() Moment {
-	m.early = true
+// Bounded returns a moment that no later pause can postdate. An earlier pause then antedates it, since the two look the same.
+// Slept is how long the uptime, by which the signer keeps the network's time, is known to have stood still.
+func (m Moment) Bounded(slept time.Duration) Moment {
+	if m.network.UnixMilli() > 0 {
+		m.latest = m.network.Add(max(0, slept))
+	}
 	return m
 }
 
-// NetworkTime returns what the network's clock read at the moment. It errs toward long ago, since the wall clock may
-// have been set back, and a pause may stop both clocks. The network's time was slow if the signer had just slept.
+// NetworkTime returns what the network's clock read at the moment. It errs toward long ago,
+// since the wall clock may have been set back and the uptime stops in some pauses.
 func (m Moment) NetworkTime(env node.Env, networkNow time.Time) (then time.Time, known bool) {
-	byAge := networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall)))
-	latest := m.network
-	if !m.early && m.wall.After(latest) {
-		latest = m.wall
-	}
-	switch {
-	case m.network.UnixMilli() <= 0:
-		return byAge, !m.unknown
-	case m.resumed:
+	if m.resumed && m.network.UnixMilli() > 0 {
 		return m.network, true
-	case latest.Before(byAge):
-		return latest, true
 	}
-	return byAge, true
+	then = networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall)))
+	if !m.latest.IsZero() && m.latest.Before(then) {
+		then = m.latest
+	}
+	return then, !m.unknown
 }
 
 // setBackRows bounds the rows that ClocksWentBack reads, since it holds up the server.

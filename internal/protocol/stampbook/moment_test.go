@@ -17,23 +17,19 @@ type hostClocks struct {
 func (h *hostClocks) Now() time.Time        { return h.wall }
 func (h *hostClocks) Uptime() time.Duration { return h.uptime }
 
-func TestAPauseDoesNotPostdateAMoment(t *testing.T) {
+func TestAPauseDoesNotPostdateABoundedMoment(t *testing.T) {
 	given := time.Unix(1_800_000_000, 0)
-	for name, c := range map[string]struct {
-		// ahead is how far the host's clock was ahead of the network's, as the signer then knew it.
-		ahead, passedOnHost, wantErringEarly time.Duration
-	}{
+	for name, c := range map[string]struct{ slept, skew, passedOnHost time.Duration }{
 		"no pause":                        {passedOnHost: time.Hour},
 		"a pause that stops both clocks":  {passedOnHost: time.Second},
-		"a sleep just before the command": {ahead: time.Minute, passedOnHost: time.Hour, wantErringEarly: -time.Minute},
+		"such a pause of a fast clock":    {skew: time.Minute, passedOnHost: time.Second},
+		"a sleep just before the command": {slept: time.Minute, passedOnHost: time.Hour},
 	} {
-		host := &hostClocks{wall: given}
-		moment := stampbook.MomentAt(host, given, given.Add(-c.ahead))
-		host.wall, host.uptime = given.Add(c.passedOnHost), c.passedOnHost
-		then, known := moment.NetworkTime(host, given.Add(time.Hour))
-		early, _ := moment.ErringEarly().NetworkTime(host, given.Add(time.Hour))
-		if !known || !then.Equal(given) || early.Sub(given) != c.wantErringEarly {
-			t.Errorf("%s: the dates are off by %v and %v; known: %t", name, then.Sub(given), early.Sub(given), known)
+		host := &hostClocks{wall: given.Add(c.skew)}
+		moment := stampbook.MomentAt(host, host.wall, given.Add(-c.slept)).Bounded(c.slept)
+		host.wall, host.uptime = host.wall.Add(c.passedOnHost), c.passedOnHost
+		if then, known := moment.NetworkTime(host, given.Add(time.Hour)); !known || !then.Equal(given) {
+			t.Errorf("%s: the date is off by %v; known: %t", name, then.Sub(given), known)
 		}
 	}
 }

@@ -15,6 +15,8 @@ type clocks struct {
 	nonce   trust.Hash
 	signers map[trust.SignerID]toldClock
 	call    clockCall
+	// own is the signer's own wall clock, as it ran when the last call ended.
+	own time.Time
 	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
 	// busyUntil is the uptime until which a block counts as following closely on the last.
@@ -65,6 +67,11 @@ func (b *base) noteClock(sender trust.SignerID, m *wire.ToldTime) {
 func (b *base) startOf(unixMilli uint64) time.Time {
 	return time.UnixMilli(int64(unixMilli)).Add(-b.env.Uptime())
 }
+
+// sleptSinceCall is what the wall clock has gained on the uptime since the others last told the time.
+func (b *base) sleptSinceCall() time.Duration { return b.ownStart().Sub(b.clocks.own) }
+
+func (b *base) ownStart() time.Time { return b.env.Now().Round(0).Add(-b.env.Uptime()) }
 
 // A reading is one signer's clock.
 type reading struct {

@@ -67,7 +67,7 @@ func (s *Signer) revocationOf(targets []trust.Target) (*revocation, error) {
 		return nil, ErrBusy
 	}
 	r := &revocation{storedRevocation: storedRevocation{
-		targets: slices.Clone(targets), asked: s.momentAt(s.env.Now()), known: s.state().Height(),
+		targets: slices.Clone(targets), asked: s.momentAt(s.env.Now()).Bounded(s.sleptSinceCall()), known: s.state().Height(),
 	}}
 	_, r.knewTime = s.base.networkTime()
 	s.revocations = append(s.revocations, r)

@@ -136,7 +136,7 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 	if r.sealed == nil {
 		if !r.dating {
 			r.dating = true
-			s.heightAt(r.asked.ErringEarly(), r.known, func(sealed uint64) {
+			s.heightAt(r.asked, r.known, func(sealed uint64) {
 				r.sealed = &sealed
 				if now, _ := s.base.networkTime(); r.undatable || s.stamps.ClocksWentBack(r.asked, r.known, now) {
 					r.sealed = &r.known
