@@ -80,55 +80,41 @@ func (s *Signer) enact(h *held) error {
 		s.env.Post(s.followRecovery)
 		return nil
 	}
-	h.denials = nil
-	if h.Kind != proposal.KindChange {
-		if err := s.sendRevocations(h); err != nil {
+	// The replicas' refusal would prove nothing, so the signer builds a block itself.
+	// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
+	if directory := s.ledger.Directory(); h.Kind == proposal.KindChange && !directory.AwaitsRecovery() {
+		if _, err := trust.NewBuilder(s.state(), directory, s.verifier).Add(orderOf(h)); err != nil {
 			return err
 		}
 	}
-	var denials []*trust.Denial
-	if d := h.ReleaseDenial(); d != nil && !s.Denials().Void(d) { // a removal can outlast the release that came with it
-		denials = append(denials, d)
-	}
-	if h.Kind == proposal.KindChange {
-		// The replicas' refusal would prove nothing, so the signer builds a block itself.
-		// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
-		if directory := s.ledger.Directory(); !directory.AwaitsRecovery() {
-			if _, err := trust.NewBuilder(s.state(), directory, s.verifier).Add(orderOf(h)); err != nil {
-				return err
-			}
-		}
-		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
-			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
-		}
-	}
-	if err := s.sendDenials(h, denials); err != nil {
+	if s.waitsForAHead(h) {
+		s.sendOutUnlessVoid(h)
+	} else if err := s.sendOut(h); err != nil {
 		return err
 	}
 	h.stopTimer()
 	h.started = true
-	if h.Kind == proposal.KindChange {
-		s.revokeUnlessVoid(h)
-	}
 	s.submitChange(h)
 	return nil
 }
 
-func (s *Signer) sendDenials(h *held, denials []*trust.Denial) error {
+// sendOut sends a proposal's denials. Revocations go first, since a removal stops the denials that they replace.
+func (s *Signer) sendOut(h *held) error {
+	revocations := h.Revocations()
+	denials := slices.Clone(revocations)
+	if d := h.ReleaseDenial(); d != nil && !s.Denials().Void(d) { // a removal can outlast the release that came with it
+		denials = append(denials, d)
+	}
+	if h.Kind == proposal.KindChange && len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
+		denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
+	}
+	h.denials = nil
 	for _, d := range denials {
 		d.Approvals = s.stillCurrent(d.Approvals)
 		if err := s.feed.Deny(d); err != nil {
 			return err
 		}
 		h.denials = append(h.denials, d.ID())
-	}
-	return nil
-}
-
-func (s *Signer) sendRevocations(h *held) error {
-	revocations := h.Revocations()
-	if err := s.sendDenials(h, revocations); err != nil {
-		return err
 	}
 	for _, d := range revocations {
 		if err := s.sealApproved(d); err != nil {
@@ -207,8 +193,8 @@ func (s *Signer) conclude(h *held) {
 	if h.Missing() == 0 {
 		s.noteSpared(h.Change)
 	}
-	if h.Kind == proposal.KindChange && !h.discarded && s.outlastsEpoch(h) {
-		s.revokeUnlessVoid(h) // a restart may have ended the wait
+	if s.waitsForAHead(h) && s.outlastsEpoch(h) {
+		s.sendOutUnlessVoid(h) // a restart may have ended the wait
 	}
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)
