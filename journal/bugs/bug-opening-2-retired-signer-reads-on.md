@@ -6,10 +6,12 @@
 
 **Cause.** A reader is judged by the head before a wave, so that it gets the block that ends it. For a node that catches up, one wave is the whole gap.
 
-**Fix.** That holds only for a wave of one block. Otherwise the reader is judged by the new head, and is told of its end as any outsider is.
+**Fix.** For a signer or a replica, that holds only for a wave of one block. Otherwise it is judged by the new head, and is told of its end as any outsider is.
 
-**Wrong guesses.** None.
+**Wrong guesses.** Doing the same for machines. A root often passes on several blocks as one wave, and a revoked leaf then learned of its sealed end 14 to 21 s late (paused-5).
 
-**Cost.** A reader whose end comes in a wave of several blocks learns of it with its next mark. One more look at the head for each frame.
+**What remains.** A revoked machine gets the rest of the wave that ends it.
 
-**Tests.** `TestAReaderGetsAWaveThatEndsItOnlyIfThatIsOneBlock` and `opening/retired-signer-reads-on`.
+**Cost.** A server whose end comes in a wave of several blocks learns of it with its next mark.
+
+**Tests.** `TestARetiredSignerGetsNoBlockAfterTheOneThatEndsIt`, `opening/retired-signer-reads-on` and `paused/revoked-leaf-hears-late`. `TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt` is an expected failure.

@@ -141,14 +141,6 @@ func (g *Guard) Review() {
 	})
 }
 
-// sendsBy returns the head that frames are sent by. It lags by one block at most, so a reader gets the block that ends it and no more.
-func (g *Guard) sendsBy() *trust.Sight {
-	if head := g.cfg.Head(); head != nil && (g.settled == nil || head.Height() > g.settled.Height()+1) {
-		return head
-	}
-	return g.settled
-}
-
 // Unproved returns the slots claimed by those that wait for their pages of the head.
 func (g *Guard) Unproved() (slots []uint32) {
 	for _, l := range g.waiting {

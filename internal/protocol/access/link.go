@@ -87,7 +87,7 @@ func (l *link) SendFirst(frame wire.Frame) {
 
 // passes reports whether a frame may leave now. If not, it keeps the frame for later.
 func (l *link) passes(frame wire.Frame) bool {
-	if head := l.guard.sendsBy(); head != nil && l.standing.reader && l.standing.yieldsTo(head) {
+	if head := l.sendsBy(); head != nil && l.standing.reader && l.standing.yieldsTo(head) {
 		l.judge(head)
 		l.wait()
 	}
@@ -105,6 +105,18 @@ func (l *link) passes(frame wire.Frame) bool {
 	}
 	l.withhold(frame)
 	return false
+}
+
+// sendsBy returns the head that frames are sent by. It lags by a wave, so a reader gets the block that ends it. For a
+// server it lags by one block at most, since the wave of a node that catches up goes far beyond that block.
+func (l *link) sendsBy() *trust.Sight {
+	settled := l.guard.settled
+	if settled != nil && !l.standing.machine {
+		if head := l.guard.cfg.Head(); head != nil && head.Height() > settled.Height()+1 {
+			return head
+		}
+	}
+	return settled
 }
 
 func (l *link) withhold(frame wire.Frame) {
