@@ -6,12 +6,12 @@
 
 **Cause.** A receipt's proof is the block. That block had the signers' starts in its annex, and 0.8.0 cannot decode an annex, or an update that needs version 3.
 
-**Fix.** While such agents are supported, a replica follows a rotation's receipt with `Saved`, which 0.8.0 accepts once its head shows the new key. The leader keeps departures out of blocks that 0.8.0 cannot decode, and seals a block with only the annex first if it must.
+**Fix.** While such agents are supported, a replica follows a rotation's receipt with `Saved`, which 0.8.0 accepts once its head shows the new key.
 
 **Wrong guesses.** The hijack runbook was blamed, but it only restarts the signers. `Saved` does nothing for `leave`, where 0.8.0 ignores it. A refusal would end that wait, but an agent that has yet to see itself gone would report a failure.
 
-**Cost.** Until `--end-old-agents`, a rotation gets one more small message, and a departure can wait a block. New tokens or permits can wait a block for a departure. No revocation waits.
+**Cost.** Until `--end-old-agents`, a rotation gets one more small message.
 
-**Left.** A departure waits for 8 blocks at most, so that neither load nor a lying signer can starve it. If none of those is free of new records, `leave` on 0.8.0 still exits with 5.
+**Left.** `leave`. A leader that kept departures out of such blocks (f8aaa05f) mended that, and was undone: it held other updates back, for an old program's exit code, which no upgrade needs.
 
-**Tests.** `TestAnOldAgentHearsThatItsRotationIsSavedInABlockThatItCannotRead`, `TestADepartureIsSealedInABlockThatAnOldAgentCanRead`, `TestAStreamOfRecordsDoesNotHoldUpADeparture` and `opening/old-agent-gets-no-receipt`.
+**Tests.** `TestAnOldAgentHearsThatItsRotationIsSavedInABlockThatItCannotRead` and `opening/old-agent-gets-no-receipt`, whose `leave` form is an expected failure.

@@ -243,17 +243,13 @@ func (g *reign) build() {
 	if g.ticks < g.denialsAside.until {
 		k.released = g.denialsAside.signers
 	}
-	annex := g.annexes.after(g.head())
-	if hasOldAgents(g.head()) && !directory.AwaitsRecovery() {
-		k.legibility = &legibility{illegible: !annex.Empty()}
-	}
-	if err := k.builder.SetAnnex(annex); err != nil {
+	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
 		return
 	}
 	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
 	g.addBinding(k.builder)
-	if k.builder.Len() > 0 || g.supersedingDue() || k.legibility.awaited() {
+	if k.builder.Len() > 0 || g.supersedingDue() {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(g.date()))
 	} else if len(k.refused) > 0 {

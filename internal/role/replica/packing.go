@@ -24,8 +24,6 @@ type packing struct {
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
 	refused []refusal
-	// legibility is nil unless departures are kept apart from what agents of 0.8.0 cannot decode.
-	legibility *legibility
 }
 
 type refusal struct {
@@ -89,12 +87,6 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 			s.repeatedAt = cmp.Or(s.repeatedAt, s.asked)
 			continue
 		}
-		if k.legibility.holdsBack(s, k.head.Height()) {
-			if s.lane.class != classMachine { // a signer's later updates cannot pass it
-				queues[turn] = nil
-			}
-			continue
-		}
 		switch err := k.add(s.update); {
 		case err == nil:
 			items += max(s.update.Items(), 1)
@@ -116,9 +108,6 @@ func (k *packing) add(u *trust.Update) error {
 		return err
 	}
 	outcomes, err := k.builder.AddChecked(u)
-	if err == nil {
-		k.legibility.note(u.Kind)
-	}
 	for i := range min(len(outcomes), len(u.Targets)) {
 		if outcomes[i].Refusal == 0 {
 			k.revoked[u.Targets[i]] = true

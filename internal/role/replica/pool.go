@@ -66,9 +66,7 @@ type submission struct {
 	height  uint64        // of its block, once this replica holds that
 	// repeatedAt is its first submission at which it was found to repeat another, or 0.
 	repeatedAt time.Duration
-	// heldAt is the head's height when it was first kept out of a block for the sake of old agents, or 0.
-	heldAt  uint64
-	removed bool
+	removed    bool
 }
 
 // A waiter is a request that has not been answered.

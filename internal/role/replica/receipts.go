@@ -81,7 +81,7 @@ func (r *Replica) sendReceipt(w waiter, height uint64) {
 	}
 	r.counts.Receipts++
 	w.conn.send(&wire.Receipt{Tag: w.tag})
-	if w.tag&wire.Brief != 0 && hasOldAgents(r.head()) { // one of those may be unable to read the proof
+	if head := r.head(); w.tag&wire.Brief != 0 && head.Authority().HasRecords() && !head.Settings().OldAgentsEnded { // 0.8.0 may be unable to read the proof
 		w.conn.send(&wire.Saved{Tag: w.tag, Height: height})
 	}
 }
