@@ -14,7 +14,7 @@
 - Bounding withdrawals of tokens too. A withdrawal just after a pause then missed the tokens of that pause (paused-2).
 
 **What remains.** A pause just before a command looks the same as one just after it, if the signer hears nobody between.
-So a revocation after a pause lapses, with an alarm, if its signer was released during the pause. A withdrawal errs the other way, since a leaked token must end: before a pause it also ends the tokens of that pause (census-2 and paused-4).
+So a revocation after a pause lapses if its signer was released during the pause. That raises an alarm only if the signer was refilled too. A withdrawal errs the other way, since a leaked token must end: before a pause it also ends the tokens of that pause (census-2 and paused-4).
 A withdrawal just after a sleep misses the tokens of that sleep if the signer then restarts (paused-3). No fix was tried for that. A signer that has heard no quorum since its start has only the age.
 
 **Cost.** The lapse above.
