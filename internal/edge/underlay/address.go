@@ -36,6 +36,13 @@ func Usable(ip netip.Addr, replicas []trust.Coordinator) netip.Addr {
 	return netip.Addr{}
 }
 
+// Has reports whether the host has ip on an interface that is up. A deprecated address counts, since its connections go on.
+func Has(ip netip.Addr) bool {
+	host, _ := Survey()
+	_, up := host.Find(ip)
+	return up
+}
+
 // toward goes by the default route if the replicas have names.
 func (h Host) toward(replicas []trust.Coordinator, four bool) netip.Addr {
 	to := nowhere6

@@ -69,6 +69,8 @@ type Links struct {
 	farAlive             int
 	// urgent, if set, reports whether that search is not to thin out.
 	urgent func() bool
+	// hostHas is Config.HostHas.
+	hostHas func(netip.Addr) bool
 
 	// slack is added to every wait for another node while this one's own timers are late.
 	slack, slackUntil time.Duration

@@ -58,6 +58,8 @@ type Config struct {
 	Heard func()
 	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
 	CutOff func(bool)
+	// HostHas, if set, reports whether the host has an IP address now.
+	HostHas func(netip.Addr) bool
 }
 
 // A Relay keeps one machine's feed supplied.
@@ -101,7 +103,7 @@ const (
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
 	r.search = search{relay: r, budget: newBudget()}
-	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
+	r.Links = Links{env: env, feed: f, owner: r, hostHas: config.HostHas, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
 	r.hails, r.rings = hails{Relay: r, peers: map[uint32]*hail{}}, newRings(r)
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)

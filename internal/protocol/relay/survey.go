@@ -32,6 +32,16 @@ func (r *Relay) Survey(retry func()) {
 // Moved says that the host has lost the address from which it dialled. Those links are dead, and nobody will say so.
 func (r *Relay) Moved() { r.startAfresh(func(*tie) bool { return true }) }
 
+// CloseStranded replaces the links whose own addresses the host has lost, whether or not the machine was known by those.
+func (r *Relay) CloseStranded() {
+	for _, t := range r.ties {
+		t.noteSource() // a link may open before its address is known
+	}
+	if slices.ContainsFunc(r.ties, (*tie).stranded) {
+		r.startAfresh((*tie).stranded)
+	}
+}
+
 // startAfresh closes some links, and forgets which dials have failed.
 func (r *Relay) startAfresh(closes func(*tie) bool) {
 	for _, t := range slices.Clone(r.ties) {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type tie struct {
 	links *Links
 	link  node.Link
 	use   use
+	// from is the link's own IP address, once the host has been seen to have it. A link inside another has none.
+	from netip.Addr
 	// answered is set once the other end has sent its mark, and proved once the roster has shown who that is.
 	opened, answered, proved bool
 	// knocked is set once it has been asked to dial back, and dialledBack if that has worked.
@@ -186,7 +189,19 @@ func (t *tie) Opened(link node.Link) {
 	if t.opened = true; t.replica() {
 		t.links.resolved[t.address] = link.Remote()
 	}
+	t.noteSource()
 }
+
+func (t *tie) noteSource() {
+	if has := t.links.hostHas; has != nil && t.opened && !t.from.IsValid() {
+		if ip := t.link.Local().Addr().Unmap().WithZone(""); has(ip) {
+			t.from = ip
+		}
+	}
+}
+
+// stranded reports whether the host has lost the link's own address.
+func (t *tie) stranded() bool { return t.from.IsValid() && !t.links.hostHas(t.from) }
 
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {

@@ -24,6 +24,8 @@ type Config struct {
 	// better one, or none if the host has lost it. Without it, every address stands.
 	// For an unspecified one it returns that from which the host would reach a replica.
 	Usable func(ip netip.Addr, replicas []trust.Coordinator) netip.Addr
+	// HostHas, which goes with Usable, reports whether links from an IP address can still work.
+	HostHas func(netip.Addr) bool
 	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
 	Conditions func() wire.Condition
 	// Coordinators, if set, replace those that the log names.

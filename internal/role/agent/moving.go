@@ -82,6 +82,7 @@ func (m *moving) check() {
 			a.env.Post(a.relay.Moved)
 		}
 	}
+	a.env.Post(a.relay.CloseStranded)
 	if m.address() == a.self.credential.Address {
 		return
 	}
