@@ -2,8 +2,10 @@ package api
 
 import (
 	"encoding"
+	"errors"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -105,7 +107,10 @@ var bodyOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCa
 // silently change: bytes that are not UTF-8, half of a surrogate pair, and a key that is given twice.
 func (c *call) readBody(into any) error {
 	body := http.MaxBytesReader(c.w, c.r.Body, maxBodyBytes)
-	if err := json.UnmarshalRead(body, into, bodyOptions); err != nil {
+	if err := json.UnmarshalRead(body, into, bodyOptions); errors.Is(err, os.ErrDeadlineExceeded) {
+		// The line or the signer may have stalled, so the request may be a good one.
+		return control.Errorf(control.Unavailable, "the body did not arrive within %v", readPatience).WithEffect(control.EffectNone).WithHint("send the request again")
+	} else if err != nil {
 		return invalid("the body must be one JSON object in UTF-8, of at most %d KiB: %v", maxBodyBytes>>10, err)
 	}
 	return nil
