@@ -103,6 +103,7 @@ var classes = []struct {
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{signer.ErrNotSwitched, control.Unavailable, "the switch follows by itself; to go on without a server, approve `meshlock policy set --rules 3`"},
+	{signer.ErrRenewing, control.Unavailable, "`meshlock signer list` shows when it is sealed"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrOverruled, control.Refused, "revoke again if the machines must stay out"},

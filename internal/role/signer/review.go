@@ -88,7 +88,9 @@ func (s *Signer) review(h *held) Review {
 	r := Review{Proposal: h.copy(), Missing: h.Missing()}
 	if s.settled(h) {
 		_, r.Problem = s.outcome(h)
-		r.Done = r.Problem == nil
+		if r.Done = r.Problem == nil; errors.Is(r.Problem, ErrRenewing) {
+			r.Problem, r.Missing, r.Denied = nil, 0, s.enforcesRemoval(h)
+		}
 		return r
 	}
 	known := s.findHeld(h.digest)
@@ -202,7 +204,7 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 	} else if errors.Is(err, ledger.ErrNotFound) && h.Recovers() {
 		return receipt, fmt.Errorf("%w: another change came first; the signers that approved this recovery do so again, and `meshlock recover` says whether one is still needed", trust.ErrWrongEpoch)
 	} else if errors.Is(err, ledger.ErrNotFound) {
-		return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
+		return s.overtaken(h)
 	}
 	receipt.Outcomes = nil
 	return receipt, cmp.Or(s.fatal(err), s.leftUndone(h))
