@@ -24,7 +24,7 @@ Three excuses stay.
 - **Rolled back past a rotation.** The private key is gone, and P1 forbids traffic with another until that is sealed.
 
 The first counts a way as lost if it failed at any time in the case's window, so it is somewhat wider than its argument.
-The judge also still accepts that a signer whose own clock is fast refuses its tokens and permits as expired. Nobody has shown that this has no fix.
+The judge also accepted that a signer whose own clock is fast refuses its tokens and permits. That [is now a breach](bugs/bug-census-4-judge-excused-a-known-bug.md).
 
 Two kinds of breach appeared.
 

@@ -74,7 +74,8 @@ def fork():
     time.sleep(6), c.each(c.kill, alive)
     apart = c.cut(kept)
     heal()
-    c.each(lambda n: (cluster.sh(f"find {n} -mindepth 1 -delete"), c.op(n, "restore", f"{n}.fork", timeout=30), c.start(n)), alive)
+    c.each(lambda n: (cluster.sh(f"find {n} -mindepth 1 -delete"), c.op(n, "restore", f"{n}.fork", timeout=30)), alive)
+    c.each(c.start, alive)  # only now, since a signer may read the replicas' cards
     time.sleep(4)
     done = insist(lambda: "s0", "recover", timeout=40, tries=3)
     done["rc"] == 7 and approve(rng, done["result"]["id"], "s0", fickle=False)
