@@ -23,9 +23,8 @@ func (s *Signer) overtaken(h *held) (ledger.Receipt, error) {
 	}
 	plain.FitPolicy()
 	sealed := len(removed) > 0 && !slices.ContainsFunc(removed, func(id trust.SignerID) bool { return !s.renewedInLog(h, id) })
-	aboutToGoOut := func(other *held) bool { return other.digest == h.digest && s.outlastsEpoch(other) }
 	switch {
-	case !sealed && !s.enforcesRemoval(h) && !slices.ContainsFunc(s.sounding, aboutToGoOut):
+	case !sealed && !s.enforcesRemoval(h):
 		return ledger.Receipt{}, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
 	case plain.Hash() != h.Change.Authority.Hash():
 		return ledger.Receipt{}, fmt.Errorf("%w: another change came first; the removal stands, but propose the rest of this one again", trust.ErrWrongEpoch)

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,35 +11,27 @@ import (
 )
 
 func TestARemovalThatOutlastsAnotherChangeIsNotCalledRefused(t *testing.T) {
-	for _, sounding := range []bool{false, true} {
-		t.Run(fmt.Sprint("sounding ", sounding), func(t *testing.T) {
-			c := newCluster(t, 6)
-			denied := c.enrol(1, 1)[0]
-			c.settle()
-			c.stopReplicas()
-			if sounding {
-				c.check(c.signers[1].feed.Deny(c.denialOfZero(denied)))
-			}
-			p := c.approve(trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0"}))), 1)
-			c.world.Isolate(c.signers[5].node)
-			p = c.approve(p, 5)
-			waiting := c.submit(5, p)
-			other := c.submit(1, c.approve(trusttest.Must(c.signers[1].Draft(setSecret(1))), 1, 2))
-			c.startReplicas()
-			other.must()
-			c.world.Run(time.Minute)
-			c.world.Heal()
-			if err := waiting.wait(); !errors.Is(err, ErrRenewing) {
-				t.Errorf("the waiting approval ends with %v", err)
-			}
-			if review := trusttest.Must(c.signers[5].Review(p)); review.Problem != nil || review.Done {
-				t.Errorf("meanwhile it is done (%v), or has the problem %v", review.Done, review.Problem)
-			}
-			c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
-			c.settle()
-			c.submit(5, p).must()
-		})
+	c := newCluster(t, 6)
+	c.settle()
+	c.stopReplicas()
+	p := c.approve(trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0"}))), 1)
+	c.world.Isolate(c.signers[5].node)
+	p = c.approve(p, 5)
+	waiting := c.submit(5, p)
+	other := c.submit(1, c.approve(trusttest.Must(c.signers[1].Draft(setSecret(1))), 1, 2))
+	c.startReplicas()
+	other.must()
+	c.world.Run(time.Minute)
+	c.world.Heal()
+	if err := waiting.wait(); !errors.Is(err, ErrRenewing) {
+		t.Errorf("the waiting approval ends with %v", err)
 	}
+	if review := trusttest.Must(c.signers[5].Review(p)); review.Problem != nil || review.Done {
+		t.Errorf("meanwhile it is done (%v), or has the problem %v", review.Done, review.Problem)
+	}
+	c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
+	c.settle()
+	c.submit(5, p).must()
 }
 
 func TestTheRestOfAnOvertakenRemovalsChangeIsRefused(t *testing.T) {

@@ -34,8 +34,6 @@ type proposalStore struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	discards  discards
-	// sounding has the changes, held or concluded, whose denials wait for another node's head.
-	sounding []*held
 	// undated has the digests of the proposals that were approved in the last run, before the signer had caught up.
 	undated map[trust.Hash]bool
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
@@ -61,6 +59,8 @@ type held struct {
 	// approvedIn is the number of the start or pause after which this signer last approved it, or 0 if that was in another process.
 	approvedIn int
 	date       approvalDate
+	// sounding says that the denials of this change wait for another node's head.
+	sounding bool
 
 	enactment
 }

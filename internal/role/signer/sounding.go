@@ -22,12 +22,12 @@ func (s *Signer) waitsForAHead(h *held) bool {
 
 // sendOutUnlessVoid sends out the denials of a change that has all its approvals.
 func (s *Signer) sendOutUnlessVoid(h *held) {
-	if slices.Contains(s.sounding, h) || s.missing(h) > 0 {
+	if h.sounding || s.missing(h) > 0 {
 		return
 	}
-	s.sounding = append(s.sounding, h)
+	h.sounding = true
 	s.awaitLevel(s.feed.Sound(), false, func() {
-		s.sounding = slices.DeleteFunc(s.sounding, func(other *held) bool { return other == h })
+		h.sounding = false
 		overtaken := s.feed.FurthestKnown().Authority().Epoch >= h.Change.Authority.Epoch
 		if h.discarded || s.missing(h) > 0 || overtaken && !s.outlastsEpoch(h) {
 			return
