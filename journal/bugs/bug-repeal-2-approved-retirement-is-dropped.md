@@ -10,6 +10,6 @@
 
 **Not tried.** Renewing a retirement that never went out, which would be a new unasked approval.
 
-**Cost.** tally-4 was open again, until a fix that holds back only the revocations.
+**Cost.** tally-4 is open again. It takes two rival removals and a signer that is cut off, where this took one outage.
 
 **Test.** `TestARetirementThatIsApprovedInAnOutageOutlastsALaterChange`, `repeal/approved-retirement-is-dropped`.

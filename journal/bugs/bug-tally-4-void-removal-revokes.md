@@ -6,22 +6,19 @@
 
 **Cause:** A change's revocations are signed as plain approvals, which name no epoch. The last approver took them as its own denials at once, and sent them on each new link before it had read the other end's head.
 
-**Fix:** For retirements only. One that revokes machines goes out, revocations first, once a quorum confirms the head, or once any node with no later head has been heard at two looks in a row.
-If another change has come first by then, it still goes out, unless the signer's denials have ended or an approval has been discarded. The revocations of a cut in the budget wait in the same way.
+**Open.** Three fixes were built, and each was undone because it lost something that had been approved:
 
-**Wrong guesses:**
+| Attempt | What it broke |
+|---|---|
+| A retirement waits for a quorum (37ba0b1c) | [Any other change overtook it](bug-repeal-2-approved-retirement-is-dropped.md). |
+| Only the revocations wait, for any node's head (79835ef4) | The removal was sealed alone if its approver died or was deaf, and a revoked machine got in (sounded-1, sounded-2). |
+| A retirement waits with its revocations for any node's head, and outlasts other changes (6ea1378c) | It was lost to a restart, a release or a spent budget, as were the revocations of a cut in the budget (together-1 to together-3, together-5, together-7). |
 
-- Holding back the retirement until a quorum answers, and dropping it if any change overtook it. That was [worse](bug-repeal-2-approved-retirement-is-dropped.md).
-- Holding back only the revocations, also of a thief's removal. That [let a revoked machine in](bug-sounded-1-removal-leaves-without-its-revocations.md).
-
-**Still open:** Each of these is two runs that look the same to the approver. Closing them needs revocations that name their change, which nodes of 0.9.0 would refuse.
+The last could perhaps be mended: keep the proposal stored until it has gone out, and let a release drop only its revocations. It would still leave two cases, in each of which two runs look the same to the approver.
 
 - A thief's removal. In one run the approver is only deaf, and the removal must leave now, with its revocations. In the other it is cut off, and a rival with `--release` has been sealed.
 - An approver that is cut off together with another node. In one run all other nodes are down, and the machine must be blocked now. In the other they have sealed the rival.
 
-A last approver on 0.9.0 does not wait either.
+The fix at the right depth is a revocation that names its change, so that its receivers can judge it. Nodes of 0.9.0 would refuse that, so it needs a new version of the rules.
 
-**Cost:** Such a retirement leaves one roll call later, or about 0.5 s later without a quorum, and not while its approver hears nobody. The denials that it replaces stay in force meanwhile.
-
-**Tests:** `TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing` and `tally/voided-removal-still-revokes` failed before. `TestARemovalsRevocationsReachMachinesInAnOutage` and `TestARemovalThatAnotherChangeOvertookStillRevokes` guard against the wrong guesses.
-`TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing` and `TestAVoidRemovalRevokesNothingIfAMachineIsCutOffWithItsApprover` are expected failures.
+**Tests:** `tally/voided-removal-still-revokes` and both `TestAVoid…ThatALaggingSignerApprovesRevokesNothing` are expected failures. `TestARemovalAndItsRevocationsLeaveTogether` and the scripts of `sounded` and `together` guard against the attempts' faults.

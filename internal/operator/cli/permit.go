@@ -189,7 +189,7 @@ func (a *app) permitList() *cobra.Command {
 					table.Row(p.Label, cmp.Or(strings.Join(p.Depots, ", "), p.Depot), admit.Spending{Day: p.Day, Spent: p.Spent}.On(time.Now()).Spent, p.PerDay, ends, p.Issuer, short(p.Key), scopesText(p))
 				}
 				table.Flush()
-			}), a.checkLogged(&status, "permits"))
+			}), checkSwitched(status.Authority, "permits"))
 		}),
 	})
 }

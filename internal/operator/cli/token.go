@@ -152,7 +152,7 @@ func (a *app) tokenList() *cobra.Command {
 					tokens = append(tokens, token)
 				}
 			}
-			incomplete := a.checkTokensComplete(&status, all)
+			incomplete := a.checkTokensComplete(status.Authority, all)
 			return cmp.Or(a.print(tokens, func() {
 				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
 				for _, t := range tokens {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"slices"
-	"strings"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -73,38 +72,9 @@ func checkSwitched(authority *control.Authority, listed string) error {
 		WithHint("run the command on each of the other signers too")
 }
 
-// checkLogged is checkSwitched, and also refuses while a switch may have left a signer behind.
-func (a *app) checkLogged(status *control.Status, listed string) error {
-	if err := checkSwitched(status.Authority, listed); err != nil {
-		return err
-	}
-	unheard := slices.DeleteFunc(slices.Clone(status.Authority.Signers), func(s control.Signer) bool {
-		release, heard := status.Releases[s.SealingKey]
-		return s.State != control.SignerCurrent || heard && release != control.OldRelease
-	})
-	if len(unheard) == 0 {
-		return nil
-	}
-	silent, err := call(a, a.signer(), control.SilentSinceSwitchRoute, control.None{})
-	if control.IsOtherRelease(err) { // a signer of 0.9.0 cannot tell
-		return nil
-	}
-	var names []string
-	for _, s := range unheard {
-		if slices.Contains(silent, s.ID) {
-			names = append(names, s.Name)
-		}
-	}
-	if len(names) == 0 {
-		return err
-	}
-	return control.Errorf(control.Unavailable, "the list may lack %s of %s, from before the switch to version %d", listed, strings.Join(names, ", "), trust.RulesRecords).
-		WithHint("a signer logs those once it runs and is upgraded")
-}
-
 // checkTokensComplete refuses to pass a list of tokens for whole, if it may lack some that work, or some of their uses.
-func (a *app) checkTokensComplete(status *control.Status, withEnded bool) error {
-	if err := a.checkLogged(status, "tokens"); err != nil || !withEnded {
+func (a *app) checkTokensComplete(authority *control.Authority, withEnded bool) error {
+	if err := checkSwitched(authority, "tokens"); err != nil || !withEnded {
 		return err
 	}
 	lost, err := call(a, a.signer(), control.LostAdmissionsRoute, 0)

@@ -45,28 +45,3 @@ func TestAnUnknownMachineCountsForTheRowThatItsBindingNames(t *testing.T) {
 		t.Errorf("%s is not taken for till", k.Name)
 	}
 }
-
-func TestListsAreNotCalledWholeWhileTheSwitchHasLeftASignerBehind(t *testing.T) {
-	for _, c := range []struct {
-		release string
-		silent  []trust.SignerID
-		want    int
-	}{{"", []trust.SignerID{3}, 5}, {control.OldRelease, []trust.SignerID{3}, 5}, {"0.9.0", []trust.SignerID{3}, 0}, {"", nil, 0}} {
-		s4 := control.Signer{ID: 3, Name: "s4", State: control.SignerCurrent}
-		status := control.Status{Role: string(home.Signer), Ready: true, Authority: &control.Authority{Rules: trust.RulesRecords, Signers: []control.Signer{s4}}}
-		if c.release != "" {
-			status.Releases = map[trust.PublicKey]string{s4.SealingKey: c.release}
-		}
-		run := standIn(t, home.Signer, func(server *control.Server) {
-			answer(server, control.StatusRoute, status)
-			answer(server, control.TokenListRoute, []control.Token{{Label: "live", State: control.TokenValid, Uses: 1}})
-			answer(server, control.PermitListRoute, control.Permits{Permits: []control.Permit{{Label: "live"}}})
-			answer(server, control.SilentSinceSwitchRoute, c.silent)
-		})
-		for _, listed := range []string{"token", "permit"} {
-			if code, said := run(listed, "list", "--local"); code != c.want || !strings.Contains(said, "live") || strings.Contains(said, "s4") != (code != 0) {
-				t.Errorf("%+v: %s list exited with %d: %s", c, listed, code, said)
-			}
-		}
-	}
-}

@@ -18,8 +18,6 @@ var (
 	UnsureRoute = Route[Query, Machines]{Path: "/v1/machines/unsure"}
 	// LostAdmissionsRoute takes a height.
 	LostAdmissionsRoute = Route[uint64, LostAdmissions]{Path: "/v1/machines/lost"}
-	// SilentSinceSwitchRoute lists the signers that may have tokens and permits from before version 3 which the log lacks.
-	SilentSinceSwitchRoute = Route[None, []trust.SignerID]{Path: "/v1/signers/silent"}
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	// LookUpRoute is ResolveRoute without the work that a revocation does not need.

@@ -143,7 +143,6 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	handleQuery(server, s, control.MachinesRoute, query.View.Machines)
 	handleQuery(server, s, control.UnsureRoute, query.View.Unsure)
 	handleQuery(server, s, control.LostAdmissionsRoute, query.View.LostAdmissions)
-	handleQuery(server, s, control.SilentSinceSwitchRoute, query.View.SilentSinceSwitch)
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
 	handleQuery(server, s, control.LookUpRoute, query.View.LookUp)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {

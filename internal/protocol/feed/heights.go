@@ -1,8 +1,6 @@
 package feed
 
 import (
-	"slices"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 )
@@ -22,20 +20,4 @@ func (f *Feed) FurthestKnown() *trust.Trail {
 		return &shown.Trail
 	}
 	return furthest
-}
-
-// Sound asks a server's links for what follows its head. The function that it returns reports whether
-// a node has been heard since, and shows no later head than Furthest.
-func (f *Feed) Sound() (level func() bool) {
-	asked := f.env.Uptime()
-	for _, p := range f.peers {
-		if p.Marked && !p.pinged {
-			f.Ping(p.Link)
-		}
-	}
-	return func() bool {
-		return slices.ContainsFunc(f.peers, func(p *peer) bool {
-			return p.Marked && p.Link.Silence() < f.env.Uptime()-asked && p.Height <= f.Furthest().Height()
-		})
-	}
 }

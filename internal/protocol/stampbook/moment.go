@@ -62,11 +62,20 @@ func (m Moment) NetworkTime(env node.Env, networkNow time.Time) (then time.Time,
 	if m.resumed && m.network.UnixMilli() > 0 {
 		return m.network, true
 	}
-	then = networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall)))
+	then = m.byAge(env, networkNow)
 	if !m.latest.IsZero() && m.latest.Before(then) {
 		then = m.latest
 	}
 	return then, !m.unknown
+}
+
+func (m Moment) byAge(env node.Env, networkNow time.Time) time.Time {
+	return networkNow.Add(-max(env.Uptime()-m.uptime, env.Now().Sub(m.wall)))
+}
+
+// NearAPause reports whether a Bounded moment may be later than its date.
+func (m Moment) NearAPause(env node.Env, networkNow time.Time) bool {
+	return !m.latest.IsZero() && m.byAge(env, networkNow).Sub(m.latest) > Precision
 }
 
 // setBackRows bounds the rows that ClocksWentBack reads, since it holds up the server.

@@ -31,5 +31,8 @@ func TestAPauseDoesNotPostdateABoundedMoment(t *testing.T) {
 		if then, known := moment.NetworkTime(host, given.Add(time.Hour)); !known || !then.Equal(given) {
 			t.Errorf("%s: the date is off by %v; known: %t", name, then.Sub(given), known)
 		}
+		if paused := c.passedOnHost < time.Hour; moment.NearAPause(host, given.Add(time.Hour)) != paused {
+			t.Errorf("%s: NearAPause is not %t", name, paused)
+		}
 	}
 }

@@ -80,33 +80,22 @@ func (s *Signer) enact(h *held) error {
 		s.env.Post(s.followRecovery)
 		return nil
 	}
-	// The replicas' refusal would prove nothing, so the signer builds a block itself.
-	// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
-	if directory := s.ledger.Directory(); h.Kind == proposal.KindChange && !directory.AwaitsRecovery() {
-		if _, err := trust.NewBuilder(s.state(), directory, s.verifier).Add(orderOf(h)); err != nil {
-			return err
-		}
-	}
-	if s.waitsForAHead(h) {
-		s.sendOutUnlessVoid(h)
-	} else if err := s.sendOut(h); err != nil {
-		return err
-	}
-	h.stopTimer()
-	h.started = true
-	s.submitChange(h)
-	return nil
-}
-
-// sendOut sends a proposal's denials. Revocations go first, since a removal stops the denials that they replace.
-func (s *Signer) sendOut(h *held) error {
 	revocations := h.Revocations()
 	denials := slices.Clone(revocations)
 	if d := h.ReleaseDenial(); d != nil && !s.Denials().Void(d) { // a removal can outlast the release that came with it
 		denials = append(denials, d)
 	}
-	if h.Kind == proposal.KindChange && len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
-		denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
+	if h.Kind == proposal.KindChange {
+		// The replicas' refusal would prove nothing, so the signer builds a block itself.
+		// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
+		if directory := s.ledger.Directory(); !directory.AwaitsRecovery() {
+			if _, err := trust.NewBuilder(s.state(), directory, s.verifier).Add(orderOf(h)); err != nil {
+				return err
+			}
+		}
+		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
+			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
+		}
 	}
 	h.denials = nil
 	for _, d := range denials {
@@ -121,6 +110,9 @@ func (s *Signer) sendOut(h *held) error {
 			return err
 		}
 	}
+	h.stopTimer()
+	h.started = true
+	s.submitChange(h)
 	return nil
 }
 
@@ -192,9 +184,6 @@ func (s *Signer) conclude(h *held) {
 	s.keepCutOffs(h)
 	if h.Missing() == 0 {
 		s.noteSpared(h.Change)
-	}
-	if s.waitsForAHead(h) && s.outlastsEpoch(h) {
-		s.sendOutUnlessVoid(h) // a restart may have ended the wait
 	}
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)

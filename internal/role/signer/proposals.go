@@ -59,8 +59,6 @@ type held struct {
 	// approvedIn is the number of the start or pause after which this signer last approved it, or 0 if that was in another process.
 	approvedIn int
 	date       approvalDate
-	// sounding says that the denials of this change wait for another node's head.
-	sounding bool
 
 	enactment
 }

@@ -154,7 +154,8 @@ func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Tar
 	} else if then.Authority.Epoch >= from {
 		err = s.deny(left)
 	}
-	if err != nil && (newer || s.budget(id) > 0) { // the signer was away, so the approvers may not have seen its denials
+	now, _ := s.base.networkTime()
+	if err != nil && (newer || s.budget(id) > 0 || r.asked.NearAPause(s.env, now)) { // the signer was away, so the approvers may not have seen its denials
 		r.lapsed = max(1, s.state().Header.Time)
 		s.saveRevocation(r)
 	}

@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -50,94 +49,34 @@ func TestARemovalIsNotDoneBecauseARivalWithTheSameChangeIs(t *testing.T) {
 }
 
 // staysInAfterAVoidRemoval has a signer that is cut off complete the revoking removal, after the releasing one is sealed.
-// A machine may be cut off with that signer.
-func staysInAfterAVoidRemoval(t *testing.T, how proposal.Removal, restart, withMachine bool) bool {
+func staysInAfterAVoidRemoval(t *testing.T, how proposal.Removal) bool {
 	c, denied, revoking, releasing := rivalRemovals(t, how)
-	cutOff := []*sim.Node{c.signers[5].node}
-	if withMachine {
-		cutOff = append(cutOff, c.hermit(denied).Node)
-	}
-	c.world.Isolate(cutOff...)
+	c.world.Isolate(c.signers[5].node)
 	c.endOutageWith(releasing)
 	late := c.submit(5, c.approve(revoking, 5))
 	c.world.Run(time.Minute)
-	if restart {
-		c.signers[5].node.Restart()
-		c.world.Run(time.Minute)
-	}
 	c.world.Heal()
 	c.world.Run(time.Minute)
-	if c.gate(denied) != nil || c.signers[5].Denials().Blocks(denied) {
+	if c.gate(denied) != nil {
 		return false
 	}
-	if !restart {
-		c.want(late.wait(), trust.ErrWrongEpoch)
-	}
+	c.want(late.wait(), trust.ErrWrongEpoch)
 	return true
 }
 
+// This is an expected failure. A retirement that waited for a quorum instead would be lost to any other change.
 func TestAVoidRetirementThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		if !staysInAfterAVoidRemoval(t, proposal.Removal{}, restart, false) {
-			t.Errorf("the released machine is revoked (restart: %v)", restart)
-		}
+	fail := simtest.ExpectedFailure(t)
+	if !staysInAfterAVoidRemoval(t, proposal.Removal{}) {
+		fail("the released machine is revoked")
 	}
 }
 
-// This is an expected failure. The signer sees what it sees in TestAThiefsRemovalAndItsRevocationsLeaveTogether.
+// This is an expected failure. The signer cannot tell its own isolation from an outage, in which a thief's removal must go out.
 func TestAVoidRemovalOfAThiefThatALaggingSignerApprovesRevokesNothing(t *testing.T) {
 	fail := simtest.ExpectedFailure(t)
-	if !staysInAfterAVoidRemoval(t, proposal.Removal{Stolen: true, CutOff: new(uint64)}, false, false) {
+	if !staysInAfterAVoidRemoval(t, proposal.Removal{Stolen: true, CutOff: new(uint64)}) {
 		fail("the released machine is revoked")
-	}
-}
-
-func TestAThiefsRemovalAndItsRevocationsLeaveTogether(t *testing.T) {
-	for _, stolen := range []bool{true, false} {
-		how := proposal.Removal{}
-		if stolen {
-			how = proposal.Removal{Stolen: true, CutOff: new(uint64)}
-		}
-		c, denied, revoking, _ := rivalRemovals(t, how)
-		c.world.Isolate(c.signers[5].node)
-		c.approve(revoking, 5)
-		if set := c.signers[5].Denials(); set.Suspends(0) != stolen || set.Blocks(denied) != stolen {
-			t.Errorf("stolen: %t; the removal is out: %t; the revocation is out: %t", stolen, set.Suspends(0), set.Blocks(denied))
-		}
-	}
-}
-
-// This is an expected failure. The signer sees what it sees in TestARemovalsRevocationsReachMachinesInAnOutage.
-func TestAVoidRemovalRevokesNothingIfAMachineIsCutOffWithItsApprover(t *testing.T) {
-	fail := simtest.ExpectedFailure(t)
-	if !staysInAfterAVoidRemoval(t, proposal.Removal{}, false, true) {
-		fail("the released machine is revoked")
-	}
-}
-
-func TestARemovalsRevocationsReachMachinesInAnOutage(t *testing.T) {
-	c, denied, revoking, _ := rivalRemovals(t, proposal.Removal{})
-	machine := c.hermit(denied)
-	c.world.Isolate(c.signers[5].node, machine.Node)
-	c.world.Run(5 * time.Minute)
-	c.approve(revoking, 5)
-	if c.world.Run(time.Second); !machine.Feed.Denials().Blocks(denied) || !machine.Feed.Denials().Suspends(0) {
-		t.Error("the retirement and its revocation have not both reached the machine")
-	}
-}
-
-func TestARemovalThatAnotherChangeOvertookStillRevokes(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		c, denied, revoking, _ := rivalRemovals(t, proposal.Removal{})
-		c.signers[1].node.Crash() // it alone holds the denial
-		c.world.Isolate(c.signers[5].node)
-		c.approve(revoking, 5)
-		c.startReplicas()
-		c.submit(3, c.approve(trusttest.Must(c.signers[2].Draft(setSecret(1))), 2, 3)).must()
-		if c.world.Heal(); restart {
-			c.signers[5].node.Restart()
-		}
-		c.awaitGone(denied)
 	}
 }
 
@@ -164,4 +103,15 @@ func TestARetirementThatIsApprovedInAnOutageOutlastsALaterChange(t *testing.T) {
 	c.startReplicas()
 	c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
 	c.awaitGone(denied)
+}
+
+func TestARemovalAndItsRevocationsLeaveTogether(t *testing.T) {
+	for _, how := range []proposal.Removal{{}, {Stolen: true, CutOff: new(uint64)}} {
+		c, denied, revoking, _ := rivalRemovals(t, how)
+		c.world.Isolate(c.signers[5].node)
+		c.approve(revoking, 5)
+		if set := c.signers[5].Denials(); !set.Suspends(0) || !set.Blocks(denied) {
+			t.Errorf("stolen: %t; the removal is out: %t; the revocation is out: %t", how.Stolen, set.Suspends(0), set.Blocks(denied))
+		}
+	}
 }
