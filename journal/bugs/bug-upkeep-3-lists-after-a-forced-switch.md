@@ -6,12 +6,9 @@
 
 **Cause.** The command took version 3 of the rules to mean that every signer had logged its tokens.
 
-**Fix.** `token list` and `permit list` print what they have, name each signer that may be left behind, and exit with 5. That is a signer from before the switch which the local signer has not heard upgraded, and whose start is in no block since. Only that signer's disk has its tokens, so no list can show them.
+**Open.** A fix (b998ec15) had the lists exit with 5 while a signer from before the switch was unheard, and had its start in no block since. It was undone.
+A cold signer leaves no such trace, nor does one that goes off just after an ordinary switch, so whole lists failed for as long as those were away (behind-1 and behind-2).
 
-**Wrong guesses.** What the local signer has heard is not enough. It forgets that at a restart, and any signer that is off would then fail every list.
+**Wrong guesses.** What the local signer has heard is not enough either. It forgets that at a restart.
 
-**Cost.** While a signer is unheard, a list reads the blocks from the switch to that signer's first start. The lists also exit with 5 for an upgraded signer that is unheard and has left no such trace.
-
-**Left.** A signer that has been heard upgraded counts as having logged its tokens, though it may still be doing so, or have stopped just before the switch.
-
-**Tests.** `TestASignerIsSilentSinceTheSwitchUntilABlockHasItsStart`, `TestListsAreNotCalledWholeWhileTheSwitchHasLeftASignerBehind` and `upkeep/answers-leave-out-old-tokens`.
+**Tests.** `upkeep/answers-leave-out-old-tokens` is an expected failure. `behind/cold-signer-fails-every-list` and `behind/quiet-switch-fails-a-whole-list` guard against the undone fix.
