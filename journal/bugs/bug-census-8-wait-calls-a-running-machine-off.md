@@ -12,6 +12,6 @@
 
 **Cost.** If such machines really are off, the wait takes 25 s, and a shorter timeout ends it with 5. It lists a depot once if that has a refused machine and a silent one.
 
-**Left.** The wait knows only of its own machines. If another command revoked a root seconds before, the old fault can show.
+**Later.** This fix counted from the wait's start and knew only the wait's own machines. [behind-4 and behind-5](bug-behind-4-waits-count-from-their-own-start.md) changed both.
 
-**Tests.** `TestAMachineWhoseFormerParentsAreRevokedOrMuteDoesNotSeemOff` and `census/wait-calls-a-running-machine-off`.
+**Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff` and `census/wait-calls-a-running-machine-off`.

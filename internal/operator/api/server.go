@@ -20,6 +20,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -54,13 +55,15 @@ var statusOf = map[control.Code]int{
 type server struct {
 	signer *control.Client
 	log    *slog.Logger
+	// undated is every request's Service.Undated.
+	undated sync.Map
 }
 
 type connKey struct{}
 
 // Serve answers on a TCP listener until stop is called. Signer should be a local client of the signer's control server.
 func Serve(listener net.Listener, certificate tls.Certificate, signer *control.Client, log *slog.Logger) (stop func()) {
-	s, mux := &server{signer, log}, http.NewServeMux()
+	s, mux := &server{signer: signer, log: log}, http.NewServeMux()
 	for _, op := range operations {
 		mux.Handle(op.pattern, s.handler(op))
 	}

@@ -24,7 +24,7 @@ func TestAPermitThatEndsDuringACallIsToldOnlyWhatItChanged(t *testing.T) {
 		told    bool
 	}{{http.MethodGet, nil, false}, {http.MethodGet, missing, false}, {http.MethodPost, missing, false}, {http.MethodPost, nil, true}} {
 		w := httptest.NewRecorder()
-		ending := &call{server: &server{signer.Local(), log}, w: w, r: httptest.NewRequestWithContext(t.Context(), c.method, "/", nil)}
+		ending := &call{server: &server{signer: signer.Local(), log: log}, w: w, r: httptest.NewRequestWithContext(t.Context(), c.method, "/", nil)}
 		err := ending.answer(http.StatusOK, "the result", c.failure)
 		if told := w.Body.Len() > 0; told != c.told || control.Is(err, unauthenticated) == c.told {
 			t.Errorf("a %s that ended with %v gives %q and %v", c.method, c.failure, w.Body, err)

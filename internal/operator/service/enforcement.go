@@ -1,10 +1,12 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -49,6 +51,7 @@ func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
 	}
 	p := Progress{Stage: StageNone, Machine: found[0]}
 	if isLetIn(p.Machine) {
+		cmp.Or(s.Undated, new(sync.Map)).Delete(p.Machine.Identity)
 		p.Proposals, err = call(ctx, s, control.ProposedRoute, p.Machine.Identity)
 		if len(p.Proposals) > 0 {
 			p.Stage = StageProposed
@@ -102,11 +105,15 @@ func (s Service) await(ctx context.Context, query control.FleetQuery, refused []
 	if err != nil {
 		return nil, err
 	}
-	trees := newFormerTrees(refused, func(depot string) (control.Machines, error) {
-		return call(ctx, s, control.MachinesRoute, control.Query{Depot: depot})
-	})
+	trees := formerTrees{
+		departures: sync.OnceValue(func() departures { return s.departures(ctx, status, refused, started) }),
+		list: func(depot string) (control.Machines, error) {
+			return call(ctx, s, control.MachinesRoute, control.Query{Depot: depot, State: control.StateAny})
+		},
+		listed: map[string]control.Machines{},
+	}
 	judge := func(fleet *control.Fleet, excuse bool) *control.Enforcement {
-		if time.Since(started) < reparenting {
+		if excuseOff {
 			trees.markStranded(fleet)
 		}
 		return sortOut(fleet, excuse)
