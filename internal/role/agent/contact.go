@@ -79,6 +79,8 @@ type contact struct {
 	began, heardAt, keepUntil time.Duration
 	dialTime                  time.Duration
 	timer                     node.Timer
+	// dialTrip is the round trip that the dial shows. A dial that was far slower than the greetings after it has only waited out a loss.
+	dialTrip time.Duration
 	// dialledAt is no earlier than the moment from which its link counts silence.
 	dialledAt time.Duration
 }
@@ -140,8 +142,8 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 			c.close(errors.New("the other side keeps changing its credential"))
 			return
 		}
-		if c.hellos == 1 {
-			c.heardAt = c.agent.env.Uptime()
+		if now := c.agent.env.Uptime(); c.hellos == 1 {
+			c.dialTrip, c.heardAt = min(c.dialTime/2, 2*(now-c.heardAt)), now
 		}
 		// The dialler answers only a changed credential, which shows that the link is still up.
 		c.greeted = c.greeted && c.want != nil && (c.theirs == nil || c.theirs.Credential == m.Credential)
@@ -307,7 +309,7 @@ func (c *contact) judge() {
 		c.close(errOtherAnswers)
 		return
 	}
-	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
+	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTrip, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
 	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.admitByLink(peer, c.link, c.want != nil)
 	}
