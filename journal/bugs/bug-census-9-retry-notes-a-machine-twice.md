@@ -6,10 +6,8 @@
 
 **Cause.** `noteProposal` wrote a note for every new batch.
 
-**Fix.** A batch gets no note if it is what is left of an open proposal whose note has the same motive, and is the last word about each machine. Readers go by that last word. Before a proposal with another motive is noted, `keepOpenMotives` gives the batch its own note, as it already did.
+**Open.** A fix (b53476fd) gave such a batch no note. Its revocation could then be put down to another request for good (renewed-1), so the fix was undone.
 
 **Wrong guess.** The retry could reuse the larger proposal. But then its approval would not add up with the same request's on another signer, which proposes only the rest.
 
-**Cost.** The retry still makes a second proposal.
-
-**Tests.** `TestARepeatedRequestThatHasShrunkIsNotedOnce`, `census/retry-notes-a-shrunken-request-twice`.
+**Tests.** `census/retry-notes-a-shrunken-request-twice` is an expected failure. Both scripts of `renewed` guard against the undone fix.

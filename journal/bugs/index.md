@@ -437,6 +437,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 ## 0.9.1
 
 - [8.29 again: a busy kernel forgot a container's connection after the repair](bug-8.29-late-forgetting-loses-container-connections.md)
+- [8.5, again: an agent that was short of processor time reached no new peer](bug-8.5-starved-agent-reaches-no-new-peer.md)
 - [8.6: a moved peer was now and then found 5 s late](bug-8.6-moved-peer-found-five-seconds-late.md)
 - [K10: an approval on an old disk was lost by a restart](bug-K10-approval-on-an-old-disk-is-lost.md)
 - [K12: replayed denials filled a machine that was behind](bug-K12-replayed-denials-fill-a-machine.md)
@@ -457,6 +458,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Each contact of a late depot fetched the head again](bug-K34-contacts-fetch-the-head-again.md)
 - [A late depot's contacts kept its line full with pages](bug-K34-contacts-send-a-late-depot-pages.md)
 - [Calls that were only slow filled their depot's line](bug-K34-slow-calls-fill-the-line.md)
+- [K4: a fork by signers that were restored with their memory](bug-K4-fork-within-one-run.md)
 - [K43: a lying machine filled the flood of questions to the signers](bug-K43-liar-fills-the-flood-of-questions.md)
 - [K47: at a round trip of 5 s, peers passed a cut-off machine no revocation](bug-K47-no-revocation-at-a-long-round-trip.md)
 - [K5: superseding a branch revoked a machine that joined after the fork](bug-K5-newcomer-revoked-for-a-lost-branch.md)
@@ -486,11 +488,21 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A repeated `revoke --reason` dropped the reason](bug-api-5-repeat-drops-a-reason.md)
 - [After a failover the log had no permit, actor or reason](bug-api-6-failover-loses-the-reason.md)
 - [One idempotency key got several strings for its token](bug-api-7-same-key-gets-other-text.md)
+- [behind-4 and behind-5: a wait judged former parents by its own start and its own machines](bug-behind-4-waits-count-from-their-own-start.md)
 - [Small depots behind one NAT followed each other, and no replica](bug-branchsite-1-small-depots-follow-each-other.md)
 - [A stale small depot without UDP almost never tried a replica](bug-branchsite-2-small-depot-never-tries-a-replica.md)
 - [A relay that waited for the signers closed the ports by which they reach it](bug-branchsite-3-waiting-relay-shuts-out-the-signers.md)
 - [After the relays lost power, hidden depots could not be called for 20 s more](bug-branchsite-5-rebooted-relay-carries-no-call.md)
 - [Behind NAT, with the replicas dead, a new name was not found](bug-branchsite-6-name-is-not-found-behind-nat.md)
+- [census-1: a pause postdated a waiting revocation](bug-census-1-pause-postdates-a-command.md)
+- [census-3: a signer that is restored after a fork has healed keeps an approval that it had discarded](bug-census-3-late-restored-signer-keeps-an-approval.md)
+- [census-4: the whole-system judge excused a known bug](bug-census-4-judge-excused-a-known-bug.md)
+- [census-5: `approve` called a removal refused that was then sealed](bug-census-5-renewed-removal-is-called-refused.md)
+- [census-6: a released command became an approval](bug-census-6-released-command-becomes-an-approval.md)
+- [census-7: the API answered 400 to a good request whose body stalled](bug-census-7-stalled-body-is-called-invalid.md)
+- [census-8: `revoke --wait` exited with 0, and called running machines off while they talked to the thief](bug-census-8-wait-calls-a-running-machine-off.md)
+- [census-9: a retry noted a machine twice if another had gone](bug-census-9-retry-notes-a-machine-twice.md)
+- [checks-1: a dial that waits out an outage is taken for a slow path](bug-checks-1-dial-across-an-outage-looks-like-a-slow-path.md)
 - [Where sites share a private range, newcomers followed themselves or another depot](bug-connectors-1-newcomers-follow-whoever-answers.md)
 - [A relay hid that its first UDP port was closed](bug-connectors-10-first-udp-port.md)
 - [Roots without a way out hid their depot from the relays](bug-connectors-3-roots-without-a-way-out.md)
@@ -570,6 +582,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [Machines that jumped behind their root never got the skipped vouches](bug-links-2-leaves-miss-skipped-vouches.md)
 - [A relay that lost its last heads went back to its old port](bug-links-3-relay-goes-back-to-its-old-port.md)
 - [Deputies, second roots and laptops at home did not watch their relay](bug-links-4-lost-relay-link-goes-unnoticed.md)
+- [`depot close` of a mistyped depot succeeded](bug-mistyped-depot-is-called-closed.md)
 - [newuser-1: a lagging signer's release freed nobody](bug-newuser-1-release-frees-nobody.md)
 - [newuser-10: a flag's second value dropped the first](bug-newuser-10-second-file-hides-the-first.md)
 - [After a recovery `depot close` revoked a machine of another depot](bug-newuser-11-two-depots-with-one-short-form.md)
@@ -583,6 +596,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`audit --at TIME` called a machine the same throughout, though it had changed in between](bug-newuser-8-audit-compares-only-two-ends.md)
 - [A crash in an outage gave a permit its revocations again](bug-newuser-9-crash-refills-a-permit.md)
 - [A late repeat of `permit withdraw LABEL` ended the replacement](bug-newuser-lead-repeated-permit-withdrawal.md)
+- [opening-1: `rotate` and `leave` on an agent of 0.8.0 exited with 5 although they were sealed](bug-opening-1-old-agent-gets-no-receipt.md)
+- [opening-2: a retired signer read later blocks](bug-opening-2-retired-signer-reads-on.md)
+- [opening-3: after a recovery, a revocation is reported under a stand-in's identity (open)](bug-opening-3-revocation-under-a-stand-ins-identity.md)
 - [`ping` said "direct" of a relayed path](bug-ping-calls-a-lost-path-direct.md)
 - [quorum-1: a stolen signer's removal ended the quorum](bug-quorum-1-stolen-signers-removal-ends-the-quorum.md)
 - [`log` could crash a server after a recovery](bug-reading-log-races-with-the-directory.md)
@@ -605,6 +621,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A hidden pair was silent after an end had rotated twice](bug-relay-waits-on-a-rotated-key.md)
 - [A call on a long path waited for a whole download](bug-relink-1-distant-call-waits-for-a-download.md)
 - [A knock held back a link that was needed](bug-relink-2-knock-holds-back-a-link.md)
+- [relink-4: an agent that runs for under 0.25 s between freezes sends hardly any packets (open)](bug-relink-4-starved-agent-sends-nothing.md)
 - [A small depot that went stale followed nobody](bug-repath-1-stale-small-depot-follows-nobody.md)
 - [A small depot whose only way out was its neighbour followed nobody](bug-repath-2-inner-depot-follows-nobody.md)
 - [A relay that had lost its heads kept its ports closed](bug-repath-3-relay-without-heads-stays-shut.md)
@@ -653,6 +670,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A laptop that moved behind another NAT could not be called for 11 to 20 s](bug-roaming-7-moved-laptop-cannot-be-called.md)
 - [A laptop that woke called a rebuilt machine's name revoked](bug-roaming-8-rebuilt-name-is-called-revoked.md)
 - [A copy that was made in mid-join took the slot with no alarm](bug-roaming-9-copy-made-in-mid-join.md)
+- [routes-1: a pause ended a starting agent](bug-routes-1-pause-ends-a-starting-agent.md)
+- [routes-2: a peer's connections kept its own revocation out](bug-routes-2-peer-uses-up-open-files.md)
+- [routes-3: a second move left dead links standing](bug-routes-3-second-move-keeps-dead-links.md)
 - [servers-1: a discarded approval completed a release](bug-servers-1-discarded-approval-completes-release.md)
 - [servers-2: a release that nobody approved was called done](bug-servers-2-unapproved-release-is-called-done.md)
 - [A lagging signer seemed to keep a withdrawal that it could not finish](bug-servers-3-lagging-signer-drops-withdrawal.md)
@@ -663,6 +683,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [servers-8: a returning signer revived discarded approvals](bug-servers-8-returning-signer-revives-discarded-revocation.md)
 - [Commands took a role that was down for one at height 0](bug-servers-9-empty-status-taken-for-height-0.md)
 - [A released signer could still revoke alone](bug-servers-lead-2-released-signer-revokes-alone.md)
+- [`disablement check` called a spent secret valid](bug-spent-secret-is-called-valid.md)
 - [stamps-1: a cut-off by time was refused while its stamps were on their way](bug-stamps-1-cut-off-is-refused-while-stamps-travel.md)
 - [storm-1: a lost branch's removal undid later changes](bug-storm-1-lost-removal-undoes-later-changes.md)
 - [storm-2: a machine that held a lost signer's denial was taken for a forger](bug-storm-2-holder-taken-for-a-forger.md)
@@ -697,6 +718,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [`list --token LABEL` left machines out, and exited with 0](bug-upkeep-1-list-by-label-is-not-whole.md)
 - [upkeep-2 and suspects-5: lost servers and relays kept a fork open](bug-upkeep-2-suspects-5-lost-servers-keep-a-branch-open.md)
 - [A label that only an unlogged token had was not withdrawn](bug-upkeep-3-label-of-an-unlogged-token.md)
+- [upkeep-3: after a forced switch, `token list` lacked an old signer's tokens and exited with 0](bug-upkeep-3-lists-after-a-forced-switch.md)
 - [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
 - [A userspace sender gave up a connection within a second](bug-userspace-sender-gives-up-after-quick-losses.md)
 - [vouch-1: no alarm asked for a lost `sign --again`](bug-vouch-1-lost-vouch-raises-no-alarm.md)

@@ -51,11 +51,6 @@ func (s *Signer) noteProposal(p *proposal.Proposal, motive Motive, repeat bool) 
 		if want == said.motive && (repeat || want == Motive{} && !slices.ContainsFunc(said.machines, spokenOf)) {
 			continue
 		}
-		if noted, err := s.notedBeforeShrinking(said, want); err != nil {
-			return err
-		} else if noted {
-			continue
-		}
 		if err := s.keepOpenMotives(p, said.machines); err != nil {
 			return err
 		}
@@ -64,30 +59,6 @@ func (s *Signer) noteProposal(p *proposal.Proposal, motive Motive, repeat bool) 
 		}
 	}
 	return nil
-}
-
-// notedBeforeShrinking reports whether a batch is what is left of an open one, whose note has the same motive and is the last word
-// about every machine. That is a repeated request. Readers go by the last word, and keepOpenMotives acts before there is another.
-func (s *Signer) notedBeforeShrinking(said batchNote, want Motive) (bool, error) {
-	saidOtherwise := func(t trust.Target) bool {
-		latest, _ := s.notes.Latest(t.Identity) // a failure stops the signer
-		return latest != want
-	}
-	if said.fits || want == (Motive{}) || said.motive != want || slices.ContainsFunc(said.machines, saidOtherwise) {
-		return false, nil
-	}
-	id, _ := s.id()
-	for _, h := range s.proposals {
-		for _, batch := range h.Targets() {
-			if h.discarded || !h.approvedBy(id) || len(batch) <= len(said.machines) || !slices.Contains(batch, said.machines[0]) {
-				continue
-			}
-			if larger, err := s.saidOf(batch); err != nil || larger.fits && larger.motive == want && slices.Equal(larger.machines, said.machines) {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
 }
 
 // keepOpenMotives comes before a note about a proposal's machines. Other approved batches with any of those get a note
