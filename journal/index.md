@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Rounds, statuses and the leader's patience](sealing-rounds.md)
 - [What signers cannot tell](signers-cannot-tell.md)
 - [Forks and waits: what stays open](forks-that-cannot-be-told.md)
+- [Expected failures for the narrow cases](expected-failures.md)
 - [Checks that were weakened: K60, K64 to K69 and K77](checks-that-were-weakened.md)
 - [Checking the production sealing code exhaustively](exhaustive-check.md)
 - [What goes into a block, and when](blocks-and-bursts.md)

@@ -6,34 +6,38 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 |---|---|---|---|
 | Reported against 0.9.0 | 95 | 95 | 0 |
 | The dashboard's | 10 | 10 | 0 |
-| Found since (ledger, firstday, roaming, storm, newuser, branchsite, tally, dayone, links, the judge, random schedules and CI) | 83 | 79 | 4 |
-| Found by testing the fixes (recheck, retrial, refork, resign, reask, repath, rewait, retell, relink, repeal) | 59 | 53 | 6 |
+| Found since (ledger, firstday, roaming, storm, newuser, branchsite, tally, dayone, links, census, opening, routes, judged, the judge, random schedules and CI) | 100 | 91 | 9 |
+| Found by testing the fixes (recheck, retrial, refork, resign, reask, repath, rewait, retell, relink, repeal, sounded, paused, together, behind, renewed, waited) | 80 | 69 | 11 |
 
-"Fixed" means that the script or browser test passes. Many pages name a narrower case that remains, and the known issues list those, about half without a test. dayone-5, links-1 and tally-1 are only narrowed.
+"Fixed" means that the script or browser test passes, which for some is because the fix that caused them was undone. Many pages name a narrower case that remains, and the known issues list those.
+upkeep-3, dayone-5, links-1, tally-1, repeal-1, census-8, opening-1 and opening-2 are only narrowed. vouch-1 has only an alarm, and repeal-3 only advice.
 
 ## Open, worst first
 
-- **A good machine is revoked:** tally-4. Its fix was undone, because [it lost an approved retirement](bugs/bug-repeal-2-approved-retirement-is-dropped.md). Narrower cases of tally-1, repeal-1 and K5 remain.
-- **An intruder stays in:** storm-9. An alarm and the commands now name it, but SI18 is [not restored](signers-cannot-tell.md).
-- **After a rollback of all servers:** K4 has [a fix left to try](forks-that-cannot-be-told.md), as has the rest of K28. storm-4 and refork-4 are only narrowed, by timers.
-- **Overload:** every full-size run kept P1 to P5. `peak-fifth`, `firm-peak-fifth`, `rush-small`, `full-uplink` and `backlog-then-burst` still break P6. On 16 cores `peak-fifth` broke P2. A change cut the last one's late calls by two thirds, but most of it was undone for relink-1 and relink-2, and what is left has not been measured. See [the trace](overload.md).
-- **A starved agent** that polls thousands of dead peers reaches nobody. That failed case 8.5 once, on a host with a load of 200. No fix was tried.
-- **Caused by fixes:** recheck-2, recheck-3, refork-3, retrial-3 and relink-4. Each old bug was worse. Fixes for the first three were tried and undone, because they revoked good machines (resign-1 to resign-3).
+- **A good machine is revoked:** tally-4. [Three fixes were built and undone](bugs/bug-tally-4-void-removal-revokes.md), since each lost something that had been approved. The last could perhaps be mended for retirements. Narrower cases of tally-1, repeal-1 and K5 remain.
+- **An intruder stays in:** storm-9. An alarm and the commands name it, but SI18 is [not restored](signers-cannot-tell.md).
+- **A leaked token stays live:** paused-3, if a withdrawal that exited with 5 is not repeated. No fix was tried. Storing the sleep with the command's date is the one to try, and would mend together-6 too.
+- **After a rollback of all servers:** [K4's general fix was undone](bugs/bug-K4-fork-within-one-run.md), and census-3 and the rest of K28 have fixes that nobody has tried. storm-4 and refork-4 are only narrowed, by timers.
+- **Overload:** `peak-fifth`, `firm-peak-fifth`, `rush-small`, `full-uplink` and `backlog-then-burst` still break P6. P2 broke in `peak-fifth` on 16 cores, in one run of `thinner-link` in six, and in one of `firm-peak-fifth` whose cores waited long for the hardware. See [the trace](overload.md).
+- **Caused by fixes:** recheck-2, recheck-3, refork-3, retrial-3, relink-4, census-2, census-9, judged-1 and waited-1. Each old bug was worse. Fixes for the first three were undone, because they revoked good machines. Two attempts at relink-4 failed, and the fixes for census-2 and census-9 were undone.
 - **Waits:** relink-3, and [a lagging machine's slow start](bugs/bug-X3-lagging-machine-waits-for-a-silent-parent.md). Fixes for K30, K36 and K42 were tried and dropped.
-- **Untrue answers:** newuser-11, and a mistyped token ID or depot that exits with 0.
-- **Not traced:** `rotate` on an agent of 0.8.0 exits with 5 after the hijack runbook, though it rotates. A retired signer once got later blocks from an emptied replica. A wait once called a running root `off` (the load's seed 9109).
+- **A wait that says too much:** waited-2 has [a fix left to try](bugs/bug-behind-4-waits-count-from-their-own-start.md).
+- **Untrue answers:** newuser-11 and opening-3, for which no fix was built. Those for upkeep-3, a mistyped token ID and an old agent's `leave` were undone.
+- **The narrow cases** have [expected failures](expected-failures.md), but no fix was tried for most.
+- **Not traced:** a removed replica that is left running raises a `gap` alarm. `rotate` once blamed the disk after a freeze of 7 s (the load's seed 12006), and a stream once stalled for 10.5 s (12011). A userspace transfer once stalled for 53 s at 3% loss. Calls between a proxied site and a moved laptop once took 26 s on a busy host.
+  In single runs, some pairs did not connect at very long round trips: 6 s directly, 3 s by a relay and 2 s by TLS.
 
 ## Items from the project's records
 
 | State | Items |
 |---|---|
 | Fixed | K7, K10, K15, K17, K23, K24, K44, K45, K76, K77, X1, X8, review-1, review-3, review-4, review-7, review-9, review-12 |
-| Narrowed | K2, K3, K5, K12 to K14, K28, K31, K34, K41, K43, K47, K50, K51, K64, K69, K73, review-2, review-6, review-8 |
+| Narrowed | K2 to K5, K12 to K14, K28, K31, K34, K41, K43, K47, K50, K51, K64, K69, K73, review-2, review-6, review-8 |
 | Cause removed, but not proved | X2 and X7. K72 held on 100 seeds. X9: `large-depots` passed twice, but its join was not tried on real processes. |
 | Argued, for [signers](signers-cannot-tell.md), [forks](forks-that-cannot-be-told.md) and [checks](checks-that-were-weakened.md) | K6, K9, K11, K16, K49, K52, K54 to K56, K59, K60, K63, K65, K66, K68. K9 and K14 were not tried on real processes. K18 did not show in two runs. |
 | Left on purpose | K19 to K22, K26, K27, K38, K39, X5 |
-| Open, with an expected failure | K4, K8, K25, K30, K35 to K37, K40, K42, K46, K48, K53, K57, K58, K67, K70, K71, K74. K61 and K62 keep their ceilings above it. |
-| Open, without one | K1, K29, K32, K33, K75, X3, X4, review-5 |
+| Open, with an expected failure | K8, K25, K30, K35 to K37, K40, K42, K46, K48, K53, K57, K58, K67, K70, K71, K74. K61 and K62 keep their ceilings above it. |
+| Open, with none of their own | K1, K29, K32, K33, K75, X3, X4, review-5 |
 
 ## Promises that the manual now states more weakly
 
@@ -42,7 +46,8 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 - G6: a machine that has lost state waits for a quorum's answers (K7), and a coordinator that withholds a seal can prolong that.
 - A stolen signer's removal is sealed only on a replica's word that a quorum would remain (quorum-1). It is enforced at once.
 - A fork that lost a release, or a refill of a spent budget, heals only with approvers (tally-1). A repeated `depot close` adds no reason (dayone-1).
-- `list --depot` is no longer called always whole (newuser-11).
+- `list --depot` is no longer called always whole (newuser-11), and a stand-in's identity need not resemble the real one (opening-3).
+- A revocation just after a pause can lapse, with an alarm, if its signer was released during that pause (census-1).
 - The manual's contradictions were settled by wording alone, in favour of what the product does. So a stolen signer "cannot stop the others from vouching", where it could not "halt enrolment": it can still withdraw every token.
 
 ## The work that did not land
@@ -60,20 +65,22 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 
 - Seven records under load, with forks, wrong clocks, power cuts and hung disks, lost or reordered no acknowledged update. They were made before most of the fixes for answers and forks. On nearly saturated cores the judge found ten breaches in six of them: four are explained, five are late calls with a likely cause, and a relay's stall of 7 s after a step of its clock is not. The stricter judge shows two more, which are untraced.
 - Nine later records, of about 11,000 commands under every kind of fault, lost or reordered no acknowledged change. They showed tally-6 and tally-7, and were made before the fixes for tally, dayone and links.
-- Networks of 0.8.0 and 0.9.0 were upgraded node by node under traffic, and stores and backups of 0.5.0 to 0.9.0 opened, also before those fixes.
-- Of 82 random schedules, 4 failed, three at a time on five cores. One was the lab's fault. The others passed twice each when run alone; one of them showed the slow start above.
-- These fixes were tried by nobody but their authors: those of recheck, rewait, retell, relink and repeal, tally-5 to tally-7, dayone-2, links-3, links-4, K43, K47, review-12, the second of 8.6, the userspace sender's, the busy callee's queue, review-3 and desk-16. That of K13 was only read.
+- On a9b7ca75, networks of 0.8.0 and 0.9.0 were upgraded node by node under traffic, and stores and backups of 0.5.0 to 0.9.0 opened. The README's two commands passed there on two shared cores without root; the tests took 57 minutes.
+- On a9b7ca75 the soak and the NAT matrix passed, and 57 fuzz targets found nothing in a minute each. They were not repeated after the later fixes. The soak's worker ended at 1,060 MB, against 844 MB on 22a8bab; that gap is not traced.
+- On a9b7ca75 and 823547a5, 273 of 275 random schedules passed, 5,999 of 6,000 simulation seeds and 7 of 8 runs of `e2e/promises`. One failure was checks-1, which is fixed, and one a starved host. The two others are mistakes of the checkers, which remain (schedule 919422 and seed 1091900308).
+- 17 further records, of 20,586 commands on a9b7ca75, lost no acknowledged update, and no head went back. Their 104 breaches were census-7 to census-9, known issues, errors of the judge, starved processes and three untraced leads. The load has no upgrades or hijacked replicas.
+- Three more, of 2,071 commands, covered every fault after the last fixes. One was on the final code and had no breach. The other two showed judged-1, the fast clock's known refusals, and a mistake of the judge about a depot without relays. R16 had no case in them, and R5 still excuses a removed signer for a whole record.
+- These fixes were only read, and tried by nobody but their authors: those of relink, review-3, review-12, desk-16, K13, the second of 8.6, and K43 against a liar.
 - Many new tests in Go, and the dashboard's, were not run without their fixes; the finds' scripts were. roaming-4, ledger-6, ledger-9, reask-4, reask-8 and reask-9 have only scripts.
-- `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Case 6.44 failed once on overloaded cores, and was not traced.
+- `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Cases 6.44 and 4.11 each failed once on overloaded cores, and were not traced.
 - The outside cases use a quarter of a core each. Each now keeps to four cores, and the whole list takes 13 minutes on 32.
 - [Performance](../docs/performance.md#on-one-host) has what the earlier fixes cost. `failover-quarter` took 201 ms at p99 against 175, as medians of three runs. No full-size scenario has run on the final code. `cold-storm-quarter` failed once with every promise kept; by reading, the lab asks for a transfer 2 s after an outage.
 - Three tests failed once each on a busy host, and each led to a bug of the product: cases 8.29 and 8.6, and `TestADownloadOutlivesALostSegment…`.
 - `TestAFullUplinkSlowsADepot…` passes at 0.51 against a limit of 0.50, and its expected miss grew from 16.5 to 20.4 s. A 300-machine `large-depots` was once worse than on 0.9.0, and has not been compared again.
-- 16 fuzz targets ran for 55 s each, and found nothing. Not run: the soak, fuzzing of messages 59 and 250 and the newest stored rows, the NAT matrix, and the README's commands on two cores.
 
 ## Fault tests that changed
 
-Each was read by someone who did not change it, but for the last row. The verdicts are model-labelled.
+Each was read by someone who did not change it, but for the script of repeal-3. The verdicts are model-labelled.
 
 | Test | Verdict |
 |---|---|
@@ -104,15 +111,20 @@ Each was read by someone who did not change it, but for the last row. The verdic
 | `TestAStolenSignersRemovalNeverWaits…` | **Weaker.** It required the seal that ends the quorum. With lying replicas it is now an expected failure. |
 | `TestSignersThatHoldASealed…`, which is new | **Weaker,** for rewait-1. A lock on a rotation is an expected failure. |
 | `TestAReturningSignerDoesNotRenew…`, `close_again_with_a_reason` and tally-1's script | **Weaker,** as their fixes need: an alarm for a proposal, no added reason, and a release that an operator repeats. |
-| The judge and its load | **Weaker,** after failures. It excuses a cut-off asker's `unasked` and `unreached`, a replica that reaches no quorum, and a refusal by a clock that is 12 h fast. The load refills before a recovery. The judge's last edit has not been run on a record. |
+| The judge and its load | **Weaker,** after failures. It excuses a cut-off asker's `unasked` and `unreached`, a replica that reaches no quorum, and a refusal by a clock that is 12 h fast. The load refills before a recovery. |
 | `TestC23NoVoteLeavesBeforeItIsOnDisk` | As strict. Changed after it failed: it waits for an idle disk, so that the fault hits the vote. |
 | Four scripts of `record`, `TestG1WhatTheCoordinatorDelays…`, and tally-2's and K28's scripts | As strict |
 | The tests of K3, K43, K47, reask-6, reask-11, `attest` and G6, the burst on 1 Mbit/s, and storm-9's script | Stricter. K43's holds only for signed questions. |
 | Both `TestAMachineOnAFullLine…`, the knock's test and `TestAVoidRetirement…`, which are new | **Weaker,** since their fixes were undone: no page for 3 s, a link within 2 s, and an expected failure. |
 | The scripts of rewait-5 and repeal-3, which are new | The first waits for an epoch, after it failed once. The second follows the alarm's new advice. |
+| The judge, for census-4 | Stricter overall: a fast clock excuses nothing, and approvers are always checked. **Weaker** in three places, after false breaches: a released signer's `lapsed` alarm, a removed signer's refused backup, and a change's own revocations. |
+| `TestAReturningSignerDoesNotRenew…` and `TestNoClockMakesAReleased…` | As strict. They expect the new error of census-6. |
+| `close_again_with_a_reason`, the mistyped depot's test, and `TestARetirementThatIsApprovedInAnOutageOutlasts…` | Stricter |
+| The twelve `-known-misses` flags, `FuzzApprovalBehind` and four set-ups | As strict. They were merged into shared code. |
 
 ## Noticed and left
 
 - `replica/released.go` is a timer and a match on an error's text. It keeps the log going beside signers of 0.9.0, and should go with their support. `feed/bearing.go` and `replica/postdated.go` are timers too.
+- `service/stranded.go` is a timer at the wrong depth: a machine's answer to a poll could name its parents. The signer dates a command in four ways, which could be one.
 - upkeep-4 logs a permit's spending as an expired token. After upkeep-3, a mistyped label ends the tokens labelled `(lost)`.
 - The wait for a turn counts towards `go test`'s time limit, so the README's `-timeout 30m` is needed.

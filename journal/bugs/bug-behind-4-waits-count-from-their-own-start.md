@@ -13,5 +13,7 @@
 **Cost.** The code grew by about 70 lines. A wait with a silent machine reads the newest blocks, at most 1,024. It lists a depot once if that has a silent machine and a new departure.
 
 **Left.** If the coordinator's clock is over 12 s behind or 2 minutes ahead, census-8 can show, except in the command that made the revocation. So it can if the root is only blocked and the wait is about a sealed revocation. A command that waits for a blocked machine, or for one revoked in lost blocks, counts from its own start each time.
+A root that is revoked during a wait is missed (waited-2). Departures in one depot hold up waits about any other (waited-1), which this fix caused. It is kept, because ignoring them would call running machines off again, and a wait is better than a wrong answer.
+The fix to try for both is to judge each departure in the tree of its own moment, and to read the events at each look.
 
 **Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff`, `behind/api-wait-never-completes` and `behind/batch-wait-calls-a-running-machine-off`.

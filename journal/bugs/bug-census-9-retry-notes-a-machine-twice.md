@@ -10,4 +10,6 @@
 
 **Wrong guess.** The retry could reuse the larger proposal. But then its approval would not add up with the same request's on another signer, which proposes only the rest.
 
+A repeat is also noted twice after a rollback of all servers, since the signer no longer holds its proposal (judged-1). No fix was tried for that.
+
 **Tests.** `census/retry-notes-a-shrunken-request-twice` is an expected failure. Both scripts of `renewed` guard against the undone fix.
