@@ -45,6 +45,17 @@ func newMachine(t testing.TB, n byte, config tunnel.Config) *machine {
 	return m
 }
 
+// takeOver listens at a port that has just been closed. A process that another test is starting holds every socket for a moment.
+func takeOver(t testing.TB, address netip.AddrPort) (socket sockets.PacketConn) {
+	t.Helper()
+	edgetest.Eventually(t, "the port is free", func() bool {
+		var err error
+		socket, err = new(tap).OS.ListenPacket(address)
+		return err == nil
+	})
+	return socket
+}
+
 func pair(t testing.TB) (a, b *machine) {
 	return newMachine(t, 1, tunnel.Config{}), newMachine(t, 2, tunnel.Config{})
 }

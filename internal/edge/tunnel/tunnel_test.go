@@ -189,6 +189,7 @@ func TestARestartedPeerIsReportedAndGetsWhatItMissed(t *testing.T) {
 	t.Parallel()
 	a, old := connected(t)
 	old.Close()
+	takeOver(t, old.Peer.Endpoint).Close()
 	b := newMachine(t, 2, tunnel.Config{Listen: old.Peer.Endpoint})
 	b.Become(old.Private)
 	time.Sleep(50 * time.Millisecond) // no copies are kept for a peer that has just been heard
@@ -228,10 +229,7 @@ func TestC11ResetAcceptsAnOlderTimestamp(t *testing.T) {
 	old := []byte(a.wire.initiations[0])
 	a.wire.mu.Unlock()
 	a.Close()
-	socket, err := new(tap).OS.ListenPacket(a.Peer.Endpoint)
-	if err != nil {
-		t.Fatal(err)
-	}
+	socket := takeOver(t, a.Peer.Endpoint)
 	defer socket.Close()
 	responses := make(chan struct{}, 1)
 	go func() {
