@@ -43,8 +43,11 @@ func TestPingWhyAndDoctorNameTheCauseOfAFailedCall(t *testing.T) {
 	says(leeds[0], "doctor", "has links to 1 of the 2 relays")
 
 	t.Log("the whole depot is off")
+	office.await("meshlock ping leeds0") // so that one of the two is a live peer
 	leeds[0].run("systemctl stop meshlock-agent")
-	says(office, "ping leeds0", "no link to that machine.s depot.*that depot is off")
+	for _, name := range []string{"leeds0", "leeds1"} {
+		says(office, "ping "+name, "no link to that machine.s depot.*that depot is off")
+	}
 }
 
 func TestARelayCountsAndLimitsWhatEachMachineSends(t *testing.T) {

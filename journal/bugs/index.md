@@ -599,6 +599,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [opening-1: `rotate` and `leave` on an agent of 0.8.0 exited with 5 although they were sealed](bug-opening-1-old-agent-gets-no-receipt.md)
 - [opening-2: a retired signer read later blocks](bug-opening-2-retired-signer-reads-on.md)
 - [opening-3: after a recovery, a revocation is reported under a stand-in's identity (open)](bug-opening-3-revocation-under-a-stand-ins-identity.md)
+- [`ping` blamed UDP for a peer that had been switched off](bug-ping-blames-udp-for-a-peer-that-is-off.md)
 - [`ping` said "direct" of a relayed path](bug-ping-calls-a-lost-path-direct.md)
 - [quorum-1: a stolen signer's removal ended the quorum](bug-quorum-1-stolen-signers-removal-ends-the-quorum.md)
 - [`log` could crash a server after a recovery](bug-reading-log-races-with-the-directory.md)

@@ -273,9 +273,12 @@ type contact struct {
 	mesh *mesh
 }
 
-func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, error) {
+// A reacher is Agent.Reach or Agent.ReachAgain.
+type reacher func(*agent.Agent, netip.Addr, func(agent.Peer, error))
+
+func (d *agentDaemon) reach(ctx context.Context, address netip.Addr, by reacher) (contact, error) {
 	return awaitEnrolled(ctx, d, func(m *machine, done func(contact, error)) {
-		m.agent.Reach(address, func(peer agent.Peer, err error) {
+		by(m.agent, address, func(peer agent.Peer, err error) {
 			if err != nil {
 				done(contact{}, err)
 			} else {
@@ -286,7 +289,7 @@ func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, e
 }
 
 func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, error) {
-	c, err := d.reachOrExplain(ctx, name)
+	c, err := d.reachOrExplain(ctx, name, (*agent.Agent).Reach)
 	if err != nil {
 		return control.Pong{}, err
 	}
@@ -295,7 +298,7 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 	defer cancel()
 	roundTrip, err := c.mesh.Ping(patience, address)
 	if err != nil {
-		if _, err := d.reachOrExplain(ctx, address.String()); err != nil { // the silence has prompted a new contact
+		if _, err := d.reachOrExplain(ctx, address.String(), (*agent.Agent).ReachAgain); err != nil {
 			return control.Pong{}, err
 		}
 		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).

@@ -22,7 +22,7 @@ import (
 const trialsAfter = 500 * time.Millisecond
 
 // reachOrExplain reaches a machine by its name or mesh address, or says what each path to it came to.
-func (d *agentDaemon) reachOrExplain(ctx context.Context, name string) (contact, error) {
+func (d *agentDaemon) reachOrExplain(ctx context.Context, name string, by reacher) (contact, error) {
 	var trials []*agent.PathTrial // used only on the agent's loop
 	timer := time.AfterFunc(trialsAfter, func() {
 		_, _ = awaitEnrolled(ctx, d, func(m *machine, done func(control.None, error)) { // without trials the plain error stands
@@ -37,7 +37,7 @@ func (d *agentDaemon) reachOrExplain(ctx context.Context, name string) (contact,
 	var reached contact
 	address, err := d.resolve(ctx, name)
 	if err == nil {
-		reached, err = d.reach(ctx, address)
+		reached, err = d.reach(ctx, address, by)
 	}
 	timer.Stop()
 	if err == nil || control.AsError(err).Hint != control.AsError(classify(agent.ErrUnreachable)).Hint { // any other class has its own cause

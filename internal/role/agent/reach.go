@@ -97,6 +97,15 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 	}
 }
 
+// ReachAgain is Reach for a machine that does not answer. It makes a new contact even with a live peer.
+func (a *Agent) ReachAgain(address netip.Addr, done func(Peer, error)) {
+	if host, ok := trust.HostOf(address); ok {
+		a.awaitContact(a.slotOf(host), host, waiter{done: done})
+	} else {
+		a.Reach(address, done)
+	}
+}
+
 // reachSlot is Reach for the machine in a slot. If host is not zero, only a machine with that address will do.
 func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error)) {
 	a.awaitPeer(slot, host, waiter{done: done})
@@ -105,7 +114,13 @@ func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error))
 func (a *Agent) awaitPeer(slot uint32, host roster.Host, caller waiter) {
 	if p := a.peers.At(slot); p != nil && p.Has(host) && a.denied() == nil {
 		caller.done(p.Peer, nil)
-	} else if w, err := a.wantFor(slot, host); err != nil {
+	} else {
+		a.awaitContact(slot, host, caller)
+	}
+}
+
+func (a *Agent) awaitContact(slot uint32, host roster.Host, caller waiter) {
+	if w, err := a.wantFor(slot, host); err != nil {
 		caller.done(Peer{}, err)
 	} else {
 		if len(w.waiters) == 0 && !w.busy {
