@@ -1,4 +1,4 @@
-# Figures of 0.6.0 to 0.8.0 on one host
+# Figures of 0.6.0 to 0.8.0
 
 ## What 0.8.0's fixes cost
 
@@ -70,3 +70,41 @@ once, with a p99 of 786 ms. The lab's own [turns](../docs/lab.md#what-is-real) a
 
 `steady-wan`, `restart`, `cold-storm`, `split-view`, `wide` and `tenfold` have no full-size run on 0.6.0 or later.
 [The journal](figures-to-0.5.md) has those figures for earlier versions, and the comparison with etcd.
+
+## On separate hosts, with 0.7.0
+
+These are of 0.7.0, and [lab.md](../docs/lab.md) says how to run them. Each host was a VM with four cores, which ran 400 machines at most, or 1,200 in `rush-small`. Times are in milliseconds.
+"Late" counts the exchanges that broke P6. No run broke P1, P3, P4 or P5.
+
+40,000 machines on 100 hosts, one run each, at commits 84dd7d2 (the first three) and 63d7b24:
+
+| Scenario | `enforced_ms` p50 / p99 / max | Late | 0.6.0 on the same hosts |
+|---|---|---|---|
+| `steady` | 52 / 222 / 696 | none | |
+| `failover` | 63 / 390 / 1,090 | none | |
+| `shift-change` | 934 / 3,787 / 14,762 | **5** of 49,415 | p99 7,274; 1,151 late |
+| `cold-morning` | 74 / 345 / 994 | **1** of 35,008 | |
+| `rush-hour` | 79 / 463 / 2,828 | **40,515** of 77,314 | 58% late in a run of 12 s |
+| The same at twice the calls, with a leader killed and 10,000 machines rebooted | 90 / 586 / 4,997 | **103,369** of 147,318 | |
+
+Earlier runs of this version gave 5,001 and 8 late for `shift-change`, 2 late for `cold-morning`, and 36,026 for `rush-hour`, whose busiest callee's host [is full](rush.md).
+
+Smaller fleets on 10 hosts, with the seeds 211, 212 and 213, at commit 4c81681 (the last run at 63d7b24):
+
+| Scenario | `enforced_ms` p99 | Late | 0.6.0, late |
+|---|---|---|---|
+| `wan` | 178, 162, 177 | none | |
+| `bad-day` | 204, 232, 227 | none | |
+| `no-coordinator` | 261, 307, 205 | none | |
+| `homes` | 209, 241, 236 | none | |
+| `evening` | 1,192, 577, 806 | none | |
+| `withhold-wan` | 170, 177, 174 | none | |
+| `crash-in-mid-fill` | 141, 124, 115 | none | |
+| `cut-in-mid-fill` | no revocations | none | |
+| `revocations-in-outage` | 489, 461, 486 | **1, 0, 1** of 940 | 337 |
+| `full-uplink` | 2,789, 2,333, 2,904 | **114, 1,006, 159** of 7,600 | 1,911, 2,429 |
+| `rush-small` | 3,840, 17,449, 2,400 | **49,292, 44,873, 42,077** of 75,800 | 65,628 |
+| `thin-link` | 7,627, 7,844, 7,070 | **about 300 of 1,590, and P2 broke** | 40, and P2 broke |
+
+The lab splits a depot's bandwidth among its hosts, so in `thin-link` a root had 0.1 Mbit/s. Its block then takes over [20 s](../docs/uplinks.md#a-link-is-alive-while-bytes-arrive), dozens of machines
+fetch it too, and none finishes. On one host the same seeds keep every promise, with a p99 of 2,648 to 7,254 when all three run at once.
