@@ -6,7 +6,7 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 |---|---|---|---|
 | Reported against 0.9.0 | 95 | 95 | 0 |
 | The dashboard's | 10 | 10 | 0 |
-| Found since (ledger, firstday, roaming, storm, newuser, branchsite, tally, dayone, links, census, opening, routes, judged, the judge, random schedules and CI) | 100 | 91 | 9 |
+| Found since (ledger, firstday, roaming, storm, newuser, branchsite, tally, dayone, links, census, opening, routes, judged, the judge, random schedules and CI) | 101 | 92 | 9 |
 | Found by testing the fixes (recheck, retrial, refork, resign, reask, repath, rewait, retell, relink, repeal, sounded, paused, together, behind, renewed, waited) | 80 | 69 | 11 |
 
 "Fixed" means that the script or browser test passes, which for some is because the fix that caused them was undone. Many pages name a narrower case that remains, and the known issues list those.
@@ -18,7 +18,7 @@ upkeep-3, dayone-5, links-1, tally-1, repeal-1, census-8, opening-1 and opening-
 - **An intruder stays in:** storm-9. An alarm and the commands name it, but SI18 is [not restored](signers-cannot-tell.md).
 - **A leaked token stays live:** paused-3, if a withdrawal that exited with 5 is not repeated. No fix was tried. Storing the sleep with the command's date is the one to try, and would mend together-6 too.
 - **After a rollback of all servers:** [K4's general fix was undone](bugs/bug-K4-fork-within-one-run.md), and census-3 and the rest of K28 have fixes that nobody has tried. storm-4 and refork-4 are only narrowed, by timers.
-- **Overload:** `peak-fifth`, `firm-peak-fifth`, `rush-small`, `full-uplink` and `backlog-then-burst` still break P6. P2 broke in `peak-fifth` on 16 cores, in one run of `thinner-link` in six, and in one of `firm-peak-fifth` whose cores waited long for the hardware. See [the trace](overload.md).
+- **Overload:** `peak-fifth`, `firm-peak-fifth`, `rush-small`, `full-uplink` and `backlog-then-burst` still break P6. `backlog-then-burst` stays late after its load fits again, and so is a bug. P2 broke in `peak-fifth` on 16 cores, in one run of `thinner-link` in six, and in one of `firm-peak-fifth` whose cores waited long for the hardware. See [the trace](overload.md).
 - **Caused by fixes:** recheck-2, recheck-3, refork-3, retrial-3, relink-4, census-2, census-9, judged-1 and waited-1. Each old bug was worse. Fixes for the first three were undone, because they revoked good machines. Two attempts at relink-4 failed, and the fixes for census-2 and census-9 were undone.
 - **Waits:** relink-3, and [a lagging machine's slow start](bugs/bug-X3-lagging-machine-waits-for-a-silent-parent.md). Fixes for K30, K36 and K42 were tried and dropped.
 - **A wait that says too much:** waited-2 has [a fix left to try](bugs/bug-behind-4-waits-count-from-their-own-start.md).
@@ -74,8 +74,8 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - Many new tests in Go, and the dashboard's, were not run without their fixes; the finds' scripts were. roaming-4, ledger-6, ledger-9, reask-4, reask-8 and reask-9 have only scripts.
 - `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Cases 6.44 and 4.11 each failed once on overloaded cores, and were not traced.
 - The outside cases use a quarter of a core each. Each now keeps to four cores, and the whole list takes 13 minutes on 32.
-- [Performance](../docs/performance.md#on-one-host) has what the earlier fixes cost. `failover-quarter` took 201 ms at p99 against 175, as medians of three runs. No full-size scenario has run on the final code. `cold-storm-quarter` failed once with every promise kept; by reading, the lab asks for a transfer 2 s after an outage.
-- Three tests failed once each on a busy host, and each led to a bug of the product: cases 8.29 and 8.6, and `TestADownloadOutlivesALostSegment…`.
+- [Performance](../docs/performance.md) has the full-size runs against 0.9.0, of commits a9b7ca75 to 823547a5. None broke P1, P3, P4 or P5. `large-depots` and `thin-link` passed. Four `-quarter` scenarios were last run on fe1068c6, where they kept every promise. `cold-storm-quarter` failed once with every promise kept; by reading, the lab asks for a transfer 2 s after an outage.
+- Five tests failed once each on a busy host, and each led to a bug of the product: cases 8.5, 8.6 and 8.29, `TestADownloadOutlivesALostSegment…` and `TestPingWhyAndDoctor…`.
 - `TestAFullUplinkSlowsADepot…` passes at 0.51 against a limit of 0.50, and its expected miss grew from 16.5 to 20.4 s. A 300-machine `large-depots` was once worse than on 0.9.0, and has not been compared again.
 
 ## Fault tests that changed
@@ -120,6 +120,8 @@ Each was read by someone who did not change it, but for the script of repeal-3. 
 | The judge, for census-4 | Stricter overall: a fast clock excuses nothing, and approvers are always checked. **Weaker** in three places, after false breaches: a released signer's `lapsed` alarm, a removed signer's refused backup, and a change's own revocations. |
 | `TestAReturningSignerDoesNotRenew…` and `TestNoClockMakesAReleased…` | As strict. They expect the new error of census-6. |
 | `close_again_with_a_reason`, the mistyped depot's test, and `TestARetirementThatIsApprovedInAnOutageOutlasts…` | Stricter |
+| `TestPingWhyAndDoctor…` | Stricter, after it failed and the product was fixed: its last step always has a live peer. |
+| `TestC11ResetAcceptsAnOlderTimestamp` and `TestARestartedPeerIsReported…` | Their set-up waits for a closed port to be free, after the first failed to bind once. That a starting process held the socket is inferred. No check changed. |
 | The twelve `-known-misses` flags, `FuzzApprovalBehind` and four set-ups | As strict. They were merged into shared code. |
 
 ## Noticed and left
