@@ -7,7 +7,7 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 | Reported against 0.9.0 | 95 | 95 | 0 |
 | The dashboard's | 10 | 10 | 0 |
 | Found since (ledger, firstday, roaming, storm, newuser, branchsite, tally, dayone, links, census, opening, routes, judged, the judge, random schedules and CI) | 101 | 92 | 9 |
-| Found by testing the fixes (recheck, retrial, refork, resign, reask, repath, rewait, retell, relink, repeal, sounded, paused, together, behind, renewed, waited) | 80 | 69 | 11 |
+| Found by testing the fixes (recheck, retrial, refork, resign, reask, repath, rewait, retell, relink, repeal, sounded, paused, together, behind, renewed, waited, pinged) | 81 | 69 | 12 |
 
 "Fixed" means that the script or browser test passes, which for some is because the fix that caused them was undone. Many pages name a narrower case that remains, and the known issues list those.
 upkeep-3, dayone-5, links-1, tally-1, repeal-1, census-8, opening-1 and opening-2 are only narrowed. vouch-1 has only an alarm, and repeal-3 only advice.
@@ -22,7 +22,7 @@ upkeep-3, dayone-5, links-1, tally-1, repeal-1, census-8, opening-1 and opening-
 - **Caused by fixes:** recheck-2, recheck-3, refork-3, retrial-3, relink-4, census-2, census-9, judged-1 and waited-1. Each old bug was worse. Fixes for the first three were undone, because they revoked good machines. Two attempts at relink-4 failed, and the fixes for census-2 and census-9 were undone.
 - **Waits:** relink-3, and [a lagging machine's slow start](bugs/bug-X3-lagging-machine-waits-for-a-silent-parent.md). Fixes for K30, K36 and K42 were tried and dropped.
 - **A wait that says too much:** waited-2 has [a fix left to try](bugs/bug-behind-4-waits-count-from-their-own-start.md).
-- **Untrue answers:** newuser-11 and opening-3, for which no fix was built. Those for upkeep-3, a mistyped token ID and an old agent's `leave` were undone.
+- **Untrue answers:** newuser-11, opening-3 and pinged-1, for which no fix was built. Those for upkeep-3, a mistyped token ID and an old agent's `leave` were undone.
 - **The narrow cases** have [expected failures](expected-failures.md), but no fix was tried for most.
 - **Not traced:** a removed replica that is left running raises a `gap` alarm. `rotate` once blamed the disk after a freeze of 7 s (the load's seed 12006), and a stream once stalled for 10.5 s (12011). A userspace transfer once stalled for 53 s at 3% loss. Calls between a proxied site and a moved laptop once took 26 s on a busy host.
   In single runs, some pairs did not connect at very long round trips: 6 s directly, 3 s by a relay and 2 s by TLS.
@@ -33,7 +33,7 @@ upkeep-3, dayone-5, links-1, tally-1, repeal-1, census-8, opening-1 and opening-
 |---|---|
 | Fixed | K7, K10, K15, K17, K23, K24, K44, K45, K76, K77, X1, X8, review-1, review-3, review-4, review-7, review-9, review-12 |
 | Narrowed | K2 to K5, K12 to K14, K28, K31, K34, K41, K43, K47, K50, K51, K64, K69, K73, review-2, review-6, review-8 |
-| Cause removed, but not proved | X2 and X7. K72 held on 100 seeds. X9: `large-depots` passed twice, but its join was not tried on real processes. |
+| Cause removed, but not proved | X2 and X7. K72 held on 100 seeds. X9: `large-depots` passed three times, but its join was not tried on real processes. |
 | Argued, for [signers](signers-cannot-tell.md), [forks](forks-that-cannot-be-told.md) and [checks](checks-that-were-weakened.md) | K6, K9, K11, K16, K49, K52, K54 to K56, K59, K60, K63, K65, K66, K68. K9 and K14 were not tried on real processes. K18 did not show in two runs. |
 | Left on purpose | K19 to K22, K26, K27, K38, K39, X5 |
 | Open, with an expected failure | K8, K25, K30, K35 to K37, K40, K42, K46, K48, K53, K57, K58, K67, K70, K71, K74. K61 and K62 keep their ceilings above it. |
@@ -69,7 +69,7 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - On a9b7ca75 the soak and the NAT matrix passed, and 57 fuzz targets found nothing in a minute each. They were not repeated after the later fixes. The soak's worker ended at 1,060 MB, against 844 MB on 22a8bab; that gap is not traced.
 - On a9b7ca75 and 823547a5, 273 of 275 random schedules passed, 5,999 of 6,000 simulation seeds and 7 of 8 runs of `e2e/promises`. One failure was checks-1, which is fixed, and one a starved host. The two others are mistakes of the checkers, which remain (schedule 919422 and seed 1091900308).
 - 17 further records, of 20,586 commands on a9b7ca75, lost no acknowledged update, and no head went back. Their 104 breaches were census-7 to census-9, known issues, errors of the judge, starved processes and three untraced leads. The load has no upgrades or hijacked replicas.
-- Three more, of 2,071 commands, covered every fault after the last fixes. One was on the final code and had no breach. The other two showed judged-1, the fast clock's known refusals, and a mistake of the judge about a depot without relays. R16 had no case in them, and R5 still excuses a removed signer for a whole record.
+- Three more, of 2,071 commands, covered every fault after the last fixes. One was on 69725f1d, after which only `ping` changed, and had no breach. The other two showed judged-1, the fast clock's known refusals, and a mistake of the judge about a depot without relays. R16 had no case in them, and R5 still excuses a removed signer for a whole record.
 - These fixes were only read, and tried by nobody but their authors: those of relink, review-3, review-12, desk-16, K13, the second of 8.6, and K43 against a liar.
 - Many new tests in Go, and the dashboard's, were not run without their fixes; the finds' scripts were. roaming-4, ledger-6, ledger-9, reask-4, reask-8 and reask-9 have only scripts.
 - `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Cases 6.44 and 4.11 each failed once on overloaded cores, and were not traced.

@@ -10,6 +10,8 @@
 
 **Wrong guesses.** None.
 
-**Cost.** Such a `ping` takes up to 5 s longer.
+**What remains.** If that contact succeeds because the peer has just restarted, UDP is still blamed (pinged-1). One more echo would tell.
+
+**Cost.** Such a `ping` takes 10 s, where it took 5. With a shorter `--timeout` it names no cause.
 
 **Test.** The same test, whose last step now always pings a live peer and a stranger.
