@@ -72,6 +72,7 @@ It also left open a clone alarm without a clone in the soak (seed 90117), and a 
 - Three more, of 2,071 commands, covered every fault after the last fixes. One was on 69725f1d, after which only `ping` changed, and had no breach. The other two showed judged-1, the fast clock's known refusals, and a mistake of the judge about a depot without relays. R16 had no case in them, and R5 still excuses a removed signer for a whole record.
 - These fixes were only read, and tried by nobody but their authors: those of relink, review-3, review-12, desk-16, K13, the second of 8.6, and K43 against a liar.
 - Many new tests in Go, and the dashboard's, were not run without their fixes; the finds' scripts were. roaming-4, ledger-6, ledger-9, reask-4, reask-8 and reask-9 have only scripts.
+- Two whole runs of the tests side by side, without taking turns, gave a load of 500. Every package under `internal` passed both. Most of `e2e` ran out of time, as did `dpkg` in its set-ups; those failures were not traced one by one.
 - `smoke` once stalled for 11 s straight after `go test`. Slow disks did not repeat that: with 90 hung disks the slowest call took 0.36 s. Cases 6.44 and 4.11 each failed once on overloaded cores, and were not traced.
 - The outside cases use a quarter of a core each. Each now keeps to four cores, and the whole list takes 13 minutes on 32.
 - [Performance](../docs/performance.md) has the full-size runs against 0.9.0, of commits a9b7ca75 to 823547a5. None broke P1, P3, P4 or P5. `large-depots` and `thin-link` passed. Four `-quarter` scenarios were last run on fe1068c6, where they kept every promise. `cold-storm-quarter` failed once with every promise kept; by reading, the lab asks for a transfer 2 s after an outage.
