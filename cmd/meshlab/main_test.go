@@ -216,6 +216,7 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 		`"out" not set`:   {"run", "testdata/small.json"},
 		"no such file":    {"run", "testdata/missing.json", "--out", out},
 		`--disk is "ssd"`: {"run", "testdata/small.json", "--out", out, "--disk", "ssd"},
+		`"--memory" flag`: {"run", "testdata/small.json", "--out", out, "--memory", "-1"},
 		"[listen]":        {"run", "testdata/small.json", "--out", out, "--hosts", "3"},
 		"line 1 of":       {"run", "testdata/small.json", "--out", out, "--hosts", "3", "--listen", "127.0.0.1:0", "--late-hosts", "testdata/small.json"},
 		`--role is "cat"`: {"host", "--conductor", "127.0.0.1:1", "--address", "127.0.0.1", "--role", "cat", "--dir", out},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -19,16 +20,21 @@ import (
 func runCommand() *cobra.Command {
 	options := lab.Options{Progress: os.Stderr}
 	var late string
+	var gibibytes uint16
 	command := &cobra.Command{
 		Use:     "run SCENARIO.json --out DIR",
 		Short:   "Run a scenario and check it",
 		Example: "  meshlab run scenarios/smoke.json --out /tmp/smoke\n  meshlab run scenarios/steady.json --out steady --hosts 104 --listen :1900",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, args []string) error { return run(command, args[0], late, options) },
+		RunE: func(command *cobra.Command, args []string) error {
+			options.HeapCap = int(gibibytes) << 30
+			return run(command, args[0], late, options)
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Out, "out", "", "write the record, the report and the logs to `DIR`")
 	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: as the scenario says, else memory above 5,000 on a host)")
+	flags.Uint16Var(&gibibytes, "memory", 0, "keep the machines' heaps on each host to `N` GiB in all (default: 62% of its memory)")
 	flags.BoolVar(&options.Direct, "direct", false, "switch relaying off, so that every machine follows a replica")
 	flags.BoolVar(&options.Profile, "profile", false, "write each worker's CPU and heap profiles to DIR/profiles")
 	flags.BoolVar(&options.Gauges, "gauges", false, "sample each process's memory, open files and goroutines into DIR/gauges, and fail if one grows")
@@ -40,6 +46,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&late, "late-hosts", "", "also run on the hosts of machines in `FILE` (an address and its cores on each line), which may start once the servers are ready")
 	command.MarkFlagsRequiredTogether("hosts", "listen")
 	command.MarkFlagsMutuallyExclusive("hosts", "gauges")
+	command.MarkFlagsMutuallyExclusive("memory", "gauges")
 	_ = command.MarkFlagRequired("out")
 	return command
 }
@@ -70,6 +77,9 @@ func run(command *cobra.Command, path, late string, options lab.Options) (err er
 	}
 	defer programs.remove()
 	options.Meshlock, options.Meshlab = cmp.Or(options.Meshlock, programs.meshlock), programs.meshlab
+	if options.HeapCap > 0 {
+		debug.SetMemoryLimit(int64(options.HeapCap)) // for the check, which starts once the workers have gone
+	}
 	if err := lab.Run(command.Context(), s, options); err != nil {
 		return err
 	}

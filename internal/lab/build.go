@@ -260,7 +260,7 @@ func (c *conductor) workerSetup() worker.Setup {
 	s := c.scenario
 	setup := worker.Setup{
 		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == scenario.RealDisk, SharePages: c.setup.SharedPages,
-		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
+		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose, HostHeapCap: c.options.HeapCap,
 		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: s.OutboundOnlyDepots(),
 		Uncapped: s.Fleet.Sites() - s.Fleet.Depots, NATs: c.fleet.nats, ReplicaDelays: map[netip.AddrPort]time.Duration{},
 	}

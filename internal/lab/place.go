@@ -21,6 +21,7 @@ const (
 	mostRealDisks = 5000
 	// Above so many entries in all of a host's rosters, they share pages. These take 45 GB, and the heap needs as much again.
 	mostOwnEntries = 20000 * 40000
+	heapPerEntry   = 2 * 45_000_000_000 / mostOwnEntries
 	// contactSeconds is how long an exchange can keep a socket open at each end, on a host that is behind with its work.
 	contactSeconds = 12
 	// congestedSockets is how many more a machine keeps open while laggards fill its depot's link.
@@ -66,12 +67,17 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		}
 	}
 	// Machines that are switched off make the others' rosters larger.
-	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, most*s.Fleet.Members() > mostOwnEntries
+	c.setup.Disk, c.setup.SharedPages = scenario.RealDisk, sharesPages(most*s.Fleet.Members(), c.options.HeapCap)
 	if most > mostRealDisks {
 		c.setup.Disk = scenario.MemoryDisk
 	}
 	c.setup.Disk = cmp.Or(c.options.Disk, s.Disk, c.setup.Disk)
 	return nil
+}
+
+// sharesPages reports whether a host's rosters, with so many entries in all, are too large for each to have its own pages.
+func sharesPages(entries, heapCap int) bool {
+	return entries > mostOwnEntries || heapCap > 0 && entries*heapPerEntry > heapCap
 }
 
 // giveAddress places the nth machine of its depot on its worker's host.

@@ -40,6 +40,8 @@ type Options struct {
 	Meshlock, Meshlab string
 	// Disk, if set, overrides the scenario's.
 	Disk string
+	// HeapCap, if set, is the most bytes that the workers' heaps may fill on each host.
+	HeapCap int
 	// Direct switches relaying off.
 	Direct bool
 	// Profile makes each worker write CPU and heap profiles of the timed part.

@@ -53,13 +53,17 @@ func prepareHeap(setup Setup) {
 	go paceCollections(setup.RosterBytes, share)
 }
 
+// shareOfHost is how many bytes this worker's heap may fill.
 func shareOfHost(setup Setup) int {
 	var host unix.Sysinfo_t
 	if unix.Sysinfo(&host) != nil {
 		return 0
 	}
-	part := float64(setup.HeapBytes) / float64(max(setup.HostHeapBytes, 1))
-	return int(part * float64(host.Totalram) * float64(host.Unit) * hostPercent / 100)
+	heaps := float64(host.Totalram) * float64(host.Unit) * hostPercent / 100
+	if setup.HostHeapCap > 0 {
+		heaps = min(heaps, float64(setup.HostHeapCap))
+	}
+	return int(heaps * float64(setup.HeapBytes) / float64(max(setup.HostHeapBytes, 1)))
 }
 
 // heapGoal is the size at which a heap is next collected: the worker's share of the host, if

@@ -69,6 +69,8 @@ type Setup struct {
 	Processors int
 	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
 	HeapBytes, HostHeapBytes int
+	// HostHeapCap, if set, is the most bytes that the heaps of the host's workers may fill together.
+	HostHeapCap int
 	// RosterBytes is the part of HeapBytes that is rosters.
 	RosterBytes int
 	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
