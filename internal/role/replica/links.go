@@ -112,12 +112,16 @@ func (l *links) follow(others []trust.Coordinator) {
 			l.targets = append(l.targets, &target{Coordinator: other, dialled: -redialTicks})
 		}
 	}
+	var promoted []*conn
 	for _, c := range l.inOrder() {
 		was := c.role
 		l.name(c)
-		if was == roleStranger && c.role != roleStranger {
-			l.r.beginStamps(c)
+		if c.role != was && c.role != roleStranger {
+			promoted = append(promoted, c)
 		}
+	}
+	for _, c := range promoted {
+		l.welcome(c)
 	}
 	l.dial()
 }
@@ -205,14 +209,19 @@ func (l *links) Opened(link node.Link) {
 	l.conns[link] = c
 	if l.name(c); c.role == roleStranger {
 		l.r.pollMachine(c)
-		return
+	} else {
+		l.welcome(c)
 	}
+}
+
+// welcome starts all that servers do on a link, whether it has opened with its role or the log has just given it one.
+func (l *links) welcome(c *conn) {
 	l.closeSurplus(c)
 	l.r.beginStamps(c)
 	if c.role == roleReplica {
 		l.r.tellHead(c)
 		c.send(l.r.group.Presence())
-		l.r.feed.Attach(link, feed.Upstream)
+		l.r.feed.Attach(c.link, feed.Upstream)
 		l.r.replicaLinked(c.key)
 	} else if l.r.reign != nil {
 		l.r.reign.signerLinked(c.signer)
