@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/wire"
 )
@@ -20,8 +19,6 @@ func (l *link) passes(message wire.Message) bool {
 // standIn returns that whole message without its contents, or nil.
 func standIn(message wire.Message) wire.Message {
 	switch m := message.(type) {
-	case *wire.DenialPiece:
-		return &wire.Announced{Decree: wire.Decree{Denial: trust.Denial{Kind: trust.DenyApproved, Targets: make([]trust.Target, 1)}}}
 	case *wire.Manifest:
 		switch m.Class {
 		case wire.ClassDenial:

@@ -21,7 +21,7 @@ func (a *app) revokedSinceClosure(client *control.Client, depots []string) (revo
 			a.note("No machine has ever joined depot %q, as far as the log shows. `meshlock list` shows the depots.", depot)
 		}
 		closed, err := call(a, client, control.FirstClosureRoute, depot)
-		if err != nil && !control.IsOtherRelease(err) {
+		if err != nil {
 			return nil, err
 		} else if closed.Height > 0 && !closed.Lost && !slices.ContainsFunc(all, func(m control.Machine) bool { return m.Admitted > closed.Height }) {
 			revoked = append(revoked, slices.DeleteFunc(all, func(m control.Machine) bool { return m.Revoked == nil || m.Revoked.Height <= closed.Height })...)

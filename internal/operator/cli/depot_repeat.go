@@ -16,9 +16,6 @@ func (a *app) refuseLateRepeat(client *control.Client, depots []string, machines
 	var tokens []control.Token
 	for _, depot := range depots {
 		closed, err := call(a, client, control.FirstClosureRoute, depot)
-		if control.IsOtherRelease(err) { // a signer of 0.9.0 knows of no closing
-			return nil
-		}
 		if err == nil && closed.Height > 0 && tokens == nil {
 			tokens, err = call(a, client, control.TokenListRoute, control.None{})
 		}

@@ -161,7 +161,7 @@ func (a *app) checkDepotsEmptied(depots []string) error {
 	var addresses []string
 	for _, depot := range depots {
 		unsure, err := call(a, a.signer(), control.UnsureRoute, control.Query{Depot: depot})
-		if err != nil && !control.IsOtherRelease(err) {
+		if err != nil {
 			return err
 		}
 		for _, m := range unsure {

@@ -11,7 +11,8 @@ import (
 
 func TestAClosureThatLeavesAMachineInDoubtNamesIt(t *testing.T) {
 	code, said := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
+		answer(server, control.FirstClosureRoute, control.Closing{})
 		answer(server, control.MachinesRoute, nil)
 		answer(server, control.UnsureRoute, control.Machines{{MeshIP: netip.MustParseAddr("100.64.0.3")}})
 		takeWithdrawals(server)

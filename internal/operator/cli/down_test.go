@@ -28,17 +28,16 @@ func takeWithdrawals(server *control.Server) *atomic.Pointer[control.Withdrawal]
 
 func TestNoCommandGoesByTheStatusOfARoleThatIsDown(t *testing.T) {
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{}) // as 0.9.0 does
+		answer(server, control.ConfirmRoute, control.Confirmation{})
 		answer(server, control.StatusRoute, control.Status{Role: string(home.Signer), Problem: "the signer is down"})
 		answer(server, control.PollRoute, time.Now())
 		answer(server, control.FleetRoute, control.Fleet{})
 		answer(server, control.MachinesRoute, control.Machines{})
 		answer(server, control.ResolveRoute, make([]control.Resolution, 2))
 		answer(server, control.GenesisRoute, nil)
-		takeWithdrawals(server)
 	})
 	for _, command := range [][]string{
-		{"token", "withdraw", "-y", "--depot", "york"}, {"fleet"}, {"list"}, {"show", "till"}, {"why", "till", "web"},
+		{"fleet"}, {"list"}, {"show", "till"}, {"why", "till", "web"},
 		{"log", "--follow"}, {"export", filepath.Join(t.TempDir(), "log")},
 	} {
 		if code, said := run(command...); code != 5 || !strings.Contains(said, "the signer is down") {
@@ -50,7 +49,7 @@ func TestNoCommandGoesByTheStatusOfARoleThatIsDown(t *testing.T) {
 func TestAClosureReachesTheHeightThatTheQuorumConfirmed(t *testing.T) {
 	var asked *atomic.Pointer[control.Withdrawal]
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 		answer(server, control.StatusRoute, control.Status{Height: 4, Authority: &control.Authority{}}) // it has lost its last blocks since
 		asked = takeWithdrawals(server)
 	})
@@ -109,7 +108,7 @@ func TestAnUnlistedLabelIsWithdrawnOnlyWhereTokensMayBeUnlogged(t *testing.T) {
 		genesis.Summary.Authority.Policy.Rules = c.rules
 		var asked *atomic.Pointer[control.Withdrawal]
 		run := standIn(t, home.Signer, func(server *control.Server) {
-			answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+			answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 			answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
 			answer(server, control.GenesisRoute, codec.Encode(&genesis))
 			asked = takeWithdrawals(server)

@@ -108,13 +108,10 @@ func (a *app) copyLog(client *control.Client, log *audit.Writer, height uint64, 
 	return log.Close()
 }
 
-// allStamps fetches the signers' stamps from a server. One of 0.8.0 has none.
+// allStamps fetches the signers' stamps from a server.
 func (a *app) allStamps(client *control.Client) (all []stamp.Stamp, _ error) {
 	for from := uint64(0); ; {
 		page, err := call(a, client, control.StampsRoute, from)
-		if control.IsOtherRelease(err) {
-			return nil, nil
-		}
 		all, from = append(all, page.List...), page.Next
 		if err != nil || from == 0 {
 			return all, err

@@ -45,7 +45,7 @@ func TestAnEmptyDepotIsNotAnyDepot(t *testing.T) {
 
 func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(6))})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: 6})
 		control.Handle(server, control.WithdrawRoute, func(_ context.Context, w control.Withdrawal) (control.Receipt, error) {
 			return control.Receipt{Height: w.Through + 1}, nil
 		})

@@ -51,15 +51,10 @@ func (a *app) listCommand() *cobra.Command {
 				}
 			}
 			list, err := a.service(a.ledger()).List(a.ctx, q)
-			var unchecked error
-			if q.ByLabel && control.IsOtherRelease(err) {
-				unchecked, q.ByLabel = fmt.Errorf("the list may be incomplete, if a token that the signer does not list has that label too: %w", err), false
-				list, err = a.service(a.ledger()).List(a.ctx, q)
-			}
 			if err != nil {
 				return err
 			}
-			machines, incomplete := list.Machines, cmp.Or(a.checkComplete(q, &list), unchecked)
+			machines, incomplete := list.Machines, a.checkComplete(q, &list)
 			if len(machines) == 0 {
 				incomplete = cmp.Or(incomplete, unlisted)
 			}

@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/daemon"
 )
 
 // proposeServers proposes a change that may add a signer or a replica, and says what one needs in order to find the log.
@@ -39,10 +38,6 @@ func (a *app) checkNewReplicas(p *proposal.Proposal) error {
 	}
 	// The signer calls them, since only its service may have the settings of a proxy.
 	failures, err := call(a, a.signer(), control.ReachRoute, group)
-	if control.IsOtherRelease(err) {
-		a.note("The signer runs another release, so this command calls the replicas itself. Give it the signer's HTTPS_PROXY, if any.")
-		failures, err = daemon.ReachInWords(a.ctx, group)
-	}
 	if err != nil {
 		return err
 	}

@@ -260,7 +260,7 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 		return p, false, fmt.Errorf("this signer knows no such permit, but %w", behind)
 	}
 	withdrawn, err := call(a, a.signer(), control.PermitsWithdrawnRoute, control.None{})
-	if err != nil && !control.IsOtherRelease(err) {
+	if err != nil {
 		return p, false, err
 	}
 	withdrawn = slices.DeleteFunc(withdrawn, other)

@@ -38,7 +38,7 @@ func TestAPermitsLabelEndsOnlyWhatWasMeantAndNamesTheRest(t *testing.T) {
 	} {
 		var asked *atomic.Pointer[control.Withdrawal]
 		code, said := standIn(t, home.Signer, func(server *control.Server) {
-			answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+			answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 			answer(server, control.PermitListRoute, control.Permits{Permits: []control.Permit{second, bobs}})
 			answer(server, control.PermitsWithdrawnRoute, c.withdrawn)
 			asked = takeWithdrawals(server)
@@ -54,7 +54,7 @@ func TestALabelIsNotWithdrawnAlreadyWhileAnotherSignersPermitHasIt(t *testing.T)
 	moved := control.Permit{Key: trust.PublicKey{2}, Label: "portal", Issuer: "bob"}
 	for name, want := range map[string]int{"portal": 4, short(old.Key): 0} {
 		code, said := standIn(t, home.Signer, func(server *control.Server) {
-			answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+			answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 			answer(server, control.PermitListRoute, control.Permits{Permits: []control.Permit{moved}})
 			answer(server, control.PermitsWithdrawnRoute, []control.Permit{old})
 			answer(server, control.SavedRoute, control.None{})

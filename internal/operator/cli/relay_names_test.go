@@ -15,7 +15,7 @@ func TestARelayCommandForARebuiltMachineGivesTheCommandThatWasMeant(t *testing.T
 	old := control.Machine{Name: "hub", Identity: trust.PublicKey{1}, Admitted: 1, State: control.StateRevoked}
 	rebuilt := control.Machine{Name: "hub", Identity: trust.PublicKey{2}, Admitted: 3, State: control.StateTrusted}
 	server, dir := control.NewServer(string(home.Signer), slog.New(slog.DiscardHandler)), t.TempDir()
-	answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(0))})
+	answer(server, control.ConfirmRoute, control.Confirmation{Height: 0})
 	answer(server, control.StatusRoute, control.Status{Role: string(home.Signer), Ready: true,
 		Authority: &control.Authority{Relays: []control.Relay{{Identity: old.Identity, Admitted: old.Admitted}}}})
 	control.Handle(server, control.ResolveRoute, func(_ context.Context, texts []string) (found []control.Resolution, _ error) {

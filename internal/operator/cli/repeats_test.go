@@ -20,9 +20,10 @@ import (
 func closeDepot(t *testing.T, depot string, closed uint64, machines control.Machines, tokens ...control.Token) (code int, said string, _ *control.Withdrawal) {
 	var asked *atomic.Pointer[control.Withdrawal]
 	code, said = standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 		answer(server, control.FirstClosureRoute, control.Closing{Height: closed})
 		answer(server, control.TokenListRoute, tokens)
+		answer(server, control.UnsureRoute, nil)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {
 			return slices.DeleteFunc(slices.Clone(machines), func(m control.Machine) bool { return m.Depot != q.Depot }), nil
@@ -52,21 +53,6 @@ func TestARepeatedClosureEndsNothingThatCameAfterTheFirst(t *testing.T) {
 	}
 }
 
-func TestADepotIsClosedOnASignerThatIsYetToBeRestarted(t *testing.T) {
-	type oldWithdrawal struct {
-		IDs, Depots []string
-		Through     uint64
-	}
-	code, said := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
-		answer(server, control.MachinesRoute, control.Machines{})
-		answer(server, control.Route[oldWithdrawal, control.Receipt]{Path: control.WithdrawRoute.Path}, control.Receipt{Height: 10})
-	})("depot", "close", "--yes", "york")
-	if code != 0 || !strings.Contains(said, "at height 10") {
-		t.Errorf("exit code %d: %s", code, said)
-	}
-}
-
 func TestADepotIsClosedInTheSpellingThatTheLogHas(t *testing.T) {
 	for _, stored := range []string{"Malmo\u0308", "Malm\u00f6"} {
 		code, said, asked := closeDepot(t, "Malmo\u0308", 0, control.Machines{{Name: "till", Depot: stored, Admitted: 2}})
@@ -82,7 +68,7 @@ func TestAWithdrawalLooksAllItsNamesUpInOneCall(t *testing.T) {
 		command, each = append(command, fmt.Sprint("till", i)), append(each, []control.Token{{ID: trust.PublicKey{i + 1}, Label: fmt.Sprint("till", i)}})
 	}
 	code, said := standIn(t, home.Signer, func(server *control.Server) {
-		answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+		answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 		answer(server, control.TokenFindEachRoute, each)
 		takeWithdrawals(server)
 	})(command...)

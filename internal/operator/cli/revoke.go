@@ -90,10 +90,7 @@ func (a *app) revoke(names []string, chosen *selection.Selection, motive control
 	client := a.signer()
 	if a.yes && !a.dryRun && len(names) > 0 {
 		request := control.RevokeRequest{Machines: names, Motive: motive, Timeout: a.timeout}
-		result, err := control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
-		if !control.IsOtherRelease(err) { // a signer that is yet to be restarted after an upgrade still takes the steps one by one
-			return result, err
-		}
+		return control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
 	}
 	order := service.Order{Machines: chosen, Motive: motive, DryRun: a.dryRun}
 	if !a.yes {

@@ -14,7 +14,7 @@ func TestRevokingAnAddressWaitsForTheRosterThatHasIt(t *testing.T) {
 	for comesAt, want := range map[int32]int{3: 0, math.MaxInt32: 5} {
 		var asked atomic.Int32
 		run := standIn(t, home.Signer, func(server *control.Server) {
-			control.Handle(server, control.ResolveRoute, func(context.Context, []string) ([]control.Resolution, error) {
+			control.Handle(server, control.LookUpRoute, func(context.Context, control.LookUp) ([]control.Resolution, error) {
 				if asked.Add(1) < comesAt {
 					return []control.Resolution{{Early: true}}, nil
 				}

@@ -80,7 +80,7 @@ func (a *app) refusePermits(client *control.Client, names []string, unlisted []i
 		return nil
 	}
 	permits, err := call(a, client, control.PermitsWithdrawnRoute, control.None{})
-	if err != nil && !control.IsOtherRelease(err) {
+	if err != nil {
 		return err
 	}
 	for _, i := range unlisted {
@@ -123,7 +123,7 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	if slices.ContainsFunc(names, func(name string) bool { return wholeID(name) == trust.PublicKey{} }) {
 		plan.behind = a.catchUpWithin(service.Briefly) // a withdrawal is worth starting without a quorum too
 	}
-	each, err := a.findEach(client, names)
+	each, err := call(a, client, control.TokenFindEachRoute, names)
 	if err != nil {
 		return plan, err
 	}
@@ -160,21 +160,6 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 	}
 	plan.listed = len(named)
 	return plan, nil
-}
-
-// findEach returns the tokens of each name. A signer that is yet to be restarted after an upgrade takes the names one by one.
-func (a *app) findEach(client *control.Client, names []string) ([][]control.Token, error) {
-	each, err := call(a, client, control.TokenFindEachRoute, names)
-	if !control.IsOtherRelease(err) {
-		return each, err
-	}
-	each = make([][]control.Token, len(names))
-	for i, name := range names {
-		if each[i], err = call(a, client, control.TokenFindRoute, name); err != nil {
-			return nil, err
-		}
-	}
-	return each, nil
 }
 
 // mayLabelUnlogged reports whether a token that the log lacks may have a label. That takes a network which began without records.

@@ -26,7 +26,7 @@ func TestAFlagThatWouldHaveNoEffectIsRefused(t *testing.T) {
 }
 
 func answerAsCurrent(server *control.Server) {
-	answer(server, control.ConfirmRoute, control.Confirmation{Height: new(uint64(9))})
+	answer(server, control.ConfirmRoute, control.Confirmation{Height: 9})
 	answer(server, control.StatusRoute, control.Status{Height: 10, Authority: &control.Authority{Rules: trust.RulesRecords}})
 }
 
@@ -46,22 +46,5 @@ func TestAWithdrawalForADepotThatTheLogLacksDoesNotSucceed(t *testing.T) {
 		if code, said := run("token", "withdraw", "-y", "--depot", "york", "--depot", depot); code != want {
 			t.Errorf("%s: exit code %d: %s", depot, code, said)
 		}
-	}
-}
-
-func TestAListByLabelFromAnOldSignerIsGivenAsIncomplete(t *testing.T) {
-	run := standIn(t, home.Signer, func(server *control.Server) {
-		answerAsCurrent(server)
-		answer(server, control.TokenFindRoute, []control.Token{{ID: trust.PublicKey{1}, Label: "imaging"}})
-		answer(server, control.UnsureRoute, nil)
-		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {
-			if q.ByLabel {
-				return nil, control.OtherRelease("signer")
-			}
-			return control.Machines{{Name: "till7"}}, nil
-		})
-	})
-	if code, said := run("list", "--token", "imaging"); code != 5 || !strings.Contains(said, "till7") || !strings.Contains(said, "may be incomplete") {
-		t.Errorf("exit code %d: %s", code, said)
 	}
 }

@@ -14,24 +14,19 @@ import (
 // Call it through Client.Confirm.
 var ConfirmRoute = Route[time.Duration, Confirmation]{Path: "/v1/confirm"}
 
-// A Confirmation gives a height that covers all that was sealed before the request. Releases up to 0.9.0 give none.
+// A Confirmation gives a height that covers all that was sealed before the request.
 type Confirmation struct {
-	Height *uint64 `json:"height"`
+	Height uint64 `json:"height"`
 }
 
 // Confirm returns the height that a quorum has confirmed, and requires it from then on.
 func (c *Client) Confirm(ctx context.Context, patience time.Duration) (uint64, error) {
 	confirmed, err := ConfirmRoute.Call(ctx, c, patience)
-	if err == nil && confirmed.Height == nil {
-		var status Status
-		status, err = c.RunningStatus(ctx)
-		confirmed.Height = &status.Height
-	}
 	if err != nil {
 		return 0, err
 	}
-	c.Require(*confirmed.Height)
-	return *confirmed.Height, nil
+	c.Require(confirmed.Height)
+	return confirmed.Height, nil
 }
 
 // Require has a server refuse this client's later calls while its head is below a height.

@@ -13,8 +13,6 @@ var (
 	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
 	// PermitCreateRoute makes a permit and its secret, or gives those that the same request has made before.
 	PermitCreateRoute = Route[NewPermit, CreatedPermit]{Path: "/v1/permits/create"}
-	// PermitAddRoute logs the caller's own key, as commands of 0.9.0 ask.
-	PermitAddRoute = Route[NewPermit, Permit]{Path: "/v1/permits/add"}
 	// PermitsWithdrawnRoute lists those whose withdrawal is in the log, oldest first.
 	PermitsWithdrawnRoute = Route[None, []Permit]{Path: "/v1/permits/withdrawn"}
 	// PermitCheckRoute finds a live permit of the signer's own, with no quorum asked.

@@ -129,9 +129,9 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	fleetRoutes(server, s)
 	gapRoute(server, s)
 	eventsRoute(server, s)
-	control.Handle(server, control.ReachRoute, ReachInWords)
+	control.Handle(server, control.ReachRoute, reachInWords)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.Confirmation, error)) {
-		k.role.ConfirmHead(patience, func(err error) { done(control.Confirmation{Height: new(k.height())}, err) })
+		k.role.ConfirmHead(patience, func(err error) { done(control.Confirmation{Height: k.height()}, err) })
 	})
 	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return exportFork(k.feed().State(), k.feed().Fork())

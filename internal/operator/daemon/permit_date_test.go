@@ -44,11 +44,11 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 		signer: &supervisor[signerRole]{current: &life[signerRole]{host: h, role: &keeper[*signer.Signer]{role: roles[0]}}},
 	}
 	asked, added := nodes[1].Env().Now(), make(chan struct{})
-	var terms control.Permit
+	var terms control.CreatedPermit
 	var err error
 	go func() {
 		defer close(added)
-		terms, err = desk.add(t.Context(), control.NewPermit{Permit: control.Permit{Key: trust.GenerateKey(network.Entropy).Public(), Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
+		terms, err = desk.create(t.Context(), control.NewPermit{Permit: control.Permit{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
 	}()
 	for waiting := true; waiting; {
 		select {

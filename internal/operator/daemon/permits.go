@@ -68,7 +68,6 @@ func (d *permitDesk) routes(server *control.Server) {
 		}
 		return list, nil
 	})
-	control.Handle(server, control.PermitAddRoute, d.add)
 	control.Handle(server, control.PermitCreateRoute, d.create)
 	handle(server, d.signer, control.PermitsWithdrawnRoute, func(k signerRole, _ control.None) (list []control.Permit, _ error) {
 		for _, p := range k.role.Book().WithdrawnPermits() {
@@ -121,18 +120,6 @@ func (d *permitDesk) create(ctx context.Context, wanted control.NewPermit) (cont
 				return
 			}
 			onceSaved(k, control.CreatedPermit{Permit: describePermit(k, p.PermitInfo), Seed: p.Secret.Seed(), Repeated: p.Repeated}, receipt, nil, done)
-		})
-	})
-}
-
-func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (control.Permit, error) {
-	spec, err := specOf(wanted)
-	if err != nil {
-		return control.Permit{}, err
-	}
-	return await(ctx, d.signer, func(k signerRole, done func(control.Permit, error)) {
-		k.role.Book().IssuePermit(spec, wanted.Lifetime, func(p admit.PermitInfo, receipt ledger.Receipt, err error) {
-			onceSaved(k, describePermit(k, p), receipt, err, done)
 		})
 	})
 }

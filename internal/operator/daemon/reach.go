@@ -28,8 +28,8 @@ func Reach(ctx context.Context, replicas []trust.Coordinator) []error {
 	return errs
 }
 
-// ReachInWords is Reach as control.ReachRoute gives it.
-func ReachInWords(ctx context.Context, replicas []trust.Coordinator) ([]string, error) {
+// reachInWords is Reach as control.ReachRoute gives it.
+func reachInWords(ctx context.Context, replicas []trust.Coordinator) ([]string, error) {
 	failures := make([]string, len(replicas))
 	for i, err := range Reach(ctx, replicas) {
 		if err != nil {

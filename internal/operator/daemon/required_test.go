@@ -23,7 +23,7 @@ func TestARoleThatHasGoneBackAnswersNoCallerThatConfirmedALaterHead(t *testing.T
 	defer s.current.host.Stop()
 	server, dir, read := control.NewServer("signer", slog.New(slog.DiscardHandler)), t.TempDir(), control.Route[control.None, uint64]{Path: "/read"}
 	control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.Confirmation, error) {
-		return control.Confirmation{Height: new(uint64(9))}, nil
+		return control.Confirmation{Height: 9}, nil
 	})
 	handle(server, s, read, func(role *atomic.Uint64, _ control.None) (uint64, error) { return role.Load(), nil })
 	if err := server.Listen(dir); err != nil {

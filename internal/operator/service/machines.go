@@ -37,26 +37,18 @@ func (s Service) Resolve(ctx context.Context, texts ...string) (*selection.Selec
 
 // findQuickly is Find without the machines' chains of signatures.
 func (s Service) findQuickly(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
-	resolutions, err := s.lookUp(ctx, control.LookUp{Texts: chosen.Texts()})
+	resolutions, err := call(ctx, s, control.LookUpRoute, control.LookUp{Texts: chosen.Texts()})
 	return s.learn(chosen, resolutions, err)
 }
 
 // findAgain is findQuickly after a revocation. A text that means no current machine keeps its meaning.
 func (s Service) findAgain(ctx context.Context, chosen *selection.Selection) ([]control.Machine, error) {
-	resolutions, err := s.lookUp(ctx, control.LookUp{Texts: chosen.Texts(), Current: true})
+	resolutions, err := call(ctx, s, control.LookUpRoute, control.LookUp{Texts: chosen.Texts(), Current: true})
 	if err != nil {
 		return nil, err
 	}
 	chosen.Update(s.confined(chosen, resolutions))
 	return chosen.Machines()
-}
-
-func (s Service) lookUp(ctx context.Context, q control.LookUp) ([]control.Resolution, error) {
-	resolutions, err := call(ctx, s, control.LookUpRoute, q)
-	if control.IsOtherRelease(err) {
-		return call(ctx, s, control.ResolveRoute, q.Texts)
-	}
-	return resolutions, err
 }
 
 // learn gives a selection the node's answer, and returns its machines.

@@ -209,7 +209,7 @@ func (s Service) leastState(ctx context.Context, machines []control.Machine) str
 	for _, m := range machines { // one that is known only by its roster entry is found by its address
 		texts = append(texts, m.Identity.String(), m.MeshIP.String())
 	}
-	found, err := s.lookUp(ctx, control.LookUp{Texts: texts})
+	found, err := call(ctx, s, control.LookUpRoute, control.LookUp{Texts: texts})
 	if err != nil {
 		return ""
 	}
@@ -362,7 +362,7 @@ func (r *revocation) noteGone(ctx context.Context, route control.Route[control.M
 		s.Timeout = min(s.Timeout, Briefly)
 	}
 	_, err := call(ctx, s, route, control.Motivated{Machines: control.Targets(gone), Motive: motive})
-	if err == nil || control.IsOtherRelease(err) || r.pending() { // proposals are of use without a quorum, and the signer keeps trying
+	if err == nil || r.pending() { // proposals are of use without a quorum, and the signer keeps trying
 		return nil
 	}
 	return fmt.Errorf("the machines have gone, but the log has yet to note this request: %w", err)

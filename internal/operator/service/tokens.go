@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"math"
 	"strconv"
@@ -48,13 +47,7 @@ func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (con
 
 // CreatePermit returns the permit once the log has it.
 func (s Service) CreatePermit(ctx context.Context, wanted control.NewPermit) (control.CreatedPermit, error) {
-	made, err := callOnceCaughtUp(ctx, s, control.PermitCreateRoute, wanted)
-	if control.IsOtherRelease(err) {
-		key := trust.GenerateKey(rand.Reader)
-		wanted.Key, made.Seed = key.Public(), key.Seed()
-		made.Permit, err = callOnceCaughtUp(ctx, s, control.PermitAddRoute, wanted)
-	}
-	return made, err
+	return callOnceCaughtUp(ctx, s, control.PermitCreateRoute, wanted)
 }
 
 // callOnceCaughtUp asks again, within the timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.

@@ -48,7 +48,7 @@ func newWorld(t *testing.T, seed uint64, edits ...func(*trust.Authority)) *world
 		if w.noQuorum {
 			return control.Confirmation{}, control.Errorf(control.Unavailable, "no quorum")
 		}
-		return control.Confirmation{Height: new(w.State.Height())}, nil
+		return control.Confirmation{Height: w.State.Height()}, nil
 	})
 	w.service = Service{Node: server.Local(), Timeout: time.Minute}
 	return w

@@ -21,12 +21,12 @@ var audiences = func() (table [256]audience) {
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
-			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskVouches{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{}, &wire.Allow{},
+			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskVouches{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{},
 			&wire.PullManifest{}, &wire.Get{}, &wire.AskEpochs{},
 			// Sealed headers and authorities, and word of what is large.
 			&wire.Genesis{}, &wire.Upgraded{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Epochs{}, &wire.Fresh{},
-			// Only a reader is told the name by which these are asked for.
-			&wire.Announced{}, &wire.DenialPiece{},
+			// Only a reader is told the name by which this is asked for.
+			&wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
 			&wire.JoinReply{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
 		},

@@ -134,8 +134,6 @@ func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
 		b.Take(p, &m.Denial)
 	case *wire.Decree:
 		b.Take(p, &m.Denial)
-	case *wire.Announced:
-		b.Take(p, &m.Denial)
 	case *wire.Released:
 		b.Take(p, m.Denial())
 	case *wire.Inventory:

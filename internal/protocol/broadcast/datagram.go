@@ -33,11 +33,6 @@ func fitsDatagram(d *trust.Denial) bool {
 	return len(d.Targets) < datagramRoom/len(trust.PublicKey{}) && len(codec.Encode(d)) <= datagramRoom
 }
 
-// usesDatagrams is false while a network supports agents of 0.8.0, which must get each denial on their links at once.
-func (b *Board) usesDatagrams() bool {
-	return !b.table.Server && b.table.Sight().Settings().OldAgentsEnded
-}
-
 // An outbox lets a burst share datagrams. A lone denial sets no timer, and waits for none.
 type outbox struct {
 	// A timer for quietAt is set while any are waiting.
@@ -49,7 +44,7 @@ type outbox struct {
 func (b *Board) sendDatagrams(news []arrival) {
 	timerSet := len(b.outbox.waiting) > 0
 	for _, a := range news {
-		if (b.usesDatagrams() || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
+		if (!b.table.Server || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
 			b.outbox.waiting = append(b.outbox.waiting, a.Denial)
 		}
 	}

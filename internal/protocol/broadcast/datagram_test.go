@@ -8,7 +8,6 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -120,15 +119,6 @@ func TestLinksRepairWhatDatagramsDoNotBring(t *testing.T) {
 		}
 		f.revoke(520*time.Millisecond, 9)
 	})
-}
-
-func TestLinksCarryADenialAtOnceWhileOldAgentsAreSupported(t *testing.T) {
-	eachSeed(t, func(f *fleet) {
-		for _, n := range f.machines {
-			n.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
-		}
-		f.revoke(20*time.Millisecond, 9)
-	}, trusttest.FirstRules)
 }
 
 func TestT6ForgedDatagramsCrowdOutNoDenial(t *testing.T) {

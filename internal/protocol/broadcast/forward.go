@@ -20,7 +20,7 @@ func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
 // forward puts a new denial on the links, or notes that they are owed it.
 func (b *Board) forward(a arrival) {
-	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), b.usesDatagrams() && fitsDatagram(a.Denial)
+	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.Denial)
 	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
 	spares := len(peers)
 	if a.from != nil && b.table.Server {

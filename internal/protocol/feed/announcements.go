@@ -9,8 +9,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A large denial is not flooded. Its manifest is, and nodes fetch it as they do any object. While the network
-// supports agents of 0.8.0, only its ID is flooded, and a node asks for the manifest or, if either end is old, for the whole.
+// A large denial is not flooded. Its manifest is, and nodes fetch it as they do any object.
 
 // A link may have offered maxDenialOffers that have yet to come, and a stranger's link strangersDenialOffers.
 const maxDenialOffers, strangersDenialOffers = 256, 32
@@ -39,10 +38,7 @@ func (sv *server) announce(d *trust.Denial, whole wire.Frame) wire.Frame {
 		sv.announced = map[trust.Hash]announced{}
 	}
 	sv.announced[id] = a
-	if sv.State().Settings().OldAgentsEnded {
-		return sv.offer(a.object)
-	}
-	return wire.Encode(&wire.Announcement{Denial: id, Stage: wire.AnnouncementHeld})
+	return sv.offer(a.object)
 }
 
 func (f *Feed) onAnnouncement(p *peer, m *wire.Announcement) {
@@ -50,15 +46,14 @@ func (f *Feed) onAnnouncement(p *peer, m *wire.Announcement) {
 	case wire.AnnouncementTaken:
 		f.board.Confirm(m.Denial)
 	case wire.AnnouncementHeld:
-		f.onDenialHeld(p, m.Denial)
-	case wire.AnnouncementWanted, wire.AnnouncementListWanted:
+		f.askForDenial(p, m.Denial)
+	case wire.AnnouncementListWanted:
 		f.serveDenial(p, m)
-	default: // agents of 0.8.0 say that they are fetching, which proves nothing
 	}
 }
 
 func (sv *server) serveDenial(p *peer, m *wire.Announcement) {
-	if _, found := sv.announced[m.Denial]; !found && m.Stage == wire.AnnouncementListWanted {
+	if _, found := sv.announced[m.Denial]; !found {
 		if d := sv.denials.Get(m.Denial); d != nil {
 			sv.announce(d, wire.Encode(wire.Deny(d)))
 		}
@@ -67,33 +62,14 @@ func (sv *server) serveDenial(p *peer, m *wire.Announcement) {
 	case !found:
 	case p.Link.Backlog() > maxUnread: // it asks again when it has read that far
 		sv.send(p, wire.Encode(&wire.Announcement{Denial: m.Denial, Stage: wire.AnnouncementHeld}))
-	case m.Stage == wire.AnnouncementWanted:
-		p.Link.SendFirst(wire.Encode(&wire.Announced{Decree: wire.Decree{Denial: *a.denial}}))
 	default:
 		p.Link.SendFirst(sv.offer(a.object))
 	}
 }
 
-// onDenialHeld gives an old agent's denial, which can only come whole, the time to come another way first.
-func (pl *puller) onDenialHeld(p *peer, id trust.Hash) {
-	if pl.takesChunks(p) || pl.wayOf(p) != fetch.Standby {
-		pl.askForDenial(p, id)
-	} else if p.denialsPutOff < strangersDenialOffers {
-		p.denialsPutOff++
-		pl.env.After(pl.standbyGrace(p, pl.drawLuck())+pl.RankWait(), func() {
-			p.denialsPutOff--
-			pl.askForDenial(p, id)
-		})
-	}
-}
-
 func (pl *puller) askForDenial(p *peer, id trust.Hash) {
-	stage := wire.AnnouncementWanted
-	if pl.takesChunks(p) {
-		stage = wire.AnnouncementListWanted
-	}
 	if p.Attached() && pl.board.Wants(&p.Peer, id) {
-		p.Link.SendFirst(wire.Encode(&wire.Announcement{Denial: id, Stage: stage}))
+		p.Link.SendFirst(wire.Encode(&wire.Announcement{Denial: id, Stage: wire.AnnouncementListWanted}))
 	}
 }
 

@@ -14,9 +14,6 @@ import (
 	"meshlock/internal/sim"
 )
 
-// The liars of parts_test.go and turn_test.go use the messages of 0.8.0, most of which a machine now ignores.
-// These tell the same lies with manifests and chunks, on the same lines and against the same limits.
-
 // A chunkCheat offers an object again and again, and answers a request for it after each offer.
 type chunkCheat struct {
 	env     node.Env

@@ -188,7 +188,6 @@ func (f *Feed) Detach(link node.Link) {
 	f.pacer.Forget(&p.Peer)
 	f.forks.Forget(&p.Peer)
 	f.endTransfer(p)
-	f.dropUpload(p)
 	f.dropOffersOf(p)
 	if p.asked {
 		f.pullSoon()
@@ -206,8 +205,6 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onHave(f.hear(link), m)
 	case *wire.Pull:
 		f.onPull(f.hear(link), m)
-	case *wire.Allow:
-		f.onAllow(f.hear(link), m)
 	case *wire.Manifest:
 		f.onManifest(f.hear(link), m)
 	case *wire.Get:
@@ -224,7 +221,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onSharedChunk(f.hear(link), m)
 	case *wire.PullManifest:
 		f.servePages(f.hear(link), &pageRequest{0, m})
-	case *wire.Denial, *wire.Decree, *wire.Announced, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
+	case *wire.Denial, *wire.Decree, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
 		f.board.Handle(&f.hear(link).Peer, m)
 	case *wire.Discarded:
 		f.board.TakeDiscard(&f.hear(link).Peer, m)
@@ -235,7 +232,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Announcement:
 		f.onAnnouncement(f.hear(link), m)
 	case *wire.Coming:
-		if m.Bytes > 0 { // an agent of 0.8.0 also tells of blocks that it has yet to get
+		if m.Bytes > 0 {
 			f.hear(link).largeUpTo = m.Height
 		}
 	case *wire.Blocks:

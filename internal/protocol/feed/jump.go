@@ -185,7 +185,7 @@ func (pl *puller) continueJump(p *peer) {
 func (pl *puller) nextRequest(p *peer) wire.Message {
 	j := p.jump
 	switch {
-	case j.next == 0 && pl.takesChunks(p) && (pl.crosses(p) || j.table.Slots() > 0) && j.trail.Summary.Slots > roster.PageSlots:
+	case j.next == 0 && (pl.crosses(p) || j.table.Slots() > 0) && j.trail.Summary.Slots > roster.PageSlots:
 		return &wire.PullManifest{}
 	case j.table.Pages() <= j.next && !p.misled:
 		return &wire.PullRun{First: j.next}

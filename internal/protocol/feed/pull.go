@@ -59,8 +59,6 @@ type pull struct {
 	offer *offer
 	// leadsUntil is how long a source that has completed an object counts as if it were followed, so that it is asked for the next.
 	leadsUntil time.Duration
-	// denialsPutOff counts the large denials that an old agent has announced, and is about to be asked for.
-	denialsPutOff int
 	// offeredFalsely is set once a stranger's object has not been the denial that its manifest named.
 	offeredFalsely bool
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
@@ -163,10 +161,10 @@ func (pl *puller) review(p *peer) {
 }
 
 // sendsWhole reports whether a chosen source is in the middle of something that does not come in chunks:
-// blocks for a server, the start of a jump, or anything from an agent of 0.8.0.
+// blocks for a server, or the start of a jump.
 func (pl *puller) sendsWhole(p *peer) bool {
 	chosen := p.Follow != 0 || p.asked && pl.preferred(p)
-	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && p.jump != nil || !pl.takesChunks(p))
+	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && p.jump != nil)
 }
 
 func (pl *puller) askForMore(p *peer) {
@@ -186,7 +184,7 @@ func (pl *puller) pullMode(p *peer) wire.PullMode {
 		return wire.PullBlocks
 	case p.unreadable:
 		return wire.PullCheckpoints
-	case pl.crosses(p) && pl.takesChunks(p):
+	case pl.crosses(p):
 		return wire.PullChunks
 	default:
 		return wire.PullEither

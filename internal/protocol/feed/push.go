@@ -47,7 +47,7 @@ func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
 			continue
 		}
 		var b *batch
-		if p.Follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
+		if p.Follower != 0 && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
 			if _, read := batches[p.Height]; !read && len(batches) < smallGap {
 				batches[p.Height] = ps.batchAfter(p.Height)
 			}
@@ -90,7 +90,7 @@ func (ps *pusher) pushTo(p *peer, b *batch) {
 	case !large || !ps.isServer() && !ps.crosses(p):
 		p.Height = ps.State().Height()
 		ps.send(p, b.frame())
-	case ps.takesChunks(p) && p.Height > 0: // as in sendBlocks
+	case p.Height > 0: // as in sendBlocks
 		if b.manifest == nil {
 			b.manifest = ps.manifestOf(b.blocks)
 		}

@@ -47,8 +47,6 @@ type server struct {
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
-	// parted is the size of the answers that are being sent in parts.
-	parted int
 	// jumps wait for the directory, without a turn.
 	jumps     []*peer
 	jumpTimer node.Timer
@@ -195,7 +193,7 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 		p.Height = blocks[len(blocks)-1].Header.Height
 		p.leadsTo = p.Height
 	}
-	sv.answer(p, wire.Encode(&wire.Blocks{Blocks: withFewSeals(blocks), Pulled: true}))
+	sv.send(p, wire.Encode(&wire.Blocks{Blocks: withFewSeals(blocks), Pulled: true}))
 	return true
 }
 
@@ -229,7 +227,7 @@ func (sv *server) sendCheckpoints(p *peer, after uint64) {
 	if !answer.More {
 		frames = sv.revouchedFor(p)
 	}
-	sv.answer(p, append(frames, wire.Encode(answer)...))
+	sv.send(p, append(frames, wire.Encode(answer)...))
 }
 
 func (sv *server) servePages(p *peer, r *pageRequest) {
@@ -253,11 +251,11 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 		sv.send(p, sv.offerRoster(p.pinned))
 		sv.endTransfer(p)
 	case *wire.PullRun:
-		sv.answer(p, sv.wholeRun(p.pinned, m.First))
+		sv.send(p, sv.wholeRun(p.pinned, m.First))
 	case *wire.PullChanges:
-		sv.answer(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Checksums)}))
+		sv.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Checksums)}))
 	case *wire.PullPages:
-		sv.answer(p, wire.Encode(differingPages(table, m)))
+		sv.send(p, wire.Encode(differingPages(table, m)))
 	}
 }
 

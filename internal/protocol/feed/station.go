@@ -81,7 +81,6 @@ type peer struct {
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
 
-	upload
 	sharing
 	standby
 	claim
@@ -211,7 +210,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 		return 0, 0, false
 	}
 	_, owes := st.plan.Owes(p)
-	return link.Silence(), p.delivered, owes || p.aheadSince != 0 && st.Dragging() || p.offer != nil || st.env.Uptime() < p.servedUntil || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, owes || p.aheadSince != 0 && st.Dragging() || p.offer != nil || st.env.Uptime() < p.servedUntil || p.asked || p.serving || p.waiting != nil || p.Ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of

@@ -92,7 +92,17 @@ func TestAMachineWhoseLineCannotCarryTheLogStaysWithinAMinuteOfIt(t *testing.T) 
 	}
 }
 
-// A claimer says for ever that it is fetching one more denial.
+// A cheat answers nothing.
+type cheat struct {
+	env  node.Env
+	sent uint32
+}
+
+func (*cheat) Received(node.Link, wire.Message) {}
+
+func (*cheat) Closed(node.Link, error) {}
+
+// A claimer says for ever that it has one more denial.
 type claimer struct {
 	cheat
 	mark wire.SyncSummary
@@ -102,7 +112,7 @@ func (c *claimer) Opened(link node.Link) {
 	node.Send(link, &wire.Have{SyncSummary: c.mark})
 	node.Every(c.env, 200*time.Millisecond, 400*time.Millisecond, func() {
 		c.sent++
-		node.Send(link, &wire.Announcement{Stage: wire.AnnouncementFetching, Denial: trust.Hash{byte(c.sent), byte(c.sent >> 8)}})
+		node.Send(link, &wire.Announcement{Stage: wire.AnnouncementHeld, Denial: trust.Hash{byte(c.sent), byte(c.sent >> 8)}})
 	})
 }
 

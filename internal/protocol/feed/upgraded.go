@@ -39,8 +39,3 @@ func (st *station) Outdated(link node.Link) bool {
 	p := st.byLink[link]
 	return p != nil && st.outdated(p)
 }
-
-// takesChunks reports whether a peer is known to speak the messages of package fetch.
-func (st *station) takesChunks(p *peer) bool {
-	return p.upgraded || st.Sight().Settings().OldAgentsEnded
-}

@@ -100,8 +100,7 @@ func (m *Meetings) Call(callee Callee) *Call {
 }
 
 func (m *Meetings) soleWay() bool {
-	settings := m.cfg.Head().Settings()
-	return settings.OldAgentsEnded && len(settings.Relays) == 0
+	return len(m.cfg.Head().Settings().Relays) == 0
 }
 
 // Lead returns how much longer links should wait for the Call. A nil Call has none.

@@ -82,8 +82,8 @@ type Env interface {
 // node is at that address, and the caller should only try again later. Anyone on the path can claim it.
 var ErrBusy = errors.New("the other end has too many callers")
 
-// MaxProbe is the largest probe, in bytes, and MaxOldProbe the largest that an agent of 0.8.0 takes.
-const MaxProbe, MaxOldProbe = 1200, 320
+// MaxProbe is the largest probe, in bytes.
+const MaxProbe = 1200
 
 // MaxUrgent holds the largest denial.
 const MaxUrgent = 64 << 10

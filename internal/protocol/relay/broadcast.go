@@ -29,6 +29,9 @@ type broadcasts struct {
 	sent, refused *rate.Limiter
 }
 
+// maxShouted is the size in bytes of the largest denial that is shouted.
+const maxShouted = 320
+
 // A shout is the denials of one burst, which share a timer and datagrams.
 type shout struct {
 	denials []*trust.Denial
@@ -41,16 +44,8 @@ func (r *Relay) startBroadcasts() {
 	r.feed.WatchDenials(r.broadcasts.onNews)
 }
 
-// datagrams gives each denial its own while the network supports agents of 0.8.0, which read no others.
-func (s *broadcasts) datagrams(route wire.Route, denials ...*trust.Denial) (datagrams [][]byte) {
-	head, together := s.feed.State(), 1
-	if head.Settings().OldAgentsEnded {
-		together = wire.MaxBroadcast
-	}
-	for some := range slices.Chunk(denials, together) {
-		datagrams = append(datagrams, broadcast.Datagrams(head.Network, route, some)...)
-	}
-	return datagrams
+func (s *broadcasts) datagrams(route wire.Route, denials ...*trust.Denial) [][]byte {
+	return broadcast.Datagrams(s.feed.State().Network, route, denials)
 }
 
 func (s *broadcasts) onNews(d *trust.Denial) {
@@ -64,7 +59,7 @@ func (s *broadcasts) onNews(d *trust.Denial) {
 	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
 		return
 	}
-	if d.Kind == trust.DenyDisable || len(codec.Encode(&wire.Broadcast{Denials: []*trust.Denial{d}})) > node.MaxOldProbe || !s.sent.AllowN(s.clock(), 1) {
+	if d.Kind == trust.DenyDisable || len(codec.Encode(&wire.Broadcast{Denials: []*trust.Denial{d}})) > maxShouted || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
 	if s.latest == nil || s.env.Uptime() > s.latest.since+broadcastAfter/2 { // a later one must have time to go down the tree first

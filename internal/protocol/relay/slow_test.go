@@ -90,7 +90,7 @@ func TestFalseWordKeepsNoDepotFromItsHeads(t *testing.T) {
 	for name, claim := range map[string]func(node.Env) wire.Message{
 		"of a head": func(node.Env) wire.Message { return &wire.Coming{Height: 1000} },
 		"of denials": func(env node.Env) wire.Message {
-			return &wire.Announcement{Stage: wire.AnnouncementFetching, Denial: trust.Hash{byte(env.Rand().Uint32()), byte(env.Rand().Uint32())}}
+			return &wire.Announcement{Stage: wire.AnnouncementHeld, Denial: trust.Hash{byte(env.Rand().Uint32()), byte(env.Rand().Uint32())}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -54,7 +54,7 @@ type Guests struct{ Keys []trust.PublicKey }
 // Code implements codec.Value.
 func (m *Guests) Code(c *codec.Coder) { codec.List(c, &m.Keys, MaxGuests) }
 
-// Standby is from a replica. It lists the linked signers that the log has yet to name. Signers up to 0.9.0 skip it.
+// Standby is from a replica. It lists the linked signers that the log has yet to name.
 type Standby struct{ Guests }
 
 // Kind implements Message.

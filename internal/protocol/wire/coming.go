@@ -5,18 +5,15 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// Kind 204 ranks the downloads of agents of 0.8.0, and is skipped.
-
 func init() {
 	define[Coming](16)
 	define[Announcement](40)
-	define[Announced](2 << 20)
 }
 
-// Coming says that the blocks up to a height are large, and that the sender has them or is downloading them.
+// Coming says that the blocks up to a height are large, and that the sender has them.
 type Coming struct {
 	Height uint64
-	// Bytes is about their size, or zero if it has yet to get them.
+	// Bytes is about their size.
 	Bytes uint32
 }
 
@@ -38,15 +35,14 @@ type Announcement struct {
 // An AnnouncementStage says where the sender of a Announcement stands.
 type AnnouncementStage uint8
 
-// The sender has the denial, asks for it, or knows of a machine in its depot that is downloading it.
+// The stages.
 const (
-	AnnouncementHeld AnnouncementStage = iota
-	AnnouncementWanted
-	AnnouncementFetching
+	// AnnouncementHeld says that the sender has the denial.
+	AnnouncementHeld AnnouncementStage = 0
 	// AnnouncementTaken tells a signer that a denial of any size has come from it.
-	AnnouncementTaken
+	AnnouncementTaken AnnouncementStage = 3
 	// AnnouncementListWanted asks for the denial's Manifest.
-	AnnouncementListWanted
+	AnnouncementListWanted AnnouncementStage = 4
 )
 
 // Kind implements Message.
@@ -57,9 +53,3 @@ func (m *Announcement) Code(c *codec.Coder) {
 	m.Denial.Code(c)
 	codec.Uint(c, &m.Stage)
 }
-
-// Announced answers one that has asked for a denial by its name, even if that denial has since shut it out.
-type Announced struct{ Decree }
-
-// Kind implements Message.
-func (*Announced) Kind() Kind { return 37 }

@@ -25,7 +25,7 @@ func Deny(d *trust.Denial) Message {
 	}
 }
 
-// Released passes on an approved release. It has a kind of its own, which an agent of 0.8.0 skips.
+// Released passes on an approved release.
 // That agent would close a link that brought a release in a Decree.
 type Released struct {
 	trust.Release
@@ -44,7 +44,7 @@ func (m *Released) Code(c *codec.Coder) {
 // Denial returns the release as nodes hold it.
 func (m *Released) Denial() *trust.Denial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
 
-// Discarded shows that an approval in a denial was taken back. Nodes up to 0.9.0 skip it.
+// Discarded shows that an approval in a denial was taken back.
 type Discarded struct{ Discard trust.Update }
 
 // Kind implements Message.

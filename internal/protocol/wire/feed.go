@@ -73,7 +73,7 @@ const (
 	PullEither PullMode = iota
 	PullBlocks
 	PullCheckpoints
-	// PullChunks is PullEither, but large blocks are answered with their Manifest. Agents of 0.8.0 do not know it.
+	// PullChunks is PullEither, but large blocks are answered with their Manifest.
 	PullChunks
 )
 

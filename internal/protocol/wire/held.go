@@ -7,9 +7,8 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// Agents of 0.8.0 relay only the polls and reports that they can read, so a machine's unsealed revocations travel inside those.
+// A machine's unsealed revocations travel inside polls and reports.
 // A poll asks for them by the start of its nonce, and each comes back in the shape of a Report, signed for another purpose.
-// An agent of 0.8.0 answers with its usual report, whose signature the asker finds bad and passes over.
 const (
 	heldRequest = "held"
 	// MaxHeld is the most revocations that one machine names.

@@ -59,7 +59,7 @@ const (
 // MaxBroadcast is the most denials in one Broadcast.
 const MaxBroadcast = 16
 
-// A Broadcast is denials as a datagram. A shout has no count, so that an agent of 0.8.0 can read a shout of one.
+// A Broadcast is denials as a datagram. A shout has no count.
 type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte

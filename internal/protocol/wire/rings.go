@@ -2,7 +2,7 @@ package wire
 
 import "meshlock/internal/core/codec"
 
-// Messages between a machine and its parents, which keep a way open for rings. Agents of 0.9.0 skip them.
+// Messages between a machine and its parents, which keep a way open for rings.
 const (
 	kindRingReport Kind = 178 + iota
 	kindDepute

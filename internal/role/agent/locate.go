@@ -15,7 +15,7 @@ func (a *Agent) slotOf(host roster.Host) uint32 {
 		return own.Slot
 	}
 	if a.head == nil || !a.head.Settings().OldAgentsEnded {
-		return uint32(host - 1) // which an agent of 0.8.0 can be asked for
+		return uint32(host - 1) // until the roster has bindings, each machine has its slot's address
 	}
 	if slot, found := a.head.Locate(host); found {
 		return slot

@@ -230,8 +230,8 @@ func (w *want) planDetour() {
 // lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.
 func (w *want) lacksDirectUDP() bool {
 	a, p := w.agent, w.agent.peers.At(w.slot)
-	if p == nil { // an agent of 0.8.0 answers no call in datagrams, and takes no relayed one
-		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Settings().OldAgentsEnded && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+	if p == nil {
+		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 	}
 	return a.unheard(p) || lane.IsStandIn(p.Endpoint)
 }

@@ -81,9 +81,6 @@ func (r *Replica) sendReceipt(w waiter, height uint64) {
 	}
 	r.counts.Receipts++
 	w.conn.send(&wire.Receipt{Tag: w.tag})
-	if head := r.head(); w.tag&wire.Brief != 0 && head.Authority().HasRecords() && !head.Settings().OldAgentsEnded { // 0.8.0 may be unable to read the proof
-		w.conn.send(&wire.Saved{Tag: w.tag, Height: height})
-	}
 }
 
 func (r *Replica) proof(height uint64) wire.Frame {

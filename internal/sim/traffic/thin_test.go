@@ -95,7 +95,7 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		denials := float64(total(crossed["*wire.DenialPiece"])) / float64(targetBytes*len(slots))
 		blocks := float64(total(crossed["*wire.Piece"])) / float64(b.sealedSince(before))
 		t.Logf("%s: %.2f copies of the denial and %.2f of the block", name, denials, blocks)
-		if whole := larger(crossed["*wire.Announced"], 10_000) + larger(crossed["*wire.Blocks"], 100_000); whole > 0 || denials < 0.9 || denials > 1.1 || blocks < 0.9 || blocks > 2 {
+		if whole := larger(crossed["*wire.Decree"], 10_000) + larger(crossed["*wire.Blocks"], 100_000); whole > 0 || denials < 0.9 || denials > 1.1 || blocks < 0.9 || blocks > 2 {
 			t.Error("that is too many")
 		}
 	}
@@ -134,7 +134,7 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 			switch m.(type) {
 			case *wire.Announcement: // a signer's link to the first root would leave the others nothing to do
 				return !b.signers[from] || to != b.members[0].Node
-			case *wire.Announced:
+			case *wire.DenialPiece:
 				return from.Uplink != nil || b.signers[from]
 			case *wire.Blocks:
 				return to.Uplink == nil

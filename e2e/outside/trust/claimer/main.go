@@ -57,7 +57,7 @@ func main() {
 		node.Send(link, &wire.Lookup{Tag: 1, Slot: uint32(stolen.Number(os.Args[2]))})
 	})
 	for range time.Tick(700 * time.Millisecond) {
-		announcement := &wire.Announcement{Stage: wire.AnnouncementFetching}
+		announcement := &wire.Announcement{Stage: wire.AnnouncementHeld}
 		stolen.Must(rand.Read(announcement.Denial[:]))
 		h.Post(func() {
 			for link, mark := range c.marks {
