@@ -15,7 +15,7 @@ import (
 // The machines are admitted by 0.8.0, and one sleeps through the end of its support and the reuse of its peer's slot.
 // Every server then goes back to a disk from before the bindings, and one machine to a disk from before its rotation.
 func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.T) {
-	s := foundPrevious(t)
+	s := foundUpgradable(t, "0.8.0")
 	signer := s.Signers[0]
 	join := func(name string) *machine {
 		t.Helper()
@@ -39,7 +39,9 @@ func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.
 	s.run(sleeper.Node, "ping", "freed")
 	s.run(signer, "revoke", "--yes", "last")
 	settle()
-	s.upgradeServers(s.servers()...)
+	s.Stop()
+	s.Binary = harness.Binary
+	s.must(localnet.Each(s.servers(), func(node *localnet.Node) error { return node.Start() }))
 	s.awaitSwitch(s.servers()...)
 	for _, node := range s.servers() {
 		node.Kill()
@@ -47,11 +49,7 @@ func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.
 		s.must(node.Start())
 		s.must(node.AwaitReady(s.ctx))
 	}
-	for _, m := range []*machine{freed, web, sleeper, restored, last} {
-		m.Kill()
-	}
 	copyDisk(restored.Node)
-	s.Binary = harness.Binary
 	s.must(web.Start())
 	s.must(restored.Start())
 	s.must(restored.AwaitReady(s.ctx))

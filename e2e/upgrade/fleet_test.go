@@ -23,13 +23,13 @@ const pingEvery = 250 * time.Millisecond
 
 var depots = []string{"leeds", "york"}
 
-// A fleet is founded on 0.8.0. Its residents ping each other through their tunnels for as long as it lasts.
+// A fleet is founded on 0.9.1. Its residents ping each other through their tunnels for as long as it lasts.
 type fleet struct {
 	*site
 	residents []*machine
 	off       map[*machine]bool
 	guests    int
-	// tokens were issued by 0.8.0, until renewTokens replaces them.
+	// tokens were issued by 0.9.1, until renewTokens replaces them.
 	tokens map[tokenKey]control.Token
 
 	mu sync.Mutex

@@ -1,6 +1,6 @@
 // Package upgrade runs older releases of the binary before and beside this one.
 //
-// $V0_9 is the absolute path of 0.9.0, $PREVIOUS that of 0.8.0, $RELEASED that of 0.7.0, $OLD that of 0.6.0 and $OLDER that of 0.5.0.
+// $V0_9_1 is the absolute path of 0.9.1, $V0_9 that of 0.9.0, $PREVIOUS that of 0.8.0, $RELEASED that of 0.7.0, $OLD that of 0.6.0 and $OLDER that of 0.5.0.
 // A test skips if its release is not given. `.ci/releases` builds them all.
 package upgrade
 
@@ -33,7 +33,7 @@ const patience = 6 * time.Minute
 
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 
-var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS", "0.9.0": "V0_9"}
+var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS", "0.9.0": "V0_9", "0.9.1": "V0_9_1"}
 
 func release(t *testing.T, version string) string {
 	t.Helper()
@@ -158,16 +158,16 @@ func (s *site) awaitSwitch(servers ...*localnet.Node) {
 	}))
 }
 
-// foundUpgradable starts a network of 0.8.0, whose nodes markUpgraded can move to this release one by one.
+// foundUpgradable starts a network of an older release, whose nodes markUpgraded can move to this release one by one.
 func foundUpgradable(t *testing.T, version string) *site {
 	binary := filepath.Join(t.TempDir(), "meshlock")
-	script := fmt.Sprintf("#!/bin/sh\nPREVIOUS='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, version), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
+	script := fmt.Sprintf("#!/bin/sh\nV0_9_1='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, version), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
 	harness.Must(0, os.WriteFile(binary, []byte(script), 0o700))(t) //nolint:gosec // it is to be run
 	t.Parallel()
 	return found(t, binary, version)
 }
 
-func foundPrevious(t *testing.T) *site { return foundUpgradable(t, "0.8.0") }
+func foundPrevious(t *testing.T) *site { return foundUpgradable(t, "0.9.1") }
 
 // markUpgraded has a node run this release from its next start.
 func (s *site) markUpgraded(node *localnet.Node) {

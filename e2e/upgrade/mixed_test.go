@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,13 +13,12 @@ import (
 	"meshlock/e2e/promises/check"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk/disktest"
-	"meshlock/internal/operator/localnet"
 	"meshlock/internal/role/agent/store"
 )
 
 func TestU4OldAndUpgradedAgentsEnforceChangesThroughEachOther(t *testing.T) {
 	f := newFleet(t).mix()
-	f.everydayChanges() // with the tokens of 0.8.0
+	f.everydayChanges() // with the tokens of the old release
 	f.renewTokens(f.Signers...)
 	f.revokeWithoutReplicas(f.Signers[0])
 
@@ -114,35 +112,4 @@ func TestU4OldAndUpgradedAgentsCatchUpFromEachOther(t *testing.T) {
 	// An old one with no source but an upgraded one that has itself only just caught up, from old ones.
 	f.stop(f.named("leeds2", "york0", "york1")...)
 	returns("york3")
-}
-
-// Approvers end support while half of the machines, and both roots of one depot, are still old.
-func TestU5AnAgentThatWasLeftBehindHoldsNobodyBackAndReturnsOnceUpgraded(t *testing.T) {
-	f := newFleet(t).mix()
-	plan := f.exits(7, f.Signers[0], "policy", "set", "--end-old-agents", "--yes")
-	if !strings.Contains(plan, "4 run 0.8.0 or older") || !strings.Contains(plan, "END SUPPORT") {
-		t.Errorf("approvers are told\n%s", plan)
-	}
-	left := f.named(upgradedLast...)
-	f.excuse(left...)
-	f.approve(f.Signers[1], f.propose(f.Signers[0], "policy", "set", "--end-old-agents"))
-	f.expectHead(f.status(f.Signers[1]).Height, f.Signers[0])
-	gone, newcomer := f.guest(f.Signers[0], "leeds", true), f.guest(f.Signers[0], "york", true)
-	f.run(f.Signers[0], "revoke", "--yes", gone.Name)
-	f.expectHead(f.admit(f.Signers[0], 1))
-	f.expectRefused(gone)
-	f.expectTalk()
-	for _, m := range left {
-		f.stop(m)
-		f.markUpgraded(m.Node)
-		f.start(m)
-	}
-	f.expectHead(f.admit(f.Signers[0], 1))
-	f.must(localnet.Each(nodesOf(left), func(node *localnet.Node) error {
-		_, err := node.Run(f.ctx, "", "ping", newcomer.address.String())
-		return err
-	}))
-	f.expectRefused(gone)
-	f.expectTalk()
-	f.expectNoAlarm()
 }

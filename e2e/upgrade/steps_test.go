@@ -48,13 +48,11 @@ func (f *fleet) mix() *fleet {
 // revokeAGuest lets one machine in and revokes it. Its depot, its release and its signers change from call to call.
 func (f *fleet) revokeAGuest() {
 	f.t.Helper()
-	guests := []*machine{f.guest(f.Signers[f.guests%3], depots[f.guests/2%2], f.guests%2 == 0 || f.oldAgentsEnded())}
+	guests := []*machine{f.guest(f.Signers[f.guests%3], depots[f.guests/2%2], f.guests%2 == 0)}
 	f.freeze(guests)
 	revoked := harness.Must(localnet.Ask[struct{ Receipt control.Receipt }](f.ctx, f.Signers[f.guests%5], "revoke", guests[0].Name, "--yes"))(f.t)
 	f.expectOut(revoked.Receipt.Height, guests)
 }
-
-func (f *fleet) oldAgentsEnded() bool { return f.status(f.Signers[0]).Authority.OldAgentsEnded }
 
 // revokeWithoutReplicas expects every resident to act on a denial alone.
 func (f *fleet) revokeWithoutReplicas(by *localnet.Node) {

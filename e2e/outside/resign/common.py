@@ -5,10 +5,6 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."
 from outage import *
 
 
-def previous():
-    return need(os.environ.get("V0_9"), "V0_9 must name a binary of 0.9.0")
-
-
 def image(net):
     """Keeps the servers' own files as the image, so that nothing shows the way back. Copies go on, for which every machine must be on."""
     net.stop(*SERVERS)

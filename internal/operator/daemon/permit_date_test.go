@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv/kvtest"

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAPermitWithNoLifetimeIsRefused(t *testing.T) {
-	if _, err := new(permitDesk).add(t.Context(), control.NewPermit{}); !control.Is(err, control.Invalid) {
+	if _, err := new(permitDesk).create(t.Context(), control.NewPermit{}); !control.Is(err, control.Invalid) {
 		t.Errorf("it gives %v", err)
 	}
 }
