@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"meshlock/internal/lab"
 )
 
 // errBroken ends a run or a check whose summary has already said what is wrong.
@@ -28,7 +30,7 @@ func main() {
 		Use:   "meshlab",
 		Short: "Run a meshlock fleet through a scenario, and check its promises",
 		Long: "Meshlab builds a fleet, loads it, injects a scenario's faults, records what happened and checks the record.\n" +
-			"It exits with 0 if every promise held, 1 if one did not, and 2 if it could not run.",
+			"It exits with 0 if every promise held, 1 if one did not or a process was stuck, and 2 if it could not run.",
 		SilenceUsage: true, SilenceErrors: true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
@@ -37,7 +39,7 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "meshlab:", err)
-		if errors.Is(err, errBroken) {
+		if errors.Is(err, errBroken) || errors.Is(err, lab.ErrStuck) {
 			os.Exit(exitBroken)
 		}
 		os.Exit(exitError)

@@ -179,13 +179,7 @@ func TestARunAcrossHosts(t *testing.T) {
 func TestNoChildOutlivesAKilledConductor(t *testing.T) {
 	out := t.TempDir()
 	command := meshlab(t, "run", "testdata/small.json", "--out", out)
-	progress, err := command.StderrPipe()
-	if err = errors.Join(err, command.Start()); err != nil {
-		t.Fatal(err)
-	}
-	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasSuffix(lines.Text(), "  ready"); {
-		t.Log(lines.Text())
-	}
+	startUntilReady(t, command)
 	const conductorServersAndWorker = 1 + 3 + 4 + 1
 	if running := processesOf(out); len(running) != conductorServersAndWorker {
 		t.Errorf("want %d processes, got %q", conductorServersAndWorker, running)
@@ -199,12 +193,26 @@ func TestNoChildOutlivesAKilledConductor(t *testing.T) {
 	}
 }
 
-// processesOf lists the command lines that name a run's directory.
-func processesOf(dir string) (found []string) {
+// startUntilReady starts a run, and returns the rest of its progress once the fleet is set up.
+func startUntilReady(t *testing.T, run *exec.Cmd) *bufio.Scanner {
+	progress, err := run.StderrPipe()
+	if err = errors.Join(err, run.Start()); err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(progress)
+	for lines.Scan() && !strings.HasSuffix(lines.Text(), "  ready") {
+		t.Log(lines.Text())
+	}
+	return lines
+}
+
+// processesOf returns the command lines that name a run's directory, by their process IDs.
+func processesOf(dir string) map[string]string {
+	found := map[string]string{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range paths {
 		if line, _ := os.ReadFile(path); bytes.Contains(line, []byte(dir)) {
-			found = append(found, strings.ReplaceAll(string(line), "\x00", " "))
+			found[filepath.Base(filepath.Dir(path))] = strings.ReplaceAll(string(line), "\x00", " ")
 		}
 	}
 	return found
@@ -217,6 +225,7 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 		"no such file":    {"run", "testdata/missing.json", "--out", out},
 		`--disk is "ssd"`: {"run", "testdata/small.json", "--out", out, "--disk", "ssd"},
 		`"--memory" flag`: {"run", "testdata/small.json", "--out", out, "--memory", "-1"},
+		"at least 15s":    {"run", "testdata/small.json", "--out", out, "--patience", "1s"},
 		"[listen]":        {"run", "testdata/small.json", "--out", out, "--hosts", "3"},
 		"line 1 of":       {"run", "testdata/small.json", "--out", out, "--hosts", "3", "--listen", "127.0.0.1:0", "--late-hosts", "testdata/small.json"},
 		`--role is "cat"`: {"host", "--conductor", "127.0.0.1:1", "--address", "127.0.0.1", "--role", "cat", "--dir", out},

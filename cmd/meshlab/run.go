@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&options.Verbose, "verbose", false, "keep all that the machines log, and not only their warnings")
 	flags.StringVar(&options.Cache, "cache", "", "keep generated histories in `DIR` (default: the user's cache directory)")
 	flags.StringVar(&options.Meshlock, "meshlock", "", "run this `PROGRAM` as the replicas and signers (default: the meshlock beside meshlab)")
+	flags.DurationVar(&options.Patience, "patience", 2*time.Minute, "profile a worker or a host that does not answer for this long, and fail the run")
 	flags.IntVar(&options.Hosts, "hosts", 0, "run on the `N` hosts that dial --listen, and not on this one")
 	flags.StringVar(&options.Listen, "listen", "", "wait for the hosts at `HOST:PORT`")
 	flags.StringVar(&late, "late-hosts", "", "also run on the hosts of machines in `FILE` (an address and its cores on each line), which may start once the servers are ready")
@@ -55,6 +57,8 @@ func run(command *cobra.Command, path, late string, options lab.Options) (err er
 	switch {
 	case options.Disk != "" && options.Disk != scenario.RealDisk && options.Disk != scenario.MemoryDisk:
 		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, scenario.RealDisk, scenario.MemoryDisk)
+	case options.Patience < lab.LeastPatience:
+		return fmt.Errorf("--patience must be at least %v", lab.LeastPatience)
 	case options.Hosts < 1 && options.Listen != "":
 		return errors.New("--hosts must be at least 1")
 	case options.Hosts < 1 && late != "":

@@ -65,12 +65,7 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 	if err := c.connectFleet(ctx); err != nil {
 		return err
 	}
-	stop, err := c.startWitnesses()
-	defer stop()
-	if err != nil {
-		return err
-	}
-	return c.awaitServers(ctx) // signers that start together wait for machines
+	return c.withWitnesses(func() error { return c.awaitServers(ctx) }) // signers that start together wait for machines
 }
 
 func (c *conductor) openHistory(ctx context.Context) (err error) {

@@ -8,6 +8,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type Options struct {
 	Listen string
 	// Late lists more hosts, which hold machines.
 	Late LateHosts
+	// Patience is how long a worker or a host may take to answer, once the fleet is set up.
+	Patience time.Duration
 	// Progress gets a line for each stage and event.
 	Progress io.Writer
 }
@@ -64,7 +67,7 @@ type conductor struct {
 	scenario *scenario.Scenario
 	clock    *remote.Clock
 	record   *record.Writer
-	abort    context.CancelCauseFunc
+	end      ending
 	began    record.Time
 
 	hosts, workers []*remote.Peer
@@ -96,14 +99,14 @@ type saved struct {
 }
 
 // Run runs a scenario and writes its record. An error means that the lab could
-// not do that; whether the promises held is for package check to say.
+// not do that, or is ErrStuck; whether the promises held is for package check to say.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) error {
 	c := &conductor{options: options, scenario: s, clock: remote.NewClock()}
 	c.began = c.clock.Now()
 	if err := c.openRecord(); err != nil {
 		return err
 	}
-	ctx, c.abort = context.WithCancelCause(ctx)
+	ctx, c.end.cancel = context.WithCancelCause(ctx)
 	stage, err := c.openStage(ctx)
 	if err == nil {
 		err = c.conduct(ctx, stage)
@@ -111,9 +114,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) error {
 	if cause := context.Cause(ctx); err != nil && cause != nil {
 		err = cause // the rest followed from it
 	}
-	c.abort(nil)
-	c.pending.Wait()
-	stage.close()
+	c.end.abort(nil)
+	err = errors.Join(cmp.Or(c.end.findings(), err), c.bounded("its work and its children to end", func() {
+		c.pending.Wait()
+		stage.close()
+	}))
 	if err == nil && options.Hosts > 0 {
 		c.logf("the hosts are free to go: the check needs only this one")
 	}
@@ -135,14 +140,17 @@ func (c *conductor) openRecord() (err error) {
 }
 
 func (c *conductor) conduct(ctx context.Context, stage *stage) error {
-	if err := c.build(ctx, stage); err != nil {
+	settingUp := remote.WithLimit(ctx, setUpPatience*c.options.Patience)
+	if err := c.build(settingUp, stage); err != nil {
 		return err
 	}
-	if err := c.begin(ctx); err != nil {
+	if err := c.begin(settingUp); err != nil {
 		return err
 	}
 	working, callOff := context.WithCancel(ctx)
 	defer callOff()
+	c.pingAll(working)
+	ctx = remote.WithLimit(ctx, c.options.Patience)
 	c.launch(working, func() error { c.exchangeLoad(working); return nil })
 	c.play(working)
 	if err := c.settle(ctx); err != nil {
@@ -159,7 +167,9 @@ func (c *conductor) conduct(ctx context.Context, stage *stage) error {
 		CPUSeconds: usage.CPU.Seconds(), MaxRSSMB: float64(usage.PeakRSS) / megabyte,
 		SentMB: float64(usage.SentBytes) / megabyte, MaxConnections: usage.Connections,
 	}
-	c.pending.Wait()
+	if err := c.bounded("the load to be called off", c.pending.Wait); err != nil {
+		return err
+	}
 	if err := c.wrapUp(ctx); err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c *conductor) play(ctx context.Context) {
 func (c *conductor) launch(ctx context.Context, work func() error) {
 	c.pending.Go(func() {
 		if err := work(); err != nil && ctx.Err() == nil {
-			c.abort(err)
+			c.end.abort(err)
 		}
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"meshlock/internal/lab/servers"
 )
 
-// gatherTimeout is how long the conductor waits for the next process to dial it.
+// gatherTimeout is how long the conductor waits for the next host to dial it.
 const gatherTimeout = 30 * time.Minute
 
 var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -47,7 +47,7 @@ func (c *conductor) openStage(ctx context.Context) (s *stage, err error) {
 	go remote.Accept(ctx, s.listener, s.arrivals)
 	if c.options.Hosts == 0 {
 		s.localHost.Go(func() {
-			c.abort(servers.Run(ctx, servers.Config{
+			c.end.abort(servers.Run(ctx, servers.Config{
 				Conductor: s.listener.Addr().String(), Role: remote.RoleAll, Address: localhost,
 				Dir: c.options.Out, Meshlock: c.options.Meshlock, Meshlab: c.options.Meshlab, Gauges: c.options.Gauges,
 			}))
@@ -66,20 +66,24 @@ func (s *stage) close() {
 	}
 }
 
-// gather waits for count hosts or workers. From then on, losing one ends the run.
+// gather waits for count hosts or workers. From then on, one that is lost or stuck ends the run.
 func (c *conductor) gather(ctx context.Context, s *stage, count int, workers bool) (peers []*remote.Peer, err error) {
+	timeout := gatherTimeout
+	if workers {
+		timeout = setUpPatience * c.options.Patience
+	}
 	for len(peers) < count {
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
-		case <-time.After(gatherTimeout):
-			return nil, fmt.Errorf("a process that was expected did not reach %s in %v", s.listener.Addr(), gatherTimeout)
+		case <-time.After(timeout):
+			return nil, fmt.Errorf("a process that was expected did not reach %s in %v", s.listener.Addr(), timeout)
 		case p := <-s.arrivals:
 			if (p.Role == remote.RoleWorker) != workers {
 				return nil, fmt.Errorf("%s was not expected: more hosts were started than the conductor was told", p)
 			}
 			peers = append(peers, p)
-			go func() { c.abort(fmt.Errorf("lost %w", p.Wait(ctx))) }()
+			go c.watch(ctx, p)
 		}
 	}
 	return peers, nil

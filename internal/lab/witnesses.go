@@ -15,9 +15,9 @@ import (
 // witnessDepots is the most depots that signers wait for after they have started together.
 const witnessDepots = 3
 
-// startWitnesses is for a fleet in which too few depots have a machine that starts at the head. The servers
-// were running before the others fell behind, so a few of those are agents at the head until the set-up ends.
-func (c *conductor) startWitnesses() (stop func(), err error) {
+// withWitnesses is for a fleet in which too few depots have a machine that starts at the head. The servers
+// were running before the others fell behind, so a few of those are agents at the head while f runs.
+func (c *conductor) withWitnesses(f func() error) (err error) {
 	var hosts []*host.Host
 	heard := map[int]bool{}
 	for _, m := range c.fleet.members(func(m *machine) bool { return m.behind == 0 }) {
@@ -31,11 +31,14 @@ func (c *conductor) startWitnesses() (stop func(), err error) {
 			}
 		}
 	}
-	return func() {
+	if err == nil {
+		err = f()
+	}
+	return errors.Join(err, c.bounded("the witnesses to stop", func() {
 		for _, h := range hosts {
 			h.Stop()
 		}
-	}, err
+	}))
 }
 
 func (c *conductor) startWitness(m *history.Machine) (*host.Host, error) {
@@ -48,10 +51,14 @@ func (c *conductor) startWitness(m *history.Machine) (*host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	stopped := h.Do(func() {
-		_, err = agent.Start(h, agent.Config{Disk: d, Tunnel: noTunnel{}, Address: m.Credential.Address, Direct: true})
-	})
-	return h, errors.Join(err, stopped)
+	var refused, stopped error
+	start := func() {
+		_, refused = agent.Start(h, agent.Config{Disk: d, Tunnel: noTunnel{}, Address: m.Credential.Address, Direct: true})
+	}
+	if err := c.bounded("a witness to start", func() { stopped = h.Do(start) }); err != nil {
+		return nil, err
+	}
+	return h, errors.Join(refused, stopped)
 }
 
 // noTunnel carries nothing.

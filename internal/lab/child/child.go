@@ -145,6 +145,12 @@ func (p *Process) Kill() {
 	<-p.ended
 }
 
+// Quit has a Go program print its stacks and exit, and waits for that.
+func (p *Process) Quit() {
+	_ = p.cmd.Process.Signal(syscall.SIGQUIT)
+	<-p.ended
+}
+
 // Freeze stops the child with its sockets open, and waits until it stands still.
 func (p *Process) Freeze() {
 	_ = p.cmd.Process.Signal(syscall.SIGSTOP)
@@ -173,11 +179,16 @@ func (p *Process) Usage() Usage {
 	if stat := p.stat(); len(stat) > 12 {
 		usage.CPU = time.Duration(number(stat[11])+number(stat[12])) * tick
 	}
-	status, _ := os.ReadFile(p.path("status"))
-	if _, rest, found := bytes.Cut(status, []byte("VmHWM:")); found {
+	if _, rest, found := bytes.Cut(p.Status(), []byte("VmHWM:")); found {
 		usage.PeakRSS = number(bytes.Fields(rest)[0]) << 10
 	}
 	return usage
+}
+
+// Status returns /proc/PID/status. It is empty once the child has ended.
+func (p *Process) Status() []byte {
+	status, _ := os.ReadFile(p.path("status"))
+	return status
 }
 
 // stat returns the fields of /proc/PID/stat from the state on.

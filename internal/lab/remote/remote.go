@@ -48,11 +48,13 @@ type Order[Args, Result any] string
 // Call gives the order and waits for its result.
 func (o Order[Args, Result]) Call(ctx context.Context, p *Peer, args Args) (Result, error) {
 	var result, nothing Result
-	call := p.client.Go(string(o), args, &result, make(chan *rpc.Call, 1))
+	defer p.timeOrder(ctx, string(o))()
+	done := make(chan *rpc.Call, 1)
+	go p.client.Go(string(o), args, &result, done) // it blocks once a peer that does not read has filled the socket
 	select {
 	case <-ctx.Done():
-		return nothing, context.Cause(ctx)
-	case <-call.Done:
+		return nothing, fmt.Errorf("%s: %w", p, context.Cause(ctx))
+	case call := <-done:
 		if call.Error != nil {
 			return nothing, fmt.Errorf("%s: %w", p, call.Error)
 		}
@@ -69,7 +71,8 @@ func (o Order[Args, Result]) Do(ctx context.Context, p *Peer, args Args) error {
 // A Peer is the conductor's end of a connection.
 type Peer struct {
 	Hello
-	client *rpc.Client
+	client  *rpc.Client
+	overdue chan error
 }
 
 func (p *Peer) String() string {
@@ -97,7 +100,7 @@ func Accept(ctx context.Context, listener net.Listener, peers chan<- *Peer) {
 			return
 		}
 		go func() {
-			p := &Peer{client: rpc.NewClient(conn)}
+			p := &Peer{client: rpc.NewClient(conn), overdue: make(chan error, 1)}
 			context.AfterFunc(ctx, p.Close)
 			greeting, cancel := context.WithTimeout(ctx, greetTimeout)
 			defer cancel()
@@ -116,7 +119,7 @@ func Accept(ctx context.Context, listener net.Listener, peers chan<- *Peer) {
 }
 
 // Wait returns once the process has failed or gone, with the reason.
-func (p *Peer) Wait(ctx context.Context) error { return wait.Do(ctx, p, None{}) }
+func (p *Peer) Wait(ctx context.Context) error { return wait.Do(WithLimit(ctx, 0), p, None{}) }
 
 // A Session is a process's end of its connection to the conductor.
 type Session struct {

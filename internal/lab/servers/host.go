@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"sync"
 
 	"meshlock/internal/lab/child"
@@ -44,7 +43,10 @@ func Run(ctx context.Context, config Config) error {
 	if !config.Address.IsLoopback() || config.Role != remote.RoleAll { // a run on one host has a lane instead
 		hello.Taken = layout.TakenPorts(config.Address)
 	}
-	h := &Host{config: config, session: remote.NewSession(ctx, hello, config.Dir), servers: map[ID]*server{}, liars: map[int]*liar.Liar{}}
+	h := &Host{
+		config: config, session: remote.NewSession(ctx, hello, config.Dir),
+		servers: map[ID]*server{}, workers: map[WorkerSpec]*workerProcess{}, liars: map[int]*liar.Liar{},
+	}
 	err := h.session.Serve(config.Conductor, "Host", h)
 	h.children.Wait()
 	return errors.Join(err, os.RemoveAll(data))
@@ -58,6 +60,7 @@ type Host struct {
 
 	mu      sync.Mutex
 	servers map[ID]*server
+	workers map[WorkerSpec]*workerProcess
 	liars   map[int]*liar.Liar // by event
 }
 
@@ -67,7 +70,7 @@ func (h *Host) spawn(name string, spec child.Spec, expected func(*child.Process)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	spec.Log = filepath.Join(h.config.Dir, LogsFolder, name+".log")
+	spec.Log = h.logOf(name)
 	process, err := h.start(name, spec)
 	if err != nil {
 		return nil, err
@@ -85,16 +88,7 @@ func (h *Host) spawn(name string, spec child.Spec, expected func(*child.Process)
 	return process, nil
 }
 
-// StartWorker answers the order of that name.
-func (h *Host) StartWorker(spec WorkerSpec, _ *remote.None) error {
-	args := []string{
-		"worker", "--conductor", h.config.Conductor, "--address", h.config.Address.String(),
-		"--dir", h.config.Dir, "--number", strconv.Itoa(spec.Number),
-	}
-	_, err := h.spawn(fmt.Sprintf("worker-%d", spec.Number), child.Spec{Path: h.config.Meshlab, Args: args, OneCPU: true},
-		func(p *child.Process) bool { return p.Succeeded() })
-	return err
-}
+func (h *Host) logOf(name string) string { return filepath.Join(h.config.Dir, LogsFolder, name+".log") }
 
 // Install answers the order of that name.
 func (h *Host) Install(spec Spec, _ *remote.None) error {

@@ -33,6 +33,10 @@ func (id ID) String() string { return fmt.Sprintf("%s-%d", id.Role, id.Index) }
 const (
 	// StartWorker starts a process of machines, which then dials the conductor.
 	StartWorker = remote.Order[WorkerSpec, remote.None]("Host.StartWorker")
+	// RouseWorker returns the kernel's account of a worker, and continues it if it was stopped.
+	RouseWorker = remote.Order[WorkerSpec, []byte]("Host.RouseWorker")
+	// QuitWorker ends a worker, and returns its log. Go's runtime adds the stacks, even if no goroutine gets to run.
+	QuitWorker = remote.Order[WorkerSpec, []byte]("Host.QuitWorker")
 	// Install sets a server up on a copy of the host's LedgerFolder, and starts it.
 	Install = remote.Order[Spec, remote.None]("Host.Install")
 	// Strike begins a fault, and Spare ends it. Faults on one server add up.
@@ -52,6 +56,9 @@ const (
 
 // WorkerSpec describes a worker process.
 type WorkerSpec struct{ Number int }
+
+// Name is that of the worker's files.
+func (w WorkerSpec) Name() string { return fmt.Sprintf("worker-%d", w.Number) }
 
 // Spec describes a server.
 type Spec struct {
