@@ -11,7 +11,6 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/history"
-	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
@@ -227,7 +226,8 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 	return eachAtMost(256, c.workers, func(w *remote.Peer) error {
 		place := c.layout.Workers[w.Worker]
 		setup, batches := common, map[scenario.Behind][]worker.Member{}
-		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}
+		setup.Busy, setup.Shares = place.Busy, map[int]float64{}
+		setup.Processors, setup.ReservedCores = c.layout.Processors(place)
 		heap := c.heapOfMachine(len(snapshots[0]))
 		setup.HeapBytes, setup.HostHeapBytes = (place.End-place.First)*heap, c.layout.MachinesOn(place.Host)*heap
 		if !c.setup.SharedPages {
@@ -275,19 +275,6 @@ func (c *conductor) workerSetup() worker.Setup {
 		}
 	}
 	return setup
-}
-
-// processorsOf gives a worker half as much again as its share of its host, so that one with
-// more to do can use the time that another leaves.
-func (c *conductor) processorsOf(place layout.Worker) int {
-	neighbours := 0
-	for _, other := range c.layout.Workers {
-		if other.Host == place.Host {
-			neighbours++
-		}
-	}
-	cores := c.hosts[place.Host].Cores
-	return min(cores, max(1, 3*cores/neighbours/2))
 }
 
 // heapOfMachine is a generous guess, from the size of a head.

@@ -44,7 +44,10 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		depots[id] = everyDepot[index]
 	}
 	c.fleet = newFleet(s, depots)
-	placed := layout.Fleet{Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds)}
+	placed := layout.Fleet{
+		Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds),
+		DataCentre: s.Fleet.DataCentre, Relays: s.Fleet.TrafficRelays,
+	}
 	for id := range placed.Contacts {
 		if s.Network != nil && len(s.Lag) > 0 {
 			placed.Contacts[id] += congestedSockets

@@ -78,26 +78,30 @@ func (p *Process) startOnOneCPU() error {
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		return err
 	}
-	if err := unix.SchedSetaffinity(0, firstOf(&all)); err != nil {
+	if err := unix.SchedSetaffinity(0, firstOf(&all, 1)); err != nil {
 		return err
 	}
 	defer func() { _ = unix.SchedSetaffinity(0, &all) }()
 	return p.cmd.Start()
 }
 
-func firstOf(set *unix.CPUSet) *unix.CPUSet {
-	var one unix.CPUSet
-	for cpu := 0; one.Count() == 0; cpu++ {
+// firstOf returns so many of the processors, and at least one.
+func firstOf(set *unix.CPUSet, count int) *unix.CPUSet {
+	var first unix.CPUSet
+	for cpu := 0; first.Count() < max(1, count); cpu++ {
 		if set.IsSet(cpu) {
-			one.Set(cpu)
+			first.Set(cpu)
 		}
 	}
-	return &one
+	return &first
 }
 
 // Spread lets every thread of this process run wherever its parent may, at a
 // priority that is lower by nice. The parent must not be starting a child.
-func Spread(nice int) error {
+func Spread(nice int) error { return SpreadLeaving(0, nice) }
+
+// SpreadLeaving is Spread, but keeps off the last few of those processors.
+func SpreadLeaving(reserved, nice int) error {
 	inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	if err != nil {
 		return err
@@ -107,6 +111,7 @@ func Spread(nice int) error {
 	if err := unix.SchedGetaffinity(os.Getppid(), &all); err != nil {
 		return err
 	}
+	allowed := firstOf(&all, all.Count()-reserved)
 	for range 2 { // the second pass covers a thread born during the first
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
@@ -114,7 +119,7 @@ func Spread(nice int) error {
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(id, &all) // it may have ended
+			_ = unix.SchedSetaffinity(id, allowed) // it may have ended
 			_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice)
 		}
 	}

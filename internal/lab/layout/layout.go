@@ -7,13 +7,10 @@
 package layout
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
-	"sort"
 
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
@@ -53,9 +50,6 @@ type Replica struct {
 	Address netip.AddrPort
 }
 
-// Worker is the place of one process, which holds the fleet's machines from First to before End.
-type Worker struct{ Host, First, End int }
-
 // Fleet is what has to be placed.
 type Fleet struct {
 	// Depots holds each machine's depot, in ascending order.
@@ -65,6 +59,8 @@ type Fleet struct {
 	// Newcomers is about how many more machines will start during the run.
 	Newcomers int
 	Signers   int
+	// DataCentre and Relays count the last machines, in that order. The whole fleet calls on them.
+	DataCentre, Relays int
 }
 
 // New places a fleet. With a lane there is one host, and each node gets a
@@ -95,7 +91,7 @@ func New(hosts []remote.Hello, lane *Lane, fleet Fleet) (*Layout, error) {
 	for i := range fleet.Signers {
 		l.Signers = append(l.Signers, signers[i%len(signers)])
 	}
-	l.divide(machines, fleet)
+	l.placeMachines(machines, fleet)
 	return l, nil
 }
 
@@ -108,66 +104,6 @@ func (l *Layout) withRole(roles ...remote.Role) (hosts []int) {
 		}
 	}
 	return hosts
-}
-
-// divide shares the machines among hosts by their cores, and each host's among its workers by their sockets.
-func (l *Layout) divide(hosts []int, fleet Fleet) {
-	machines, allCores := len(fleet.Depots), 0
-	for _, host := range hosts {
-		allCores += l.hosts[host].Cores
-	}
-	sockets := make([]float64, machines+1) // of the machines before each
-	for id := range machines {
-		if sockets[id+1] = sockets[id] + socketsPerMachine; fleet.Contacts != nil {
-			sockets[id+1] += fleet.Contacts[id]
-		}
-	}
-	first, cores := 0, 0
-	for _, host := range hosts {
-		from := machines * cores / allCores
-		cores += l.hosts[host].Cores
-		to := machines * cores / allCores
-		share, load := to-from, sockets[to]-sockets[from]
-		size := min(1, float64(cmp.Or(l.hosts[host].Files, usualFiles))/usualFiles)
-		// Newcomers count in whole workers' worth, so a few do not change the layout.
-		workers := int(math.Ceil(load/(size*socketsPerWorker))) + int(float64(fleet.Newcomers*share/machines)/(size*machinesPerWorker))
-		for first < to && workers > 0 {
-			end := nextCut(fleet.Depots, sockets, first, to, workers, size*mostSockets)
-			l.Workers = append(l.Workers, Worker{host, first, end})
-			first, workers = end, max(workers-1, int(math.Ceil((sockets[max(end, to)]-sockets[end])/(size*mostSockets))))
-		}
-	}
-}
-
-// mostSockets is how far a worker may go over its share to keep a depot whole.
-const mostSockets = socketsPerWorker * 17 / 16
-
-// nextCut ends the first of so many workers, which share the machines from first to before to.
-// A machine that is too busy for any worker gets one to itself.
-func nextCut(depots []int, sockets []float64, first, to, workers int, most float64) int {
-	within := func(limit float64) int { // the furthest end, give or take the rounding
-		return max(first+1, sort.SearchFloat64s(sockets, sockets[first]+limit+0.5)-1)
-	}
-	cut := min(within((sockets[to]-sockets[first])/float64(workers)), to)
-	if edge := nearDepotEdge(depots, cut, (cut-first)/16); edge <= within(most) && (workers > 1 || edge >= cut) {
-		return edge
-	}
-	return cut
-}
-
-// nearDepotEdge moves a cut by at most slack, if that keeps a depot whole.
-func nearDepotEdge(depots []int, cut, slack int) int {
-	if cut == len(depots) {
-		return cut
-	}
-	before, after := sort.SearchInts(depots, depots[cut]), sort.SearchInts(depots, depots[cut]+1)
-	switch {
-	case cut-before <= min(slack, after-cut):
-		return before
-	case after-cut <= slack:
-		return after
-	}
-	return cut
 }
 
 // Allocate returns a fresh address on a host. The port after it is free too.
@@ -212,14 +148,4 @@ func (l *Layout) Replace(host int, actual remote.Hello) (port uint16, clash bool
 // Second returns the other port that comes with an allocated address.
 func Second(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
-}
-
-// MachinesOn returns how many of the fleet's machines a host holds.
-func (l *Layout) MachinesOn(host int) (count int) {
-	for _, w := range l.Workers {
-		if w.Host == host {
-			count += w.End - w.First
-		}
-	}
-	return count
 }

@@ -141,3 +141,47 @@ func TestNoWorkerGetsMoreSocketsThanItCanHold(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyMachinesAreSpreadOverTheHostsInProcessesOfTheirOwn(t *testing.T) {
+	const dataCentre, relays = 300, 6
+	fleet := Fleet{Signers: 12, DataCentre: dataCentre, Relays: relays}
+	for site, size := range (scenario.Fleet{Machines: 40000, Depots: 300, DepotSkew: 0.6, DataCentre: dataCentre, TrafficRelays: relays}).SiteSizes() {
+		fleet.Depots = append(fleet.Depots, slices.Repeat([]int{site}, size)...)
+	}
+	firstRelay := len(fleet.Depots) - relays
+	for name, c := range map[string]struct {
+		hosts                            []remote.Hello
+		mostTogether, relayHosts, leaves int
+	}{
+		"20 hosts":     {hostsOf(20, remote.RoleMachines, 8, hostsOf(1, remote.RoleServers, 8, nil)), dataCentre / 20, relays, 1},
+		"one host":     {hostsOf(1, remote.RoleAll, 32, nil), dataCentre / 4, 1, 4},
+		"a small host": {hostsOf(1, remote.RoleAll, 4, nil), dataCentre, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, err := New(c.hosts, nil, fleet)
+			if err != nil {
+				t.Fatal(err)
+			}
+			next, relayHosts := 0, map[int]bool{}
+			for _, w := range l.Workers {
+				processors, reserved := l.Processors(w)
+				size, fits := w.End-w.First, false
+				switch {
+				case w.End > firstRelay:
+					fits, relayHosts[w.Host] = w.Busy && size == 1 && reserved == 0, true
+				case w.End > firstRelay-dataCentre:
+					fits = w.Busy && w.First >= firstRelay-dataCentre && size <= c.mostTogether && reserved == 0
+				default:
+					fits = !w.Busy && reserved == c.leaves
+				}
+				if !fits || w.First != next || processors < 1 {
+					t.Fatalf("after machine %d comes worker %+v, with %d processors, leaving %d cores", next, w, processors, reserved)
+				}
+				next = w.End
+			}
+			if next != len(fleet.Depots) || len(relayHosts) != c.relayHosts {
+				t.Errorf("%d machines were placed, with the relays on %d hosts", next, len(relayHosts))
+			}
+		})
+	}
+}

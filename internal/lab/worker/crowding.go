@@ -12,7 +12,7 @@ import (
 const (
 	// spareProcessors take no turns, and so are free for sockets and timers.
 	spareProcessors = 2
-	// workerNice lets replicas and signers on the same host go first.
+	// workerNice lets replicas, signers and busy workers on the same host go first.
 	workerNice = 5
 	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
 	turnsPerProcessor = 4

@@ -67,6 +67,9 @@ type Setup struct {
 	Genesis []byte
 	// Processors is the worker's share of its host.
 	Processors int
+	// Busy is set for a worker whose machines would be large servers. Other workers keep off the host's last ReservedCores.
+	Busy          bool
+	ReservedCores int
 	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
 	HeapBytes, HostHeapBytes int
 	// HostHeapCap, if set, is the most bytes that the heaps of the host's workers may fill together.

@@ -86,13 +86,18 @@ type Worker struct {
 func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	// WireGuard starts three goroutines a device for each processor that the
 	// process was born with. So a worker is born on one, and takes the rest here.
-	if err := child.Spread(workerNice); err != nil {
+	nice := workerNice
+	if setup.Busy {
+		nice = 0
+	}
+	if err := child.SpreadLeaving(setup.ReservedCores, nice); err != nil {
 		return err
 	}
 	w.turns = shareProcessors(setup.Processors, setup.RealDisks)
 	// WireGuard's pools count as live for two collections, so rare collections would
 	// make a gauge measure the lab's own pacing. It gets Go's default, as an agent does.
-	if !w.gauged {
+	// So does a busy worker, whose heap follows its callers and not its few machines.
+	if !w.gauged && !setup.Busy {
 		prepareHeap(setup)
 	}
 	w.setup = setup
