@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
@@ -228,10 +229,10 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 		setup, batches := common, map[scenario.Behind][]worker.Member{}
 		setup.Busy, setup.Shares = place.Busy, map[int]float64{}
 		setup.Processors, setup.ReservedCores = c.layout.Processors(place)
-		heap := c.heapOfMachine(len(snapshots[0]))
-		setup.HeapBytes, setup.HostHeapBytes = (place.End-place.First)*heap, c.layout.MachinesOn(place.Host)*heap
+		size := c.heapOfMachine(len(snapshots[0]))
+		setup.Heap = heap.Plan{Own: (place.End - place.First) * size, Host: c.layout.MachinesOn(place.Host) * size, Cap: c.options.HeapCap}
 		if !c.setup.SharedPages {
-			setup.RosterBytes = (place.End - place.First) * len(snapshots[0])
+			setup.Heap.Rosters = (place.End - place.First) * len(snapshots[0])
 		}
 		for _, m := range c.fleet.machines[place.First:place.End] {
 			setup.Shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
@@ -255,7 +256,7 @@ func (c *conductor) workerSetup() worker.Setup {
 	s := c.scenario
 	setup := worker.Setup{
 		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == scenario.RealDisk, SharePages: c.setup.SharedPages,
-		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose, HostHeapCap: c.options.HeapCap,
+		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
 		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: s.OutboundOnlyDepots(),
 		Uncapped: s.Fleet.Sites() - s.Fleet.Depots, NATs: c.fleet.nats, ReplicaDelays: map[netip.AddrPort]time.Duration{},
 	}

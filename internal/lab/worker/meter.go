@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
@@ -23,7 +24,7 @@ type meter struct {
 
 // Begin answers the order of that name.
 func (w *Worker) Begin(remote.None, *remote.None) (err error) {
-	warmHeap()
+	heap.Warm()
 	w.warmDisks()
 	w.meter.begun.Store(true)
 	w.meter.before = w.usedSoFar()
@@ -74,11 +75,11 @@ func (w *Worker) finishProfiles() error {
 	if !w.setup.Profile {
 		return nil
 	}
-	heap, err := w.createProfile("heap")
+	file, err := w.createProfile("heap")
 	if err != nil {
 		return err
 	}
-	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), w.meter.cpuProfile.Close())
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close(), w.meter.cpuProfile.Close())
 }
 
 func (w *Worker) createProfile(kind string) (*os.File, error) {

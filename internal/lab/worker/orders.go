@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
@@ -70,12 +71,7 @@ type Setup struct {
 	// Busy is set for a worker whose machines would be large servers. Other workers keep off the host's last ReservedCores.
 	Busy          bool
 	ReservedCores int
-	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
-	HeapBytes, HostHeapBytes int
-	// HostHeapCap, if set, is the most bytes that the heaps of the host's workers may fill together.
-	HostHeapCap int
-	// RosterBytes is the part of HeapBytes that is rosters.
-	RosterBytes int
+	Heap          heap.Plan
 	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
 	RealDisks, SharePages bool
 	// Direct switches relaying off.

@@ -22,6 +22,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/child"
+	"meshlock/internal/lab/heap"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
@@ -98,7 +99,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	// make a gauge measure the lab's own pacing. It gets Go's default, as an agent does.
 	// So does a busy worker, whose heap follows its callers and not its few machines.
 	if !w.gauged && !setup.Busy {
-		prepareHeap(setup)
+		heap.Prepare(setup.Heap)
 	}
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {

@@ -1,4 +1,5 @@
-package worker
+// Package heap paces the garbage collector of a process that holds thousands of machines.
+package heap
 
 import (
 	"bytes"
@@ -19,10 +20,20 @@ const (
 	hostPercent = 62
 )
 
-// warmHeap touches the memory that the heap will use between collections, so
+// A Plan says in bytes what a process can expect.
+type Plan struct {
+	// Own is about how much its machines will hold, and Host all those on its host.
+	Own, Host int
+	// Rosters is the part of Own that is rosters.
+	Rosters int
+	// Cap, if set, is the most that the heaps on its host may fill together.
+	Cap int
+}
+
+// Warm touches the memory that the heap will use between collections, so
 // that the host's first-touch faults fall outside the timed part. It then uses
 // up a random part, or all of a host's workers would collect at the same moments.
-func warmHeap() {
+func Warm() {
 	runtime.GC()
 	time.Sleep(2 * paceEvery)
 	var memory runtime.MemStats
@@ -42,28 +53,28 @@ func makeGarbage(size int) {
 	runtime.KeepAlive(filler)
 }
 
-// prepareHeap asks for huge pages for a heap that is about to grow by so many
-// bytes. Without them, filling 40 GB is ten million page faults.
-func prepareHeap(setup Setup) {
-	share := shareOfHost(setup)
-	if space := make([]byte, heapGoal(setup.HeapBytes*3/4, share)); len(space) > 0 {
+// Prepare starts the pacing, and asks for huge pages.
+// Without them, filling 40 GB is ten million page faults.
+func Prepare(plan Plan) {
+	share := shareOfHost(plan)
+	if space := make([]byte, heapGoal(plan.Own*3/4, share)); len(space) > 0 {
 		_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only a hint; the memory is untouched, and is reused once freed
 	}
 	runtime.GC()
-	go paceCollections(setup.RosterBytes, share)
+	go paceCollections(plan.Rosters, share)
 }
 
 // shareOfHost is how many bytes this worker's heap may fill.
-func shareOfHost(setup Setup) int {
+func shareOfHost(plan Plan) int {
 	var host unix.Sysinfo_t
 	if unix.Sysinfo(&host) != nil {
 		return 0
 	}
 	heaps := float64(host.Totalram) * float64(host.Unit) * hostPercent / 100
-	if setup.HostHeapCap > 0 {
-		heaps = min(heaps, float64(setup.HostHeapCap))
+	if plan.Cap > 0 {
+		heaps = min(heaps, float64(plan.Cap))
 	}
-	return int(heaps * float64(setup.HeapBytes) / float64(max(setup.HostHeapBytes, 1)))
+	return int(heaps * float64(plan.Own) / float64(max(plan.Host, 1)))
 }
 
 // heapGoal is the size at which a heap is next collected: the worker's share of the host, if
