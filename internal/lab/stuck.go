@@ -75,9 +75,6 @@ func (c *conductor) watch(ctx context.Context, p *remote.Peer) {
 	case <-ctx.Done():
 	case overdue := <-p.Overdue():
 		c.end.examine(func() error {
-			if ctx.Err() != nil {
-				return nil // the run ended first
-			}
 			c.logf("%v, and is being profiled", overdue)
 			return errors.Join(fmt.Errorf("%w: see %s", overdue, filepath.Join(c.options.Out, StuckFolder)), c.profile(ctx, p))
 		})

@@ -165,7 +165,8 @@ func TestBusyMachinesAreSpreadOverTheHostsInProcessesOfTheirOwn(t *testing.T) {
 			next, relayHosts := 0, map[int]bool{}
 			for _, w := range l.Workers {
 				processors, reserved := l.Processors(w)
-				size, fits := w.End-w.First, false
+				size := w.End - w.First
+				var fits bool
 				switch {
 				case w.End > firstRelay:
 					fits, relayHosts[w.Host] = w.Busy && size == 1 && reserved == 0, true

@@ -27,7 +27,7 @@ func TestAnOrderToAPeerThatReadsNothingCanBeCalledOff(t *testing.T) {
 	defer peer.Close()
 	ctx, callOff := context.WithCancel(WithLimit(t.Context(), time.Millisecond))
 	go func() {
-		<-peer.Overdue()
+		t.Log(<-peer.Overdue())
 		callOff()
 	}()
 	if err := peer.Ping(ctx); !errors.Is(err, context.Canceled) {
