@@ -17,7 +17,7 @@ meshlab run scenarios/steady.json --out steady --hosts 105 --listen :1900    # a
 | First exchange after a join or rotation, p99 | 211, 214, 193 | 500 |
 | Any update, p99; routine ones wait for a wave | 1,924, 1,923, 1,935 | |
 | Replicas' CPU | 11.4 to 11.6 s | |
-| etcd with TKA on the same hosts, one run ([method](../bench/README.md#fan-out-by-etcd)) | 563 / 1,748 / 2,314, and 123 s of CPU | half its p99, a tenth of its CPU |
+| etcd with TKA on the same hosts, one run (the method is in `bench/README.md` at commit eeeccb59) | 563 / 1,748 / 2,314, and 123 s of CPU | half its p99, a tenth of its CPU |
 
 This section's runs are of commit 068465c, just before 0.2.0, and **have not been repeated on later versions**, whose routine waves come sooner. Clusters of this shape differ:
 version 0.1.0 had a p99 of 105 to 107 on one, and 171 to 184 on another.

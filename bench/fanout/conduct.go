@@ -1,216 +1,255 @@
 package main
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
-	"meshlock/bench/tkalog"
+	"meshlock/internal/edge/sockets"
+	"meshlock/internal/lab/child"
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/netem"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"
 )
 
-// A result has the keys of the lab's report, where they apply.
-type result struct {
-	Machines    int            `json:"machines"`
-	Revocation  report.Latency `json:"revocation_ms"`
-	Update      report.Latency `json:"update_ms"`
-	Ack         report.Latency `json:"ack_ms"`
-	Coordinator struct {
-		CPUSeconds float64 `json:"cpu_s"`
-		MaxRSSMB   float64 `json:"max_rss_mb"`
-	} `json:"coordinator"`
-}
+const (
+	// settle is the quiet time before the load, and after it.
+	settle = time.Second
+	// overtime is how long a run may take beyond its load.
+	overtime = 5 * time.Minute
+)
 
-type update struct {
-	after      time.Duration
-	revocation bool
-	due        time.Time
-}
-
-// schedule makes each kind of update a Poisson stream of its expected length, as the lab does.
-func schedule(s *scenario.Scenario) (updates []update) {
-	random := scenario.Rand(s.Seed, "fanout")
-	for kind, rate := range []float64{s.Load.Revocations, s.Load.Joins, s.Load.Rotations} {
-		for range int(rate * float64(s.Duration)) {
-			updates = append(updates, update{after: (scenario.Seconds(random.Float64()) * s.Duration).Duration(), revocation: kind == 0})
-		}
-	}
-	slices.SortFunc(updates, func(a, b update) int { return cmp.Compare(a.after, b.after) })
-	return updates
+// A conductor plays one scenario through etcd.
+type conductor struct {
+	plan             *Plan
+	clock            *remote.Clock
+	listener         net.Listener
+	arrivals         chan *remote.Peer
+	children         []*child.Process
+	members, workers []process
+	signers          []*signer
 }
 
 type process struct {
-	*exec.Cmd
-	out *bufio.Reader
+	*child.Process
+	peer *remote.Peer
 }
 
-// startAll runs this program once for each list of arguments, and waits until all are ready.
-func (o options) startAll(ctx context.Context, arguments [][]string) (started []process, err error) {
+// runEtcd fails unless every machine has verified and stored every update.
+func runEtcd(ctx context.Context, sys system, s *scenario.Scenario, dir string) (r result, err error) {
+	lane, err := layout.ReserveLane(uint(s.Seed))
+	if err != nil {
+		return r, err
+	}
+	defer lane.Release()
+	ctx, stop := context.WithTimeout(ctx, s.Duration.Duration()+overtime)
+	defer stop()
+	c := &conductor{clock: remote.NewClock(), arrivals: make(chan *remote.Peer)}
+	if c.plan, err = newPlan(sys, s, lane, dir); err != nil {
+		return r, err
+	}
+	if c.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		return r, err
+	}
+	defer c.close()
+	go remote.Accept(ctx, c.listener, c.arrivals)
+	if err := c.build(ctx); err != nil {
+		return r, err
+	}
+	zero, membersBefore, workersBefore := c.clock.Now().Add(settle), cpuOf(c.members), cpuOf(c.workers)
+	updates, err := c.play(ctx, zero, s.Events)
+	if err != nil {
+		return r, err
+	}
+	remote.Sleep(ctx, settle)
+	r.Enforced, err = c.sample(ctx, zero, updates)
+	r.ServerCPUSeconds = (cpuOf(c.members) - membersBefore).Seconds()
+	r.MachineCPUMS = (cpuOf(c.workers) - workersBefore).Seconds() * 1000 / float64(s.Fleet.Machines)
+	return r, err
+}
+
+func (c *conductor) close() {
+	_ = c.listener.Close()
+	for _, p := range c.children {
+		p.Kill()
+	}
+}
+
+// build starts everything, from the members down.
+func (c *conductor) build(ctx context.Context) (err error) {
+	if err := c.startFronts(ctx); err != nil {
+		return err
+	}
+	if c.members, err = c.spawn(ctx, remote.RoleReplica, scenario.Replicas); err != nil {
+		return err
+	}
+	if c.workers, err = c.spawn(ctx, remote.RoleWorker, len(c.plan.Workers)); err != nil {
+		return err
+	}
+	if err := orderAll(ctx, c.members, startMember, c.plan); err != nil {
+		return err
+	}
+	if err := orderAll(ctx, c.workers, startProxies, c.plan); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return orderAll(ctx, c.workers, startMachines, remote.None{}) })
+	c.signers = make([]*signer, c.plan.Scenario.Fleet.Signers)
+	for i := range c.signers {
+		group.Go(func() (err error) {
+			c.signers[i], err = newSigner(ctx, c.plan, i)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// startFronts puts each member in a site of its own, as the lab does a replica.
+func (c *conductor) startFronts(ctx context.Context) error {
+	if !c.plan.serversAreApart() {
+		return nil
+	}
+	delays, signerDelays := netem.ServerDelays(&c.plan.Scenario), map[netip.Addr]time.Duration{}
+	for i, delay := range delays[scenario.Replicas:] {
+		signerDelays[netem.SignerAddress(i)] = delay
+	}
+	for i, member := range c.plan.Members {
+		// Members all dial from one address, so each is given the delay of the nearer of the other two.
+		nearer := min(delays[(i+1)%scenario.Replicas], delays[(i+2)%scenario.Replicas])
+		for address, client := range map[netip.AddrPort]func(net.Conn) (time.Duration, bool){
+			member.Peers: func(net.Conn) (time.Duration, bool) { return delays[i] + nearer, true },
+			member.Clients: func(conn net.Conn) (time.Duration, bool) {
+				delay, isSigner := signerDelays[sockets.AddrPort(conn.RemoteAddr()).Addr()]
+				return delays[i] + delay, isSigner
+			},
+		} {
+			front, err := netem.NewFront(netem.FrontConfig{
+				Public: address.String(), Hidden: c.plan.listenerOf(address).String(), Client: client, Loss: c.plan.Scenario.Network.Loss,
+			})
+			if err != nil {
+				return err
+			}
+			context.AfterFunc(ctx, func() { _ = front.Close() })
+		}
+	}
+	return nil
+}
+
+// spawn starts this program so many times in a role.
+func (c *conductor) spawn(ctx context.Context, role remote.Role, count int) (started []process, err error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	for _, own := range arguments {
-		cmd := exec.CommandContext(ctx, self, append(own, "-dir", o.dir, "-port", strconv.Itoa(o.port), "-members", o.members)...)
-		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-		out, err := cmd.StdoutPipe()
+	for i := range count {
+		p, err := child.Start(child.Spec{
+			Path: self, Args: []string{"-conductor", c.listener.Addr().String(), "-role", string(role), "-number", strconv.Itoa(i)},
+			Log: filepath.Join(c.plan.Dir, fmt.Sprintf("%s-%d.log", role, i)),
+		})
 		if err != nil {
 			return nil, err
 		}
-		if err := cmd.Start(); err != nil {
-			return nil, err
-		}
-		started = append(started, process{cmd, bufio.NewReader(out)})
-	}
-	for _, p := range started {
-		if _, err := p.out.ReadString('\n'); err != nil {
-			return nil, fmt.Errorf("%s did not start: %w", p.Args[1], err)
+		c.children = append(c.children, p)
+		select {
+		case peer := <-c.arrivals:
+			started = append(started, process{p, peer})
+		case <-p.Ended():
+			return nil, fmt.Errorf("%s %d ended by itself: %s", role, i, p.Outcome())
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	return started, nil
 }
 
-func conduct(o options, processors int, spread spread, s *scenario.Scenario) (*result, error) {
-	ctx, stop := context.WithTimeout(context.Background(), s.Duration.Duration()+5*time.Minute)
-	defer stop()
-	updates := schedule(s)
-	if len(updates)+len(updates)/49 >= tkalog.Limit {
-		return nil, fmt.Errorf("%d updates and their checkpoints are over TKA's limit of %d", len(updates), tkalog.Limit)
+// play submits each update at its time, injects the faults, and returns the number of updates.
+func (c *conductor) play(ctx context.Context, zero record.Time, events []scenario.Event) (updates int, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	at := func(t time.Duration, do func() error) {
+		group.Go(func() error {
+			c.clock.SleepUntil(ctx, zero.Add(t))
+			return do()
+		})
 	}
-	log, err := tkalog.New(s.Fleet.Signers)
-	if err != nil {
-		return nil, err
+	submit := func(t time.Duration, prefix string, number, count int) {
+		updates += count
+		at(t, func() error { return c.signers[number%len(c.signers)].submit(ctx, prefix, number, count) })
 	}
-	if spread.hosts > 0 {
-		return spread.conduct(ctx, o, s.Fleet.Machines, log, updates)
+	for number, t := range revocations(&c.plan.Scenario) {
+		submit(t, revocationPrefix, number, 1)
 	}
-	members, err := o.startAll(ctx, [][]string{{"-member", "0"}, {"-member", "1"}, {"-member", "2"}})
-	if err != nil {
-		return nil, err
-	}
-	var shares [][]string
-	for first := 0; first < s.Fleet.Machines; first += machinesPerWorker {
-		share, _ := json.Marshal(assignment{first, min(first+machinesPerWorker, s.Fleet.Machines), len(updates), log.Genesis}) // plain data
-		shares = append(shares, []string{"-worker", string(share), "-processors", strconv.Itoa(processors)})
-	}
-	workers, err := o.startAll(ctx, shares)
-	if err != nil {
-		return nil, err
-	}
-	for _, worker := range workers {
-		if err := syscall.Setpriority(syscall.PRIO_PGRP, worker.Process.Pid, workerNice); err != nil {
-			return nil, err
+	for number, count := range routineBatches(&c.plan.Scenario) {
+		if count > 0 {
+			submit(time.Duration(number+1)*batchEvery, routinePrefix, number, count)
 		}
 	}
-	time.Sleep(connectionsSettle)
-
-	r := &result{Machines: s.Fleet.Machines}
-	before, _ := usage(members)
-	if r.Ack, err = o.submit(ctx, log, updates); err != nil {
-		return nil, err
+	for _, event := range events {
+		at(event.At.Duration(), func() error { return c.freeze(ctx, event) })
 	}
-	time.Sleep(lastFanOut)
-	after, peak := usage(members)
-	r.Coordinator.CPUSeconds, r.Coordinator.MaxRSSMB = after-before, peak
-	verified, err := collect(workers)
-	r.measure(verified, updates)
-	return r, err
+	return updates, group.Wait()
 }
 
-// maxBatch is etcd's default limit on the operations of a transaction.
-const maxBatch = 128
-
-// submit puts the updates in order, as TKA's chain needs, each when it is due.
-// Those that fall due while one write is under way share the next.
-func (o options) submit(ctx context.Context, log *tkalog.Log, updates []update) (report.Latency, error) {
-	config, err := o.clientTLS()
+// freeze acts out one of the two events that the cases have.
+func (c *conductor) freeze(ctx context.Context, event scenario.Event) error {
+	if event.Do == scenario.FreezeMachines {
+		if err := orderAll(ctx, c.workers, freezeProxies, true); err != nil {
+			return err
+		}
+		remote.Sleep(ctx, event.For.Duration())
+		return orderAll(ctx, c.workers, freezeProxies, false)
+	}
+	leader, err := c.signers[0].leader(ctx)
 	if err != nil {
-		return report.Latency{}, err
+		return err
 	}
-	conn, err := o.dial(0, config)
-	if err != nil {
-		return report.Latency{}, err
-	}
-	defer conn.Close()
-	conn.Connect()
-	var acks []int64
-	zero := time.Now().Add(100 * time.Millisecond)
-	for i := range updates {
-		updates[i].due = zero.Add(updates[i].after)
-	}
-	for next := 0; next < len(updates); {
-		time.Sleep(time.Until(updates[next].due))
-		first, batch := next, new(etcdserverpb.TxnRequest)
-		for ; next < min(len(updates), first+maxBatch) && !time.Now().Before(updates[next].due); next++ {
-			signed, err := log.Append()
-			if err != nil {
-				return report.Latency{}, err
-			}
-			put := &etcdserverpb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", logPrefix, next), Value: pack(signed)}
-			batch.Success = append(batch.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}})
-		}
-		if _, err := etcdserverpb.NewKVClient(conn).Txn(ctx, batch); err != nil {
-			return report.Latency{}, fmt.Errorf("update %d: %w", first, err)
-		}
-		for _, u := range updates[first:next] {
-			acks = append(acks, time.Since(u.due).Microseconds())
-		}
-	}
-	return summarize(acks), nil
+	c.members[leader].Freeze()
+	remote.Sleep(ctx, event.For.Duration())
+	c.members[leader].Thaw()
+	return nil
 }
 
-// collect returns the time at which each machine verified each update.
-func collect(workers []process) (verified [][]int64, err error) {
-	for _, worker := range workers {
-		var machines [][]int64
-		if err := json.NewDecoder(worker.out).Decode(&machines); err != nil {
-			return nil, fmt.Errorf("a worker gave no samples: %w", err)
+// sample takes one sample for each revocation and machine. As in the lab, a clock starts when its revocation was due.
+func (c *conductor) sample(ctx context.Context, zero record.Time, updates int) (report.Latency, error) {
+	var samples []record.Time
+	due := revocations(&c.plan.Scenario)
+	for _, worker := range c.workers {
+		machines, err := collect.Call(ctx, worker.peer, updates)
+		if err != nil {
+			return report.Latency{}, err
 		}
-		verified = append(verified, machines...)
-	}
-	return verified, nil
-}
-
-func (r *result) measure(machines [][]int64, updates []update) {
-	var all, revocations []int64
-	for _, verified := range machines {
-		for i, u := range updates {
-			if all = append(all, verified[i]-u.due.UnixMicro()); u.revocation {
-				revocations = append(revocations, all[len(all)-1])
+		for _, enforced := range machines {
+			for number, at := range enforced {
+				samples = append(samples, at-zero.Add(due[number]))
 			}
 		}
 	}
-	r.Update, r.Revocation = summarize(all), summarize(revocations)
+	slices.Sort(samples)
+	at := func(percent int) float64 { return float64(samples[(len(samples)*percent-1)/100]) / 1000 }
+	return report.Latency{Count: int64(len(samples)), P50: at(50), P99: at(99), Max: at(100)}, nil
 }
 
-func summarize(microseconds []int64) report.Latency {
-	if len(microseconds) == 0 {
-		return report.Latency{}
+func orderAll[Args any](ctx context.Context, processes []process, order remote.Order[Args, remote.None], args Args) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range processes {
+		group.Go(func() error { return order.Do(ctx, p.peer, args) })
 	}
-	slices.Sort(microseconds)
-	at := func(percent int) float64 { return float64(microseconds[(len(microseconds)*percent-1)/100]) / 1000 }
-	return report.Latency{Count: int64(len(microseconds)), P50: at(50), P99: at(99), Max: at(100)}
+	return group.Wait()
 }
 
-// usage sums the members' CPU so far, and finds the largest peak of memory.
-func usage(members []process) (cpuSeconds, peakMB float64) {
-	for _, member := range members {
-		proc, _ := procfs.NewProc(member.Process.Pid) // a member that died fails the run elsewhere
-		stat, _ := proc.Stat()
-		status, _ := proc.NewStatus()
-		cpuSeconds, peakMB = cpuSeconds+stat.CPUTime(), max(peakMB, float64(status.VmHWM)/(1<<20))
+func cpuOf(processes []process) (total time.Duration) {
+	for _, p := range processes {
+		total += p.Usage().CPU
 	}
-	return cpuSeconds, peakMB
+	return total
 }

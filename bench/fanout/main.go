@@ -1,100 +1,140 @@
-// Fanout runs a lab scenario's updates through the design that meshlock would
-// most likely be replaced by: three etcd members that push signed updates to
-// every machine by watch, with each machine verifying them with TKA.
+// Fanout times a revocation through meshlock, and through the design that would most likely replace it:
+// three etcd members, grpc-proxy in each depot, and machines that watch, verify and store signed updates.
 //
-//	fanout [-processors N] [-dir DIR] SCENARIO.json
+//	fanout [-machines 10000] [-rounds 3] [-cases calm,wan] [-systems meshlock,etcd-twin]
 //
-// or, on several hosts, as the lab does:
-//
-//	fanout -hosts N -listen HOST:PORT SCENARIO.json
-//	fanout -conductor HOST:PORT -address IP -role replica|machines
-//
-// It takes the scenario's fleet size, signers, update rates and duration. It
-// leaves out the history, the peer exchanges, the network and the events, all
-// of which would only slow etcd down. It starts itself for members and workers.
+// Each case is a lab scenario. The systems run it in turn on this host, with the same depots, delays, losses
+// and times of revocation, and each round has a new seed. A line is printed for each run, and a table at the end.
+// The program starts itself for etcd's members, and for the processes that hold its proxies and machines.
 package main
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"net/netip"
 	"os"
-	"runtime"
-	"runtime/debug"
-	"time"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 
+	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"
 )
 
+// A system is meshlock, or one way to deploy etcd.
+type system string
+
 const (
-	// As in the lab, where the servers also go before the machines on a shared host.
-	machinesPerWorker = 2500
-	workerNice        = 5
-	// gcPercent spends memory to save etcd and its clients time.
-	gcPercent = 400
-	// The storm of connections is not timed, and the last update's fan-out is.
-	connectionsSettle, lastFanOut = 3 * time.Second, 500 * time.Millisecond
+	meshlock system = "meshlock"
+	// In etcdDirect each machine watches a member.
+	etcdDirect system = "etcd-direct"
+	// In etcdProxy each depot has two proxies. A machine watches one, and turns to the other when gRPC's keep-alive fails.
+	etcdProxy system = "etcd-proxy"
+	// In etcdTwin a machine watches both proxies, which follow different members. So it waits out no timeout, and pays twice.
+	etcdTwin system = "etcd-twin"
 )
 
-// options are the same for the conductor and its children.
+var systems = []system{meshlock, etcdDirect, etcdProxy, etcdTwin}
+
+// A result is one run's figures, with the meanings that the lab's report gives them.
+type result struct {
+	Enforced report.Latency
+	// ServerCPUSeconds is that of the replicas or members. MachineCPUMS is a mean, and includes the proxies.
+	ServerCPUSeconds, MachineCPUMS float64
+}
+
 type options struct {
-	dir, member, worker string
-	members             string
-	port                int
+	machines, rounds int
+	seed             int64
+	cases, systems   string
+	meshlab          string
+	// conductor, role and number are set in the processes that the program starts.
+	conductor, role string
+	number          int
 }
 
 func main() {
 	var o options
-	flag.StringVar(&o.dir, "dir", "", "where the members' disks go (default: the temporary directory)")
-	flag.IntVar(&o.port, "port", 23790, "the first of two ports on each member's address")
-	flag.StringVar(&o.members, "members", "127.0.0.1,127.0.0.2,127.0.0.3", "internal: the members' addresses")
-	var spread spread
-	flag.IntVar(&spread.hosts, "hosts", 0, "run on the hosts that dial -listen, and not on this one")
-	flag.StringVar(&spread.listen, "listen", "", "where to wait for the hosts")
-	flag.StringVar(&spread.conductor, "conductor", "", "lend this host to the conductor at this address")
-	flag.TextVar(&spread.address, "address", netip.Addr{}, "this host's address, as the others reach it")
-	flag.StringVar(&spread.role, "role", "machines", "hold a member (replica) or machines")
-	flag.StringVar(&o.member, "member", "", "internal: run this member")
-	flag.StringVar(&o.worker, "worker", "", "internal: run these machines")
-	processors := flag.Int("processors", 5, "GOMAXPROCS of each worker")
+	flag.IntVar(&o.machines, "machines", 10000, "the size of the fleet")
+	flag.IntVar(&o.rounds, "rounds", 3, "how often each system runs each case")
+	flag.Int64Var(&o.seed, "seed", 1, "the first round's seed")
+	flag.StringVar(&o.cases, "cases", strings.Join(caseNames, ","), "the cases to run")
+	flag.StringVar(&o.systems, "systems", "meshlock,etcd-proxy,etcd-twin", fmt.Sprint("the systems to run, of ", systems))
+	flag.StringVar(&o.meshlab, "meshlab", "", "the meshlab program, with meshlock beside it (default: build both)")
+	flag.StringVar(&o.conductor, "conductor", "", "internal: serve the conductor at this address")
+	flag.StringVar(&o.role, "role", "", "internal: as a member or a worker")
+	flag.IntVar(&o.number, "number", 0, "internal: with this number")
 	flag.Parse()
-	if err := run(o, *processors, spread); err != nil {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, o)
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "fanout:", err)
 		os.Exit(1)
 	}
 }
 
-func run(o options, processors int, spread spread) (err error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+func run(ctx context.Context, o options) error {
+	if o.conductor != "" {
+		return serve(ctx, o)
 	}
-	switch {
-	case o.member != "":
-		return runMember(o)
-	case o.worker != "":
-		runtime.GOMAXPROCS(processors)
-		return runWorker(o)
-	case flag.NArg() != 1 && spread.conductor == "":
-		return errors.New("usage: fanout [flags] SCENARIO.json")
-	}
-	if o.dir, err = os.MkdirTemp(o.dir, "fanout-"); err != nil {
+	cases, casesErr := choose("-cases", o.cases, caseNames)
+	chosen, systemsErr := choose("-systems", o.systems, systems)
+	if err := errors.Join(casesErr, systemsErr); err != nil {
 		return err
 	}
-	defer os.RemoveAll(o.dir)
-	if spread.conductor != "" {
-		return spread.lend(o)
+	if flag.NArg() > 0 || o.machines < leastMachines || o.rounds < 1 {
+		return fmt.Errorf("want only flags, with at least %d machines and one round", leastMachines)
 	}
-	s, err := scenario.Read(flag.Arg(0))
+	dir, err := os.MkdirTemp("", "fanout-")
 	if err != nil {
 		return err
 	}
-	result, err := conduct(o, processors, spread, s)
-	if err != nil {
-		return err
+	if o.meshlab == "" && slices.Contains(chosen, meshlock) {
+		if o.meshlab, err = buildLab(ctx, dir); err != nil {
+			return err
+		}
 	}
-	out := json.NewEncoder(os.Stdout)
-	out.SetIndent("", "  ")
-	return out.Encode(result)
+	results := table{}
+	for round := range int64(o.rounds) {
+		for _, name := range cases {
+			for _, sys := range chosen {
+				r, err := runOnce(ctx, o, sys, newCase(name, o.machines, o.seed+round), filepath.Join(dir, "run"))
+				if err != nil {
+					return fmt.Errorf("%s, %s: %w (its files are in %s)", name, sys, err, dir)
+				}
+				results.add(os.Stderr, name, sys, r)
+			}
+		}
+	}
+	results.write(os.Stdout, cases, chosen)
+	return os.RemoveAll(dir)
+}
+
+func runOnce(ctx context.Context, o options, sys system, s *scenario.Scenario, dir string) (r result, err error) {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return r, err
+	}
+	if sys == meshlock {
+		r, err = runLab(ctx, o.meshlab, s, dir)
+	} else {
+		r, err = runEtcd(ctx, sys, s, dir)
+	}
+	if err != nil {
+		return r, err
+	}
+	return r, os.RemoveAll(dir)
+}
+
+func choose[T ~string](flag, list string, known []T) (chosen []T, err error) {
+	for name := range strings.SplitSeq(list, ",") {
+		if !slices.Contains(known, T(name)) {
+			return nil, fmt.Errorf("%s names %q: want some of %v", flag, name, known)
+		}
+		chosen = append(chosen, T(name))
+	}
+	return chosen, nil
 }

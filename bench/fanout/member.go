@@ -1,73 +1,61 @@
 package main
 
 import (
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
+	"net/netip"
 	"net/url"
-	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/remote"
 )
 
-func (o options) memberDir(i int) string { return filepath.Join(o.dir, "member-"+strconv.Itoa(i)) }
+const (
+	// memberGCPercent spends memory to save a member time.
+	memberGCPercent = 400
+	// Without a WAN the members' timeouts are half of etcd's defaults, so that they replace a frozen leader sooner.
+	lanHeartbeatMS, lanElectionMS = 50, 500
+)
 
-func (o options) certificatePath(i int) string {
-	return filepath.Join(o.memberDir(i), "fixtures", "client", "cert.pem")
-}
+const startMember = remote.Order[*Plan, remote.None]("Member.Start")
 
-func (o options) address(i, port int) string {
-	return fmt.Sprintf("%s:%d", strings.Split(o.members, ",")[i], port)
-}
+// A Member is a process with etcd's own server, TLS on every link, and its fsyncs on.
+type Member struct{ number int }
 
-func (o options) clientAddress(i int) string { return o.address(i, o.port) }
-
-func (o options) peerURL(i int) url.URL {
-	return url.URL{Scheme: "https", Host: o.address(i, o.port+1)}
-}
-
-// runMember is etcd's own server, with TLS on every link and its fsyncs on.
-func runMember(o options) error {
-	index, err := strconv.Atoi(o.member)
-	if err != nil {
-		return err
-	}
+// Start returns once the cluster has a leader.
+func (m *Member) Start(plan *Plan, _ *remote.None) error {
+	debug.SetGCPercent(memberGCPercent)
+	urls := func(address netip.AddrPort) []url.URL { return []url.URL{{Scheme: "https", Host: address.String()}} }
 	var cluster []string
-	for i := range scenario.Replicas {
-		cluster = append(cluster, fmt.Sprintf("%d=%s", i, new(o.peerURL(i))))
+	for i, member := range plan.Members {
+		cluster = append(cluster, fmt.Sprintf("%d=https://%s", i, member.Peers))
 	}
-	config := embed.NewConfig()
-	config.Name, config.Dir, config.InitialCluster, config.LogLevel = o.member, o.memberDir(index), strings.Join(cluster, ","), "error"
-	config.ClientAutoTLS, config.PeerAutoTLS, config.SelfSignedCertValidity = true, true, 1
-	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{o.peerURL(index)}, []url.URL{o.peerURL(index)}
-	clients := []url.URL{{Scheme: "https", Host: o.clientAddress(index)}}
-	config.ListenClientUrls, config.AdvertiseClientUrls = clients, clients
+	own, config := plan.Members[m.number], embed.NewConfig()
+	config.Name, config.InitialCluster, config.LogLevel = strconv.Itoa(m.number), strings.Join(cluster, ","), "error"
+	config.Dir = filepath.Join(plan.Dir, "member-"+config.Name)
+	config.ClientTLSInfo = transport.TLSInfo{CertFile: plan.CertFile, KeyFile: plan.KeyFile}
+	config.PeerAutoTLS, config.SelfSignedCertValidity = true, 1
+	config.ListenPeerUrls, config.AdvertisePeerUrls = urls(plan.listenerOf(own.Peers)), urls(own.Peers)
+	config.ListenClientUrls, config.AdvertiseClientUrls = urls(plan.listenerOf(own.Clients)), urls(own.Clients)
 	// With HTTP on a port of its own, gRPC runs on its own server, which etcd
 	// advises for production because watches are much cheaper there.
-	config.ListenClientHttpUrls = []url.URL{{Scheme: "https", Host: o.address(index, 0)}}
+	config.ListenClientHttpUrls = urls(netip.AddrPortFrom(own.Clients.Addr(), 0))
+	if !plan.serversAreApart() {
+		config.TickMs, config.ElectionMs = lanHeartbeatMS, lanElectionMS
+	}
 	server, err := embed.StartEtcd(config)
 	if err != nil {
 		return err
 	}
-	<-server.Server.ReadyNotify()
-	fmt.Println("ready")
-	return <-server.Err()
-}
-
-// clientTLS trusts the certificates that the members made for themselves.
-func (o options) clientTLS() (*tls.Config, error) {
-	roots := x509.NewCertPool()
-	for i := range scenario.Replicas {
-		certificate, err := os.ReadFile(o.certificatePath(i))
-		if err != nil || !roots.AppendCertsFromPEM(certificate) {
-			return nil, errors.Join(fmt.Errorf("member %d has no certificate", i), err)
-		}
+	select {
+	case <-server.Server.ReadyNotify():
+		return nil
+	case err := <-server.Err():
+		return err
 	}
-	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
 }
