@@ -56,7 +56,7 @@ func (s *siege) status(node *localnet.Node) control.Status {
 
 // deny offers one node the stolen key's denials of some machines.
 func (s *siege) deny(to string, epoch uint32, names ...string) {
-	var denials []*trust.Denial
+	var denials []*trust.OldDenial
 	for _, name := range names {
 		denials = append(denials, s.key.Deny(epoch, s.targets[name], 1))
 	}

@@ -31,19 +31,19 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 	"padded denials": func(forger *trusttest.Network, _ control.Status) wire.Message {
 		change := trust.Change{Authority: *forger.State.Authority(), Revouches: make([]trust.Revouch, trust.MaxItems)}
 		change.Authority.Signers = slices.Repeat([]trust.Signer{{Name: strings.Repeat("x", trust.MaxName), HandOver: &trust.HandOver{Stolen: true}}}, trust.MaxSigners)
-		denial := trust.Denial{Kind: trust.DenyRemoval, Change: &change}
+		denial := trust.OldDenial{Kind: trust.DenyRemoval, Change: &change}
 		for i := range trust.SignerID(trust.MaxActiveSigners) {
 			denial.Approvals = append(denial.Approvals, trust.Vote{Signer: 1 + i})
 		}
 		return wire.Deny(&denial)
 	},
 	"forged denials": func(forger *trusttest.Network, _ control.Status) wire.Message {
-		denial := trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
+		denial := trust.OldDenial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
 		denial.Approvals = forger.Approve(denial.Statement(forger.ID))
 		return wire.Deny(&denial)
 	},
 	"guessed secrets": func(*trusttest.Network, control.Status) wire.Message {
-		return wire.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret{1}})
+		return wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret{1}})
 	},
 	"forged forks": func(forger *trusttest.Network, _ control.Status) wire.Message {
 		block := forger.Blocks[0]

@@ -17,7 +17,7 @@ func BenchmarkTakeAnApprovedRevocationOfAThousand(bench *testing.B) {
 	encoded := codec.Encode(b.approved(machines, 0, 1, 2, 3))
 	bench.ReportAllocs()
 	for bench.Loop() {
-		var d trust.Denial
+		var d trust.OldDenial
 		if err := codec.Decode(encoded, &d); err != nil {
 			bench.Fatal(err)
 		}
@@ -29,7 +29,7 @@ func BenchmarkTakeAnApprovedRevocationOfAThousand(bench *testing.B) {
 
 func BenchmarkTakeABurstOf21(bench *testing.B) {
 	b := newBoard(bench, 1, 21)
-	var denials []*trust.Denial
+	var denials []*trust.OldDenial
 	for i := range b.machines {
 		denials = append(denials, b.singleSigner(trust.SignerID(i/denialBudget), i, 1))
 	}

@@ -63,14 +63,14 @@ func (b *board) commit(u trust.Update) {
 	}
 }
 
-func (b *board) set(denials ...*trust.Denial) *denial.Set {
+func (b *board) set(denials ...*trust.OldDenial) *denial.Set {
 	set := denial.NewSet(&b.State.Sight)
 	b.sets = append(b.sets, set)
 	b.offer(set, denials)
 	return set
 }
 
-func (b *board) offer(set *denial.Set, denials []*trust.Denial) (news bool) {
+func (b *board) offer(set *denial.Set, denials []*trust.OldDenial) (news bool) {
 	for _, i := range b.Perm(len(denials)) {
 		added, _ := set.Add(b.Verifier, denials[i])
 		news = news || added
@@ -85,20 +85,20 @@ func (b *board) targets(machines ...int) (targets []trust.Target) {
 	return targets
 }
 
-func (b *board) singleSigner(signer trust.SignerID, machine int, issued uint64) *trust.Denial {
+func (b *board) singleSigner(signer trust.SignerID, machine int, issued uint64) *trust.OldDenial {
 	return trust.NewDenial(b.ID, signer, b.Signers[signer].Signing, b.machines[machine].Target(), issued)
 }
 
-func (b *board) approved(machines []int, by ...trust.SignerID) *trust.Denial {
-	d := &trust.Denial{Kind: trust.DenyApproved, Targets: b.targets(machines...)}
+func (b *board) approved(machines []int, by ...trust.SignerID) *trust.OldDenial {
+	d := &trust.OldDenial{Kind: trust.DenyApproved, Targets: b.targets(machines...)}
 	for _, id := range by {
 		d.Approvals = append(d.Approvals, trust.Vote{Signer: id, Signature: b.Signers[id].Signing.Sign(d.Statement(b.ID))})
 	}
 	return d
 }
 
-func removalOf(u trust.Update) *trust.Denial {
-	return &trust.Denial{Kind: trust.DenyRemoval, Change: u.Change, Approvals: u.Approvals}
+func removalOf(u trust.Update) *trust.OldDenial {
+	return &trust.OldDenial{Kind: trust.DenyRemoval, Change: u.Change, Approvals: u.Approvals}
 }
 
 func (b *board) seal(signer trust.SignerID, machines ...int) {
@@ -123,7 +123,7 @@ func (b *board) want(what string, set *denial.Set, machines ...int) {
 }
 
 // randomDenials has more than fit in a node from signers 1 and 2, with few dates, and some that are approved.
-func (b *board) randomDenials() (denials []*trust.Denial) {
+func (b *board) randomDenials() (denials []*trust.OldDenial) {
 	for range b.IntN(40) {
 		denials = append(denials, b.singleSigner(trust.SignerID(1+b.IntN(2)), b.IntN(len(b.machines)), b.Uint64N(8)))
 	}

@@ -37,7 +37,7 @@ func (set *Set) foreign(e *entry) bool {
 
 // refillMayBeLost reports whether a checkpoint shows a signer's budget spent, and the log has superseded a branch since the
 // epoch in which that happened began. That branch may have refilled the budget, so a later denial is no sign of theft.
-func (set *Set) refillMayBeLost(d *trust.Denial, at *trust.Summary) bool {
+func (set *Set) refillMayBeLost(d *trust.OldDenial, at *trust.Summary) bool {
 	from := at.DenialsFrom(d.Signer)
 	if from == 0 || from > at.Authority.Epoch+1 || d.Epoch < from || at.Tallies[d.Signer].Spent < at.Authority.Policy.Budget {
 		return false
@@ -46,6 +46,6 @@ func (set *Set) refillMayBeLost(d *trust.Denial, at *trust.Summary) bool {
 }
 
 // awaitsLostRefill reports whether a single signer's denial may be honest, though the whole head leaves no budget for it.
-func (set *Set) awaitsLostRefill(d *trust.Denial) bool {
+func (set *Set) awaitsLostRefill(d *trust.OldDenial) bool {
 	return set.refillMayBeLost(d, &set.whole.Summary)
 }

@@ -70,7 +70,7 @@ func TestTheDenialsOfALostSignerAreLeftoversAndTakeNoRoomFromItsReplacement(t *t
 		if !slices.Equal(each.Trouble().Unsealed, live.targets(0, 1, 2, 3)) || len(each.Open()) != 1 {
 			t.Fatalf("it reports %+v, and passes on %d", each.Trouble(), len(each.Open()))
 		}
-		live.offer(each, []*trust.Denial{live.singleSigner(added, 5, 1)})
+		live.offer(each, []*trust.OldDenial{live.singleSigner(added, 5, 1)})
 		live.want("with a denial by the replacement", each, 0, 1, 2, 3, 4, 5)
 	}
 }

@@ -28,14 +28,14 @@ func (set *Set) DiscardOf(s trust.Statement, approval trust.Vote) *trust.Update 
 }
 
 // discardsAgainst leaves out those of a signer that the denial removes, which must not be able to end its own removal.
-func (set *Set) discardsAgainst(d *trust.Denial) trust.Discards {
+func (set *Set) discardsAgainst(d *trust.OldDenial) trust.Discards {
 	return func(s trust.Statement, approval trust.Vote) bool {
 		return d.Removes(approval.Signer) == nil && (set.logged != nil && set.logged(s, approval) || set.DiscardOf(s, approval) != nil)
 	}
 }
 
 // Void reports whether a denial rests on a discarded approval, and is of a kind that does not outlast that.
-func (set *Set) Void(d *trust.Denial) bool {
+func (set *Set) Void(d *trust.OldDenial) bool {
 	u := d.Update()
 	if u == nil {
 		return false
@@ -92,8 +92,8 @@ func (set *Set) noteDiscards(applied []trust.Applied) (found bool) {
 
 // dropVoidReleases returns the revocations that such releases had lifted, which it puts back.
 func (set *Set) dropVoidReleases() (back []*entry) {
-	for _, r := range set.entries(func(e *entry) bool { return e.Kind == trust.DenyRelease && set.Void(e.Denial) }) {
-		if set.settled(r.Denial) {
+	for _, r := range set.entries(func(e *entry) bool { return e.Kind == trust.DenyRelease && set.Void(e.OldDenial) }) {
+		if set.settled(r.OldDenial) {
 			continue
 		}
 		set.forget(r)
@@ -111,8 +111,8 @@ func (set *Set) lift(e *entry) {
 	set.forget(e)
 	for _, r := range set.releases {
 		approved := slices.ContainsFunc(e.Approvals, func(v trust.Vote) bool { return v.Signer == r.Signer })
-		if e.inForce() && (approved || bySingleSigner(e.Denial) && r.Release().Ends(e.Denial)) {
-			r.lifted = append(slices.Clip(r.lifted), e.Denial)
+		if e.inForce() && (approved || bySingleSigner(e.OldDenial) && r.Release().Ends(e.OldDenial)) {
+			r.lifted = append(slices.Clip(r.lifted), e.OldDenial)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package denial holds what a node enforces before the log has sealed it.
 //
-// A revocation must not wait for a leader, a quorum or a disk. So a signer sends it out as a trust.Denial, and
+// A revocation must not wait for a leader, a quorum or a disk. So a signer sends it out as a trust.OldDenial, and
 // every node blocks the machine as soon as it has verified the signature. A Set is one node's denials. It has
 // no I/O and no clock: the node gives it denials (Add) and heads (Follow), and asks it for verdicts (Refuses).
 //

@@ -40,10 +40,10 @@ func TestV6ARemovalKeepsItsMachinesAndShutsOutTheRestUntilAWholeHeadHasIt(t *tes
 		b.Commit(removal)
 		set, sight := denial.NewSet(whole), b.learn(whole, b.State)
 		if early {
-			b.offer(set, []*trust.Denial{removalOf(removal)})
+			b.offer(set, []*trust.OldDenial{removalOf(removal)})
 		}
 		set.Follow(sight, nil)
-		if b.offer(set, []*trust.Denial{removalOf(removal)}); sight.At(b.machines[lost].Slot) == sight || len(set.Forgotten()) > 0 {
+		if b.offer(set, []*trust.OldDenial{removalOf(removal)}); sight.At(b.machines[lost].Slot) == sight || len(set.Forgotten()) > 0 {
 			t.Fatal("the page is proved, or the removal is forgotten")
 		}
 		if b.want("by the authority alone", set, lost); sight.Gate(b.Verifier, b.machines[kept]) != nil {
@@ -62,18 +62,18 @@ func TestV6ARemovalKeepsItsMachinesAndShutsOutTheRestUntilAWholeHeadHasIt(t *tes
 
 func TestV6TheLockIsOffOnlyForASecretOfTheNewestAuthority(t *testing.T) {
 	b := newPagedBoard(t, 1)
-	whole, older, newer := &b.State.Sight, &trust.Denial{Kind: trust.DenyDisable, Secret: b.Secret}, &trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret{1}}
+	whole, older, newer := &b.State.Sight, &trust.OldDenial{Kind: trust.DenyDisable, Secret: b.Secret}, &trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret{1}}
 	b.seal(4, 0)
 	b.Commit(b.Change(func(c *trust.Change) { c.Authority.Disablements = []trust.Hash{newer.Secret.Hash()} }))
 	set := denial.NewSet(whole)
-	if b.offer(set, []*trust.Denial{older, newer}); !set.LockOff() || set.Len() != 1 {
+	if b.offer(set, []*trust.OldDenial{older, newer}); !set.LockOff() || set.Len() != 1 {
 		t.Fatalf("it holds %d", set.Len())
 	}
 	set.Follow(b.learn(whole, b.State), nil)
-	if b.offer(set, []*trust.Denial{older}); set.LockOff() {
+	if b.offer(set, []*trust.OldDenial{older}); set.LockOff() {
 		t.Fatal("a secret that was replaced keeps the lock off")
 	}
-	if b.offer(set, []*trust.Denial{newer}); !set.LockOff() || !set.Clone().LockOff() {
+	if b.offer(set, []*trust.OldDenial{newer}); !set.LockOff() || !set.Clone().LockOff() {
 		t.Fatal("the new secret waits for a whole head")
 	}
 }
@@ -85,7 +85,7 @@ func TestV6AMachineThatARemovalShutsOutGainsNothingByHavingRotated(t *testing.T)
 	removal := b.Remove(5, 0, b.machines[0].Vouched, true)
 	b.Commit(removal)
 	set, sight := denial.NewSet(whole), b.learn(whole, b.State, intruder.Slot)
-	b.offer(set, []*trust.Denial{removalOf(removal)})
+	b.offer(set, []*trust.OldDenial{removalOf(removal)})
 	expect(t, "before its page", set.Refuses(intruder), trust.ErrSignerSuspended)
 	if set.Follow(sight, nil); sight.Gate(b.Verifier, intruder) == nil && set.Refuses(intruder) == nil {
 		t.Error("its own page lets it back in, on the key from before its rotation")
@@ -96,7 +96,7 @@ func TestG3ACheckpointWithoutItsPagesLiftsNothing(t *testing.T) {
 	b := newPagedBoard(t, 1)
 	whole := &b.State.Sight
 	set := denial.NewSet(whole)
-	b.offer(set, []*trust.Denial{b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.approved([]int{2}, 2, 3, 4)})
+	b.offer(set, []*trust.OldDenial{b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.approved([]int{2}, 2, 3, 4)})
 	for _, u := range set.Sealable() {
 		b.Commit(u)
 	}

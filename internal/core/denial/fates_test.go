@@ -13,19 +13,19 @@ func TestALeftoverBlocksAndIsReportedUntilItIsRevokedOrReleased(t *testing.T) {
 	for _, stolen := range []bool{false, true} {
 		b := newBoard(t, 1, 5)
 		set := b.set(b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.approved([]int{2}, 1, 2, 3))
-		set.Restore([]*trust.Denial{{Kind: trust.DenyCarried, Signer: 1, Targets: b.targets(3)}})
+		set.Restore([]*trust.OldDenial{{Kind: trust.DenyCarried, Signer: 1, Targets: b.targets(3)}})
 		b.commit(b.Remove(1, 0, 0, stolen))
-		b.offer(set, []*trust.Denial{b.singleSigner(1, 4, 1)})
+		b.offer(set, []*trust.OldDenial{b.singleSigner(1, 4, 1)})
 		b.want("after the removal", set, 0, 1, 2, 3)
 		if !slices.Equal(set.Trouble().Unsealed, b.targets(0, 1, 2, 3)) || set.Digest() != [8]byte{} || len(set.Open()) > 0 {
 			t.Fatalf("it reports %+v, and passes on %d", set.Trouble(), len(set.Open()))
 		}
 		b.seal(0, 0)
-		b.offer(set, []*trust.Denial{b.release(1, trust.AllEpochs)})
+		b.offer(set, []*trust.OldDenial{b.release(1, trust.AllEpochs)})
 		b.want("after the release, which is not that of the other approvers", set, 2)
 		for _, id := range []trust.SignerID{2, 3} {
 			b.commit(b.Remove(id, 0, 0, true))
-			b.offer(set, []*trust.Denial{b.release(id, trust.AllEpochs)})
+			b.offer(set, []*trust.OldDenial{b.release(id, trust.AllEpochs)})
 		}
 		if b.want("with every approver released", set); set.Trouble().Any() {
 			t.Fatalf("it reports %+v", set.Trouble())
@@ -38,16 +38,16 @@ func TestAReleaseNeedsCurrentApprovalsAndIsSealedLater(t *testing.T) {
 	set, release := b.set(b.singleSigner(1, 0, 1)), b.release(1, 1)
 	few, forged := *release, *release
 	few.Approvals, forged.Epoch = release.Approvals[1:], trust.AllEpochs
-	b.offer(set, []*trust.Denial{&few, &forged, b.release(99, 1)})
+	b.offer(set, []*trust.OldDenial{&few, &forged, b.release(99, 1)})
 	b.want("after bad releases", set, 0)
 
 	sealing := set.Sealable()[0]
-	b.offer(set, []*trust.Denial{release})
-	b.offer(set, []*trust.Denial{b.singleSigner(1, 1, 1)})
+	b.offer(set, []*trust.OldDenial{release})
+	b.offer(set, []*trust.OldDenial{b.singleSigner(1, 1, 1)})
 	b.want("after the release", set)
 	expect(t, "sealing the released denial", b.allows(set, sealing), trust.ErrDenialEnded)
 	b.commit(set.Sealable()[0])
-	if b.offer(set, []*trust.Denial{release, b.singleSigner(1, 1, 1)}) || set.Len() > 0 || set.Trouble().Any() || len(set.Overspent()) > 0 {
+	if b.offer(set, []*trust.OldDenial{release, b.singleSigner(1, 1, 1)}) || set.Len() > 0 || set.Trouble().Any() || len(set.Overspent()) > 0 {
 		t.Fatalf("once it is sealed, the set holds %d and reports %+v", set.Len(), set.Trouble())
 	}
 }
@@ -99,7 +99,7 @@ func TestAThiefHoldsBackNoChangeAndItsRemovalRevokesOneBudget(t *testing.T) {
 	b := newBoard(t, 1, 3*denialBudget)
 	set := b.set()
 	for machine := range b.machines {
-		b.offer(set, []*trust.Denial{b.singleSigner(1, machine, uint64(99-machine))})
+		b.offer(set, []*trust.OldDenial{b.singleSigner(1, machine, uint64(99-machine))})
 	}
 	if b.want("the first to arrive", set, 0, 1, 2); !slices.Equal(set.Overspent(), []trust.SignerID{1}) {
 		t.Errorf("it calls %v overspent", set.Overspent())
@@ -122,13 +122,13 @@ func TestDenialsOfMachinesThatNeverJoinAreNewsOnlyTwoBudgetsAnEpoch(t *testing.T
 	for round := range uint32(10) {
 		for i := range uint32(denialBudget + 1) {
 			phantom := trust.Target{Slot: 100 + 10*round + i, Admitted: b.State.Height() + 1}
-			if b.offer(set, []*trust.Denial{trust.NewDenial(b.ID, 1, b.Signers[1].Signing, phantom, 1)}) {
+			if b.offer(set, []*trust.OldDenial{trust.NewDenial(b.ID, 1, b.Signers[1].Signing, phantom, 1)}) {
 				news++
 			}
 		}
 		b.enrol(0, 1)
 	}
-	if b.offer(set, []*trust.Denial{b.singleSigner(1, 0, 1)}); news != 2*denialBudget || set.Len() != 1 {
+	if b.offer(set, []*trust.OldDenial{b.singleSigner(1, 0, 1)}); news != 2*denialBudget || set.Len() != 1 {
 		t.Errorf("%d were news, and %d denials are held", news, set.Len())
 	}
 	b.want("beside them", set, 0)
@@ -141,7 +141,7 @@ func TestG4ADenialThatWaitsIsNotTakenFromAKeyThatTheSameStepShowsRemoved(t *test
 		b.enrol(0, 1)
 		b.commit(b.Remove(1, 0, 0, stolen))
 		b.enrol(0, 1)
-		b.offer(behind, []*trust.Denial{b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.singleSigner(1, 2, 1)})
+		b.offer(behind, []*trust.OldDenial{b.singleSigner(1, 0, 1), b.singleSigner(1, 1, 1), b.singleSigner(1, 2, 1)})
 		behind.Follow(&b.State.Sight, nil)
 		b.want("it had taken only the first", behind, 0)
 	}
@@ -165,6 +165,6 @@ func TestAReleaseWhoseApprovalsHaveStoppedCountingHoldsBackNoBlock(t *testing.T)
 	set, d := b.set(release), b.singleSigner(6, 0, 1)
 	b.commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Approvals = uint16(len(release.Approvals) + 1) }))
 	expect(t, "sealing the denial", b.allows(set, trust.NewSealedDenial(d)), nil)
-	b.offer(set, []*trust.Denial{d})
+	b.offer(set, []*trust.OldDenial{d})
 	b.want("as on the nodes that never had the release", set, 0)
 }

@@ -45,7 +45,7 @@ func (set *Set) Follow(next *trust.Sight, applied []trust.Applied) {
 // reportsDue reports whether an ended denial has stopped being worth a report since an earlier head.
 func (set *Set) reportsDue(last *trust.Sight) bool {
 	return recent(epochBegan(last), last) && !recent(epochBegan(set.whole), set.whole) ||
-		slices.ContainsFunc(set.overtaken, func(e *entry) bool { return !recent(e.endedAt, set.whole) || set.settled(e.Denial) })
+		slices.ContainsFunc(set.overtaken, func(e *entry) bool { return !recent(e.endedAt, set.whole) || set.settled(e.OldDenial) })
 }
 
 func epochBegan(s *trust.Sight) uint64 { return s.Epochs[len(s.Epochs)-1].Header.Time }
@@ -62,7 +62,7 @@ func (set *Set) forgetReleasedIn(applied []trust.Applied) {
 			if release == nil {
 				continue
 			}
-			for _, e := range set.entries(func(e *entry) bool { return bySingleSigner(e.Denial) && release.Ends(e.Denial) }) {
+			for _, e := range set.entries(func(e *entry) bool { return bySingleSigner(e.OldDenial) && release.Ends(e.OldDenial) }) {
 				set.forget(e)
 			}
 			delete(set.excess, release.Signer)
@@ -79,10 +79,10 @@ func (set *Set) review() {
 	back := set.dropVoidReleases()
 	// A release ends revocations even if this very head has settled it, and a removal makes leftovers of them.
 	set.releases = set.entries(func(e *entry) bool { return e.Kind == trust.DenyRelease })
-	for _, e := range set.entries(func(e *entry) bool { return len(e.Targets) > 0 && set.released(e.Denial) }) {
+	for _, e := range set.entries(func(e *entry) bool { return len(e.Targets) > 0 && set.released(e.OldDenial) }) {
 		set.lift(e)
 	}
-	maps.DeleteFunc(set.excess, func(_ trust.SignerID, d *trust.Denial) bool { return set.released(d) })
+	maps.DeleteFunc(set.excess, func(_ trust.SignerID, d *trust.OldDenial) bool { return set.released(d) })
 	set.releases = nil
 	for _, revocations := range []bool{false, true} {
 		for _, e := range set.entries(func(e *entry) bool { return (len(e.Targets) > 0) == revocations }) {
@@ -95,20 +95,20 @@ func (set *Set) review() {
 }
 
 func (set *Set) reviewOne(e *entry) {
-	e.void = e.void || set.Void(e.Denial)
+	e.void = e.void || set.Void(e.OldDenial)
 	next, keep := set.stateOf(e)
 	if !keep {
 		set.forget(e)
 		return
 	}
 	if e.state == open && next != open && (e.Kind == trust.DenyApproved || e.Kind == trust.DenyRemoval) {
-		set.stranded = append(set.stranded, e.Denial)
+		set.stranded = append(set.stranded, e.OldDenial)
 	}
 	if e.state != ended && next == ended {
 		e.endedAt = set.whole.Header.Time
 	}
-	if e.state == ended && next != ended && bySingleSigner(e.Denial) {
-		set.promoted = append(set.promoted, e.Denial)
+	if e.state == ended && next != ended && bySingleSigner(e.OldDenial) {
+		set.promoted = append(set.promoted, e.OldDenial)
 	}
 	e.state = next
 	set.place(e)
@@ -116,14 +116,14 @@ func (set *Set) reviewOne(e *entry) {
 
 // stateOf returns the state that a denial has at the head, or false if the node has no more use for the denial.
 func (set *Set) stateOf(e *entry) (next state, keep bool) {
-	if set.settled(e.Denial) {
+	if set.settled(e.OldDenial) {
 		return 0, false
 	}
 	if e.void {
 		return ended, set.logged != nil && !set.stale(e) // a machine that stored it would start without the discard
 	}
-	if !bySingleSigner(e.Denial) {
-		_, err := set.signersOf(e.Denial, set.whole)
+	if !bySingleSigner(e.OldDenial) {
+		_, err := set.signersOf(e.OldDenial, set.whole)
 		switch {
 		case err == nil && !set.foreign(e):
 			return open, true
@@ -139,20 +139,20 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 	}
 	removed := handOver(set.head.Authority(), e.Signer) != nil
 	switch {
-	case e.state == waiting && (removed || set.foreign(e) || set.namesRelay(e.Denial)):
+	case e.state == waiting && (removed || set.foreign(e) || set.namesRelay(e.OldDenial)):
 		// The node has not taken it yet, and takes nothing from a removed key or against a relay. No leader can seal
 		// such a denial, so it would block its machine for good on every node that was catching up.
 		return 0, false
 	case e.state == waiting && e.Targets[0].Since() > set.head.Height():
 		// A signer cannot have denied a machine that joined after its budget was spent.
-		return waiting, !set.endedByLog(e.Denial)
-	case e.state == waiting && !set.endedByLog(e.Denial):
+		return waiting, !set.endedByLog(e.OldDenial)
+	case e.state == waiting && !set.endedByLog(e.OldDenial):
 		return waiting, true
-	case e.state == ended && (set.endedByLog(e.Denial) || !set.awaitsLostRefill(e.Denial)):
+	case e.state == ended && (set.endedByLog(e.OldDenial) || !set.awaitsLostRefill(e.OldDenial)):
 		return ended, recent(e.endedAt, set.whole)
 	case set.foreign(e):
 		return leftover, true
-	case set.endedByLog(e.Denial):
+	case set.endedByLog(e.OldDenial):
 		return ended, true
 	}
 	return set.stateInForce(e), true
@@ -161,19 +161,19 @@ func (set *Set) stateOf(e *entry) (next state, keep bool) {
 // stateInForce is the state of a single signer's denial that the node has taken. A retiring signer's denials go on
 // spreading, so that they can be sealed before the retirement is.
 func (set *Set) stateInForce(e *entry) state {
-	if e.OnlyStored() || set.head.Authority().Active(e.Signer) == nil || set.suspendsAsStolen(e.Signer) || set.namesRelay(e.Denial) {
+	if e.OnlyStored() || set.head.Authority().Active(e.Signer) == nil || set.suspendsAsStolen(e.Signer) || set.namesRelay(e.OldDenial) {
 		return leftover
 	}
 	return open
 }
 
 // namesRelay reports whether a single signer's denial is of a machine that only approvers can revoke.
-func (set *Set) namesRelay(d *trust.Denial) bool {
+func (set *Set) namesRelay(d *trust.OldDenial) bool {
 	return d.Kind == trust.DenySingleSigner && set.head.Settings().IsRelay(d.Targets[0])
 }
 
 // settled reports whether the log has all that a denial asks for. A secret is settled when the newest authority stops listing it.
-func (set *Set) settled(d *trust.Denial) bool {
+func (set *Set) settled(d *trust.OldDenial) bool {
 	switch d.Kind {
 	case trust.DenyDisable:
 		return d.CheckSigners(set.head.Authority()) != nil
@@ -188,7 +188,7 @@ func (set *Set) settled(d *trust.Denial) bool {
 
 // endedByLog reports whether the whole head shows a single signer's denial released, or its signer's budget spent on other machines.
 // A node that was behind may have taken a denial on the chance of a refill. If the denial's epoch began with the budget spent, there was none on this branch.
-func (set *Set) endedByLog(d *trust.Denial) bool {
+func (set *Set) endedByLog(d *trust.OldDenial) bool {
 	if d.Kind == trust.DenySingleSigner && int(d.Epoch) < len(set.whole.Epochs) {
 		opening := &set.whole.Epochs[d.Epoch].Summary
 		if opening.DenialsFrom(d.Signer) > 0 && opening.Tallies[d.Signer].Spent >= opening.Authority.Policy.Budget && !set.refillMayBeLost(d, opening) {
@@ -200,7 +200,7 @@ func (set *Set) endedByLog(d *trust.Denial) bool {
 
 // released reports whether approvers have released a revocation, by a release that the log may have yet to seal.
 // An approved revocation is released only if all its approvers are removed, and released for good.
-func (set *Set) released(d *trust.Denial) bool {
+func (set *Set) released(d *trust.OldDenial) bool {
 	if bySingleSigner(d) {
 		return slices.ContainsFunc(set.releases, func(r *entry) bool { return r.Release().Ends(d) })
 	}
@@ -265,29 +265,29 @@ func (set *Set) promote() {
 				continue
 			}
 			set.weigh(e, -1)
-			if set.settled(e.Denial) {
+			if set.settled(e.OldDenial) {
 				set.forget(e)
 				continue
 			}
-			if !e.restored && !set.hasRoom(e.Denial) {
+			if !e.restored && !set.hasRoom(e.OldDenial) {
 				set.forget(e)
 				set.crowdedOut = append(set.crowdedOut, e.id)
 				continue
 			}
 			e.state = set.stateInForce(e)
 			set.place(e)
-			set.promoted = append(set.promoted, e.Denial)
+			set.promoted = append(set.promoted, e.OldDenial)
 		}
 	}
 }
 
 // dropExcess forgets a refused denial once it no longer shows that its signer has overspent.
 func (set *Set) dropExcess() {
-	maps.DeleteFunc(set.excess, func(id trust.SignerID, d *trust.Denial) bool {
+	maps.DeleteFunc(set.excess, func(id trust.SignerID, d *trust.OldDenial) bool {
 		return set.settled(d) || set.head.Authority().Active(id) == nil || set.hasRoom(d) || !set.showsExcess(d)
 	})
 }
 
 // Stranded returns the approved revocations and removals whose approvals stopped counting at the last step of the
 // head, before they were sealed. That takes a change on which signers had voted before the denial came.
-func (set *Set) Stranded() []*trust.Denial { return set.stranded }
+func (set *Set) Stranded() []*trust.OldDenial { return set.stranded }

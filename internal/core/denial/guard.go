@@ -38,7 +38,7 @@ func (set *Set) CheckUpdate(u *trust.Update, roll Roll) error {
 		return trust.ErrSignerSuspended
 	case u.Kind == trust.KindDenial && set.released(u.Denial):
 		return trust.ErrDenialEnded
-	case u.RevokesAlone() && set.whole.Authority().HasRecords() && set.released(&trust.Denial{Kind: trust.DenySingleSigner, Signer: u.Signer, Epoch: set.whole.Authority().Epoch}):
+	case u.RevokesAlone() && set.whole.Authority().HasRecords() && set.released(&trust.OldDenial{Kind: trust.DenySingleSigner, Signer: u.Signer, Epoch: set.whole.Authority().Epoch}):
 		return trust.ErrDenialEnded
 	case u.Change != nil:
 		return set.CheckChange(u.Change, roll)
@@ -56,7 +56,7 @@ func (set *Set) CheckChange(change *trust.Change, roll Roll) error {
 	for _, r := range set.removals {
 		letsIn := func(kept trust.Revouch) bool {
 			k := roll(kept.Machine)
-			return k != nil && shutsOut(r.Denial, k, set.head)
+			return k != nil && shutsOut(r.OldDenial, k, set.head)
 		}
 		if slices.ContainsFunc(change.Revouches, letsIn) || set.undoes(change, r) && !set.waitsFor(r, change, map[*entry]bool{}) {
 			return fmt.Errorf("%w: the approved removal of a signer must be sealed first", trust.ErrEndsDenial)
@@ -112,12 +112,12 @@ func (set *Set) budgetAfter(change *trust.Change, id trust.SignerID) int {
 // A theft never waits for a retirement, which shuts out nobody.
 func (set *Set) undoes(change *trust.Change, r *entry) bool {
 	theft := func(_ trust.SignerID, h *trust.HandOver) bool { return h.Stolen }
-	if asksFor(&trust.Denial{Change: change}, set.head, theft) && !asksFor(r.Denial, set.head, theft) {
+	if asksFor(&trust.OldDenial{Change: change}, set.head, theft) && !asksFor(r.OldDenial, set.head, theft) {
 		return false
 	}
 	survives := func(twin *entry) bool {
 		keepsMore := slices.ContainsFunc(twin.Change.Revouches, func(kept trust.Revouch) bool { return !r.Change.Keeps(kept.Machine) })
-		if asksFor(twin.Denial, set.head, theft) && set.whole.NeedsDiscarded(twin.Update(), set.discardsAgainst(twin.Denial)) {
+		if asksFor(twin.OldDenial, set.head, theft) && set.whole.NeedsDiscarded(twin.Update(), set.discardsAgainst(twin.OldDenial)) {
 			return false // it stands for this epoch only
 		}
 		return twin.CheckSigners(&change.Authority) == nil && (twin == r || set.fulfils(twin.Change, r) && !keepsMore)
@@ -126,14 +126,14 @@ func (set *Set) undoes(change *trust.Change, r *entry) bool {
 }
 
 // Undoes reports whether a change has to wait for a removal, or for approvals of it that will still count.
-func (set *Set) Undoes(change *trust.Change, removal *trust.Denial) bool {
+func (set *Set) Undoes(change *trust.Change, removal *trust.OldDenial) bool {
 	r := set.byID[removal.ID()]
 	return r.inForce() && set.undoes(change, r)
 }
 
 // fulfils reports whether a change gives all that a removal still asks for.
 func (set *Set) fulfils(change *trust.Change, r *entry) bool {
-	return !asksFor(r.Denial, set.head, func(id trust.SignerID, h *trust.HandOver) bool { return !handOver(&change.Authority, id).Covers(h) })
+	return !asksFor(r.OldDenial, set.head, func(id trust.SignerID, h *trust.HandOver) bool { return !handOver(&change.Authority, id).Covers(h) })
 }
 
 // waitsFor reports whether a removal is itself held back, through any others, by one that a change would seal, as when

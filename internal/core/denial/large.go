@@ -60,9 +60,9 @@ func (set *Set) settleLarge() {
 }
 
 // IDOf returns a denial's ID, without hashing a large revocation again if the set holds it.
-func (set *Set) IDOf(d *trust.Denial) trust.Hash {
+func (set *Set) IDOf(d *trust.OldDenial) trust.Hash {
 	for _, l := range set.large {
-		if l.Denial == d {
+		if l.OldDenial == d {
 			return l.id
 		}
 	}

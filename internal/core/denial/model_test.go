@@ -25,7 +25,7 @@ type modelNode struct {
 	set *denial.Set
 	// at indexes the world's heads.
 	at    int
-	taken []*trust.Denial
+	taken []*trust.OldDenial
 	// released and suspended are what the node has heard without the log.
 	released  map[trust.SignerID]uint32
 	suspended map[trust.SignerID]bool
@@ -51,7 +51,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 // ends is G3: the only three ways in which a denial that a node has taken may end.
-func (w *world) ends(n *modelNode, d *trust.Denial) bool {
+func (w *world) ends(n *modelNode, d *trust.OldDenial) bool {
 	head := w.heads[n.at]
 	if int(d.Epoch) < len(head.Epochs) && head.Epochs[d.Epoch].Summary.Tallies[d.Signer].Spent >= denialBudget {
 		return true // it was signed with the budget already spent
@@ -60,7 +60,7 @@ func (w *world) ends(n *modelNode, d *trust.Denial) bool {
 }
 
 // takes is G4: one budget of a current key's denials, in the order of arrival.
-func (w *world) takes(n *modelNode, d *trust.Denial) bool {
+func (w *world) takes(n *modelNode, d *trust.OldDenial) bool {
 	head, held := w.heads[n.at], 0
 	for _, other := range n.taken {
 		if other.Signer == d.Signer {
@@ -74,7 +74,7 @@ func (w *world) takes(n *modelNode, d *trust.Denial) bool {
 	return held < denialBudget && affordable && head.Authority().Active(d.Signer) != nil && !n.suspended[d.Signer] && !w.ends(n, d)
 }
 
-func (w *world) tell(n *modelNode, d *trust.Denial) (news bool) {
+func (w *world) tell(n *modelNode, d *trust.OldDenial) (news bool) {
 	head := w.heads[n.at]
 	switch {
 	case d.Kind == trust.DenySingleSigner:
@@ -95,9 +95,9 @@ func (w *world) tell(n *modelNode, d *trust.Denial) (news bool) {
 }
 
 func (w *world) check(n *modelNode) {
-	n.taken = slices.DeleteFunc(n.taken, func(d *trust.Denial) bool { return w.ends(n, d) })
+	n.taken = slices.DeleteFunc(n.taken, func(d *trust.OldDenial) bool { return w.ends(n, d) })
 	for i, k := range w.machines {
-		want := slices.ContainsFunc(n.taken, func(d *trust.Denial) bool { return d.Targets[0].MayName(k.Target()) })
+		want := slices.ContainsFunc(n.taken, func(d *trust.OldDenial) bool { return d.Targets[0].MayName(k.Target()) })
 		if got := n.set.Blocks(k.Target()); got != want {
 			w.t.Fatalf("node %d at height %d blocks machine %d: %t", slices.Index(w.nodes, n), w.heads[n.at].Height(), i, got)
 		}
@@ -150,7 +150,7 @@ func (w *world) anyNode() *modelNode { return w.nodes[w.IntN(len(w.nodes))] }
 
 func (w *world) anyMachine() trust.Target { return w.machines[w.IntN(len(w.machines))].Target() }
 
-func (w *world) sign(by trust.SignerID, epoch uint32, target trust.Target) *trust.Denial {
+func (w *world) sign(by trust.SignerID, epoch uint32, target trust.Target) *trust.OldDenial {
 	w.issued++
 	return trust.NewDenialIn(epoch, w.ID, by, w.Signers[by].Signing, target, 1<<32-w.issued)
 }
@@ -262,7 +262,7 @@ func TestG3AndG4HoldOnEveryNodeAndSealingEndsWhatAThiefBlocks(t *testing.T) {
 	}
 }
 
-func (b *board) release(id trust.SignerID, before uint32) *trust.Denial {
+func (b *board) release(id trust.SignerID, before uint32) *trust.OldDenial {
 	release := trust.Release{Signer: id, Before: before}
 	return trust.NewReleaseDenial(release, b.Approve(release.Statement(b.ID)))
 }

@@ -23,7 +23,7 @@ func stolen(h *trust.HandOver) bool { return h != nil && h.Stolen }
 func anyHandOver(trust.SignerID, *trust.HandOver) bool { return true }
 
 // asksFor reports whether a removal has an unmet hand-over of a wanted kind.
-func asksFor(d *trust.Denial, s *trust.Sight, wanted func(trust.SignerID, *trust.HandOver) bool) bool {
+func asksFor(d *trust.OldDenial, s *trust.Sight, wanted func(trust.SignerID, *trust.HandOver) bool) bool {
 	for id := range trust.SignerID(len(d.Change.Authority.Signers)) {
 		if h := d.Unmet(id, s); h != nil && wanted(id, h) {
 			return true
@@ -33,7 +33,7 @@ func asksFor(d *trust.Denial, s *trust.Sight, wanted func(trust.SignerID, *trust
 }
 
 // shutsOut reports whether a removal refuses a credential that a checkpoint's authority may still honour.
-func shutsOut(d *trust.Denial, k *trust.Credential, at *trust.Sight) bool {
+func shutsOut(d *trust.OldDenial, k *trust.Credential, at *trust.Sight) bool {
 	h := d.Unmet(k.Voucher, at)
 	return stolen(h) && k.Vouched > h.CutOff.Height && !d.Change.Keeps(k.Target())
 }
@@ -45,10 +45,10 @@ func (set *Set) cutsOff(r *entry, k *trust.Credential) bool {
 	}
 	// The gate may go by an entry from before the cut-off, since a page cannot tell a rotation from a re-vouch. The removal can.
 	at := cmp.Or(set.head.Showing(k), set.head.At(k.Slot))
-	if !shutsOut(r.Denial, k, at) || set.repeats(r, k.Voucher) {
+	if !shutsOut(r.OldDenial, k, at) || set.repeats(r, k.Voucher) {
 		return false
 	}
-	_, err := set.signersOf(r.Denial, at)
+	_, err := set.signersOf(r.OldDenial, at)
 	return err == nil
 }
 
@@ -72,7 +72,7 @@ func (set *Set) suspendsAsStolen(id trust.SignerID) bool {
 }
 
 // Removals returns the known denials that remove a signer, whether their approvals still count or not.
-func (set *Set) Removals() []*trust.Denial { return set.anyRemovals }
+func (set *Set) Removals() []*trust.OldDenial { return set.anyRemovals }
 
 // stale reports whether a removal's approvals stopped counting too long ago to report.
 func (set *Set) stale(e *entry) bool {
@@ -81,7 +81,7 @@ func (set *Set) stale(e *entry) bool {
 
 // unremoved reports whether an ended removal asks more for a signer than the log and the removals in force give.
 func (set *Set) unremoved(id trust.SignerID) bool {
-	return slices.ContainsFunc(set.anyRemovals, func(d *trust.Denial) bool {
+	return slices.ContainsFunc(set.anyRemovals, func(d *trust.OldDenial) bool {
 		asked := d.Unmet(id, set.head)
 		return asked != nil && !slices.ContainsFunc(set.removals, func(r *entry) bool { return r.Removes(id).Covers(asked) })
 	})
@@ -89,7 +89,7 @@ func (set *Set) unremoved(id trust.SignerID) bool {
 
 // StillKept returns those of a removal's re-vouches for a signer's machines that let in nothing which another
 // removal has shut out, sealed since or not. Of a machine that has a stand-in, it takes any other for that.
-func (set *Set) StillKept(d *trust.Denial, id trust.SignerID, roll Roll) []trust.Revouch {
+func (set *Set) StillKept(d *trust.OldDenial, id trust.SignerID, roll Roll) []trust.Revouch {
 	approvedIn := min(max(int(d.Change.Authority.Epoch), 1), len(set.head.Epochs)) - 1
 	before, now := handOver(&set.head.Epochs[approvedIn].Summary.Authority, id), handOver(set.head.Authority(), id)
 	return slices.DeleteFunc(slices.Clone(d.Change.Revouches), func(kept trust.Revouch) bool {
@@ -97,7 +97,7 @@ func (set *Set) StillKept(d *trust.Denial, id trust.SignerID, roll Roll) []trust
 		cuts := func(h *trust.HandOver) bool {
 			return k != nil && stolen(h) && (k.StandsIn() || k.Voucher == id && k.Vouched > h.CutOff.Height)
 		}
-		return cuts(now) && !before.Covers(now) || slices.ContainsFunc(set.anyRemovals, func(other *trust.Denial) bool {
+		return cuts(now) && !before.Covers(now) || slices.ContainsFunc(set.anyRemovals, func(other *trust.OldDenial) bool {
 			return cuts(other.Unmet(id, set.head)) && !other.Change.Keeps(kept.Machine) && !set.Void(other)
 		})
 	})

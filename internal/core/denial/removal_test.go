@@ -20,7 +20,7 @@ func TestD7ARemovalThatLapsesIsReportedUntilItIsMadeAgain(t *testing.T) {
 	if trouble := set.Trouble(); set.Suspends(6) || !trouble.Any() || !slices.Equal(trouble.Unremoved, []trust.SignerID{6}) {
 		t.Fatalf("it reports %+v", trouble)
 	}
-	if b.offer(set, []*trust.Denial{removalOf(b.Remove(6, 5, 0, true))}); set.Trouble().Any() {
+	if b.offer(set, []*trust.OldDenial{removalOf(b.Remove(6, 5, 0, true))}); set.Trouble().Any() {
 		t.Fatalf("once it is made again, it reports %+v", set.Trouble())
 	}
 }
@@ -31,7 +31,7 @@ func TestARemovalSuspendsAStolenKeyBeforeItIsSealed(t *testing.T) {
 	b.machines = append(b.machines, b.Credential(kept[0]), b.Credential(kept[1]))
 	removal := b.Remove(0, 1, 1, true, b.Revouch(1, kept[1]))
 	set := b.set(removalOf(removal))
-	b.offer(set, []*trust.Denial{b.singleSigner(0, 1, 1)})
+	b.offer(set, []*trust.OldDenial{b.singleSigner(0, 1, 1)})
 	b.want("only one is vouched for after the cut-off, and not kept", set, 2)
 	if expect(t, "its reason", set.Refuses(b.machines[2]), trust.ErrSignerSuspended); !set.Suspends(0) || set.Suspends(1) {
 		t.Error("only the stolen signer should be suspended")
@@ -77,9 +77,9 @@ func TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn(t *testing.T) {
 		b.enrol(6, 1)
 		set := b.set()
 		for range 8 {
-			b.offer(set, []*trust.Denial{b.singleSigner(trust.SignerID(1+b.IntN(2)), b.IntN(3), 1), b.approved([]int{3 + b.IntN(7)}, 3, 4, 5)}[b.IntN(2):][:1])
+			b.offer(set, []*trust.OldDenial{b.singleSigner(trust.SignerID(1+b.IntN(2)), b.IntN(3), 1), b.approved([]int{3 + b.IntN(7)}, 3, 4, 5)}[b.IntN(2):][:1])
 			if u := b.randomChange(); b.IntN(2) == 0 && u.Change.Authority.Active(6) == nil {
-				b.offer(set, []*trust.Denial{removalOf(u)})
+				b.offer(set, []*trust.OldDenial{removalOf(u)})
 			}
 			u, before := b.randomChange(), b.out(set)
 			if old, next := b.State.Authority().Signers[6].HandOver, u.Change.Authority.Signers[6].HandOver; old != nil && !next.Covers(old) {
@@ -143,7 +143,7 @@ func TestARemovalWaitsRatherThanKeepAMachineThatAnotherShutsOut(t *testing.T) {
 	keeping := b.Remove(0, 1, 0, true, b.Revouch(1, m))
 	set := b.set(removalOf(keeping))
 	expect(t, "alone", b.allows(set, keeping), nil)
-	b.offer(set, []*trust.Denial{removalOf(b.Remove(0, 1, 0, true))})
+	b.offer(set, []*trust.OldDenial{removalOf(b.Remove(0, 1, 0, true))})
 	if expect(t, "beside the other", b.allows(set, keeping), trust.ErrEndsDenial); len(set.StillKept(removalOf(keeping), 0, b.Directory.Meant)) > 0 {
 		t.Error("it would be renewed with that machine")
 	}

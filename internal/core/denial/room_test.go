@@ -16,7 +16,7 @@ func TestReplayedDenialsTakeNoRoomOnceACheckpointShowsTheRefill(t *testing.T) {
 		b := newBoard(t, 1, 4)
 		behind := &b.State.Sight
 		set := denial.NewSet(behind)
-		b.offer(set, []*trust.Denial{b.singleSigner(1, 0, 0), b.singleSigner(1, 1, 0), b.singleSigner(1, 2, 0)})
+		b.offer(set, []*trust.OldDenial{b.singleSigner(1, 0, 0), b.singleSigner(1, 1, 0), b.singleSigner(1, 2, 0)})
 		b.seal(1, 0, 1, 2)
 		b.commit(b.Change(func(c *trust.Change) {
 			if refilled {
@@ -33,7 +33,7 @@ func TestReplayedDenialsTakeNoRoomOnceACheckpointShowsTheRefill(t *testing.T) {
 func TestReplayedDenialsTakeNoRoomOnAMachineThatIsARefillBehind(t *testing.T) {
 	b := newBoard(t, 1, 4)
 	set := denial.NewSet(&b.State.Sight)
-	b.offer(set, []*trust.Denial{b.singleSigner(1, 0, 0), b.singleSigner(1, 1, 0), b.singleSigner(1, 2, 0)})
+	b.offer(set, []*trust.OldDenial{b.singleSigner(1, 0, 0), b.singleSigner(1, 1, 0), b.singleSigner(1, 2, 0)})
 	b.seal(1, 0, 1, 2)
 	b.commit(b.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
 	_, err := set.Add(b.Verifier, trust.NewDenialIn(1, b.ID, 1, b.Signers[1].Signing, b.machines[3].Target(), 0))

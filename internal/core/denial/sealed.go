@@ -10,10 +10,10 @@ import (
 // kept a machine. A node therefore remembers the sealed removals that kept machines, for the nodes that are behind them.
 
 // SealedRemoval returns the removal that opened an epoch and kept machines, if this run has seen it.
-func (set *Set) SealedRemoval(epoch uint32) *trust.Denial { return set.sealed[epoch] }
+func (set *Set) SealedRemoval(epoch uint32) *trust.OldDenial { return set.sealed[epoch] }
 
 // NoteSealed remembers such a removal. It passes over nil, and any other change.
-func (set *Set) NoteSealed(d *trust.Denial) {
+func (set *Set) NoteSealed(d *trust.OldDenial) {
 	if d != nil && set.lacksSealed(d) {
 		set.sealed[d.Change.Authority.Epoch] = d
 	}
@@ -24,12 +24,12 @@ func (set *Set) noteSealedIn(applied []trust.Applied) {
 		set.NoteSealed(trust.RemovalIn(applied[i].Entries))
 	}
 	for _, r := range set.removals {
-		set.NoteSealed(r.Denial)
+		set.NoteSealed(r.OldDenial)
 	}
 }
 
 // AddSealed is NoteSealed for a denial that has not been verified. It reports whether that was news.
-func (set *Set) AddSealed(v *trust.Verifier, d *trust.Denial) (news bool, err error) {
+func (set *Set) AddSealed(v *trust.Verifier, d *trust.OldDenial) (news bool, err error) {
 	if d.Kind != trust.DenyRemoval || !set.lacksSealed(d) || !set.settled(d) {
 		return false, nil
 	}
@@ -44,7 +44,7 @@ func (set *Set) AddSealed(v *trust.Verifier, d *trust.Denial) (news bool, err er
 	return true, nil
 }
 
-func (set *Set) lacksSealed(d *trust.Denial) bool {
+func (set *Set) lacksSealed(d *trust.OldDenial) bool {
 	epoch := d.Change.Authority.Epoch
 	if epoch == 0 || int(epoch) >= len(set.head.Epochs) || set.sealed[epoch] != nil {
 		return false

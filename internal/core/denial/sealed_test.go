@@ -23,7 +23,7 @@ func TestASealedRemovalIsLearntLaterOnlyWithItsApprovals(t *testing.T) {
 	forged.Approvals[0].Signature[0]++
 	keepsNone.Change = new(*u.Change)
 	keepsNone.Change.Revouches = nil
-	for name, d := range map[string]*trust.Denial{"too few approvals": few, "a forged one": forged, "another list": keepsNone} {
+	for name, d := range map[string]*trust.OldDenial{"too few approvals": few, "a forged one": forged, "another list": keepsNone} {
 		if news, err := set.AddSealed(new(trust.Verifier), d); news || err == nil || set.SealedRemoval(epoch) != nil {
 			t.Errorf("%s: taken, with the error %v", name, err)
 		}

@@ -28,7 +28,7 @@ const (
 )
 
 type entry struct {
-	*trust.Denial
+	*trust.OldDenial
 	id      trust.Hash
 	arrival uint64
 	state   state
@@ -39,7 +39,7 @@ type entry struct {
 	// left counts its namings in bySlot.
 	left int
 	// lifted are the revocations that a release has ended during this run.
-	lifted []*trust.Denial
+	lifted []*trust.OldDenial
 	// void is kept once it is set, because a recovery empties the log of discards for a while.
 	void bool
 	// failedCheck says that the signatures are not those of the keys checkedBy: see foreign.
@@ -69,15 +69,15 @@ type Set struct {
 	// waited counts, for each signer, the denials that have begun to wait in this epoch.
 	waited map[trust.SignerID]int
 	// excess has, for each signer, one verified denial for which there was no room.
-	excess map[trust.SignerID]*trust.Denial
-	sealed map[uint32]*trust.Denial
+	excess map[trust.SignerID]*trust.OldDenial
+	sealed map[uint32]*trust.OldDenial
 	// logged is a server's source of discards, and discards a machine's.
 	logged   trust.Discards
 	discards map[trust.SignerID][]*trust.Update
 
 	// These are handed to the node by Forgotten, CrowdedOut, Promoted and Stranded.
 	forgotten, crowdedOut []trust.Hash
-	promoted, stranded    []*trust.Denial
+	promoted, stranded    []*trust.OldDenial
 }
 
 // An index is derived from the entries. Its lists are in the order of arrival.
@@ -91,7 +91,7 @@ type index struct {
 	taken, queued map[trust.SignerID][]*entry
 	// removals and releases are those in force, and anyRemovals includes the ended ones.
 	removals, releases []*entry
-	anyRemovals        []*trust.Denial
+	anyRemovals        []*trust.OldDenial
 	// overtaken has the revocations that a spent budget has ended.
 	overtaken []*entry
 
@@ -104,7 +104,7 @@ type index struct {
 func NewSet(head *trust.Sight) *Set {
 	set := &Set{
 		head: head, whole: head.Whole(), byID: map[trust.Hash]*entry{},
-		waited: map[trust.SignerID]int{}, excess: map[trust.SignerID]*trust.Denial{}, sealed: map[uint32]*trust.Denial{},
+		waited: map[trust.SignerID]int{}, excess: map[trust.SignerID]*trust.OldDenial{}, sealed: map[uint32]*trust.OldDenial{},
 	}
 	set.review()
 	return set
@@ -122,9 +122,9 @@ func (set *Set) Clone() *Set {
 	return clone
 }
 
-func (set *Set) enter(d *trust.Denial, id trust.Hash, s state) *entry {
+func (set *Set) enter(d *trust.OldDenial, id trust.Hash, s state) *entry {
 	set.arrivals++
-	e := &entry{Denial: d, id: id, arrival: set.arrivals, state: s}
+	e := &entry{OldDenial: d, id: id, arrival: set.arrivals, state: s}
 	set.byID[id] = e
 	return e
 }
@@ -140,7 +140,7 @@ func (set *Set) place(e *entry) {
 	set.weigh(e, 1)
 	switch {
 	case e.Kind == trust.DenyRemoval:
-		set.anyRemovals = append(set.anyRemovals, e.Denial)
+		set.anyRemovals = append(set.anyRemovals, e.OldDenial)
 		if e.inForce() {
 			set.removals = append(set.removals, e)
 		}
@@ -202,17 +202,17 @@ func (set *Set) entries(wanted func(*entry) bool) []*entry {
 
 func byArrival(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) }
 
-func denialsOf(entries []*entry) (denials []*trust.Denial) {
+func denialsOf(entries []*entry) (denials []*trust.OldDenial) {
 	for _, e := range entries {
-		denials = append(denials, e.Denial)
+		denials = append(denials, e.OldDenial)
 	}
 	return denials
 }
 
 // Get returns a known denial, or nil.
-func (set *Set) Get(id trust.Hash) *trust.Denial {
+func (set *Set) Get(id trust.Hash) *trust.OldDenial {
 	if e := set.byID[id]; e != nil {
-		return e.Denial
+		return e.OldDenial
 	}
 	return nil
 }
@@ -223,13 +223,13 @@ func (set *Set) Len() int {
 }
 
 // All returns the denials that the node must store.
-func (set *Set) All() []*trust.Denial {
+func (set *Set) All() []*trust.OldDenial {
 	return denialsOf(set.entries(func(*entry) bool { return true }))
 }
 
 // Open returns the denials that the node passes on. Releases come first, because they make room. Removals
 // come last, because a node that has one takes no more from the removed key.
-func (set *Set) Open() []*trust.Denial { return denialsOf(set.spreading()) }
+func (set *Set) Open() []*trust.OldDenial { return denialsOf(set.spreading()) }
 
 // IDs yields the IDs of All, in no order.
 func (set *Set) IDs() iter.Seq[trust.Hash] { return maps.Keys(set.byID) }
@@ -277,7 +277,7 @@ func (set *Set) CrowdedOut() (ids []trust.Hash) {
 }
 
 // Promoted returns the denials that have come into force after a wait or a void release since the last call, for the node to enforce.
-func (set *Set) Promoted() (denials []*trust.Denial) {
+func (set *Set) Promoted() (denials []*trust.OldDenial) {
 	denials, set.promoted = set.promoted, nil
 	return denials
 }

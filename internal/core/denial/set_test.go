@@ -12,13 +12,13 @@ import (
 
 func TestD1ADenialHasOneEncodingAndEveryByteOfItIsSigned(t *testing.T) {
 	b := newBoard(t, 1, 2)
-	for _, d := range []*trust.Denial{b.singleSigner(1, 0, 1.8e12), b.approved([]int{0, 1}, 1, 2, 3)} {
+	for _, d := range []*trust.OldDenial{b.singleSigner(1, 0, 1.8e12), b.approved([]int{0, 1}, 1, 2, 3)} {
 		encoding := codec.Encode(d)
 		if d.Kind == trust.DenySingleSigner && len(encoding) > 150 {
 			t.Errorf("a lone denial has %d bytes", len(encoding))
 		}
 		for at := range encoding {
-			spoilt, forged := slices.Clone(encoding), new(trust.Denial)
+			spoilt, forged := slices.Clone(encoding), new(trust.OldDenial)
 			if spoilt[at] ^= 1 << b.IntN(8); codec.Decode(spoilt, forged) == nil && b.set(forged).Len() > 0 {
 				t.Fatalf("kind %d is taken with byte %d changed", d.Kind, at)
 			}
@@ -26,7 +26,7 @@ func TestD1ADenialHasOneEncodingAndEveryByteOfItIsSigned(t *testing.T) {
 	}
 	padded := b.approved([]int{0}, 1, 2, 3)
 	padded.Approvals = append(padded.Approvals, trust.Vote{Signer: 99})
-	unproved := &trust.Denial{Kind: trust.DenyCarried, Targets: b.targets(0), Epoch: 9}
+	unproved := &trust.OldDenial{Kind: trust.DenyCarried, Targets: b.targets(0), Epoch: 9}
 	b.want("by bad proofs", b.set(padded, unproved, b.approved([]int{0}, 1, 2), b.approved([]int{0}, 1, 2, 2), b.approved([]int{0}, 2, 1, 3)))
 }
 
@@ -52,9 +52,9 @@ func costOfOne(t testing.TB, open int) func() {
 	b := newBoard(t, 1, costedDenials)
 	b.commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = costedDenials + 1 }))
 	set := b.set()
-	var others, denials []*trust.Denial
+	var others, denials []*trust.OldDenial
 	for i := range open {
-		others = append(others, &trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Slot: uint32(999 + i), Admitted: 999}}, Approvals: []trust.Vote{{Signer: 1}, {Signer: 2}, {Signer: 3}}})
+		others = append(others, &trust.OldDenial{Kind: trust.DenyApproved, Targets: []trust.Target{{Slot: uint32(999 + i), Admitted: 999}}, Approvals: []trust.Vote{{Signer: 1}, {Signer: 2}, {Signer: 3}}})
 	}
 	set.Restore(others)
 	var blocks []trust.Applied
@@ -104,7 +104,7 @@ func TestADenialOfAMachineAboveTheHeadWaitsForIt(t *testing.T) {
 	behind, last := denial.NewSet(&b.State.Sight), b.State
 	b.enrol(0, 1)
 	phantom := trust.NewDenial(b.ID, 1, b.Signers[1].Signing, trust.Target{Slot: 7, Admitted: b.State.Height()}, 1)
-	b.offer(behind, []*trust.Denial{b.singleSigner(1, 1, 2), phantom})
+	b.offer(behind, []*trust.OldDenial{b.singleSigner(1, 1, 2), phantom})
 	_, applied, _ := last.Replay(b.Verifier, b.Blocks[1:])
 	behind.Follow(&b.State.Sight, applied)
 	if b.want("once it is admitted", behind, 1); behind.Len() != 1 {
@@ -143,7 +143,7 @@ func TestADenialThatIsPutBackBeforeItsSignerIsKnownStaysInForce(t *testing.T) {
 	old.Header.Time += 2 * uint64(denial.ReportFor.Milliseconds())
 	b.commit(b.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, b.NewSigner()) }))
 	set := denial.NewSet(&old)
-	set.Restore([]*trust.Denial{b.singleSigner(added, 0, 1)})
+	set.Restore([]*trust.OldDenial{b.singleSigner(added, 0, 1)})
 	if b.want("at the old head", set, 0); set.Trouble().Any() {
 		t.Fatalf("it reports %+v", set.Trouble())
 	}
@@ -154,15 +154,15 @@ func TestADenialThatIsPutBackBeforeItsSignerIsKnownStaysInForce(t *testing.T) {
 
 func TestOnlyACurrentSecretSwitchesTheLockOff(t *testing.T) {
 	b := newBoard(t, 1, 1)
-	set, valid := b.set(), &trust.Denial{Kind: trust.DenyDisable, Secret: b.Secret}
-	add := func(d *trust.Denial, want error, off bool) {
+	set, valid := b.set(), &trust.OldDenial{Kind: trust.DenyDisable, Secret: b.Secret}
+	add := func(d *trust.OldDenial, want error, off bool) {
 		t.Helper()
 		_, err := set.Add(b.Verifier, d)
 		if expect(t, "presenting a secret", err, want); set.LockOff() != off {
 			t.Fatalf("the lock is off: %t", set.LockOff())
 		}
 	}
-	add(&trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret(b.Secret.Hash())}, trust.ErrWrongSecret, false)
+	add(&trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret(b.Secret.Hash())}, trust.ErrWrongSecret, false)
 	if add(valid, nil, true); set.InForce() != 0 {
 		t.Error("the secret counts as a denial that awaits a seal")
 	}

@@ -17,12 +17,12 @@ const waitingBudgets = 2
 
 // Add verifies a denial and reports whether it was news. A denial that is known, settled, or of a kind that only
 // a node's own disk holds is no error. Those and all but one of the refused denials cost no signature check.
-func (set *Set) Add(v *trust.Verifier, d *trust.Denial) (news bool, err error) {
+func (set *Set) Add(v *trust.Verifier, d *trust.OldDenial) (news bool, err error) {
 	return set.add(v, d, d.ID(), false)
 }
 
 // Lacks reports whether a denial is neither known nor settled. It checks no signature.
-func (set *Set) Lacks(d *trust.Denial) bool { return set.byID[d.ID()] == nil && !set.settled(d) }
+func (set *Set) Lacks(d *trust.OldDenial) bool { return set.byID[d.ID()] == nil && !set.settled(d) }
 
 // An Outcome is what Add would have returned for one of the denials of AddAll.
 type Outcome struct {
@@ -32,9 +32,9 @@ type Outcome struct {
 
 // AddAll is Add for each of some denials in turn, but checks the signatures of single signers as one batch.
 // If that has a bad one, each is checked again by itself.
-func (set *Set) AddAll(v *trust.Verifier, denials []*trust.Denial) []Outcome {
+func (set *Set) AddAll(v *trust.Verifier, denials []*trust.OldDenial) []Outcome {
 	outcomes, ids := make([]Outcome, len(denials)), make([]trust.Hash, len(denials))
-	var batch []*trust.Denial
+	var batch []*trust.OldDenial
 	for i, d := range denials {
 		ids[i] = d.ID()
 		if len(denials) > 1 && !slices.Contains(ids[:i], ids[i]) && set.wants(d, ids[i]) {
@@ -51,7 +51,7 @@ func (set *Set) AddAll(v *trust.Verifier, denials []*trust.Denial) []Outcome {
 }
 
 // wants reports whether a denial is a single signer's that needs only a good signature to be taken.
-func (set *Set) wants(d *trust.Denial, id trust.Hash) bool {
+func (set *Set) wants(d *trust.OldDenial, id trust.Hash) bool {
 	if d.Kind != trust.DenySingleSigner || set.settled(d) {
 		return false
 	}
@@ -64,7 +64,7 @@ func (set *Set) wants(d *trust.Denial, id trust.Hash) bool {
 }
 
 // add is Add. Verified says that the signature of a single signer's denial is known to be good.
-func (set *Set) add(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified bool) (news bool, err error) {
+func (set *Set) add(v *trust.Verifier, d *trust.OldDenial, id trust.Hash, verified bool) (news bool, err error) {
 	switch {
 	case d.OnlyStored(), d.Kind != trust.DenyDisable && set.settled(d):
 		return false, nil
@@ -91,7 +91,7 @@ func (set *Set) add(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified 
 }
 
 // isFresh reports whether a single signer's denial says something new that may count.
-func (set *Set) isFresh(d *trust.Denial, id trust.Hash) (bool, error) {
+func (set *Set) isFresh(d *trust.OldDenial, id trust.Hash) (bool, error) {
 	switch {
 	case set.byID[id] != nil:
 		return false, nil
@@ -110,14 +110,14 @@ func (set *Set) isFresh(d *trust.Denial, id trust.Hash) (bool, error) {
 }
 
 // roomFor returns the state in which a single signer's denial would be held, and whether there is room for it.
-func (set *Set) roomFor(d *trust.Denial) (next state, room bool) {
+func (set *Set) roomFor(d *trust.OldDenial) (next state, room bool) {
 	if d.Targets[0].Since() > set.head.Height() {
 		return waiting, set.mayWait(d)
 	}
 	return open, set.hasRoom(d)
 }
 
-func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.Denial, id trust.Hash, verified bool) (news bool, err error) {
+func (set *Set) addSingleSigner(v *trust.Verifier, d *trust.OldDenial, id trust.Hash, verified bool) (news bool, err error) {
 	if fresh, err := set.isFresh(d, id); !fresh {
 		return false, err
 	}
@@ -148,19 +148,19 @@ func (set *Set) budget() int {
 }
 
 // showsExcess reports whether a denial for which there is no room shows that its signer has overspent. One that a sealed release has ended does not.
-func (set *Set) showsExcess(d *trust.Denial) bool {
+func (set *Set) showsExcess(d *trust.OldDenial) bool {
 	return !set.endedByLog(d) || set.spentAll(d.Signer)
 }
 
 // hasRoom reports whether a single signer's denial may come into force.
-func (set *Set) hasRoom(d *trust.Denial) bool {
+func (set *Set) hasRoom(d *trust.OldDenial) bool {
 	if set.endedByLog(d) || set.unaffordable(d) {
 		return false
 	}
 	held, affordable := 0, set.head.Budget(d.Signer) > 0 && d.Epoch <= set.head.Authority().Epoch && !set.head.Summary.Ends(d)
 	for _, e := range set.taken[d.Signer] {
 		// A page above the whole head may show that the machine has gone, or a checkpoint that the denial was of an earlier budget.
-		if set.head == set.whole || !set.head.Gone(e.Targets[0]) && (!affordable || !set.head.Summary.Ends(e.Denial)) {
+		if set.head == set.whole || !set.head.Gone(e.Targets[0]) && (!affordable || !set.head.Summary.Ends(e.OldDenial)) {
 			held++
 		}
 	}
@@ -168,23 +168,23 @@ func (set *Set) hasRoom(d *trust.Denial) bool {
 }
 
 // unaffordable reports whether the whole head leaves a denial's signer no budget, and no refill can have come before the denial.
-func (set *Set) unaffordable(d *trust.Denial) bool {
+func (set *Set) unaffordable(d *trust.OldDenial) bool {
 	return d.Epoch <= set.whole.Authority().Epoch && set.whole.Authority().Active(d.Signer) != nil && set.whole.Budget(d.Signer) == 0
 }
 
-func (set *Set) mayWait(d *trust.Denial) bool {
+func (set *Set) mayWait(d *trust.OldDenial) bool {
 	return !set.endedByLog(d) && len(set.queued[d.Signer]) < set.budget() && set.waited[d.Signer] < waitingBudgets*set.budget()
 }
 
 // hasTwin reports whether the signer has already denied the machine, in a denial that lasts at least as long.
-func (set *Set) hasTwin(d *trust.Denial) bool {
+func (set *Set) hasTwin(d *trust.OldDenial) bool {
 	twin := func(e *entry) bool { return e.Targets[0] == d.Targets[0] && e.Epoch >= d.Epoch }
 	return slices.ContainsFunc(set.taken[d.Signer], twin) || slices.ContainsFunc(set.queued[d.Signer], twin)
 }
 
 // Restore puts back denials that this node had stored. It may have enforced them, so they need no room, and they are
 // in force even if the disk's head is too old to know their signers.
-func (set *Set) Restore(denials []*trust.Denial) {
+func (set *Set) Restore(denials []*trust.OldDenial) {
 	for _, d := range denials {
 		id := d.ID()
 		if set.byID[id] != nil {
@@ -210,13 +210,13 @@ func (set *Set) spentAll(id trust.SignerID) bool {
 }
 
 // bySingleSigner reports whether a denial rests on one signer's word, now or in a release that stored it.
-func bySingleSigner(d *trust.Denial) bool {
+func bySingleSigner(d *trust.OldDenial) bool {
 	return d.Kind == trust.DenySingleSigner || d.Kind == trust.DenyUndated || d.Kind == trust.DenyCarried
 }
 
 // signersOf returns the newest authority under which an approved denial's signatures count, of those since a
 // checkpoint. A secret and a release, which let machines in, have only the newest authority of all.
-func (set *Set) signersOf(d *trust.Denial, since *trust.Sight) (*trust.Authority, error) {
+func (set *Set) signersOf(d *trust.OldDenial, since *trust.Sight) (*trust.Authority, error) {
 	newest := set.head.Authority()
 	err := d.CheckSigners(newest)
 	if err == nil || d.Kind == trust.DenyDisable || d.Kind == trust.DenyRelease {
@@ -232,7 +232,7 @@ func (set *Set) signersOf(d *trust.Denial, since *trust.Sight) (*trust.Authority
 
 // Issue signs a single signer's denial in an epoch. It is dated after the signer's other denials whatever
 // its clock has done, because agents of 0.8.0 rank them by that date.
-func (set *Set) Issue(id trust.SignerID, signingKey trust.PrivateKey, target trust.Target, epoch uint32, unixMilli int64) *trust.Denial {
+func (set *Set) Issue(id trust.SignerID, signingKey trust.PrivateKey, target trust.Target, epoch uint32, unixMilli int64) *trust.OldDenial {
 	issued := uint64(max(0, unixMilli))
 	for _, e := range slices.Concat(set.taken[id], set.queued[id]) {
 		issued = max(issued, e.Issued+1)

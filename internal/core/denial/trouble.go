@@ -32,7 +32,7 @@ type Case struct {
 func (set *Set) Cases() (cases []Case) {
 	for _, e := range set.entries(func(e *entry) bool { return e.state != waiting }) {
 		fate, signers := set.fateOf(e), []trust.SignerID{e.Signer}
-		if !bySingleSigner(e.Denial) {
+		if !bySingleSigner(e.OldDenial) {
 			signers = nil
 			for _, approval := range e.Approvals {
 				signers = append(signers, approval.Signer)
@@ -53,7 +53,7 @@ func (set *Set) fateOf(e *entry) Fate {
 		return Overtaken
 	case set.aboveHead(e):
 		return Pending
-	case e.state == leftover, e.Kind == trust.DenySingleSigner && (set.unaffordable(e.Denial) || set.awaitsLostRefill(e.Denial)):
+	case e.state == leftover, e.Kind == trust.DenySingleSigner && (set.unaffordable(e.OldDenial) || set.awaitsLostRefill(e.OldDenial)):
 		return Unsealed
 	default:
 		return Pending
@@ -112,10 +112,10 @@ func (set *Set) Overspent() (ids []trust.SignerID) {
 		}
 		for _, e := range set.overtaken {
 			if e.Signer == id && set.spentAll(id) {
-				beyond = append(beyond, e.Denial)
+				beyond = append(beyond, e.OldDenial)
 			}
 		}
-		if slices.ContainsFunc(beyond, func(d *trust.Denial) bool { return !set.budgetCutSince(d.Epoch) && !set.awaitsLostRefill(d) }) {
+		if slices.ContainsFunc(beyond, func(d *trust.OldDenial) bool { return !set.budgetCutSince(d.Epoch) && !set.awaitsLostRefill(d) }) {
 			ids = append(ids, id)
 		}
 	}

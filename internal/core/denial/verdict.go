@@ -72,8 +72,8 @@ func (set *Set) Sealable() (updates []trust.Update) {
 	}
 	slices.SortFunc(revocations, byArrival)
 	for _, e := range revocations {
-		if e.state == open && !set.unaffordable(e.Denial) && !set.awaitsLostRefill(e.Denial) {
-			updates = append(updates, trust.NewSealedDenial(e.Denial))
+		if e.state == open && !set.unaffordable(e.OldDenial) && !set.awaitsLostRefill(e.OldDenial) {
+			updates = append(updates, trust.NewSealedDenial(e.OldDenial))
 		}
 	}
 	return updates
@@ -101,7 +101,7 @@ func compareTargets(a, b trust.Target) int {
 
 // ReleasedBy returns, by slot, the machines that a release would let back in.
 func (set *Set) ReleasedBy(r *trust.Release) []trust.Target {
-	ends := func(e *entry) bool { return bySingleSigner(e.Denial) && r.Ends(e.Denial) }
+	ends := func(e *entry) bool { return bySingleSigner(e.OldDenial) && r.Ends(e.OldDenial) }
 	return slices.DeleteFunc(set.machines(func(e *entry) bool { return e.inForce() && ends(e) }), func(t trust.Target) bool {
 		return slices.ContainsFunc(set.namings(t.Slot), func(n naming) bool { return n.MayName(t) && !ends(n.by) })
 	})

@@ -130,7 +130,7 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 // ApplySettings returns the settings that an edit asks for, or nil if they are the current ones.
 func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
 	next := current.Clone()
-	next.OldAgentsEnded = next.OldAgentsEnded || e.EndOldAgents
+	next.Binds = next.Binds || e.EndOldAgents
 	next.Reserved = slices.DeleteFunc(next.Reserved, func(p netip.Prefix) bool { return slices.Contains(e.Unreserve, p) })
 	for _, reserved := range e.Reserve {
 		if !slices.Contains(next.Reserved, reserved) {

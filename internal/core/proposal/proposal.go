@@ -152,7 +152,7 @@ func (p *Proposal) Statements() (statements []trust.Statement) {
 }
 
 // ReleaseDenial returns the denial of the proposal's release, or nil if it has none.
-func (p *Proposal) ReleaseDenial() *trust.Denial {
+func (p *Proposal) ReleaseDenial() *trust.OldDenial {
 	if p.Release == nil {
 		return nil
 	}
@@ -160,13 +160,13 @@ func (p *Proposal) ReleaseDenial() *trust.Denial {
 }
 
 // Revocations returns the denial of each batch of Targets.
-func (p *Proposal) Revocations() (denials []*trust.Denial) {
+func (p *Proposal) Revocations() (denials []*trust.OldDenial) {
 	first := 0
 	if p.Kind == KindChange {
 		first = 1
 	}
 	for i, batch := range p.Targets() {
-		denials = append(denials, &trust.Denial{Kind: trust.DenyApproved, Targets: batch, Approvals: p.Votes(first + i)})
+		denials = append(denials, &trust.OldDenial{Kind: trust.DenyApproved, Targets: batch, Approvals: p.Votes(first + i)})
 	}
 	return denials
 }

@@ -23,7 +23,7 @@ func (p *Proposal) checkEnforced() error {
 
 // settings describes every difference between two Settings, since approvers sign them whole.
 func (d *description) settings(old, next *trust.Settings, authority *trust.Authority) {
-	if next.OldAgentsEnded && !old.OldAgentsEnded {
+	if next.Binds && !old.Binds {
 		d.add("END SUPPORT for agents of 0.8.0 and older. Any that remain stop following the log until they are upgraded, so they can miss revocations and lose their peers. This cannot be undone.")
 	}
 	differences(old.Reserved, next.Reserved,

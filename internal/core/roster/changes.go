@@ -24,10 +24,9 @@ type Change struct {
 	Entry
 }
 
-// Code implements codec.Value. A bit above the depot says that a binding follows, so
-// an entry without one is encoded as 0.8.0 does.
+// Code implements codec.Value. Two bits above the depot say whether a binding and a standing follow.
 func (h *Change) Code(c *codec.Coder) {
-	const bound = 1 << 24
+	const bound, standing = 1 << 24, 1 << 25
 	codec.Uint(c, &h.Slot)
 	c.Fixed(h.Fingerprint[:])
 	c.Fixed(h.Occupant[:])
@@ -35,13 +34,21 @@ func (h *Change) Code(c *codec.Coder) {
 	if h.Binding.Bound() {
 		depot |= bound
 	}
+	if h.Standing != (Standing{}) {
+		depot |= standing
+	}
 	codec.Uint(c, &depot)
 	if c.Decoding() {
-		h.Depot = depot &^ bound
+		h.Depot = depot &^ (bound | standing)
 	}
 	c.Address(&h.Address)
 	if depot&bound != 0 {
 		h.Binding.Code(c)
+	}
+	if depot&standing != 0 {
+		if h.Standing.Code(c); h.Standing == (Standing{}) {
+			c.Reject("an empty standing is left out")
+		}
 	}
 }
 
@@ -113,7 +120,7 @@ func (c cells) equal(other cells) bool {
 	if len(c.binding) == len(other.binding) {
 		return bytes.Equal(c.base, other.base) && bytes.Equal(c.binding, other.binding)
 	}
-	return bytes.Equal(c.base, other.base) && readBinding(c.binding) == readBinding(other.binding)
+	return bytes.Equal(c.base, other.base) && c.read() == other.read()
 }
 
 // Apply sets untrusted changes, all of which must be to slots below limit.

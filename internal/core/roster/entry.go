@@ -21,6 +21,8 @@ type Entry struct {
 	// Address is where the machine accepts links and probes.
 	Address netip.AddrPort
 	Binding Binding
+	// Standing is zero when the slot is vacant.
+	Standing Standing
 }
 
 // Vacancy is the entry of a freed slot that rests until the network has seen

@@ -1,12 +1,9 @@
 package roster
 
-import (
-	"crypto/sha256"
-	"slices"
-)
+import "crypto/sha256"
 
-// MaxPageBytes is the size of a page with IPv6 addresses and room for every tag.
-const MaxPageBytes = PageSlots * (wideEntry + widestBinding)
+// MaxPageBytes is the size of a page with IPv6 addresses, room for every tag, and standings.
+const MaxPageBytes = PageSlots * (wideEntry + widestBinding + standingBytes)
 
 // A shape is the width of a page's cells. A page has a base cell for each slot, and then a binding cell for each.
 //
@@ -19,7 +16,7 @@ var emptyShape = shape{base: narrowEntry}
 // shapeOf returns the shape of a page of some length, if there is one.
 func shapeOf(length int) (s shape, valid bool) {
 	for _, base := range []int{narrowEntry, wideEntry} {
-		if binding := length/PageSlots - base; length%PageSlots == 0 && slices.Contains(bindingWidths[:], binding) {
+		if binding := length/PageSlots - base; length%PageSlots == 0 && validWidth(binding) {
 			return shape{uint8(base), uint8(binding)}, true
 		}
 	}
@@ -39,13 +36,16 @@ func (s shape) cells(page []byte, slot uint32) cells {
 
 func (c cells) read() Entry {
 	e := readEntry(c.base)
-	e.Binding = readBinding(c.binding)
+	split, _ := splitWidth(uint8(len(c.binding)))
+	e.Binding, e.Standing = readBinding(c.binding[:split]), readStanding(c.binding[split:])
 	return e
 }
 
 func (c cells) write(e Entry) {
 	writeEntry(c.base, e)
-	writeBinding(c.binding, e.Binding)
+	split, _ := splitWidth(uint8(len(c.binding)))
+	writeBinding(c.binding[:split], e.Binding)
+	writeStanding(c.binding[split:], e.Standing)
 }
 
 func (c cells) copyFrom(from cells) {
@@ -58,8 +58,8 @@ func reshaped(page []byte, from, to shape) []byte {
 	result := make([]byte, to.bytes())
 	for slot := range uint32(PageSlots) {
 		e := from.cells(page, slot).read()
-		if e.Binding.width() > to.binding {
-			e.Binding = Binding{}
+		if joinWidths(e.width(), to.binding) != to.binding {
+			e.Binding, e.Standing = Binding{}, Standing{}
 		}
 		to.cells(result, slot).write(e)
 	}

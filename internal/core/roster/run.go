@@ -73,7 +73,7 @@ func (d *Draft) AppendRun(run Run, count uint32) error {
 		s := new(shelf)
 		for page := range min(fanout, count-i*fanout) {
 			s.shapes[page], s.held, s.stale = run.layouts[i].shape(page), s.held|1<<page, s.stale|1<<page
-			if !slices.Contains(bindingWidths[:], int(s.shapes[page].binding)) {
+			if !validWidth(int(s.shapes[page].binding)) {
 				return ErrBadPage
 			}
 		}

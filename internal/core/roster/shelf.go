@@ -30,7 +30,7 @@ type shelf struct {
 type patch struct {
 	slot    uint16
 	base    [wideEntry]byte
-	binding [widestBinding]byte
+	binding [widestBinding + standingBytes]byte
 }
 
 func (p *patch) cells(s shape) cells { return cells{p.base[:s.base], p.binding[:s.binding]} }
@@ -129,14 +129,14 @@ func (s *shelf) set(slot uint32, e Entry) {
 // shapeWith returns the shape that a slot's page must have once the slot holds an entry.
 func (s *shelf) shapeWith(slot uint32, e Entry) shape {
 	now := s.shapes[slot/PageSlots]
-	next := shape{max(now.base, narrowEntry), e.Binding.width()}
+	next := shape{max(now.base, narrowEntry), e.width()}
 	if e.Address.Addr().Is6() {
 		next.base = wideEntry
 	}
 	first := slot - slot%PageSlots
-	for other := first; other < first+PageSlots && next.binding < now.binding; other++ {
+	for other := first; other < first+PageSlots && joinWidths(next.binding, now.binding) != next.binding; other++ {
 		if other != slot {
-			next.binding = max(next.binding, readBinding(s.cells(other).binding).width())
+			next.binding = joinWidths(next.binding, s.entry(other).width())
 		}
 	}
 	return next

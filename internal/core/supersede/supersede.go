@@ -186,7 +186,7 @@ var parts = []part{
 	}},
 	{"set the approvals to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Approvals) }},
 	{"set the budget to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Budget) }},
-	{"set the end of support for agents of 0.8.0 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.OldAgentsEnded) }},
+	{"set the end of support for agents of 0.8.0 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Binds) }},
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
 	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
 	{"set the access rules whose hash is", func(s *trust.Summary) string {

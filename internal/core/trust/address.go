@@ -93,7 +93,7 @@ func (b *Builder) nextHost() roster.Host {
 // place chooses a new machine's slot and address.
 func (b *Builder) place() Outcome {
 	slot := b.directory.nextSlot(b.run.rested(), b.run.roster.Slots())
-	if !b.run.summary.Extension.Settings.OldAgentsEnded {
+	if !b.run.summary.Extension.Settings.Binds {
 		return Outcome{Slot: slot}
 	}
 	host := b.nextHost()
@@ -107,7 +107,7 @@ func (b *Builder) place() Outcome {
 // the first free one is a rule of the directory, which machines leave to the seal.
 func (r *run) takeAddress(o Outcome) Refusal {
 	extension, host := &r.summary.Extension, cmp.Or(o.Fresh, roster.SlotHost(o.Slot))
-	if !extension.Settings.OldAgentsEnded {
+	if !extension.Settings.Binds {
 		if o.Fresh != 0 {
 			return ErrSlotUnavailable
 		}

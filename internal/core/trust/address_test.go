@@ -109,7 +109,7 @@ func TestAnUpgradedNetworkKeepsItsPagesAndAddressesUntilOldAgentsEnd(t *testing.
 	expect(t, "an early binding", refusalOf(n, *early), trust.ErrNotCurrent)
 	expect(t, "an early range", refusalOf(n, n.Set(func(s *trust.Settings) { s.Reserved = []netip.Prefix{netip.MustParsePrefix("100.100.0.0/16")} })), trust.ErrBadSettings)
 
-	n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+	n.Commit(n.Set(func(s *trust.Settings) { s.Binds = true }))
 	if after := n.Credential(n.Enrol(0, "oslo", 1)[0]); after.Slot != 0 || after.MeshAddress() != during.MeshAddress().Next() {
 		t.Fatalf("the next machine has slot %d and %v", after.Slot, after.MeshAddress())
 	}
@@ -162,7 +162,7 @@ func FuzzBindingsAndReclaims(f *testing.F) {
 	n := trusttest.New(1, 4, trusttest.FirstRules)
 	ms := n.Enrol(0, "oslo", 3)
 	n.Commit(n.Switch())
-	n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+	n.Commit(n.Set(func(s *trust.Settings) { s.Binds = true }))
 	n.Commit(n.Leave(ms[0]))
 	fresh := n.Enrol(0, "oslo", 1)[0]
 	bind, _ := trust.NextBinding(n.State, n.Directory, 0, 2)

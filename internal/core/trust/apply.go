@@ -15,8 +15,10 @@ type run struct {
 	height    uint64
 	summary   Summary
 	authority Hash
-	roster    *roster.Draft
-	effects   []Effect
+	// opened is the checkpoint that opened the epoch.
+	opened  *Checkpoint
+	roster  *roster.Draft
+	effects []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
 	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
@@ -28,7 +30,13 @@ type run struct {
 func (s *State) run() *run {
 	summary := s.Summary
 	summary.Tallies = slices.Clone(summary.Tallies)
-	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit()}
+	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, opened: s.Opened(), roster: s.Roster.Edit()}
+}
+
+// begin starts the next block.
+func (r *run) begin() {
+	r.height, r.effects = r.height+1, nil
+	r.summary.beginTickets()
 }
 
 // finish returns the resulting summary's hash and the roster.
@@ -38,11 +46,29 @@ func (r *run) finish() (Hash, roster.Roster) {
 	return r.summary.hash(r.authority), table
 }
 
+// checkVersion refuses an update that the rules in force do not know yet, or no longer take.
+func (s *Summary) checkVersion(u *Update) error {
+	authority := &s.Authority
+	switch isNew := u.Kind >= KindHold || u.Hashed || u.Warrant != nil; {
+	case authority.Policy.Rules > Rules, u.Kind > KindRestore && !authority.HasRecords(), isNew && !authority.HasTickets():
+		return ErrUnknownRule
+	case !authority.HasTickets():
+		return nil
+	case u.Kind == KindRevoke, u.Kind == KindDiscard, u.Kind == KindNote, u.Kind == KindRelease,
+		u.Kind == KindChange && u.Warrant == nil, u.Kind == KindDenial && s.Extension.Settings.OldAgentsEnded:
+		return ErrOldForm
+	}
+	return nil
+}
+
 // authorize checks that an update may come next, and adds its signatures to
 // pending. It changes nothing else.
 func (r *run) authorize(u *Update) error {
-	if authority := &r.summary.Authority; authority.Policy.Rules > Rules || u.Kind > KindRestore && !authority.HasRecords() {
-		return ErrUnknownRule
+	if err := r.summary.checkVersion(u); err != nil {
+		return err
+	}
+	if u.Reason != nil && u.Reason.Digest() != u.Motive().Reason {
+		return ErrMalformed
 	}
 	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange || len(u.Approvals) > MaxActiveSigners {
 		return ErrMalformed
@@ -54,6 +80,17 @@ func (r *run) authorize(u *Update) error {
 		r.pending = append(r.pending, signed{key: u.Machine.Identity, statement: u.statement(r.network), signature: u.Signature})
 	case KindChange:
 		return r.authorizeChange(u)
+	case KindHold:
+		return r.authorizeHold(u.Hold)
+	case KindOrder:
+		if u.Revocation.Suspend && !r.summary.Extension.Settings.OldAgentsEnded {
+			return ErrOldAgents
+		}
+		return r.authorizeApprovals(u)
+	case KindResumption, KindReinstate:
+		return r.authorizeApprovals(u)
+	case KindReturn:
+		return r.authorizeReturn(u)
 	case KindRestore:
 		if u.Credential == nil || u.Recovered == 0 || u.Recovered != r.summary.Recovered() {
 			return ErrWrongEpoch
@@ -102,6 +139,11 @@ func (r *run) authorizeSequenced(u *Update) error {
 	return nil
 }
 
+func (r *run) authorizeApprovals(u *Update) (err error) {
+	r.pending, err = r.opened.approvalsOf(r.pending, r.network, u)
+	return err
+}
+
 func (r *run) authorizeChange(u *Update) error {
 	if u.Change == nil || len(u.Change.Refill) > MaxActiveSigners {
 		return ErrMalformed
@@ -123,9 +165,17 @@ func (r *run) authorizeChange(u *Update) error {
 	if slices.ContainsFunc(u.Change.Refill, func(id SignerID) bool { return next.Active(id) == nil }) {
 		return ErrNotSigner
 	}
-	pending, enough := current.approved(r.pending, u.Change.Statement(r.network), u.Approvals)
-	if !enough {
-		return ErrTooFewApprovals
+	if slices.ContainsFunc(u.Change.Burn, func(id SignerID) bool { return int(id) >= len(current.Signers) }) {
+		return ErrNotSigner
+	}
+	if current.HasTickets() {
+		if err := u.Change.checkTickets(&r.summary); err != nil {
+			return err
+		}
+	}
+	pending, err := r.opened.approvalsOf(r.pending, r.network, u)
+	if err != nil {
+		return err
 	}
 	for _, id := range current.NewHandOvers(next) {
 		removed := &next.Signers[id]
@@ -143,15 +193,20 @@ func (r *run) open(u *Update) {
 	if sequence, sequenced := u.Kind.Sequence(); sequenced {
 		r.summary.Tallies[u.Signer].Sequences[sequence] = u.Position()
 	}
-	if u.Kind == KindDenial {
+	switch u.Kind {
+	case KindHold:
+		r.spendTicket(u.Hold.Signer, u.Hold.Ticket)
+	case KindDenial:
 		r.chargeDenial(u.Denial)
-	}
-	if u.Kind == KindRevoke {
+	case KindRevoke:
 		_, r.enoughApprovals = r.summary.Authority.approved(nil, nil, u.Approvals)
+	case KindChange:
+		r.change(u)
 	}
-	if u.Kind != KindChange {
-		return
-	}
+}
+
+func (r *run) change(u *Update) {
+	before := r.summary.Authority
 	if u.Change.Settings != nil {
 		r.summary.Extension.Settings = *u.Change.Settings
 	}
@@ -161,6 +216,12 @@ func (r *run) open(u *Update) {
 	r.summary.Tallies = append(r.summary.Tallies, make([]Tally, added)...)
 	for _, id := range u.Change.Refill {
 		r.summary.Tallies[id].Spent = 0
+	}
+	if before.HasTickets() {
+		r.changeTickets(u.Change)
+		if u.Change.Dismiss {
+			r.summary.Extension.Dismissed = before.Epoch
+		}
 	}
 	if u.Recovers() {
 		r.recover(u)
@@ -172,6 +233,16 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	switch u.Kind {
 	case KindAdmit:
 		return r.admit(u.Signer, &u.Admissions[item], o)
+	case KindHold:
+		return r.hold(u.Hold, o)
+	case KindOrder:
+		return r.order(u.Revocation, item, o)
+	case KindResume, KindResumption:
+		return r.resume(u, item, o)
+	case KindReinstate:
+		return r.reinstate(&u.Reinstatement.Machines[item], o)
+	case KindReturn:
+		return r.returnTicket(u.Return.Signer)
 	case KindWithdraw:
 		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
 		return 0
@@ -236,22 +307,35 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	if refusal := a.form(); refusal != 0 {
 		return refusal
 	}
-	if slot >= roster.MaxSlots {
-		return ErrRosterFull
-	}
-	if entry := r.roster.Entry(slot); slot > r.roster.Slots() || entry.Occupied() || entry.ReusableAt() > r.rested() {
-		return ErrSlotUnavailable
+	if refusal := r.checkSlot(slot); refusal != 0 {
+		return refusal
 	}
 	if refusal := r.takeAddress(o); refusal != 0 {
 		return refusal
 	}
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
+	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token})
+	return 0
+}
+
+// checkSlot refuses a slot that a new admission may not take.
+func (r *run) checkSlot(slot uint32) Refusal {
+	if slot >= roster.MaxSlots {
+		return ErrRosterFull
+	}
+	if entry := r.roster.Entry(slot); slot > r.roster.Slots() || entry.Occupied() || entry.ReusableAt() > r.rested() {
+		return ErrSlotUnavailable
+	}
+	return 0
+}
+
+// enter puts a new admission in the roster.
+func (r *run) enter(e Effect) {
 	r.summary.Admissions++
 	r.summary.Machines++
-	r.summary.Tallies[signer].LastVouch = r.height
-	r.replace(Effect{Kind: KindAdmit, New: admitted, Token: a.Token})
-	return 0
+	r.summary.Tallies[e.New.Voucher].LastVouch = r.height
+	r.replace(e)
 }
 
 func (r *run) rotate(old *Credential, claim Claim) Refusal {
@@ -260,6 +344,9 @@ func (r *run) rotate(old *Credential, claim Claim) Refusal {
 	}
 	if CheckAddress(claim.Address) != nil {
 		return ErrBadAddress
+	}
+	if r.roster.Entry(old.Slot).Standing.Suspended() {
+		return ErrSuspended
 	}
 	rotated := *old
 	rotated.Claim = claim

@@ -9,10 +9,12 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 	var owners []int
 	for i, u := range updates {
 		switch signer := t.Authority().Active(u.Signer); {
-		case u.Kind == KindChange:
-			errs[i] = t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
-		case u.Kind == KindRelease:
-			errs[i] = t.Authority().CheckApprovals(v, u.Release.Statement(t.Network), u.Approvals)
+		case u.Reason != nil && u.Reason.Digest() != u.Motive().Reason:
+			errs[i] = ErrMalformed
+		case u.Warrant != nil, u.Kind == KindChange, u.Kind == KindRelease:
+			errs[i] = t.CheckApproved(v, u)
+		case u.Kind == KindReturn:
+			errs[i] = t.Authority().CheckQuorum(v, u.Return.Statement(t.Network), u.Votes)
 		case u.Kind == KindRestore: // it has no author: see Directory.CheckRestoration
 		case u.Kind == KindBind: // only a leader makes one
 			errs[i] = ErrMalformed
@@ -22,6 +24,8 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 			signatures, owners = append(signatures, u.machineSigned(t.Network)), append(owners, i)
 		case signer == nil:
 			errs[i] = ErrNotSigner
+		case u.Kind == KindHold:
+			signatures, owners = append(signatures, u.Hold.signed(t.Network, t.Authority())), append(owners, i)
 		case u.Kind == KindDenial:
 			signatures, owners = append(signatures, bySigner(signer.SigningKey, u.Denial.Statement(t.Network), u.Denial.Signature)), append(owners, i)
 		default:

@@ -223,3 +223,18 @@ func (a *Authority) handedOver(network Hash, removed *Signer) signed {
 	h := removed.HandOver
 	return bySigner(a.Signers[h.Successor].SigningKey, h.Statement(network, removed.SigningKey), h.Signature)
 }
+
+// HandOver is nil for a current signer, and for one that has yet to be added.
+func (a *Authority) HandOver(id SignerID) *HandOver {
+	if int(id) >= len(a.Signers) {
+		return nil
+	}
+	return a.Signers[id].HandOver
+}
+
+func (h *HandOver) stolen() bool { return h != nil && h.Stolen }
+
+// Covers reports whether a hand-over, which may be nil, is at least as strict as another.
+func (h *HandOver) Covers(other *HandOver) bool {
+	return h != nil && (!other.Stolen || h.Stolen && h.CutOff.Height <= other.CutOff.Height)
+}

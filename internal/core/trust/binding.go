@@ -8,12 +8,11 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// Once a network has ended support for agents of 0.8.0, each machine's entry in the roster has a binding, which says
-// whose the slot is whatever key the machine has. Until then the roster keeps the bytes that those agents read. So every
-// node holds the same pages, and a recovery can go on from the head of any machine.
+// Each machine's entry in the roster has a binding, which says whose the slot is whatever key the machine has.
+// A network from before version 4 of the rules may have entries without one, which its leader binds after the switch.
 
 // binds reports whether entries get bindings.
-func (r *run) binds() bool { return r.summary.Extension.Settings.OldAgentsEnded }
+func (r *run) binds() bool { return r.summary.Extension.Settings.Binds }
 
 // NameHashOf returns what a binding holds of a name.
 func NameHashOf(name string) roster.NameHash {

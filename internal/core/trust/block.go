@@ -137,17 +137,18 @@ func (o *Outcome) Code(c *codec.Coder) {
 
 // An Effect is what one accepted item did.
 type Effect struct {
-	// Kind is KindRevoke for a sealed denial too, and KindRestore for a reclaim.
+	// Kind is KindRevoke, KindSuspend or KindResume by what became of a machine, whichever kind of update did that.
+	// It is KindRestore for a reclaim.
 	Kind Kind
-	// Old and New are a slot's credential before and after. Old is nil for an
-	// admission, New for a departure, and both for any other kind. Old is a
-	// stand-in if New is restored, and may be one if it is revoked.
+	// Old and New are a slot's credential before and after. Old is nil for an admission or a reinstatement, and New for
+	// a departure. They are the same for a suspension or a resumption, and both nil where no machine is concerned.
+	// Old is a stand-in if New is restored, and may be one wherever a statement names a machine by its entry.
 	Old, New *Credential
 	// Token is the token that was used or withdrawn, if any.
 	Token PublicKey
 	// ReusableAt is when a freed slot ends its rest.
 	ReusableAt uint64
-	// Logged is set for a record.
+	// Logged is set for a record and for a reinstatement.
 	Logged *Logged
 	// Bound is the slots whose machines a binding has bound.
 	Bound []uint32

@@ -27,7 +27,7 @@ type Builder struct {
 // the updates.
 func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
 	b := &Builder{parent: parent, run: parent.run(), directory: directory.layer(), verifier: v}
-	b.run.height++
+	b.run.begin()
 	return b
 }
 
@@ -76,14 +76,14 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 	if b.verifier != nil && !b.verifier.all(b.run.pending) {
 		return nil, ErrBadSignature
 	}
-	// An update that uses up no number, and changes nothing if its item is refused, stays out of the block then.
-	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind
+	// An update that uses up no number or ticket, and changes nothing if its items are refused, stays out of the block then.
+	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind || u.Warrant != nil && u.Kind != KindChange
 	b.run.open(u)
 	outcomes := make([]Outcome, u.Items())
 	for item := range outcomes {
 		outcomes[item] = b.decide(u, item)
 	}
-	if optional && outcomes[0].Refusal != 0 {
+	if optional && !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Refusal == 0 }) {
 		return nil, outcomes[0].Refusal
 	}
 	return outcomes, nil
@@ -99,9 +99,14 @@ func (b *Builder) authorizeItems(u *Update) error {
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
 	}
-	if len(u.Approvals) > 0 {
-		if err := b.parent.CheckDiscards(u, b.directory.Registry.Discarded); err != nil {
-			return err
+	if err := b.checkTakenBack(u); err != nil {
+		return err
+	}
+	if u.Kind == KindReinstate {
+		for _, m := range u.Reinstatement.Machines {
+			if voucher := authority.Active(m.Voucher); voucher != nil {
+				r.pending = append(r.pending, bySigner(voucher.SigningKey, m.VouchStatement(r.network), m.Vouch))
+			}
 		}
 	}
 	if u.RevokesAlone() && r.summary.budget(u.Signer) > 0 && r.summary.DenialsFrom(u.Signer) > authority.Epoch {
@@ -125,12 +130,27 @@ func (b *Builder) authorizeItems(u *Update) error {
 	return nil
 }
 
+func (b *Builder) checkTakenBack(u *Update) error {
+	switch registry := &b.directory.Registry; {
+	case u.Warrant != nil:
+		return registry.CheckCancels(b.parent.Authority(), u)
+	case len(u.Approvals) > 0:
+		return b.parent.CheckDiscards(u, registry.Discarded)
+	}
+	return nil
+}
+
 // decide applies the directory's rules to an item, and then everyone's.
 func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
 	switch u.Kind {
-	case KindWithdraw, KindRelease:
-	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote:
+	case KindWithdraw, KindRelease, KindReturn:
+	case KindHold, KindOrder, KindResume, KindResumption:
+		ref, _ := u.Ref(item)
+		o = b.directory.outcomeFor(ref)
+	case KindReinstate:
+		o = b.placeReturning(&u.Reinstatement.Machines[item])
+	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason:
 		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u))
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)

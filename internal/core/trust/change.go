@@ -1,6 +1,10 @@
 package trust
 
-import "meshlock/internal/core/codec"
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
 
 // A Change replaces the authority. The new one's epoch ties the approvals to
 // the epoch before it, so a change takes effect at most once.
@@ -8,65 +12,39 @@ type Change struct {
 	Authority Authority
 	// Refill lists the signers whose revocation budgets become full again.
 	Refill []SignerID
+	// Burn lists the signers, current or not, whose tickets are burnt. That ends their holds. It comes before the Refill.
+	Burn []SignerID
+	// Dismiss ends the orders and removals that were stale already: those of the epochs before the approvers' own.
+	Dismiss bool
 	// Revouches keep good machines in when their voucher is cut off.
 	Revouches []Revouch
 	// Recovery is nil in an ordinary change.
 	Recovery *Recovery
-	// Settings replace the network's, unless they are nil. A change that has them removes no signer.
+	// Settings replace the network's, unless they are nil.
 	Settings *Settings
 	// AccessRules are the rules that the Settings name, if those are new.
 	AccessRules []byte
 }
 
-// Code implements codec.Value. It leaves the Recovery and the Settings to CodeChange.
+func (*Change) kind() Kind { return KindChange }
+
+func (k *Change) codeAction(c *codec.Coder) {
+	k.Code(c)
+	codec.ListOf(c, &k.Burn, MaxSigners, codec.Uint)
+	c.Bool(&k.Dismiss)
+	codec.Optional(c, &k.Recovery)
+	hasSettings := k.Settings != nil
+	if c.Bool(&hasSettings); hasSettings {
+		filled(&k.Settings).codeWhole(c)
+		c.Bytes(&k.AccessRules, MaxAccessRules)
+	}
+}
+
+// Code implements codec.Value for the fields that every version of the rules has.
 func (k *Change) Code(c *codec.Coder) {
 	k.Authority.Code(c)
 	codec.ListOf(c, &k.Refill, MaxActiveSigners, codec.Uint)
 	codec.List(c, &k.Revouches, MaxItems)
-}
-
-// A changeForm says what follows the fields that every change has.
-type changeForm uint8
-
-const (
-	noChange changeForm = iota
-	plainChange
-	recoveryChange
-	settingsChange
-)
-
-func (k *Change) form() changeForm {
-	switch {
-	case k == nil:
-		return noChange
-	case k.Recovery != nil:
-		return recoveryChange
-	case k.Settings != nil:
-		return settingsChange
-	default:
-		return plainChange
-	}
-}
-
-// CodeChange codes a change that may be nil, with its Recovery or its Settings.
-func CodeChange(c *codec.Coder, change **Change) {
-	form := (*change).form()
-	codec.Uint(c, &form)
-	if form > settingsChange {
-		c.Reject("unknown kind of change")
-		return
-	} else if form == noChange {
-		return
-	}
-	k := filled(change)
-	k.Code(c)
-	switch form {
-	case recoveryChange:
-		codec.Uint(c, &filled(&k.Recovery).From)
-	case settingsChange:
-		filled(&k.Settings).Code(c)
-		c.Bytes(&k.AccessRules, MaxAccessRules)
-	}
 }
 
 // filled returns what p points to, after making it if it was nil, so that a decoder has somewhere to write.
@@ -77,15 +55,15 @@ func filled[T any](p **T) *T {
 	return *p
 }
 
-// Statement is what a signer signs to approve the change.
-func (k *Change) Statement(network Hash) Statement {
-	whole := codec.Func(func(c *codec.Coder) { CodeChange(c, &k) })
-	switch k.form() {
-	case recoveryChange:
-		return NewStatement("approve recovery", network, whole)
-	case settingsChange:
-		return NewStatement("approve settings", network, whole)
-	default:
-		return NewStatement("approve change", network, k)
-	}
+// Keeps reports whether a change vouches again for a machine.
+func (k *Change) Keeps(t Target) bool {
+	return slices.ContainsFunc(k.Revouches, func(kept Revouch) bool { return kept.Machine == t })
 }
+
+// RemovesStolen reports whether a change removes a signer of an authority as stolen, or corrects such a removal.
+func (k *Change) RemovesStolen(current *Authority) bool {
+	return slices.ContainsFunc(current.NewHandOvers(&k.Authority), func(id SignerID) bool { return k.Authority.HandOver(id).stolen() })
+}
+
+// Denies reports whether a change that follows an authority travels as a Removal.
+func (k *Change) Denies(current *Authority) bool { return len(k.Burn) > 0 || k.RemovesStolen(current) }

@@ -6,6 +6,170 @@ import (
 	"meshlock/internal/core/codec"
 )
 
+// A Denial is a statement that nodes enforce before it is sealed: a *Hold, an *Order, a *Removal, a *Disablement or an *OldDenial.
+type Denial interface {
+	// ID names what the denial says. It leaves out the signatures, of which one key can make any number.
+	ID() Hash
+
+	denialKind() DenialKind
+	codeDenial(*codec.Coder)
+	// signatures adds those of the denial to some that are to be checked, or says why none could count at a head.
+	signatures([]signed, *Trail) ([]signed, error)
+}
+
+// DenialKind is the first field of an encoded Denial. The numbers below these belong to OldDenial, but for DenyDisable.
+type DenialKind uint8
+
+const (
+	denyHold DenialKind = iota + 12
+	denyOrder
+	denyRemoval
+)
+
+// CodeDenial codes a denial with its kind. It reads all that earlier releases stored or sent as one.
+func CodeDenial(c *codec.Coder, d *Denial) {
+	var kind DenialKind
+	if *d != nil {
+		kind = (*d).denialKind()
+	}
+	if codec.Uint(c, &kind); c.Decoding() {
+		*d = emptyDenial(kind)
+	}
+	(*d).codeDenial(c)
+}
+
+func emptyDenial(kind DenialKind) Denial {
+	switch kind {
+	case denyHold:
+		return new(Hold)
+	case denyOrder:
+		return new(Order)
+	case denyRemoval:
+		return new(Removal)
+	case DenyDisable:
+		return new(Disablement)
+	default:
+		return &OldDenial{Kind: kind}
+	}
+}
+
+// VerifyDenials checks the signatures of denials as one batch. Approvals count only in the head's own epoch, and other
+// signatures only if they are a current signer's. It does not look at tickets or machines.
+func (t *Trail) VerifyDenials(v *Verifier, denials ...Denial) error {
+	var pending []signed
+	for _, d := range denials {
+		var err error
+		if pending, err = d.signatures(pending, t); err != nil {
+			return err
+		}
+	}
+	return v.check(pending, nil)
+}
+
+func (*Hold) denialKind() DenialKind { return denyHold }
+
+func (h *Hold) codeDenial(c *codec.Coder) {
+	h.Code(c)
+	codec.Optional(c, &h.Twin)
+}
+
+func (h *Hold) signatures(pending []signed, t *Trail) ([]signed, error) {
+	if t.Authority().Active(h.Signer) == nil {
+		return nil, ErrNotSigner
+	}
+	return append(pending, h.signed(t.Network, t.Authority())), nil
+}
+
+// An Order is an approved Revocation on its way to the log. Nodes take it in its own epoch only, and keep it until a
+// whole head fulfils it. If the epoch ends first it is stale: it stays in force until approvers dismiss it.
+type Order struct {
+	Warrant
+	Revocation Revocation
+	Approvals  []Vote
+	// Twin is as in a Hold.
+	Twin *OldDenial
+}
+
+// ID implements Denial.
+func (o *Order) ID() Hash { return o.idOf(&o.Revocation) }
+
+// idOf covers the action itself, since a denial is named before its warrant is checked.
+func (w *Warrant) idOf(action Action) Hash {
+	return HashOf("order id", codec.Func(func(c *codec.Coder) {
+		w.Mandate.Code(c)
+		CodeAction(c, &action)
+	}))
+}
+
+// Update returns what seals the order. The reason may be nil.
+func (o *Order) Update(reason *Reason) Update {
+	u := NewApproved(o.Warrant, &o.Revocation, o.Approvals)
+	u.Reason = reason
+	return u
+}
+
+func (*Order) denialKind() DenialKind { return denyOrder }
+
+func (o *Order) codeDenial(c *codec.Coder) {
+	o.Warrant.Code(c)
+	o.Revocation.codeAction(c)
+	CodeVotes(c, &o.Approvals)
+	codec.Optional(c, &o.Twin)
+}
+
+func (o *Order) signatures(pending []signed, t *Trail) ([]signed, error) {
+	return t.Opened().warranted(pending, t.Network, &o.Warrant, &o.Revocation, o.Approvals)
+}
+
+// A Removal is an approved Change that removes a signer or burns its tickets, on its way to the log. It lives as an Order does.
+// Meanwhile that key gets no new hold, and if it is stolen, the machines that it vouched for after its cut-off are shut out.
+type Removal struct {
+	Warrant
+	Change    Change
+	Approvals []Vote
+	// Twin is as in a Hold.
+	Twin *OldDenial
+}
+
+// ID implements Denial.
+func (r *Removal) ID() Hash { return r.idOf(&r.Change) }
+
+// Update returns what seals the removal.
+func (r *Removal) Update() Update { return NewApproved(r.Warrant, &r.Change, r.Approvals) }
+
+func (*Removal) denialKind() DenialKind { return denyRemoval }
+
+func (r *Removal) codeDenial(c *codec.Coder) {
+	r.Warrant.Code(c)
+	r.Change.codeAction(c)
+	CodeVotes(c, &r.Approvals)
+	codec.Optional(c, &r.Twin)
+}
+
+func (r *Removal) signatures(pending []signed, t *Trail) ([]signed, error) {
+	if !r.Change.Denies(t.Authority()) && r.Of(t.Opened()) {
+		return nil, ErrMalformed
+	}
+	return t.Opened().warranted(pending, t.Network, &r.Warrant, &r.Change, r.Approvals)
+}
+
+// AsDenial returns the form in which an approved update is enforced before its seal, or nil if it acts only once sealed.
+// The authority is that of its approvers.
+func (u *Update) AsDenial(approvers *Authority) Denial {
+	switch action := u.Action().(type) {
+	case *Revocation:
+		return &Order{Warrant: *u.Warrant, Revocation: *action, Approvals: u.Approvals}
+	case *Change:
+		if action.Denies(approvers) {
+			return &Removal{Warrant: *u.Warrant, Change: *action, Approvals: u.Approvals}
+		}
+	}
+	return nil
+}
+
+// Dismisses reports whether approvers have ended the stale orders and removals of an epoch.
+func (s *Summary) Dismisses(epoch uint32) bool { return epoch < s.Extension.Dismissed }
+
 // A Secret switches the lock off. It is 256 random bits.
 type Secret [32]byte
 
@@ -17,227 +181,21 @@ func (s Secret) Hash() Hash { return HashOf("disablement", &s) }
 
 func (Secret) String() string { return "(secret)" }
 
-// DenialKind is a kind of denial. The other numbers are those of the notices of 0.5.0.
-type DenialKind uint8
+// A Disablement presents a secret. It counts for as long as the authority lists that.
+type Disablement struct{ Secret Secret }
 
-// The kinds of denial.
-const (
-	// DenyApproved is a revocation of any number of machines, with approvals.
-	DenyApproved DenialKind = 2
-	// DenyRemoval is an approved change that removes a signer.
-	DenyRemoval DenialKind = 3
-	// DenyDisable presents a disablement secret.
-	DenyDisable DenialKind = 5
-	// DenyUndated is a single-signer denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
-	DenyUndated DenialKind = 8
-	// DenyCarried is what a node's own disk keeps of a notice of 0.5.0. It has no proof, so no other node takes it.
-	DenyCarried DenialKind = 9
-	// DenySingleSigner is one signer's revocation of one machine, on its budget.
-	DenySingleSigner DenialKind = 10
-	// DenyRelease is an approved Release.
-	DenyRelease DenialKind = 11
-
-	// The pardons of 0.5.0 are only read from disks. Nothing makes another.
-	noticePardon, noticeLaterPardon DenialKind = 4, 7
-)
-
-// A Denial is enforced before it is sealed. Its Kind says which fields it has.
-type Denial struct {
-	Kind    DenialKind
-	Targets []Target // single-signer, which has exactly one; approved; carried
-
-	Signer SignerID // single-signer; carried; release: whose denials it ends
-	// Issued is the date by which agents of 0.8.0 rank one signer's denials. No later release reads it.
-	Issued    uint64
-	Signature Signature
-
-	Change    *Change // removal
-	Approvals []Vote  // approved, removal, release: those of its update, by rising signer
-	Secret    Secret  // disable
-	Epoch     uint32  // single-signer, carried: the one in which it was made; release: the first that it leaves alone
-	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
-	Round uint32
+// ID implements Denial.
+func (d *Disablement) ID() Hash {
+	return HashOf("denial id", codec.Func(func(c *codec.Coder) { CodeDenial(c, new(Denial(d))) }))
 }
 
-// NewDenialIn signs one signer's revocation of one machine, in an epoch.
-func NewDenialIn(epoch uint32, network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
-	d := &Denial{Kind: DenySingleSigner, Signer: signer, Targets: []Target{target}, Issued: issued, Epoch: epoch}
-	d.Signature = signingKey.Sign(d.Statement(network))
-	return d
-}
+func (*Disablement) denialKind() DenialKind { return DenyDisable }
 
-// NewDenial is NewDenialIn the first epoch, which every node has reached.
-func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
-	return NewDenialIn(0, network, signer, signingKey, target, issued)
-}
+func (d *Disablement) codeDenial(c *codec.Coder) { d.Secret.Code(c) }
 
-// NewReleaseDenial returns the denial in which an approved release travels.
-func NewReleaseDenial(r Release, approvals []Vote) *Denial {
-	return &Denial{Kind: DenyRelease, Signer: r.Signer, Epoch: r.Before, Approvals: approvals}
-}
-
-// Release returns what a DenyRelease asks for.
-func (d *Denial) Release() *Release { return &Release{Signer: d.Signer, Before: d.Epoch} }
-
-// Pardon reports whether d is a pardon that 0.5.0 approved.
-func (d *Denial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
-
-// OnlyStored reports whether d is of a kind that is read from a disk, and does not spread.
-func (d *Denial) OnlyStored() bool {
-	return d.Kind == DenyUndated || d.Kind == DenyCarried || d.Pardon()
-}
-
-// Code implements codec.Value.
-func (d *Denial) Code(c *codec.Coder) {
-	codec.Uint(c, &d.Kind)
-	d.CodeAfterKind(c)
-}
-
-// CodeAfterKind is the rest of Code, for a reader of old notices that has had to look at the kind first.
-func (d *Denial) CodeAfterKind(c *codec.Coder) {
-	d.codeMeaning(c)
-	d.codeProof(c)
-}
-
-func (d *Denial) codeMeaning(c *codec.Coder) {
-	switch d.Kind {
-	case DenySingleSigner, DenyUndated:
-		codec.Uint(c, &d.Signer)
-		codec.List(c, &d.Targets, 1)
-		if codec.Uint(c, &d.Issued); d.Kind == DenySingleSigner {
-			codec.Uint(c, &d.Epoch)
-		}
-	case DenyApproved:
-		codec.List(c, &d.Targets, MaxItems)
-	case DenyRemoval:
-		codec.Optional(c, &d.Change)
-	case DenyDisable:
-		d.Secret.Code(c)
-	case DenyRelease:
-		codec.Uint(c, &d.Signer)
-		codec.Uint(c, &d.Epoch)
-	case DenyCarried:
-		codec.List(c, &d.Targets, MaxItems)
-		codec.Uint(c, &d.Epoch)
-		codec.Uint(c, &d.Signer)
-		codec.Uint(c, &d.Round)
-	case noticePardon, noticeLaterPardon:
-		codec.Uint(c, &d.Signer)
-		if codec.List(c, &d.Targets, 1); d.Kind == noticeLaterPardon {
-			codec.Uint(c, &d.Round)
-		}
-	default:
-		c.Reject("unknown kind of denial %d", d.Kind)
+func (d *Disablement) signatures(pending []signed, t *Trail) ([]signed, error) {
+	if !slices.Contains(t.Authority().Disablements, d.Secret.Hash()) {
+		return nil, ErrWrongSecret
 	}
-	if d.Kind != DenyDisable && d.Kind != DenyRelease && len(d.Targets) == 0 && d.Change == nil {
-		c.Reject("a denial of nothing")
-	}
-}
-
-func (d *Denial) codeProof(c *codec.Coder) {
-	switch d.Kind {
-	case DenySingleSigner, DenyUndated:
-		d.Signature.Code(c)
-	case DenyApproved, DenyRemoval, DenyRelease, noticePardon, noticeLaterPardon:
-		CodeVotes(c, &d.Approvals)
-	}
-}
-
-// ID names what a denial says and who says it. It leaves out the signatures, of which
-// one key can make any number.
-func (d *Denial) ID() Hash {
-	return HashOf("denial id", codec.Func(func(c *codec.Coder) {
-		codec.Uint(c, &d.Kind)
-		d.codeMeaning(c)
-		for i := range d.Approvals {
-			codec.Uint(c, &d.Approvals[i].Signer)
-		}
-	}))
-}
-
-// Statement is what the signer or the approvers sign. Approvals are those of the update that seals it.
-func (d *Denial) Statement(network Hash) Statement {
-	switch d.Kind {
-	case DenyApproved:
-		return RevokeStatement(network, d.Targets)
-	case DenyRemoval:
-		return d.Change.Statement(network)
-	case DenyRelease:
-		return d.Release().Statement(network)
-	default:
-		return NewStatement("denial", network, codec.Func(d.codeMeaning))
-	}
-}
-
-// Removes returns the hand-over by which a denial removes a signer, or nil.
-func (d *Denial) Removes(id SignerID) *HandOver {
-	if d.Change == nil {
-		return nil
-	}
-	return d.Change.Authority.handOver(id)
-}
-
-// handOver is nil for a current signer, and for one that has yet to be added.
-func (a *Authority) handOver(id SignerID) *HandOver {
-	if int(id) >= len(a.Signers) {
-		return nil
-	}
-	return a.Signers[id].HandOver
-}
-
-func (h *HandOver) stolen() bool { return h != nil && h.Stolen }
-
-// CheckSigners says why a denial's signatures, good or not, do not count under an authority.
-// Every approver must be current, so that one set of approvals cannot be padded into many denials.
-func (d *Denial) CheckSigners(a *Authority) error {
-	switch d.Kind {
-	case DenySingleSigner, DenyUndated:
-		if a.Active(d.Signer) == nil {
-			return ErrNotSigner
-		}
-	case DenyDisable:
-		if !slices.Contains(a.Disablements, d.Secret.Hash()) {
-			return ErrWrongSecret
-		}
-	default:
-		if d.Kind == DenyRelease && int(d.Signer) >= len(a.Signers) {
-			return ErrNotSigner
-		}
-		for i, approval := range d.Approvals {
-			if a.Active(approval.Signer) == nil || i > 0 && approval.Signer <= d.Approvals[i-1].Signer {
-				return ErrNotSigner
-			}
-		}
-		if len(d.Approvals) < a.Approvals() {
-			return ErrTooFewApprovals
-		}
-	}
-	return nil
-}
-
-// Verify checks the signatures of a denial that has passed CheckSigners.
-func (d *Denial) Verify(v *Verifier, network Hash, a *Authority) error {
-	switch d.Kind {
-	case DenyDisable:
-		return nil
-	case DenyApproved, DenyRemoval, DenyRelease:
-		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
-	case DenySingleSigner:
-		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {
-			return nil
-		}
-	}
-	return ErrBadSignature
-}
-
-// VerifyDenials reports whether Verify would pass all of some single signers' denials. It checks them as one batch.
-func VerifyDenials(v *Verifier, network Hash, a *Authority, denials []*Denial) bool {
-	signatures := make([]signed, len(denials))
-	for i, d := range denials {
-		if d.Kind != DenySingleSigner || d.CheckSigners(a) != nil {
-			return false
-		}
-		signatures[i] = bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)
-	}
-	return v.all(signatures)
+	return pending, nil
 }

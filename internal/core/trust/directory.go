@@ -162,11 +162,11 @@ func (d *Directory) setSlot(slot uint32, k *Credential) {
 }
 
 func (d *Directory) recordVacancy(e Effect, grew bool) {
-	switch {
-	case e.Kind == KindAdmit && len(d.vacancies) > 0 && d.vacancies[0].slot == e.New.Slot:
+	switch enters := e.Old == nil && e.New != nil; {
+	case enters && len(d.vacancies) > 0 && d.vacancies[0].slot == e.New.Slot:
 		d.vacancies = d.vacancies[1:]
 	case d.under != nil:
-	case e.Kind == KindAdmit && !grew:
+	case enters && !grew:
 		// A slot freed earlier in the same block has jumped the queue.
 		d.vacancies = slices.DeleteFunc(d.vacancies, func(v vacancy) bool { return v.slot == e.New.Slot })
 	case e.Old != nil && e.New == nil:

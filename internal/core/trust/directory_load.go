@@ -76,10 +76,10 @@ func listed(sorted []PublicKey, identity PublicKey) bool {
 func (d *Directory) LoadToken(key PublicKey, use TokenUse) { d.tokens[key] = use }
 
 // Check verifies that a loaded directory holds the state's credentials, and as
-// many identities as were ever admitted.
+// many identities as were ever admitted. A reinstatement is an admission of one that it may know already.
 func (d *Directory) Check(s *State) error {
 	current, ever := len(d.identities), d.goneBefore+uint64(len(d.identities)+len(d.former))
-	if current != int(s.Summary.Machines) || ever != s.Summary.Admissions {
+	if current != int(s.Summary.Machines) || ever > s.Summary.Admissions || ever+d.Registry.reinstatements < s.Summary.Admissions {
 		return ErrWrongState.with("the directory has %d machines of %d ever admitted, and the head %d of %d",
 			current, ever, s.Summary.Machines, s.Summary.Admissions)
 	}
@@ -99,5 +99,5 @@ func (d *Directory) agrees(s *State, slot uint32) bool {
 	if k == nil {
 		return !entry.Occupied()
 	}
-	return k.Fills(entry) && !listed(d.former, k.Identity)
+	return k.Fills(entry) && (!listed(d.former, k.Identity) || d.Registry.reinstatedAt(k.Identity) > 0)
 }

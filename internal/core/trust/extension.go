@@ -15,14 +15,28 @@ const (
 	RulesRecovery = 2
 	// RulesRecords added records, settings, sealed denials, the lineage and bindings.
 	RulesRecords = 3
+	// RulesTickets replaced budgets by tickets and approvals by mandates, and added suspension and reinstatement.
+	RulesTickets = 4
 	// Rules is the newest version that this program knows.
-	Rules = RulesRecords
+	Rules = RulesTickets
 )
 
 // HasRecords reports whether the next block is under version 3 of the rules, or a later one.
 func (a *Authority) HasRecords() bool { return a.Policy.Rules >= RulesRecords }
 
-// maxExtension is the most that agents of 0.8.0 accept.
+// HasTickets reports whether the next block is under version 4 of the rules, or a later one.
+func (a *Authority) HasTickets() bool { return a.Policy.Rules >= RulesTickets }
+
+// beginTickets gives a state under version 4 that version's part of the extension, if it has none yet. The block that switches
+// leaves that to the next, so that every program of the version before can replay it.
+func (s *Summary) beginTickets() {
+	if s.Authority.HasTickets() && len(s.Extension.Tickets) == 0 {
+		s.Extension.Settings.Binds = true
+		s.grantTickets()
+	}
+}
+
+// maxExtension is the most that agents of 0.9.1 accept.
 const maxExtension = 1 << 16
 
 // An Extension is the state that was added after the first version of the rules. A summary holds it as
@@ -39,8 +53,15 @@ type Extension struct {
 	DenialsFrom []uint32
 	Lineage     lineage.Lineage
 	// NextAddress is the number of the mesh address that the next admission tries first.
-	// It is zero until the first admission after support for agents of 0.8.0 has ended.
+	// It is zero until the first admission with a binding.
 	NextAddress uint32
+
+	// The fields from here on are those of version 4, and so are some of the Settings.
+
+	// Tickets is indexed by SignerID. Use Summary.Tickets.
+	Tickets []Tickets
+	// Dismissed is the first epoch whose orders and removals no dismissal has ended.
+	Dismissed uint32
 	// Later is room for later versions.
 	Later []byte
 }
@@ -50,6 +71,21 @@ func (e *Extension) codeRecords(c *codec.Coder) {
 	codec.ListOf(c, &e.DenialsFrom, MaxSigners, codec.Uint)
 	e.Lineage.Code(c)
 	codec.Uint(c, &e.NextAddress)
+	var fourth []byte // to agents of 0.9.1, a string of bytes like the whole extension
+	if len(e.Tickets) > 0 {
+		fourth = codec.Encode(codec.Func(e.codeTickets))
+	}
+	if c.Bytes(&fourth, maxExtension); c.Decoding() && len(fourth) > 0 {
+		if err := codec.Decode(fourth, codec.Func(e.codeTickets)); err != nil {
+			c.Reject("%v", err)
+		}
+	}
+}
+
+func (e *Extension) codeTickets(c *codec.Coder) {
+	codec.List(c, &e.Tickets, MaxSigners)
+	codec.Uint(c, &e.Dismissed)
+	e.Settings.codeTickets(c)
 	c.Bytes(&e.Later, maxExtension)
 }
 

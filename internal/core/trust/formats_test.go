@@ -45,17 +45,17 @@ func samples() map[string]codec.Value {
 	all["fork"] = &trust.Fork{Ours: n.State.SealedHeader, Rival: n.State.Epochs[1].SealedHeader}
 	targets := []trust.Target{n.Credential(ms[0]).Target()}
 	// The vectors of these three are older than their name.
-	for name, d := range map[string]*trust.Denial{
+	for name, d := range map[string]*trust.OldDenial{
 		"approved": {Kind: trust.DenyApproved, Targets: targets},
 		"removal":  {Kind: trust.DenyRemoval, Change: removal.Change},
 	} {
 		d.Approvals = n.Approve(d.Statement(n.ID))
 		all["notice "+name] = d
 	}
-	all["notice disable"] = &trust.Denial{Kind: trust.DenyDisable, Secret: n.Secret}
+	all["notice disable"] = &trust.OldDenial{Kind: trust.DenyDisable, Secret: n.Secret}
 	all["denial lone"] = undated(n, 1, targets[0], 9000)
 	all["denial lone in an epoch"] = trust.NewDenialIn(3, n.ID, 1, n.Signers[1].Signing, targets[0], 9000)
-	all["denial carried"] = &trust.Denial{Kind: trust.DenyCarried, Targets: targets, Epoch: 3}
+	all["denial carried"] = &trust.OldDenial{Kind: trust.DenyCarried, Targets: targets, Epoch: 3}
 	restored := n.Credential(ms[0])
 	all["update recovery"] = new(n.Recover())
 	all["block recovery"] = new(n.Commit(n.Recover()).SealedBlock)
@@ -74,7 +74,7 @@ func samplesOfVersion3() map[string]codec.Value {
 	commit("switch", n.Switch())
 	relay, denied := n.Credential(ms[0]), n.Credential(ms[1]).Target()
 	commit("settings", n.Set(func(s *trust.Settings) {
-		s.OldAgentsEnded, s.ExpireAfter = true, 86400
+		s.Binds, s.ExpireAfter = true, 86400
 		s.Reserved = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/24")}
 		s.Relays = []trust.Relay{{Machine: relay.Target(), Addresses: []netip.AddrPort{relay.Address}}}
 		s.Tags = []trust.Tag{{Name: "till", Granters: []trust.SignerID{1}}}
@@ -186,7 +186,7 @@ func FuzzCredential(f *testing.F) {
 }
 
 func FuzzDenial(f *testing.F) {
-	fuzzFormat(f, func(n *trusttest.Network, d *trust.Denial) {
+	fuzzFormat(f, func(n *trusttest.Network, d *trust.OldDenial) {
 		if a := n.State.Authority(); d.CheckSigners(a) == nil {
 			_ = d.Verify(n.Verifier, n.ID, a)
 		}
@@ -223,8 +223,8 @@ func FuzzSnapshot(f *testing.F) {
 }
 
 // undated is a single-signer denial of 0.6.0.
-func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
-	d := &trust.Denial{Kind: trust.DenyUndated, Signer: signer, Targets: []trust.Target{target}, Issued: issued}
+func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, issued uint64) *trust.OldDenial {
+	d := &trust.OldDenial{Kind: trust.DenyUndated, Signer: signer, Targets: []trust.Target{target}, Issued: issued}
 	d.Signature = n.Signers[signer].Signing.Sign(d.Statement(n.ID))
 	return d
 }

@@ -19,6 +19,8 @@ func (s *Sight) Current(k *Credential) error {
 	switch {
 	case !known, at != s && k.Admitted > at.Height():
 		return ErrUnproved
+	case entry.Standing.Suspended() && k.Target().occupies(entry):
+		return ErrSuspended
 	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
 		return at.Authority().honours(k).Err()
 	case !k.Target().occupies(entry):
@@ -38,6 +40,8 @@ func (s *Sight) CheckSignatures(v *Verifier, k *Credential) error {
 	authority := s.Authority()
 	if int(k.Voucher) >= len(authority.Signers) {
 		return ErrNotSigner
+	} else if k.AwaitsKey() {
+		return ErrAwaitsKey
 	}
 	voucher := &authority.Signers[k.Voucher]
 	chain := []signed{k.claimed(s.Network), bySigner(voucher.SigningKey, k.VouchStatement(s.Network), k.Vouch)}

@@ -25,7 +25,7 @@ func (t *Trail) KeepingRemovals(height uint64) (found []Checkpoint) {
 	for _, k := range Above(t.Epochs[1:], height) {
 		next := &k.Summary.Authority
 		stands := func(id SignerID) bool {
-			return next.handOver(id).stolen() && t.Authority().handOver(id).Covers(next.handOver(id))
+			return next.HandOver(id).stolen() && t.Authority().HandOver(id).Covers(next.HandOver(id))
 		}
 		if k.keptAny() && slices.ContainsFunc(t.Epochs[next.Epoch-1].Summary.Authority.NewHandOvers(next), stands) {
 			found = append(found, k)
@@ -35,10 +35,10 @@ func (t *Trail) KeepingRemovals(height uint64) (found []Checkpoint) {
 }
 
 // RemovalIn returns the change that a block ends in as a denial, or nil.
-func RemovalIn(entries []Entry) *Denial {
+func RemovalIn(entries []Entry) *OldDenial {
 	for i := range entries {
 		if u := &entries[i].Update; u.Change != nil {
-			return &Denial{Kind: DenyRemoval, Change: u.Change, Approvals: u.Approvals}
+			return &OldDenial{Kind: DenyRemoval, Change: u.Change, Approvals: u.Approvals}
 		}
 	}
 	return nil

@@ -40,13 +40,21 @@ func emptyRecord(k Kind) Record {
 		return new(Discard)
 	case KindNote:
 		return new(Note)
+	case KindCancel:
+		return new(Cancel)
+	case KindReason:
+		return new(Reason)
+	case KindReinstate:
+		return new(Reinstated)
 	default:
 		return nil
 	}
 }
 
 // IsRecord reports whether updates of the kind hold a Record.
-func (k Kind) IsRecord() bool { return k >= KindTokens && k <= KindNote }
+func (k Kind) IsRecord() bool {
+	return k >= KindTokens && k <= KindNote || k == KindCancel || k == KindReason
+}
 
 func codeRecord(c *codec.Coder, kind Kind, r *Record) {
 	if c.Decoding() {
@@ -117,6 +125,8 @@ const (
 	ScopeTokens Scope = 1 << iota
 	ScopeRead
 	ScopeRevoke
+	// ScopeSuspend covers suspending, resuming and proposing a reinstatement.
+	ScopeSuspend
 )
 
 // A Permit records that its signer serves the holder of a key. A withdrawal of the key ends it.

@@ -2,6 +2,8 @@ package trust
 
 import (
 	"slices"
+
+	"meshlock/internal/core/codec"
 )
 
 // A Recovery marks an authority change that continues the log although servers
@@ -11,6 +13,9 @@ type Recovery struct {
 	// From is the highest sealed head that the approvers knew. Any later one of its epoch will do too.
 	From uint64
 }
+
+// Code implements codec.Value.
+func (r *Recovery) Code(c *codec.Coder) { codec.Uint(c, &r.From) }
 
 // NewRecovery returns the change that continues the log from a head.
 func NewRecovery(from *Trail) *Change {
@@ -35,7 +40,7 @@ func (k *Change) checkRecovery(current *Authority, height uint64) error {
 	switch want := current.recovered(); {
 	case k.Authority.Epoch != want.Epoch:
 		return ErrWrongEpoch
-	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Revouches) > 0 || k.Settings != nil:
+	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Burn)+len(k.Revouches) > 0 || k.Dismiss || k.Settings != nil:
 		return ErrMalformed
 	case k.Recovery.From > height:
 		return ErrBrokenChain
@@ -52,7 +57,10 @@ func (t *Trail) CheckOrder(v *Verifier, u *Update) error {
 	if err := t.CheckRecovery(u.Change); err != nil {
 		return err
 	}
-	return t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
+	if err := t.Summary.checkVersion(u); err != nil {
+		return err
+	}
+	return t.CheckApproved(v, u)
 }
 
 // Leads reports whether a head is above this one, and is one that this head YieldsTo.
@@ -96,5 +104,7 @@ func (r *run) restore(k *Credential) Refusal {
 func (k *Checkpoint) Fulfils(change *Change) bool {
 	return k.Summary.Authority.Hash() == change.Authority.Hash() && (change.Recovery == nil || k.Summary.Recovered() == k.Header.Height) &&
 		(len(change.Revouches) == 0 || k.keptAny()) && (change.Settings == nil || change.Settings.Equal(&k.Summary.Extension.Settings)) &&
-		!slices.ContainsFunc(change.Refill, func(id SignerID) bool { return k.Summary.Tallies[id].Spent > 0 })
+		!slices.ContainsFunc(change.Refill, func(id SignerID) bool { return k.Summary.Tallies[id].Spent > 0 }) &&
+		!slices.ContainsFunc(change.Burn, func(id SignerID) bool { return k.Summary.Tickets(id).BurntIn != change.Authority.Epoch }) &&
+		(!change.Dismiss || k.Summary.Extension.Dismissed == k.Header.Epoch)
 }

@@ -56,6 +56,15 @@ const (
 	ErrDiscarded
 	ErrDenialEnded
 	ErrRelay
+	ErrTicketSpent
+	ErrTicketUnknown
+	ErrOldAgents
+	ErrOldForm
+	ErrNothingToDo
+	ErrSuspended
+	ErrSuspendedAgain
+	ErrAddressTaken
+	ErrAwaitsKey
 )
 
 var reasons = [...]string{
@@ -95,7 +104,7 @@ var reasons = [...]string{
 	ErrWrongNetwork:       "belongs to another network",
 	ErrBlockFull:          "the block has no room",
 	ErrDenied:             "the machine is revoked by a denial",
-	ErrSignerSuspended:    "the signer is suspended by its approved removal",
+	ErrSignerSuspended:    "approvers have removed or released the signer",
 	ErrWrongSecret:        "not a current disablement secret",
 	ErrNotAFork:           "the two heads do not conflict",
 	ErrCredentialKnown:    "the log already has the credential of that slot",
@@ -107,6 +116,15 @@ var reasons = [...]string{
 	ErrDiscarded:          "an approval that the change needs was taken back",
 	ErrDenialEnded:        "the denial has ended: its signer has spent its budget since, or approvers have released it",
 	ErrRelay:              "revoking a relay takes approvals",
+	ErrTicketSpent:        "the signer's ticket has been spent or burnt",
+	ErrTicketUnknown:      "the signer has not been given that ticket",
+	ErrOldAgents:          "agents of 0.9.1 would not enforce that; end their support with `policy set --end-old-agents`",
+	ErrOldForm:            "in a form that this version of the rules no longer takes",
+	ErrNothingToDo:        "that has been done already",
+	ErrSuspended:          "the machine is suspended",
+	ErrSuspendedAgain:     "the machine has been suspended again since",
+	ErrAddressTaken:       "the machine's mesh address is taken or reserved",
+	ErrAwaitsKey:          "the machine has been reinstated, and has yet to make a new key",
 }
 
 func (r Refusal) Error() string {

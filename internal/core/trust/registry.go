@@ -14,6 +14,10 @@ type Registry struct {
 	closed   map[Closure]uint64
 	adopted  map[adopter]uint64
 	discards map[approver][]Hash
+	cancels  map[approver]bool
+	// reinstated has the height of each identity's latest reinstatement, and reinstatements counts them all.
+	reinstated     map[PublicKey]uint64
+	reinstatements uint64
 	// labelClosed is set once any label has a closure.
 	labelClosed bool
 }
@@ -38,6 +42,7 @@ type approver struct {
 func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
 		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
+		g.cancels, g.reinstated = map[approver]bool{}, map[PublicKey]uint64{}
 	}
 	switch record := l.Record.(type) {
 	case *TokenBatch:
@@ -53,6 +58,11 @@ func (g *Registry) Add(l *Logged) {
 	case *Adoption:
 		pair := adopter{l.Signer, record.Issuer}
 		g.adopted[pair] = max(g.adopted[pair], record.Through)
+	case *Cancel:
+		g.cancels[approver{l.Signer, record.Mandate}] = true
+	case *Reinstated:
+		g.reinstated[record.Identity] = max(g.reinstated[record.Identity], l.Height)
+		g.reinstatements++
 	case *Discard:
 		by := approver{l.Signer, record.Statement}
 		g.discards[by] = append(g.discards[by], record.Approval)
@@ -96,7 +106,7 @@ func (g *Registry) Closed(t RecordedToken) bool {
 // Serves reports whether a signer may act on a logged batch or permit, as its issuer or by an adoption.
 // What a stolen signer recorded after its cut-off serves nobody.
 func (g *Registry) Serves(a *Authority, signer SignerID, l *Logged) bool {
-	if handOver := a.handOver(l.Signer); a.Active(signer) == nil || handOver.stolen() && l.Height > handOver.CutOff.Height {
+	if handOver := a.HandOver(l.Signer); a.Active(signer) == nil || handOver.stolen() && l.Height > handOver.CutOff.Height {
 		return false
 	}
 	for ; g != nil; g = g.under {
@@ -162,6 +172,8 @@ func (g *Registry) refuses(signer SignerID, r Record) Refusal {
 		repeated = g.Find(record.Key) != nil
 	case *Discard:
 		repeated = g.holds(signer, record)
+	case *Cancel:
+		repeated = g.Cancelled(signer, record.Mandate)
 	}
 	if repeated {
 		return ErrRecorded

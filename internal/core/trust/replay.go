@@ -113,7 +113,7 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.height, r.effects = r.height+1, nil
+	r.begin()
 	if err := r.annex(&decoded.annex, b.Header.Parent); err != nil {
 		return nil, err
 	}

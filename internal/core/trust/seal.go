@@ -70,11 +70,7 @@ func (a *Authority) CheckVote(v *Verifier, s Statement, vote Vote) error {
 // CheckQuorum verifies that distinct voting signers, together a quorum, signed
 // a statement with their sealing keys. The votes may be in any order.
 func (a *Authority) CheckQuorum(v *Verifier, s Statement, votes []Vote) error {
-	signatures, err := a.quorum(nil, s, votes)
-	if err == nil && !v.all(signatures) {
-		return ErrBadSignature
-	}
-	return err
+	return v.check(a.quorum(nil, s, votes))
 }
 
 // quorum counts the votes and adds their signatures to those to be checked.

@@ -23,8 +23,8 @@ const (
 // Settings are what approvers decide beside the Authority, whose format older agents fix. They change
 // only with the epoch. The zero value is that of a network that has just switched to version 3.
 type Settings struct {
-	// OldAgentsEnded ends support for agents of 0.8.0, for good.
-	OldAgentsEnded bool
+	// Binds gives entries their bindings and machines fresh addresses, for good. Version 4 of the rules sets it.
+	Binds bool
 	// Reserved are the ranges from which no new machine gets its mesh address.
 	Reserved []netip.Prefix
 	// Relays carry traffic for machines that cannot reach each other.
@@ -36,11 +36,30 @@ type Settings struct {
 	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
 	// Only signers read it.
 	ExpireAfter uint64
+
+	// The fields from here on need version 4 of the rules.
+
+	// OldAgentsEnded ends support for agents of 0.9.1, for good.
+	OldAgentsEnded bool
+	// ReturnsPerDay is how many spent tickets come back to a signer in a day, if FixedReturns is set. Otherwise a budget does.
+	FixedReturns  bool
+	ReturnsPerDay uint32
 }
 
-// Code implements codec.Value.
-func (s *Settings) Code(c *codec.Coder) {
+func (s *Settings) codeTickets(c *codec.Coder) {
 	c.Bool(&s.OldAgentsEnded)
+	c.Bool(&s.FixedReturns)
+	codec.Uint(c, &s.ReturnsPerDay)
+}
+
+func (s *Settings) codeWhole(c *codec.Coder) {
+	s.Code(c)
+	s.codeTickets(c)
+}
+
+// Code implements codec.Value for the fields that version 3 of the rules has.
+func (s *Settings) Code(c *codec.Coder) {
+	c.Bool(&s.Binds)
 	codec.ListOf(c, &s.Reserved, MaxReserved, codeRange)
 	codec.List(c, &s.Relays, MaxRelays)
 	codec.List(c, &s.Tags, MaxTags)
@@ -64,6 +83,13 @@ func codeRange(c *codec.Coder, p *netip.Prefix) {
 	}
 }
 
+// NextSettings returns a copy of the settings to edit, as the next block has them.
+func (s *Summary) NextSettings() *Settings {
+	next := s.Extension.Settings.Clone()
+	next.Binds = next.Binds || s.Authority.HasTickets()
+	return next
+}
+
 // Clone returns a copy to edit. Replace a Relay or a Tag in it rather than edit one.
 func (s *Settings) Clone() *Settings {
 	clone := *s
@@ -73,11 +99,16 @@ func (s *Settings) Clone() *Settings {
 
 // Equal reports whether two values say the same.
 func (s *Settings) Equal(other *Settings) bool {
-	return bytes.Equal(codec.Encode(s), codec.Encode(other))
+	return bytes.Equal(codec.Encode(codec.Func(s.codeWhole)), codec.Encode(codec.Func(other.codeWhole)))
 }
 
 // IsRelay reports whether a machine is named as a relay.
 func (s *Settings) IsRelay(machine Target) bool {
+	return slices.ContainsFunc(s.Relays, func(r Relay) bool { return machine.Names(r.Machine) })
+}
+
+// NamesRelay is IsRelay for a machine that is named by its entry.
+func (s *Settings) NamesRelay(machine Ref) bool {
 	return slices.ContainsFunc(s.Relays, func(r Relay) bool { return machine.Names(r.Machine) })
 }
 
@@ -117,12 +148,10 @@ func (s *Settings) CheckSuccessor(next *Settings) error {
 	switch {
 	case len(encoded) > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
 		return ErrBadSettings.with("they are over a cap")
-	case s.OldAgentsEnded && !next.OldAgentsEnded:
-		return ErrBadSettings.with("support for agents of 0.8.0 cannot begin again")
-	case next.AccessRules != Hash{} && !next.OldAgentsEnded:
-		return ErrBadSettings.with("agents of 0.8.0 would not enforce access rules")
-	case len(next.Reserved) > 0 && !next.OldAgentsEnded:
-		return ErrBadSettings.with("no range can be reserved while agents of 0.8.0 are supported, since each machine then has its slot's address")
+	case s.Binds && !next.Binds, s.OldAgentsEnded && !next.OldAgentsEnded:
+		return ErrBadSettings.with("support for old agents cannot begin again")
+	case (next.AccessRules != Hash{} || len(next.Reserved) > 0) && !next.Binds:
+		return ErrBadSettings.with("access rules and reserved ranges need version %d of the rules", RulesTickets)
 	case s.AccessRules != Hash{} && next.AccessRules == Hash{}:
 		return ErrBadSettings.with("a network that has had access rules cannot be opened again")
 	}
@@ -172,9 +201,13 @@ func (k *Change) checkSettings(current *Summary) error {
 	switch {
 	case !current.Authority.HasRecords():
 		return ErrUnknownRule
-	case k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0:
-		// The formats of a recovery and of a removal's denial have no room for settings.
+	case !current.Authority.HasTickets() && (k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0):
+		// The old formats of a recovery and of a removal's denial have no room for settings.
 		return ErrMalformed
+	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0):
+		return ErrUnknownRule
+	case current.Authority.HasTickets() && k.Settings.AccessRules != now.AccessRules && !k.Settings.OldAgentsEnded:
+		return ErrOldAgents
 	case k.Settings.AccessRules == now.AccessRules && len(k.AccessRules) > 0:
 		return ErrMalformed
 	case k.Settings.AccessRules != now.AccessRules && k.Settings.AccessRules != ObjectHash(k.AccessRules):

@@ -11,7 +11,7 @@ import (
 // A Tally is what the state remembers of one signer's activity.
 type Tally struct {
 	Sequences [Sequences]Position
-	// Spent counts single-signer revocations since the last refill.
+	// Spent is the part of its budget that the signer has used.
 	Spent uint32
 	// LastVouch is the height of the signer's latest vouch.
 	LastVouch uint64
@@ -54,6 +54,12 @@ func (s *Summary) Code(c *codec.Coder) {
 	s.codeRest(c)
 }
 
+// wellFormed reports whether the lists that go by signer have a place for each.
+func (s *Summary) wellFormed() bool {
+	signers, tickets := len(s.Authority.Signers), len(s.Extension.Tickets)
+	return len(s.Tallies) == signers && (tickets == 0 || tickets == signers)
+}
+
 // hash takes the authority's hash, which changes only with the epoch.
 func (s *Summary) hash(authority Hash) Hash {
 	return HashOf("state", codec.Func(func(c *codec.Coder) {
@@ -84,7 +90,9 @@ func NewGenesis(authority Authority, time uint64) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	genesis := Checkpoint{Summary: Summary{Authority: authority, Tallies: make([]Tally, len(authority.Signers))}}
-	genesis.Summary.Extension.Settings.OldAgentsEnded = authority.HasRecords()
+	settings := &genesis.Summary.Extension.Settings
+	settings.Binds, settings.OldAgentsEnded = authority.HasRecords(), authority.HasTickets()
+	genesis.Summary.beginTickets()
 	genesis.Header = Header{Time: time, State: genesis.Summary.hash(authority.Hash())}
 	return genesis, nil
 }
@@ -112,18 +120,6 @@ func Begin(network Hash, genesis Checkpoint, pool *roster.Pool) (*State, error) 
 	trail := Trail{Network: network, Checkpoint: rebuilt, Epochs: []Checkpoint{rebuilt}, hash: network, authority: rebuilt.Summary.Authority.Hash()}
 	return trail.with(pool.Empty()), nil
 }
-
-// Budget returns how many more machines a signer may revoke alone.
-func (s *Sight) Budget(id SignerID) int { return s.Summary.budget(id) }
-
-func (s *Summary) budget(id SignerID) int {
-	if s.Authority.Active(id) == nil {
-		return 0
-	}
-	return s.Authority.budget(s.Tallies[id])
-}
-
-func (a *Authority) budget(t Tally) int { return max(0, int(a.Policy.Budget)-int(t.Spent)) }
 
 // Snapshot encodes the state for Restore.
 func (s *State) Snapshot() []byte { return bytes.Join(s.SnapshotPieces(), nil) }

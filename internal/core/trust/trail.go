@@ -28,6 +28,9 @@ func (t *Trail) Head() Head { return Head{t.Header.Height, t.hash} }
 // Authority returns the authority in force, which seals the next block.
 func (t *Trail) Authority() *Authority { return &t.Summary.Authority }
 
+// Opened returns the checkpoint that opened the epoch in force.
+func (t *Trail) Opened() *Checkpoint { return &t.Epochs[len(t.Epochs)-1] }
+
 // Proof returns the checkpoints from the genesis to the head.
 func (t *Trail) Proof() []Checkpoint {
 	proof := slices.Clone(t.Epochs)
@@ -57,7 +60,7 @@ func (t Trail) Follow(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
 			return Trail{}, ErrBrokenChain
 		case next.Header.Epoch != epoch:
 			return Trail{}, ErrWrongEpoch
-		case next.Summary.hash(authority) != next.Header.State || len(next.Summary.Tallies) != len(next.Summary.Authority.Signers):
+		case next.Summary.hash(authority) != next.Header.State || !next.Summary.wellFormed():
 			return Trail{}, ErrWrongState
 		}
 		if err := t.CheckSeal(v, &next.SealedHeader); err != nil {

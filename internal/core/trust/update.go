@@ -36,13 +36,33 @@ const (
 	KindRelease
 	KindBind
 	KindReclaim
+
+	// The kinds from here on need version 4, which no longer takes KindRevoke, KindDiscard, KindNote or KindRelease.
+
+	// KindHold seals a Hold, and KindOrder an approved Revocation.
+	KindHold
+	KindOrder
+	// KindResume is one signer's Resumption, and KindResumption an approved one.
+	KindResume
+	KindResumption
+	KindReinstate
+	KindReturn
+	// KindCancel and KindReason hold a Record.
+	KindCancel
+	KindReason
+	// KindSuspend is only the kind of an Effect.
+	KindSuspend
+	KindHeal
 )
+
+// newForm is added to an encoded kind that version 3 had, if the update has a Warrant or is Hashed.
+const newForm Kind = 64
 
 func (k Kind) String() string {
 	names := [...]string{
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
-		"bind", "reclaim",
+		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -65,7 +85,7 @@ func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
 	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -92,6 +112,8 @@ type Update struct {
 	// that position in that signer's sequence.
 	Signer SignerID
 	After  Position
+	// Hashed says that its signer signs a hash of the update, which any device can. It needs version 4 of the rules.
+	Hashed bool
 
 	Admissions []Admission // admit
 	Targets    []Target    // revoke
@@ -104,21 +126,60 @@ type Update struct {
 	Credential *Credential // restore, which has no signature, and reclaim
 	Bound      []Bound     // bind, which has no signature
 	Record     Record      // the kinds that are records
-	Denial     *Denial     // sealed denial, which has no other signature; Signer and Targets repeat its own
+	Denial     *OldDenial  // sealed denial, which has no other signature; Signer and Targets repeat its own
 	Release    *Release    // release, which has only approvals
 
-	// Approvals are optional on a revocation, which then spends no budget.
+	Hold          *Hold          // hold, which has no other signature; Signer repeats its own
+	Revocation    *Revocation    // order
+	Resumption    *Resumption    // resume, approved resume
+	Reinstatement *Reinstatement // reinstate
+	Return        *TicketReturn  // return, which has only Votes
+	Votes         []Vote
+	// Reason is the text of the update's Motive, or nil. Nobody signs it, and the update's Hash leaves it out.
+	Reason *Reason
+
+	// Warrant is set for an Action, and its Approvals sign the warrant's Mandate.
+	Warrant   *Warrant
 	Approvals []Vote
 	Signature Signature
 }
 
+// codeKind codes the kind and the form, and reports whether the update is an approved action.
+func (u *Update) codeKind(c *codec.Coder) (approved bool) {
+	coded := u.Kind
+	if u.Hashed || u.Kind == KindChange && u.Warrant != nil {
+		coded |= newForm
+	}
+	codec.Uint(c, &coded)
+	kind, marked := coded&^newForm, coded&newForm != 0
+	_, sequenced := kind.Sequence()
+	if marked && !sequenced && kind != KindChange {
+		c.Reject("unknown update %v", coded)
+	} else if c.Decoding() {
+		u.Kind, u.Hashed = kind, marked && sequenced
+	}
+	return kind == KindChange && marked || kind == KindOrder || kind == KindResumption || kind == KindReinstate
+}
+
 func (u *Update) codeSigned(c *codec.Coder) {
-	codec.Uint(c, &u.Kind)
+	if approved := u.codeKind(c); approved {
+		u.codeApproved(c)
+		return
+	}
 	if _, sequenced := u.Kind.Sequence(); sequenced {
 		codec.Uint(c, &u.Signer)
 		u.After.Code(c)
 	}
 	switch u.Kind {
+	case KindHold:
+		if filled(&u.Hold).Code(c); c.Decoding() {
+			u.Signer = u.Hold.Signer
+		}
+	case KindResume:
+		filled(&u.Resumption).codeAction(c)
+	case KindReturn:
+		filled(&u.Return).Code(c)
+		CodeVotes(c, &u.Votes)
 	case KindAdmit:
 		codec.List(c, &u.Admissions, MaxItems)
 	case KindRotate:
@@ -145,7 +206,7 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		codec.Uint(c, &u.Recovered)
 		filled(&u.Credential).Code(c)
 	case KindDenial:
-		u.codeDenial(c)
+		u.codeOldDenial(c)
 	case KindRelease:
 		filled(&u.Release).Code(c)
 		CodeVotes(c, &u.Approvals)
@@ -159,6 +220,12 @@ func (u *Update) codeSigned(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (u *Update) Code(c *codec.Coder) {
+	if u.codeNamed(c); u.Kind.hasMotive() {
+		codec.Optional(c, &u.Reason)
+	}
+}
+
+func (u *Update) codeNamed(c *codec.Coder) {
 	u.codeSigned(c)
 	if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == KindLeave || u.Kind == KindReclaim {
 		u.Signature.Code(c)
@@ -166,7 +233,7 @@ func (u *Update) Code(c *codec.Coder) {
 }
 
 // Hash names the update. Receipts match by it.
-func (u *Update) Hash() Hash { return HashOf("update", u) }
+func (u *Update) Hash() Hash { return HashOf("update", codec.Func(u.codeNamed)) }
 
 // Position returns where a sequenced update leaves its sequence.
 func (u *Update) Position() Position { return Position{u.After.Number + 1, u.Hash()} }
@@ -183,6 +250,12 @@ func (u *Update) Items() int {
 		return len(u.revouches())
 	case KindWithdraw:
 		return len(u.Tokens)
+	case KindOrder:
+		return len(u.Revocation.Machines)
+	case KindResume, KindResumption:
+		return len(u.Resumption.Machines)
+	case KindReinstate:
+		return len(u.Reinstatement.Machines)
 	default:
 		return 1
 	}
@@ -195,19 +268,38 @@ func (u *Update) revouches() []Revouch {
 	return u.Revouches
 }
 
-// Revokes reports whether the update revokes its Targets, by its Signer's word or on approvals.
+// Ref returns the machine that an item of a revocation, suspension or resumption names, under any version of the rules.
+func (u *Update) Ref(item int) (_ Ref, names bool) {
+	switch u.Kind {
+	case KindHold:
+		return u.Hold.Machine, true
+	case KindOrder:
+		return u.Revocation.Ref(item), true
+	case KindResume, KindResumption:
+		return u.Resumption.Ref(item), true
+	case KindRevoke, KindDenial:
+		return u.Targets[item].Ref(), true
+	default:
+		return Ref{}, false
+	}
+}
+
+// Revokes reports whether the update is of an old kind that revokes its Targets, by its Signer's word or on approvals.
 func (u *Update) Revokes() bool { return u.Kind == KindRevoke || u.Kind == KindDenial }
 
 // RevokesAlone reports whether the update is a numbered revocation on its signer's budget.
 func (u *Update) RevokesAlone() bool { return u.Kind == KindRevoke && len(u.Approvals) == 0 }
 
-// Sign numbers and signs an update of a kind that has a Sequence.
+// Sign numbers and signs an update of a kind that has a Sequence. Set Hashed first if the rules have tickets.
 func (u *Update) Sign(network Hash, signer SignerID, after Position, signingKey PrivateKey) {
 	u.Signer, u.After = signer, after
 	u.Signature = signingKey.Sign(u.statement(network))
 }
 
 func (u *Update) statement(network Hash) Statement {
+	if u.Hashed {
+		return NewStatement("hashed update", network, new(HashOf("unsigned update", codec.Func(u.codeSigned))))
+	}
 	return NewStatement("update", network, codec.Func(u.codeSigned))
 }
 

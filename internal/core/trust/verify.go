@@ -62,6 +62,14 @@ func (v *Verifier) table(s *signed) *ed25519.ExpandedPublicKey {
 	return table
 }
 
+// check verifies signatures, unless collecting them has failed.
+func (v *Verifier) check(signatures []signed, err error) error {
+	if err == nil && !v.all(signatures) {
+		return ErrBadSignature
+	}
+	return err
+}
+
 // all reports whether every signature is good.
 func (v *Verifier) all(signatures []signed) bool {
 	if v.credulous {

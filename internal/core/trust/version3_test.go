@@ -24,7 +24,7 @@ func TestTheNewKindsNeedTheSwitchAndTheSwitchLeavesTheExtensionAlone(t *testing.
 		t.Errorf("an agent of 0.8.0 replays the switch to an empty extension, and this one is %x", extension)
 	}
 	outcome(t, n, "a record after the switch", n.Record(0, batch), nil)
-	if replayed(t, n).Settings().OldAgentsEnded || !trusttest.New(1, 4).State.Settings().OldAgentsEnded {
+	if replayed(t, n).Settings().Binds || !trusttest.New(1, 4).State.Settings().Binds {
 		t.Error("a network that has switched supports old agents, and a new one does not")
 	}
 }
@@ -205,7 +205,7 @@ func TestSettingsChangeOnlyAsApproved(t *testing.T) {
 	refused(t, n, "one signer denies a relay", sealedDenial(n, 1, 1, m), trust.ErrRelay)
 
 	for what, edit := range map[string]func(*trust.Settings){
-		"old agents again":         func(s *trust.Settings) { s.OldAgentsEnded = false },
+		"old agents again":         func(s *trust.Settings) { s.Binds = false },
 		"a range outside the mesh": func(s *trust.Settings) { s.Reserved[0] = netip.MustParsePrefix("10.0.0.0/16") },
 		"a relay twice":            func(s *trust.Settings) { s.Relays = append(s.Relays, relay) },
 		"a renamed tag":            func(s *trust.Settings) { s.Tags[0].Name = "payroll" },

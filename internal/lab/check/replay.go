@@ -132,7 +132,7 @@ func (m *model) sequenced(u *trust.Update) bool {
 }
 
 // sealedDenial takes a signer's denial that the leader has logged. It has no number.
-func (m *model) sealedDenial(d *trust.Denial) {
+func (m *model) sealedDenial(d *trust.OldDenial) {
 	current := m.authorityAt(m.height())
 	if !current.isActive(d.Signer) {
 		m.unsignedf("a denial by signer %d, who is not trusted", d.Signer)

@@ -33,7 +33,7 @@ func Names() []string {
 // Files is what those hold.
 type Files struct {
 	Notices  notices.List
-	Denials  []*trust.Denial
+	Denials  []*trust.OldDenial
 	Excluded exclusion.List
 	// Durable says that the files of denials and notices are.
 	Durable bool
@@ -83,7 +83,7 @@ func Read(d disk.Disk, network trust.Hash, mark uint64) (*Files, error) {
 func (l *Files) readDenials(data []byte, network trust.Hash) (whole bool) {
 	found, count := record.Scan(data), uint64(0)
 	for _, r := range found.Records {
-		var denials []trust.Denial
+		var denials []trust.OldDenial
 		var of [8]byte
 		if r.Height != count+1 || codec.Decode(bytes.Clone(r.Body), codec.Func(func(c *codec.Coder) {
 			c.Fixed(of[:])

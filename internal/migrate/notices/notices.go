@@ -16,7 +16,7 @@ import (
 // byte. A single signer's notice could be pardoned, and a node cannot know that it has every pardon. So such a
 // notice becomes a trust.DenyCarried, which blocks its machine on that node alone.
 type Notice struct {
-	trust.Denial
+	trust.OldDenial
 	dating trust.Signature
 }
 
@@ -56,16 +56,16 @@ func (n *Notice) Code(c *codec.Coder) {
 func (n *Notice) singleSigner() bool { return n.Kind == plain || n.Kind == dated }
 
 // Denials returns what blocks the same machines as the notices did at a head.
-func (list List) Denials(s *trust.Sight) (denials []*trust.Denial) {
+func (list List) Denials(s *trust.Sight) (denials []*trust.OldDenial) {
 	a := s.Authority()
 	carry := func(targets []trust.Target, signer trust.SignerID, round uint32) {
-		denials = append(denials, &trust.Denial{Kind: trust.DenyCarried, Targets: targets, Epoch: a.Epoch, Signer: signer, Round: round})
+		denials = append(denials, &trust.OldDenial{Kind: trust.DenyCarried, Targets: targets, Epoch: a.Epoch, Signer: signer, Round: round})
 	}
 	for _, n := range list {
 		if n.singleSigner() || n.Pardon() {
 			continue
 		}
-		d := n.Denial
+		d := n.OldDenial
 		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), func(v trust.Vote) bool { return a.Active(v.Signer) == nil })
 		if d.Kind == trust.DenyApproved && d.CheckSigners(a) != nil {
 			carry(d.Targets, removedApprover(a, n.Approvals), lastRound)
@@ -129,10 +129,10 @@ func (list List) blockedBy(s *trust.Sight, id trust.SignerID) (blocked []trust.T
 
 // liftedBy reports whether another notice is the pardon of a single signer's one, or its dated form.
 func (n *Notice) liftedBy(other Notice) bool {
-	return pardons(&other.Denial, &n.Denial) || n.Kind == plain && other.Kind == dated && other.Signer == n.Signer && other.Targets[0] == n.Targets[0]
+	return pardons(&other.OldDenial, &n.OldDenial) || n.Kind == plain && other.Kind == dated && other.Signer == n.Signer && other.Targets[0] == n.Targets[0]
 }
 
-func pardons(pardon, notice *trust.Denial) bool {
+func pardons(pardon, notice *trust.OldDenial) bool {
 	return pardon.Pardon() && pardon.Round >= notice.Round && notice.Round != lastRound &&
 		pardon.Signer == notice.Signer && pardon.Targets[0] == notice.Targets[0]
 }

@@ -23,23 +23,23 @@ func oldNetwork(machines int) (n *trusttest.Network, targets []trust.Target) {
 func TestAStoredPardonLiftsOnlyTheNoticeThatItNames(t *testing.T) {
 	n, targets := oldNetwork(3)
 	const laterPardon = 7
-	var carried, stored []*trust.Denial
+	var carried, stored []*trust.OldDenial
 	for i := range targets {
-		carried = append(carried, &trust.Denial{Kind: trust.DenyCarried, Signer: 1, Targets: targets[i : i+1], Round: 2})
+		carried = append(carried, &trust.OldDenial{Kind: trust.DenyCarried, Signer: 1, Targets: targets[i : i+1], Round: 2})
 	}
 	honest := trust.NewDenial(n.ID, 1, n.Signers[1].Signing, targets[0], 1)
 	stored = append(slices.Clone(carried), honest,
-		&trust.Denial{Kind: laterPardon, Signer: 1, Targets: targets[:1], Round: 2},
-		&trust.Denial{Kind: laterPardon, Signer: 1, Targets: targets[1:2], Round: 1},
-		&trust.Denial{Kind: laterPardon, Signer: 2, Targets: targets[2:], Round: 2})
-	if kept := notices.Sift(stored, &n.State.Sight); !slices.Equal(kept, []*trust.Denial{carried[1], carried[2], honest}) {
+		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[:1], Round: 2},
+		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[1:2], Round: 1},
+		&trust.OldDenial{Kind: laterPardon, Signer: 2, Targets: targets[2:], Round: 2})
+	if kept := notices.Sift(stored, &n.State.Sight); !slices.Equal(kept, []*trust.OldDenial{carried[1], carried[2], honest}) {
 		t.Errorf("it keeps %+v", kept)
 	}
 }
 
 func TestAStoredFloodKeepsItsEarliestBudget(t *testing.T) {
 	n, targets := oldNetwork(9)
-	var flood, honest []*trust.Denial
+	var flood, honest []*trust.OldDenial
 	for i, target := range targets {
 		flood = append(flood, trust.NewDenial(n.ID, 1, n.Signers[1].Signing, target, uint64(99-i)))
 	}
@@ -53,9 +53,9 @@ func TestAStoredFloodKeepsItsEarliestBudget(t *testing.T) {
 
 func FuzzList(f *testing.F) {
 	n, targets := oldNetwork(1)
-	approved := trust.Denial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
-	for _, d := range []trust.Denial{approved, {Kind: 1, Signer: 1, Targets: targets}, {Kind: 6, Signer: 1, Targets: targets}, {Kind: 4, Signer: 1, Targets: targets}} {
-		f.Add(codec.Encode(&notices.List{{Denial: d}}))
+	approved := trust.OldDenial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
+	for _, d := range []trust.OldDenial{approved, {Kind: 1, Signer: 1, Targets: targets}, {Kind: 6, Signer: 1, Targets: targets}, {Kind: 4, Signer: 1, Targets: targets}} {
+		f.Add(codec.Encode(&notices.List{{OldDenial: d}}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var list notices.List

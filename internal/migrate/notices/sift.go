@@ -12,13 +12,13 @@ import (
 // Those releases stored pardons, and the notices that the pardons lifted. They also stored all of a flood, as
 // the proof of a theft. No honest signer has had over two budgets open in one epoch, so a store with more keeps
 // the earliest budget of them, as those releases ranked them.
-func Sift(stored []*trust.Denial, head *trust.Sight) []*trust.Denial {
+func Sift(stored []*trust.OldDenial, head *trust.Sight) []*trust.OldDenial {
 	type account struct {
 		signer trust.SignerID
 		epoch  uint32
 	}
-	var allPardons []*trust.Denial
-	accounts := map[account][]*trust.Denial{}
+	var allPardons []*trust.OldDenial
+	accounts := map[account][]*trust.OldDenial{}
 	for _, d := range stored {
 		if d.Pardon() {
 			allPardons = append(allPardons, d)
@@ -27,21 +27,21 @@ func Sift(stored []*trust.Denial, head *trust.Sight) []*trust.Denial {
 			accounts[key] = append(accounts[key], d)
 		}
 	}
-	budget, flood := 0, map[*trust.Denial]bool{}
+	budget, flood := 0, map[*trust.OldDenial]bool{}
 	for i := range head.Epochs {
 		budget = max(budget, int(head.Epochs[i].Summary.Authority.Policy.Budget))
 	}
 	for key, denials := range accounts {
 		// The budget of an epoch above the head is unknown.
 		if len(denials) > 2*budget && key.epoch <= head.Authority().Epoch {
-			slices.SortStableFunc(denials, func(a, b *trust.Denial) int { return cmp.Compare(a.Issued, b.Issued) })
+			slices.SortStableFunc(denials, func(a, b *trust.OldDenial) int { return cmp.Compare(a.Issued, b.Issued) })
 			for _, d := range denials[budget:] {
 				flood[d] = true
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(stored), func(d *trust.Denial) bool {
-		pardoned := d.Kind == trust.DenyCarried && slices.ContainsFunc(allPardons, func(p *trust.Denial) bool { return pardons(p, d) })
+	return slices.DeleteFunc(slices.Clone(stored), func(d *trust.OldDenial) bool {
+		pardoned := d.Kind == trust.DenyCarried && slices.ContainsFunc(allPardons, func(p *trust.OldDenial) bool { return pardons(p, d) })
 		return d.Pardon() || pardoned || flood[d]
 	})
 }

@@ -200,7 +200,7 @@ func TestADecoyCannotTakeTheIdentityOfAMachineThatJoinedInLostBlocks(t *testing.
 	for _, bound := range []bool{false, true} {
 		f := newFleet()
 		if bound {
-			f.commit(t, f.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+			f.commit(t, f.Set(func(s *trust.Settings) { s.Binds = true }))
 		}
 		stolen := f.unseen("stolen")
 		f.recoverWith(t)
@@ -217,7 +217,7 @@ func TestAnUnsealedRemovalMayBlockAnUnknownMachine(t *testing.T) {
 	f.unseen("nameless")
 	f.recoverWith(t)
 	removal, denials := f.Remove(0, 1, 0, true), denial.NewSet(&f.State.Sight)
-	trusttest.Must(denials.Add(new(trust.Verifier), &trust.Denial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
+	trusttest.Must(denials.Add(new(trust.Verifier), &trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
 	if unsure := trusttest.Must(trusttest.Must(NewView(f.Ledger, denials).Unsure(control.Query{State: control.StateBlocked}))()); len(unsure) != 2 {
 		t.Errorf("it is unsure of %+v", unsure)
 	}

@@ -92,8 +92,8 @@ func (v View) lowestForgottenHost(all []ledger.Machine, began uint64) (host rost
 func (v View) reusedSlotAddresses(began uint64) bool {
 	then := v.head.Back(began)
 	from, to := &then.Summary, &v.head.Summary
-	if i := slices.IndexFunc(v.head.Epochs, func(e trust.Checkpoint) bool { return e.Summary.Extension.Settings.OldAgentsEnded }); i >= 0 {
+	if i := slices.IndexFunc(v.head.Epochs, func(e trust.Checkpoint) bool { return e.Summary.Extension.Settings.Binds }); i >= 0 {
 		to = &v.head.Epochs[i].Summary
 	}
-	return !from.Extension.Settings.OldAgentsEnded && to.Admissions-from.Admissions != uint64(to.Slots-from.Slots)
+	return !from.Extension.Settings.Binds && to.Admissions-from.Admissions != uint64(to.Slots-from.Slots)
 }

@@ -62,7 +62,7 @@ func TestANameIsInDoubtWhateverItsAddressOnceAddressesAreUsedAgain(t *testing.T)
 	for bits := 29; bits > 10; bits-- {
 		reserved = append(reserved, netip.PrefixFrom(trust.HostAddress(1<<(32-bits)), bits))
 	}
-	f.commit(t, f.Set(func(s *trust.Settings) { s.OldAgentsEnded, s.Reserved = true, reserved }))
+	f.commit(t, f.Set(func(s *trust.Settings) { s.Binds, s.Reserved = true, reserved }))
 	first := f.admit(t, "first")
 	for i := range 5 {
 		f.admit(t, fmt.Sprint("till", i))

@@ -91,7 +91,7 @@ func (h *history) step() {
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{world: newWorld(t, seed), random: rand.New(rand.NewPCG(seed, 0)), texts: []string{"LAPTOP"}}
 	if seed%2 == 0 {
-		h.commit(h.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+		h.commit(h.Set(func(s *trust.Settings) { s.Binds = true }))
 	}
 	for recoveries := seed % 3; ; recoveries-- {
 		for range 10 {

@@ -15,7 +15,7 @@ import (
 
 func nobody(trust.SignerID) bool { return false }
 
-func answer(n *trusttest.Network, signer int, q wire.Question, denials ...*trust.Denial) *wire.Attestation {
+func answer(n *trusttest.Network, signer int, q wire.Question, denials ...*trust.OldDenial) *wire.Attestation {
 	return attest.Sign(n.Signers[signer].Sealing, q, n.State, denials)
 }
 

@@ -19,19 +19,19 @@ import (
 )
 
 // Sign makes a signer's answer to a question.
-func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.Denial) *wire.Attestation {
+func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.OldDenial) *wire.Attestation {
 	return sign(key, q, head.Network, head.Lineage(), denials)
 }
 
 // SignLocked is Sign for a signer that is locked on the block after its head. That block may be sealed, so the answer names it.
 // If the block begins a run or is never sealed, no head reaches the answer, and the signer's next answer replaces it.
-func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []*trust.Denial) *wire.Attestation {
+func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []*trust.OldDenial) *wire.Attestation {
 	next := head.Lineage()
 	next.Height, next.Hash = locked.Height, locked.Hash()
 	return sign(key, q, head.Network, next, denials)
 }
 
-func sign(key trust.PrivateKey, q wire.Question, network trust.Hash, head lineage.Head, denials []*trust.Denial) *wire.Attestation {
+func sign(key trust.PrivateKey, q wire.Question, network trust.Hash, head lineage.Head, denials []*trust.OldDenial) *wire.Attestation {
 	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: head.Point()}
 	for _, d := range denials {
 		answer.Denials = append(answer.Denials, *d)
@@ -116,7 +116,7 @@ func reached(head *trust.Sight, answer *wire.Attestation) bool {
 }
 
 // TakeDenials hands over, once, the denials of the answers whose heads the whole head has reached. Another head might refuse them.
-func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.Denial) {
+func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.OldDenial) {
 	for _, answer := range t.answers {
 		if reached(head, answer) {
 			denials, answer.Denials = append(denials, answer.Denials...), nil

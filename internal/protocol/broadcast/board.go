@@ -34,12 +34,12 @@ const maxUnread = 2 << 20
 // A Store is the part of feed.Store that a Board uses.
 type Store interface {
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
-	KeepDenials(news *trust.Denial, forgotten []trust.Hash) error
+	KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error
 }
 
 // A BurstStore is a Store that can keep many new denials with one sync.
 type BurstStore interface {
-	KeepBurst(news []*trust.Denial)
+	KeepBurst(news []*trust.OldDenial)
 }
 
 // A LazyStore is a Store that leaves forgotten denials on its disk, since a start forgets them again at the same head.
@@ -55,9 +55,9 @@ type Feed interface {
 	// Hurry fetches a link's head without waiting for the tree.
 	Hurry(node.Link)
 	// Announce returns what is flooded in place of a denial whose frame is too large for that, or nil. Nodes fetch such a denial.
-	Announce(d *trust.Denial, whole wire.Frame) wire.Frame
+	Announce(d *trust.OldDenial, whole wire.Frame) wire.Frame
 	// Arrived ends any fetch of a denial.
-	Arrived(*trust.Denial)
+	Arrived(*trust.OldDenial)
 	// Yields reports whether a contact leaves a full uplink to a download.
 	Yields(*neighbour.Peer) bool
 	// Queued reports whether a link's handshake stood in a queue.
@@ -66,7 +66,7 @@ type Feed interface {
 
 // Config connects a Board to its node's role. The fields are those of feed.Config, and only StoreFailed is required.
 type Config struct {
-	Denied      func(*trust.Denial)
+	Denied      func(*trust.OldDenial)
 	Learnt      func()
 	StoreFailed func(error)
 }
@@ -82,7 +82,7 @@ type Board struct {
 
 	// changedAt is when a denial last came into force.
 	changedAt time.Duration
-	onNews    []func(*trust.Denial)
+	onNews    []func(*trust.OldDenial)
 	named     inventory
 	// spent names the latest denials that are no longer open here.
 	spent []wire.DenialName
@@ -109,7 +109,7 @@ type link struct {
 	passed int
 	doubts doubts
 	// owed are the denials that it gets at the next repair.
-	owed []*trust.Denial
+	owed []*trust.OldDenial
 	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
 	noDatagrams, toldNoDatagrams bool
 
@@ -131,9 +131,9 @@ func New(table *neighbour.Table, denials *denial.Set, feed Feed, store Store, co
 func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Denial:
-		b.Take(p, &m.Denial)
+		b.Take(p, &m.OldDenial)
 	case *wire.Decree:
-		b.Take(p, &m.Denial)
+		b.Take(p, &m.OldDenial)
 	case *wire.Released:
 		b.Take(p, m.Denial())
 	case *wire.Inventory:
@@ -189,10 +189,10 @@ func (b *Board) Settle() { b.keep(nil) }
 func (b *Board) Forget(p *neighbour.Peer) { b.links.Forget(p) }
 
 // WatchDenials calls news with each new denial, once it is on the links.
-func (b *Board) WatchDenials(news func(*trust.Denial)) { b.onNews = append(b.onNews, news) }
+func (b *Board) WatchDenials(news func(*trust.OldDenial)) { b.onNews = append(b.onNews, news) }
 
 // RestoreDenials puts back denials that this node verified and stored earlier.
-func (b *Board) RestoreDenials(denials []*trust.Denial) {
+func (b *Board) RestoreDenials(denials []*trust.OldDenial) {
 	b.denials.Restore(denials)
 	b.enforce(nil)
 	b.keep(nil)

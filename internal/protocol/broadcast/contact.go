@@ -43,7 +43,7 @@ type evening struct {
 type inventory struct {
 	digest [8]byte
 	names  []wire.DenialName
-	open   map[wire.DenialName]*trust.Denial
+	open   map[wire.DenialName]*trust.OldDenial
 	// held has the settled ones that the node keeps, too.
 	held map[wire.DenialName]bool
 }
@@ -52,7 +52,7 @@ func nameOf(id trust.Hash) wire.DenialName { return wire.DenialName(id[:]) }
 
 func (b *Board) inventory() *inventory {
 	if digest := b.denials.Digest(); digest != b.named.digest || b.named.held == nil {
-		b.named = inventory{digest: digest, open: map[wire.DenialName]*trust.Denial{}, held: map[wire.DenialName]bool{}}
+		b.named = inventory{digest: digest, open: map[wire.DenialName]*trust.OldDenial{}, held: map[wire.DenialName]bool{}}
 		for id := range b.denials.IDs() {
 			b.named.held[nameOf(id)] = true
 		}

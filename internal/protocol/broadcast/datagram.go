@@ -26,7 +26,7 @@ const (
 )
 
 // fitsDatagram is true only of revocations. A datagram is not encrypted, and must not show a secret or a change of authority.
-func fitsDatagram(d *trust.Denial) bool {
+func fitsDatagram(d *trust.OldDenial) bool {
 	if d.Kind != trust.DenyApproved {
 		return d.Kind == trust.DenySingleSigner
 	}
@@ -36,7 +36,7 @@ func fitsDatagram(d *trust.Denial) bool {
 // An outbox lets a burst share datagrams. A lone denial sets no timer, and waits for none.
 type outbox struct {
 	// A timer for quietAt is set while any are waiting.
-	waiting []*trust.Denial
+	waiting []*trust.OldDenial
 	quietAt time.Duration
 }
 
@@ -44,8 +44,8 @@ type outbox struct {
 func (b *Board) sendDatagrams(news []arrival) {
 	timerSet := len(b.outbox.waiting) > 0
 	for _, a := range news {
-		if (!b.table.Server || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
-			b.outbox.waiting = append(b.outbox.waiting, a.Denial)
+		if (!b.table.Server || b.depots != nil && a.from == nil) && fitsDatagram(a.OldDenial) {
+			b.outbox.waiting = append(b.outbox.waiting, a.OldDenial)
 		}
 	}
 	switch wait := b.outbox.quietAt - b.table.Env.Uptime(); {
@@ -74,7 +74,7 @@ func (b *Board) emptyOutbox() {
 }
 
 // Datagrams packs small denials into as few datagrams as will hold them.
-func Datagrams(network trust.Hash, route wire.Route, denials []*trust.Denial) (datagrams [][]byte) {
+func Datagrams(network trust.Hash, route wire.Route, denials []*trust.OldDenial) (datagrams [][]byte) {
 	for len(denials) > 0 {
 		count := max(1, fitting(denials))
 		datagrams = append(datagrams, codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(network), Route: route, Denials: denials[:count]}))
@@ -84,7 +84,7 @@ func Datagrams(network trust.Hash, route wire.Route, denials []*trust.Denial) (d
 }
 
 // fitting returns how many of the first denials fit in one datagram.
-func fitting(denials []*trust.Denial) int {
+func fitting(denials []*trust.OldDenial) int {
 	size := 0
 	for i, d := range denials {
 		size += len(codec.Encode(d))
@@ -132,7 +132,7 @@ func (b *Board) Hear(m *wire.Broadcast) {
 		if !fitsDatagram(d) || !b.denials.Lacks(d) {
 			continue
 		}
-		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
+		b.inbox.waiting = append(b.inbox.waiting, arrival{OldDenial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
 		switch len(b.inbox.waiting) {
 		case 1:
 			b.table.Env.AfterProbes(b.TakeHeard)

@@ -125,7 +125,7 @@ func TestT6ForgedDatagramsCrowdOutNoDenial(t *testing.T) {
 	eachSeed(t, func(f *fleet) {
 		forged := f.denialOf(9)
 		forged.Signature[0]++
-		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.Denial{forged}})
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.OldDenial{forged}})
 		leaf := f.machines[160]
 		for i := range 500 {
 			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })
@@ -149,7 +149,7 @@ func TestNoDatagramShowsADisablementSecret(t *testing.T) {
 				}
 			})
 		}
-		if err := f.signer.Feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret}); err != nil {
+		if err := f.signer.Feed.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: secret}); err != nil {
 			f.t.Fatal(err)
 		}
 		f.Run(2 * time.Second)
@@ -173,7 +173,7 @@ func TestDatagramsServeALeafAgainOnceTheForgeriesEnd(t *testing.T) {
 	eachSeed(t, func(f *fleet) {
 		forged := f.denialOf(9)
 		forged.Signature[0]++
-		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.Denial{forged}})
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.OldDenial{forged}})
 		leaf := f.machines[160]
 		for i := range 500 {
 			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })

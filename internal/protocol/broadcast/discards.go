@@ -12,7 +12,7 @@ type discardSource interface {
 }
 
 // refute shows a peer why a denial that it has sent is void.
-func (b *Board) refute(p *neighbour.Peer, d *trust.Denial) {
+func (b *Board) refute(p *neighbour.Peer, d *trust.OldDenial) {
 	if p.Link.Backlog() >= maxUnread {
 		return
 	}

@@ -32,7 +32,7 @@ func (d *doubts) note(id trust.SignerID, err error, large bool, now time.Duratio
 }
 
 // newestSigner returns the one of a denial's signers that was added last, and so is the first in which branches can differ.
-func newestSigner(d *trust.Denial) trust.SignerID {
+func newestSigner(d *trust.OldDenial) trust.SignerID {
 	if len(d.Approvals) > 0 {
 		return d.Approvals[len(d.Approvals)-1].Signer
 	}

@@ -67,7 +67,7 @@ func (f *fleet) addServer(address string, key trust.PublicKey, started func(*fee
 	return n
 }
 
-func (f *fleet) denialOf(machine int) *trust.Denial {
+func (f *fleet) denialOf(machine int) *trust.OldDenial {
 	return trust.NewDenial(f.ID, 0, f.Signers[0].Signing, f.Credential(f.keys[machine]).Target(), 1)
 }
 

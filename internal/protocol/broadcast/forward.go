@@ -20,7 +20,7 @@ func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
 // forward puts a new denial on the links, or notes that they are owed it.
 func (b *Board) forward(a arrival) {
-	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.Denial)
+	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.OldDenial)
 	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
 	spares := len(peers)
 	if a.from != nil && b.table.Server {
@@ -30,7 +30,7 @@ func (b *Board) forward(a arrival) {
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
 	for i := range peers {
 		p := peers[(first+i)%len(peers)]
-		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !b.voids(a.Denial) {
+		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !b.voids(a.OldDenial) {
 			continue
 		}
 		if p.Spare {
@@ -51,10 +51,10 @@ func (b *Board) forward(a arrival) {
 		switch {
 		case hasDatagram && p.Lazy: // its parent sees to the repair
 		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
-			b.owe(p, a.Denial)
+			b.owe(p, a.OldDenial)
 		default:
 			if frames.whole == nil {
-				frames = b.framesOf(a.Denial)
+				frames = b.framesOf(a.OldDenial)
 			}
 			b.pass(p, frames)
 		}
@@ -99,7 +99,7 @@ func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
 }
 
 // owe has a denial sent on a link at the next repair. One timer serves all links and all denials.
-func (b *Board) owe(p *neighbour.Peer, d *trust.Denial) {
+func (b *Board) owe(p *neighbour.Peer, d *trust.OldDenial) {
 	l := b.links.Of(p)
 	l.owed = append(l.owed, d)
 	if !b.repairDue {
@@ -111,7 +111,7 @@ func (b *Board) owe(p *neighbour.Peer, d *trust.Denial) {
 // repair sends what is owed, even if it has been sealed meanwhile: its block may wait for a wave.
 func (b *Board) repair() {
 	b.repairDue = false
-	frames := map[*trust.Denial]denialFrames{}
+	frames := map[*trust.OldDenial]denialFrames{}
 	for _, p := range b.table.Peers() {
 		l := b.links.Of(p)
 		for _, d := range l.owed {
@@ -131,14 +131,14 @@ func (b *Board) repair() {
 // denialFrames are a denial, and the announcement that stands for it if it is large.
 type denialFrames struct{ whole, announcement wire.Frame }
 
-func (b *Board) framesOf(d *trust.Denial) denialFrames {
+func (b *Board) framesOf(d *trust.OldDenial) denialFrames {
 	if d.Kind == trust.DenyApproved {
 		return b.announcementOf(d)
 	}
 	return denialFrames{whole: wire.Encode(wire.Deny(d))}
 }
 
-func (b *Board) announcementOf(d *trust.Denial) denialFrames {
+func (b *Board) announcementOf(d *trust.OldDenial) denialFrames {
 	whole := wire.Encode(wire.Deny(d))
 	return denialFrames{whole, b.feed.Announce(d, whole)}
 }

@@ -54,7 +54,7 @@ func (b *Board) onAskRemoval(p *neighbour.Peer, m *wire.AskRemoval) {
 }
 
 // takeSealed takes an answer to that. Peers that are behind are told at their next mark.
-func (b *Board) takeSealed(d *trust.Denial) error {
+func (b *Board) takeSealed(d *trust.OldDenial) error {
 	news, err := b.denials.AddSealed(b.table.Verifier, d)
 	if !news {
 		return err
@@ -84,7 +84,7 @@ func (b *Board) tellKept(p *neighbour.Peer, height uint64) {
 	l.toldKept = state.Height()
 }
 
-func (b *Board) sealedRemoval(opening *trust.Checkpoint) *trust.Denial {
+func (b *Board) sealedRemoval(opening *trust.Checkpoint) *trust.OldDenial {
 	epoch := opening.Summary.Authority.Epoch
 	if b.denials.SealedRemoval(epoch) == nil {
 		// A store that fails is reported where it is written, and one that lacks the block gives none.

@@ -32,7 +32,7 @@ func (b *Board) passing(p *neighbour.Peer) bool {
 }
 
 // voids reports whether a denial stops a signer's own: a release, or a removal as stolen.
-func (b *Board) voids(d *trust.Denial) bool {
+func (b *Board) voids(d *trust.OldDenial) bool {
 	return d.Kind == trust.DenyRelease || d.Kind == trust.DenyRemoval && slices.ContainsFunc(b.table.State().Authority().ActiveIDs(), func(id trust.SignerID) bool {
 		return d.Removes(id) != nil && d.Removes(id).Stolen
 	})

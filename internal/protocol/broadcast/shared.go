@@ -26,7 +26,7 @@ func (b *Board) forgetEnded() {
 }
 
 // noteShared follows each denial that has been taken, or was known.
-func (b *Board) noteShared(from *neighbour.Peer, d *trust.Denial, news bool) {
+func (b *Board) noteShared(from *neighbour.Peer, d *trust.OldDenial, news bool) {
 	if from == nil && news {
 		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true

@@ -12,7 +12,7 @@ import (
 
 // An arrival is a denial, and the way in which it came.
 type arrival struct {
-	*trust.Denial
+	*trust.OldDenial
 	// from is nil unless it came on a link.
 	from *neighbour.Peer
 	// fromParent is the datagram's own word, which anyone can forge.
@@ -20,10 +20,10 @@ type arrival struct {
 }
 
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
-func (b *Board) Deny(d *trust.Denial) error { return b.takeDenial(nil, d) }
+func (b *Board) Deny(d *trust.OldDenial) error { return b.takeDenial(nil, d) }
 
 // Take takes a denial that a peer has sent.
-func (b *Board) Take(from *neighbour.Peer, d *trust.Denial) {
+func (b *Board) Take(from *neighbour.Peer, d *trust.OldDenial) {
 	l, signer, now := b.links.Of(from), newestSigner(d), b.table.Env.Uptime()
 	if now < l.doubts.until[signer] {
 		return
@@ -32,7 +32,7 @@ func (b *Board) Take(from *neighbour.Peer, d *trust.Denial) {
 	l.doubts.note(signer, errors.Join(b.takeDenial(from, d), b.takeSealed(d)), d.Kind != trust.DenySingleSigner, now)
 }
 
-func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
+func (b *Board) takeDenial(from *neighbour.Peer, d *trust.OldDenial) error {
 	b.TakeHeard() // those came first
 	news, err := b.denials.Add(b.table.Verifier, d)
 	if err == nil {
@@ -46,7 +46,7 @@ func (b *Board) takeDenial(from *neighbour.Peer, d *trust.Denial) error {
 		b.decline(from, d, err)
 		return err
 	}
-	b.spread([]arrival{{Denial: d, from: from}})
+	b.spread([]arrival{{OldDenial: d, from: from}})
 	if from != nil {
 		if from.Contact {
 			b.feed.Hurry(from.Link) // a head that it has may void the denial
@@ -63,9 +63,9 @@ func (b *Board) spread(news []arrival) {
 		b.forward(a)
 	}
 	for _, a := range news {
-		b.enforce(a.Denial)
+		b.enforce(a.OldDenial)
 		for _, watch := range b.onNews {
-			watch(a.Denial)
+			watch(a.OldDenial)
 		}
 	}
 	b.keepAll(news)
@@ -78,20 +78,20 @@ func (b *Board) keepAll(news []arrival) {
 		return
 	}
 	for _, a := range news {
-		b.keep(a.Denial)
+		b.keep(a.OldDenial)
 	}
 }
 
-func denialsOf(arrivals []arrival) []*trust.Denial {
-	denials := make([]*trust.Denial, len(arrivals))
+func denialsOf(arrivals []arrival) []*trust.OldDenial {
+	denials := make([]*trust.OldDenial, len(arrivals))
 	for i, a := range arrivals {
-		denials[i] = a.Denial
+		denials[i] = a.OldDenial
 	}
 	return denials
 }
 
 // decline keeps a contact from waiting for this node to take what it has no use or no room for.
-func (b *Board) decline(from *neighbour.Peer, d *trust.Denial, err error) {
+func (b *Board) decline(from *neighbour.Peer, d *trust.OldDenial, err error) {
 	if from == nil || len(b.links.Of(from).lacks) == 0 {
 		return
 	}
@@ -108,7 +108,7 @@ func (b *Board) decline(from *neighbour.Peer, d *trust.Denial, err error) {
 	b.EvenOut(from)
 }
 
-func (b *Board) enforce(news *trust.Denial) {
+func (b *Board) enforce(news *trust.OldDenial) {
 	b.changedAt = b.table.Env.Uptime()
 	if b.config.Denied != nil {
 		b.config.Denied(news)
@@ -116,7 +116,7 @@ func (b *Board) enforce(news *trust.Denial) {
 }
 
 // keep stores the news, if any, and has the store forget what the set has. It also takes up the denials that a head has brought into force.
-func (b *Board) keep(news *trust.Denial) {
+func (b *Board) keep(news *trust.OldDenial) {
 	forgotten, crowdedOut := b.denials.Forgotten(), b.denials.CrowdedOut()
 	for _, id := range forgotten {
 		if !slices.Contains(crowdedOut, id) {

@@ -16,13 +16,13 @@ const maxDenialOffers, strangersDenialOffers = 256, 32
 
 // An announced denial is kept for a while, since its block may settle it here before it is asked for.
 type announced struct {
-	denial *trust.Denial
+	denial *trust.OldDenial
 	object *fetch.Object
 	expiry node.Timer
 }
 
 // announce returns what is flooded in place of a denial's frame, or nil if the frame is small.
-func (sv *server) announce(d *trust.Denial, whole wire.Frame) wire.Frame {
+func (sv *server) announce(d *trust.OldDenial, whole wire.Frame) wire.Frame {
 	if len(whole) <= bulkBytes {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (pl *puller) takeDenial(o *offer) {
 }
 
 // denialArrived ends the offers of a denial, also of one that was no news.
-func (pl *puller) denialArrived(d *trust.Denial) {
+func (pl *puller) denialArrived(d *trust.OldDenial) {
 	if len(pl.plan.Offers()) == 0 || d.Kind == trust.DenySingleSigner {
 		return
 	}

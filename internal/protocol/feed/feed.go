@@ -34,9 +34,9 @@ type Store interface {
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	Append(next *trust.State, applied []trust.Applied) error
 	// Denials returns those that were stored before the start.
-	Denials() []*trust.Denial
+	Denials() []*trust.OldDenial
 	// KeepDenials adds one, unless it is nil, and drops others by their IDs.
-	KeepDenials(news *trust.Denial, forgotten []trust.Hash) error
+	KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error
 }
 
 // A Jumper is a Store that need not hold the whole log.
@@ -55,7 +55,7 @@ type Config struct {
 	// Verified is called before a new head is passed on, and Advanced after.
 	Verified, Advanced func(next *trust.State, applied []trust.Applied)
 	// Denied is called before a new denial is passed on or stored, and with nil after RestoreDenials.
-	Denied func(*trust.Denial)
+	Denied func(*trust.OldDenial)
 	// StoreFailed reports an error from the store.
 	StoreFailed func(error)
 	// Fork is evidence that the node stored earlier, and Forked reports new.

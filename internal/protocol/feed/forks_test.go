@@ -16,7 +16,7 @@ func TestADenialWithAnotherBranchsKeyStopsNoOtherDenialOnItsLink(t *testing.T) {
 	w := newWorld(t, 3)
 	target := func(i int) trust.Target { return w.Credential(w.machines[i]).Target() }
 	holder, child := w.source(), w.source()
-	holder.Feed.RestoreDenials([]*trust.Denial{
+	holder.Feed.RestoreDenials([]*trust.OldDenial{
 		trust.NewDenial(w.ID, 3, trust.GenerateKey(w.Entropy), target(0), 1),
 		trust.NewDenial(w.ID, 1, w.Signers[1].Signing, target(1), 1),
 	})

@@ -17,7 +17,7 @@ type release struct {
 
 // tellUpgraded also answers one that has said so, since that may be behind the head that ended support for old agents.
 func (st *station) tellUpgraded(p *peer) {
-	if !p.toldUpgraded && (p.upgraded || !st.State().Settings().OldAgentsEnded) {
+	if !p.toldUpgraded && (p.upgraded || !st.State().Settings().Binds) {
 		p.toldUpgraded = true
 		st.send(p, wire.Encode(&wire.Upgraded{}))
 	}
@@ -31,7 +31,7 @@ func (st *station) onUpgraded(p *peer) {
 // outdated reports whether a peer is an agent of 0.8.0 that can neither replay this node's newest blocks nor pass any on.
 func (st *station) outdated(p *peer) bool {
 	head := st.State()
-	return p.Marked && !p.upgraded && head.Authority().HasRecords() && !head.Settings().OldAgentsEnded
+	return p.Marked && !p.upgraded && head.Authority().HasRecords() && !head.Settings().Binds
 }
 
 // Outdated reports whether the other end of a link is such an agent. It is of no use as a parent.

@@ -12,12 +12,12 @@ import (
 )
 
 type storedDenials struct {
-	loaded []*trust.Denial
+	loaded []*trust.OldDenial
 	rows   map[trust.Hash]bool
 	// arrivals is the highest number in the order of arrival, which is the order in which a leader seals denials.
 	arrivals uint64
 	// converted are those that are on disk only as notices.
-	converted []*trust.Denial
+	converted []*trust.OldDenial
 	notices   bool
 }
 
@@ -30,7 +30,7 @@ func (l *Ledger) loadDenials() error {
 	_, datedErr := l.get(datedRow.key(), &dated)
 	_, countErr := l.get(deniedRow.key(), number(&count))
 	err := l.scan(denialRows.key(), func(key, row []byte) error {
-		denial := new(trust.Denial)
+		denial := new(trust.OldDenial)
 		if err := decode(key, bytes.Clone(row), denial); err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (l *Ledger) loadDenials() error {
 
 // sortDenials puts the loaded ones in the order of their arrival. Those that 0.8.0 stored have no number, and come first.
 func (l *Ledger) sortDenials() (err error) {
-	d, order := &l.denials, map[*trust.Denial]uint64{}
+	d, order := &l.denials, map[*trust.OldDenial]uint64{}
 	for _, denial := range d.loaded {
 		id, arrival := denial.ID(), uint64(0)
 		if _, err = l.get(arrivalRows.key(id[:]...), number(&arrival)); err != nil {
@@ -59,21 +59,21 @@ func (l *Ledger) sortDenials() (err error) {
 		}
 		order[denial], d.arrivals = arrival, max(d.arrivals, arrival)
 	}
-	slices.SortStableFunc(d.loaded, func(a, b *trust.Denial) int { return cmp.Compare(order[a], order[b]) })
+	slices.SortStableFunc(d.loaded, func(a, b *trust.OldDenial) int { return cmp.Compare(order[a], order[b]) })
 	return nil
 }
 
 // Denials returns those that were stored when the ledger was opened, in the order of their arrival.
-func (l *Ledger) Denials() []*trust.Denial { return l.denials.loaded }
+func (l *Ledger) Denials() []*trust.OldDenial { return l.denials.loaded }
 
 // KeepDenials adds a denial, unless it is nil, and deletes others, in one write of their own rows.
-func (l *Ledger) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
+func (l *Ledger) KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error {
 	d := &l.denials
 	if news == nil && len(forgotten) == 0 && !d.notices {
 		return nil
 	}
 	var w writer
-	add := func(denial *trust.Denial) {
+	add := func(denial *trust.OldDenial) {
 		id := denial.ID()
 		if !d.rows[id] {
 			d.arrivals++

@@ -10,11 +10,11 @@ import (
 func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	n := history(1, 0)
 	l, db := filled(t, n, 10)
-	deny := func(issued uint64) *trust.Denial {
+	deny := func(issued uint64) *trust.OldDenial {
 		return trust.NewDenial(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), issued)
 	}
 	// These two are stored as 0.8.0 did, with no number.
-	old := []*trust.Denial{deny(98), deny(99)}
+	old := []*trust.OldDenial{deny(98), deny(99)}
 	var w writer
 	for _, d := range old {
 		id := d.ID()
@@ -28,7 +28,7 @@ func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	for issued := range uint64(12) {
 		want = append(want, deny(12-issued))
 		l = open(t, db, n)
-		for _, d := range []*trust.Denial{want[len(want)-1], want[len(want)/2]} { // storing one again keeps its place
+		for _, d := range []*trust.OldDenial{want[len(want)-1], want[len(want)/2]} { // storing one again keeps its place
 			if err := l.KeepDenials(d, []trust.Hash{old[1].ID()}); err != nil {
 				t.Fatal(err)
 			}

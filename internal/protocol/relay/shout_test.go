@@ -94,7 +94,7 @@ func TestAShoutFromAbroadIsPassedOnWithoutWaitingForTheLinksAgain(t *testing.T) 
 		f.machines[0].PowerOff()
 		f.machines[1].PowerOff()
 		denial := trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, f.network.Credential(f.keys[9]).Target(), f.network.State.Height())
-		broadcast := &wire.Broadcast{Network: wire.BroadcastTag(f.network.ID), Route: wire.ShoutAbroad, Denials: []*trust.Denial{denial}}
+		broadcast := &wire.Broadcast{Network: wire.BroadcastTag(f.network.ID), Route: wire.ShoutAbroad, Denials: []*trust.OldDenial{denial}}
 		f.machines[160].Env().SendProbe(f.machines[20].Address(), codec.Encode(broadcast))
 		if f.Run(410 * time.Millisecond); f.machines[21].Feed.Denials().Len() == 0 {
 			f.t.Fatal("the depot has not heard")

@@ -43,7 +43,7 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 			l.repairIn(0)
 		}
 	})
-	f.WatchDenials(func(*trust.Denial) { restart() })
+	f.WatchDenials(func(*trust.OldDenial) { restart() })
 	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
 		if slot, found := l.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 			l.Try(f.Furthest().Roster.Entry(slot).Address)

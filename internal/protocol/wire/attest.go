@@ -78,7 +78,7 @@ type Attestation struct {
 	Key trust.PublicKey
 	// Head names the signer's head with its branch, since a lost branch may have a head of the same height.
 	Head      lineage.Point
-	Denials   []trust.Denial
+	Denials   []trust.OldDenial
 	Signature trust.Signature
 }
 

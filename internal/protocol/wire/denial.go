@@ -14,7 +14,7 @@ func init() {
 }
 
 // Deny returns the message in which a denial travels.
-func Deny(d *trust.Denial) Message {
+func Deny(d *trust.OldDenial) Message {
 	switch d.Kind {
 	case trust.DenySingleSigner:
 		return &Denial{*d}
@@ -42,7 +42,7 @@ func (m *Released) Code(c *codec.Coder) {
 }
 
 // Denial returns the release as nodes hold it.
-func (m *Released) Denial() *trust.Denial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
+func (m *Released) Denial() *trust.OldDenial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
 
 // Discarded shows that an approval in a denial was taken back.
 type Discarded struct{ Discard trust.Update }
@@ -63,13 +63,13 @@ func (m *Discarded) Code(c *codec.Coder) {
 }
 
 // A Denial passes on a single-signer one. Kind 30 is that of 0.6.0, whose single-signer denials sign no epoch, and is skipped.
-type Denial struct{ trust.Denial }
+type Denial struct{ trust.OldDenial }
 
 // Kind implements Message.
 func (*Denial) Kind() Kind { return 31 }
 
 // A Decree passes on an approved denial or a secret.
-type Decree struct{ trust.Denial }
+type Decree struct{ trust.OldDenial }
 
 // Kind implements Message.
 func (*Decree) Kind() Kind { return 7 }
@@ -80,7 +80,7 @@ func (m *Decree) Code(c *codec.Coder) {
 	if codec.Uint(c, &count); count != 1 {
 		c.Reject("a decree of %d denials", count)
 	}
-	m.Denial.Code(c)
+	m.OldDenial.Code(c)
 }
 
 // NoDatagrams says that forged datagrams have made the sender stop reading them. It is to get each denial on this link at once.

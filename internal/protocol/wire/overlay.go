@@ -64,7 +64,7 @@ type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte
 	Route   Route
-	Denials []*trust.Denial
+	Denials []*trust.OldDenial
 }
 
 // IsShout reports whether m is a late copy.
@@ -80,9 +80,9 @@ func (m *Broadcast) Code(c *codec.Coder) {
 	if m.Route > FromParent {
 		c.Reject("unknown route %d", m.Route)
 	}
-	code := func(c *codec.Coder, d **trust.Denial) {
+	code := func(c *codec.Coder, d **trust.OldDenial) {
 		if c.Decoding() {
-			*d = new(trust.Denial)
+			*d = new(trust.OldDenial)
 		}
 		(*d).Code(c)
 	}
@@ -91,7 +91,7 @@ func (m *Broadcast) Code(c *codec.Coder) {
 		return
 	}
 	if c.Decoding() {
-		m.Denials = make([]*trust.Denial, 1)
+		m.Denials = make([]*trust.OldDenial, 1)
 	}
 	for i := 0; i < len(m.Denials); i++ {
 		code(c, &m.Denials[i])

@@ -171,7 +171,7 @@ func (a *Agent) open() error {
 	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
-	a.feed.WatchDenials(func(*trust.Denial) { a.wake.noteRunning() })
+	a.feed.WatchDenials(func(*trust.OldDenial) { a.wake.noteRunning() })
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)

@@ -47,8 +47,8 @@ func (c *coordinator) boot(env node.Env) error {
 	return nil
 }
 
-func (c *coordinator) State() *trust.State      { return c.served }
-func (c *coordinator) Denials() []*trust.Denial { return nil }
+func (c *coordinator) State() *trust.State         { return c.served }
+func (c *coordinator) Denials() []*trust.OldDenial { return nil }
 
 func (c *coordinator) Directory() *trust.Directory {
 	if c.noDirectory {
@@ -66,7 +66,7 @@ func (c *coordinator) Append(next *trust.State, _ []trust.Applied) error {
 	return nil
 }
 
-func (c *coordinator) KeepDenials(*trust.Denial, []trust.Hash) error { return nil }
+func (c *coordinator) KeepDenials(*trust.OldDenial, []trust.Hash) error { return nil }
 
 // publish serves all that has been sealed.
 func (c *coordinator) publish() {

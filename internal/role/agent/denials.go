@@ -12,7 +12,7 @@ import (
 func (a *Agent) Denials() *denial.Set { return a.denials }
 
 // Deny verifies a denial, enforces it and spreads it.
-func (a *Agent) Deny(d *trust.Denial) error {
+func (a *Agent) Deny(d *trust.OldDenial) error {
 	if a.feed == nil {
 		return ErrNotReady
 	}
@@ -24,11 +24,11 @@ func (a *Agent) Disable(secret trust.Secret) error {
 	if a.behind() {
 		return fmt.Errorf("%w: it is catching up, so it cannot tell whether the secret is current", ErrNotReady)
 	}
-	return a.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
+	return a.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: secret})
 }
 
 // enforceDenial closes the tunnels that a new denial, or those put back, are against.
-func (a *Agent) enforceDenial(news *trust.Denial) {
+func (a *Agent) enforceDenial(news *trust.OldDenial) {
 	a.enforce(gate.OfDenial(news, a.head))
 	if news != nil {
 		a.tellDenied(false, news)
@@ -39,7 +39,7 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 }
 
 // tellDenied shows the observer those of some denials that are revocations in force.
-func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
+func (a *Agent) tellDenied(stored bool, denials ...*trust.OldDenial) {
 	for _, d := range denials {
 		if tell := a.cfg.Observer.Denied; tell != nil && len(d.Targets) > 0 && a.denials.Enforces(a.denials.IDOf(d)) {
 			tell(d.Targets, stored)

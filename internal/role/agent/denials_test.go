@@ -276,7 +276,7 @@ func TestD8ADenialCostsAMachineOneAppendAndOneFrameHoweverManyAreOpen(t *testing
 	m.node.Restart()
 	deny := func(k *trusttest.Machine) trust.Update {
 		u := f.net.Revoke(0, k)
-		denial := &trust.Denial{Kind: trust.DenyApproved, Targets: u.Targets}
+		denial := &trust.OldDenial{Kind: trust.DenyApproved, Targets: u.Targets}
 		denial.Approvals = f.net.Approve(denial.Statement(f.net.ID))
 		must(f.feed.Deny(denial))
 		u.Approvals = denial.Approvals

@@ -15,7 +15,7 @@ import (
 
 const stolen trust.SignerID = 3
 
-func (f *fleet) denialOf(signer trust.SignerID, victim *machine) *trust.Denial {
+func (f *fleet) denialOf(signer trust.SignerID, victim *machine) *trust.OldDenial {
 	return trust.NewDenial(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target(), 1)
 }
 

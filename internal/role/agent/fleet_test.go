@@ -222,7 +222,7 @@ func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
 }
 
 // deny gives the machine a denial, and lets it store that.
-func (m *machine) deny(denial *trust.Denial) {
+func (m *machine) deny(denial *trust.OldDenial) {
 	must(m.Deny(denial))
 	m.flush()
 }

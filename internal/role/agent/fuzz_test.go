@@ -20,7 +20,7 @@ func FuzzSmallFiles(f *testing.F) {
 	one := func(v codec.Value) []byte { return append([]byte{1}, codec.Encode(v)...) }
 	f.Add(uint8(0), one(&trust.Credential{Slot: 1, Vouched: 9}))
 	f.Add(uint8(1), []byte{1, 7, 1})
-	f.Add(uint8(2), one(&trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 99}}}))
+	f.Add(uint8(2), one(&trust.OldDenial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 99}}}))
 	f.Add(uint8(5), []byte{1, 7, 99})
 	f.Add(uint8(6), one(new(wire.VouchOf(&trust.Credential{Slot: 1, Vouched: 9}))))
 	f.Add(uint8(7), one(&trust.Credential{}))

@@ -14,7 +14,7 @@ func (a *Agent) slotOf(host roster.Host) uint32 {
 	if own := a.self.credential; own != nil && own.Host() == host {
 		return own.Slot
 	}
-	if a.head == nil || !a.head.Settings().OldAgentsEnded {
+	if a.head == nil || !a.head.Settings().Binds {
 		return uint32(host - 1) // until the roster has bindings, each machine has its slot's address
 	}
 	if slot, found := a.head.Locate(host); found {

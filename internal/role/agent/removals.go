@@ -13,7 +13,7 @@ const removalsFile = "removals"
 // removals holds the newest sealed removals that kept machines. A peer that is behind one
 // needs it to tell those machines from the thief's, and this machine may be all that it can reach.
 type removals struct {
-	held []trust.Denial
+	held []trust.OldDenial
 	file *store.File
 }
 
@@ -30,7 +30,7 @@ func (r *removals) restore(denials *denial.Set) {
 
 // review follows each whole head of a new epoch, and each removal that is learnt later.
 func (r *removals) review(head *trust.State, denials *denial.Set) {
-	var known []trust.Denial
+	var known []trust.OldDenial
 	for _, opening := range head.KeepingRemovals(0) {
 		if d := denials.SealedRemoval(opening.Summary.Authority.Epoch); d != nil {
 			known = append(known, *d)

@@ -46,7 +46,7 @@ func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire
 	denials := stored.Denials(&f.net.State.Sight)
 	for i := range stored {
 		if stored[i].Pardon() {
-			denials = append(denials, &stored[i].Denial)
+			denials = append(denials, &stored[i].OldDenial)
 		}
 	}
 	for _, d := range denials {
@@ -55,7 +55,7 @@ func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire
 			later.Kind, later.Round = 7, 9 // would lift the second notice of machine 2
 			frames = append(frames, wire.Encode(wire.Deny(d)), wire.Encode(wire.Deny(&later)))
 		} else if d.Kind == trust.DenyCarried {
-			frames = append(frames, append(wire.Frame{30}, wire.Encode(&wire.Denial{Denial: *d})[1:]...))
+			frames = append(frames, append(wire.Frame{30}, wire.Encode(&wire.Denial{OldDenial: *d})[1:]...))
 		}
 	}
 	for _, name := range lost {
@@ -121,7 +121,7 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 			for _, frame := range frames {
 				link.Send(frame)
 			}
-			node.Send(link, wire.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: f.net.Secret}))
+			node.Send(link, wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: f.net.Secret}))
 		}
 		return nil
 	})

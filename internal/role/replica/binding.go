@@ -21,7 +21,7 @@ type binder struct {
 
 // nextBinding returns the next update, or nil if there is nothing to bind.
 func (g *reign) nextBinding() *trust.Update {
-	if !g.head().Settings().OldAgentsEnded || g.loading() || g.ledger.Directory().AwaitsRecovery() {
+	if !g.head().Settings().Binds || g.loading() || g.ledger.Directory().AwaitsRecovery() {
 		return nil
 	}
 	u, next := trust.NextBinding(g.head(), g.ledger.Directory(), g.binder.next, bindingSlots)

@@ -17,7 +17,7 @@ func TestTheLeaderBindsOlderMachinesUnaskedAndANewLeaderGoesOn(t *testing.T) {
 		}
 		return count
 	}
-	c.save(10*time.Second, c.network.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+	c.save(10*time.Second, c.network.Set(func(s *trust.Settings) { s.Binds = true }))
 	c.await(2*time.Second, "the first bindings", func() bool { return unbound() < 1000 })
 	if unbound() == 0 {
 		t.Fatal("they were not paced")

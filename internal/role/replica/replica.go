@@ -201,7 +201,7 @@ func (r *Replica) stored() {
 	r.giveReceipts()
 }
 
-func (r *Replica) denied(d *trust.Denial) {
+func (r *Replica) denied(d *trust.OldDenial) {
 	if r.reign == nil {
 		return
 	}

@@ -31,7 +31,7 @@ func (s *Signer) isOut(h *held, a proposal.Approval) bool {
 	if h.Kind == proposal.KindChange {
 		kind = trust.DenyRemoval
 	}
-	return slices.ContainsFunc(s.Denials().Open(), func(d *trust.Denial) bool { return d.Kind == kind && slices.ContainsFunc(d.Approvals, given) })
+	return slices.ContainsFunc(s.Denials().Open(), func(d *trust.OldDenial) bool { return d.Kind == kind && slices.ContainsFunc(d.Approvals, given) })
 }
 
 // isDiscarded reports whether one signature has been taken back.

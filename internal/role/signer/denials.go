@@ -39,7 +39,7 @@ func (s *Signer) Inherit(last *Signer) {
 }
 
 // denied follows a new denial. Nothing here comes before its way onto the links.
-func (s *Signer) denied(d *trust.Denial) {
+func (s *Signer) denied(d *trust.OldDenial) {
 	switch id, _ := s.id(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
@@ -140,7 +140,7 @@ func (o *outbox) retarget(j *job) {
 }
 
 // approveAgain is retarget for an approved denial, which takes a new round of approvals.
-func (s *Signer) approveAgain(d *trust.Denial) {
+func (s *Signer) approveAgain(d *trust.OldDenial) {
 	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
 	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) && !s.disowns(d) {
 		s.approveRevocation(unsealable)
@@ -148,7 +148,7 @@ func (s *Signer) approveAgain(d *trust.Denial) {
 }
 
 // standByToSeal leaves an approved denial to its sender, and then to its approvers in turn.
-func (s *Signer) standByToSeal(d *trust.Denial) {
+func (s *Signer) standByToSeal(d *trust.OldDenial) {
 	approvers := make([]trust.SignerID, len(d.Approvals))
 	for i, vote := range d.Approvals {
 		approvers[i] = vote.Signer
@@ -173,7 +173,7 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 	return time.Duration(1+turn) * standByStep
 }
 
-func (s *Signer) sealApproved(d *trust.Denial) (err error) {
+func (s *Signer) sealApproved(d *trust.OldDenial) (err error) {
 	if slices.ContainsFunc(d.Targets, s.stillIn) {
 		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}

@@ -51,7 +51,7 @@ func (c *cluster) denyAndDie(targets ...trust.Target) {
 }
 
 // denialOfZero is signer 0's denial of a machine.
-func (c *cluster) denialOfZero(target trust.Target) *trust.Denial {
+func (c *cluster) denialOfZero(target trust.Target) *trust.OldDenial {
 	return trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, target, 1+uint64(target.Slot))
 }
 
@@ -97,7 +97,7 @@ func TestADenialOfAMachineAboveEveryHeadIsNotSealedOverAndOver(t *testing.T) {
 func TestD5AnySignerSealsAnApprovedDenial(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(0, 2)
-	d := &trust.Denial{Kind: trust.DenyApproved, Targets: targets}
+	d := &trust.OldDenial{Kind: trust.DenyApproved, Targets: targets}
 	d.Approvals = c.net.Approve(d.Statement(c.net.ID))
 	c.check(c.replicas[0].Feed().Deny(d)) // no signer has its proposal
 	c.awaitGone(targets...)
@@ -260,7 +260,7 @@ func (c *cluster) holdApproved(holders []*testSigner, targets ...trust.Target) {
 		submit, isSubmit := m.(*wire.Submit)
 		return m.Kind() != new(wire.Decree).Kind() && (!isSubmit || submit.Update.Kind != trust.KindRevoke)
 	}
-	d := &trust.Denial{Kind: trust.DenyApproved, Targets: targets}
+	d := &trust.OldDenial{Kind: trust.DenyApproved, Targets: targets}
 	d.Approvals = c.net.Approve(d.Statement(c.net.ID))
 	for _, s := range holders {
 		c.check(s.feed.Deny(d))

@@ -132,7 +132,7 @@ func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error)
 // would stay off, or go off as soon as anyone repeated the secret.
 func (s *Signer) spent(hash trust.Hash) bool {
 	if slices.Contains(s.state().Authority().Disablements, hash) {
-		return slices.ContainsFunc(s.Denials().All(), func(d *trust.Denial) bool { return d.Kind == trust.DenyDisable && d.Secret.Hash() == hash })
+		return slices.ContainsFunc(s.Denials().All(), func(d *trust.OldDenial) bool { return d.Kind == trust.DenyDisable && d.Secret.Hash() == hash })
 	}
 	return slices.ContainsFunc(s.state().Epochs, func(k trust.Checkpoint) bool { return slices.Contains(k.Summary.Authority.Disablements, hash) })
 }

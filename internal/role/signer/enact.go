@@ -94,7 +94,7 @@ func (s *Signer) enact(h *held) error {
 			}
 		}
 		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
-			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
+			denials = append(denials, &trust.OldDenial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
 		}
 	}
 	h.denials = nil

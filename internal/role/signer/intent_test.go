@@ -14,7 +14,7 @@ func TestALostBranchsRemovalChangesNothingButItsSigner(t *testing.T) {
 	lost.Authority.Epoch++ // that branch had one change, and kept the first secrets
 	c.replaceSecrets(trust.Secret{1})
 	c.settle()
-	c.check(c.signers[0].feed.Deny(&trust.Denial{Kind: trust.DenyRemoval, Change: lost, Approvals: c.net.Approve(lost.Statement(c.net.ID))}))
+	c.check(c.signers[0].feed.Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: lost, Approvals: c.net.Approve(lost.Statement(c.net.ID))}))
 	c.await("the removal", func() bool { return c.head().Authority().Active(4) == nil })
 	if !slices.Equal(c.head().Authority().Disablements, []trust.Hash{trust.Secret{1}.Hash()}) {
 		t.Error("the replaced secrets are back")

@@ -35,7 +35,7 @@ func (s *Signer) overtaken(h *held) (ledger.Receipt, error) {
 }
 
 func (s *Signer) enforcesRemoval(h *held) bool {
-	return slices.ContainsFunc(s.Denials().Removals(), func(d *trust.Denial) bool {
+	return slices.ContainsFunc(s.Denials().Removals(), func(d *trust.OldDenial) bool {
 		return s.Denials().Enforces(d.ID()) && slices.Equal(h.Statements()[0], d.Statement(s.state().Network))
 	})
 }

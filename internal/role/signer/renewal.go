@@ -17,7 +17,7 @@ type renewals struct {
 	// votedIn is one above the last epoch in which it was seen to vote.
 	votedIn uint32
 	// witnessed are removals that were in force here until a change ended their approvals.
-	witnessed []*trust.Denial
+	witnessed []*trust.OldDenial
 	verified  map[trust.Revouch]bool
 }
 
@@ -62,7 +62,7 @@ func (s *Signer) renewStranded() {
 	}
 }
 
-func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
+func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.OldDenial) error {
 	state, asked := s.state(), d.Removes(id)
 	backed, kept := s.backs(own, id, d), s.stillKept(id, d)
 	switch next := state.Authority().Epoch + 1; {
@@ -90,7 +90,7 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 
 // fitsLog reports whether a removal may be submitted as it is. Its change replaces the whole authority, and names the one before
 // only by its epoch's number. So one from a lost branch would undo what this log has changed, and only its hand-over is renewed.
-func (s *Signer) fitsLog(d *trust.Denial) bool {
+func (s *Signer) fitsLog(d *trust.OldDenial) bool {
 	state, approved := s.state(), d.Change.Authority.Hash()
 	if slices.ContainsFunc(s.proposals, func(h *held) bool {
 		return h.Change != nil && slices.Equal(h.Statements()[0], d.Statement(state.Network))
@@ -107,7 +107,7 @@ func (s *Signer) fitsLog(d *trust.Denial) bool {
 }
 
 // stillKept also leaves out a machine whose new vouch is forged, for the log would never take that.
-func (s *Signer) stillKept(id trust.SignerID, d *trust.Denial) []trust.Revouch {
+func (s *Signer) stillKept(id trust.SignerID, d *trust.OldDenial) []trust.Revouch {
 	directory := s.ledger.Directory()
 	return slices.DeleteFunc(s.Denials().StillKept(d, id, directory.Meant), func(r trust.Revouch) bool {
 		k := directory.Target(r.Machine)
@@ -120,8 +120,8 @@ func (s *Signer) stillKept(id trust.SignerID, d *trust.Denial) []trust.Revouch {
 
 // backs reports whether this signer stands for a removal: it approved one as strict, or has had it in force
 // when a change was to end it, or an approver to go.
-func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
-	asStrict := func(other *trust.Denial) bool {
+func (s *Signer) backs(own, id trust.SignerID, d *trust.OldDenial) bool {
+	asStrict := func(other *trust.OldDenial) bool {
 		return other.Unmet(id, &s.state().Sight).Covers(d.Removes(id)) && s.approvedDenial(own, other)
 	}
 	return slices.ContainsFunc(s.Denials().Removals(), asStrict) ||
@@ -130,7 +130,7 @@ func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
 }
 
 // heldBackBy returns the authorities of the approved changes that a removal holds back.
-func (dk *proposalStore) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
+func (dk *proposalStore) heldBackBy(d *trust.OldDenial) (next []*trust.Authority) {
 	for _, h := range dk.proposals {
 		if h.Change != nil && h.Missing() == 0 && !h.discarded && dk.Denials().Undoes(h.Change, d) {
 			next = append(next, &h.Change.Authority)
@@ -139,13 +139,13 @@ func (dk *proposalStore) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
 	return next
 }
 
-func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
+func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.OldDenial) bool {
 	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
 	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature) && !dk.disowns(d)
 }
 
 // disowns reports whether a denial has an approval of this signer's that it has taken back.
-func (dk *proposalStore) disowns(d *trust.Denial) bool {
+func (dk *proposalStore) disowns(d *trust.OldDenial) bool {
 	return slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool {
 		return dk.isOwn(v.Signer) && dk.isDiscarded(d.Statement(dk.state().Network), v)
 	})
@@ -168,7 +168,7 @@ func (s *Signer) approveRevocation(targets []trust.Target) {
 
 // pursueRemoval takes up an approved removal whose proposal went with the disks that held it. One that cannot be sealed
 // yet must hold no other change back, so it goes out again with approvals that will still count after that.
-func (s *Signer) pursueRemoval(own trust.SignerID, d *trust.Denial) error {
+func (s *Signer) pursueRemoval(own trust.SignerID, d *trust.OldDenial) error {
 	if !s.Denials().Enforces(d.ID()) {
 		return nil
 	}
@@ -193,7 +193,7 @@ func (s *Signer) pursueRemoval(own trust.SignerID, d *trust.Denial) error {
 		err = s.approveUnasked(h.copy())
 	}
 	for _, next := range s.heldBackBy(d) {
-		twin := &trust.Denial{Kind: trust.DenyRemoval, Change: d.Change}
+		twin := &trust.OldDenial{Kind: trust.DenyRemoval, Change: d.Change}
 		twin.Approvals = slices.DeleteFunc(h.Votes(0), func(v trust.Vote) bool { return next.Active(v.Signer) == nil })
 		if twin.CheckSigners(next) == nil && twin.CheckSigners(s.state().Authority()) == nil {
 			err = errors.Join(err, s.feed.Deny(twin))
@@ -227,7 +227,7 @@ func (s *Signer) proposalOf(change *trust.Change) (*proposal.Proposal, error) {
 
 // handOverAgain replaces a hand-over that the log cannot take: its successor has gone, or a vouch has overtaken
 // a retirement. The successor, or else the first approver, writes a new one, and the others approve that.
-func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []trust.Revouch) error {
+func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.OldDenial, kept []trust.Revouch) error {
 	authority, asked := s.state().Authority(), d.Removes(id)
 	successor := asked.Successor
 	for _, vote := range d.Approvals {

@@ -157,12 +157,12 @@ func TestARemovalGetsAnotherHeirIfItsOwnHasGone(t *testing.T) {
 func TestD5AnySignerSealsARemovalThatIsOnlyADenial(t *testing.T) {
 	c := newCluster(t, 5)
 	u := c.net.Remove(0, 1, 0, true)
-	c.check(c.replicas[0].Feed().Deny(&trust.Denial{Kind: trust.DenyRemoval, Change: u.Change, Approvals: u.Approvals}))
+	c.check(c.replicas[0].Feed().Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: u.Change, Approvals: u.Approvals}))
 	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
 }
 
 // loseLaterBlocks puts every server back to before some admissions, and leaves a denial with them.
-func (r *rack) loseLaterBlocks(d *trust.Denial) {
+func (r *rack) loseLaterBlocks(d *trust.OldDenial) {
 	latest := r.head()
 	r.restore(r.snapshot)
 	r.run(0, latest)
@@ -184,7 +184,7 @@ func TestARetirementAfterARecoveryRevokesAMachineThatJoinedInTheLostBlocks(t *te
 			k := r.admit(0, m).must().Credential
 			d := trust.NewDenial(r.net.ID, 3, r.net.Signers[3].Signing, k.Target(), 1)
 			if how == "with approvals" {
-				d = &trust.Denial{Kind: trust.DenyApproved, Targets: d.Targets}
+				d = &trust.OldDenial{Kind: trust.DenyApproved, Targets: d.Targets}
 				d.Approvals = r.net.Approve(d.Statement(r.net.ID))
 			} else if how != "alone" {
 				d = trust.NewDenial(r.net.ID, 3, r.net.Signers[3].Signing, trust.StandIn(k.Slot, r.head().Roster.Entry(k.Slot), r.head().Height()).Target(), 1)
@@ -206,7 +206,7 @@ func TestARemovalIsRenewedAfterARecoveryAndWaitsForTheMachineThatItKeeps(t *test
 	p := trusttest.Must(r.signers[0].Draft(stolen("signer-3", r.old.Height(), kept.Target())))
 	r.check(p.Approve(r.net.Signers[0].Signing))
 	r.check(p.Approve(r.net.Signers[1].Signing))
-	r.loseLaterBlocks(&trust.Denial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
+	r.loseLaterBlocks(&trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
 	r.world.Run(20 * time.Second)
 	if open := r.signers[2].Proposals(); len(open) != 1 || open[0].Proposal.Missing() > 0 || open[0].Problem == nil || !r.signers[2].Denials().Suspends(3) {
 		t.Fatalf("the open proposals are %+v", open)

@@ -74,7 +74,7 @@ func TestU3TheSwitchWaitsForTheLastServerAndThenComesOnce(t *testing.T) {
 		c.upgrades()[last]()
 		c.await("the switch", c.switched)
 		c.world.Run(time.Minute)
-		if head := c.head(); head.Authority().Epoch != 1 || head.Settings().OldAgentsEnded {
+		if head := c.head(); head.Authority().Epoch != 1 || head.Settings().Binds {
 			t.Errorf("the epoch is %d, with the settings %+v", head.Authority().Epoch, head.Settings())
 		}
 		c.check(c.signers[0].RequireRecords())
@@ -147,7 +147,7 @@ func TestU3ApproversForceTheSwitchAndU5EndsOldAgentsOnlyAfterIt(t *testing.T) {
 	}
 	c.submit(1, c.approve(p, 1)).must()
 	c.settle()
-	if !c.head().Settings().OldAgentsEnded {
+	if !c.head().Settings().Binds {
 		t.Error("old agents are still supported")
 	}
 	c.want(c.propose(0, end).wait(), ErrNothingToDo)

@@ -137,7 +137,7 @@ func TestALoneDenialThatAnOlderProgramStoredKeepsBlockingAndIsReported(t *testin
 	c := newCluster(t, 4)
 	targets := c.enrol(2, 1)
 	c.settle()
-	old := &trust.Denial{Kind: trust.DenyUndated, Targets: targets, Issued: 7}
+	old := &trust.OldDenial{Kind: trust.DenyUndated, Targets: targets, Issued: 7}
 	old.Signature = c.net.Signers[0].Signing.Sign(old.Statement(c.net.ID))
 	c.check(c.signers[0].ledger.KeepDenials(old, nil))
 	for range 3 {

@@ -82,7 +82,7 @@ func TestNobodyApprovesAForgedVouchAndOneThatWasApprovedHoldsNoRemovalBack(t *te
 	c.signers[0].node.Crash()
 	c.check(p.Approve(c.net.Signers[2].Signing)) // as older programs do
 	c.check(p.Approve(c.net.Signers[3].Signing))
-	c.check(c.signers[2].feed.Deny(&trust.Denial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)}))
+	c.check(c.signers[2].feed.Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)}))
 	c.approve(c.propose(4, stolen("signer-0", 0)).must(), 5, 6)
 	c.await("both removals", func() bool { return len(c.head().Authority().ActiveIDs()) == 5 })
 }
@@ -94,7 +94,7 @@ func TestARemovalThatWaitsForAKeptMachineHoldsNoOtherBackAndStaysInForce(t *test
 	p := trusttest.Must(r.signers[0].Draft(stolen("signer-3", r.old.Height(), kept.Target())))
 	r.check(p.Approve(r.net.Signers[0].Signing))
 	r.check(p.Approve(r.net.Signers[1].Signing))
-	r.loseLaterBlocks(&trust.Denial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
+	r.loseLaterBlocks(&trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
 	r.world.Run(20 * time.Second)
 	r.approve(r.propose(0, stolen("signer-1", r.head().Height())).must(), 2)
 	r.await("the approver's removal", func() bool {

@@ -122,15 +122,15 @@ func (dk *proposalStore) EarlierCutOff(signer string) (height uint64, ok bool) {
 
 // strictestRemoval returns the denial that asks the most for a signer: theft before retirement, then
 // the lowest cut-off, the fewest machines kept, and the latest epoch.
-func (dk *proposalStore) strictestRemoval(id trust.SignerID) *trust.Denial {
-	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.Denial) bool {
+func (dk *proposalStore) strictestRemoval(id trust.SignerID) *trust.OldDenial {
+	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.OldDenial) bool {
 		return d.Unmet(id, &dk.state().Sight) == nil || dk.Denials().Void(d)
 	})
 	if len(unmet) == 0 {
 		return nil
 	}
-	limit := func(d *trust.Denial) uint64 { return sealedCutOff(d.Change.Authority.Signers[id]) }
-	return slices.MinFunc(unmet, func(a, b *trust.Denial) int {
+	limit := func(d *trust.OldDenial) uint64 { return sealedCutOff(d.Change.Authority.Signers[id]) }
+	return slices.MinFunc(unmet, func(a, b *trust.OldDenial) int {
 		return cmp.Or(cmp.Compare(limit(a), limit(b)), cmp.Compare(len(a.Change.Revouches), len(b.Change.Revouches)),
 			cmp.Compare(b.Change.Authority.Epoch, a.Change.Authority.Epoch), cmp.Compare(b.Removes(id).CutOff.Height, a.Removes(id).CutOff.Height))
 	})

@@ -109,7 +109,7 @@ func TestASignerVotesOnlyForABlockThatItCanRebuild(t *testing.T) {
 func TestASignerRefusesUpdatesOfASuspendedKey(t *testing.T) {
 	c := newCluster(t, 4)
 	s, removal := c.signers[0], c.net.Remove(1, 2, 0, true)
-	c.check(s.feed.Deny(&trust.Denial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
+	c.check(s.feed.Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
 	if reply := s.outcome(prepare(c.blockOf(c.admissionBy(1)))); !strings.Contains(reply.Reason, trust.ErrSignerSuspended.Error()) {
 		t.Errorf("the suspended key's update: %+v", reply)
 	}

@@ -18,7 +18,7 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 		targets := []trust.Target{out.tunnel.own.Target()}
 		d := f.denial(signer.id, targets[0], 1)
 		if change == "approver retired" || change == "approver stolen" {
-			d = &trust.Denial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
+			d = &trust.OldDenial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
 			f.require(slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == signer.id }), "the script: another approved it")
 		}
 		f.deny(d, m)
@@ -83,8 +83,8 @@ func (f *fleet) commitRelease(of *server) {
 	f.commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: f.network.Approve(release.Statement(f.network.ID))})
 }
 
-func denialOf(removal trust.Update) *trust.Denial {
-	return &trust.Denial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}
+func denialOf(removal trust.Update) *trust.OldDenial {
+	return &trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}
 }
 
 func TestV6TheMachinesThatARemovalKeepsGoOnTalking(t *testing.T) {

@@ -54,11 +54,11 @@ func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, vict
 }
 
 // denial signs a single-signer one in the newest epoch.
-func (f *fleet) denial(by trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
+func (f *fleet) denial(by trust.SignerID, target trust.Target, issued uint64) *trust.OldDenial {
 	return f.denialIn(f.newest().authority.Epoch, by, target, issued)
 }
 
-func (f *fleet) denialIn(epoch uint32, by trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
+func (f *fleet) denialIn(epoch uint32, by trust.SignerID, target trust.Target, issued uint64) *trust.OldDenial {
 	return trust.NewDenialIn(epoch, f.network.ID, by, f.network.Signers[by].Signing, target, issued)
 }
 
@@ -87,9 +87,9 @@ func (f *fleet) machineAt(n *sim.Node) *machine {
 	return nil
 }
 
-func singleSignerDenialIn(message wire.Message) *trust.Denial {
+func singleSignerDenialIn(message wire.Message) *trust.OldDenial {
 	if m, is := message.(*wire.Denial); is {
-		return &m.Denial
+		return &m.OldDenial
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
 	open := []string{"of this epoch", "of this epoch, later", "of the last epoch", "of the last epoch, later", "on machines that are behind", "on machines that are behind, later"}
 	variants(t, mostlyOff, open, func(f *fleet, open string) {
 		n, m, out := f.network, f.machines[0], f.machines[2]
-		var kept []*trust.Denial
+		var kept []*trust.OldDenial
 		behind := strings.HasPrefix(open, "on machines that are behind")
 		if behind {
 			f.island(f.machines...)
@@ -150,7 +150,7 @@ func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
 }
 
 // denyOnSignersAndCatchUp gives a denial only to the signers, and lets the machines reach the head.
-func (f *fleet) denyOnSignersAndCatchUp(d *trust.Denial) {
+func (f *fleet) denyOnSignersAndCatchUp(d *trust.OldDenial) {
 	f.deny(d) // this only tells the judge
 	for _, s := range f.signers {
 		f.require(s.signer.Feed().Deny(d) == nil, "%s refuses the denial", s.Name)

@@ -216,7 +216,7 @@ func (h *hijacker) tell(p *plot) {
 		&wire.Blocks{Blocks: []trust.SealedBlock{sealed}},
 		&wire.Witness{SealedHeader: trust.SealedHeader{Header: sealed.Header, Seal: sealed.Seal}},
 		&wire.Have{SyncSummary: wire.SyncSummary{Height: pick(f, []uint64{0, 1 << 40})}},
-		wire.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret(f.network.Secret.Hash())}),
+		wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret(f.network.Secret.Hash())}),
 	})
 	f.note("coordinator's lie", "%T at height %d", message, sealed.Header.Height)
 	for _, link := range some(f, h.links) {

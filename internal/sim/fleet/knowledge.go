@@ -19,7 +19,7 @@ type knowledge struct {
 	proved map[uint32][]uint64
 	epoch  uint32
 	// denied has an honest signer's denial of the machine in a slot.
-	denied map[uint32]*trust.Denial
+	denied map[uint32]*trust.OldDenial
 }
 
 type denier struct {
@@ -28,7 +28,7 @@ type denier struct {
 }
 
 func newKnowledge() knowledge {
-	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]*trust.Denial{}}
+	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]*trust.OldDenial{}}
 }
 
 func (k knowledge) clone() knowledge {
@@ -175,7 +175,7 @@ func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 		return true
 	}
 	keptOthers := slices.ContainsFunc(slices.Collect(maps.Values(f.truthAt(removal).slots)), func(o occupant) bool { return o.vouched == removal })
-	shown := t.agent != nil && slices.ContainsFunc(t.agent.Denials().Removals(), func(d *trust.Denial) bool { return d.Removes(old.voucher) != nil })
+	shown := t.agent != nil && slices.ContainsFunc(t.agent.Denials().Removals(), func(d *trust.OldDenial) bool { return d.Removes(old.voucher) != nil })
 	return keptOthers && !shown
 }
 
@@ -194,6 +194,6 @@ func (t *fakeTunnel) floor() uint64 {
 
 // hasSeenEnd reports whether a whole head that the machine has had shows a denial released, or its signer's whole
 // budget spent, or whether a script has released it. No change of authority excuses a machine that lets the denied one in.
-func (t *fakeTunnel) hasSeenEnd(d *trust.Denial) bool {
+func (t *fakeTunnel) hasSeenEnd(d *trust.OldDenial) bool {
 	return d.Epoch < max(t.f.truthAt(t.known.whole).ended[d.Signer], t.f.released[d.Signer])
 }

@@ -30,7 +30,7 @@ func TestG7NoNameOrAddressHasASecondOwnerWhileOldAgentsAreSupported(t *testing.T
 			n := trusttest.New(1, 4, trusttest.FirstRules)
 			n.Commit(n.Switch())
 			if ended {
-				n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+				n.Commit(n.Set(func(s *trust.Settings) { s.Binds = true }))
 			}
 			switch failed := givenAgain(n, n.Enrol(0, "oslo", 2)[0]); {
 			case failed && ended:

@@ -68,7 +68,7 @@ func TestFortyLargeDenialsInARowAllArriveAtOnce(t *testing.T) {
 			// All name the same machines, and one more that no other does.
 			targets := append(slices.Clone(extras[:each-1]), extras[each+i])
 			own = append(own, extras[each+i])
-			f.deny(&trust.Denial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}, f.machines[1])
+			f.deny(&trust.OldDenial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}, f.machines[1])
 			if pace == "over 10 s" {
 				f.run(250 * time.Millisecond)
 			}

@@ -149,7 +149,7 @@ func (f *fleet) showPages(m *machine, slots ...uint32) {
 }
 
 // deny hands machines an honest signer's denial that the signer itself has not sent.
-func (f *fleet) deny(d *trust.Denial, machines ...*machine) {
+func (f *fleet) deny(d *trust.OldDenial, machines ...*machine) {
 	if d.Kind == trust.DenyRelease {
 		f.released = map[trust.SignerID]uint32{d.Signer: d.Release().Before}
 	}

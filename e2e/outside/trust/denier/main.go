@@ -13,7 +13,7 @@ import (
 
 func main() {
 	key := stolen.KeyIn(os.Args[1])
-	var denials []*trust.Denial
+	var denials []*trust.OldDenial
 	for _, text := range os.Args[3:] {
 		parts := strings.SplitN(text, "/", 3)
 		denials = append(denials, key.Deny(uint32(stolen.Number(parts[0])), stolen.Target(parts[2]), stolen.Number(parts[1])))

@@ -16,7 +16,7 @@ func main() {
 	var p proposal.Proposal
 	stolen.Must(0, p.UnmarshalText(stolen.Must(os.ReadFile(os.Args[3]))))
 	if os.Args[1] != "spoil" {
-		stolen.Offer(os.Args[2], &trust.Denial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
+		stolen.Offer(os.Args[2], &trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
 		return
 	}
 	p.Change.Revouches[0].Vouch[0] ^= 1

@@ -37,7 +37,7 @@ func KeyIn(dir string) Key {
 }
 
 // Deny signs a single-signer denial.
-func (k Key) Deny(epoch uint32, target trust.Target, issued uint64) *trust.Denial {
+func (k Key) Deny(epoch uint32, target trust.Target, issued uint64) *trust.OldDenial {
 	return trust.NewDenialIn(epoch, k.Network, k.ID, k.Signing, target, issued)
 }
 
@@ -68,7 +68,7 @@ func (*Handler) Received(node.Link, wire.Message) {}
 func (h *Handler) Closed(node.Link, error) { h.Ended = true }
 
 // Offer sends denials to one node, and gives them time to arrive.
-func Offer(address string, denials ...*trust.Denial) {
+func Offer(address string, denials ...*trust.OldDenial) {
 	h := Host()
 	Must(0, h.Do(func() {
 		link := h.Dial(address, trust.PublicKey{}, new(Handler))

@@ -61,15 +61,21 @@ func New(seed uint64, signers int, edits ...func(*trust.Authority)) *Network {
 // FirstRules is the edit that starts a network as releases up to 0.8.0 did.
 func FirstRules(a *trust.Authority) { a.Policy.Rules = 1 }
 
-// Switch returns the approved change to version 3 of the rules.
-func (n *Network) Switch() trust.Update {
-	return n.Change(func(c *trust.Change) { c.Authority.Policy.Rules = trust.RulesRecords })
+// ThirdRules is the edit that starts a network as 0.9.0 and 0.9.1 did.
+func ThirdRules(a *trust.Authority) { a.Policy.Rules = trust.RulesRecords }
+
+// Switch returns the approved change to the newest version of the rules.
+func (n *Network) Switch() trust.Update { return n.SwitchTo(trust.Rules) }
+
+// SwitchTo returns the approved change to a version of the rules.
+func (n *Network) SwitchTo(rules uint32) trust.Update {
+	return n.Change(func(c *trust.Change) { c.Authority.Policy.Rules = rules })
 }
 
 // Set returns an approved change, made by editing the settings.
 func (n *Network) Set(edit func(*trust.Settings)) trust.Update {
 	return n.Change(func(c *trust.Change) {
-		c.Settings = n.State.Settings().Clone()
+		c.Settings = n.State.Summary.NextSettings()
 		edit(c.Settings)
 	})
 }
@@ -177,6 +183,7 @@ func (n *Network) CommitWith(annex trust.Annex, updates ...trust.Update) trust.A
 // Sign makes an update the next of its signer's sequence.
 func (n *Network) Sign(signer trust.SignerID, u trust.Update) trust.Update {
 	sequence, _ := u.Kind.Sequence()
+	u.Hashed = n.State.Authority().HasTickets()
 	u.Sign(n.ID, signer, n.State.Summary.Tallies[signer].Sequences[sequence], n.Signers[signer].Signing)
 	return u
 }
@@ -241,8 +248,14 @@ func (n *Network) Leave(m *Machine) trust.Update {
 	return trust.NewLeave(n.ID, m.Identity, n.Credential(m).Target())
 }
 
-// Revoke returns one signer's revocation of machines, on its budget.
+// Revoke returns one signer's revocation of machines. Under version 4 of the rules that is a hold of one machine, on the oldest ticket.
 func (n *Network) Revoke(signer trust.SignerID, machines ...*Machine) trust.Update {
+	if n.State.Authority().HasTickets() {
+		if len(machines) != 1 {
+			panic("a hold names one machine; use Order")
+		}
+		return n.Hold(signer, 0, machines[0]).Update(nil)
+	}
 	u := trust.Update{Kind: trust.KindRevoke}
 	for _, m := range machines {
 		u.Targets = append(u.Targets, n.Credential(m).Target())
@@ -260,6 +273,9 @@ func (n *Network) Revouch(signer trust.SignerID, m *Machine) trust.Revouch {
 func (n *Network) Change(edit func(*trust.Change)) trust.Update {
 	change := &trust.Change{Authority: n.State.Authority().Next()}
 	edit(change)
+	if n.State.Authority().HasTickets() {
+		return n.Approved(change)
+	}
 	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: n.Approve(change.Statement(n.ID))}
 }
 

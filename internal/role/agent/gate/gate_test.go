@@ -50,7 +50,7 @@ func viewOf(net *trusttest.Network) gate.View {
 	return gate.View{Verifier: net.Verifier, Head: &net.State.Sight, Denials: denial.NewSet(&net.State.Sight)}
 }
 
-func denialOf(net *trusttest.Network, signer trust.SignerID, m *trusttest.Machine) *trust.Denial {
+func denialOf(net *trusttest.Network, signer trust.SignerID, m *trusttest.Machine) *trust.OldDenial {
 	return trust.NewDenial(net.ID, signer, net.Signers[signer].Signing, net.Credential(m).Target(), 1)
 }
 
@@ -131,7 +131,7 @@ func BenchmarkDenialAmongThreeThousandPeers(b *testing.B) {
 	v, d := viewOf(net), denialOf(net, 0, members[3000])
 	m.meet(b, net, v, members[:3000])
 	trusttest.Must(v.Denials.Add(net.Verifier, d))
-	for name, news := range map[string]*trust.Denial{"by look-up": d, "by walking": nil} {
+	for name, news := range map[string]*trust.OldDenial{"by look-up": d, "by walking": nil} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				m.Review(v, gate.OfDenial(news, v.Head), nil)

@@ -14,7 +14,7 @@ type Scope struct {
 }
 
 // OfDenial returns the scope of a new denial at some head. A nil denial stands for any number.
-func OfDenial(d *trust.Denial, head *trust.Sight) Scope {
+func OfDenial(d *trust.OldDenial, head *trust.Sight) Scope {
 	if d == nil || len(d.Targets) == 0 {
 		return Scope{}
 	}

@@ -16,7 +16,7 @@ type entry struct {
 	kind    entryKind
 	network trust.Hash
 	owed    Owed
-	denial  trust.Denial
+	denial  trust.OldDenial
 	// overflowing says that a denial had no room.
 	overflowing bool
 	beyond      beyond

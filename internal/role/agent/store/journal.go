@@ -36,7 +36,7 @@ type Journal struct {
 
 	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
 	found   entry
-	denials []*trust.Denial
+	denials []*trust.OldDenial
 	owed    Owed
 	branch  lineage.Stretch
 	noted   note
@@ -184,7 +184,7 @@ func (j *Journal) take(e *entry, kept bool) {
 }
 
 // Denials hands over those that were found at the start, settled or not.
-func (j *Journal) Denials() (found []*trust.Denial) {
+func (j *Journal) Denials() (found []*trust.OldDenial) {
 	found, j.denials = j.denials, nil
 	return found
 }
@@ -193,13 +193,13 @@ func (j *Journal) Denials() (found []*trust.Denial) {
 func (j *Journal) Legacy() *Legacy { return j.legacy }
 
 // Deny has a denial kept until it is ended. It calls stored once that is durable, perhaps at once.
-func (j *Journal) Deny(d *trust.Denial, stored func()) {
+func (j *Journal) Deny(d *trust.OldDenial, stored func()) {
 	j.keep(&entry{kind: entryDenial, denial: *d}, forever, stored)
 	j.save()
 }
 
 // DenyAll is Deny for a burst, which shares one write and one sync.
-func (j *Journal) DenyAll(denials []*trust.Denial, stored func(*trust.Denial)) {
+func (j *Journal) DenyAll(denials []*trust.OldDenial, stored func(*trust.OldDenial)) {
 	for _, d := range denials {
 		j.keep(&entry{kind: entryDenial, denial: *d}, forever, func() { stored(d) })
 	}

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/codec"
 )
 
-// This file has the log's side of single-signer denials. Nodes enforce such a denial before it is sealed, and
+// This file has the log's side of the single-signer denials of version 3. Nodes enforce such a denial before it is sealed, and
 // only the log ends it: by sealing it, or by raising DenialsFrom above its epoch. Every checkpoint shows both.
 
 // AllEpochs is the DenialsFrom of a signer none of whose denials will ever count again.
@@ -22,7 +22,7 @@ func (s *Summary) DenialsFrom(id SignerID) uint32 {
 }
 
 // Ends reports whether a single-signer denial has ended, because its signer has since spent a whole budget or approvers have released it.
-func (s *Summary) Ends(d *Denial) bool {
+func (s *Summary) Ends(d *OldDenial) bool {
 	return (&Release{d.Signer, s.DenialsFrom(d.Signer)}).Ends(d)
 }
 
@@ -42,19 +42,24 @@ func (r *run) spend(id SignerID) Refusal {
 	if r.summary.budget(id) == 0 {
 		return ErrBudgetSpent
 	}
-	r.summary.Tallies[id].Spent++
-	if authority := &r.summary.Authority; authority.HasRecords() && r.summary.budget(id) == 0 {
-		r.endDenials(id, authority.Epoch+1)
-	}
+	r.charge(id)
 	return 0
 }
 
+// charge takes one unit off a signer's budget. The last ends the signer's old denials, for as long as any node goes by that.
+func (r *run) charge(id SignerID) {
+	r.summary.Tallies[id].Spent++
+	if authority := &r.summary.Authority; authority.HasRecords() && !r.summary.Extension.Settings.OldAgentsEnded && r.summary.budget(id) == 0 {
+		r.endDenials(id, authority.Epoch+1)
+	}
+}
+
 // NewSealedDenial returns the update by which any server logs a single-signer denial, on its signer's budget.
-func NewSealedDenial(d *Denial) Update {
+func NewSealedDenial(d *OldDenial) Update {
 	return Update{Kind: KindDenial, Signer: d.Signer, Targets: d.Targets, Denial: d}
 }
 
-func (u *Update) codeDenial(c *codec.Coder) {
+func (u *Update) codeOldDenial(c *codec.Coder) {
 	filled(&u.Denial).Code(c)
 	if u.Denial.Kind != DenySingleSigner {
 		c.Reject("a denial of kind %d in the log", u.Denial.Kind)
@@ -89,10 +94,15 @@ func (r *run) authorizeDenial(u *Update) error {
 // chargeDenial spends the budget for an authorized denial, before the log has looked for its machine. A thief can
 // write a target that the roster seems to hold and that names nobody. Machines cannot tell, and give it room.
 // So it costs budget too, and whatever a thief fills the nodes with, sealing it ends all that thief's denials.
-func (r *run) chargeDenial(d *Denial) {
+func (r *run) chargeDenial(d *OldDenial) {
 	if r.summary.Postdated(d) {
 		r.endDenials(d.Signer, AllEpochs)
 		r.voidDenial = true
+		return
+	}
+	if r.summary.Authority.HasTickets() && r.summary.budget(d.Signer) > 0 {
+		r.spendOnOldDenial(d)
+		r.voidDenial = false
 		return
 	}
 	r.voidDenial = r.spend(d.Signer) != 0
@@ -101,7 +111,7 @@ func (r *run) chargeDenial(d *Denial) {
 // Postdated reports whether a denial names an epoch that has not begun, though its signer has spent its whole budget.
 // A node cannot tell it from a denial that follows a refill which the node has yet to see. So the log takes it,
 // revokes nobody, and ends all that signer's denials. The budget may have been spent before version 3, or have been cut.
-func (s *Summary) Postdated(d *Denial) bool {
+func (s *Summary) Postdated(d *OldDenial) bool {
 	return d.Epoch > s.Authority.Epoch && s.budget(d.Signer) == 0 && s.Authority.Policy.Budget > 0
 }
 
@@ -120,7 +130,7 @@ func (l *Release) Code(c *codec.Coder) {
 }
 
 // Ends reports whether the release covers a single-signer denial.
-func (l *Release) Ends(d *Denial) bool {
+func (l *Release) Ends(d *OldDenial) bool {
 	return d.Signer == l.Signer && (d.Epoch < l.Before || l.Before == AllEpochs)
 }
 
@@ -139,10 +149,5 @@ func (r *run) authorizeRelease(u *Update) error {
 	case u.Release.Before <= r.summary.DenialsFrom(u.Release.Signer):
 		return ErrDenialEnded
 	}
-	pending, enough := authority.approved(r.pending, u.Release.Statement(r.network), u.Approvals)
-	if !enough {
-		return ErrTooFewApprovals
-	}
-	r.pending = pending
-	return nil
+	return r.authorizeApprovals(u)
 }

@@ -22,14 +22,14 @@ func (t *Trail) CheckDiscards(u *Update, discarded Discards) error {
 
 // NeedsDiscarded reports whether an update has approvals that were taken back, and too few without them.
 func (t *Trail) NeedsDiscarded(u *Update, discarded Discards) bool {
-	statement := u.approved(t.Network)
+	statement := u.oldApproved(t.Network)
 	standing := slices.DeleteFunc(slices.Clone(u.Approvals), func(v Vote) bool { return discarded(statement, v) })
 	_, enough := t.Authority().approved(nil, nil, standing)
 	return len(standing) < len(u.Approvals) && !enough
 }
 
-// approved returns the statement that the update's approvals sign.
-func (u *Update) approved(network Hash) Statement {
+// oldApproved returns the statement that the approvals of an update without a warrant sign.
+func (u *Update) oldApproved(network Hash) Statement {
 	switch u.Kind {
 	case KindChange:
 		return u.Change.Statement(network)
@@ -41,7 +41,7 @@ func (u *Update) approved(network Hash) Statement {
 }
 
 // Update returns what seals a removal or a release, and nil for a denial of any other kind.
-func (d *Denial) Update() *Update {
+func (d *OldDenial) Update() *Update {
 	switch d.Kind {
 	case DenyRemoval:
 		return &Update{Kind: KindChange, Change: d.Change, Approvals: d.Approvals}

@@ -1,0 +1,83 @@
+package trusttest
+
+import (
+	"cmp"
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// Hold returns a signer's hold that revokes a machine, on the nth of its unspent tickets.
+func (n *Network) Hold(signer trust.SignerID, nth int, m *Machine) *trust.Hold {
+	return n.SignHold(trust.Hold{Signer: signer, Ticket: n.State.Summary.Tickets(signer).Unspent[nth], Machine: n.Credential(m).Target().Ref()})
+}
+
+// Suspension is Hold for a suspension.
+func (n *Network) Suspension(signer trust.SignerID, nth int, m *Machine) *trust.Hold {
+	h := *n.Hold(signer, nth, m)
+	h.Suspend = true
+	return n.SignHold(h)
+}
+
+// SignHold signs any hold with its signer's key.
+func (n *Network) SignHold(h trust.Hold) *trust.Hold {
+	h.Signature = n.Signers[h.Signer].Signing.Sign(h.Statement(n.ID))
+	return &h
+}
+
+// Approved returns the update of an action that is a proposal by itself, with just enough approvals.
+func (n *Network) Approved(action trust.Action) trust.Update {
+	w := Must(trust.NewWarrants(n.State.Opened(), 0, action))[0]
+	return trust.NewApproved(w, action, n.Approve(w.Statement(n.ID)))
+}
+
+// Denial returns an approved update as nodes take it before its seal.
+func (n *Network) Denial(u trust.Update) trust.Denial { return u.AsDenial(n.State.Authority()) }
+
+func (n *Network) targets(machines []*Machine) (targets []trust.Target) {
+	for _, m := range machines {
+		targets = append(targets, n.Credential(m).Target())
+	}
+	slices.SortFunc(targets, func(a, b trust.Target) int { return cmp.Compare(a.Slot, b.Slot) })
+	return targets
+}
+
+// Order returns an approved revocation of machines.
+func (n *Network) Order(machines ...*Machine) trust.Update {
+	return n.Approved(trust.NewRevocation(n.targets(machines)))
+}
+
+// OrderSuspension returns an approved suspension of machines.
+func (n *Network) OrderSuspension(machines ...*Machine) trust.Update {
+	return n.Approved(n.State.NewSuspension(n.targets(machines)))
+}
+
+// Resumption returns what ends the machines' present suspensions.
+func (n *Network) Resumption(machines ...*Machine) *trust.Resumption {
+	return n.State.NewResumption(n.targets(machines))
+}
+
+// Resume returns one signer's resumption of machines.
+func (n *Network) Resume(signer trust.SignerID, machines ...*Machine) trust.Update {
+	return n.Sign(signer, trust.NewResume(n.Resumption(machines...), nil))
+}
+
+// Reinstate returns the approved reinstatement of the machines of some revoked credentials, on a signer's vouch.
+func (n *Network) Reinstate(voucher trust.SignerID, revoked ...*trust.Credential) trust.Update {
+	action := new(trust.Reinstatement)
+	for _, k := range revoked {
+		action.Machines = append(action.Machines, trust.NewReturning(k, voucher, n.Signers[voucher].Signing.Sign(k.VouchStatement(n.ID))))
+	}
+	return n.Approved(action)
+}
+
+// Return returns the update that gives a signer one ticket back.
+func (n *Network) Return(signer trust.SignerID) trust.Update {
+	next, _ := n.State.Summary.NextReturn(signer)
+	return trust.NewReturn(next, n.Quorum(next.Statement(n.ID)))
+}
+
+// Burn returns the approved change that burns a signer's tickets.
+func (n *Network) Burn(signer trust.SignerID) trust.Update {
+	return n.Change(func(c *trust.Change) { c.Burn = []trust.SignerID{signer} })
+}
