@@ -41,13 +41,17 @@ func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.
 	settle()
 	s.Stop()
 	s.Binary = harness.Binary
-	s.must(localnet.Each(s.servers(), func(node *localnet.Node) error { return node.Start() }))
+	machines := nodesOf([]*machine{freed, web, sleeper, restored})
+	s.must(localnet.Each(append(s.servers(), machines...), func(node *localnet.Node) error { return node.Start() }))
 	s.awaitSwitch(s.servers()...)
 	for _, node := range s.servers() {
 		node.Kill()
 		copyDisk(node)
 		s.must(node.Start())
 		s.must(node.AwaitReady(s.ctx))
+	}
+	for _, node := range machines {
+		node.Kill()
 	}
 	copyDisk(restored.Node)
 	s.must(web.Start())
