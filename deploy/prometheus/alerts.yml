@@ -49,6 +49,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
+      - alert: MeshlockWithdrawalUnfinished
+        expr: meshlock_withdrawal_alarm > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Tokens were withdrawn without a quorum, so some may still work. Repeat the command that `meshlock status` names."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

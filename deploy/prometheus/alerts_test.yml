@@ -102,6 +102,16 @@ tests:
             exp_annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_withdrawal_alarm{role="signer"}', values: '0 1 1'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MeshlockWithdrawalUnfinished, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MeshlockWithdrawalUnfinished
+        exp_alerts:
+          - exp_labels: {severity: critical, role: signer}
+            exp_annotations: {summary: "Tokens were withdrawn without a quorum, so some may still work. Repeat the command that `meshlock status` names."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}
     alert_rule_test:
       - {eval_time: 0m, alertname: MeshlockClone, exp_alerts: []}

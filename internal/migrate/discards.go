@@ -56,14 +56,14 @@ func Discards(db kv.Reader) (map[Discard]bool, error) {
 	return found, errors.Join(decodeEach(db, retractionsPrefix, list), decodeEach(db, discardsPrefix, acts))
 }
 
-// ErrBadDiscards reports a row of old discards that cannot be decoded.
-var ErrBadDiscards = errors.New("a stored list of discarded approvals cannot be read")
+// ErrBadRow reports an old row of a signer that cannot be decoded.
+var ErrBadRow = errors.New("a row that an earlier release stored cannot be read")
 
 func decodeEach(db kv.Reader, prefix string, read codec.Func) error {
 	var damage error
 	err := db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, row []byte) bool {
 		if err := codec.Decode(row, read); err != nil {
-			damage = fmt.Errorf("%w: row %x: %w", ErrBadDiscards, key, err)
+			damage = fmt.Errorf("%w: row %x: %w", ErrBadRow, key, err)
 		}
 		return damage == nil
 	})

@@ -67,14 +67,14 @@ func TestAWithdrawalOnALaggingSignerSaysWhatItLeavesUndone(t *testing.T) {
 		answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
 		takeWithdrawals(server)
 	})
-	for argument, want := range map[string]string{"leaked": "nothing was withdrawn:", "--depot=york": "nothing was withdrawn that was issued after height 4"} {
+	for argument, want := range map[string]string{"leaked": "quorum: nothing was withdrawn", "--depot=york": "nothing was withdrawn that was issued after height 4"} {
 		if code, said := run("token", "withdraw", "-y", argument); code != 5 || !strings.Contains(said, want) {
 			t.Errorf("%s: exit code %d: %s", argument, code, said)
 		}
 	}
 }
 
-func TestAWithdrawalOnALaggingSignerIsLeftWithThatSigner(t *testing.T) {
+func TestAWithdrawalOnALaggingSignerRaisesAnAlarm(t *testing.T) {
 	asked := make(chan []string, 3)
 	run := standIn(t, home.Signer, func(server *control.Server) {
 		control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.Confirmation, error) {
@@ -82,14 +82,14 @@ func TestAWithdrawalOnALaggingSignerIsLeftWithThatSigner(t *testing.T) {
 		})
 		answer(server, control.StatusRoute, control.Status{Height: 4, Authority: &control.Authority{}})
 		answer(server, control.TokenFindEachRoute, make([][]control.Token, 1))
-		control.Handle(server, control.PursueRoute, func(_ context.Context, p control.Pursuit) (control.None, error) {
+		control.Handle(server, control.UnfinishedRoute, func(_ context.Context, p control.WithdrawalSubjects) (control.None, error) {
 			asked <- slices.Concat(p.Depots, p.Names)
 			return control.None{}, nil
 		})
 		takeWithdrawals(server)
 	})
 	for argument, want := range map[string]string{"leaked": "leaked", "--depot=york": "york"} {
-		if code, said := run("token", "withdraw", "-y", argument); code != 5 || !strings.Contains(said, "keeps trying") || !slices.Equal(<-asked, []string{want}) {
+		if code, said := run("token", "withdraw", "-y", argument); code != 5 || !strings.Contains(said, "alarm stays up") || !slices.Equal(<-asked, []string{want}) {
 			t.Errorf("%s: exit code %d: %s", argument, code, said)
 		}
 	}

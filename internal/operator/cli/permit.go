@@ -3,8 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +61,12 @@ func (a *app) permitCreate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create LABEL",
 		Short: "Make a permit and print it; it is a secret",
-		Args:  cobra.ExactArgs(1),
+		Long: `Make a permit and print it. Each permit has a new secret, and a label that is in use
+is refused. After exit code 5, repeat the command: it prints the permit that the
+unfinished run made. With --request-key, every run with that key and the same terms
+prints the same permit, so a script can ask again for an answer that it lost.`,
+		Args:    cobra.ExactArgs(1),
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "request-key") },
 	}
 	cmd.RunE = a.run(func(args []string) error {
 		terms.Label = args[0]
@@ -77,6 +86,7 @@ func (a *app) permitCreate() *cobra.Command {
 	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke in one day")
 	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
 	flags.Var((*duration)(&terms.Lifetime), "expires", "how long the permit lasts")
+	flags.StringVar(&terms.RequestKey, "request-key", "", "a `text` that marks repeats of this request")
 	flags.StringVar(&address, "address", "", "the `host:port` at which token fetch reaches this signer (default: its --permit-listen)")
 	return cmd
 }
@@ -136,11 +146,11 @@ func (a *app) createPermit(terms control.NewPermit, address string) (made create
 			return made, err
 		}
 	}
-	created, err := a.service(a.signer()).CreatePermit(a.ctx, terms)
+	created, err := a.requestPermit(terms)
 	if err != nil {
 		return made, err
 	} else if created.Repeated {
-		a.note("The same command made this permit at height %d, so this is the same secret. For a new one, withdraw it first.", created.Height)
+		a.note("An earlier run of this request made the permit, at height %d. It expires at %s.", created.Height, created.Expires.Format(time.RFC3339))
 	}
 	made.Permit = created.Permit
 	key := trust.NewKey(created.Seed)
@@ -152,6 +162,35 @@ func (a *app) createPermit(terms control.NewPermit, address string) (made create
 		made.Secret += fmt.Sprintf("URL: %s\nAuthorization: Bearer %s\n%s", made.API.URL, made.Bearer, made.API.Certificate)
 	}
 	return made, nil
+}
+
+// requestPermit gives a request that has no key a random one, which it keeps in the signer's folder until the request has an answer.
+// So only the repeat of an unfinished run gets that run's permit, whose secret nobody has seen.
+func (a *app) requestPermit(terms control.NewPermit) (control.CreatedPermit, error) {
+	signer := a.service(a.signer())
+	if terms.RequestKey != "" {
+		return signer.CreatePermit(a.ctx, terms)
+	}
+	dir := a.dir(home.Signer)
+	path := dir.Path(fmt.Sprintf("permit-request-%.8x", sha256.Sum256(fmt.Appendf(nil, "%#v", terms))))
+	kept, _ := home.ReadFile(path)
+	if terms.RequestKey = string(kept); terms.RequestKey == "" {
+		terms.RequestKey = rand.Text()
+		_ = dir.AsOwner(func() error { return home.WriteNew(path, []byte(terms.RequestKey)) }) // without it, a repeat is refused
+	}
+	created, err := signer.CreatePermit(a.ctx, terms)
+	if control.Is(err, control.Unavailable) || a.ctx.Err() != nil && err != nil {
+		return created, err
+	}
+	switch stays := os.Remove(path); {
+	case len(kept) == 0:
+	case stays != nil && !errors.Is(stays, fs.ErrNotExist):
+		return control.CreatedPermit{}, fmt.Errorf("cannot mark the request as answered: %w", stays)
+	case control.Is(err, control.Refused): // the unfinished run's permit may have ended since
+		terms.RequestKey = ""
+		return a.requestPermit(terms)
+	}
+	return created, err
 }
 
 func (a *app) permitPort(address string) (trust.Coordinator, error) {
@@ -209,9 +248,7 @@ func (a *app) permitWithdraw() *cobra.Command {
 		Short:   "End a permit",
 		Long: `End a permit. A label names one of this signer's permits, and the start of a key
 names any signer's. The command succeeds once the log holds the withdrawal. If that
-cannot be sealed it exits with 5, and the signer keeps trying. If this signer has had a
-permit with the same label withdrawn before, --yes takes only the key, so that a late
-repeat spares the new permit.`,
+cannot be sealed it exits with 5, and the signer keeps trying.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			p, logged, err := a.findPermit(args[0])
@@ -252,11 +289,11 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 	switch {
 	case err != nil:
 		return p, false, err
-	case len(found) == 1 && (!a.yes || !labelled(found[0]) || found[0].Withdrawn):
+	case len(found) == 1:
 		return found[0], false, nil
 	case len(found) > 1:
 		return p, false, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
-	case len(found) == 0 && behind != nil:
+	case behind != nil:
 		return p, false, fmt.Errorf("this signer knows no such permit, but %w", behind)
 	}
 	withdrawn, err := call(a, a.signer(), control.PermitsWithdrawnRoute, control.None{})
@@ -264,13 +301,7 @@ func (a *app) findPermit(name string) (p control.Permit, logged bool, _ error) {
 		return p, false, err
 	}
 	withdrawn = slices.DeleteFunc(withdrawn, other)
-	switch {
-	case len(found) == 1 && len(withdrawn) == 0:
-		return found[0], false, nil
-	case len(found) == 1:
-		return p, false, control.Errorf(control.Refused, "this may be a repeat, since an earlier permit with that label was withdrawn; nothing was changed").
-			WithHint("to end the present one, run `meshlock permit withdraw --yes %s`", short(found[0].Key))
-	case len(withdrawn) == 0 || elsewhere:
+	if len(withdrawn) == 0 || elsewhere {
 		return p, false, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
 			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
 	}

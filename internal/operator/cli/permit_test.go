@@ -33,7 +33,7 @@ func TestAPermitsLabelEndsOnlyWhatWasMeantAndNamesTheRest(t *testing.T) {
 		says      string
 	}{
 		{"imaging", nil, 0, "bob has a permit with that label too"},
-		{"imaging", []control.Permit{first}, 3, short(second.Key)},
+		{"imaging", []control.Permit{first}, 0, "Withdrawn"},
 		{short(second.Key), []control.Permit{first}, 0, "Withdrawn"},
 	} {
 		var asked *atomic.Pointer[control.Withdrawal]

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,25 +45,29 @@ func (a *app) withdrawNamed(names []string, tokenFile string) error {
 	client := a.signer()
 	plan, err := a.planWithdrawal(client, names, tokenFile)
 	if err != nil {
+		if plan.mistyped > 0 {
+			a.finishWithdrawal(client, nil, names[plan.mistyped-1:plan.mistyped])
+		}
 		return err
 	}
 	count := terminal.Count(plan.listed, "token")
 	if plan.unmatched > 0 || slices.Contains(plan.Labels, trust.LabelLost) {
 		count += " and any from 0.8.0 or older that no signer lists"
 	}
-	if len(plan.unknown) > 0 {
-		count += ", and those that this signer has yet to hear of"
-	}
 	if err := a.confirm("Withdraw %s?", count); err != nil {
 		return err
 	}
 	if len(plan.unknown) > 0 {
-		return a.withdrawLater(client, plan.Withdrawal, plan.unknown, plan.behind)
+		return a.withdrawKnown(client, plan.Withdrawal, plan.unknown, plan.behind)
 	}
 	receipt, err := a.withdraw(client, plan.Withdrawal)
 	if err != nil {
 		return err
-	} else if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
+	}
+	if plan.behind == nil {
+		a.finishWithdrawal(client, nil, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(plan.Labels, name) }))
+	}
+	if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
 		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet; that has also ended any token labelled %s",
 			noSuchToken(plan.unmatched), receipt.Height, trust.LabelLost)
 	} else if err := a.refusePermits(client, names, plan.unlisted); err != nil {
@@ -104,6 +106,8 @@ type withdrawalPlan struct {
 	listed int
 	// unmatched is the number of an argument that can only be the label of unlogged tokens, or 0.
 	unmatched int
+	// mistyped is the number of an argument that names no token at a confirmed head, or 0.
+	mistyped int
 	// unlisted are the indexes of the arguments that are whole IDs, of no token that the signer lists.
 	unlisted []int
 	// unknown are the arguments that name no token at a head which no quorum has confirmed, and behind says why none has.
@@ -141,8 +145,11 @@ func (a *app) planWithdrawal(client *control.Client, names []string, tokenFile s
 		case plan.behind != nil:
 			return plan, fmt.Errorf("nothing was withdrawn: argument %d names no token that this signer knows, but %w", i+1, plan.behind)
 		default:
-			if may, err := a.mayLabelUnlogged(client, name); err != nil || !may {
-				return plan, cmp.Or(err, noSuchToken(i+1))
+			if may, err := a.mayLabelUnlogged(client, name); err != nil {
+				return plan, err
+			} else if !may {
+				plan.mistyped = i + 1
+				return plan, noSuchToken(i + 1)
 			}
 			plan.Labels, plan.unmatched = append(plan.Labels, name), i+1
 		}
@@ -185,38 +192,46 @@ func wholeID(text string) (id trust.PublicKey) {
 func (a *app) withdraw(client *control.Client, w control.Withdrawal) (receipt control.Receipt, err error) {
 	if len(w.Depots)+len(w.Labels) > 0 {
 		if w.Through, err = a.service(client).ConfirmedHeight(a.ctx, a.timeout); err != nil {
-			return receipt, a.withdrawLater(client, w, nil, err)
+			return receipt, a.withdrawKnown(client, w, nil, err)
 		}
 	}
 	receipt, err = call(a, client, control.WithdrawRoute, w)
 	if control.Is(err, control.Unavailable) && control.AsError(err).Hint == "" {
 		err = control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
+	} else if err == nil {
+		a.finishWithdrawal(client, w.Depots, w.Labels)
 	}
 	return receipt, err
 }
 
-// withdrawLater leaves a withdrawal with a signer that has no quorum, and returns the command's failure.
-// The signer refuses the tokens that it knows of at once, and ends the others when it is back.
-func (a *app) withdrawLater(client *control.Client, w control.Withdrawal, unknown []string, cause error) error {
+// finishWithdrawal ends any alarm that an earlier run without a quorum has left. If that fails, the alarm only stays up.
+func (a *app) finishWithdrawal(client *control.Client, depots, names []string) {
+	if len(depots)+len(names) > 0 {
+		_, _ = call(a, client, control.FinishedRoute, control.WithdrawalSubjects{Depots: depots, Names: names})
+	}
+}
+
+// withdrawKnown has a signer that lacks a quorum end the tokens up to its own height, and raise an alarm for the rest.
+// It returns the command's failure.
+func (a *app) withdrawKnown(client *control.Client, w control.Withdrawal, unknown []string, cause error) error {
 	ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout/4, service.Briefly))
 	defer cancel()
 	outcome := "nothing was withdrawn"
 	if status, err := client.RunningStatus(ctx); err == nil {
-		pursuit, pursued := control.Pursuit{Depots: w.Depots, Names: slices.Concat(w.Labels, unknown), Asked: time.Now()}, make(chan error, 1)
-		go func() { // it waits for the disk, and the refusal must not
-			_, err := control.PursueRoute.Call(ctx, client, pursuit)
-			pursued <- err
-		}()
 		w.Through = status.Height
-		started := startWithdrawal(ctx, client, w)
-		if started {
+		subjects, raised := control.WithdrawalSubjects{Depots: w.Depots, Names: slices.Concat(w.Labels, unknown), Through: w.Through}, make(chan error, 1)
+		go func() { // it waits for the disk, and the withdrawal must not
+			_, err := control.UnfinishedRoute.Call(ctx, client, subjects)
+			raised <- err
+		}()
+		if startWithdrawal(ctx, client, w) {
 			outcome = fmt.Sprintf("this signer was asked to end those that it knows of, and %s that was issued after height %d", outcome, w.Through)
 		}
-		if <-pursued == nil {
-			outcome = "this signer keeps trying, for the tokens that were issued until now"
+		if <-raised == nil {
+			outcome += "; its alarm stays up until then"
 		}
 	}
-	return fmt.Errorf("the tokens may still work: %w; %s: repeat the command on a signer that has a quorum", cause, outcome)
+	return fmt.Errorf("the tokens may still work: %w; repeat the command on a signer that has a quorum: %s", cause, outcome)
 }
 
 // startWithdrawal reports whether the signer may have taken a withdrawal on.

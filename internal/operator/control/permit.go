@@ -11,8 +11,8 @@ import (
 // A signer's routes for permits. WithdrawRoute ends one, by its key.
 var (
 	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
-	// PermitCreateRoute makes a permit and its secret, or gives those that the same request has made before.
-	PermitCreateRoute = Route[NewPermit, CreatedPermit]{Path: "/v1/permits/create"}
+	// PermitCreateRoute makes a permit and its secret, or gives those that the same request key has made before.
+	PermitCreateRoute = Route[NewPermit, CreatedPermit]{Path: "/v1/permits/request"}
 	// PermitsWithdrawnRoute lists those whose withdrawal is in the log, oldest first.
 	PermitsWithdrawnRoute = Route[None, []Permit]{Path: "/v1/permits/withdrawn"}
 	// PermitCheckRoute finds a live permit of the signer's own, with no quorum asked.
@@ -119,4 +119,6 @@ type Permit struct {
 type NewPermit struct {
 	Permit
 	Lifetime time.Duration `json:"lifetime_ns"`
+	// RequestKey tells a repeat from a new request.
+	RequestKey string `json:"request_key,omitempty"`
 }

@@ -17,8 +17,9 @@ var (
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	// FirstClosureRoute finds the first closure of a depot's tokens.
 	FirstClosureRoute = Route[string, Closing]{Path: "/v1/tokens/first-closure"}
-	// PursueRoute returns once the request is on the signer's disk.
-	PursueRoute = Route[Pursuit, None]{Path: "/v1/tokens/pursue"}
+	// UnfinishedRoute raises the alarm for a withdrawal that had no quorum, and returns once that is on disk. FinishedRoute ends the alarm.
+	UnfinishedRoute = Route[WithdrawalSubjects, None]{Path: "/v1/tokens/unfinished"}
+	FinishedRoute   = Route[WithdrawalSubjects, None]{Path: "/v1/tokens/finished"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
 	ReadmittingRoute = Route[[]string, SomeTokens]{Path: "/v1/tokens/readmitting"}
 	WithdrawRoute    = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}

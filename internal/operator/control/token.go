@@ -85,12 +85,13 @@ type Closing struct {
 	Lost bool `json:"lost,omitempty"`
 }
 
-// A Pursuit has a signer that lacks a quorum withdraw tokens once it is back, if they were issued before a time.
-type Pursuit struct {
+// WithdrawalSubjects are what a command to withdraw tokens has named.
+type WithdrawalSubjects struct {
 	Depots []string `json:"depots,omitempty"`
 	// Names are labels, or the starts of IDs.
-	Names []string  `json:"names,omitempty"`
-	Asked time.Time `json:"asked"`
+	Names []string `json:"names,omitempty"`
+	// Through is the height up to which an unfinished withdrawal covers their tokens.
+	Through uint64 `json:"through,omitempty"`
 }
 
 // Closed names the depots whose tokens were withdrawn.

@@ -113,6 +113,8 @@ var classes = []struct {
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{admit.ErrNoPermit, control.NotFound, "`meshlock permit list` shows them"},
+	{admit.ErrLabelTaken, control.Refused, "for a new secret, first run `meshlock permit withdraw`"},
+	{admit.ErrRequestSpent, control.Refused, "a new permit needs a new request key"},
 	{admit.ErrNotPermitted, control.Forbidden, ""},
 	{admit.ErrOnlyIssuerKnows, control.Unavailable, ""},
 	{admit.ErrOtherTerms, control.Refused, "use a new idempotency key for each new token"},

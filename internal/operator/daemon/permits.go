@@ -114,7 +114,7 @@ func (d *permitDesk) create(ctx context.Context, wanted control.NewPermit) (cont
 		return control.CreatedPermit{}, err
 	}
 	return await(ctx, d.signer, func(k signerRole, done func(control.CreatedPermit, error)) {
-		k.role.CreatePermit(spec, wanted.Lifetime, func(p admit.Created, receipt ledger.Receipt, err error) {
+		k.role.CreatePermit(admit.PermitRequest{PermitSpec: spec, Lifetime: wanted.Lifetime, RequestKey: wanted.RequestKey}, func(p admit.Created, receipt ledger.Receipt, err error) {
 			if err != nil {
 				done(control.CreatedPermit{}, err)
 				return

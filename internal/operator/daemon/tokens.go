@@ -35,8 +35,12 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 		height, lost := k.role.Book().FirstClosure(depot)
 		return control.Closing{Height: height, Lost: lost}, nil
 	})
-	handleStored(server, s, control.PursueRoute, func(k signerRole, p control.Pursuit) (control.None, error) {
-		return control.None{}, k.role.Book().Pursue(admit.Pursuit(p))
+	handleStored(server, s, control.UnfinishedRoute, func(k signerRole, w control.WithdrawalSubjects) (control.None, error) {
+		return control.None{}, k.role.Book().Unfinished(admit.Subjects(w.Depots, w.Names), w.Through)
+	})
+	handle(server, s, control.FinishedRoute, func(k signerRole, w control.WithdrawalSubjects) (control.None, error) {
+		k.role.Book().Finished(admit.Subjects(w.Depots, w.Names))
+		return control.None{}, nil
 	})
 	handle(server, s, control.ReadmittingRoute, readmitting)
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {

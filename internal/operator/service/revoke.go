@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/terminal"
+	"meshlock/internal/role/signer"
 )
 
 // slowSeal is how long a revocation may take before the operator is told what happens meanwhile.
@@ -175,7 +177,11 @@ func (r *revocation) revokeAlone(ctx context.Context) error {
 	s, targets := r.service, control.Targets(r.Machines)
 	var noted sync.Once
 	slow := time.AfterFunc(slowSeal, func() { noted.Do(func() { s.noteUnsealed(ctx) }) })
-	receipt, err := s.revokeFor(ctx, control.Motivated{Machines: targets, Motive: r.order.Motive})
+	request := control.Motivated{Machines: targets, Motive: r.order.Motive}
+	receipt, err := s.revokeFor(ctx, request)
+	if err != nil && strings.HasPrefix(err.Error(), signer.ErrSignAgain.Error()) {
+		receipt, err = s.revokeFor(ctx, request)
+	}
 	slow.Stop()
 	noted.Do(func() {}) // waits for a note that is under way
 	r.take(receipt, targets)

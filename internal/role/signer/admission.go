@@ -13,7 +13,6 @@ import (
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
 )
@@ -137,20 +136,3 @@ func (a admitter) ConfirmHead(patience time.Duration, done func(error)) {
 	a.s.ConfirmHead(patience, done)
 }
 func (a admitter) AwaitTime(patience time.Duration, done func(error)) { a.s.AwaitTime(patience, done) }
-
-func (a admitter) IssuingTime(lifetime time.Duration) (time.Time, error) {
-	return a.s.IssuingTime(lifetime)
-}
-
-func (a admitter) NetworkTime() time.Time {
-	if now, known := a.s.base.networkTime(); known {
-		return now
-	}
-	return a.s.env.Now()
-}
-
-func (a admitter) MomentAt(reading time.Time) stampbook.Moment { return a.s.momentAt(reading) }
-
-func (a admitter) HeightAt(moment stampbook.Moment, known uint64, done func(uint64)) {
-	a.s.heightAt(moment, known, done)
-}

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/role/signer/rows"
 )
 
 // An approvalDate says when this signer approved a revocation. A branch that parted
@@ -30,7 +31,7 @@ func (d *approvalDate) Code(c *codec.Coder) {
 }
 
 func (dk *proposalStore) loadDate(h *held) {
-	if row, err := dk.disk.Get(rowKey(datePrefix, h.digest)); err != nil || codec.Decode(row, &h.date) != nil {
+	if row, err := dk.disk.Get(rows.Key(datePrefix, h.digest)); err != nil || codec.Decode(row, &h.date) != nil {
 		h.date = approvalDate{}
 	}
 }
@@ -38,7 +39,7 @@ func (dk *proposalStore) loadDate(h *held) {
 func (dk *proposalStore) keepDate(h *held, date approvalDate) {
 	if h.Kind == proposal.KindRevoke && h.date != date {
 		var batch kv.Batch
-		batch.Set(rowKey(datePrefix, h.digest), codec.Encode(&date))
+		batch.Set(rows.Key(datePrefix, h.digest), codec.Encode(&date))
 		dk.disk.Put(&batch)
 		h.date = date
 	}

@@ -15,8 +15,6 @@ type clocks struct {
 	nonce   trust.Hash
 	signers map[trust.SignerID]toldClock
 	call    clockCall
-	// own is the signer's own wall clock, as it ran when the last call ended.
-	own time.Time
 	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
 	// busyUntil is the uptime until which a block counts as following closely on the last.
@@ -67,11 +65,6 @@ func (b *base) noteClock(sender trust.SignerID, m *wire.ToldTime) {
 func (b *base) startOf(unixMilli uint64) time.Time {
 	return time.UnixMilli(int64(unixMilli)).Add(-b.env.Uptime())
 }
-
-// sleptSinceCall is what the wall clock has gained on the uptime since the others last told the time.
-func (b *base) sleptSinceCall() time.Duration { return b.ownStart().Sub(b.clocks.own) }
-
-func (b *base) ownStart() time.Time { return b.env.Now().Round(0).Add(-b.env.Uptime()) }
 
 // A reading is one signer's clock.
 type reading struct {
@@ -163,20 +156,13 @@ func (b *base) networkTime() (now time.Time, known bool) {
 	return now, known
 }
 
-// tokenTime is the clock by which tokens expire: the signer's own, unless
-// the network's has reached a later time. So a slow one revives no token.
-func (b *base) tokenTime() time.Time {
-	reached, _ := b.networkTime()
-	return slices.MaxFunc([]time.Time{b.env.Now(), reached}, time.Time.Compare)
-}
-
-// JudgingTime is the time by which a token or a permit may be taken to be still valid. One clock alone does not give it.
-// For a request, AwaitTime comes first.
+// JudgingTime is the time by which tokens and permits are dated and expire: that of most signers' clocks.
+// With an error it is only the signer's own. For a request, AwaitTime comes first.
 func (b *base) JudgingTime() (time.Time, error) {
-	if !b.knowsTime() {
-		return b.tokenTime(), ErrBehind
+	if now, known := b.networkTime(); known {
+		return now, nil
 	}
-	return b.tokenTime(), nil
+	return b.env.Now(), ErrBehind
 }
 
 // skew is how far the signer's clock is ahead of the network's. It is only for reports.

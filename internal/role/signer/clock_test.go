@@ -81,6 +81,16 @@ func TestOneFastClockEndsNoOtherSignersToken(t *testing.T) {
 	c.joinNew(token, "north").must()
 }
 
+func TestOneFastClockDoesNotEndItsOwnSignersToken(t *testing.T) {
+	c := newCluster(t, 4)
+	token := c.depotToken(0, "york")
+	c.joinNew(token, "york").must()
+	c.signers[0].node.Skew = 2 * time.Hour
+	c.joinNew(token, "york").must()
+	c.world.Run(time.Minute)
+	c.joinNew(token, "york").must()
+}
+
 func TestClocksThatHoldUpBeaconsAreNamedAndPassForNoOutage(t *testing.T) {
 	const wrong = 5 * time.Minute
 	for _, skews := range [][]time.Duration{{0, 0, wrong}, {0, 0, -wrong}, {0, 0, wrong, wrong}, {0, 0, wrong, -wrong}} {
@@ -221,14 +231,7 @@ func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
 		c.signers[1].node.Skew = lead
 		c.world.Run(30 * time.Second)
 		for _, lifetime := range []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour} {
-			issued := c.issue(1, TokenSpec{Uses: 1, Lifetime: lifetime})
-			err := issued.wait()
-			tokens := issued.value
-			if (err != nil) != (2*lead > lifetime) {
-				t.Fatalf("%v ahead, for %v: %v", lead, lifetime, err)
-			} else if err != nil {
-				continue
-			}
+			tokens := c.issue(1, TokenSpec{Uses: 1, Lifetime: lifetime}).must()
 			if lasts := expiry(&tokens[0].Grant).Sub(c.signers[0].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("%v ahead, a token for %v lasts %v", lead, lifetime, lasts)
 			}

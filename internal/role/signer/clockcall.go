@@ -126,7 +126,7 @@ func (b *base) concludeClockCall() {
 		return // only the leader's clock can settle it
 	}
 	served := c.asked
-	c.open, c.asked, b.clocks.own = false, nil, b.ownStart()
+	c.open, c.asked = false, nil
 	b.planClockCall()
 	for _, w := range served {
 		w.done(nil)

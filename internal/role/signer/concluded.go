@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/role/signer/rows"
 )
 
 // The log does not name proposals. So a signer keeps the latest that were settled, and a command can be repeated with their IDs.
@@ -33,7 +34,7 @@ func (dk *proposalStore) keepConcluded(h *held) {
 }
 
 func (dk *proposalStore) loadConcluded() (err error) {
-	dk.concluded, err = loadRows[held](dk.disk, concludedPrefix)
+	dk.concluded, err = rows.Load[held](dk.disk, concludedPrefix)
 	for i := 0; i < len(dk.concluded) && err == nil; i++ {
 		dk.concluded[i].rebase(dk.state())
 	}

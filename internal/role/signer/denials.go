@@ -31,10 +31,8 @@ func (s *Signer) Inherit(last *Signer) {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
 	s.feed.RestoreDenials(last.Denials().All())
-	for _, r := range last.revocations {
-		if s.findRevocation(r.targets) == nil {
-			s.saveRevocation(s.resumeRevocation(r.storedRevocation))
-		}
+	for _, l := range last.sortedLapses() {
+		s.watchDenied(l.machine)
 	}
 }
 
@@ -43,7 +41,7 @@ func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
-		s.noteRelease(d.Release(), 0)
+		s.noteRelease(d.Release())
 		s.sealOwnSoon()
 		s.env.Post(s.settleRevocations)
 		s.env.Post(s.settleProposals)

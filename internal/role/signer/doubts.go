@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/role/signer/rows"
 )
 
 // The log cannot take a vouch back, and a lost branch's head does not hold its vouches. Only a revocation or a new
@@ -31,9 +32,9 @@ func (d *doubt) Code(c *codec.Coder) {
 }
 
 func (dk *proposalStore) loadDoubts() error {
-	rows, err := loadRows[doubt](dk.disk, doubtPrefix)
+	stored, err := rows.Load[doubt](dk.disk, doubtPrefix)
 	dk.doubts = map[trust.Target]doubt{}
-	for _, d := range rows {
+	for _, d := range stored {
 		dk.doubts[d.machine] = *d
 	}
 	return err
@@ -42,7 +43,7 @@ func (dk *proposalStore) loadDoubts() error {
 func (dk *proposalStore) keepDoubt(d doubt) {
 	if dk.doubts[d.machine] != d {
 		var batch kv.Batch
-		batch.Set(rowKey(doubtPrefix, d.machine.Identity), codec.Encode(&d))
+		batch.Set(rows.Key(doubtPrefix, d.machine.Identity), codec.Encode(&d))
 		dk.disk.Put(&batch)
 		dk.doubts[d.machine] = d
 	}
@@ -52,7 +53,7 @@ func (dk *proposalStore) keepDoubt(d doubt) {
 func (dk *proposalStore) letStay(machine trust.Target) {
 	if dk.doubts[machine].spared {
 		var batch kv.Batch
-		batch.Delete(rowKey(doubtPrefix, machine.Identity))
+		batch.Delete(rows.Key(doubtPrefix, machine.Identity))
 		dk.disk.Put(&batch)
 		delete(dk.doubts, machine)
 	}

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/rows"
 )
 
 // Approvers end the wait for machines by an order: a recovery, or where no block is known to be lost
@@ -140,11 +141,11 @@ func (s *Signer) nameOf(order *trust.Update) trust.Hash {
 
 func (s *Signer) loadWords() error {
 	s.words.given = map[trust.SignerID]trust.Hash{}
-	rows, err := loadRows[trust.Hash](s.disk, obeyedKey)
-	if len(rows) > 0 {
-		s.words.obeyedBefore = *rows[0]
+	stored, err := rows.Load[trust.Hash](s.disk, obeyedKey)
+	if len(stored) > 0 {
+		s.words.obeyedBefore = *stored[0]
 	}
-	owed, owedErr := loadRows[trust.Update](s.disk, owedKey)
+	owed, owedErr := rows.Load[trust.Update](s.disk, owedKey)
 	if len(owed) > 0 && owed[0].Recovers() {
 		s.words.recovery, s.words.recalled = owed[0], true
 	}

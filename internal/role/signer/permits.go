@@ -10,8 +10,8 @@ import (
 )
 
 // CreatePermit logs a permit whose secret follows from this signer's key.
-func (s *Signer) CreatePermit(spec admit.PermitSpec, lifetime time.Duration, done func(admit.Created, ledger.Receipt, error)) {
-	s.book.CreatePermit(spec, lifetime, admitter{s}.tokenSeed, done)
+func (s *Signer) CreatePermit(request admit.PermitRequest, done func(admit.Created, ledger.Receipt, error)) {
+	s.book.CreatePermit(request, admitter{s}.tokenSeed, done)
 }
 
 // checkPermit holds a request to revoke some machines to the scope, the depots and the daily count of one of the signer's permits.
@@ -46,7 +46,7 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 const permitDay = 24 * time.Hour
 
 func (s *Signer) networkTime() time.Time {
-	now, _ := s.IssuingTime(admit.MaxLifetime) // with an error it still gives the network's time
+	now, _ := s.JudgingTime()
 	return now
 }
 

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/rows"
 )
 
 const (
@@ -34,8 +35,6 @@ type proposalStore struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	discards  discards
-	// undated has the digests of the proposals that were approved in the last run, before the signer had caught up.
-	undated map[trust.Hash]bool
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
@@ -144,7 +143,7 @@ func (dk *proposalStore) dropPardons() error {
 
 func (s *Signer) loadProposals() (err error) {
 	s.arrivals, s.renewals.verified = map[trust.SignerID][]wire.Holding{}, map[trust.Revouch]bool{}
-	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
+	if s.proposals, err = rows.Load[held](s.disk, proposalPrefix); err != nil {
 		return err
 	}
 	slices.SortFunc(s.proposals, func(a, b *held) int { return cmp.Compare(a.order, b.order) })
@@ -157,7 +156,7 @@ func (s *Signer) loadProposals() (err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
 	s.discountHeld()
-	return errors.Join(s.loadDoubts(), s.resumeApprovalsBehind())
+	return s.loadDoubts()
 }
 
 func (dk *proposalStore) findHeld(digest trust.Hash) *held {
@@ -228,9 +227,6 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 		return Review{}, err
 	}
 	h.approvedBehind = !s.voter.Ready()
-	if h.approvedBehind && slices.Contains(s.proposals, h) {
-		s.keepApprovalBehind(h)
-	}
 	return s.review(h), nil
 }
 
@@ -357,7 +353,7 @@ func (dk *proposalStore) overCharged(fresh *held, withDiscarded bool) bool {
 
 func (dk *proposalStore) saveProposal(h *held) {
 	var batch kv.Batch
-	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
+	batch.Set(rows.Key(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
 	dk.disk.Put(&batch)
 	dk.nameGuests(dk.client.Links()...)
@@ -368,11 +364,8 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(other *held) bool { return other == h })
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
-	batch.Delete(rowKey(proposalPrefix, h.digest))
-	batch.Delete(rowKey(datePrefix, h.digest))
-	if h.approvedBehind {
-		batch.Delete(rowKey(behindPrefix, h.digest))
-	}
+	batch.Delete(rows.Key(proposalPrefix, h.digest))
+	batch.Delete(rows.Key(datePrefix, h.digest))
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}

@@ -5,13 +5,14 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/role/signer/rows"
 )
 
 // The log holds a revocation's approvals in no telling order. So the proposer is known
 // only to the signers that saw the proposal while it had that one approval.
 
 func proposerRow(targets []trust.Target) []byte {
-	return rowKey(proposerPrefix, trust.HashOf("proposed revocation", codec.Func(func(c *codec.Coder) { codec.List(c, &targets, trust.MaxItems) })))
+	return rows.Key(proposerPrefix, trust.HashOf("proposed revocation", codec.Func(func(c *codec.Coder) { codec.List(c, &targets, trust.MaxItems) })))
 }
 
 func (h *held) proposerRows() (rows [][]byte) {

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/rows"
 	"meshlock/internal/sim"
 )
 
@@ -236,7 +237,7 @@ func TestASignersEarlierApprovalOfAChangeDoesNotEndItsNotice(t *testing.T) {
 	c.enrol(2, 1)
 	open := c.propose(1, Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}).must()
 	c.world.Run(time.Second)
-	old, row := storeOf050(c, 1), rowKey(proposalPrefix, digestOf(open))
+	old, row := storeOf050(c, 1), rows.Key(proposalPrefix, digestOf(open))
 	var batch kv.Batch
 	batch.Set(row, trusttest.Must(c.signers[1].db.Get(row)))
 	c.check(old.Write(&batch))

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -93,10 +92,11 @@ func TestRemovingAReplicaAgainIsNothingToDo(t *testing.T) {
 
 func TestARepeatGetsThePermitWhoseAnswerWasLost(t *testing.T) {
 	c := newCluster(t, 4)
+	request := "first"
 	create := func(perDay uint32) *result[admit.Created] {
 		r := expect[admit.Created](c)
 		spec := admit.PermitSpec{Label: "imaging", PerDay: perDay, TokenLifetime: time.Hour}
-		c.signers[0].CreatePermit(spec, 72*time.Hour, func(p admit.Created, _ ledger.Receipt, err error) { r.done(p, err) })
+		c.signers[0].CreatePermit(admit.PermitRequest{PermitSpec: spec, Lifetime: 72 * time.Hour, RequestKey: request}, func(p admit.Created, _ ledger.Receipt, err error) { r.done(p, err) })
 		return r
 	}
 	var repeat *result[admit.Created]
@@ -112,6 +112,8 @@ func TestARepeatGetsThePermitWhoseAnswerWasLost(t *testing.T) {
 	}
 	for range 2 { // the second is withdrawn in the second in which it was made
 		c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{key}}).must()
+		c.want(create(5).wait(), admit.ErrRequestSpent)
+		request += " again"
 		next := create(5).must()
 		if next.Repeated || next.Key == key {
 			t.Fatal("a withdrawn secret came back")
@@ -179,15 +181,12 @@ func TestAPermitIsNotChargedForRevocationsFromBeforeItsSignersStore(t *testing.T
 
 func TestARenewalOfAPermitIsNotTakenForARepeat(t *testing.T) {
 	c := newCluster(t, 4)
-	create := func() error {
+	create := func(request string) error {
 		r := expect[admit.Created](c)
 		spec := admit.PermitSpec{Label: "imaging", PerDay: 5, TokenLifetime: time.Hour}
-		c.signers[0].CreatePermit(spec, 72*time.Hour, func(p admit.Created, _ ledger.Receipt, err error) { r.done(p, err) })
+		c.signers[0].CreatePermit(admit.PermitRequest{PermitSpec: spec, Lifetime: 72 * time.Hour, RequestKey: request}, func(p admit.Created, _ ledger.Receipt, err error) { r.done(p, err) })
 		return r.wait()
 	}
-	c.check(create())
-	c.skipDays(2)
-	if err := create(); err == nil || !strings.Contains(err.Error(), "already a permit") {
-		t.Errorf("with a third of its life left, the same command gave %v", err)
-	}
+	c.check(create("first"))
+	c.want(create("second"), admit.ErrLabelTaken)
 }

@@ -3,8 +3,6 @@ package signer
 import (
 	"testing"
 	"time"
-
-	"meshlock/internal/core/trust"
 )
 
 func (c *cluster) wantLapsed(want bool) {
@@ -34,39 +32,6 @@ func TestAReturningSignerApprovesNoRevocationThatWasReleased(t *testing.T) {
 	c.world.Run(time.Minute)
 	c.check(c.gate(targets[0]))
 	c.wantLapsed(true)
-}
-
-func TestARevocationThatFollowedAReleaseGoesOn(t *testing.T) {
-	for name, meanwhile := range map[string]func(*cluster){
-		"after restarts": func(c *cluster) {
-			c.stopAndStart(3)
-			c.stopAndStart(3)
-		},
-		"if the release comes before its block": func(c *cluster) {
-			release := trust.Release{Signer: 3, Before: 1}
-			c.check(c.signers[3].feed.Deny(trust.NewReleaseDenial(release, c.net.Approve(release.Statement(c.net.ID)))))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withWrongClocks(t, func(t *testing.T, c *cluster) {
-				target := c.enrol(0, 1)[0]
-				c.rest()
-				c.world.Isolate(c.signers[3].node)
-				c.releaseAndRefill()
-				c.world.Run(time.Minute)
-				c.revoke(3, target)
-				meanwhile(c)
-				c.world.Run(time.Second)
-				c.world.Heal()
-				c.awaitGone(target)
-				c.rest()
-				c.stopAndStart(3)
-				if len(c.signers[3].revocations) > 0 {
-					t.Error("the command is still stored")
-				}
-			})
-		})
-	}
 }
 
 func TestNoRestartRenewsAReleasedRevocation(t *testing.T) {

@@ -14,8 +14,19 @@ import (
 // ErrReleased refuses a revocation whose denial no node would enforce.
 var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocations; revoke on another signer, or run `meshlock signer refill`", trust.ErrBudgetSpent)
 
-// ErrOverruled ends a command that a release has followed. It is no ErrBudgetSpent, on which the command would ask for approvals.
-var ErrOverruled = errors.New("approvers have released this signer's revocations since the command was given")
+// ErrOverruled ends a command whose denial a release has ended. It is no ErrBudgetSpent, on which the command would ask for approvals.
+var ErrOverruled = errors.New("approvers have released this signer's revocations, and with them this one")
+
+// ErrSignAgain ends the wait for a denial that was signed on an old head, and is void at the present one. A command that still runs repeats its request.
+var ErrSignAgain = fmt.Errorf("%w: its revocation was signed on a budget that had been spent", ErrBehind)
+
+// A revocation has the callers that wait for some denied machines to go. It is not stored, and signs nothing.
+type revocation struct {
+	targets []trust.Target
+	waiters []func(ledger.Receipt, error)
+	// released says that the signer has learnt of a release of its denials since the last request.
+	released bool
+}
 
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
@@ -31,11 +42,15 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 	if err := s.deny(targets); err != nil {
 		return err
 	}
-	r, err := s.revocationOf(targets)
-	if err != nil {
-		return err
+	at := slices.IndexFunc(s.revocations, func(r *revocation) bool { return slices.Equal(r.targets, targets) })
+	if at < 0 {
+		if at = len(s.revocations); at >= maxJobs {
+			return ErrBusy
+		}
+		s.revocations = append(s.revocations, &revocation{targets: slices.Clone(targets)})
 	}
-	r.mayBeReleased, r.waiters = false, retry.Add(r.waiters, done)
+	r := s.revocations[at]
+	r.released, r.waiters = false, retry.Add(r.waiters, done)
 	s.sealOwn()
 	s.settleRevocations()
 	return nil
@@ -59,6 +74,7 @@ func (s *Signer) deny(targets []trust.Target) error {
 			return fmt.Errorf("%w: %w", trust.ErrBudgetSpent, err)
 		}
 	}
+	s.watchDenied(fresh...)
 	return nil
 }
 
@@ -67,13 +83,10 @@ func (s *Signer) denialEpoch() uint32 { return s.feed.Furthest().Authority().Epo
 
 // settleRevocations answers each command whose machines have all gone, or can no longer go on this signer's budget.
 func (s *Signer) settleRevocations() {
+	s.reviewLapses()
 	for _, r := range slices.Clone(s.revocations) {
-		if r.lapsed > 0 {
-			s.expireLapsed(r)
-		} else if settled, receipt, err := s.resultOf(r); settled {
-			if r.lapsed == 0 {
-				s.forgetRevocation(r)
-			}
+		if settled, receipt, err := s.resultOf(r); settled {
+			s.revocations = slices.DeleteFunc(s.revocations, func(other *revocation) bool { return other == r })
 			waiters := r.waiters
 			r.waiters = nil
 			retry.Tell(waiters, receipt, err)
@@ -81,15 +94,9 @@ func (s *Signer) settleRevocations() {
 	}
 }
 
-// noteRelease keeps the commands that wait from denying again what a release has ended. An unsealed release has height 0.
-func (s *Signer) noteRelease(release *trust.Release, height uint64) {
+func (s *Signer) noteRelease(release *trust.Release) {
 	for _, r := range s.revocations {
-		if s.isOwn(release.Signer) {
-			r.mayBeReleased = true
-			if height > 0 {
-				r.release, r.releasedAt = *release, height
-			}
-		}
+		r.released = r.released || s.isOwn(release.Signer)
 	}
 }
 
@@ -97,7 +104,7 @@ func (s *Signer) noteReleasesIn(applied []trust.Applied) {
 	for i := range applied {
 		for j := range applied[i].Entries {
 			if release := applied[i].Entries[j].Update.Release; release != nil {
-				s.noteRelease(release, applied[i].Header.Height)
+				s.noteRelease(release)
 			}
 		}
 	}
@@ -119,47 +126,16 @@ func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, 
 	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
 	case slices.ContainsFunc(left, s.isRelay):
 		err = trust.ErrRelay
-	case ended && r.mayBeReleased:
-		err = s.afterRelease(id, r, left)
-	case ended: // by a spent budget. If the denial was signed on an old disk, that may have been refilled since.
-		err = s.deny(left)
+	case ended && r.released:
+		err = ErrOverruled
+	case ended && s.budget(id) > 0:
+		err = ErrSignAgain
+	case ended:
+		err = trust.ErrBudgetSpent
 	case s.state().Budget(id) == 0:
 		err = trust.ErrBudgetSpent
 	}
 	return err != nil, receipt, err
-}
-
-// afterRelease denies some machines again if their command came after the release that has ended their denials, and after
-// the change that ended the release. A signer that was not behind would have refused it until then.
-// It returns nil while the command goes on.
-func (s *Signer) afterRelease(id trust.SignerID, r *revocation, left []trust.Target) error {
-	if r.sealed == nil {
-		if !r.dating {
-			r.dating = true
-			s.heightAt(r.asked, r.known, func(sealed uint64) {
-				r.sealed = &sealed
-				if now, _ := s.base.networkTime(); r.undatable || s.stamps.ClocksWentBack(r.asked, r.known, now) {
-					r.sealed = &r.known
-				}
-				s.env.Post(s.settleRevocations)
-			})
-		}
-		return nil
-	}
-	proof, from := s.state().Proof(), s.Denials().From(id)
-	then := &proof[max(0, len(proof)-len(trust.Above(proof, *r.sealed))-1)].Summary
-	err, newer := ErrReleased, then.DenialsFrom(id) >= from || r.release.Before >= from && r.releasedAt <= *r.sealed
-	if !newer {
-		err = ErrOverruled
-	} else if then.Authority.Epoch >= from {
-		err = s.deny(left)
-	}
-	now, _ := s.base.networkTime()
-	if err != nil && (newer || s.budget(id) > 0 || r.asked.NearAPause(s.env, now)) { // the signer was away, so the approvers may not have seen its denials
-		r.lapsed = max(1, s.state().Header.Time)
-		s.saveRevocation(r)
-	}
-	return err
 }
 
 // planRevocation returns those of the targets that need a denial, which it checks against the budget.

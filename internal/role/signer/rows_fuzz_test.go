@@ -16,14 +16,13 @@ func FuzzRows(f *testing.F) {
 	change := proposal.Proposal{Kind: proposal.KindChange, Proof: net.State.Epochs, Change: &trust.Change{Authority: net.State.Authority().Next()}}
 	machine := trust.Target{Slot: 7, Admitted: 99}
 	samples := []codec.Value{
-		&approvalBehind{Proposal: change, known: 300},
 		&approvalDate{height: 300, behind: true},
 		&doubt{machine: machine, stolen: 2, spared: true},
 		&held{Proposal: change, order: 5, charged: 2, discarded: true},
-		&storedRevocation{targets: []trust.Target{machine}, known: 300, knewTime: true, lapsed: 1 << 40},
+		&lapse{machine: machine, ended: 1 << 40},
 	}
 	decode := func(kind int, row []byte) (codec.Value, error) {
-		v := []codec.Value{new(approvalBehind), new(approvalDate), new(doubt), new(held), new(storedRevocation)}[kind]
+		v := []codec.Value{new(approvalDate), new(doubt), new(held), new(lapse)}[kind]
 		return v, codec.Decode(bytes.Clone(row), v)
 	}
 	for kind, sample := range samples {

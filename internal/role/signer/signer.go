@@ -81,6 +81,7 @@ type Signer struct {
 	drains     []*drain
 	// revocations are the commands that wait for this signer's own denials to be sealed.
 	revocations []*revocation
+	lapses      map[trust.Target]*lapse
 	// replicasSay and standby have the last word on each link. That can only make the signer's report worse, or hold back new votes.
 	replicasSay map[node.Link]*wire.Health
 	standby     map[node.Link]*wire.Standby
@@ -116,7 +117,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadWords, s.loadRevocations, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadWords, s.loadLapses, s.startVoting, s.startHealth, s.startClocks, s.openNotes} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -153,7 +154,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	if s.Denials().Len() > 0 {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
 	}
-	s.book.Advanced()
+	s.book.Advanced(applied)
 	s.notes.Advanced(applied)
 	s.desk.FlushSoon()
 	s.checkDrains()

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -74,7 +75,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.voters()
-	status.Releases, status.Alarms = s.rollout.Releases(), append(s.doubtAlarms(), s.lapsedAlarms()...)
+	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubtAlarms(), s.lapsedAlarms(), s.book.Alarms())
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}

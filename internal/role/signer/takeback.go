@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/rows"
 )
 
 // A signer takes an approval back by logging a trust.Discard of each of its signatures. That is final, and approving again
@@ -34,11 +35,11 @@ func (known *discards) has(d trust.Discard) bool {
 }
 
 func (dk *proposalStore) loadDiscards() (err error) {
-	if dk.discards.own, err = loadRows[trust.Discard](dk.disk, ownDiscardPrefix); err != nil {
+	if dk.discards.own, err = rows.Load[trust.Discard](dk.disk, ownDiscardPrefix); err != nil {
 		return err
 	}
 	dk.discards.old, err = migrate.Discards(dk.disk)
-	if errors.Is(err, migrate.ErrBadDiscards) {
+	if errors.Is(err, migrate.ErrBadRow) {
 		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
 	return err
@@ -109,7 +110,7 @@ func (s *Signer) takeBack(discards []trust.Discard) {
 	for _, d := range discards {
 		if !s.discards.has(d) {
 			s.discards.own = append(s.discards.own, &d)
-			batch.Set(rowKey(ownDiscardPrefix, d.Approval), codec.Encode(&d))
+			batch.Set(rows.Key(ownDiscardPrefix, d.Approval), codec.Encode(&d))
 		}
 	}
 	s.disk.Put(&batch)
@@ -202,10 +203,7 @@ func (s *Signer) discardsCaughtUp() {
 	s.env.Post(s.datesCaughtUp) // the last blocks that it replayed are yet to be followed
 	s.discountHeld()
 	for _, h := range s.proposals {
-		if h.approvedBehind {
-			h.approvedBehind = false
-			s.forgetApprovalBehind(h.digest)
-		}
+		h.approvedBehind = false
 	}
 	s.logDiscards()
 }
@@ -282,7 +280,6 @@ func (s *Signer) CommitDiscard(p *proposal.Proposal, plan []trust.Discard) error
 	}
 	s.adoptOldDiscard(merged)
 	s.takeBack(plan)
-	s.forgetApprovalBehind(merged.digest)
 	if h == nil {
 		return nil
 	}

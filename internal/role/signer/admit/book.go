@@ -26,7 +26,7 @@ const (
 type Book struct {
 	cfg       Config
 	endings   endings
-	pursuits  []*pursuit
+	reminders reminders
 	permits   permitIndex
 	migration migration
 	// caughtUp is set once the signer has first caught up, and stays set while it is behind again.
@@ -38,20 +38,21 @@ type Book struct {
 // Open resumes the withdrawals that the signer had yet to seal. Old is what an earlier release kept outside the log.
 func Open(cfg Config, old *migrate.Issued) (*Book, error) {
 	b := &Book{cfg: cfg, migration: migration{old: old}}
-	return b, errors.Join(b.loadEndings(), b.loadPursuits())
+	return b, errors.Join(b.loadEndings(), b.loadUnfinished())
 }
 
 // CaughtUp starts the work that must not be done from an old head.
 func (b *Book) CaughtUp() {
 	b.caughtUp, b.confirmed = true, false
 	b.resumeEndings()
-	b.resumePursuits()
+	b.findRepeats()
 	b.resumeOldWithdrawals()
-	b.Advanced()
+	b.Advanced(nil)
 }
 
 // Advanced follows each new head, which may be the one that switches to records.
-func (b *Book) Advanced() {
+func (b *Book) Advanced(applied []trust.Applied) {
+	b.followRepeats(applied)
 	if b.endings.turnedAway {
 		b.resumeEndings()
 	}
@@ -133,8 +134,8 @@ func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, d
 	id, _ := b.cfg.Signer.ID()
 	batch, tokens := &trust.TokenBatch{Permit: permit}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
-		now, tooFast := b.cfg.Signer.IssuingTime(spec.Lifetime)
-		if err := cmp.Or(spec.check(), b.cfg.checkDepot(spec.Depot), tooFast); err != nil {
+		now := b.cfg.now()
+		if err := cmp.Or(spec.check(), b.cfg.checkDepot(spec.Depot)); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}

@@ -117,7 +117,7 @@ func (d *Desk) readInbox() {
 	}
 }
 
-// join checks a token and the machine's proof of its keys. Only the issuer admits on a token, because only its clock counts.
+// join checks a token and the machine's proof of its keys. Only the issuer admits on a token.
 func (d *Desk) join(request *trust.JoinRequest, done func(Admitted, error)) {
 	id, err := d.cfg.Signer.ID()
 	if err == nil && id != request.Grant.Issuer {

@@ -21,7 +21,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/stampbook"
 )
 
 // Config is what a Book and its Desk share with the signer.
@@ -80,16 +79,13 @@ type Standing interface {
 type Clock interface {
 	// AwaitTime calls done once the other methods rest on what a quorum has said since the call.
 	AwaitTime(patience time.Duration, done func(error))
-	// JudgingTime is the time by which things expire. With an error it is only this signer's guess.
+	// JudgingTime is the time by which things are dated and expire. With an error it is only this signer's guess.
 	JudgingTime() (time.Time, error)
-	// NetworkTime is JudgingTime without this signer's own clock, which binds no other issuer.
-	NetworkTime() time.Time
-	// MomentAt returns the moment at which the host's clock had a reading, in this run.
-	MomentAt(reading time.Time) stampbook.Moment
-	// HeightAt waits for a quorum, and then gives a height that was sealed by a moment. Known is the signer's own height then.
-	HeightAt(moment stampbook.Moment, known uint64, done func(sealed uint64))
-	// IssuingTime is the time from which a new token or permit lasts.
-	IssuingTime(lifetime time.Duration) (time.Time, error)
+}
+
+func (c *Config) now() time.Time {
+	now, _ := c.Signer.JudgingTime()
+	return now
 }
 
 func (c *Config) head() *trust.State { return c.Ledger.State() }

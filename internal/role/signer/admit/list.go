@@ -32,7 +32,7 @@ type TokenInfo struct {
 
 // Tokens lists every signer's tokens, the first to expire first. It leaves out those that expired over 30 days ago.
 func (b *Book) Tokens() []TokenInfo {
-	now := b.cfg.Signer.NetworkTime()
+	now := b.cfg.now()
 	return b.list(func(t *TokenInfo) bool { return now.Sub(t.Expires) <= listedFor })
 }
 
@@ -82,34 +82,21 @@ func (b *Book) list(wanted func(*TokenInfo) bool) (list []TokenInfo) {
 	return list
 }
 
-// issuersTime returns the time by which each signer's tokens expire.
-func (b *Book) issuersTime() func(issuer trust.SignerID) time.Time {
-	own, _ := b.cfg.Signer.JudgingTime()
-	others := b.cfg.Signer.NetworkTime()
-	id, err := b.cfg.Signer.ID()
-	return func(issuer trust.SignerID) time.Time {
-		if err == nil && issuer == id {
-			return own
-		}
-		return others
-	}
-}
-
 // all yields the recorded tokens, and then those that only this signer's earlier release knew.
 func (b *Book) all() iter.Seq[TokenInfo] {
-	now := b.issuersTime()
+	now := b.cfg.now()
 	return func(yield func(TokenInfo) bool) {
 		migrated := map[trust.PublicKey]bool{}
 		for token := range b.recorded() {
 			if token.Batch().Migrated {
 				migrated[token.Key] = true
 			}
-			if !yield(b.describeRecorded(token, now(token.Signer))) {
+			if !yield(b.describeRecorded(token, now)) {
 				return
 			}
 		}
 		for _, old := range b.migration.old.Tokens() {
-			if !migrated[old.Grant.Key] && !yield(b.describeOld(old, now(old.Grant.Issuer))) {
+			if !migrated[old.Grant.Key] && !yield(b.describeOld(old, now)) {
 				return
 			}
 		}
@@ -171,16 +158,16 @@ type Issued struct {
 // JudgeTokens says what became of some tokens of this network. It counts the uses from before a recovery too, as far
 // as the ledger has their blocks. The result reads those blocks, so it is for another goroutine to call.
 func (b *Book) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
-	now := b.issuersTime()
+	now := b.cfg.now()
 	recovered, log := b.cfg.head().Summary.Recovered(), b.cfg.Ledger.Ledger
 	list, earlier, from := make([]TokenInfo, len(tokens)), map[trust.PublicKey][]int{}, recovered
 	for i := range tokens {
 		t := &tokens[i]
-		if t.Height >= recovered && b.onlyIssuerKnows(&t.Grant, now(t.Issuer)) {
+		if t.Height >= recovered && b.onlyIssuerKnows(&t.Grant, now) {
 			err := fmt.Errorf("%w: repeat the command on %s, once that is upgraded", ErrOnlyIssuerKnows, b.cfg.head().Authority().Signers[t.Issuer].Name)
 			return func() ([]TokenInfo, error) { return nil, err }
 		}
-		list[i] = b.describe(t.Issuer, new(termsOf(&t.Grant, "")), t.Height < recovered || !b.standsOnRecord(&t.Grant), now(t.Issuer))
+		list[i] = b.describe(t.Issuer, new(termsOf(&t.Grant, "")), t.Height < recovered || !b.standsOnRecord(&t.Grant), now)
 		list[i].Issued = t.Height
 		if t.Height < recovered {
 			from, earlier[t.Key] = min(from, t.Height), append(earlier[t.Key], i)

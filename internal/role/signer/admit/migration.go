@@ -86,7 +86,7 @@ func asMigrated(terms *trust.TokenTerms) trust.RecordedToken {
 // migrateShown logs a token for which checkGrant gave errMigrating, and then judges it again. It comes after the
 // signer's own list, because the log refuses a whole batch that repeats one key.
 func (b *Book) migrateShown(grant *trust.Grant, done func(error)) {
-	b.Advanced()
+	b.Advanced(nil)
 	if b.migration.state != migrationDone || b.cfg.Signer.MayIssue() != nil {
 		done(errMigrating)
 		return
@@ -216,7 +216,7 @@ func (b *Book) unrecordedPermits() (permits []PermitInfo) {
 // oldSpendings logs what the earlier release's permits have spent today, so that no restore forgets it. The log counts
 // only tokens, so each sum takes the form of a token that has long expired, and that nobody holds.
 func (b *Book) oldSpendings() (updates []trust.Update) {
-	now, _ := b.cfg.Signer.IssuingTime(MaxLifetime) // with an error it still gives the network's time
+	now := b.cfg.now()
 	for _, p := range b.Permits() {
 		old := b.oldSpending(p.Key).On(now)
 		if old.Spent > 0 && !p.Withdrawn && b.cfg.registry().Find(spendingKey(p.Key)) == nil {

@@ -21,14 +21,34 @@ type Created struct {
 	Repeated bool
 }
 
-// CreatePermit is IssuePermit for a spec that has no key. The secret follows from the permit's terms, by a function that only
-// this signer can compute. So a repeat gets the permit of a request whose answer was lost, and the signer stores no secret.
-func (b *Book) CreatePermit(spec PermitSpec, lifetime time.Duration, derive func([]byte) [32]byte, done func(Created, ledger.Receipt, error)) {
-	request := permitRequest{spec, lifetime, derive}
-	b.whenTimeIsKnown(func(err error) { done(Created{}, ledger.Receipt{}, err) }, func() {
-		b.tryPermit(request, func(created Created, receipt ledger.Receipt, err error) {
+// A PermitRequest asks for a permit, whose spec has no key yet.
+type PermitRequest struct {
+	PermitSpec
+	Lifetime time.Duration
+	// RequestKey names the request. Requests with the same key and terms get the same permit, and no others do.
+	RequestKey string
+}
+
+// ErrLabelTaken refuses a second permit with one label.
+var ErrLabelTaken = errors.New("there is already a permit")
+
+// ErrRequestSpent refuses a request key whose permit has ended.
+var ErrRequestSpent = errors.New("the permit that this request key made has ended")
+
+// CreatePermit is IssuePermit with a secret that follows from the request, by a function that only this signer can compute.
+// So a repeat gets the permit of a request whose answer was lost, and the signer stores no secret.
+func (b *Book) CreatePermit(r PermitRequest, derive func([]byte) [32]byte, done func(Created, ledger.Receipt, error)) {
+	fail := func(err error) { done(Created{}, ledger.Receipt{}, err) }
+	if r.RequestKey == "" {
+		fail(errors.New("the request has no key"))
+		return
+	}
+	r.Key = trust.PublicKey{} // no token's origin begins with that
+	origin := fmt.Appendf(codec.Encode((&PermitInfo{PermitSpec: r.PermitSpec}).record()), "%d %s", r.Lifetime, r.RequestKey)
+	b.whenTimeIsKnown(fail, func() {
+		b.tryPermit(r, trust.NewKey(derive(origin)), func(created Created, receipt ledger.Receipt, err error) {
 			if errors.Is(err, retry.ErrOvertaken) {
-				b.CreatePermit(spec, lifetime, derive, done)
+				b.CreatePermit(r, derive, done)
 				return
 			}
 			done(created, receipt, err)
@@ -36,68 +56,45 @@ func (b *Book) CreatePermit(spec PermitSpec, lifetime time.Duration, derive func
 	})
 }
 
-// A permitRequest is the arguments of CreatePermit.
-type permitRequest struct {
-	spec     PermitSpec
-	lifetime time.Duration
-	derive   func([]byte) [32]byte
-}
-
-func (r permitRequest) secret(expires time.Time) trust.PrivateKey {
-	terms := (&PermitInfo{PermitSpec: r.spec, Expires: expires}).record()
-	terms.Key = trust.PublicKey{} // no token's origin begins with that
-	return trust.NewKey(r.derive(fmt.Append(codec.Encode(terms), int64(r.lifetime))))
-}
-
 // tryPermit is one attempt of CreatePermit. It ends with retry.ErrOvertaken if the request must be judged again on a later head.
-func (b *Book) tryPermit(r permitRequest, done func(Created, ledger.Receipt, error)) {
-	overtaken := func(_ ledger.Receipt, err error) { done(Created{}, ledger.Receipt{}, cmp.Or(err, retry.ErrOvertaken)) }
+func (b *Book) tryPermit(r PermitRequest, secret trust.PrivateKey, done func(Created, ledger.Receipt, error)) {
+	r.Key = secret.Public()
 	for _, u := range b.cfg.Signer.Unsealed() {
-		if p, isPermit := u.Record.(*trust.Permit); isPermit && p.Key == r.secret(timeOf(p.Expires)).Public() {
-			b.cfg.Signer.Submit(*u, overtaken)
+		if p, isPermit := u.Record.(*trust.Permit); isPermit && p.Key == r.Key {
+			b.cfg.Signer.Submit(*u, func(_ ledger.Receipt, err error) { done(Created{}, ledger.Receipt{}, cmp.Or(err, retry.ErrOvertaken)) })
 			return
 		}
 	}
-	p, tooFast := b.dated(r.spec, r.lifetime)
-	earliest := p.Expires.Add(-min(r.lifetime/10, 24*time.Hour)) // a permit that ends before that is not what was asked for
-	for _, made := range b.Permits() {
-		if b.IsOwn(made.Issuer) && made.Label == r.spec.Label && !made.Withdrawn && !made.Expires.Before(earliest) && made.Key == r.secret(made.Expires).Public() {
-			b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
-				if _, ended := b.ownPermit(made.Key); err != nil || errors.Is(ended, ErrNoPermit) { // another signer may have withdrawn it
-					overtaken(ledger.Receipt{}, err)
-					return
-				}
-				done(Created{made, r.secret(made.Expires), true}, ledger.Receipt{Head: trust.Head{Height: made.Height}}, nil)
-			})
+	if b.cfg.registry().Find(r.Key) == nil {
+		b.logPermit(r.PermitSpec, r.Lifetime, func(p PermitInfo, receipt ledger.Receipt, err error) {
+			done(Created{PermitInfo: p, Secret: secret}, receipt, err)
+		})
+		return
+	}
+	b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) { // another signer may have withdrawn it
+		made, ended := b.Permit(r.Key)
+		if errors.Is(ended, ErrNoPermit) || errors.Is(ended, errExpired) {
+			ended = ErrRequestSpent
+		}
+		if err := cmp.Or(err, ended); err != nil {
+			done(Created{}, ledger.Receipt{}, err)
 			return
 		}
-	}
-	for b.cfg.registry().Find(r.secret(p.Expires).Public()) != nil { // it was made and withdrawn within this second
-		p.Expires = p.Expires.Add(time.Second)
-	}
-	secret := r.secret(p.Expires)
-	p.Key = secret.Public()
-	b.logPermit(p, r.lifetime, tooFast, func(p PermitInfo, receipt ledger.Receipt, err error) {
-		done(Created{PermitInfo: p, Secret: secret}, receipt, err)
+		done(Created{made, secret, true}, ledger.Receipt{Head: trust.Head{Height: made.Height}}, nil)
 	})
 }
 
 // IssuePermit logs a permit that this signer will serve.
 func (b *Book) IssuePermit(spec PermitSpec, lifetime time.Duration, done func(PermitInfo, ledger.Receipt, error)) {
 	b.whenTimeIsKnown(func(err error) { done(PermitInfo{}, ledger.Receipt{}, err) }, func() {
-		p, tooFast := b.dated(spec, lifetime)
-		b.logPermit(p, lifetime, tooFast, done)
+		b.logPermit(spec, lifetime, done)
 	})
 }
 
-func (b *Book) dated(spec PermitSpec, lifetime time.Duration) (_ PermitInfo, tooFast error) {
+func (b *Book) logPermit(spec PermitSpec, lifetime time.Duration, done func(PermitInfo, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
-	now, tooFast := b.cfg.Signer.IssuingTime(lifetime)
-	return PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(now.Add(lifetime)))}, tooFast
-}
-
-func (b *Book) logPermit(p PermitInfo, lifetime time.Duration, tooFast error, done func(PermitInfo, ledger.Receipt, error)) {
-	if err := cmp.Or(b.checkNewPermit(&p, lifetime), tooFast); err != nil {
+	p := PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(b.cfg.now().Add(lifetime)))}
+	if err := b.checkNewPermit(&p, lifetime); err != nil {
 		done(PermitInfo{}, ledger.Receipt{}, err)
 		return
 	}
@@ -131,7 +128,7 @@ func (b *Book) checkNewPermit(p *PermitInfo, lifetime time.Duration) error {
 	case len(labels) >= maxPermits:
 		return fmt.Errorf("a signer holds at most %d permits", maxPermits)
 	case slices.Contains(labels, p.Label):
-		return fmt.Errorf("there is already a permit called %q", p.Label)
+		return fmt.Errorf("%w called %q", ErrLabelTaken, p.Label)
 	}
 	return nil
 }

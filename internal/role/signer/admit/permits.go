@@ -207,10 +207,9 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []b
 	if repeated {
 		return
 	}
-	judging, unsure := b.cfg.Signer.JudgingTime()
-	issuing, tooFast := b.cfg.Signer.IssuingTime(MaxLifetime) // the token's own lifetime is checked when it is issued
-	spec, refused := p.allow(wanted, judging, issuing)
-	if err := cmp.Or(err, unsure, tooFast, refused); err != nil {
+	now, unsure := b.cfg.Signer.JudgingTime()
+	spec, refused := p.allow(wanted, now)
+	if err := cmp.Or(err, unsure, refused); err != nil {
 		done(Fetched{}, err)
 		return
 	}
@@ -229,15 +228,14 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []b
 	})
 }
 
-// allow holds a request to the permit's limits. The permit expires by one time, and the other says which day it is.
-// The two differ on a fast clock.
-func (p *PermitInfo) allow(wanted wire.TokenWanted, judging, issuing time.Time) (TokenSpec, error) {
-	lifetime, spent := cmp.Or(time.Duration(wanted.Seconds)*time.Second, p.TokenLifetime), p.On(issuing).Spent
+// allow holds a request to the permit's limits.
+func (p *PermitInfo) allow(wanted wire.TokenWanted, now time.Time) (TokenSpec, error) {
+	lifetime, spent := cmp.Or(time.Duration(wanted.Seconds)*time.Second, p.TokenLifetime), p.On(now).Spent
 	depot, badDepot := p.tokenDepot(wanted.Depot)
 	switch {
 	case p.scopes()&trust.ScopeTokens == 0:
 		return TokenSpec{}, NotPermitted("the permit may not fetch tokens")
-	case !judging.Before(p.Expires):
+	case !now.Before(p.Expires):
 		return TokenSpec{}, errExpired
 	case badDepot != nil:
 		return TokenSpec{}, badDepot

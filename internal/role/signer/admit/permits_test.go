@@ -9,10 +9,10 @@ import (
 )
 
 // fetchAt judges a request as Fetch does, and counts it as the log would.
-func fetchAt(p *PermitInfo, wanted wire.TokenWanted, judging, issuing time.Time) (TokenSpec, error) {
-	spec, err := p.allow(wanted, judging, issuing)
+func fetchAt(p *PermitInfo, wanted wire.TokenWanted, now time.Time) (TokenSpec, error) {
+	spec, err := p.allow(wanted, now)
 	if err == nil {
-		p.Spending = p.after(&trust.TokenBatch{Tokens: []trust.TokenTerms{{Uses: spec.Uses}}, Issued: seconds(issuing)})
+		p.Spending = p.after(&trust.TokenBatch{Tokens: []trust.TokenTerms{{Uses: spec.Uses}}, Issued: seconds(now)})
 	}
 	return spec, err
 }
@@ -38,22 +38,9 @@ func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
 		{"expired", 72, wire.TokenWanted{Uses: 1}, false},
 	} {
 		now := noon.Add(step.hours * time.Hour)
-		got, err := fetchAt(&p, step.wanted, now, now)
+		got, err := fetchAt(&p, step.wanted, now)
 		if (err == nil) != step.allowed || step.allowed && got != (TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
-		}
-	}
-}
-
-func TestAFastClockNeitherEarnsNorSpendsAnotherDay(t *testing.T) {
-	p := PermitInfo{PermitSpec: PermitSpec{PerDay: 1, TokenLifetime: time.Hour}, Expires: noon.Add(9 * day)}
-	for i, step := range []struct {
-		at, lead time.Duration
-		allowed  bool
-	}{{0, 3 * day, true}, {0, 4 * day, false}, {day, 0, true}, {2 * day, 8 * day, false}} {
-		now := noon.Add(step.at)
-		if _, err := fetchAt(&p, wire.TokenWanted{Uses: 1}, now.Add(step.lead), now); (err == nil) != step.allowed {
-			t.Errorf("step %d: %v", i, err)
 		}
 	}
 }

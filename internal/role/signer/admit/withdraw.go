@@ -201,10 +201,8 @@ func (b *Book) resumeEndings() {
 
 // Inherit takes on the unsealed withdrawals of the process's last Book, whose disk may have taken no writes.
 func (b *Book) Inherit(last *Book) {
-	for _, p := range last.pursuits {
-		if !slices.ContainsFunc(b.pursuits, func(stored *pursuit) bool { return bytes.Equal(stored.row(), p.row()) }) {
-			b.keepPursuit(&pursuit{depots: p.depots, names: p.names, asked: p.asked.Resumed(b.cfg.Env), known: p.known})
-		}
+	for subject, through := range last.reminders.through {
+		b.remind([]Subject{subject}, through)
 	}
 	if len(last.endings.unsealed) > 0 {
 		b.end(slices.Clone(last.endings.unsealed), func(ledger.Receipt, error) {})
