@@ -158,3 +158,9 @@ func (n *Node) Resume() {
 		n.world.After(0, p.drain)
 	}
 }
+
+// LoseTime takes a span off both clocks of a paused node, as if they had stood still with it.
+func (n *Node) LoseTime(d time.Duration) {
+	n.Skew -= d
+	n.process.started += d
+}

@@ -67,7 +67,7 @@ func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 // hasGone is false of a machine that is in the roster as a stand-in.
 func (s *Signer) hasGone(identity trust.PublicKey) bool {
 	m, err := s.ledger.Identified(identity)
-	return s.fatal(err) == nil && m.End != nil
+	return s.view.Fatal(err) == nil && m.End != nil
 }
 
 // admitter is the Signer as package admit sees it. It implements admit.Signer, and passes on nothing else.
@@ -97,42 +97,37 @@ func (a admitter) tokenSeed(origin []byte) [32]byte {
 }
 
 func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {
-	if _, err := a.s.enqueue(u, done); err != nil {
+	if err := a.s.outbox.Enqueue(u, done); err != nil {
 		done(ledger.Receipt{}, err)
 	}
 }
 
 func (a admitter) AwaitSaved(height uint64, done func(error)) { a.s.AwaitSaved(height, done) }
 
-func (a admitter) Unsealed() []*trust.Update {
-	jobs := a.s.sequences[trust.SequenceVouch].jobs
-	updates := make([]*trust.Update, len(jobs))
-	for i, j := range jobs {
-		updates[i] = &j.update
-	}
-	return updates
-}
+func (a admitter) Unsealed() []*trust.Update { return a.s.outbox.Unsealed(trust.SequenceVouch) }
 
 func (a admitter) Recovering() bool {
-	return a.s.recovering.bridge.Order() != nil || a.s.owesRecovery()
+	return a.s.bridge.Order() != nil || a.s.sealer.OwesRecovery()
 }
 
 func (a admitter) MayIssue() error {
-	if err := a.s.mayVouch(); err != nil || a.s.sound() {
+	if err := a.s.mayVouch(); err != nil || a.s.sealer.Sound() {
 		return err
 	}
-	return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(a.s.waitingFor(), "a recovery is yet to be sealed")) // which would end the token at once
+	return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(a.s.sealer.WaitingFor(), "a recovery is yet to be sealed")) // which would end the token at once
 }
 
-func (a admitter) ID() (trust.SignerID, error)      { return a.s.id() }
-func (a admitter) Ready() bool                      { return a.s.voter.Ready() }
+func (a admitter) ID() (trust.SignerID, error)      { return a.s.view.ID() }
+func (a admitter) Ready() bool                      { return a.s.sealer.Ready() }
 func (a admitter) RequireRecords() error            { return a.s.RequireRecords() }
 func (a admitter) MayVouch() error                  { return a.s.mayVouch() }
 func (a admitter) Denies(k *trust.Credential) error { return a.s.Denials().Refuses(k) }
-func (a admitter) Fatal(err error) error            { return a.s.fatal(err) }
-func (a admitter) JudgingTime() (time.Time, error)  { return a.s.JudgingTime() }
+func (a admitter) Fatal(err error) error            { return a.s.view.Fatal(err) }
+func (a admitter) JudgingTime() (time.Time, error)  { return a.s.clock.Now() }
 
 func (a admitter) ConfirmHead(patience time.Duration, done func(error)) {
 	a.s.ConfirmHead(patience, done)
 }
-func (a admitter) AwaitTime(patience time.Duration, done func(error)) { a.s.AwaitTime(patience, done) }
+func (a admitter) AwaitTime(patience time.Duration, done func(error)) {
+	a.s.clock.AwaitTime(patience, done)
+}

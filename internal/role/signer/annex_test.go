@@ -17,9 +17,9 @@ import (
 func (c *cluster) starts() (annex trust.Annex) {
 	head := c.head()
 	for _, s := range c.signers {
-		if id, err := s.id(); err == nil && s.annex.nonce != nil && head.Authority().HasRecords() {
-			statement := trust.StartStatement(head.Network, head.Summary.Extension.Lineage.Current(), *s.annex.nonce)
-			annex.Starts = append(annex.Starts, trust.Start{Nonce: *s.annex.nonce, Vote: trust.Vote{Signer: id, Signature: s.cfg.Sealing.Sign(statement)}})
+		if id, err := s.view.ID(); err == nil && s.sealer.StartNonce() != nil && head.Authority().HasRecords() {
+			statement := trust.StartStatement(head.Network, head.Summary.Extension.Lineage.Current(), *s.sealer.StartNonce())
+			annex.Starts = append(annex.Starts, trust.Start{Nonce: *s.sealer.StartNonce(), Vote: trust.Vote{Signer: id, Signature: s.cfg.Sealing.Sign(statement)}})
 		}
 	}
 	return annex

@@ -47,11 +47,11 @@ func (dk *proposalStore) keepDate(h *held, date approvalDate) {
 
 // dateGiven follows the signer's approval.
 func (s *Signer) dateGiven(h *held) {
-	date := approvalDate{height: s.state().Height(), behind: !s.voter.Ready()}
-	if s.annex.nonce != nil {
-		date.start = *s.annex.nonce
+	date := approvalDate{height: s.state().Height(), behind: !s.sealer.Ready()}
+	if s.sealer.StartNonce() != nil {
+		date.start = *s.sealer.StartNonce()
 	}
-	h.approvedIn = s.annex.starts
+	h.approvedIn = s.sealer.Starts()
 	s.keepDate(h, date)
 }
 
@@ -59,8 +59,8 @@ func (s *Signer) dateGiven(h *held) {
 func (s *Signer) dateReceived(h *held, before []proposal.Approval) {
 	for _, a := range h.Approvals {
 		same := func(b proposal.Approval) bool { return slices.Equal(a.Signatures, b.Signatures) }
-		if s.isOwn(a.Signer) && !slices.ContainsFunc(before, same) {
-			s.keepDate(h, approvalDate{behind: !s.voter.Ready()})
+		if s.view.IsOwn(a.Signer) && !slices.ContainsFunc(before, same) {
+			s.keepDate(h, approvalDate{behind: !s.sealer.Ready()})
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (dk *proposalStore) datesCaughtUp() {
 // followBranches dates the approvals whose start a block carries, and discards those from before a branch that it supersedes.
 // The signer may have been off while the others held that branch.
 func (s *Signer) followBranches(height uint64, annex *trust.Annex) {
-	own, _ := s.ownNumber()
+	own, _ := s.view.Number()
 	var shared []*held
 	for _, h := range s.proposals {
 		if h.date.start != (lineage.Nonce{}) && annex.Carries(own, h.date.start) {

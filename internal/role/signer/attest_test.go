@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/attest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/vote"
 	"meshlock/internal/sim"
 )
 
@@ -14,7 +15,7 @@ import (
 func (c *cluster) endsWait() func(*trust.State) bool {
 	tally := attest.NewTally(c.net.Entropy)
 	for _, s := range c.signers {
-		if answer := s.attest(tally.NextQuestion()); answer != nil {
+		if answer := s.sealer.Attest(tally.NextQuestion()); answer != nil {
 			tally.Add(c.net.Verifier, &c.head().Sight, answer)
 		}
 	}
@@ -75,7 +76,7 @@ func TestALockThatShutsNobodyOutEndsAWaitAndConfirmsNoHead(t *testing.T) {
 	}
 	tally := attest.NewSignersTally(c.net.Entropy, c.signers[0].cfg.Sealing.Public())
 	for _, s := range c.signers {
-		tally.Add(c.net.Verifier, &c.head().Sight, s.attest(tally.NextQuestion()))
+		tally.Add(c.net.Verifier, &c.head().Sight, s.sealer.Attest(tally.NextQuestion()))
 	}
 	if tally.Confirms(&c.head().Sight) {
 		t.Error("a signer's head is confirmed below a sealed block")
@@ -107,15 +108,15 @@ func TestWithoutAReplicaARestartedSignerAnswersOnlyIfItHasLostNothing(t *testing
 			case "lost block", "lost denial":
 				s.db = image
 			case "long stop":
-				c.world.Run(shortestSleep)
+				c.world.Run(vote.ShortestSleep)
 			}
 			for start := range 2 {
 				s.node.Restart()
 				if c.world.Run(time.Second); fault == "pause" && start == 0 {
-					s.node.Block(shortestSleep)
+					s.node.Block(vote.ShortestSleep)
 				}
 				c.world.Run(time.Minute)
-				if answers := s.attest(wire.Question{}) != nil; answers != (fault == "none") || s.Status().Ready {
+				if answers := s.sealer.Attest(wire.Question{}) != nil; answers != (fault == "none") || s.Status().Ready {
 					t.Fatalf("after start %d it answers: %t, and votes: %t", start, answers, s.Status().Ready)
 				}
 				s.node.Crash()

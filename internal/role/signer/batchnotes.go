@@ -19,10 +19,10 @@ type batchNote struct {
 
 // saidOf leaves out the machines that have gone, or that the signer has denied alone.
 func (s *Signer) saidOf(batch []trust.Target) (said batchNote, err error) {
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	denied := subjects{}
 	denied.add(s.ownDenied(id))
-	open := func(t trust.Target) bool { return s.stillIn(t) && !denied.has(t) }
+	open := func(t trust.Target) bool { return s.view.StillIn(t) && !denied.has(t) }
 	if said.machines = slices.DeleteFunc(slices.Clone(batch), func(t trust.Target) bool { return !open(t) }); len(said.machines) > 0 {
 		said.motive, said.fits, err = s.notes.OnBatch(ledger.ProposedBatch(batch, open, proposal.Approval{Signer: id}), said.machines[0])
 	}
@@ -64,7 +64,7 @@ func (s *Signer) noteProposal(p *proposal.Proposal, motive Motive, repeat bool) 
 // keepOpenMotives comes before a note about a proposal's machines. Other approved batches with any of those get a note
 // of their own if they have none, as when no motive was given.
 func (s *Signer) keepOpenMotives(p *proposal.Proposal, machines []trust.Target) error {
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	shared, digest := subjects{}, digestOf(p)
 	shared.add(machines)
 	var news statements

@@ -42,7 +42,7 @@ func (r *rack) neverVotesBelow(latest *trust.State, span time.Duration) {
 			}
 		})
 	}
-	early := func(s *testSigner) bool { return s.voter.Ready() && s.state().Height() < latest.Height() }
+	early := func(s *testSigner) bool { return s.sealer.Ready() && s.state().Height() < latest.Height() }
 	if r.world.RunUntil(span, func() bool { return slices.ContainsFunc(r.signers, early) }) {
 		r.t.Fatalf("a signer votes below height %d", latest.Height())
 	}

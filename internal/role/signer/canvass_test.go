@@ -213,7 +213,7 @@ func TestACoordinatorCannotReplayOrForgeMachinesAnswers(t *testing.T) {
 	r.restore(r.snapshot)
 	r.world.Run(time.Second)
 	s := r.signers[0]
-	own, stale := wire.Askers{trust.Hash(s.voting.rollCall.Nonce)}, wire.Askers{{1}}
+	own, stale := wire.Askers{trust.Hash(s.sealer.RollNonce())}, wire.Askers{{1}}
 	answer := func(named, signed wire.Askers, key trust.PrivateKey) bool {
 		report := wire.Report{SyncSummary: wire.SyncSummary{Height: r.old.Height()}}
 		report.Signature = key.Sign(report.Statement(r.net.ID, signed.Nonce()))

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 func TestASlowSignerKeepsTokensToTheNetworksTime(t *testing.T) {
@@ -181,13 +182,12 @@ func TestALeadersClockThatIsSetRightCountsOnABusyLog(t *testing.T) {
 	c.joinNew(good, "north").must()
 }
 
-// standStill leaves a signer as it would wake from a pause in which both its clocks had stopped.
+// standStill pauses a signer with both its clocks.
 func (s *testSigner) standStill(pause time.Duration) {
-	s.node.Skew -= pause
-	s.clocks.leader = s.clocks.leader.Add(-pause)
-	for id, told := range s.clocks.signers {
-		s.clocks.signers[id] = toldClock{told.start.Add(-pause), told.nonce}
-	}
+	s.node.Pause()
+	s.world.Run(pause)
+	s.node.LoseTime(pause)
+	s.node.Resume()
 }
 
 func TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken(t *testing.T) {
@@ -212,15 +212,20 @@ func TestJoinsShareTheirCallsForTheTime(t *testing.T) {
 	c.signers[3].node.Crash()
 	c.world.Run(time.Second)
 	began, calls := c.world.Elapsed(), map[trust.Hash]bool{}
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if ask, is := m.(*wire.AskTime); is && from == c.signers[0].node {
+			calls[ask.Nonce] = true
+		}
+		return true
+	}
 	var joins []*result[*wire.JoinReply]
 	for range 200 {
 		joins = append(joins, c.joinNew(token, "north"))
 	}
 	for _, j := range joins {
-		c.await("a join", func() bool { calls[c.signers[0].clocks.nonce] = true; return j.calls > 0 })
 		j.must()
 	}
-	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= askEvery {
+	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= time.Second {
 		t.Errorf("%d calls, in %v", len(calls), took)
 	}
 }
@@ -296,7 +301,7 @@ func TestAnEvenSplitOfTheClocksWaitsForNoBeacon(t *testing.T) {
 			}
 			began := c.world.Elapsed()
 			c.joinNew(good, "north").must()
-			if took := c.world.Elapsed() - began; took > 2*askEvery {
+			if took := c.world.Elapsed() - began; took > 2*time.Second {
 				t.Errorf("with a restart: %v, and a split of %v, the join took %v", restarts, skew, took)
 			}
 			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)

@@ -6,7 +6,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
-	"meshlock/internal/protocol/node"
 )
 
 // This file says which approvals of a proposal count, whether they come by mail, in a file or from the disk.
@@ -24,7 +23,7 @@ func (s *Signer) discount(h *held) bool {
 func (s *Signer) isOut(h *held, a proposal.Approval) bool {
 	given := func(v trust.Vote) bool { return v.Signer == a.Signer && slices.Contains(a.Signatures, v.Signature) }
 	if h.Recovers() {
-		order, known := s.recovering.bridge.Order(), s.findHeld(h.digest)
+		order, known := s.bridge.Order(), s.findHeld(h.digest)
 		return order != nil && slices.ContainsFunc(order.Approvals, given) || known != nil && known.started
 	}
 	kind := trust.DenyApproved
@@ -37,7 +36,7 @@ func (s *Signer) isOut(h *held, a proposal.Approval) bool {
 // isDiscarded reports whether one signature has been taken back.
 func (dk *proposalStore) isDiscarded(statement trust.Statement, vote trust.Vote) bool {
 	return dk.ledger.Discarded(statement, vote) ||
-		len(dk.discards.own) > 0 && dk.isOwn(vote.Signer) && dk.discards.has(*trust.NewDiscard(statement, vote.Signature))
+		len(dk.discards.own) > 0 && dk.view.IsOwn(vote.Signer) && dk.discards.has(*trust.NewDiscard(statement, vote.Signature))
 }
 
 // takenBack reports whether an approval of a proposal, whose statements are given, has been discarded.
@@ -61,13 +60,4 @@ func (s *Signer) verifyCounted(p *proposal.Proposal) (merged, known *held, err e
 		s.discount(merged)
 	}
 	return merged, known, err
-}
-
-// trails reports whether a replica has told of blocks that the signer lacks. Those may hold discards.
-func (b *base) trails(replica node.Link) bool { return b.feed.HeightOf(replica) > b.state().Height() }
-
-// trailsMost is trails for most of the replicas, so that one of them cannot hold the signer up.
-func (b *base) trailsMost() bool {
-	links := b.client.Links()
-	return 2*len(slices.DeleteFunc(slices.Clone(links), b.trails)) < len(links)
 }

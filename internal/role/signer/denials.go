@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/view"
 )
 
 // The leader seals single signers' denials. A signer numbers a revocation of its own only before version 3 of
@@ -14,7 +15,7 @@ import (
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
 func (s *Signer) Disable(secret trust.Secret) error {
-	if id, listed := s.ownNumber(); s.dismissed || listed && s.state().Authority().Active(id) == nil {
+	if id, listed := s.view.Number(); s.view.Dismissed() || listed && s.state().Authority().Active(id) == nil {
 		return fmt.Errorf("%w, so no node would take the secret from this one; give it on a machine, a replica or a current signer", trust.ErrNotSigner)
 	}
 	return s.feed.Disable(secret)
@@ -38,7 +39,7 @@ func (s *Signer) Inherit(last *Signer) {
 
 // denied follows a new denial. Nothing here comes before its way onto the links.
 func (s *Signer) denied(d *trust.Denial) {
-	switch id, _ := s.id(); {
+	switch id, _ := s.view.ID(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:
 		s.noteRelease(d.Release())
@@ -76,23 +77,23 @@ func (s *Signer) sealOwnSoon() {
 // sealOwn numbers a revocation for the signer's denials while the leader cannot seal them, which is before version 3 of the rules.
 func (s *Signer) sealOwn() {
 	s.sealingOwn = false
-	id, err := s.id()
+	id, err := s.view.ID()
 	if err != nil {
 		return
 	}
-	s.dropNeedless(id)
+	s.dropNeedless()
 	pending, leaderSeals := s.singleSignerJobs(), s.state().Authority().HasRecords()
 	var targets []trust.Target
 	for _, target := range s.affordable(id) {
-		logged := s.asLogged(target)
-		if !leaderSeals && pending[logged] == nil && s.ledger.Directory().Target(logged) != nil {
+		logged := s.view.AsLogged(target)
+		if !leaderSeals && !pending[logged] && s.ledger.Directory().Target(logged) != nil {
 			targets = append(targets, logged)
 		}
 	}
 	if len(targets) > 0 {
-		_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil) // or after the next block
+		_ = s.outbox.Enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil) // or after the next block
 	}
-	s.number(trust.SequenceControl, id)
+	s.outbox.Renumber()
 }
 
 // affordable returns the earliest of the machines that the signer has denied, as many as its budget has left.
@@ -101,46 +102,30 @@ func (s *Signer) affordable(id trust.SignerID) []trust.Target {
 	return denied[:min(len(denied), s.state().Budget(id))]
 }
 
-// dropNeedless gives up the revocations whose machines have all gone, and those of the signer's own that
-// are released or no longer fit its budget. The caller numbers the rest.
-func (s *Signer) dropNeedless(id trust.SignerID) {
-	q := &s.sequences[trust.SequenceControl]
-	affordable := retargeted(s.affordable(id), s.asLogged)
-	unwanted := func(t trust.Target) bool { return s.stillIn(t) && !slices.Contains(affordable, s.asLogged(t)) }
-	for _, j := range slices.Clone(q.jobs) {
-		s.retarget(j)
-		switch u := &j.update; {
-		case u.Kind != trust.KindRevoke:
-		case !slices.ContainsFunc(u.Targets, s.stillIn):
-			q.remove(j)
-		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, unwanted):
-			q.remove(j)
+// dropNeedless gives up the revocations whose machines have all gone, and those of the signer's own that are released,
+// no longer fit its budget, or name a machine as the log no longer does. The caller numbers the rest.
+func (s *Signer) dropNeedless() {
+	id, err := s.view.ID()
+	if err != nil || len(s.outbox.Unsealed(trust.SequenceControl)) == 0 {
+		return
+	}
+	affordable := view.Retargeted(s.affordable(id), s.view.AsLogged)
+	unwanted := func(t trust.Target) bool {
+		return s.view.Sealable(t) != t || s.view.StillIn(t) && !slices.Contains(affordable, s.view.AsLogged(t))
+	}
+	s.outbox.Drop(trust.SequenceControl, func(u *trust.Update) bool {
+		if u.Kind == trust.KindRevoke && len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, unwanted) {
 			s.sealOwnSoon() // its other machines
+			return true
 		}
-	}
+		return u.Kind == trust.KindRevoke && !slices.ContainsFunc(u.Targets, s.view.StillIn)
+	}, nil)
 }
 
-func retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []trust.Target {
-	targets = slices.Clone(targets)
-	for i := range targets {
-		targets[i] = as(targets[i])
-	}
-	return targets
-}
-
-// retarget has a single-signer revocation signed again if the log would no longer know its machines.
-func (o *outbox) retarget(j *job) {
-	if len(j.update.Approvals) == 0 && slices.ContainsFunc(j.update.Targets, func(t trust.Target) bool { return o.sealable(t) != t }) {
-		j.sending.cancel()
-		j.update.Targets, j.sending = retargeted(j.update.Targets, o.sealable), nil
-		j.content = contentOf(j.update)
-	}
-}
-
-// approveAgain is retarget for an approved denial, which takes a new round of approvals.
+// approveAgain starts a new round of approvals for the machines that the log no longer knows by the names in a denial.
 func (s *Signer) approveAgain(d *trust.Denial) {
-	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
-	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) && !s.disowns(d) {
+	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.view.Sealable(t) == t })
+	if len(unsealable) > 0 && s.sealer.Sound() && s.Denials().Enforces(d.ID()) && !s.disowns(d) {
 		s.approveRevocation(unsealable)
 	}
 }
@@ -163,7 +148,7 @@ func (s *Signer) standByToSeal(d *trust.Denial) {
 
 // turn is how long this signer leaves something approved to others.
 func (b *base) turn(approvers []trust.SignerID) time.Duration {
-	id, _ := b.id()
+	id, _ := b.view.ID()
 	turn := slices.Index(approvers, id)
 	if turn < 0 {
 		turn = len(approvers) + int(id)
@@ -172,8 +157,8 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 }
 
 func (s *Signer) sealApproved(d *trust.Denial) (err error) {
-	if slices.ContainsFunc(d.Targets, s.stillIn) {
-		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
+	if slices.ContainsFunc(d.Targets, s.view.StillIn) {
+		err = s.outbox.Enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func TestG1NoRevocationEndsAToken(t *testing.T) {
 				c.approve(p, 3)
 			}
 			c.rest()
-			if slices.ContainsFunc(targets, c.newest().stillIn) {
+			if slices.ContainsFunc(targets, c.newest().view.StillIn) {
 				t.Fatal("the depot is not empty")
 			}
 			if n := len(c.entries(trust.KindWithdraw)) + len(c.entries(trust.KindClosure)); n > 0 {
@@ -218,10 +218,10 @@ func (c *cluster) joinInOutage(issuer int, tokens ...*trust.Token) (joins []*res
 	}
 	s := c.signers[issuer]
 	c.await("an update", func() bool {
-		return s.desk.Applicants() == len(tokens) && len(s.sequences[trust.SequenceVouch].jobs) > 0
+		return s.desk.Applicants() == len(tokens) && len(s.outbox.Unsealed(trust.SequenceVouch)) > 0
 	})
 	c.world.Run(time.Second)
-	return joins, s.sequences[trust.SequenceVouch].jobs[0].update
+	return joins, *s.outbox.Unsealed(trust.SequenceVouch)[0]
 }
 
 func TestAWaitingAdmissionLapsesWithItsDepotAndHoldsUpNoOther(t *testing.T) {
@@ -264,7 +264,7 @@ func TestNoSignerVotesForAnAdmissionAboveItsDepotsClosure(t *testing.T) {
 	vote := func() error { // on the block of a leader that ignores york's closure
 		b := trust.NewBuilder(s.state(), unclosed, c.net.Verifier)
 		c.check(trusttest.Must(b.Add(&signed))[0].Refusal.Err())
-		return s.checkBlock(&b.Finish(0).Block)
+		return s.sealer.CheckBlock(&b.Finish(0).Block)
 	}
 	c.check(vote())
 	c.closeDepot(0, "york").must()

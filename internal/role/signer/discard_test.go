@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 )
 
 func threeApprove(a *trust.Authority) { a.Policy.Approvals = 3 }
@@ -52,7 +53,7 @@ func TestADiscardTakesAnApprovalBack(t *testing.T) {
 			}
 			c.startReplicas()
 			c.signers[0].node.Restart()
-			c.world.Run(3 * holdingsInterval)
+			c.world.Run(3 * health.Round)
 			c.awaitApprovals(3, 2)
 			if len(c.signers[0].Proposals()) != 0 {
 				t.Fatal("it came back")
@@ -174,7 +175,7 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 			}
 			counted := func(want bool) {
 				t.Helper()
-				c.world.Run(3 * holdingsInterval)
+				c.world.Run(3 * health.Round)
 				for i, other := range c.signers {
 					if h := other.findHeld(digestOf(first)); h.approvedBy(1) != want {
 						t.Fatalf("signer %d counts the approvals of %v", i, h.approvers())
@@ -211,7 +212,7 @@ func TestARestoreAloneTakesNoApprovalBack(t *testing.T) {
 	c.approve(p, 1)
 	c.world.Run(time.Second)
 	s.restartWith(backup)
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	for i, other := range c.signers {
 		if listed := other.Proposals(); len(listed) != 1 || len(listed[0].Proposal.Approvals) != 2 {
 			t.Errorf("signer %d has %+v", i, listed)

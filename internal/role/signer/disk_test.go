@@ -146,8 +146,8 @@ func TestNoReceiptComesFromOneDiskAndEquallySlowReplicasKeepTheirLeader(t *testi
 		c.world.Run(100 * time.Millisecond)
 	}
 	underLoad := leader.Status().Elections - elections
-	if c.world.Run(5 * time.Second); receipts != 100 || c.signers[0].receipts.saved != c.head().Height() {
-		t.Fatalf("%d of 100 receipts came, and %d of %d blocks are saved", receipts, c.signers[0].receipts.saved, c.head().Height())
+	if c.world.Run(5 * time.Second); receipts != 100 || c.signers[0].outbox.Saved() != c.head().Height() {
+		t.Fatalf("%d of 100 receipts came, and %d of %d blocks are saved", receipts, c.signers[0].outbox.Saved(), c.head().Height())
 	}
 	// A follower may store the last block first, and so take the lead once.
 	c.world.Run(30 * time.Second)

@@ -3,13 +3,13 @@ package signer
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/role/signer/rows"
+	"meshlock/internal/role/signer/view"
 )
 
 // The log cannot take a vouch back, and a lost branch's head does not hold its vouches. Only a revocation or a new
@@ -63,14 +63,14 @@ func (dk *proposalStore) letStay(machine trust.Target) {
 func (dk *proposalStore) doubted(wanted func(doubt) bool) []*trust.Credential {
 	var machines []trust.Target
 	for _, d := range dk.doubts {
-		cutOff := dk.isCutOff(d.machine)
+		cutOff := dk.view.IsCutOff(d.machine)
 		stillOut := !d.spared && cutOff && dk.ledger.Directory().Target(d.machine).Voucher == d.stolen
 		if wanted(d) && (stillOut || d.spared && !cutOff) {
 			machines = append(machines, d.machine)
 		}
 	}
 	slices.SortFunc(machines, func(a, b trust.Target) int { return int(a.Slot) - int(b.Slot) })
-	return dk.logged(machines)
+	return dk.view.Logged(machines)
 }
 
 // keptSince returns the machines that a hand-over cuts off, and that are in because a removal of the same signer kept them.
@@ -87,7 +87,7 @@ func (b *base) keptSince(epoch uint32, id trust.SignerID, asked *trust.HandOver,
 		if block, err := b.ledger.Decoded(epochs[i].Header.Height); err == nil && trust.RemovalIn(block.Entries) != nil {
 			for _, r := range trust.RemovalIn(block.Entries).Change.Revouches {
 				k := b.ledger.Directory().Target(r.Machine)
-				if k != nil && k.Vouched == block.Header.Height && !wanted(r.Machine) && !b.isCutOff(r.Machine) && (asked.Covers(sealed) || k.Admitted > asked.CutOff.Height) {
+				if k != nil && k.Vouched == block.Header.Height && !wanted(r.Machine) && !b.view.IsCutOff(r.Machine) && (asked.Covers(sealed) || k.Admitted > asked.CutOff.Height) {
 					kept = append(kept, k)
 				}
 			}
@@ -141,7 +141,7 @@ func errStillIn(kept []*trust.Credential) error {
 	if len(kept) == 0 {
 		return nil
 	}
-	names, identities := spell(kept)
+	names, identities := view.Spell(kept)
 	return fmt.Errorf("a signer's removal is not complete, because another removal has kept machines that are still in: %s. Finish it with `meshlock revoke %s`", names, identities)
 }
 
@@ -151,7 +151,7 @@ func (dk *proposalStore) noteLostVouches(rival *trust.State) {
 	later := trust.Above(live.Epochs[1:], supersede.Shared(&live.Trail, &rival.Trail))
 	atFork := &live.Epochs[len(live.Epochs)-len(later)-1].Summary.Authority
 	for k := range dk.ledger.Credentials() {
-		if k.StandsIn() || int(k.Voucher) >= len(atFork.Signers) || !cutsOff(atFork.Signers[k.Voucher].HandOver, k) {
+		if k.StandsIn() || int(k.Voucher) >= len(atFork.Signers) || !view.CutsOff(atFork.Signers[k.Voucher].HandOver, k) {
 			continue
 		}
 		if rival.Holds(k.Target()) && rival.Roster.Entry(k.Slot).Fingerprint != k.Fingerprint() {
@@ -164,23 +164,8 @@ func (dk *proposalStore) doubtAlarms() (alarms []string) {
 	if err := errStillIn(dk.doubted(func(d doubt) bool { return d.spared })); err != nil {
 		alarms = append(alarms, fmt.Sprintf("lapsed: %v. If a machine is to stay, run `meshlock sign --again` for it on each signer that has this alarm", err))
 	}
-	if names, _ := spell(dk.doubted(func(d doubt) bool { return !d.spared })); names != "" {
+	if names, _ := view.Spell(dk.doubted(func(d doubt) bool { return !d.spared })); names != "" {
 		alarms = append(alarms, "lapsed: machines that a lost branch had let back in are cut off again: "+names+". Repeat `meshlock sign --again` for each, or revoke it")
 	}
 	return alarms
-}
-
-// spell leaves no machine out of a command, and names only the first few.
-func spell(machines []*trust.Credential) (names, identities string) {
-	const maxNamed = 50
-	var named, keys []string
-	for i, k := range machines {
-		keys = append(keys, k.Identity.String())
-		if i < maxNamed {
-			named = append(named, fmt.Sprintf("%q", k.Name))
-		} else if i == maxNamed {
-			named = append(named, fmt.Sprintf("and %d more", len(machines)-i))
-		}
-	}
-	return strings.Join(named, ", "), strings.Join(keys, " ")
 }

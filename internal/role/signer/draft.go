@@ -74,7 +74,7 @@ func (s *Signer) revokeOrRelease(p *proposal.Proposal, removals []proposal.Remov
 		}
 		p.Release, released = release, append(released, release.Signer)
 	}
-	for _, k := range s.logged(s.Denials().AtStake(p.Change, released)) {
+	for _, k := range s.view.Logged(s.Denials().AtStake(p.Change, released)) {
 		if !p.Change.Keeps(k.Target()) {
 			p.Machines = append(p.Machines, *k)
 			continue
@@ -112,14 +112,14 @@ func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error)
 	seen := map[trust.Target]bool{}
 	for _, target := range targets {
 		m, err := s.ledger.Machine(target.Identity)
-		if s.fatal(err) != nil {
+		if s.view.Fatal(err) != nil {
 			return nil, err
 		}
-		if m.Credential == nil && target.StandsIn() && s.stillIn(target) {
+		if m.Credential == nil && target.StandsIn() && s.view.StillIn(target) {
 			m.Credential = proposal.Unnamed(target)
 		}
 		if m.Credential == nil || m.Target() != target {
-			return nil, s.unknown(target)
+			return nil, s.view.Unknown(target)
 		}
 		if !seen[target] {
 			list, seen[target] = append(list, *m.Credential), true
@@ -175,7 +175,7 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		p.Change.Authority.FitPolicy() // it cannot wait for a change of policy to be sealed
 	}
 	if proposal.ChangesNothing(current, p.Change) {
-		if slices.ContainsFunc(keep, s.isCutOff) {
+		if slices.ContainsFunc(keep, s.view.IsCutOff) {
 			return errors.New("the removal is sealed already, and has cut off a machine that was to be kept: let it back with `meshlock sign --again`")
 		}
 		if i := slices.IndexFunc(edit.Remove, func(r proposal.Removal) bool { return r.Release }); i >= 0 && s.unreleased(edit.Remove[i].Signer) {
@@ -193,7 +193,7 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
 		return err
 	}
-	keep = slices.DeleteFunc(keep, func(t trust.Target) bool { return !s.stillIn(t) && s.ledger.Directory().EverAdmitted(t.Identity) })
+	keep = slices.DeleteFunc(keep, func(t trust.Target) bool { return !s.view.StillIn(t) && s.ledger.Directory().EverAdmitted(t.Identity) })
 	if p.Change.Revouches, err = s.revouches(keep, &p.Change.Authority); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -21,7 +22,7 @@ type enactment struct {
 	started bool
 	// denials are those that it has sent out.
 	denials []trust.Hash
-	change  *submission
+	change  *outbox.Submission
 	timer   node.Timer // of the stand-by
 	waiters []func(ledger.Receipt, error)
 }
@@ -35,7 +36,7 @@ func (e *enactment) stopTimer() {
 // stop ends the effort, and leaves those who wait waiting.
 func (e *enactment) stop() {
 	e.stopTimer()
-	e.change.cancel()
+	e.change.Cancel()
 	*e = enactment{waiters: e.waiters}
 }
 
@@ -49,12 +50,12 @@ func (e *enactment) end(receipt ledger.Receipt, err error) {
 
 // standBy has the signer enact an approved proposal if nobody else does first.
 func (s *Signer) standBy(h *held) {
-	if _, err := s.id(); err != nil || s.missing(h) > 0 || h.discarded || s.underWay(h) || h.timer != nil {
+	if _, err := s.view.ID(); err != nil || s.missing(h) > 0 || h.discarded || s.underWay(h) || h.timer != nil {
 		return
 	}
 	h.timer = s.env.After(s.turn(h.approvers()), func() {
 		h.timer = nil
-		if s.trailsMost() && !h.EndsWait() {
+		if s.view.TrailsMost() && !h.EndsWait() {
 			s.standBy(h)
 		} else if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)
@@ -76,7 +77,7 @@ func (s *Signer) enact(h *held) error {
 	}
 	if h.Recovers() {
 		h.started = true
-		s.recovering.bridge.Enact(orderOf(h))
+		s.bridge.Enact(orderOf(h))
 		s.env.Post(s.followRecovery)
 		return nil
 	}
@@ -121,16 +122,16 @@ func (s *Signer) submitChange(h *held) {
 	switch {
 	case h.Kind != proposal.KindChange || h.Recovers():
 	case s.ledger.Directory().AwaitsRecovery() || !s.revokedAll(h) || s.heldBack(h) != nil:
-		h.change.cancel()
+		h.change.Cancel()
 		h.change = nil
 	case h.change == nil:
-		h.change = s.submit(*orderOf(h))
+		h.change = s.outbox.Submit(*orderOf(h))
 	}
 }
 
 // heldBack says what a change waits for, besides its own revocations.
 func (s *Signer) heldBack(h *held) error {
-	if err := s.checkQuorum(&h.Change.Authority); err != nil {
+	if err := s.health.CheckQuorum(&h.Change.Authority); err != nil {
 		return err
 	}
 	directory := s.ledger.Directory()
@@ -141,10 +142,10 @@ func (s *Signer) heldBack(h *held) error {
 	}
 	own := map[trust.Target]bool{}
 	for _, k := range h.Revoked() {
-		own[s.asLogged(k.Target())] = true
+		own[s.view.AsLogged(k.Target())] = true
 	}
 	return s.Denials().CheckChange(h.Change, func(t trust.Target) *trust.Credential {
-		if own[s.asLogged(t)] {
+		if own[s.view.AsLogged(t)] {
 			return nil
 		}
 		return directory.Meant(t)
@@ -153,7 +154,7 @@ func (s *Signer) heldBack(h *held) error {
 
 func (dk *proposalStore) revokedAll(h *held) bool {
 	return !slices.ContainsFunc(h.Revoked(), func(k trust.Credential) bool {
-		return dk.stillIn(dk.asLogged(k.Target()))
+		return dk.view.StillIn(dk.view.AsLogged(k.Target()))
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 func (s *Signer) keepRuns() {
 	head := s.state()
 	opened := head.Epochs[len(head.Epochs)-1].Header.Height
-	if head.Summary.Extension.Lineage.RunsAbove(opened) < lineage.MaxRuns/2 || !s.sound() {
+	if head.Summary.Extension.Lineage.RunsAbove(opened) < lineage.MaxRuns/2 || !s.sealer.Sound() {
 		return
 	}
 	if p := s.plainEpoch(); p != nil && !s.disturbs(p) {

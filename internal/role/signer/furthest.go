@@ -8,11 +8,6 @@ import (
 
 // Machines judge a denial at their own heads. Those are above the signer's while it is behind, or while blocks are lost.
 
-// isRelay reports whether the signer or the machines would refuse one signer's denial of a machine.
-func (b *base) isRelay(machine trust.Target) bool {
-	return b.state().Settings().IsRelay(machine) || b.feed.FurthestKnown().Settings().IsRelay(machine)
-}
-
 // missing returns how many more signers must approve a proposal, for this signer and for machines that have lost blocks.
 func (b *base) missing(h *held) int {
 	if h.EndsWait() {

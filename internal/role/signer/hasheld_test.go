@@ -56,7 +56,7 @@ func TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart(t *testing.
 		r.world.Run(100 * time.Millisecond)
 		s, m, nonce := r.signers[0], &wire.HasHeld{Has: r.old.Height(), Seals: latest.Seals()}, trust.Hash{1}
 		if fresh {
-			nonce = trust.Hash(s.voting.rollCall.Nonce)
+			nonce = trust.Hash(s.sealer.RollNonce())
 		}
 		m.Signature = r.net.Signers[1].Sealing.Sign(m.Statement(r.net.ID, nonce))
 		if s.startup.ReceiveHeld(1, m); s.startup.SetBack() != fresh {
@@ -226,7 +226,7 @@ func TestARecoveryIsStillOwedAfterAllSignersRestart(t *testing.T) {
 	for _, s := range r.signers[1:] {
 		s.node.Restart()
 	}
-	r.await("their votes", func() bool { return r.signers[1].voter.Ready() && r.signers[4].voter.Ready() })
+	r.await("their votes", func() bool { return r.signers[1].sealer.Ready() && r.signers[4].sealer.Ready() })
 	r.signers[0].node.Restart()
 	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
 }

@@ -7,15 +7,16 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/outbox"
 )
 
 func TestAWithdrawalMayHaveMoreLabelsThanTheQueueHasRoom(t *testing.T) {
 	c := newCluster(t, 4)
 	var w admit.Withdrawal
-	for i := range maxJobs + 1 {
+	for i := range outbox.MaxJobs + 1 {
 		w.Labels = append(w.Labels, fmt.Sprint("till", i))
 	}
-	last := c.token(1, TokenSpec{Uses: 1, Label: w.Labels[maxJobs], Lifetime: time.Hour})
+	last := c.token(1, TokenSpec{Uses: 1, Label: w.Labels[outbox.MaxJobs], Lifetime: time.Hour})
 	c.endSoFar(0, w).must()
 	c.settle()
 	c.wantJoins(trust.ErrTokenWithdrawn, last)
@@ -45,8 +46,8 @@ func TestAWithdrawalThatFindsTheQueueFullIsSealedOnceThereIsRoom(t *testing.T) {
 	c := newCluster(t, 4)
 	token, s := c.depotToken(1, "york"), c.signers[0]
 	c.rest()
-	for i := range maxJobs {
-		_, err := s.enqueue(trust.NewRecord(&trust.Closure{Label: fmt.Sprint("till", i)}), nil)
+	for i := range outbox.MaxJobs {
+		err := s.outbox.Enqueue(trust.NewRecord(&trust.Closure{Label: fmt.Sprint("till", i)}), nil)
 		c.check(err)
 	}
 	c.want(c.withdraw(0, token).wait(), ErrBusy)

@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/role/signer/rows"
+	"meshlock/internal/role/signer/view"
 )
 
 // A signer never signs a denial again by itself. If one of its denials ends while the machine is in, it raises an alarm.
@@ -80,13 +81,13 @@ func (s *Signer) reviewLapses() {
 	if len(s.lapses) == 0 {
 		return
 	}
-	id, err := s.id()
-	denied, now := retargeted(s.ownDenied(id), s.asLogged), s.state().Header.Time
+	id, err := s.view.ID()
+	denied, now := view.Retargeted(s.ownDenied(id), s.view.AsLogged), s.state().Header.Time
 	watched := err == nil && s.budget(id) == 0 && slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Kind == proposal.KindRelease && h.Release.Signer == id })
 	for _, l := range s.sortedLapses() {
-		ends := l.ended == 0 && !slices.Contains(denied, s.asLogged(l.machine))
+		ends := l.ended == 0 && !slices.Contains(denied, s.view.AsLogged(l.machine))
 		switch {
-		case !s.stillIn(s.asLogged(l.machine)), ends && watched, l.ended > 0 && now >= l.ended+uint64(denial.ReportFor.Milliseconds()):
+		case !s.view.StillIn(s.view.AsLogged(l.machine)), ends && watched, l.ended > 0 && now >= l.ended+uint64(denial.ReportFor.Milliseconds()):
 			delete(s.lapses, l.machine)
 			rows.Delete(s.disk, l.key())
 		case ends:
@@ -104,11 +105,11 @@ func (s *Signer) sortedLapses() []*lapse {
 func (s *Signer) lapsedAlarms() []string {
 	var in []*trust.Credential
 	for _, l := range s.sortedLapses() {
-		if k := s.ledger.Directory().Holder(s.asLogged(l.machine)); l.ended > 0 && k != nil && !s.Denials().Blocks(l.machine) {
+		if k := s.ledger.Directory().Holder(s.view.AsLogged(l.machine)); l.ended > 0 && k != nil && !s.Denials().Blocks(l.machine) {
 			in = append(in, k)
 		}
 	}
-	if names, _ := spell(in); names != "" {
+	if names, _ := view.Spell(in); names != "" {
 		return []string{"lapsed: these machines are in, because this signer's revocations of them ended before they were sealed: " + names + ". Revoke those that must stay out"}
 	}
 	return nil

@@ -51,7 +51,7 @@ func TestASignerWhoseStoreLostItsLastWritesVotesForNoRival(t *testing.T) {
 				}
 				s.restartWith(withRow(before, LastVoteKey, s.db))
 				c.startReplicas()
-				c.await("the signer", s.voter.Ready)
+				c.await("the signer", s.sealer.Ready)
 				if reply := s.outcome(refused); reply.Outcome == sealing.Signed {
 					t.Fatal("it has voted for two blocks in one round")
 				}

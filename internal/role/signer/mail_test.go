@@ -7,6 +7,8 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
+	"meshlock/internal/role/signer/mail"
 )
 
 func (c *cluster) mailFrom(signer int, message wire.Message) *wire.Mail {
@@ -23,9 +25,9 @@ func TestASignerHearsOnlyThoseThatSignItsNonce(t *testing.T) {
 		}
 	}
 	hears(time.Second, 0, 1, 2, 3)
-	old := c.mailFrom(2, &wire.Present{Signature: c.net.Signers[2].Sealing.Sign(s.presentStatement(s.nonce))})
+	old := c.mailFrom(2, c.signers[2].health.Present(s.health.Nonce()))
 	c.signers[2].node.Crash()
-	hears(heardFor, 0, 1, 3)
+	hears(health.Round*5/2, 0, 1, 3)
 	s.ask(old)
 	hears(0, 0, 1, 3)
 	c.signers[2].node.Restart()
@@ -35,12 +37,12 @@ func TestASignerHearsOnlyThoseThatSignItsNonce(t *testing.T) {
 func TestAFloodOfMailIsDroppedAndSilencesNobodyElse(t *testing.T) {
 	c := newCluster(t, 4)
 	s, answered := c.signers[0], 0
-	for range 2 * mailBurst {
+	for range 2 * mail.ReadBurst {
 		if s.ask(c.mailFrom(3, new(wire.RollCall))) != nil {
 			answered++
 		}
 	}
-	if answered != mailBurst || s.ask(c.mailFrom(2, new(wire.RollCall))) == nil {
+	if answered != mail.ReadBurst || s.ask(c.mailFrom(2, new(wire.RollCall))) == nil {
 		t.Fatalf("it answered %d of the flood, or not the other signer", answered)
 	}
 	if s.ask(&wire.Mail{From: trust.PublicKey{1}, Body: wire.Encode(new(wire.RollCall))}) != nil {

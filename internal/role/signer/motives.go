@@ -41,7 +41,7 @@ func (s *Signer) checkMotive(motive Motive, targets []trust.Target) error {
 // RevokeFor is Revoke with a motive. The denials leave first, and done also waits until the log has the motive.
 func (s *Signer) RevokeFor(targets []trust.Target, motive Motive, done func(ledger.Receipt, error)) {
 	enforced := s.enforcedRequests()
-	err := s.checkMotive(motive, s.present(targets))
+	err := s.checkMotive(motive, s.view.Present(targets))
 	if err == nil {
 		err = s.deny(targets)
 	}
@@ -81,7 +81,7 @@ func (set subjects) add(targets []trust.Target) {
 
 // enforcedRequests returns the machines that are blocked on this signer's word.
 func (s *Signer) enforcedRequests() subjects {
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	enforced := subjects{}
 	enforced.add(s.ownDenied(id))
 	for _, h := range s.proposals {
@@ -123,7 +123,7 @@ func (s *Signer) noteRequest(targets []trust.Target, motive Motive, signed subje
 	var news statements
 	var unchanged, fresh []trust.Target
 	overtaken = subjects{}
-	for _, t := range s.present(targets) {
+	for _, t := range s.view.Present(targets) {
 		latest, err := s.notes.Latest(t.Identity)
 		if err != nil {
 			return nil, err
@@ -147,7 +147,7 @@ func (s *Signer) noteRequest(targets []trust.Target, motive Motive, signed subje
 		s.notes.KeepSilent(fresh)
 	} else if motive.Permit != (trust.PublicKey{}) && len(unchanged) > 0 { // notes are a permit's daily count
 		uncounted, err := s.notes.Uncounted(motive.Permit, unchanged, s.stamps.FirstSince(s.networkTime().Truncate(permitDay)))
-		if s.fatal(err) != nil {
+		if s.view.Fatal(err) != nil {
 			return nil, err
 		}
 		news.add(motive, uncounted...)
@@ -157,7 +157,7 @@ func (s *Signer) noteRequest(targets []trust.Target, motive Motive, signed subje
 
 // proposeRevocation is propose for a draft that revokes. Its note is logged at once, so approvers can read it.
 func (s *Signer) proposeRevocation(d Draft) (*proposal.Proposal, error) {
-	if err := s.checkMotive(d.Motive, s.present(d.Revoke)); err != nil {
+	if err := s.checkMotive(d.Motive, s.view.Present(d.Revoke)); err != nil {
 		return nil, err
 	}
 	p, err := s.Draft(d)
@@ -177,7 +177,7 @@ func (s *Signer) Endorse(p *proposal.Proposal) (Review, error) {
 }
 
 func (s *Signer) approveFor(p *proposal.Proposal, motive Motive) (Review, error) {
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	h := s.findHeld(digestOf(p))
 	repeat := h != nil && !h.discarded && h.approvedBy(id)
 	if motive == (Motive{}) {
@@ -226,7 +226,7 @@ func (s *Signer) noteGone(targets []trust.Target, motive Motive, named bool, don
 }
 
 func (s *Signer) unnoted(targets []trust.Target, motive Motive, named bool) (news statements, _ error) {
-	if _, err := s.id(); err != nil {
+	if _, err := s.view.ID(); err != nil {
 		return nil, err
 	}
 	lastDay := sync.OnceValue(func() uint64 { return s.stamps.FirstSince(s.networkTime().Add(-permitDay)) })
@@ -248,12 +248,12 @@ func (s *Signer) unnoted(targets []trust.Target, motive Motive, named bool) (new
 			}
 		}
 	}
-	return news, s.fatal(err)
+	return news, s.view.Fatal(err)
 }
 
 // afterword returns what a request adds to the log about a machine that has been revoked, if anything.
 func (s *Signer) afterword(m ledger.Machine, motive Motive, named bool, lastDay func() uint64) (nothing Motive, _ error) {
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	ending, err := s.ledger.Ending(m)
 	if err != nil {
 		return nothing, err

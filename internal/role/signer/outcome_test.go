@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
 )
 
@@ -26,7 +27,7 @@ func TestASignerThatIsAddedLaterCountsNoDiscardedApproval(t *testing.T) {
 	p := c.propose(0, Draft{Revoke: c.enrol(0, 1)}).must()
 	c.check(c.signers[0].Discard(p))
 	added := c.recruit("recruit")
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	if review := trusttest.Must(added.Approve(p)); len(review.Proposal.Approvals) != 1 {
 		t.Fatalf("it counts %d approvals", len(review.Proposal.Approvals))
 	}

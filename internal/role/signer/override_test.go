@@ -29,9 +29,9 @@ func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
 		r.world.Run(time.Second)
 		for _, s := range r.signers {
 			m := &wire.GoAhead{Order: *orderOf(&held{Proposal: *old})}
-			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
-			s.receiveGoAhead(3, m)
-			s.receiveGoAhead(3, m)
+			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.sealer.RollNonce()))
+			s.sealer.ReceiveGoAhead(3, m)
+			s.sealer.ReceiveGoAhead(3, m)
 		}
 		r.staysStopped("only signer-3")
 	}
@@ -99,8 +99,8 @@ func TestAColdApproverLetsNoOneSignerEndAWait(t *testing.T) {
 		s := r.signers[2]
 		word := func(sender trust.SignerID) {
 			m := &wire.GoAhead{Order: old}
-			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
-			s.receiveGoAhead(sender, m)
+			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.sealer.RollNonce()))
+			s.sealer.ReceiveGoAhead(sender, m)
 		}
 		if word(thief); s.startup.Waived() {
 			t.Errorf("signer %d alone ended the wait", thief)

@@ -54,5 +54,5 @@ func (s *Signer) renewedInLog(h *held, id trust.SignerID) bool {
 	_, err := s.ledger.Find(epochs[at].Header.Height, func(e *trust.Entry) bool {
 		return e.Update.Change != nil && slices.EqualFunc(e.Update.Change.Revouches, h.Change.Revouches, func(a, b trust.Revouch) bool { return a.Machine == b.Machine })
 	})
-	return asked.Covers(got) && !errors.Is(err, ledger.ErrNotFound) && s.fatal(err) == nil
+	return asked.Covers(got) && !errors.Is(err, ledger.ErrNotFound) && s.view.Fatal(err) == nil
 }

@@ -22,7 +22,7 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 		return err
 	}
 	machines, err := s.ledger.Machines(targets)
-	if s.fatal(err) != nil {
+	if s.view.Fatal(err) != nil {
 		return err
 	}
 	if err := permit.MayRevoke(machines); err != nil {
@@ -30,11 +30,11 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 	}
 	today := s.networkTime().Truncate(permitDay)
 	unexplained, err := s.notes.Unexplained(s.ownDenied(permit.Issuer), func() uint64 { return s.stamps.FirstSince(today) })
-	if s.fatal(err) != nil {
+	if s.view.Fatal(err) != nil {
 		return err
 	}
 	within, err := s.notes.WithinLimit(key, slices.Concat(targets, unexplained), int(permit.RevocationsPerDay), today, s.stamps.FirstSince)
-	if s.fatal(err) != nil || within {
+	if s.view.Fatal(err) != nil || within {
 		return err
 	} else if len(unexplained) > 0 {
 		return admit.NotPermitted("the permit may revoke %d machines a day, and this would be more, counting any of today's whose request the signer has forgotten", permit.RevocationsPerDay)
@@ -46,11 +46,6 @@ func (s *Signer) checkPermit(key trust.PublicKey, targets []trust.Target) error 
 const permitDay = 24 * time.Hour
 
 func (s *Signer) networkTime() time.Time {
-	now, _ := s.JudgingTime()
+	now, _ := s.clock.Now()
 	return now
-}
-
-// present returns those of some machines that are still in.
-func (b *base) present(targets []trust.Target) []trust.Target {
-	return slices.DeleteFunc(slices.Clone(targets), func(t trust.Target) bool { return !b.stillIn(t) })
 }

@@ -114,6 +114,6 @@ func TestANoteThatWasSealedWhileItsSignerWasDownIsNotSealedAgain(t *testing.T) {
 func TestAPermitRevokesWhileItsSignerIsABlockBehind(t *testing.T) {
 	c := newCluster(t, 4)
 	targets, mdm := c.enrol(1, 1), Motive{Permit: c.mdmPermit()}
-	c.signers[0].voter.Outrun(c.head().Height() + 1)
+	c.signers[0].sealer.Outrun(c.head().Height() + 1)
 	c.revokeFor(mdm, targets...).must()
 }

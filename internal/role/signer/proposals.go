@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
@@ -14,14 +13,12 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/mail"
 	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/rows"
 )
 
 const (
-	// holdingsInterval is how often signers compare the proposals that they
-	// hold, and see who is present.
-	holdingsInterval = 10 * time.Second
 	// Each proposal is charged to a signer that approved it, so a stolen signer
 	// can crowd out only its own.
 	maxCharged         = 256
@@ -226,13 +223,13 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	h.approvedBehind = !s.voter.Ready()
+	h.approvedBehind = !s.sealer.Ready()
 	return s.review(h), nil
 }
 
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
-	id, err := s.id()
+	id, err := s.view.ID()
 	known := s.findHeld(digestOf(p))
 	if err != nil || known != nil && (known.discarded || known.approvedBy(id)) || slices.Contains(s.retractors(&held{Proposal: *p, digest: digestOf(p)}), id) {
 		return err
@@ -301,7 +298,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		s.dateGiven(h)
 	}
 	if h.discarded = false; h.EndsWait() {
-		s.recovering.backed = h.digest
+		s.backed = h.digest
 	}
 	s.env.Post(s.followRecovery)
 	if h.Change != nil && h.Missing() == 0 && len(s.Denials().Removals()) > 0 {
@@ -313,7 +310,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	}
 	if changed || h.Kind == proposal.KindChange {
 		if m := mailable(h); m != nil {
-			s.broadcast(m)
+			s.mail.Broadcast(m)
 		}
 	}
 	return h, enactErr
@@ -400,7 +397,7 @@ func (s *Signer) receiveCopy(p *proposal.Proposal, behind bool) {
 	}
 	if known == nil || merged.hasNews(known) {
 		// An approval of its own that it lacks was given on a disk that is lost, after the discard that this disk remembers.
-		own, _ := s.ownNumber()
+		own, _ := s.view.Number()
 		approvedSince := known != nil && merged.Missing() > 0 && merged.approvedBy(own) && !known.approvedBy(own)
 		h := s.hold(merged, known)
 		h.discarded = h.discarded && !approvedSince
@@ -421,7 +418,7 @@ func (s *Signer) receiveCopy(p *proposal.Proposal, behind bool) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	m := wire.Holdings{Nonce: s.nonce}
+	m := wire.Holdings{Nonce: s.health.Nonce()}
 	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}
@@ -438,11 +435,11 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 	}
 	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
-		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
+		if !lacking || h.discarded || mail.Congested(via) {
 			continue
 		}
 		if m := mailable(h); m != nil {
-			dk.mail(via, to, m)
+			dk.mail.Send(via, to, m)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 )
 
 func refill(signer string) Draft { return Draft{Edit: proposal.Edit{Refill: []string{signer}}} }
@@ -164,7 +165,7 @@ func TestADiscardedProposalStaysOffTheList(t *testing.T) {
 	c.check(c.signers[1].Discard(p))
 	c.stored(c.signers[1])
 	c.signers[1].node.Restart()
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	if len(c.signers[1].Proposals()) != 0 || len(c.signers[2].Proposals()) != 1 {
 		t.Fatal("it came back, or went from another signer")
 	}

@@ -1,48 +1,10 @@
 package signer
 
 import (
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 )
-
-// checkQuorum holds back a change of the votes after which the running signers could seal nothing, since no later change
-// could undo that. It goes by any one replica's word, so it holds back only the seal, which the replicas
-// together could withhold anyway. A removal is in force meanwhile, as a denial.
-func (s *Signer) checkQuorum(next *trust.Authority) error {
-	current := s.state().Authority()
-	sameVotes := !slices.ContainsFunc(slices.Concat(current.ActiveIDs(), next.ActiveIDs()), func(id trust.SignerID) bool { return next.Weight(id) != current.Weight(id) })
-	if sameVotes && next.Quorum() <= current.Quorum() {
-		return nil
-	}
-	votes, absent := 0, []string{}
-	for _, id := range next.ActiveIDs() {
-		if slices.ContainsFunc(s.client.Links(), func(replica node.Link) bool { return s.saidToVote(replica, id, next.Signers[id].SealingKey) }) {
-			votes += next.Weight(id)
-		} else if next.Weight(id) > 0 {
-			absent = append(absent, next.Signers[id].Name)
-		}
-	}
-	if votes >= next.Quorum() {
-		return nil
-	}
-	if len(s.client.Links()) == 0 {
-		return errors.New("no replica can be reached to say which signers could vote")
-	}
-	advice := "remove any that are lost for good"
-	for _, id := range current.NewHandOvers(next) {
-		if current.Weight(id) > 0 {
-			advice += fmt.Sprintf("; if %s still runs, keep it running until the seal, which may need its vote", current.Signers[id].Name)
-		}
-	}
-	return fmt.Errorf("a seal would then take %d votes, and signers with only %d could vote; it waits until more of these follow this network's log: %s; %s",
-		next.Quorum(), votes, strings.Join(absent, ", "), advice)
-}
 
 // quorumProblem says which approved change checkQuorum holds back, if any.
 func (s *Signer) quorumProblem() string {
@@ -50,17 +12,11 @@ func (s *Signer) quorumProblem() string {
 		if !h.started || h.discarded || h.Kind != proposal.KindChange || h.Recovers() || s.settled(h) {
 			continue
 		}
-		if err := s.checkQuorum(&h.Change.Authority); err != nil {
+		if err := s.health.CheckQuorum(&h.Change.Authority); err != nil {
 			return fmt.Sprintf("proposal %s is approved, but not sealed: %v", h.ID(), err)
 		}
 	}
 	return ""
-}
-
-// saidToVote gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers.
-func (s *Signer) saidToVote(replica node.Link, id trust.SignerID, sealingKey trust.PublicKey) bool {
-	health, standby := s.replicasSay[replica], s.standby[replica]
-	return health != nil && slices.Contains(health.Voters, id) || standby != nil && slices.Contains(standby.Keys, sealingKey)
 }
 
 // resumeChanges follows each word of a replica on who runs.

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
@@ -27,11 +28,11 @@ func TestAStolenSignersRemovalNeverWaitsForTheReplicasWord(t *testing.T) {
 	relink := func() {
 		c.stopReplicas()
 		c.startReplicas()
-		c.world.Run(holdingsInterval)
+		c.world.Run(health.Round)
 	}
 	relink()
 	c.orderRemoval(3, proposal.Removal{Stolen: true, CutOff: new(uint64)})
-	for _, wait := range []time.Duration{time.Second, 3 * holdingsInterval} {
+	for _, wait := range []time.Duration{time.Second, 3 * health.Round} {
 		if c.world.Run(wait); c.gate(thiefs) == nil {
 			t.Fatal("the thief's machine is in")
 		}

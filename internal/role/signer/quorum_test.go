@@ -14,13 +14,14 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 )
 
 func TestAnAdditionWaitsUntilAQuorumWouldBeRunning(t *testing.T) {
 	c := newCluster(t, 4)
 	cards := []trust.Signer{c.net.NewSigner(), c.net.NewSigner(), c.net.NewSigner()}
 	added := c.submit(1, c.approve(c.propose(0, Draft{Edit: proposal.Edit{AddSigners: cards}}).must(), 1))
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	if open := c.signers[2].Proposals(); len(open) != 1 || open[0].Problem == nil {
 		t.Fatalf("in epoch %d the open proposals are %+v", c.head().Authority().Epoch, open)
 	}
@@ -33,7 +34,7 @@ func TestAnAdditionWaitsUntilAQuorumWouldBeRunning(t *testing.T) {
 // wantHeld checks that the one open proposal waits for some signer, and that the log goes on meanwhile.
 func (c *cluster) wantHeld(absent string) {
 	c.t.Helper()
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	if open := c.signers[0].Proposals(); len(open) != 1 || open[0].Problem == nil || !strings.Contains(open[0].Problem.Error(), absent) {
 		c.t.Fatalf("in epoch %d the open proposals are %+v", c.head().Authority().Epoch, open)
 	}
@@ -50,7 +51,7 @@ func sixSignersWithTwoLost(t *testing.T) *cluster {
 	c := newCluster(t, 6)
 	c.signers[4].node.Crash()
 	c.signers[5].node.Crash()
-	c.world.Run(holdingsInterval)
+	c.world.Run(health.Round)
 	return c
 }
 
@@ -103,22 +104,24 @@ func TestAnAdditionDoesNotCountSignersOfAnotherNetwork(t *testing.T) {
 
 func TestOnlyAReplicasWordForASignerCountsThatSigner(t *testing.T) {
 	c := newCluster(t, 4)
-	c.world.Run(holdingsInterval)
+	c.world.Run(health.Round)
 	s := c.signers[0]
 	larger, smaller := s.state().Authority().Next(), s.state().Authority().Next()
 	larger.Signers = append(larger.Signers, c.net.NewSigner(), c.net.NewSigner(), c.net.NewSigner())
 	smaller.Signers[3].HandOver = &trust.HandOver{}
 	larger.FitPolicy()
 	smaller.FitPolicy()
-	clear(s.standby) // as replicas of 0.9.0 leave it
-	c.check(s.checkQuorum(&smaller))
-	if s.checkQuorum(&larger) == nil {
+	for _, link := range s.client.Links() {
+		s.health.NoteStandby(link, nil)
+	}
+	c.check(s.health.CheckQuorum(&smaller))
+	if s.health.CheckQuorum(&larger) == nil {
 		t.Error("signers count of which no replica has said anything")
 	}
-	for link := range s.replicasSay {
-		s.replicasSay[link] = &wire.Health{Voters: []trust.SignerID{0, 3}, Idlers: []trust.SignerID{1, 2}}
+	for _, link := range s.client.Links() {
+		s.health.NoteHealth(link, &wire.Health{Voters: []trust.SignerID{0, 3}, Idlers: []trust.SignerID{1, 2}})
 	}
-	if s.checkQuorum(&smaller) == nil {
+	if s.health.CheckQuorum(&smaller) == nil {
 		t.Error("signers count that run and cannot vote")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -93,10 +94,10 @@ func (r *race) comeBack() {
 		r.starve(awaySigner)
 	}
 	r.world.Heal()
-	r.world.Run(2 * holdingsInterval)
+	r.world.Run(2 * health.Round)
 	r.world.Intercept = nil
 	r.settle()
-	r.world.Run(3 * holdingsInterval)
+	r.world.Run(3 * health.Round)
 }
 
 // judgeLog reads the log in order, as an auditor would.

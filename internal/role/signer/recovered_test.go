@@ -49,7 +49,7 @@ func TestNobodyVouchesForAMachineThatHasAStandIn(t *testing.T) {
 	c.want(err, ErrCredentialUnknown)
 	again := expect[ledger.Receipt](c)
 	s.Revouch(standIn, again.done)
-	if c.want(again.wait(), ErrCredentialUnknown); s.isCutOff(standIn[0]) {
+	if c.want(again.wait(), ErrCredentialUnknown); s.view.IsCutOff(standIn[0]) {
 		t.Error("it is called cut off")
 	}
 }

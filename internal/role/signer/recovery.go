@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/recovery"
 )
 
 // ErrNothingLost means that a recovery is not called for.
@@ -15,76 +14,19 @@ var ErrNothingLost = errors.New("this signer is voting and knows of no lost bloc
 
 var errBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` on this signer")
 
-// recovering is the signer's part in a recovery, and in what follows one.
-type recovering struct {
-	bridge *recovery.Bridge
-	// sending puts the bridge's order, sent, to the replicas.
-	sending *submission
-	sent    *trust.Update
-	// backed is the order that this signer's operator has proposed, approved or imported
-	// during this run, and obeyed the one that has ended its wait.
-	backed trust.Hash
-	obeyed *trust.Update
-	// recovered is the height of the last recovery that was acted on, and restoring the credentials yet to be offered.
-	recovered uint64
-	restoring []*trust.Credential
-	offering  int
-}
-
-func (s *Signer) startRecovery() error {
-	s.recovering.bridge = recovery.New(s.env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.client.Links})
-	s.env.Post(s.followRecovery)
-	return nil
-}
-
-// asLogged returns what the directory calls a target's machine, whether either is a stand-in or not.
-func (b *base) asLogged(target trust.Target) trust.Target {
-	directory, k := b.ledger.Directory(), b.ledger.Known(target.Slot)
-	if target.Since() <= b.state().Height() && (directory.Holder(target) != nil || directory.Meant(target) != nil && (k == nil || target.Names(k.Target()))) {
-		return directory.Slot(target.Slot).Target()
-	}
-	return target
-}
-
-// sealable is asLogged only for a target that the log would refuse: a stand-in's if the lost blocks
-// have turned up, or that of a credential which is lost.
-func (b *base) sealable(target trust.Target) trust.Target {
-	if directory := b.ledger.Directory(); directory.Holder(target) != nil && (b.state().Summary.Recovered() > 0 || directory.AwaitsRecovery()) {
-		return target
-	}
-	return b.asLogged(target)
-}
-
-// unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
-func (s *Signer) unlisted(target trust.Target) error {
-	k := s.ledger.Directory().Slot(target.Slot)
-	switch holds := s.state().Holds(target); {
-	case holds && k.StandsIn():
-		return fmt.Errorf("the machine at %s is not revoked: the log lacks its credential, so name it by that address", k.MeshAddress())
-	case !holds && target.Since() < s.state().Summary.Recovered():
-		return nil
-	}
-	return fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
-}
-
-// sound reports whether the log runs without a recovery, as far as this signer knows.
-func (s *Signer) sound() bool {
-	return s.voter.Ready() && !s.ledger.Directory().AwaitsRecovery() && !s.owesRecovery()
-}
-
 // draftRecovery returns the open recovery that would do for the highest known head, or else a new one.
 // If it is to keep tokens and no block is known to be lost, that is only a resumption.
 func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
-	from := s.recovering.bridge.Furthest()
+	from := s.bridge.Furthest()
 	for _, h := range s.proposals {
 		if h.Recovers() && !h.discarded && from.CheckRecovery(h.Change) == nil && (h.Missing() == 0 || h.Change.Recovery.From == from.Height()) {
 			return h.copy(), nil
 		}
 	}
 	switch shown := s.feed.Shown(); {
-	case s.sound():
+	case s.sealer.Sound():
 		return nil, ErrNothingLost
-	case keepTokens && !s.lacksBlocks():
+	case keepTokens && !s.sealer.LacksBlocks():
 		p := &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Epochs, Change: &trust.Change{Authority: from.Authority().Next()}}
 		_ = s.revokeOrRelease(p, nil) // it removes nobody and keeps nobody
 		return p, nil
@@ -94,7 +36,7 @@ func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 		return nil, fmt.Errorf("%w: height %d is sealed, and no machine has given its roster yet", ErrBehind, shown.Height())
 	}
 	p := &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Proof(), Change: trust.NewRecovery(&from.Trail)}
-	if order := s.recovering.bridge.Order(); order != nil && order.Change.Recovery.From == from.Height() {
+	if order := s.bridge.Order(); order != nil && order.Change.Recovery.From == from.Height() {
 		p.Approvals = approvalsOf(order.Approvals) // it has crossed on this one, and no longer holds the proposal
 	}
 	return p, nil
@@ -132,10 +74,10 @@ func (s *Signer) recoveryProblem(h *held) error {
 	own, from := s.state().Height(), s.state().Height()
 	if h.Recovers() {
 		from = h.Change.Recovery.From
-	} else if s.lacksBlocks() {
+	} else if s.sealer.LacksBlocks() {
 		return errBlocksLost
 	}
-	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(s.startup.Starters(), h.approvedBy)) {
+	if h.Missing() > 0 && s.sealer.Sound() && (own > from || own == from && !slices.ContainsFunc(s.startup.Starters(), h.approvedBy)) {
 		return ErrNothingLost
 	}
 	return nil
@@ -149,18 +91,47 @@ func orderOf(h *held) *trust.Update {
 
 // followRecovery comes after each new head and each new order.
 func (s *Signer) followRecovery() {
-	r := &s.recovering
-	if order := r.bridge.Order(); order != r.sent {
-		r.sending.cancel()
-		if r.sent, r.sending = order, nil; order != nil {
-			r.sending = s.submit(*order)
+	s.courier.Follow(s.bridge.Order())
+	if order := s.backedOrder(); order != nil {
+		s.sealer.Obey(order)
+	}
+}
+
+// backedOrder returns the order that has this run's operator behind it, once it has all its approvals.
+func (s *Signer) backedOrder() *trust.Update {
+	if h := s.findHeld(s.backed); h != nil && h.Missing() == 0 && !h.discarded {
+		return orderOf(h)
+	}
+	return nil
+}
+
+// renewRecovery approves that again, if this signer had approved it. The new one loses no more blocks.
+func (s *Signer) renewRecovery() {
+	own, err := s.view.ID()
+	voided := s.sealer.VoidedRecovery()
+	if err != nil || !s.sealer.Ready() || voided == nil {
+		return
+	}
+	if slices.ContainsFunc(voided.Approvals, func(approval trust.Vote) bool { return approval.Signer == own }) {
+		p, err := s.draftRecovery(false)
+		if err == nil {
+			err = s.approveUnasked(p)
+		}
+		if err != nil {
+			s.env.Log().Warn("cannot approve a voided recovery again", "error", err)
 		}
 	}
-	if order := s.backedOrder(); order != nil {
-		s.obey(order)
+}
+
+// afterBlocks does what recoveries and restored credentials among new blocks call for.
+func (s *Signer) afterBlocks(applied []trust.Applied) {
+	if slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Recovery != nil }) {
+		// A recovery ends every token and permit. Those who wait for one ask again.
+		s.outbox.Drop(trust.SequenceVouch, func(*trust.Update) bool { return true }, ErrBusy)
 	}
-	if recovered := s.state().Summary.Recovered(); recovered != r.recovered {
-		r.recovered = recovered
-		s.restoreCredentials()
+	restores := func(e trust.Effect) bool { return e.Kind == trust.KindRestore }
+	if s.Denials().Len() > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Recovery != nil || slices.ContainsFunc(b.Effects, restores) }) {
+		s.env.Post(s.sealDenials) // one may name a machine that could not be revoked while it had a stand-in
 	}
+	s.env.Post(s.followRecovery)
 }

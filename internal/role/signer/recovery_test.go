@@ -44,7 +44,7 @@ func TestARecoveryFromAnEarlierRunEndsNoWait(t *testing.T) {
 
 	r.restoreBackup(r.signers[0].db) // every disk now holds the approvals
 	for _, s := range r.signers {
-		s.receiveGoAhead(0, replayed)
+		s.sealer.ReceiveGoAhead(0, replayed)
 	}
 	r.staysStopped("waits for every machine")
 	if again := r.propose(3, Draft{Recover: true}).must(); again.ID() != p.ID() || again.Missing() > 0 {

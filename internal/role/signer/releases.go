@@ -40,7 +40,7 @@ func (b *base) whyUnreleased(release *trust.Release) error {
 		if errors.Is(err, ledger.ErrLost) {
 			break
 		} else if err != nil {
-			return b.fatal(err)
+			return b.view.Fatal(err)
 		}
 		for _, e := range slices.Backward(block.Entries) {
 			if u := &e.Update; u.Release != nil && u.Release.Signer == id {

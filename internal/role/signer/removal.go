@@ -20,7 +20,7 @@ const drainTimeout = 2 * time.Second
 // handOver removes a signer from next, with this signer as its successor. For one
 // that is already removed, it corrects the cut-off if that is to differ.
 func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
-	successor, err := s.id()
+	successor, err := s.view.ID()
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 
 // amongMissing reports whether a height lies above the signer's head, and is known to be sealed or the signer's store is a backup's.
 func (s *Signer) amongMissing(height uint64) bool {
-	restored := s.past.Restored && !s.abreast()
+	restored := s.sealer.Past().Restored && !s.sealer.Abreast()
 	return s.state().Height() < height && (restored || height <= max(s.startup.HighestSealed(), s.startup.MostHeld()))
 }
 
@@ -92,7 +92,7 @@ func (s *Signer) errAmongMissing() error {
 
 // MayLack says why the signer may lack blocks, if it has cause to think so.
 func (s *Signer) MayLack() string {
-	if why := s.waitingFor(); why != "" || !s.startup.Outranked() {
+	if why := s.sealer.WaitingFor(); why != "" || !s.startup.Outranked() {
 		return why
 	}
 	return fmt.Sprintf("height %d is sealed", s.startup.HighestSealed())
@@ -104,12 +104,12 @@ func (s *Signer) cutOffAt(height uint64) (trust.Head, error) {
 		return trust.Head{Height: height}, nil
 	}
 	head, err := s.ledger.HeadAt(height)
-	return head, s.fatal(err)
+	return head, s.view.Fatal(err)
 }
 
 // mayVouch says why the signer vouches for nobody, if that is so.
 func (s *Signer) mayVouch() error {
-	id, err := s.id()
+	id, err := s.view.ID()
 	if err != nil {
 		return err
 	}
@@ -204,9 +204,9 @@ func (s *Signer) checkDrains() {
 			wait.finish()
 		}
 	}
-	if s.owesDrained && s.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
+	if s.owesDrained && s.sealer.Ready() && len(s.outbox.Unsealed(trust.SequenceVouch)) == 0 {
 		s.owesDrained = false
-		s.broadcast(&wire.Drained{Height: s.state().Height()})
+		s.mail.Broadcast(&wire.Drained{Height: s.state().Height()})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/view"
 )
 
 // What machines enforce must come to be sealed, also when the log cannot take the signatures that it has.
@@ -23,8 +24,8 @@ type renewals struct {
 
 // renewRemovals follows each head, and each denial or proposal that bears on a removal.
 func (s *Signer) renewRemovals() {
-	own, err := s.id()
-	if err != nil || !s.sound() {
+	own, err := s.view.ID()
+	if err != nil || !s.sealer.Sound() {
 		return
 	}
 	epoch := s.state().Authority().Epoch
@@ -147,13 +148,13 @@ func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.Denial) boo
 // disowns reports whether a denial has an approval of this signer's that it has taken back.
 func (dk *proposalStore) disowns(d *trust.Denial) bool {
 	return slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool {
-		return dk.isOwn(v.Signer) && dk.isDiscarded(d.Statement(dk.state().Network), v)
+		return dk.view.IsOwn(v.Signer) && dk.isDiscarded(d.Statement(dk.state().Network), v)
 	})
 }
 
 // approveRevocation gives this signer's word for those of some denied machines that are still in.
 func (s *Signer) approveRevocation(targets []trust.Target) {
-	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
+	targets = slices.DeleteFunc(view.Retargeted(targets, s.view.AsLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
 		return
 	}
@@ -214,7 +215,7 @@ func (s *Signer) proposalOf(change *trust.Change) (*proposal.Proposal, error) {
 	p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange, Change: change}
 	for _, r := range change.Revouches {
 		m, err := s.ledger.Machine(r.Machine.Identity)
-		if s.fatal(err) != nil {
+		if s.view.Fatal(err) != nil {
 			return nil, err
 		}
 		if m.Credential == nil || m.Target() != r.Machine {

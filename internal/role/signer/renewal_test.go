@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/role/signer/rows"
 	"meshlock/internal/sim"
 )
@@ -28,7 +29,7 @@ func (c *cluster) lockSigners(next func()) {
 		return !is || reply.Step != sealing.StepCommit
 	}
 	next()
-	c.await("the lock", func() bool { return c.signers[2].voter.Standing().Lock != nil })
+	c.await("the lock", func() bool { return c.signers[2].sealer.Standing().Lock != nil })
 }
 
 func TestSignersVoteForNoChangeThatEndsAnApprovedDenialWhichTheCoordinatorIgnores(t *testing.T) {
@@ -254,7 +255,7 @@ func TestASignerStaysStoppedWhenAnothersRemovalIsProposedToo(t *testing.T) {
 	for _, name := range []string{"signer-2", "signer-1", "signer-3"} {
 		c.propose(4, retire(name)).must()
 	}
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	c.want(c.admit(2, c.net.NewMachine("depot")).wait(), ErrStopped)
 	c.enrol(1, 1)
 	c.enrol(3, 1)
@@ -268,7 +269,7 @@ func TestAThiefWhoNamesEachSignerFirstStopsOnlyOne(t *testing.T) {
 		c.check(p.Approve(c.net.Signers[4].Signing))
 		s.receiveProposal(p)
 	}
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	if stopped := slices.DeleteFunc(slices.Clone(c.signers[:4]), func(s *testSigner) bool { return !s.Status().Stopped }); len(stopped) != 1 {
 		t.Errorf("%d signers are stopped", len(stopped))
 	}

@@ -60,9 +60,9 @@ func (c *cluster) sealAfterACrash(first, second func()) {
 	c.signers[0].restartWith(c.signers[0].db)
 	c.await("the signer is ready", func() bool { return c.signers[0].Status().Ready })
 	signed(second)
-	sending := c.signers[1].submit(delayed)
+	sending := c.signers[1].outbox.Submit(delayed)
 	c.await("the first record is sealed", func() bool { return len(c.entries(delayed.Kind)) == 1 })
-	sending.cancel()
+	sending.Cancel()
 	c.world.Intercept = nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
@@ -78,7 +79,7 @@ func TestAReturningSignerRevivesNoDiscardedApprovalsThatWouldNowBeEnough(t *test
 	c.mustDiscard(1, p)
 	c.enact(needApprovals(2), 0, 1, 2)
 	c.signers[2].ask(c.mailFrom(4, &wire.Proposed{Proposal: *p}))
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	c.check(c.gate(targets[0]))
 }
 
@@ -94,11 +95,11 @@ func TestAReturningSignerCompletesNothingUnaskedWithAnApprovalThatWasDiscarded(t
 	c.starve(3)
 	c.signers[3].node.Restart()
 	c.world.Run(time.Second)
-	c.signers[1].broadcast(&wire.Proposed{Proposal: *again})
-	c.world.Run(holdingsInterval)
+	c.signers[1].mail.Broadcast(&wire.Proposed{Proposal: *again})
+	c.world.Run(health.Round)
 	c.world.Intercept = nil
 	c.settle()
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	c.check(c.gate(targets[0]))
 	c.awaitApprovals(3, 1)
 }
@@ -137,7 +138,7 @@ func TestADiscardSparesAProposalThatSharesAStatement(t *testing.T) {
 			}
 			wrong, right := propose(test.wrong), propose(test.right)
 			c.mustDiscard(0, wrong)
-			c.world.Run(2 * holdingsInterval)
+			c.world.Run(2 * health.Round)
 			if listed := c.signers[1].Proposals(); len(listed) != 1 || listed[0].Proposal.ID() != right.ID() {
 				t.Fatalf("the open proposals are %+v", listed)
 			}
@@ -205,7 +206,7 @@ func TestAnApprovalOnAnOldDiskCountsOrShowsAsDiscardedAfterARestart(t *testing.T
 	c.stop(1)
 	s.node.Restart()
 	c.startReplicas()
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	if review := trusttest.Must(s.Review(p)); len(review.Proposal.Approvals) != 2 && !review.OwnRetracted {
 		t.Error("the approval is lost without a trace")
 	}
@@ -225,7 +226,7 @@ func TestAnImageWithAnApprovalUndoesNoLaterDiscard(t *testing.T) {
 	c.rest()
 	c.mustDiscard(1, p)
 	s.restartWith(image)
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	if !trusttest.Must(s.Review(p)).OwnRetracted {
 		t.Error("the approval is back")
 	}

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/view"
 )
 
 // ErrNoProposal reports an ID that names no proposal held here.
@@ -96,7 +97,7 @@ func (s *Signer) review(h *held) Review {
 	known := s.findHeld(h.digest)
 	r.Missing = s.missing(h)
 	r.Denied, r.Retracted = known != nil && slices.ContainsFunc(known.denials, s.machinesTake), s.retractors(h)
-	own, err := s.id()
+	own, err := s.view.ID()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
 	r.Problem = s.problem(h)
 	s.foretellDenials(&r, h)
@@ -124,7 +125,7 @@ func (s *Signer) review(h *held) Review {
 			if slices.Contains(removed, s.successorOf(k)) {
 				r.Adopted++
 			}
-		case !cutsOff(handOverIn(&h.Proposal, k.Voucher), k):
+		case !view.CutsOff(handOverIn(&h.Proposal, k.Voucher), k):
 			r.Adopted++
 		case !kept[k.Target()]:
 			r.ShutOut = append(r.ShutOut, k)
@@ -147,21 +148,11 @@ func (s *Signer) foretellDenials(r *Review, h *held) {
 			leftOver = append(leftOver, s.Denials().DeniedBy(id)...)
 		}
 	}
-	revoked := retargeted(slices.Concat(h.Targets()...), s.asLogged)
+	revoked := view.Retargeted(slices.Concat(h.Targets()...), s.view.AsLogged)
 	leftOver = slices.DeleteFunc(leftOver, func(t trust.Target) bool {
-		return slices.Contains(released, t) || slices.Contains(revoked, s.asLogged(t))
+		return slices.Contains(released, t) || slices.Contains(revoked, s.view.AsLogged(t))
 	})
-	r.Released, r.LeftOver = s.logged(released), s.logged(leftOver)
-}
-
-// logged returns, once each, the directory's credentials for targets that are sorted by slot.
-func (b *base) logged(targets []trust.Target) (machines []*trust.Credential) {
-	for _, target := range targets {
-		if k := b.ledger.Directory().Target(b.asLogged(target)); k != nil {
-			machines = append(machines, k)
-		}
-	}
-	return slices.Compact(machines)
+	r.Released, r.LeftOver = s.view.Logged(released), s.view.Logged(leftOver)
 }
 
 func (dk *proposalStore) removesStolen(change *trust.Change) bool {
@@ -207,7 +198,7 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 		return s.overtaken(h)
 	}
 	receipt.Outcomes = nil
-	return receipt, cmp.Or(s.fatal(err), s.leftUndone(h))
+	return receipt, cmp.Or(s.view.Fatal(err), s.leftUndone(h))
 }
 
 // leftUndone is for a proposal whose change is sealed. A rival may have had the same change, with other revocations or no release.

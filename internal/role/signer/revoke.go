@@ -8,7 +8,9 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/view"
 )
 
 // ErrReleased refuses a revocation whose denial no node would enforce.
@@ -44,7 +46,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 	}
 	at := slices.IndexFunc(s.revocations, func(r *revocation) bool { return slices.Equal(r.targets, targets) })
 	if at < 0 {
-		if at = len(s.revocations); at >= maxJobs {
+		if at = len(s.revocations); at >= outbox.MaxJobs {
 			return ErrBusy
 		}
 		s.revocations = append(s.revocations, &revocation{targets: slices.Clone(targets)})
@@ -58,7 +60,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 
 // deny sends out a denial of each of the machines that is still in and that this signer has yet to deny, or of none.
 func (s *Signer) deny(targets []trust.Target) error {
-	id, err := s.id()
+	id, err := s.view.ID()
 	if err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (s *Signer) settleRevocations() {
 
 func (s *Signer) noteRelease(release *trust.Release) {
 	for _, r := range s.revocations {
-		r.released = r.released || s.isOwn(release.Signer)
+		r.released = r.released || s.view.IsOwn(release.Signer)
 	}
 }
 
@@ -111,20 +113,20 @@ func (s *Signer) noteReleasesIn(applied []trust.Applied) {
 }
 
 func (s *Signer) resultOf(r *revocation) (settled bool, receipt ledger.Receipt, err error) {
-	left := slices.DeleteFunc(slices.Clone(r.targets), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
+	left := slices.DeleteFunc(slices.Clone(r.targets), func(t trust.Target) bool { return !s.view.StillIn(s.view.AsLogged(t)) })
 	if len(left) == 0 {
 		if len(r.waiters) > 0 {
 			receipt, err = s.endedAlone(r.targets)
 		}
 		return true, receipt, err
 	}
-	id, err := s.id()
+	id, err := s.view.ID()
 	if err != nil {
 		return true, receipt, err
 	}
-	denied := retargeted(s.ownDenied(id), s.asLogged)
-	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }); {
-	case slices.ContainsFunc(left, s.isRelay):
+	denied := view.Retargeted(s.ownDenied(id), s.view.AsLogged)
+	switch ended := slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.view.AsLogged(t)) }); {
+	case slices.ContainsFunc(left, s.view.IsRelay):
 		err = trust.ErrRelay
 	case ended && r.released:
 		err = ErrOverruled
@@ -145,19 +147,19 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (fres
 	}
 	seen := map[trust.Target]bool{}
 	for _, target := range s.ownDenied(id) {
-		seen[s.asLogged(target)] = true
+		seen[s.view.AsLogged(target)] = true
 	}
 	for _, target := range targets {
-		logged := s.asLogged(target)
+		logged := s.view.AsLogged(target)
 		switch {
-		case s.isRelay(target):
+		case s.view.IsRelay(target):
 			return nil, trust.ErrRelay
 		case seen[logged]:
 		case target.StandsIn() && target.Since() > s.feed.Furthest().Height():
 			return nil, ErrBehind
-		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
-			return nil, s.unlisted(target)
-		case s.stillIn(target):
+		case !s.view.StillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.view.Unlisted(target) != nil:
+			return nil, s.view.Unlisted(target)
+		case s.view.StillIn(target):
 			fresh = append(fresh, target)
 		}
 		seen[logged] = true
@@ -174,24 +176,19 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (fres
 
 // ownDenied returns the machines that a signer's denials name and that are still in, in the order of arrival.
 func (s *Signer) ownDenied(id trust.SignerID) []trust.Target {
-	return slices.DeleteFunc(s.Denials().DeniedBy(id), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
-}
-
-// stillIn is also true of a machine known only above the head, which is for the log to judge.
-func (b *base) stillIn(target trust.Target) bool {
-	return target.Since() > b.state().Height() || b.ledger.Directory().Holder(target) != nil
+	return slices.DeleteFunc(s.Denials().DeniedBy(id), func(t trust.Target) bool { return !s.view.StillIn(s.view.AsLogged(t)) })
 }
 
 // singleSignerJobs returns the unsealed revocations on the signer's budget, by their targets asLogged.
-func (s *Signer) singleSignerJobs() map[trust.Target]*job {
-	pending := map[trust.Target]*job{}
-	for _, j := range s.sequences[trust.SequenceControl].jobs {
-		if len(j.update.Approvals) > 0 {
+func (s *Signer) singleSignerJobs() map[trust.Target]bool {
+	pending := map[trust.Target]bool{}
+	for _, u := range s.outbox.Unsealed(trust.SequenceControl) {
+		if len(u.Approvals) > 0 {
 			continue
 		}
-		for _, target := range j.update.Targets {
-			if target = s.asLogged(target); s.stillIn(target) {
-				pending[target] = j
+		for _, target := range u.Targets {
+			if target = s.view.AsLogged(target); s.view.StillIn(target) {
+				pending[target] = true
 			}
 		}
 	}
@@ -219,20 +216,20 @@ func (s *Signer) endedAlone(targets []trust.Target) (ledger.Receipt, error) {
 func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (receipt ledger.Receipt, err error) {
 	heights, revoked := map[uint64]bool{}, map[trust.Target]bool{}
 	machines, err := s.ledger.Machines(targets)
-	if s.fatal(err) != nil {
+	if s.view.Fatal(err) != nil {
 		return receipt, err
 	}
 	targets = slices.Clone(targets)
 	for i, target := range targets {
 		m := machines[i]
 		if m.Credential == nil { // it may have gone with a stand-in
-			if m, err = s.ledger.Identified(target.Identity); s.fatal(err) != nil {
+			if m, err = s.ledger.Identified(target.Identity); s.view.Fatal(err) != nil {
 				return receipt, err
 			}
 		}
 		switch {
-		case m.End == nil && s.unlisted(target) != nil:
-			return receipt, s.unlisted(target)
+		case m.End == nil && s.view.Unlisted(target) != nil:
+			return receipt, s.view.Unlisted(target)
 		case m.End == nil:
 		case m.End.Kind == trust.KindRevoke:
 			targets[i] = m.Target()
@@ -241,7 +238,7 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 	}
 	for _, height := range slices.Sorted(maps.Keys(heights)) {
 		block, err := s.ledger.Decoded(height)
-		if s.fatal(err) != nil {
+		if s.view.Fatal(err) != nil {
 			return receipt, err
 		}
 		for i := range block.Entries {

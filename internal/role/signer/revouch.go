@@ -6,20 +6,13 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/outbox"
+	"meshlock/internal/role/signer/view"
 )
 
 // ErrCredentialUnknown refuses to vouch for a machine that has a stand-in.
 var ErrCredentialUnknown = errors.New("its credential has not turned up since blocks were lost, so nobody can vouch for it: " +
 	"switch it on first, or leave it out and use `meshlock sign --again` once it has been on")
-
-func cutsOff(h *trust.HandOver, k *trust.Credential) bool {
-	return h != nil && k.Vouched > h.CutOff.Height
-}
-
-func (b *base) isCutOff(target trust.Target) bool {
-	k := b.ledger.Directory().Target(target)
-	return k != nil && !k.StandsIn() && cutsOff(b.state().Authority().Signers[k.Voucher].HandOver, k)
-}
 
 // Revouch vouches again for machines that are cut off. It passes over those
 // that are not, so it is safe to repeat.
@@ -37,7 +30,7 @@ func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error
 		build := func(items []trust.Revouch) trust.Update {
 			return trust.Update{Kind: trust.KindRevouch, Revouches: items}
 		}
-		enqueueAll(s.outbox, items, build, func(receipt ledger.Receipt, err error) {
+		outbox.EnqueueAll(s.outbox, items, build, func(receipt ledger.Receipt, err error) {
 			for i, outcome := range receipt.Outcomes {
 				if outcome.Refusal != 0 && outcome.Refusal != trust.ErrVouchStillGood {
 					err = errors.Join(err, fmt.Errorf("machine %s: %w", items[i].Machine.Identity, outcome.Refusal))
@@ -54,28 +47,20 @@ func (s *Signer) revouches(targets []trust.Target, authority *trust.Authority) (
 	if err := s.mayVouch(); err != nil {
 		return nil, err
 	}
-	id, _ := s.id()
+	id, _ := s.view.ID()
 	var items []trust.Revouch
 	seen := map[trust.Target]bool{}
 	for _, target := range targets {
 		k := s.ledger.Directory().Target(target)
 		if k == nil {
-			return nil, s.unknown(target)
+			return nil, s.view.Unknown(target)
 		} else if k.StandsIn() {
 			return nil, fmt.Errorf("%s: %w", s.ledger.InSlot(k.Slot).Name, ErrCredentialUnknown)
 		}
-		if !seen[target] && cutsOff(authority.Signers[k.Voucher].HandOver, k) {
+		if !seen[target] && view.CutsOff(authority.Signers[k.Voucher].HandOver, k) {
 			items = append(items, trust.Revouch{Machine: target, Voucher: id, Vouch: s.cfg.Signing.Sign(k.VouchStatement(s.state().Network))})
 		}
 		seen[target] = true
 	}
 	return items, nil
-}
-
-// unknown says why the directory lacks a target.
-func (b *base) unknown(target trust.Target) error {
-	if target.Since() > b.state().Height() {
-		return ErrBehind
-	}
-	return fmt.Errorf("machine %s: %w", target.Identity, trust.ErrNoSuchMachine)
 }

@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/stampbook"
-	"meshlock/internal/protocol/wire"
 )
 
 // ErrUntimed means that a cut-off cannot be found from a time.
@@ -24,29 +21,6 @@ const cutOffPatience = 2 * time.Second
 
 // Stamps returns the signer's store of stamps, to read.
 func (b *base) Stamps() *stampbook.Book { return b.stamps }
-
-// observeHead tells the stamper where the signer stands. A lock is taken with the vote that could seal the next block.
-func (b *base) observeHead() {
-	b.stamper.Observe(b.state().Head(), b.voter.Ready() && b.voter.Standing().Lock == nil)
-}
-
-func (b *base) publishStamps(stamps []stamp.Stamp) {
-	id, err := b.id()
-	if err != nil || b.state().Authority().Weight(id) == 0 {
-		return // its stamps would not count
-	}
-	for i := range stamps {
-		stamps[i].Signer = id
-		stamps[i].Signature = b.cfg.Sealing.Sign(stamps[i].Statement(b.state().Network))
-	}
-	b.stamps.Add(stamps)
-	b.stamps.Keep(b.env)
-	for _, link := range b.client.Links() {
-		if link.Backlog() < mailBacklog {
-			node.Send(link, &wire.Stamps{List: stamps})
-		}
-	}
-}
 
 // whenDraftable calls draft at once, unless the stamps at hand give no cut-off for a time. A quorum is then given a moment
 // to confirm the head, which is the answer only if it is the latest. Their stamps arrive ahead of their replies. A theft cannot
@@ -63,7 +37,7 @@ func (s *Signer) whenDraftable(d Draft, draft func()) {
 		draft()
 		return
 	}
-	attested := s.askThroughMachines()
+	attested := s.sealer.AskThroughMachines()
 	s.ConfirmHead(cutOffPatience, func(err error) {
 		s.atLatestHead = attested() || err == nil
 		draft()

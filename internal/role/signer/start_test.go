@@ -261,8 +261,8 @@ func TestOnlyAFreshAndApprovedResumptionEndsAWait(t *testing.T) {
 	for _, s := range r.signers {
 		for _, order := range []*held{{Proposal: *half}, {Proposal: *other}} {
 			m := &wire.GoAhead{Order: *orderOf(order)}
-			m.Signature = r.net.Signers[0].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
-			s.receiveGoAhead(0, m)
+			m.Signature = r.net.Signers[0].Sealing.Sign(m.Statement(r.net.ID, s.sealer.RollNonce()))
+			s.sealer.ReceiveGoAhead(0, m)
 		}
 	}
 	r.staysStopped("waits for every machine")

@@ -68,35 +68,35 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.startup.VotesSoon(), Round: s.voter.Standing().Opening.Round,
-		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.skew(),
-		Unsealable: s.unsealable(), Starting: s.startup.Starters(),
+		Ready: s.sealer.Abreast(), Waiting: s.sealer.WaitingFor(), Listening: s.startup.VotesSoon(), Round: s.sealer.Standing().Opening.Round,
+		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.health.Leaderless(), ClockSkew: s.clock.Skew(),
+		Unsealable: s.health.Unsealable(len(s.coordinators())), Starting: s.startup.Starters(),
 		Applicants: s.desk.Applicants(),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
-	status.Heard, status.Unable = s.voters()
+	status.Heard, status.Unable = s.health.Voters()
 	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubtAlarms(), s.lapsedAlarms(), s.book.Alarms())
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
-		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
+		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.view.Dismissed()
 		if s.startup.Announced() {
 			status.Starting = append(status.Starting, id)
 		}
 		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
 	}
-	if id, err := s.id(); err == nil && len(s.affordable(id)) > 0 && len(s.singleSignerJobs()) == 0 {
+	if id, err := s.view.ID(); err == nil && len(s.affordable(id)) > 0 && len(s.singleSignerJobs()) == 0 {
 		status.Unsealed, status.Problem = len(s.affordable(id)), cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
 	}
-	for _, q := range s.sequences {
-		status.Unsealed += len(q.jobs)
-		if len(q.jobs) > 0 {
-			status.Problem = q.jobs[0].sending.problem().Error()
+	for stream := range trust.Sequences {
+		status.Unsealed += len(s.outbox.Unsealed(stream))
+		if err := s.outbox.Problem(stream); err != nil {
+			status.Problem = err.Error()
 		}
 	}
 	status.Problem = cmp.Or(status.Problem, s.quorumProblem())
-	if s.voidedRecovery() != nil {
+	if s.sealer.VoidedRecovery() != nil {
 		status.Problem = "another change has voided the approved recovery, so it admits nobody until that is approved again: run `meshlock recover`"
 	}
 	for _, h := range s.proposals {

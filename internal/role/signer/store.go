@@ -1,14 +1,13 @@
 package signer
 
 import (
-	"meshlock/internal/core/sealing"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/migrate"
+	"meshlock/internal/role/signer/vote"
 )
 
 // The signer's own rows, beside the ledger's. Losing any of them is safe.
 const (
-	voteKey        = "Sv" // the voter's record
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
 	cutOffPrefix   = "Sc" // by signer and approver: the cut-off of a removal that was voided
@@ -23,13 +22,10 @@ const (
 )
 
 // Salvage copies the record of votes and an earlier release's tokens, where they can still be
-// read, from a damaged store to the one that replaces it. With that record the
-// signer votes on nothing until it is back at the height that it had reached.
+// read, from a damaged store to the one that replaces it.
 func Salvage(damaged, fresh kv.Store) error {
 	var batch kv.Batch
-	if votes, err := damaged.Get([]byte(voteKey)); err == nil && sealing.CheckRecord(votes) == nil {
-		batch.Set([]byte(voteKey), votes)
-	}
+	vote.Salvage(damaged, &batch)
 	migrate.SalvageTokens(damaged, &batch)
 	return fresh.Write(&batch)
 }

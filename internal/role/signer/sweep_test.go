@@ -58,7 +58,7 @@ func TestAMachineThatReportsLessThanItKnowsIsStillDialled(t *testing.T) {
 	r.restore(r.snapshot)
 	r.world.Run(time.Second)
 	s := r.signers[0]
-	askers := wire.Askers{[32]byte(s.voting.rollCall.Nonce)}
+	askers := wire.Askers{[32]byte(s.sealer.RollNonce())}
 	for slot, conditions := range []wire.Condition{wire.KnowsMore, 0} {
 		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: r.old.Height()}, Conditions: conditions}
 		report.Signature = r.members[slot].Identity.Sign(report.Statement(r.net.ID, askers.Nonce()))
@@ -74,7 +74,7 @@ func TestAMachineThatCannotStoreVouchesByTheNewestHeadThatItHasSeen(t *testing.T
 	r.restore(r.snapshot)
 	r.world.Run(time.Second)
 	s, head := r.signers[0], r.old.Height()
-	askers := wire.Askers{[32]byte(s.voting.rollCall.Nonce)}
+	askers := wire.Askers{[32]byte(s.sealer.RollNonce())}
 	for slot, said := range []struct{ signed, passedOn uint64 }{{head, head}, {head + 1, head + 1}, {head + 1, head}} {
 		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: said.signed}}
 		report.Signature = r.members[slot].Identity.Sign(report.SightStatement(r.net.ID, askers.Nonce()))
@@ -135,7 +135,7 @@ func TestASignerKeepsToTheDialsThatItsHostHasRoomFor(t *testing.T) {
 	r := startLargeFleet(t, 20, 30, 1)
 	s := r.signers[0]
 	s.dials = 50
-	for s.node.Restart(); !s.voter.Ready() && r.world.Elapsed() < time.Minute; r.world.Run(250 * time.Millisecond) {
+	for s.node.Restart(); !s.sealer.Ready() && r.world.Elapsed() < time.Minute; r.world.Run(250 * time.Millisecond) {
 		if open := s.startup.Dialling(); open > s.dials {
 			t.Fatalf("%d dials are under way", open)
 		}

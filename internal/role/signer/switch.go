@@ -46,14 +46,14 @@ func (s *Signer) mailRunning(via node.Link, to trust.PublicKey, nonce trust.Hash
 	m := s.ownRunning()
 	m.Busy = s.state().Authority().Policy.Rules < trust.Rules && s.draftSwitch() == nil
 	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, nonce))
-	s.mail(via, to, m)
+	s.mail.Send(via, to, m)
 }
 
 // receiveRunning takes another signer's release, if it is signed for the current nonce.
 func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 	authority := s.state().Authority()
 	vote := trust.Vote{Signer: sender, Signature: m.Signature}
-	if !s.toldRelease[sender] && authority.CheckVote(s.verifier, m.Statement(s.state().Network, s.nonce), vote) == nil {
+	if !s.toldRelease[sender] && authority.CheckVote(s.verifier, m.Statement(s.state().Network, s.health.Nonce()), vote) == nil {
 		s.toldRelease[sender] = true
 		s.rollout.Note(authority.Signers[sender].SealingKey, *m)
 		s.approveSwitch()
@@ -64,7 +64,7 @@ func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 // their approvals add up. It runs whenever a server tells its release, which each signer does every few seconds.
 func (s *Signer) approveSwitch() {
 	authority := s.state().Authority()
-	if authority.Policy.Rules >= trust.Rules || !s.sound() || !s.rollout.Due(authority) {
+	if authority.Policy.Rules >= trust.Rules || !s.sealer.Sound() || !s.rollout.Due(authority) {
 		return
 	}
 	if p := s.draftSwitch(); p != nil {

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
@@ -112,7 +113,7 @@ func TestU3ASignerThatGoesBackToTheOldReleaseIsWaitedForAgain(t *testing.T) {
 	c.world.Run(time.Minute)
 	c.signers[3].release = wire.Release{}
 	c.signers[3].node.Restart()
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	c.upgrades()[0]()
 	c.wantNoSwitch()
 }

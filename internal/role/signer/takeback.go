@@ -45,23 +45,13 @@ func (dk *proposalStore) loadDiscards() (err error) {
 	return err
 }
 
-// ownNumber returns the signer's number, even if it has been removed.
-func (b *base) ownNumber() (trust.SignerID, bool) {
-	return b.state().Authority().Find(b.cfg.Signing.Public())
-}
-
-func (dk *proposalStore) isOwn(id trust.SignerID) bool {
-	own, known := dk.ownNumber()
-	return known && id == own
-}
-
 func (dk *proposalStore) registry() *trust.Registry { return &dk.ledger.Directory().Registry }
 
 // hasDiscarded reports whether a signer has taken back any approval of a statement since version 3 of the rules.
 func (dk *proposalStore) hasDiscarded(id trust.SignerID, statement trust.Statement) bool {
 	hash := statement.Hash()
 	return dk.registry().Discards(id, statement) > 0 ||
-		dk.isOwn(id) && slices.ContainsFunc(dk.discards.own, func(d *trust.Discard) bool { return d.Statement == hash })
+		dk.view.IsOwn(id) && slices.ContainsFunc(dk.discards.own, func(d *trust.Discard) bool { return d.Statement == hash })
 }
 
 // retractors lists the signers that have taken back an approval of a proposal, and have not approved it again.
@@ -77,7 +67,7 @@ func (dk *proposalStore) retractors(h *held) []trust.SignerID {
 // currentApproval signs a proposal in the first generation that this signer has not taken back.
 // On a confirmed head that is its only approval which can count, whether or not it remembers giving it.
 func (s *Signer) currentApproval(h *held) proposal.Approval {
-	own, _ := s.ownNumber()
+	own, _ := s.view.Number()
 	statements := h.Statements()
 	for generation := uint32(0); ; generation++ {
 		if a := (proposal.Approval{Signer: own, Signatures: h.Sign(s.cfg.Signing, generation)}); !s.anyDiscarded(statements, a) {
@@ -93,7 +83,7 @@ func (s *Signer) addOwnApproval(h *held) error {
 
 // adoptOldDiscard turns this signer's own discard from 0.8.0 into today's. That needs the proposal, which the old one only named.
 func (s *Signer) adoptOldDiscard(h *held) {
-	own, known := s.ownNumber()
+	own, known := s.view.Number()
 	if !known || !s.discards.old[migrate.Discard{Signer: own, Proposal: h.digest}] {
 		return
 	}
@@ -123,7 +113,7 @@ func (s *Signer) unlogged() []*trust.Discard {
 	for _, l := range s.ledger.Records() {
 		d, is := l.Record.(*trust.Discard)
 		switch {
-		case !is || !s.isOwn(l.Signer):
+		case !is || !s.view.IsOwn(l.Signer):
 		case l.Height > s.state().Summary.Recovered():
 			logged[*d] = true
 		default:
@@ -135,11 +125,11 @@ func (s *Signer) unlogged() []*trust.Discard {
 
 // logDiscards submits the signer's own discards, once it knows which of them the log lacks.
 func (s *Signer) logDiscards() {
-	if !s.voter.Ready() || !s.state().Authority().HasRecords() {
+	if !s.sealer.Ready() || !s.state().Authority().HasRecords() {
 		return
 	}
 	for _, d := range s.unlogged() {
-		_, _ = s.enqueue(trust.NewRecord(d), nil) // AwaitDiscards reports a failure, and the next start tries again
+		_ = s.outbox.Enqueue(trust.NewRecord(d), nil) // AwaitDiscards reports a failure, and the next start tries again
 	}
 }
 
@@ -163,11 +153,11 @@ func (s *Signer) followDiscards(applied []trust.Applied) {
 // discardShared takes back the approvals of open revocations that this signer may have discarded on a lost branch. Those name
 // no epoch, so a new one does not end them. The signer has forgotten nothing that it did since its latest start or pause.
 func (s *Signer) discardShared(beforeFork func(*held) bool) {
-	own, err := s.id()
+	own, err := s.view.ID()
 	talks := func(k trust.Credential) bool { return !s.Denials().Blocks(k.Target()) }
 	for _, h := range slices.Clone(s.proposals) {
 		open := err == nil && h.Kind == proposal.KindRevoke && h.approvedBy(own) && h.Missing() > 0
-		if !open || !beforeFork(h) || h.approvedIn == s.annex.starts || !slices.ContainsFunc(h.Machines, talks) {
+		if !open || !beforeFork(h) || h.approvedIn == s.sealer.Starts() || !slices.ContainsFunc(h.Machines, talks) {
 			continue
 		}
 		plan, err := s.PlanDiscard(h.copy())
@@ -216,7 +206,7 @@ func (s *Signer) PlanDiscard(p *proposal.Proposal) (plan []trust.Discard, err er
 	if err != nil {
 		return nil, err
 	}
-	own, err := s.id()
+	own, err := s.view.ID()
 	mayHaveApproved := s.state().Authority().HasRecords() || merged.approvedBy(own) || slices.Contains(s.retractors(merged), own)
 	if err != nil || !mayHaveApproved || s.settled(merged) || h != nil && h.Missing() == 0 {
 		return nil, nil //nolint:nilerr // a removed signer has no approval that counts
@@ -283,7 +273,7 @@ func (s *Signer) CommitDiscard(p *proposal.Proposal, plan []trust.Discard) error
 	if h == nil {
 		return nil
 	}
-	standing := func(a proposal.Approval) bool { return s.isOwn(a.Signer) && !s.takenBack(h, h.Statements(), a) }
+	standing := func(a proposal.Approval) bool { return s.view.IsOwn(a.Signer) && !s.takenBack(h, h.Statements(), a) }
 	if h.Missing() > 0 && slices.ContainsFunc(h.Approvals, standing) {
 		return nil
 	}
@@ -305,7 +295,7 @@ func (s *Signer) AwaitDiscards(done func(error)) {
 		s.AwaitSaved(s.state().Height(), done)
 		return
 	}
-	_, err := s.enqueue(trust.NewRecord(waiting[0]), func(_ ledger.Receipt, err error) {
+	err := s.outbox.Enqueue(trust.NewRecord(waiting[0]), func(_ ledger.Receipt, err error) {
 		if err != nil {
 			done(err)
 		} else {

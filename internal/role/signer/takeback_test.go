@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -87,7 +88,7 @@ func TestG2ASignersLastConfirmedWordOnAProposalStands(t *testing.T) {
 					c.startReplicas()
 				}
 				c.settle()
-				c.world.Run(2 * holdingsInterval)
+				c.world.Run(2 * health.Round)
 				for i, approved := range lastWord {
 					c.wantCounted(approved, story, append(files[i], proposals[i])...)
 				}
@@ -110,7 +111,7 @@ func TestALateDiscardSparesTheNextApproval(t *testing.T) {
 	c.stored(c.signers[1])
 	c.signers[1].node.Restart()
 	c.startReplicas()
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	c.wantCounted(true, "a second approval", p, first)
 	if logged, listed := c.entries(trust.KindDiscard), c.signers[1].Proposals(); len(logged) != 1 || len(listed) != 1 {
 		t.Errorf("%d discards are logged, and %d proposals listed", len(logged), len(listed))
@@ -135,7 +136,7 @@ func TestAChangeThatIsCompletedAsItsApprovalIsDiscardedWaitsForAnother(t *testin
 	complete := c.approve(file, 2)
 	c.world.Heal()
 	c.signers[3].ask(c.mailFrom(2, &wire.Proposed{Proposal: *complete}))
-	c.world.Run(3 * holdingsInterval)
+	c.world.Run(3 * health.Round)
 	c.wantCounted(false, "the discard", complete)
 	c.submit(3, c.approve(complete, 3)).must()
 }

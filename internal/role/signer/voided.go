@@ -56,7 +56,7 @@ func (dk *proposalStore) keptCutOff(key []byte) (uint64, error) {
 	case errors.Is(err, kv.ErrNotFound):
 		return noCutOff, nil
 	}
-	return noCutOff, dk.fatal(err)
+	return noCutOff, dk.view.Fatal(err)
 }
 
 const noCutOff = ^uint64(0)
@@ -92,7 +92,7 @@ func (dk *proposalStore) earlierCutOffs(id trust.SignerID) (found cutOffs, err e
 				height = min(height, stolenCutOff(h, id))
 			}
 		}
-		if dk.isOwn(approver) {
+		if dk.view.IsOwn(approver) {
 			found.binding = min(found.binding, height)
 		} else if approver != id && dk.approvedCutOff(approver) == noCutOff {
 			found.proposed = min(found.proposed, height)

@@ -132,7 +132,7 @@ func TestC23NoVoteLeavesBeforeItIsOnDisk(t *testing.T) {
 			}
 			s.db.SetFault(nil)
 			s.node.Restart()
-			if locked := s.voter.Standing().Lock != nil; committed && !locked {
+			if locked := s.sealer.Standing().Lock != nil; committed && !locked {
 				t.Fatalf("cut %d: the lock is forgotten", cut)
 			}
 			c.await("the signer", func() bool { return s.Status().Ready })

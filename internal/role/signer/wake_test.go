@@ -48,7 +48,7 @@ func TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff(t *testing.T) {
 			r := newRack(t, "oslo", "rome", "bern")
 			r.world.Run(time.Second)
 			leap(r, r.signers[:paused])
-			if r.world.Run(limit); !r.signers[0].voter.Ready() {
+			if r.world.Run(limit); !r.signers[0].sealer.Ready() {
 				t.Errorf("%s, %d signers: %s", name, paused, r.signers[0].Status().Waiting)
 			}
 			r.enrol(0, 1)

@@ -51,7 +51,7 @@ var mutants = []struct {
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
 
 	{"no lock in the fleet", guard{"sim/fleet", "TestReplicasThatStayHijacked", nil}, "P3: fork", []edit{noLock}},
-	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
+	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/vote/voting.go", `se.view.Disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	// A seed may first lose a token by it, so the search goes on.
 	{"ledger not synced", guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000", "-failures=4", "-until=had stored height"}}, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "disk.Put(h.file, ", "h.file.WriteAt("}}},
@@ -59,9 +59,9 @@ var mutants = []struct {
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
-	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/annex.go", "return errNoStart", "_ = errNoStart"}}},
+	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/vote/annex.go", "return errNoStart", "_ = errNoStart"}}},
 	{"any higher head will do", branches, "back in|the log is at height", []edit{{"core/trust/descent.go", "return t.Precedes(to) && to.Lineage().Includes(t.Lineage().Point()) || t.SupersededBy(to)", "return true"}}},
-	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/annex.go", "len(ended) > 0 {", "len(ended) < 0 {"}}},
+	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/rivals.go", "len(ended) > 0 {", "len(ended) < 0 {"}}},
 	{"leader leads without a roll call", guard{"role/replica", "TestALeaderProposesNothingUntil", nil}, "before a quorum had answered", []edit{noRollCall}},
 	{"leader ignores a late lock", guard{"role/replica", "TestALockThatNoRollCallShowed", nil}, "the locked block is sealed", []edit{
 		{"role/replica/leader.go", "g.call(g.driver.Resume(m.Standing))", ""},

@@ -1,4 +1,4 @@
-package signer
+package outbox
 
 import (
 	"maps"
@@ -6,7 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
-	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/retry"
 )
 
 // receipts is what the signer knows of the replicas' disks. A leader spreads a
@@ -24,14 +24,14 @@ type awaitedReceipt struct {
 
 // AwaitSaved calls done once a majority of replicas has stored the ledger up to a
 // height. Whoever reports a change as made must wait for it. Enforcement never does.
-func (o *outbox) AwaitSaved(height uint64, done func(error)) {
+func (o *Outbox) AwaitSaved(height uint64, done func(error)) {
 	r := &o.receipts
 	switch block := r.awaited[height]; {
 	case height <= r.saved:
 		done(nil)
 	case block == nil:
 		// Any update of the block will do, and the first is the most urgent.
-		sealed, err := o.ledger.Decoded(height)
+		sealed, err := o.view.Ledger.Decoded(height)
 		if err != nil {
 			done(err)
 			return
@@ -44,19 +44,19 @@ func (o *outbox) AwaitSaved(height uint64, done func(error)) {
 		at := max(0, slices.IndexFunc(sealed.Entries, func(e trust.Entry) bool { return e.Update.Change != nil }))
 		call := o.client.AwaitReceipt(&sealed.Entries[at].Update, func() { r.note(height) })
 		r.awaited[height] = &awaitedReceipt{call, []func(error){done}}
-	case len(block.waiters) >= admit.MaxApplicants:
-		done(ErrBusy)
+	case len(block.waiters) >= maxReceiptWaiters:
+		done(retry.ErrBusy)
 	default:
 		block.waiters = append(block.waiters, done)
 	}
 }
 
-// receiveSavedHead takes a replica's word only for a head in the signer's own log, so no word covers a block that is yet to be made.
-func (o *outbox) receiveSavedHead(head trust.Head) {
-	if head.Height <= o.receipts.saved || head.Height > o.state().Height() {
+// ReceiveSavedHead takes a replica's word only for a head in the signer's own log, so no word covers a block that is yet to be made.
+func (o *Outbox) ReceiveSavedHead(head trust.Head) {
+	if head.Height <= o.receipts.saved || head.Height > o.view.Head().Height() {
 		return
 	}
-	if own, err := o.ledger.HeadAt(head.Height); err == nil && own == head {
+	if own, err := o.view.Ledger.HeadAt(head.Height); err == nil && own == head {
 		o.receipts.note(head.Height)
 	}
 }
@@ -73,3 +73,6 @@ func (r *receipts) note(height uint64) {
 		}
 	}
 }
+
+// Saved returns the height up to which a majority of replicas is known to have stored the log.
+func (o *Outbox) Saved() uint64 { return o.receipts.saved }

@@ -1,4 +1,4 @@
-package signer
+package vote
 
 import (
 	"bytes"
@@ -27,16 +27,16 @@ func (v *lastVote) Code(c *codec.Coder) {
 	c.Bytes(&v.record, math.MaxInt32)
 }
 
-func (se *sealer) saveVote(record []byte) error {
+func (se *Sealer) saveVote(record []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(voteKey), record)
-	batch.Set([]byte(LastVoteKey), codec.Encode(&lastVote{head: se.state().SealedHeader, record: record}))
-	return se.disk.Write(&batch)
+	batch.Set([]byte(LastVoteKey), codec.Encode(&lastVote{head: se.view.Head().SealedHeader, record: record}))
+	return se.view.Disk.Write(&batch)
 }
 
 // loadLastVote compares the copy with the record in the store. Either may be the later.
-func (se *sealer) loadLastVote(saved []byte) error {
-	row, err := se.disk.Get([]byte(LastVoteKey))
+func (se *Sealer) loadLastVote(saved []byte) error {
+	row, err := se.view.Disk.Get([]byte(LastVoteKey))
 	if err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
@@ -44,7 +44,7 @@ func (se *sealer) loadLastVote(saved []byte) error {
 	if codec.Decode(row, last) != nil {
 		last = new(lastVote)
 	}
-	if bytes.Equal(last.record, saved) && last.head.Header.Height <= se.state().Height() {
+	if bytes.Equal(last.record, saved) && last.head.Header.Height <= se.view.Head().Height() {
 		return nil
 	}
 	se.voting.last = last
@@ -56,21 +56,21 @@ func (se *sealer) loadLastVote(saved []byte) error {
 }
 
 // recallVote gives the voter the copy, once it is back at that head. A recovery gives up votes with the blocks.
-func (se *sealer) recallVote() error {
+func (se *Sealer) recallVote() error {
 	last := se.voting.last
-	if last == nil || last.head.Header.Height > se.state().Height() {
+	if last == nil || last.head.Header.Height > se.view.Head().Height() {
 		return nil
 	}
-	if se.voting.last = nil; last.head.Header.Head() != se.state().Head() || se.ledger.Directory().AwaitsRecovery() {
+	if se.voting.last = nil; last.head.Header.Head() != se.view.Head().Head() || se.view.Ledger.Directory().AwaitsRecovery() {
 		return nil
 	}
 	return se.voter.Recall(last.record)
 }
 
 // outdateLastVote keeps the next start from waiting for the head of the copy.
-func (se *sealer) outdateLastVote() {
+func (se *Sealer) outdateLastVote() {
 	if last := se.voting.last; last != nil && !last.outdated {
 		last.outdated = true
-		_ = se.fatal(se.saveVote(se.voter.Record()))
+		_ = se.view.Fatal(se.saveVote(se.voter.Record()))
 	}
 }

@@ -1,4 +1,4 @@
-package signer
+package clock
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/retry"
 )
 
 // A signer that is paused with its clocks cannot tell, and all that it knows of the time is then slow. So
@@ -20,6 +20,9 @@ const (
 	callGap = 25 * time.Millisecond
 	// askEvery is the pause before a call is repeated.
 	askEvery = time.Second
+	// callEvery is the pause between calls that no request waits for.
+	callEvery  = 10 * time.Second
+	maxWaiters = 20_000
 	// agreeWithin is how close two clocks must be to agree.
 	agreeWithin = time.Second
 )
@@ -40,51 +43,51 @@ type timeWaiter struct {
 }
 
 // AwaitTime calls done once the signer's idea of the time rests on what a quorum has said since the call.
-func (b *base) AwaitTime(patience time.Duration, done func(error)) {
-	c := &b.clocks.call
-	if len(c.asked)+len(c.next) >= admit.MaxApplicants {
-		done(ErrBusy)
+func (k *Clock) AwaitTime(patience time.Duration, done func(error)) {
+	c := &k.call
+	if len(c.asked)+len(c.next) >= maxWaiters {
+		done(retry.ErrBusy)
 		return
 	}
-	if c.next = append(c.next, timeWaiter{b.env.Uptime() + patience, done}); !c.open && len(c.next) == 1 {
-		b.planClockCall()
+	if c.next = append(c.next, timeWaiter{k.env.Uptime() + patience, done}); !c.open && len(c.next) == 1 {
+		k.planCall()
 	}
 }
 
-func (b *base) planClockCall() {
-	c, pause := &b.clocks.call, holdingsInterval
+func (k *Clock) planCall() {
+	c, pause := &k.call, callEvery
 	if len(c.next) > 0 {
-		pause = max(0, c.earliest-b.env.Uptime())
+		pause = max(0, c.earliest-k.env.Uptime())
 	}
 	c.timer.Stop()
-	c.timer = b.env.After(pause, b.beginClockCall)
+	c.timer = k.env.After(pause, k.beginCall)
 }
 
-func (b *base) beginClockCall() {
-	b.clocks.nonce = trust.GenerateKey(b.env.Entropy()).Seed()
-	b.clocks.call = clockCall{open: true, asked: b.clocks.call.next, earliest: b.env.Uptime() + callGap}
-	b.sendClockCall()
+func (k *Clock) beginCall() {
+	k.nonce = trust.GenerateKey(k.env.Entropy()).Seed()
+	k.call = clockCall{open: true, asked: k.call.next, earliest: k.env.Uptime() + callGap}
+	k.sendCall()
 }
 
-func (b *base) sendClockCall() {
-	c := &b.clocks.call
-	c.timer = b.env.After(askEvery, func() {
+func (k *Clock) sendCall() {
+	c := &k.call
+	c.timer = k.env.After(askEvery, func() {
 		c.repeated = true
-		overdue := slices.Concat(b.takeOverdue(&c.asked), b.takeOverdue(&c.next))
-		b.sendClockCall()
+		overdue := slices.Concat(k.takeOverdue(&c.asked), k.takeOverdue(&c.next))
+		k.sendCall()
 		for _, w := range overdue {
-			w.done(fmt.Errorf("%w: no quorum of signers has told it the time", ErrBehind))
+			w.done(fmt.Errorf("%w: no quorum of signers has told it the time", retry.ErrBehind))
 		}
 	})
-	if b.concludeClockCall(); c.open {
-		b.askClocks(b.client.Links()...)
+	if k.concludeCall(); c.open {
+		k.Ask(k.view.Replicas()...)
 	}
 }
 
 // takeOverdue removes the waiters whose patience has run out.
-func (b *base) takeOverdue(waiters *[]timeWaiter) (overdue []timeWaiter) {
+func (k *Clock) takeOverdue(waiters *[]timeWaiter) (overdue []timeWaiter) {
 	*waiters = slices.DeleteFunc(*waiters, func(w timeWaiter) bool {
-		late := b.env.Uptime() >= w.deadline
+		late := k.env.Uptime() >= w.deadline
 		if late {
 			overdue = append(overdue, w)
 		}
@@ -93,16 +96,16 @@ func (b *base) takeOverdue(waiters *[]timeWaiter) (overdue []timeWaiter) {
 	return overdue
 }
 
-// concludeClockCall needs a quorum's answers. If the other clocks could move the result, it gives
+// concludeCall needs a quorum's answers. If the other clocks could move the result, it gives
 // them until the first repeat, and then forgets those that have not answered.
-func (b *base) concludeClockCall() {
-	c, authority := &b.clocks.call, b.state().Authority()
+func (k *Clock) concludeCall() {
+	c, authority := &k.call, k.view.Head().Authority()
 	if !c.open {
 		return
 	}
-	fresh := maps.Clone(b.clocks.signers)
-	maps.DeleteFunc(fresh, func(_ trust.SignerID, told toldClock) bool { return told.nonce != b.clocks.nonce })
-	heard := b.readClocks(fresh)
+	fresh := maps.Clone(k.signers)
+	maps.DeleteFunc(fresh, func(_ trust.SignerID, told toldClock) bool { return told.nonce != k.nonce })
+	heard := k.readClocks(fresh)
 	low, high, known := heard.median(authority.Quorum())
 	if !known {
 		return
@@ -120,22 +123,22 @@ func (b *base) concludeClockCall() {
 		if heard.votes() < all && !c.repeated {
 			return
 		}
-		b.clocks.signers = fresh
+		k.signers = fresh
 	}
-	if high.Sub(low) > agreeWithin && b.clocks.leader.IsZero() && len(c.asked) > 0 {
+	if high.Sub(low) > agreeWithin && k.leader.IsZero() && len(c.asked) > 0 {
 		return // only the leader's clock can settle it
 	}
 	served := c.asked
 	c.open, c.asked = false, nil
-	b.planClockCall()
+	k.planCall()
 	for _, w := range served {
 		w.done(nil)
 	}
 }
 
-// tellTime answers another signer's call.
-func (b *base) tellTime(nonce trust.Hash) *wire.ToldTime {
-	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(b.env.Now().UnixMilli(), 0))}
-	m.Signature = b.cfg.Sealing.Sign(m.Statement(b.state().Network))
+// Tell answers another signer's call.
+func (k *Clock) Tell(nonce trust.Hash) *wire.ToldTime {
+	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(k.env.Now().UnixMilli(), 0))}
+	m.Signature = k.key.Sign(m.Statement(k.view.Head().Network))
 	return m
 }

@@ -1,19 +1,13 @@
-package signer
+package vote
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
-	"meshlock/internal/protocol/confirm"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/startup"
 )
 
 // beaconSkew is how far a beacon's time may be from the signer's clock.
@@ -21,18 +15,6 @@ const beaconSkew = time.Minute
 
 // groundsEvery bounds what a leader that keeps asking for a refused block costs the signer's line.
 const groundsEvery = 5 * time.Second
-
-// A sealer finds out whether the signer's head is the latest, and then votes on the next block.
-type sealer struct {
-	*base
-	voting  voting
-	startup *startup.Check
-	words   words
-	annex   annexWishes
-	roll    *confirm.Roll
-	// onReady follows each time that it begins to vote.
-	onReady func()
-}
 
 type voting struct {
 	rollCall *sealing.RollCall
@@ -60,82 +42,62 @@ type request struct {
 	putOff bool
 }
 
-// startVoting applies the start-up rule: the disk may be old or empty, so there
-// is no vote until a quorum has said where sealing stands.
-func (s *Signer) startVoting() error {
-	saved, err := s.disk.Get([]byte(voteKey))
-	if err != nil && !errors.Is(err, kv.ErrNotFound) {
-		return err
-	}
-	config := sealing.VoterConfig{Key: s.cfg.Sealing, Verifier: s.verifier, Check: s.checkBlock, Save: s.saveVote}
-	if s.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
-		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
-	}
-	if err := s.loadLastVote(saved); err != nil {
-		return err
-	}
-	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
-	s.drawNonce()
-	s.checkAwake()
-	s.sealOwnSoon() // once its closings are back, from the disk and from Inherit
-	s.env.Post(s.callRoll)
-	s.startup.Begin()
-	return nil
-}
-
-func (se *sealer) catchUp() {
+func (se *Sealer) catchUp() {
 	v := &se.voting
-	if !se.voter.Ready() && se.fatal(se.voter.CatchUp(v.rollCall, se.startup.MachinesAgree)) == nil && se.voter.Ready() {
+	if !se.voter.Ready() && se.view.Fatal(se.voter.CatchUp(v.rollCall, se.startup.MachinesAgree)) == nil && se.voter.Ready() {
 		se.startup.End()
-		v.votesFrom = se.state().Height()
+		v.votesFrom = se.view.Head().Height()
 		se.answerSoon()
-		se.onReady()
+		se.observeHead()
+		se.judgeRecalled()
+		se.storeHead()
+		se.cfg.CaughtUp()
 	}
 }
 
-func (se *sealer) advanceVoter(next *trust.State) {
+func (se *Sealer) advanceVoter(next *trust.State) {
 	se.voter.Advance(next)
-	if se.feed.Shown() == nil {
+	if se.view.Feed.Shown() == nil {
 		se.voter.Outrun(0) // the head has reached the one that was shown, or has parted from it
 	}
-	if se.fatal(se.recallVote()) != nil {
+	if se.view.Fatal(se.recallVote()) != nil {
 		return
 	}
 	se.voting.checked = nil
 	se.catchUp()
 	se.answerSoon()
-	if se.feed.Shown() != nil {
+	if se.view.Feed.Shown() != nil {
 		se.env.Post(se.sealLock)
 	}
 }
 
-// outrun stops the voting, because a sealed head above the signer's own has been shown.
-func (se *sealer) outrun() {
+// Outrun stops the voting, because a sealed head above the signer's own has been shown.
+func (se *Sealer) Outrun(height uint64) {
 	if se.voter.Ready() {
 		se.abreastUntil = se.env.Uptime() + wire.HealthyLag
 	}
-	se.voter.Outrun(se.feed.Shown().Height())
+	se.voter.Outrun(height)
 	se.startup.Begin()
 	se.env.Post(se.sealLock)
 }
 
 // sealLock completes the block that the signer is locked on, if that is the one shown.
 // So whoever gathers a seal gains nothing by showing it without its block.
-func (se *sealer) sealLock() {
-	if shown, lock := se.feed.Shown(), se.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
-		_ = se.feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
+func (se *Sealer) sealLock() {
+	if shown, lock := se.view.Feed.Shown(), se.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
+		_ = se.view.Feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
 	}
 }
 
-// receiveRequest leaves a request until the messages at hand are read. So a signer that is
+// ReceiveRequest leaves a request until the messages at hand are read. So a signer that is
 // behind takes the sealed blocks in a batch, and votes only at the height that is open.
-func (se *sealer) receiveRequest(link node.Link, m *wire.SealRequest) {
+func (se *Sealer) ReceiveRequest(link node.Link, m *wire.SealRequest) {
 	v := &se.voting
 	v.requests = append(slices.DeleteFunc(v.requests, func(r request) bool { return r.from.Peer() == link.Peer() }), request{m, link, false})
 	se.answerSoon()
 }
 
-func (se *sealer) answerSoon() {
+func (se *Sealer) answerSoon() {
 	v := &se.voting
 	if v.answering || len(v.requests) == 0 {
 		return
@@ -151,10 +113,10 @@ func (se *sealer) answerSoon() {
 }
 
 // vote answers a request once all that the answer relies on is on disk.
-func (se *sealer) vote(r request) {
-	se.checkAwake()
+func (se *Sealer) vote(r request) {
+	se.CheckAwake()
 	reply, err := se.voter.Handle(&r.Request)
-	if se.fatal(err) != nil {
+	if se.view.Fatal(err) != nil {
 		return
 	}
 	se.observeHead()
@@ -162,10 +124,10 @@ func (se *sealer) vote(r request) {
 		if frame := wire.Encode(&wire.SealReply{Reply: reply}); reply.Standing == nil {
 			r.from.SendFirst(frame) // a vote passes the mail
 		} else {
-			se.repeater.Send(r.from, frame)
+			se.mail.Repeat(r.from, frame)
 		}
 		if reply.Outcome == sealing.Invalid {
-			se.repeatAnnex(r.from) // a replica that was behind may have dropped the signer's start
+			se.RepeatAnnex(r.from) // a replica that was behind may have dropped the signer's start
 		}
 	}
 	switch reply.Outcome {
@@ -180,16 +142,16 @@ func (se *sealer) vote(r request) {
 		se.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
 	default:
 	}
-	se.disk.Then("vote for "+r.from.Peer().String(), send)
+	se.view.Disk.Then("vote for "+r.from.Peer().String(), send)
 }
 
-// checkBlock decides whether a block may follow the head.
-func (se *sealer) checkBlock(block *trust.Block) error {
-	proposed, err := trust.CheckProposal(se.state(), se.ledger.Directory(), se.verifier, block)
+// CheckBlock decides whether a block may follow the head.
+func (se *Sealer) CheckBlock(block *trust.Block) error {
+	proposed, err := trust.CheckProposal(se.view.Head(), se.view.Ledger.Directory(), se.view.Verifier, block)
 	if err != nil {
 		return err
 	}
-	if err := se.Denials().CheckBlock(proposed, se.ledger.Directory()); err != nil {
+	if err := se.view.Denials().CheckBlock(proposed, se.view.Ledger.Directory()); err != nil {
 		se.offerGrounds(proposed)
 		return err
 	}
@@ -202,7 +164,7 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 
 // offerGrounds sends the replicas the denials that may stand against a block. A leader that held them would not have
 // proposed it, and the feed tells a link only once. It tells them all, since the leader may be the one that drops them.
-func (se *sealer) offerGrounds(block *trust.Proposal) {
+func (se *Sealer) offerGrounds(block *trust.Proposal) {
 	if se.env.Uptime() < se.voting.nextGrounds {
 		return
 	}
@@ -210,42 +172,40 @@ func (se *sealer) offerGrounds(block *trust.Proposal) {
 	atStake := map[trust.Target]bool{}
 	for _, e := range block.Entries {
 		if e.Update.Change != nil {
-			for _, target := range se.Denials().Awaited(e.Update.Change) {
+			for _, target := range se.view.Denials().Awaited(e.Update.Change) {
 				atStake[target] = true
 			}
 		}
 	}
-	for _, d := range se.Denials().Open() {
+	for _, d := range se.view.Denials().Open() {
 		if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
 			frame := wire.Encode(wire.Deny(d))
-			for _, link := range se.client.Links() {
-				se.repeater.Send(link, frame)
+			for _, link := range se.view.Replicas() {
+				se.mail.Repeat(link, frame)
 			}
 		}
 	}
 }
 
-// adoptChecked takes the block that the signer has just verified to vote on it,
+// AdoptChecked takes the block that the signer has just verified to vote on it,
 // if that is the first of blocks. Only its seal is new, so only that is checked.
 // Any other block, or a bad seal, is left to the feed.
-func (se *sealer) adoptChecked(blocks []trust.SealedBlock) {
+func (se *Sealer) AdoptChecked(blocks []trust.SealedBlock) {
 	checked := se.voting.checked
 	if checked == nil || len(blocks) == 0 || blocks[0].Header != checked.Header {
 		return
 	}
-	if next, applied, err := checked.Seal(se.verifier, blocks[0].Seal); err == nil {
-		_ = se.feed.Adopt(next, applied) // the feed reports a failed write itself
+	if next, applied, err := checked.Seal(se.view.Verifier, blocks[0].Seal); err == nil {
+		_ = se.view.Feed.Adopt(next, applied) // the feed reports a failed write itself
 	}
 }
 
-func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
-	s.stamper.Repeat()
-	if s.clocks.leader = s.startOf(m.Time); m.Head == s.state().Head() {
-		s.ledAt = s.env.Uptime()
-	}
-	skew := s.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
-	if s.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
+// SignBeacon votes for a leader's beacon, if that has the signer's head and about its time.
+func (se *Sealer) SignBeacon(link node.Link, m *wire.BeaconRequest) {
+	se.stamper.Repeat()
+	skew := se.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
+	if se.voter.Ready() && m.Head == se.view.Head().Head() && skew <= beaconSkew {
 		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
-		node.Send(link, &wire.BeaconVote{Signature: s.cfg.Sealing.Sign(beacon.Statement(s.state().Network))})
+		node.Send(link, &wire.BeaconVote{Signature: se.key.Sign(beacon.Statement(se.view.Head().Network))})
 	}
 }

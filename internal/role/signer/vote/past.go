@@ -1,4 +1,4 @@
-package signer
+package vote
 
 import (
 	"slices"
@@ -22,6 +22,9 @@ type Past struct {
 	Seals []byte
 }
 
+// Past returns what the signer has last remembered.
+func (se *Sealer) Past() *Past { return &se.past }
+
 func (p *Past) seals() (seals trust.Seals) {
 	if codec.Decode(p.Seals, &seals) != nil {
 		return nil
@@ -44,18 +47,18 @@ func (p *Past) newOpenings(head *trust.State) (found []trust.Hash) {
 
 // storeHead follows each new head, and the start of voting. The past must not be ahead of the
 // disk: after a power cut the signers would wait for a block that only their votes can seal again.
-func (se *sealer) storeHead() {
-	se.ledger.StoreHead(nil)
-	head, c := se.state(), se.startup
+func (se *Sealer) storeHead() {
+	se.view.Ledger.StoreHead(nil)
+	head, c := se.view.Head(), se.startup
 	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows, and any recovery.
-	confirmed := se.voter.Ready() && (!c.Waived() || head.Height() > se.voting.votesFrom) && !se.owesRecovery()
+	confirmed := se.voter.Ready() && (!c.Waived() || head.Height() > se.voting.votesFrom) && !se.OwesRecovery()
 	if c.Held() > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
 		c.SetHeld(0, nil)
 	}
-	if confirmed || c.Held() == 0 && !c.Waived() && !se.owesRecovery() {
+	if confirmed || c.Held() == 0 && !c.Waived() && !se.OwesRecovery() {
 		se.outdateLastVote()
 	}
-	se.disk.Then("past", func() {
+	se.view.Disk.Then("past", func() {
 		if found := se.past.newOpenings(head); confirmed || head.Height() >= se.past.Height || len(found) > 0 {
 			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed,
 				slices.Concat(se.past.Openings, found), codec.Encode(new(head.Seals()))}
@@ -64,38 +67,4 @@ func (se *sealer) storeHead() {
 			se.cfg.Remember(se.past)
 		}
 	})
-}
-
-// newest is the authority of the highest head that is known to be sealed.
-func (b *base) newest() *trust.Authority {
-	if shown := b.feed.Shown(); shown != nil && shown.Height() > b.feed.Furthest().Height() {
-		return shown.Authority()
-	}
-	return b.feed.Furthest().Authority()
-}
-
-// followReplicas dials those of a new head. A head that the signer only passes as it catches up ends no override.
-func (b *base) followReplicas() {
-	if b.voter.Ready() {
-		b.override.Follow(b.state().Authority().Coordinators)
-	}
-	b.client.SetCoordinators(b.coordinators())
-}
-
-// coordinators are the replicas to dial. A signer that is behind adds those of later epochs, as nobody dials it.
-func (b *base) coordinators() []trust.Coordinator {
-	if len(b.override.Replicas) > 0 {
-		return b.override.Replicas
-	}
-	replicas, newest := slices.Clip(b.state().Authority().Coordinators), b.newest()
-	later := newest.Coordinators
-	if b.past.Epoch > newest.Epoch {
-		later = b.past.Replicas
-	}
-	for _, replica := range later {
-		if !slices.Contains(replicas, replica) {
-			replicas = append(replicas, replica)
-		}
-	}
-	return replicas
 }

@@ -1,4 +1,7 @@
-package signer
+// Package outbox numbers, signs and submits a signer's updates until its own verified log holds them.
+//
+// It believes no replica: an update is done when a sealed block shows it, and saved when a receipt covers that block.
+package outbox
 
 import (
 	"slices"
@@ -6,24 +9,37 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
-	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/view"
 )
 
 const (
-	maxJobs = 4096
-	// window is the updates of one sequence that are with the coordinator at once.
-	window = 64
+	// MaxJobs bounds the unsealed updates of one sequence.
+	MaxJobs           = 4096
+	maxReceiptWaiters = 20_000
+	// Window is the updates of one sequence that are with the coordinator at once.
+	Window = 64
 	// retryDelay follows an answer that the ledger has yet to bear out.
 	retryDelay = 250 * time.Millisecond
 )
 
-// An outbox submits the signer's own updates until its log holds them.
-type outbox struct {
-	*sealer
+// An Outbox submits the signer's own updates until its log holds them.
+type Outbox struct {
+	env    node.Env
+	view   *view.View
+	client *client.Client
+	key    trust.PrivateKey
+	adopt  func([]trust.SealedBlock)
+
 	sequences [trust.Sequences]sequence
 	receipts  receipts
+}
+
+// New returns an Outbox that signs with the signing key. It shows adopt the blocks in each receipt, before the feed gets them.
+func New(v *view.View, replicas *client.Client, key trust.PrivateKey, adopt func([]trust.SealedBlock)) *Outbox {
+	return &Outbox{env: v.Env, view: v, client: replicas, key: key, adopt: adopt, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 }
 
 // A sequence holds the signer's unsealed updates of one numbered stream.
@@ -39,7 +55,7 @@ type job struct {
 	update  trust.Update
 	content trust.Hash     // of the update without its number
 	next    trust.Position // where it leaves the sequence; zero until it is numbered
-	sending *submission
+	sending *Submission
 	waiters []func(ledger.Receipt, error)
 }
 
@@ -48,19 +64,19 @@ func contentOf(u trust.Update) trust.Hash {
 	return u.Hash()
 }
 
-// enqueue adds an unsigned update, unless the same one is already waiting. done
+// Enqueue adds an unsigned update, unless the same one is already waiting. done
 // may be nil.
-func (o *outbox) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job, error) {
-	id, err := o.id()
+func (o *Outbox) Enqueue(u trust.Update, done func(ledger.Receipt, error)) error {
+	id, err := o.view.ID()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stream, _ := u.Kind.Sequence()
 	q, content := &o.sequences[stream], contentOf(u)
 	j := q.find(content)
 	if j == nil {
-		if len(q.jobs) >= maxJobs {
-			return nil, ErrBusy
+		if len(q.jobs) >= MaxJobs {
+			return retry.ErrBusy
 		}
 		j = &job{update: u, content: content}
 		q.jobs = append(q.jobs, j)
@@ -69,7 +85,7 @@ func (o *outbox) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job
 	if done != nil {
 		j.waiters = retry.Add(j.waiters, done)
 	}
-	return j, nil
+	return nil
 }
 
 func (q *sequence) find(content trust.Hash) *job {
@@ -81,55 +97,82 @@ func (q *sequence) find(content trust.Hash) *job {
 
 // remove takes a job out. The caller numbers the rest.
 func (q *sequence) remove(j *job) {
-	j.sending.cancel()
+	j.sending.Cancel()
 	q.jobs = slices.DeleteFunc(q.jobs, func(other *job) bool { return other == j })
 }
 
 // number chains the first jobs to the sealed head, and sends those that changed.
-func (o *outbox) number(stream trust.Sequence, id trust.SignerID) {
-	if stream == trust.SequenceControl && !o.voter.Ready() {
+func (o *Outbox) number(stream trust.Sequence, id trust.SignerID) {
+	if stream == trust.SequenceControl && !o.view.Ready() {
 		return // an old disk might spend the budget that a forgotten denial needs
 	}
-	state, jobs := o.state(), o.sequences[stream].jobs
+	state, jobs := o.view.Head(), o.sequences[stream].jobs
 	after := state.Summary.Tallies[id].Sequences[stream]
-	for _, j := range jobs[:min(len(jobs), window)] {
+	for _, j := range jobs[:min(len(jobs), Window)] {
 		if j.sending == nil || j.update.After != after {
-			j.update.Sign(state.Network, id, after, o.cfg.Signing)
+			j.update.Sign(state.Network, id, after, o.key)
 			j.next = j.update.Position()
-			j.sending.cancel()
-			j.sending = o.submit(j.update)
+			j.sending.Cancel()
+			j.sending = o.Submit(j.update)
 		}
 		after = j.next
 	}
 }
 
-// settleSequences reports the outcomes that takeSealed gave, and renumbers the other jobs.
-func (s *Signer) settleSequences(outcomes []func()) {
-	if len(outcomes)+len(s.sequences[trust.SequenceVouch].jobs)+len(s.sequences[trust.SequenceControl].jobs) == 0 {
-		return
+// Unsealed returns the updates of a sequence that the ledger does not hold yet.
+func (o *Outbox) Unsealed(stream trust.Sequence) []*trust.Update {
+	jobs := o.sequences[stream].jobs
+	updates := make([]*trust.Update, len(jobs))
+	for i, j := range jobs {
+		updates[i] = &j.update
 	}
-	// Waiters may add jobs, so they are told once the sequences are in order.
-	id, err := s.id()
-	if err == nil {
-		s.dropNeedless(id)
+	return updates
+}
+
+// Problem says why the first update of a sequence is not sealed yet. It is nil if none waits.
+func (o *Outbox) Problem(stream trust.Sequence) error {
+	if jobs := o.sequences[stream].jobs; len(jobs) > 0 {
+		return jobs[0].sending.Problem()
 	}
+	return nil
+}
+
+// Drop gives up some updates of a sequence, and tells those who wait for them why. What was sent may still be sealed.
+// Call Renumber or Settle afterwards.
+func (o *Outbox) Drop(stream trust.Sequence, unwanted func(*trust.Update) bool, why error) {
+	q := &o.sequences[stream]
+	dropped := slices.DeleteFunc(slices.Clone(q.jobs), func(j *job) bool { return !unwanted(&j.update) })
+	for _, j := range dropped {
+		q.remove(j)
+	}
+	for _, j := range dropped {
+		retry.Tell(j.waiters, ledger.Receipt{}, why)
+	}
+}
+
+// Renumber chains the waiting updates to the head. If the signer is no longer one, it gives them all up.
+func (o *Outbox) Renumber() {
+	id, err := o.view.ID()
 	for stream := range trust.Sequences {
 		if err == nil {
-			s.number(stream, id)
-			continue
-		}
-		for _, j := range slices.Clone(s.sequences[stream].jobs) {
-			s.sequences[stream].remove(j)
-			outcomes = append(outcomes, func() { retry.Tell(j.waiters, ledger.Receipt{}, err) })
+			o.number(stream, id)
+		} else {
+			o.Drop(stream, func(*trust.Update) bool { return true }, err)
 		}
 	}
+}
+
+// Settle renumbers the updates, and then reports the outcomes that TakeSealed gave. Waiters may add updates, so they are told last.
+func (o *Outbox) Settle(outcomes []func()) {
+	o.Renumber()
 	for _, report := range outcomes {
 		report()
 	}
 }
 
-func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
-	own, _ := o.state().Authority().Find(o.cfg.Signing.Public())
+// TakeSealed removes the updates that some new blocks hold, and returns their outcomes for Settle.
+func (o *Outbox) TakeSealed(applied []trust.Applied) (outcomes []func()) {
+	own, _ := o.view.Head().Authority().Find(o.view.SigningKey)
 	var forgotten []trust.Record
 	for i := range applied {
 		block := &applied[i]
@@ -171,64 +214,9 @@ func compete(sealed, waiting trust.Record) bool {
 	return false
 }
 
-// A submission puts one signed update to the replicas until it is cancelled.
-// Their answers end nothing: a receipt is only a quick way to get the block,
-// and a refusal is not proof.
-type submission struct {
-	call      *client.Call
-	refusal   error // the replicas' last
-	cancelled bool
-}
-
-func (o *outbox) submit(u trust.Update) *submission {
-	sub := new(submission)
-	var send func()
-	send = func() {
-		if sub.cancelled {
-			return
-		}
-		sub.call = o.client.Submit(&u, func(receipt client.Receipt, err error) {
-			wait := retryDelay
-			if sub.refusal = err; err == nil {
-				o.receipts.note(receipt.Head.Height)
-				o.adoptChecked(receipt.Blocks)
-				_ = o.feed.Offer(receipt.Blocks) // if they are ahead of the head, the feed fills the gap
-				// Each repeat would bring the block again, on the line that the feed needs for that.
-				if receipt.Head.Height > o.feed.State().Height() {
-					wait = fetch.Limit
-				}
-			}
-			if !sub.cancelled {
-				o.env.After(wait, send)
-			}
-		})
-	}
-	send()
-	return sub
-}
-
-// cancel may be called on nil. What was sent may still be sealed.
-func (sub *submission) cancel() {
-	if sub != nil {
-		sub.cancelled = true
-		sub.call.Cancel()
-	}
-}
-
-// problem says why the update has not been sealed. It may be called on nil.
-func (sub *submission) problem() error {
-	if sub == nil {
-		return ErrBehind
-	}
-	if sub.refusal != nil {
-		return sub.refusal
-	}
-	return sub.call.Problem()
-}
-
-// enqueueAll spreads items over as many updates as they need. done gets the
+// EnqueueAll spreads items over as many updates as they need. done gets the
 // last one's receipt with the outcomes of them all, or the first error.
-func enqueueAll[T any](o *outbox, items []T, build func([]T) trust.Update, done func(ledger.Receipt, error)) {
+func EnqueueAll[T any](o *Outbox, items []T, build func([]T) trust.Update, done func(ledger.Receipt, error)) {
 	var outcomes []trust.Outcome
 	failed := false
 	sealed := func(receipt ledger.Receipt, err error) {
@@ -239,7 +227,7 @@ func enqueueAll[T any](o *outbox, items []T, build func([]T) trust.Update, done 
 		}
 	}
 	for chunk := range slices.Chunk(items, trust.MaxItems) {
-		if _, err := o.enqueue(build(chunk), sealed); err != nil {
+		if err := o.Enqueue(build(chunk), sealed); err != nil {
 			sealed(ledger.Receipt{}, err)
 			return
 		}

@@ -1,4 +1,4 @@
-package signer
+package vote
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ type Farewell struct {
 }
 
 // Farewell is for a signer that has stopped. It returns the zero Farewell if the signer may have lost state.
-func (se *sealer) Farewell() Farewell {
+func (se *Sealer) Farewell() Farewell {
 	if !se.knowsItsVotes() {
 		return Farewell{}
 	}
@@ -26,21 +26,21 @@ func (se *sealer) Farewell() Farewell {
 }
 
 // knowsItsVotes reports whether the signer is sure to have every block that it has voted for, as a head or a lock, and knows of no later head.
-func (se *sealer) knowsItsVotes() bool {
-	return se.voter.Ready() || se.voting.unbroken && se.feed.Shown() == nil
+func (se *Sealer) knowsItsVotes() bool {
+	return se.voter.Ready() || se.voting.unbroken && se.view.Feed.Shown() == nil
 }
 
-func (se *sealer) checkFarewell() {
+func (se *Sealer) checkFarewell() {
 	last := se.cfg.Farewell
-	se.voting.unbroken = se.env.Now().Sub(last.Awake).Abs() < shortestSleep && last.Knew == se.knowledge()
+	se.voting.unbroken = se.env.Now().Sub(last.Awake).Abs() < ShortestSleep && last.Knew == se.knowledge()
 }
 
 // knowledge hashes all that goes into an answer to a machine.
-func (se *sealer) knowledge() trust.Hash {
-	denials := se.Denials().OpenIDs()
+func (se *Sealer) knowledge() trust.Hash {
+	denials := se.view.Denials().OpenIDs()
 	slices.SortFunc(denials, func(a, b trust.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return trust.HashOf("farewell", codec.Func(func(c *codec.Coder) {
-		for _, hash := range append(denials, se.state().Head().Hash) {
+		for _, hash := range append(denials, se.view.Head().Head().Hash) {
 			hash.Code(c)
 		}
 		c.Fixed(se.voter.Record())

@@ -1,4 +1,4 @@
-package signer
+package vote
 
 import (
 	"time"
@@ -10,8 +10,8 @@ import (
 // A signer that is restored with its memory does not start, but its clocks leap as after a pause. So after any long
 // leap it calls the roll again. If many leapt together they ask the machines, but need no answer: a pause must not take approvers.
 
-// shortestSleep is far above the pause between two reports of health.
-const shortestSleep = 10 * time.Second
+// ShortestSleep is the least leap that counts. It is far above the pause between two reports of health.
+const ShortestSleep = 10 * time.Second
 
 // awake is when the signer last looked at its clocks.
 type awake struct {
@@ -19,10 +19,10 @@ type awake struct {
 	time   time.Time
 }
 
-// checkAwake comes before anything by which the signer stands for its head.
-func (se *sealer) checkAwake() {
+// CheckAwake comes before anything by which the signer stands for its head.
+func (se *Sealer) CheckAwake() {
 	last, now := se.voting.awake, awake{se.env.Uptime(), se.env.Now().Round(0)}
-	if se.voting.awake = now; max(now.uptime-last.uptime, now.time.Sub(last.time)) < shortestSleep {
+	if se.voting.awake = now; max(now.uptime-last.uptime, now.time.Sub(last.time)) < ShortestSleep {
 		return
 	}
 	se.voting.unbroken = false
@@ -31,7 +31,7 @@ func (se *sealer) checkAwake() {
 	}
 	se.env.Log().Info("the signer's clock has leapt, so it asks whether its head is still the latest")
 	se.abreastUntil = now.uptime + wire.HealthyLag
-	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.verifier)
+	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.view.Verifier)
 	se.drawNonce()
 	se.env.Post(se.callRoll)
 	se.startup.Wake()
