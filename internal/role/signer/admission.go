@@ -114,7 +114,10 @@ func (a admitter) MayIssue() error {
 	if err := a.s.mayVouch(); err != nil || a.s.sealer.Sound() {
 		return err
 	}
-	return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(a.s.sealer.WaitingFor(), "a recovery is yet to be sealed")) // which would end the token at once
+	if !a.s.sealer.Ready() {
+		return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(a.s.sealer.WaitingFor(), "it is asking whether its head is the latest"))
+	}
+	return fmt.Errorf("%w: a recovery is yet to be sealed", ErrBehind) // which would end the token at once
 }
 
 func (a admitter) ID() (trust.SignerID, error)      { return a.s.view.ID() }

@@ -85,7 +85,6 @@ func TestRestoredServersWaitForTheBlocksThatASurvivorIsSlowlySending(t *testing.
 func (c *cluster) keepPasts() {
 	for _, s := range c.signers {
 		s.remember = func(past Past) { s.past = past }
-		s.cfg.Remember = s.remember
 	}
 }
 

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -259,7 +260,12 @@ func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
 				return c.issue(0, TokenSpec{Uses: 1, Lifetime: lifetime})
 			}
 			c.world.Run(15 * time.Second)
-			token := wake().must()[0]
+			issued := wake()
+			if wallRanOn && errors.Is(issued.wait(), ErrBehind) { // the leap has it call the roll
+				c.await("its vote", s.sealer.Sound)
+				issued = c.issue(0, TokenSpec{Uses: 1, Lifetime: lifetime})
+			}
+			token := issued.must()[0]
 			if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("of %d signers, with a wall clock that ran on: %v, the token lasts %v", signers, wallRanOn, lasts)
 			}

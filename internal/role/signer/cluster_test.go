@@ -107,7 +107,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, Farewell: s.farewell, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.notePast, Farewell: s.farewell, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
 		if err == nil {
 			s.Signer = started
 			started.SayRelease(s.release)
@@ -119,6 +119,12 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	})
 	c.signers = append(c.signers, s)
 	return s
+}
+
+func (s *testSigner) notePast(past Past) {
+	if s.remember != nil {
+		s.remember(past)
+	}
 }
 
 // restartWith brings a signer back on another disk.
