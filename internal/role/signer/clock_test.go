@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 func TestASlowSignerKeepsTokensToTheNetworksTime(t *testing.T) {
@@ -79,6 +81,16 @@ func TestOneFastClockEndsNoOtherSignersToken(t *testing.T) {
 	c.signers[1].node.Restart()
 	c.world.Run(30 * time.Second)
 	c.joinNew(token, "north").must()
+}
+
+func TestOneFastClockDoesNotEndItsOwnSignersToken(t *testing.T) {
+	c := newCluster(t, 4)
+	token := c.depotToken(0, "york")
+	c.joinNew(token, "york").must()
+	c.signers[0].node.Skew = 2 * time.Hour
+	c.joinNew(token, "york").must()
+	c.world.Run(time.Minute)
+	c.joinNew(token, "york").must()
 }
 
 func TestClocksThatHoldUpBeaconsAreNamedAndPassForNoOutage(t *testing.T) {
@@ -171,13 +183,12 @@ func TestALeadersClockThatIsSetRightCountsOnABusyLog(t *testing.T) {
 	c.joinNew(good, "north").must()
 }
 
-// standStill leaves a signer as it would wake from a pause in which both its clocks had stopped.
+// standStill pauses a signer with both its clocks.
 func (s *testSigner) standStill(pause time.Duration) {
-	s.node.Skew -= pause
-	s.clocks.leader = s.clocks.leader.Add(-pause)
-	for id, told := range s.clocks.signers {
-		s.clocks.signers[id] = toldClock{told.start.Add(-pause), told.nonce}
-	}
+	s.node.Pause()
+	s.world.Run(pause)
+	s.node.LoseTime(pause)
+	s.node.Resume()
 }
 
 func TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken(t *testing.T) {
@@ -202,15 +213,20 @@ func TestJoinsShareTheirCallsForTheTime(t *testing.T) {
 	c.signers[3].node.Crash()
 	c.world.Run(time.Second)
 	began, calls := c.world.Elapsed(), map[trust.Hash]bool{}
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if ask, is := m.(*wire.AskTime); is && from == c.signers[0].node {
+			calls[ask.Nonce] = true
+		}
+		return true
+	}
 	var joins []*result[*wire.JoinReply]
 	for range 200 {
 		joins = append(joins, c.joinNew(token, "north"))
 	}
 	for _, j := range joins {
-		c.await("a join", func() bool { calls[c.signers[0].clocks.nonce] = true; return j.calls > 0 })
 		j.must()
 	}
-	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= askEvery {
+	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= time.Second {
 		t.Errorf("%d calls, in %v", len(calls), took)
 	}
 }
@@ -221,14 +237,7 @@ func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
 		c.signers[1].node.Skew = lead
 		c.world.Run(30 * time.Second)
 		for _, lifetime := range []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour} {
-			issued := c.issue(1, TokenSpec{Uses: 1, Lifetime: lifetime})
-			err := issued.wait()
-			tokens := issued.value
-			if (err != nil) != (2*lead > lifetime) {
-				t.Fatalf("%v ahead, for %v: %v", lead, lifetime, err)
-			} else if err != nil {
-				continue
-			}
+			tokens := c.issue(1, TokenSpec{Uses: 1, Lifetime: lifetime}).must()
 			if lasts := expiry(&tokens[0].Grant).Sub(c.signers[0].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("%v ahead, a token for %v lasts %v", lead, lifetime, lasts)
 			}
@@ -251,7 +260,12 @@ func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
 				return c.issue(0, TokenSpec{Uses: 1, Lifetime: lifetime})
 			}
 			c.world.Run(15 * time.Second)
-			token := wake().must()[0]
+			issued := wake()
+			if wallRanOn && errors.Is(issued.wait(), ErrBehind) { // the leap has it call the roll
+				c.await("its vote", s.sealer.Sound)
+				issued = c.issue(0, TokenSpec{Uses: 1, Lifetime: lifetime})
+			}
+			token := issued.must()[0]
 			if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("of %d signers, with a wall clock that ran on: %v, the token lasts %v", signers, wallRanOn, lasts)
 			}
@@ -293,7 +307,7 @@ func TestAnEvenSplitOfTheClocksWaitsForNoBeacon(t *testing.T) {
 			}
 			began := c.world.Elapsed()
 			c.joinNew(good, "north").must()
-			if took := c.world.Elapsed() - began; took > 2*askEvery {
+			if took := c.world.Elapsed() - began; took > 2*time.Second {
 				t.Errorf("with a restart: %v, and a split of %v, the join took %v", restarts, skew, took)
 			}
 			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)

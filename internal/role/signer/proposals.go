@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
@@ -14,13 +13,12 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/mail"
 	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/rows"
 )
 
 const (
-	// holdingsInterval is how often signers compare the proposals that they
-	// hold, and see who is present.
-	holdingsInterval = 10 * time.Second
 	// Each proposal is charged to a signer that approved it, so a stolen signer
 	// can crowd out only its own.
 	maxCharged         = 256
@@ -34,8 +32,6 @@ type proposalStore struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	discards  discards
-	// undated has the digests of the proposals that were approved in the last run, before the signer had caught up.
-	undated map[trust.Hash]bool
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
@@ -144,7 +140,7 @@ func (dk *proposalStore) dropPardons() error {
 
 func (s *Signer) loadProposals() (err error) {
 	s.arrivals, s.renewals.verified = map[trust.SignerID][]wire.Holding{}, map[trust.Revouch]bool{}
-	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
+	if s.proposals, err = rows.Load[held](s.disk, proposalPrefix); err != nil {
 		return err
 	}
 	slices.SortFunc(s.proposals, func(a, b *held) int { return cmp.Compare(a.order, b.order) })
@@ -157,7 +153,7 @@ func (s *Signer) loadProposals() (err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
 	s.discountHeld()
-	return errors.Join(s.loadDoubts(), s.resumeApprovalsBehind())
+	return s.loadDoubts()
 }
 
 func (dk *proposalStore) findHeld(digest trust.Hash) *held {
@@ -227,16 +223,13 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	h.approvedBehind = !s.voter.Ready()
-	if h.approvedBehind && slices.Contains(s.proposals, h) {
-		s.keepApprovalBehind(h)
-	}
+	h.approvedBehind = !s.sealer.Ready()
 	return s.review(h), nil
 }
 
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
-	id, err := s.id()
+	id, err := s.view.ID()
 	known := s.findHeld(digestOf(p))
 	if err != nil || known != nil && (known.discarded || known.approvedBy(id)) || slices.Contains(s.retractors(&held{Proposal: *p, digest: digestOf(p)}), id) {
 		return err
@@ -305,7 +298,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		s.dateGiven(h)
 	}
 	if h.discarded = false; h.EndsWait() {
-		s.recovering.backed = h.digest
+		s.backed = h.digest
 	}
 	s.env.Post(s.followRecovery)
 	if h.Change != nil && h.Missing() == 0 && len(s.Denials().Removals()) > 0 {
@@ -317,7 +310,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	}
 	if changed || h.Kind == proposal.KindChange {
 		if m := mailable(h); m != nil {
-			s.broadcast(m)
+			s.mail.Broadcast(m)
 		}
 	}
 	return h, enactErr
@@ -357,7 +350,7 @@ func (dk *proposalStore) overCharged(fresh *held, withDiscarded bool) bool {
 
 func (dk *proposalStore) saveProposal(h *held) {
 	var batch kv.Batch
-	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
+	batch.Set(rows.Key(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
 	dk.disk.Put(&batch)
 	dk.nameGuests(dk.client.Links()...)
@@ -368,11 +361,8 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(other *held) bool { return other == h })
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
-	batch.Delete(rowKey(proposalPrefix, h.digest))
-	batch.Delete(rowKey(datePrefix, h.digest))
-	if h.approvedBehind {
-		batch.Delete(rowKey(behindPrefix, h.digest))
-	}
+	batch.Delete(rows.Key(proposalPrefix, h.digest))
+	batch.Delete(rows.Key(datePrefix, h.digest))
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}
@@ -407,7 +397,7 @@ func (s *Signer) receiveCopy(p *proposal.Proposal, behind bool) {
 	}
 	if known == nil || merged.hasNews(known) {
 		// An approval of its own that it lacks was given on a disk that is lost, after the discard that this disk remembers.
-		own, _ := s.ownNumber()
+		own, _ := s.view.Number()
 		approvedSince := known != nil && merged.Missing() > 0 && merged.approvedBy(own) && !known.approvedBy(own)
 		h := s.hold(merged, known)
 		h.discarded = h.discarded && !approvedSince
@@ -428,7 +418,7 @@ func (s *Signer) receiveCopy(p *proposal.Proposal, behind bool) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	m := wire.Holdings{Nonce: s.nonce}
+	m := wire.Holdings{Nonce: s.health.Nonce()}
 	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}
@@ -445,11 +435,11 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 	}
 	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
-		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
+		if !lacking || h.discarded || mail.Congested(via) {
 			continue
 		}
 		if m := mailable(h); m != nil {
-			dk.mail(via, to, m)
+			dk.mail.Send(via, to, m)
 		}
 	}
 }

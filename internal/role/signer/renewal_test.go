@@ -11,6 +11,8 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
+	"meshlock/internal/role/signer/rows"
 	"meshlock/internal/sim"
 )
 
@@ -27,7 +29,7 @@ func (c *cluster) lockSigners(next func()) {
 		return !is || reply.Step != sealing.StepCommit
 	}
 	next()
-	c.await("the lock", func() bool { return c.signers[2].voter.Standing().Lock != nil })
+	c.await("the lock", func() bool { return c.signers[2].sealer.Standing().Lock != nil })
 }
 
 func TestSignersVoteForNoChangeThatEndsAnApprovedDenialWhichTheCoordinatorIgnores(t *testing.T) {
@@ -236,7 +238,7 @@ func TestASignersEarlierApprovalOfAChangeDoesNotEndItsNotice(t *testing.T) {
 	c.enrol(2, 1)
 	open := c.propose(1, Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}).must()
 	c.world.Run(time.Second)
-	old, row := storeOf050(c, 1), rowKey(proposalPrefix, digestOf(open))
+	old, row := storeOf050(c, 1), rows.Key(proposalPrefix, digestOf(open))
 	var batch kv.Batch
 	batch.Set(row, trusttest.Must(c.signers[1].db.Get(row)))
 	c.check(old.Write(&batch))
@@ -253,7 +255,7 @@ func TestASignerStaysStoppedWhenAnothersRemovalIsProposedToo(t *testing.T) {
 	for _, name := range []string{"signer-2", "signer-1", "signer-3"} {
 		c.propose(4, retire(name)).must()
 	}
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	c.want(c.admit(2, c.net.NewMachine("depot")).wait(), ErrStopped)
 	c.enrol(1, 1)
 	c.enrol(3, 1)
@@ -267,7 +269,7 @@ func TestAThiefWhoNamesEachSignerFirstStopsOnlyOne(t *testing.T) {
 		c.check(p.Approve(c.net.Signers[4].Signing))
 		s.receiveProposal(p)
 	}
-	c.world.Run(2 * holdingsInterval)
+	c.world.Run(2 * health.Round)
 	if stopped := slices.DeleteFunc(slices.Clone(c.signers[:4]), func(s *testSigner) bool { return !s.Status().Stopped }); len(stopped) != 1 {
 		t.Errorf("%d signers are stopped", len(stopped))
 	}
