@@ -86,16 +86,6 @@ func (l *Lineage) Current() ID {
 	return l.Runs[len(l.Runs)-1].ID
 }
 
-// RunsAbove counts the listed runs that began above a height.
-func (l *Lineage) RunsAbove(height uint64) (count int) {
-	for _, run := range l.Runs {
-		if run.First > height {
-			count++
-		}
-	}
-	return count
-}
-
 // Begin returns the lineage after a block that begins a run.
 func (l *Lineage) Begin(height uint64, parent [32]byte, nonces []Nonce) Lineage {
 	seed := append([]byte("meshlock run"), parent[:]...)

@@ -41,7 +41,7 @@ const (
 	// Superseding means that the head is on another branch, which has replaced that of the other.
 	Superseding
 	// Untold means that the other head is older than all the runs that this one still lists.
-	// It may be an ancestor or a rival, so it is treated as a rival until it is superseded.
+	// It may be an ancestor or a rival, and only hashes can tell.
 	Untold
 )
 
@@ -135,6 +135,14 @@ func Parted(a, b Head) bool {
 		return false
 	}
 	return Relate(a, b) != Descendant
+}
+
+// Rivals reports whether the runs of two heads, of any heights, show them to be on different branches.
+func Rivals(a, b Head) bool {
+	if a.Height > b.Height {
+		a, b = b, a
+	}
+	return Parted(a, b) && Relate(a, b) != Untold
 }
 
 // Shared returns the greatest height up to which two heads are proved to have the same

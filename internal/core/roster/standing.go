@@ -32,6 +32,9 @@ type Standing struct {
 // Suspended reports whether the machine is suspended.
 func (s Standing) Suspended() bool { return s.Holder != 0 }
 
+// After reports whether it has counted more suspensions than another.
+func (s Standing) After(other Standing) bool { return int16(s.Times-other.Times) > 0 }
+
 // Code implements codec.Value.
 func (s *Standing) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Holder)

@@ -1,8 +1,8 @@
 // Package supersede works out what the log must do before it may supersede a rival branch.
 //
 // Machines on that branch enforce its revocations, departures and changes of authority. They move
-// to a head that supersedes their own, so that head must keep all of those. Signers repeat the
-// revocations and departures unasked. Releases and changes of authority are for approvers to repeat.
+// to a head that supersedes their own, so that head must keep all of those. A trust.Heal carries over the
+// revocations, suspensions and departures. Releases and changes of authority are for approvers to repeat.
 //
 // The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
 package supersede
@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 )
 
@@ -30,94 +29,40 @@ func Credible(live, rival *trust.Trail) bool {
 	return votes > suspect || votes >= current.Quorum()
 }
 
-// sharedEpochs counts the epochs that both branches began with the same block. The genesis is one.
-func sharedEpochs(live, rival *trust.Trail) int {
-	count := 0
-	for count < min(len(live.Epochs), len(rival.Epochs)) && live.Epochs[count].Header == rival.Epochs[count].Header {
-		count++
+// sharedOpening returns the last block that opened an epoch of both branches. The genesis is one.
+func sharedOpening(live, rival *trust.Trail) *trust.Checkpoint {
+	at := len(rival.Epochs) - 1
+	for !live.Opens(&rival.Epochs[at]) {
+		at--
 	}
-	return count
-}
-
-// Shared returns the greatest height up to which two branches are proved to be the same.
-func Shared(live, rival *trust.Trail) uint64 {
-	return max(lineage.Shared(live.Lineage(), rival.Lineage()), live.Epochs[sharedEpochs(live, rival)-1].Header.Height)
-}
-
-// Ended returns, by slot, the live machines that were in the log before the branches parted and have gone on the rival.
-// Credential returns the one that a server has for an occupied slot. It is a stand-in only if no other is known.
-func Ended(live, rival *trust.State, credential func(slot uint32) *trust.Credential) (ended []trust.Target) {
-	shared, wrapped := Shared(&live.Trail, &rival.Trail), mayHaveWrapped(rival)
-	// Signers that were restored with their memory begin a run late, so only the shared epochs are beyond doubt.
-	certain := live.Epochs[sharedEpochs(&live.Trail, &rival.Trail)-1].Header.Height
-	for slot := range live.Roster.Depots() {
-		target := credential(slot).Target()
-		if rival.Holds(target) {
-			continue
-		}
-		// A machine was never on a rival that has not given out its address, or has another machine there.
-		mayHaveGone := wrapped || rival.Vacated(live.Roster.Entry(slot).HostIn(slot))
-		wasShared := target.Since() <= certain || target.Since() <= shared && mayHaveGone
-		if target.StandsIn() {
-			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
-			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || mayHavePreceded(live, rival, slot, shared) && mayHaveGone)
-		}
-		if wasShared {
-			ended = append(ended, target)
-		}
-	}
-	return ended
-}
-
-// mayHaveWrapped reports whether a head shows signs of having used up the range of addresses, and begun again.
-func mayHaveWrapped(head *trust.State) bool {
-	last := head.Summary.LastHost()
-	for slot := range head.Roster.Depots() {
-		if head.Roster.Entry(slot).HostIn(slot) > last {
-			return true
-		}
-	}
-	return head.Summary.Admissions > uint64(last)
-}
-
-// mayHavePreceded reports whether a slot's live machine may have joined by the shared height, and have held the slot
-// before whatever the rival has there. Slots are reused at once, but mesh addresses go out in order.
-func mayHavePreceded(live, rival *trust.State, slot uint32, shared uint64) bool {
-	host, theirs := live.Roster.Entry(slot).HostIn(slot), rival.Roster.Entry(slot)
-	if host > live.Summary.LastHost() {
-		return true // the addresses have wrapped since it joined
-	}
-	// The first checkpoint after the parting bounds the addresses that had gone out by then.
-	parted := max(shared, lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
-	parting := append(slices.Clip(trust.Above(live.Epochs, parted)), live.Checkpoint)[0].Summary
-	return host <= parting.LastHost() && (!theirs.Occupied() || theirs.HostIn(slot) > host)
+	return &rival.Epochs[at]
 }
 
 // Unrepeated names the releases, and the changes of authority and settings, that the rival made after
 // the branches parted, and that the live log has not made since then.
 func Unrepeated(live, rival *trust.Trail) (changes []string) {
-	for _, release := range Unreleased(live, rival) {
-		signer := live.Authority().Signers[release.Signer] // a later one may have its name
+	for _, id := range Unreleased(live, rival) {
+		signer := live.Authority().Signers[id] // a later one may have its name
 		change := "end the unsealed revocations of signer " + signer.Name + " (" + signer.SigningKey.String() + "), with `meshlock signer release`"
-		if rival.Authority().Epoch >= release.Before && live.Authority().Active(release.Signer) != nil {
+		if theirs, _ := rival.Authority().Find(signer.SigningKey); !rival.Summary.Tickets(theirs).Halted && live.Authority().Active(id) != nil {
 			change += ", and then let it revoke again, with `meshlock signer refill`"
 		}
 		changes = append(changes, change)
 	}
-	shared := sharedEpochs(live, rival)
-	if shared == len(rival.Epochs) {
+	shared := sharedOpening(live, rival)
+	if shared == rival.Opened() {
 		return changes
 	}
-	base, theirs := &live.Epochs[shared-1].Summary, &rival.Summary
+	base, theirs, since := &shared.Summary, &rival.Summary, trust.Above(live.Epochs, shared.Header.Height)
 	for _, p := range parts {
 		want := p.value(theirs)
-		repeated := slices.ContainsFunc(live.Epochs[shared:], func(k trust.Checkpoint) bool { return p.value(&k.Summary) == want })
+		repeated := slices.ContainsFunc(since, func(k trust.Checkpoint) bool { return p.value(&k.Summary) == want })
 		if want != p.value(base) && !repeated {
 			changes = append(changes, p.name+" "+want)
 		}
 	}
 	for _, c := range crews {
-		repeated := slices.ContainsFunc(live.Epochs[shared:], func(k trust.Checkpoint) bool { return c.unrepeated(base, theirs, &k.Summary) == nil })
+		repeated := slices.ContainsFunc(since, func(k trust.Checkpoint) bool { return c.unrepeated(base, theirs, &k.Summary) == nil })
 		if lacking := c.unrepeated(base, theirs, &live.Summary); lacking != nil && !repeated {
 			changes = append(changes, fmt.Sprintf("%s (%s)", c.change, strings.Join(lacking, "; ")))
 		}
@@ -128,7 +73,7 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 			break
 		}
 	}
-	fork := max(Shared(live, rival), lineage.SharedAtMost(live.Lineage(), rival.Lineage()))
+	fork := PartingOf(live, rival, Unknown).AtMost
 	for id := range theirs.Authority.Signers {
 		if change := unrepeatedFor(&theirs.Authority.Signers[id], &base.Authority, live, fork); change != "" {
 			changes = append(changes, change)
@@ -186,7 +131,13 @@ var parts = []part{
 	}},
 	{"set the approvals to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Approvals) }},
 	{"set the budget to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Budget) }},
-	{"set the end of support for agents of 0.8.0 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Binds) }},
+	{"set the end of support for agents of 0.9.1 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.OldAgentsEnded) }},
+	{"set the returns of tickets a day to", func(s *trust.Summary) string {
+		if settings := &s.Extension.Settings; settings.FixedReturns {
+			return fmt.Sprint(settings.ReturnsPerDay)
+		}
+		return "the default"
+	}},
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
 	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
 	{"set the access rules whose hash is", func(s *trust.Summary) string {

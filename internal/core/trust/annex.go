@@ -13,7 +13,7 @@ type Annex struct {
 	// Starts are in the order of their signers. They begin a run if they weigh more than the tolerance:
 	// fewer signers cannot fork the log by losing their votes, and a thief cannot fill the list of runs.
 	Starts []Start
-	// Supersedes, if it is set, lets the machines on another branch move to this one.
+	// Supersedes is what version 3 of the rules had in place of a Heal.
 	Supersedes *Supersession
 }
 
@@ -148,6 +148,9 @@ func (r *run) annex(a *Annex, parent Hash) error {
 		after = after.Begin(r.height, parent, nonces)
 	}
 	if s := a.Supersedes; s != nil {
+		if authority.HasTickets() {
+			return ErrOldForm
+		}
 		var err error
 		if pending, err = authority.quorum(pending, s.Statement(r.network, after.Current()), s.Votes); err != nil {
 			return err

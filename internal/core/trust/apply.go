@@ -33,8 +33,11 @@ func (s *State) run() *run {
 	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, opened: s.Opened(), roster: s.Roster.Edit()}
 }
 
-// begin starts the next block.
-func (r *run) begin() {
+// begin starts the block that follows a parent.
+func (r *run) begin(parent Hash) {
+	if extension := &r.summary.Extension; r.summary.Authority.HasTickets() {
+		extension.History = extension.History.Append(r.height, parent)
+	}
 	r.height, r.effects = r.height+1, nil
 	r.summary.beginTickets()
 }
@@ -70,7 +73,7 @@ func (r *run) authorize(u *Update) error {
 	if u.Reason != nil && u.Reason.Digest() != u.Motive().Reason {
 		return ErrMalformed
 	}
-	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange || len(u.Approvals) > MaxActiveSigners {
+	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange && u.Kind != KindHeal || len(u.Approvals) > MaxActiveSigners {
 		return ErrMalformed
 	}
 	switch u.Kind {
@@ -105,6 +108,8 @@ func (r *run) authorize(u *Update) error {
 		}
 	case KindReclaim:
 		return r.authorizeReclaim(u)
+	case KindHeal:
+		return r.authorizeHeal(u.Heal)
 	default:
 		return r.authorizeSequenced(u)
 	}
@@ -194,6 +199,8 @@ func (r *run) open(u *Update) {
 		r.summary.Tallies[u.Signer].Sequences[sequence] = u.Position()
 	}
 	switch u.Kind {
+	case KindHeal:
+		r.openHeal(u.Heal)
 	case KindHold:
 		r.spendTicket(u.Hold.Signer, u.Hold.Ticket)
 	case KindDenial:
@@ -250,6 +257,8 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return r.restore(u.Credential)
 	case KindReclaim:
 		return r.reclaim(u.Credential)
+	case KindHeal:
+		return r.heal(u.Heal, item, o)
 	case KindBind:
 		return r.bind(u.Bound)
 	case KindRelease:

@@ -97,8 +97,21 @@ func (a *Authority) checkCoordinators() error {
 // CheckSuccessor refuses an authority that may not follow a. It leaves out the
 // rules that need signatures or the log.
 func (a *Authority) CheckSuccessor(next *Authority) error {
+	if err := a.checkLater(next, a.Epoch); err != nil {
+		return err
+	}
+	for _, id := range a.NewHandOvers(next) {
+		if removed := &next.Signers[id]; int(id) >= len(a.Signers) || next.Active(removed.HandOver.Successor) == nil {
+			return ErrBadAuthority.with("%q must be a known signer, handed over to one that stays", removed.Name)
+		}
+	}
+	return nil
+}
+
+// checkLater refuses an authority that no changes could have led to, the last of which was sealed in some epoch.
+func (a *Authority) checkLater(next *Authority, sealedIn uint32) error {
 	switch {
-	case next.Epoch != a.Epoch+1:
+	case next.Epoch != sealedIn+1:
 		return ErrWrongEpoch
 	case len(next.Signers) < len(a.Signers):
 		return ErrBadAuthority.with("a signer is removed by a hand-over, not by leaving it out")
@@ -115,11 +128,6 @@ func (a *Authority) CheckSuccessor(next *Authority) error {
 		}
 		if old.HandOver != nil && now.HandOver == nil {
 			return ErrBadAuthority.with("%q was removed and cannot return", old.Name)
-		}
-	}
-	for _, id := range a.NewHandOvers(next) {
-		if removed := &next.Signers[id]; int(id) >= len(a.Signers) || next.Active(removed.HandOver.Successor) == nil {
-			return ErrBadAuthority.with("%q must be a known signer, handed over to one that stays", removed.Name)
 		}
 	}
 	return nil

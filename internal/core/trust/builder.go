@@ -27,7 +27,7 @@ type Builder struct {
 // the updates.
 func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
 	b := &Builder{parent: parent, run: parent.run(), directory: directory.layer(), verifier: v}
-	b.run.begin()
+	b.run.begin(parent.hash)
 	return b
 }
 
@@ -145,9 +145,10 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
 	switch u.Kind {
 	case KindWithdraw, KindRelease, KindReturn:
-	case KindHold, KindOrder, KindResume, KindResumption:
-		ref, _ := u.Ref(item)
-		o = b.directory.outcomeFor(ref)
+	case KindHold, KindOrder, KindResume, KindResumption, KindHeal:
+		if ref, names := u.Ref(item); names {
+			o = b.directory.outcomeFor(ref)
+		}
 	case KindReinstate:
 		o = b.placeReturning(&u.Reinstatement.Machines[item])
 	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason:

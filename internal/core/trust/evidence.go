@@ -78,7 +78,7 @@ func fits(layers []Sight, at int, t *Trail) bool {
 func (s *Sight) trailTo(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
 	from := s.Back(checkpoints[len(checkpoints)-1].Header.Height)
 	trail, err := from.Follow(v, Above(checkpoints, from.Height()))
-	if err == nil && trail.Height() < s.Height() && len(trail.Epochs) != len(from.Epochs) {
+	if err == nil && trail.Height() < s.Height() && trail.EpochAfter() != from.EpochAfter() {
 		return Trail{}, ErrWrongEpoch
 	}
 	return trail, err

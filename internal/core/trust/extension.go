@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"meshlock/internal/core/chain"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
 )
@@ -62,6 +63,9 @@ type Extension struct {
 	Tickets []Tickets
 	// Dismissed is the first epoch whose orders and removals no dismissal has ended.
 	Dismissed uint32
+	// History commits to the hash of every earlier block, from the one that switched to version 4.
+	History chain.History
+	Healed  Healed
 	// Later is room for later versions.
 	Later []byte
 }
@@ -86,6 +90,8 @@ func (e *Extension) codeTickets(c *codec.Coder) {
 	codec.List(c, &e.Tickets, MaxSigners)
 	codec.Uint(c, &e.Dismissed)
 	e.Settings.codeTickets(c)
+	e.History.Code(c)
+	e.Healed.Code(c)
 	c.Bytes(&e.Later, maxExtension)
 }
 

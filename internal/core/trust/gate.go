@@ -1,5 +1,7 @@
 package trust
 
+import "cmp"
+
 // Gate decides whether a machine at this head may exchange traffic with the
 // holder of a credential. The credential must be Current, and every signature
 // from its node key to a signer of this head must verify here.
@@ -22,6 +24,9 @@ func (s *Sight) Current(k *Credential) error {
 	case entry.Standing.Suspended() && k.Target().occupies(entry):
 		return ErrSuspended
 	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
+		if at.earlier != nil {
+			return cmp.Or(s.Whole().Objects(k, at), at.Authority().honours(k).Err())
+		}
 		return at.Authority().honours(k).Err()
 	case !k.Target().occupies(entry):
 		return ErrNoSuchMachine

@@ -27,7 +27,7 @@ func (t *Trail) KeepingRemovals(height uint64) (found []Checkpoint) {
 		stands := func(id SignerID) bool {
 			return next.HandOver(id).stolen() && t.Authority().HandOver(id).Covers(next.HandOver(id))
 		}
-		if k.keptAny() && slices.ContainsFunc(t.Epochs[next.Epoch-1].Summary.Authority.NewHandOvers(next), stands) {
+		if k.keptAny() && slices.ContainsFunc(t.OpeningOf(next.Epoch-1).Summary.Authority.NewHandOvers(next), stands) {
 			found = append(found, k)
 		}
 	}

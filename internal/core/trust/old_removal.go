@@ -7,8 +7,8 @@ func (d *OldDenial) Unmet(id SignerID, s *Sight) *HandOver {
 	if asked == nil {
 		return nil
 	}
-	for i := min(max(int(d.Change.Authority.Epoch), 1), len(s.Epochs)) - 1; i < len(s.Epochs); i++ {
-		if s.Epochs[i].Summary.Authority.HandOver(id).Covers(asked) {
+	for _, k := range s.OpeningsFrom(max(d.Change.Authority.Epoch, 1) - 1) {
+		if k.Summary.Authority.HandOver(id).Covers(asked) {
 			return nil
 		}
 	}

@@ -63,9 +63,9 @@ func (t *Trail) CheckOrder(v *Verifier, u *Update) error {
 	return t.CheckApproved(v, u)
 }
 
-// Leads reports whether a head is above this one, and is one that this head YieldsTo.
+// Leads reports whether a head is above this one, and is one that this head Allows.
 func (t *Trail) Leads(to *Trail) bool {
-	return to.Height() > t.Height() && to.Reaches(t.Pin()) && t.YieldsTo(to)
+	return to.Height() > t.Height() && to.Reaches(t.Pin()) && t.Allows(to)
 }
 
 // recover also voids the admissions that are signed and not sealed, since their tokens end here.

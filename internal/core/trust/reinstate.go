@@ -87,6 +87,9 @@ func (g *Registry) reinstatedAt(identity PublicKey) uint64 {
 	return 0
 }
 
+// WasReinstated reports whether an identity has been reinstated since the latest recovery.
+func (g *Registry) WasReinstated(identity PublicKey) bool { return g.reinstatedAt(identity) > 0 }
+
 // CheckReturning says why the directory's rules would not let a machine be reinstated, if so.
 func (d *Directory) CheckReturning(m *Returning) error { return d.refusesReturning(m).Err() }
 

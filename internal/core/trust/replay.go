@@ -113,14 +113,14 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.begin()
+	r.begin(b.Header.Parent)
 	if err := r.annex(&decoded.annex, b.Header.Parent); err != nil {
 		return nil, err
 	}
 	entries := decoded.entries
 	for i := range entries {
 		u, outcomes := &entries[i].Update, entries[i].Outcomes
-		if len(outcomes) != u.Items() || u.Kind == KindChange && i != len(entries)-1 || u.Recovers() && i > 0 {
+		if len(outcomes) != u.Items() || u.OpensEpoch() && i != len(entries)-1 || u.Recovers() && i > 0 {
 			return nil, ErrMalformed
 		}
 		if err := r.authorize(u); err != nil {

@@ -52,11 +52,11 @@ func (g *Grant) statement(network Hash, recovered uint32) Statement {
 
 // beginnings returns the epochs that recoveries and the switch to records opened, the latest first, and then the genesis's.
 func (t *Trail) beginnings() (epochs []uint32) {
-	for epoch := t.Authority().Epoch; epoch > 0; epoch-- {
-		k := &t.Epochs[epoch]
-		switched := k.Summary.Authority.HasRecords() && !t.Epochs[epoch-1].Summary.Authority.HasRecords()
+	for i := len(t.Epochs) - 1; i > 0; i-- {
+		k := &t.Epochs[i]
+		switched := k.Summary.Authority.HasRecords() && !t.Epochs[i-1].Summary.Authority.HasRecords()
 		if switched || k.Summary.Recovered() == k.Header.Height {
-			epochs = append(epochs, epoch)
+			epochs = append(epochs, k.EpochAfter())
 		}
 	}
 	return append(epochs, 0)
@@ -81,7 +81,7 @@ func (t *Trail) beginningOf(v *Verifier, g *Grant) *Checkpoint {
 	issuer := t.Authority().Active(g.Issuer)
 	for _, epoch := range t.beginnings() {
 		if issuer != nil && v.all([]signed{bySigner(issuer.SigningKey, g.statement(t.Network, epoch), g.Signature)}) {
-			return &t.Epochs[epoch]
+			return t.OpeningOf(epoch)
 		}
 	}
 	return nil

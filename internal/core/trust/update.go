@@ -135,6 +135,7 @@ type Update struct {
 	Reinstatement *Reinstatement // reinstate
 	Return        *TicketReturn  // return, which has only Votes
 	Votes         []Vote
+	Heal          *Heal // heal, which has its own votes
 	// Reason is the text of the update's Motive, or nil. Nobody signs it, and the update's Hash leaves it out.
 	Reason *Reason
 
@@ -200,6 +201,8 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		if u.Change == nil {
 			c.Reject("authority change without a change")
 		}
+	case KindHeal:
+		filled(&u.Heal).Code(c)
 	case KindBind:
 		codec.List(c, &u.Bound, MaxItems)
 	case KindRestore, KindReclaim:
@@ -248,6 +251,8 @@ func (u *Update) Items() int {
 		return len(u.Targets)
 	case KindRevouch, KindChange:
 		return len(u.revouches())
+	case KindHeal:
+		return u.Heal.Items()
 	case KindWithdraw:
 		return len(u.Tokens)
 	case KindOrder:
@@ -279,9 +284,12 @@ func (u *Update) Ref(item int) (_ Ref, names bool) {
 		return u.Resumption.Ref(item), true
 	case KindRevoke, KindDenial:
 		return u.Targets[item].Ref(), true
-	default:
-		return Ref{}, false
+	case KindHeal:
+		if item < len(u.Heal.Ends) {
+			return u.Heal.Ends[item].Machine, true
+		}
 	}
+	return Ref{}, false
 }
 
 // Revokes reports whether the update is of an old kind that revokes its Targets, by its Signer's word or on approvals.

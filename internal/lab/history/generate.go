@@ -212,7 +212,7 @@ func (g *generator) seal(later *trust.State, block *trust.SealedBlock) {
 	if !block.Seal.Empty() {
 		return
 	}
-	authority := &later.Epochs[block.Header.Epoch].Summary.Authority
+	authority := &later.OpeningOf(block.Header.Epoch).Summary.Authority
 	ids, statement := authority.ActiveIDs(), trust.CommitStatement(later.Network, block.Head(), 0)
 	for i := range authority.Quorum() {
 		id := ids[(block.Header.Height+uint64(i))%uint64(len(ids))]

@@ -203,7 +203,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 	if p.point.excludes(&block.Header) {
 		p.pass()
 	}
-	effects, authority := block.Effects, &later.Epochs[block.Header.Epoch].Summary.Authority
+	effects, authority := block.Effects, &later.OpeningOf(block.Header.Epoch).Summary.Authority
 	for i := range block.Entries {
 		u := &block.Entries[i].Update
 		p.Updates[u.Kind]++

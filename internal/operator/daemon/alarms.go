@@ -20,7 +20,7 @@ func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
 	} else if height := f.Rival(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("fork: another block than this server's is sealed at height %d. A server that holds the seal of its own has the evidence", height))
 	}
-	alarms = append(alarms, branchAlarms(f, directory)...)
+	alarms = append(alarms, branchAlarms(f)...)
 	lost := f.Lost()
 	if lost == nil {
 		return alarms
@@ -37,28 +37,27 @@ func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
 }
 
 // branchAlarms name the other branches of the log that machines are on, until the log has superseded them.
-func branchAlarms(f *feed.Feed, directory *trust.Directory) (alarms []string) {
+func branchAlarms(f *feed.Feed) (alarms []string) {
 	live := &f.State().Trail
 	for _, rival := range f.Rivals() {
-		remedy := "The signers repeat its revocations and supersede it unasked; approve a proposal of theirs if it stays open"
+		parting := f.PartingOf(rival)
+		if parting.Certain == rival.Height() {
+			continue // it is a head of this log
+		}
+		remedy := "The signers carry over its revocations and supersede it, with no approval"
 		changes := supersede.Unrepeated(live, &rival.Trail)
 		if !supersede.Convinces(live.Authority(), live.Authority().ActiveIDs(), rival.Authority()) {
 			remedy = "Too few of its signers are signers here, so its machines must join again, unless the others still have their keys and run"
 			if len(changes) > 0 {
 				remedy += ". Its changes that have not been repeated are: " + strings.Join(changes, "; ")
 			}
+		} else if !live.Authority().HasTickets() {
+			remedy = "They stay there until the network has switched to version 4 of the rules"
 		} else if len(changes) > 0 {
 			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
-		} else if undecided := supersede.Undecided(f.State(), rival, directory.Slot); len(undecided) > 0 {
-			var names []string
-			for _, k := range undecided[:min(len(undecided), maxNamedMachines)] {
-				names = append(names, k.Name)
-			}
-			remedy = fmt.Sprintf("It lacks %d of this log's machines, which were either ended on it or admitted after the restore. "+
-				"Its machines stay there until you have revoked those: %s", len(undecided), strings.Join(names, ", "))
 		}
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s. "+
-			"The signers withdraw every token and permit from before the fork, and discard their earlier approvals of open revocations", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
+			"Every token, permit and open proposal from before the fork ends", rival.Height(), parting.Likely, remedy))
 	}
 	if height, sealers := f.Foreign(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed: %s. It is not superseded. "+

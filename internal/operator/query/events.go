@@ -158,7 +158,7 @@ func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) 
 		entry := v.logEntry(header, e)
 		if u.Kind == trust.KindWithdraw {
 			withdrawals := v.newWithdrawalReader()
-			withdrawals.note(0, &v.head.Epochs[header.Epoch].Summary.Authority, e)
+			withdrawals.note(0, &v.head.OpeningOf(header.Epoch).Summary.Authority, e)
 			entry = withdrawals.describe([]control.LogEntry{entry})[0]
 		}
 		events = append(events, otherEvent(entry))

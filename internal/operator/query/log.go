@@ -43,7 +43,7 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 			return nil, err
 		}
 		for i := len(entries) - 1; i >= 0; i-- {
-			withdrawals.note(len(log), &state.Epochs[block.Header.Epoch].Summary.Authority, &entries[i])
+			withdrawals.note(len(log), &state.OpeningOf(block.Header.Epoch).Summary.Authority, &entries[i])
 			entry := v.logEntry(&block.Header, &entries[i])
 			if d, is := entries[i].Update.Record.(*trust.Discard); is && proposals()[d.Statement] != "" {
 				entry.Items[0] += ", in proposal " + proposals()[d.Statement]
@@ -92,7 +92,7 @@ func (v View) gapEntry(gap *ledger.Gap) control.LogEntry {
 func HeaderTime(h *trust.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
 
 func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
-	authority, u := &v.head.Epochs[header.Epoch].Summary.Authority, &e.Update
+	authority, u := &v.head.OpeningOf(header.Epoch).Summary.Authority, &e.Update
 	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: u.Kind.String()}
 	if len(u.Approvals) > 0 {
 		entry.By, entry.Proposer = v.approvers(u)
@@ -106,7 +106,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.By = []string{e.Outcomes[0].Old.Name}
 	}
 	if u.Kind == trust.KindChange {
-		entry.Items = proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change)
+		entry.Items = proposal.DescribeChange(&v.head.OpeningOf(header.Epoch).Summary, u.Change)
 	}
 	if u.Kind == trust.KindNote {
 		entry.Items = v.noteItems(u)

@@ -21,7 +21,7 @@ const (
 // standingEvents returns a block's changes of standing, at most one for each machine. Each is numbered
 // by its machine's slot, counted from an index, so servers agree on it even if one has lost another machine's credential.
 func (v View) standingEvents(header *trust.Header, entries []trust.Entry, from uint32, turn Turn) (events []event, _ error) {
-	authority := &v.head.Epochs[header.Epoch].Summary.Authority
+	authority := &v.head.OpeningOf(header.Epoch).Summary.Authority
 	for i := range entries {
 		switch u := &entries[i].Update; u.Kind {
 		case trust.KindChange:

@@ -318,6 +318,6 @@ func (l *link) isRemovedBy(u *trust.Update) bool {
 	if u.Change == nil || head == nil {
 		return false
 	}
-	epoch := int(u.Change.Authority.Epoch)
-	return epoch > 0 && epoch < len(head.Epochs) && head.Epochs[epoch-1].Summary.Authority.Lists(l.key) && !head.Epochs[epoch].Summary.Authority.Lists(l.key)
+	epoch := u.Change.Authority.Epoch
+	return epoch > 0 && epoch <= head.EpochAfter() && head.OpeningOf(epoch-1).Summary.Authority.Lists(l.key) && !head.OpeningOf(epoch).Summary.Authority.Lists(l.key)
 }

@@ -28,7 +28,7 @@ type outside struct {
 // gets them if it lacks an epoch, since it may not know this machine's voucher.
 func (l *link) tellOutside(after uint64, callee bool) {
 	g, head := l.guard, l.guard.cfg.Head()
-	if head == nil || after >= head.Height() || l.toldOut || l.toldEpochs == len(head.Epochs) && g.cfg.Register == nil {
+	if head == nil || after >= head.Height() || l.toldOut || l.toldEpochs == int(head.EpochAfter())+1 && g.cfg.Register == nil {
 		return
 	}
 	var page *roster.Proof
@@ -38,11 +38,11 @@ func (l *link) tellOutside(after uint64, callee bool) {
 		}
 	}
 	_, wasSigner := head.Authority().Find(l.key)
-	lacksEpoch := after < head.Epochs[len(head.Epochs)-1].Header.Height
-	if page == nil && (l.toldEpochs == len(head.Epochs) || !wasSigner && !l.gone() && (!callee || !lacksEpoch) && !l.lacksReplicas(head, after)) {
+	lacksEpoch := after < head.Opened().Header.Height
+	if page == nil && (l.toldEpochs == int(head.EpochAfter())+1 || !wasSigner && !l.gone() && (!callee || !lacksEpoch) && !l.lacksReplicas(head, after)) {
 		return
 	}
-	l.toldEpochs = len(head.Epochs)
+	l.toldEpochs = int(head.EpochAfter()) + 1
 	for after < head.Height() {
 		m := wire.Outside{Checkpoints: feed.CheckpointsAfter(&head.Trail, after).Checkpoints}
 		if after = m.Checkpoints[len(m.Checkpoints)-1].Header.Height; after == head.Height() {

@@ -53,11 +53,16 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 			return err
 		}
 	}
-	before, run := f.State().Head(), f.State().Summary.Extension.Lineage.Current()
+	last := f.State()
+	before, run := last.Head(), last.Summary.Extension.Lineage.Current()
+	if !f.isServer() && next.EpochAfter() != last.EpochAfter() {
+		next = next.Thinned()
+	}
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
 	}
+	f.moveAnchor(last, next, applied != nil)
 	f.Refresh()
 	if from != nil {
 		from.delivered++
@@ -95,6 +100,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.config.Advanced(next, applied)
 	}
 	f.board.Settle()
+	if applied == nil {
+		f.inquire(from)
+	}
 	for _, changed := range f.watchers {
 		changed()
 	}

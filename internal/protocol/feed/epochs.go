@@ -15,12 +15,6 @@ import (
 // can make up any number. With 12 signers it is about 25,000 changes of authority.
 const maxTracedBytes = 64 << 20
 
-// opens reports whether a checkpoint opened one of a trail's epochs.
-func opens(trail *trust.Trail, k *trust.Checkpoint) bool {
-	epoch := int(k.Summary.Authority.Epoch)
-	return epoch >= 0 && epoch < len(trail.Epochs) && trail.Epochs[epoch].Header == k.Header
-}
-
 // openedBy returns the first of some trails in which a head opened an epoch, or nil.
 func openedBy(trails []*trust.Trail, head trust.Head) *trust.Trail {
 	for _, trail := range trails {
@@ -42,7 +36,7 @@ func checkpointBytes(checkpoints []trust.Checkpoint) (size int) {
 func (r *rivals) nearestTrail(checkpoints []trust.Checkpoint) (*trust.Trail, bool) {
 	known := append([]*trust.Trail{&r.State().Trail}, r.traced...)
 	for i := range slices.Backward(checkpoints) {
-		if at := slices.IndexFunc(known, func(trail *trust.Trail) bool { return opens(trail, &checkpoints[i]) }); at >= 0 {
+		if at := slices.IndexFunc(known, func(trail *trust.Trail) bool { return trail.Opens(&checkpoints[i]) }); at >= 0 {
 			return known[at], true
 		}
 	}
@@ -65,6 +59,9 @@ func (r *rivals) onAskEpochs(p *peer, m *wire.AskEpochs) {
 	shown := []*trust.Trail{&r.State().Trail}
 	for _, rival := range r.held {
 		shown = append(shown, &rival.Trail)
+	}
+	if r.anchor != nil {
+		shown = append(shown, &r.anchor.Trail)
 	}
 	if r.stranded != nil {
 		shown = append(shown, r.stranded)
@@ -101,7 +98,7 @@ func (r *rivals) onEpochs(p *peer, m *wire.Epochs) {
 // unshared returns the checkpoints that opened a trail's epochs, and none of this node's.
 func (r *rivals) unshared(trail *trust.Trail) []trust.Checkpoint {
 	rest := trail.Epochs
-	for len(rest) > 0 && opens(&r.State().Trail, &rest[0]) {
+	for len(rest) > 0 && r.State().Opens(&rest[0]) {
 		rest = rest[1:]
 	}
 	return rest
@@ -110,7 +107,7 @@ func (r *rivals) unshared(trail *trust.Trail) []trust.Checkpoint {
 // remember keeps a trail in place of those that it continues. The trails that the fewest
 // current signers have sealed make room, so that a thief's cannot crowd out a true one.
 func (r *rivals) remember(trail *trust.Trail) {
-	includes := func(a, b *trust.Trail) bool { return opens(a, &b.Epochs[len(b.Epochs)-1]) }
+	includes := func(a, b *trust.Trail) bool { return a.Opens(b.Opened()) }
 	if slices.ContainsFunc(r.traced, func(known *trust.Trail) bool { return includes(known, trail) }) {
 		return
 	}

@@ -65,8 +65,13 @@ type Config struct {
 	Parted func()
 	// Superseded shows a machine a head that supersedes its own, whether or not it may read that head's roster.
 	Superseded func(by *trust.Trail)
+	// Left is the head of the Anchor that a machine stored earlier, and Anchored reports each later anchor, or nil.
+	Left     *trust.State
+	Anchored func(*Anchor)
 	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
 	Outrun func()
+	// Disowned reports that such a head has turned out to be on another branch.
+	Disowned func()
 	// Learnt reports that the denials have gained a SealedRemoval between two heads.
 	Learnt func()
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
@@ -120,19 +125,22 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	_, machine := store.(Jumper)
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
 	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
-	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
+	f.rivals = rivals{station: st, pullAgain: f.pullSoon, forget: f.forgetDisowned}
 	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
 	f.census.freshness = f.Freshness
 	f.Witness = monitor.NewWitness(st.table, monitor.WitnessConfig{
 		Fork: config.Fork, Forked: config.Forked, Outrun: config.Outrun, Blocks: store.Blocks, StoreFailed: st.storeFailed,
-		ShowBranch: func(p *neighbour.Peer) { st.showBranch(st.byLink[p.Link]) },
+		ShowBranch: func(p *neighbour.Peer) { st.showBranch(st.byLink[p.Link]) }, Disowned: f.disowns,
 	})
 	st.forks = f.Witness
 	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout}
 	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
+	}
+	if left := config.Left; left != nil && left.Height() < store.State().Height() {
+		st.anchor = anchorFor(left, store.State())
 	}
 	f.startAttesting()
 	st.introduced = func(p *peer) {
@@ -290,6 +298,14 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskEpochs(f.hear(link), m)
 	case *wire.Epochs:
 		f.onEpochs(f.hear(link), m)
+	case *wire.AskDescent:
+		f.onAskDescent(f.hear(link), m)
+	case *wire.Descent:
+		f.onDescent(f.hear(link), m)
+	case *wire.AskAncestry:
+		f.onAskAncestry(f.hear(link), m)
+	case *wire.Ancestry:
+		f.onAncestry(f.hear(link), m)
 	case *wire.AskBranch:
 		f.onAskBranch(f.hear(link), m)
 	case *wire.BranchPart:

@@ -20,9 +20,17 @@ func (f *Feed) SetFurthest(state *trust.State) {
 	}
 }
 
+// forgetDisowned follows the proof that a higher head is on another branch, so that the server no longer waits for its blocks.
+func (f *Feed) forgetDisowned() {
+	f.Disown()
+	if f.gainOnFurthest(); f.config.Disowned != nil {
+		f.config.Disowned()
+	}
+}
+
 // gainOnFurthest follows each new head, which may be of another branch.
 func (f *Feed) gainOnFurthest() {
-	if f.furthest != nil && !f.State().YieldsTo(&f.furthest.Trail) {
+	if f.furthest != nil && (!f.State().Allows(&f.furthest.Trail) || f.disowns(nil, &f.furthest.Trail)) {
 		f.furthest = nil
 	}
 }

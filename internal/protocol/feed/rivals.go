@@ -40,6 +40,8 @@ type rivalry struct {
 	// askedEpochs is unset unless it owes an answer to that.
 	askedEpochs   *wire.AskEpochs
 	askedEpochsAt time.Duration
+	// questioned is the head whose ancestry it has been asked for, or nil.
+	questioned *trust.Trail
 }
 
 // A rivalFetch is the snapshot of a verified rival head, as far as it has come from one source.
@@ -56,6 +58,8 @@ type rivals struct {
 	*station
 	// pullAgain asks the sources again.
 	pullAgain func()
+	// forget gives up the higher heads that have been disowned.
+	forget func()
 
 	// held are a server's rival heads, the highest first. Its own head supersedes none of them.
 	held     []*trust.State
@@ -63,6 +67,8 @@ type rivals struct {
 	offering bool
 	// traced are the other branches whose earlier epochs the node has asked for.
 	traced []*trust.Trail
+	// disowned are chains of headers that go above a server's head, and begin after a block which its log lacks.
+	disowned [][]trust.Header
 	// foreign is a rival head that too few current signers have sealed, or nil.
 	foreign *trust.Trail
 	// stranded is a head that the log has superseded, and that a machine still showed at strandedAt.
@@ -76,10 +82,18 @@ type rivals struct {
 
 // Rivals returns the heads of other branches that a server holds with their rosters, and has yet to supersede. The highest is first.
 func (r *rivals) Rivals() []*trust.State {
-	own := r.State()
-	r.held = slices.DeleteFunc(r.held, func(rival *trust.State) bool { return !awaitsSupersession(&own.Trail, &rival.Trail) })
+	r.held = slices.DeleteFunc(r.held, func(rival *trust.State) bool { return !r.awaitsHealing(&rival.Trail) })
 	return r.held
 }
+
+// PartingOf says where one of the Rivals left the log.
+func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
+	return supersede.PartingOf(&r.State().Trail, &rival.Trail, r.Standing(rival.Head()))
+}
+
+// Forked reports whether the node holds evidence of a fork that its head has not superseded. A superseded branch
+// explains a rival block at any of its heights, unless a machine has shown a head that the log has yet to name.
+func (f *Feed) Forked() bool { return f.Witness.Forked() || f.Fork() != nil && len(f.Rivals()) > 0 }
 
 // Contested reports whether a server holds a rival head, or is getting the roster of one.
 func (r *rivals) Contested() bool {
@@ -110,7 +124,7 @@ func (r *rivals) Stranded() *trust.Trail {
 // noteStranded passes a machine's head on to the other servers, since the leader must know of it.
 func (r *rivals) noteStranded(from *peer, trail *trust.Trail, m *wire.Branch) {
 	now, own := r.env.Uptime(), &r.State().Trail
-	if len(lineage.Unsuperseded(own.Lineage(), trail.Lineage())) > 0 || own.Reaches(trail.Pin()) || !supersede.Credible(own, trail) {
+	if !own.Supersedes(trail) || own.Reaches(trail.Pin()) || !supersede.Credible(own, trail) {
 		return
 	}
 	if r.stranded != nil && now < r.strandedAt+branchGap {
@@ -125,8 +139,27 @@ func (r *rivals) noteStranded(from *peer, trail *trust.Trail, m *wire.Branch) {
 	}
 }
 
-func awaitsSupersession(own, rival *trust.Trail) bool {
-	return lineage.Parted(own.Lineage(), rival.Lineage()) && len(lineage.Unsuperseded(own.Lineage(), rival.Lineage())) > 0 && !own.SupersededBy(rival)
+// awaitsHealing reports whether a machine at a head, or one that keeps it as its anchor, needs the log to name that head.
+func (r *rivals) awaitsHealing(rival *trust.Trail) bool {
+	own := &r.State().Trail
+	switch ours, theirs := own.Lineage(), rival.Lineage(); {
+	case rival.Height() == 0 || own.Healed().Names(rival.Head()) || own.SupersededBy(rival):
+		return false
+	case own.Supersedes(rival) && !rival.Precedes(own):
+		return rival.SupersededBy(own) // only its run is superseded, and a machine that has moved on by that keeps it
+	case lineage.Parted(ours, theirs) && len(lineage.Unsuperseded(ours, theirs)) > 0:
+		return true
+	default:
+		unprovable := own.Authority().HasTickets() && rival.Height() < own.Height() && !own.Provable(rival.Height())
+		return unprovable || r.Standing(rival.Head()) == supersede.Disowned
+	}
+}
+
+// apart reports whether a peer's head and this node's are, or may be, on different branches.
+func (r *rivals) apart(p *peer, trail *trust.Trail) bool {
+	own := r.State()
+	return lineage.Parted(own.Lineage(), trail.Lineage()) || r.Standing(trail.Head()) == supersede.Disowned ||
+		trail.Height() > own.Height() && (p.parted || !own.Precedes(trail))
 }
 
 // BranchOf returns the message that shows a head.
@@ -155,7 +188,11 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 	if err != nil && !joins {
 		r.trace(p, m.Checkpoints[0].Header.Head())
 	}
-	if err != nil || !lineage.Parted(own.Lineage(), trail.Lineage()) {
+	awaited := err == nil && r.isServer() && r.awaitsHealing(&trail)
+	if err == nil && r.isServer() && !awaited {
+		r.askAncestry(p, &trail)
+	}
+	if err != nil || !awaited && !r.apart(p, &trail) {
 		p.badBranchUntil = now + branchGap
 		return
 	}
@@ -169,7 +206,7 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 		return
 	case !r.isServer() && r.config.Parted != nil:
 		r.config.Parted()
-	case r.isServer() && awaitsSupersession(&own.Trail, &trail):
+	case awaited:
 		r.fetch(p, trail)
 	case r.isServer():
 		r.noteStranded(p, &trail, m)
@@ -186,7 +223,7 @@ func (r *rivals) has(p *peer, head trust.Hash) bool {
 
 func (r *rivals) fetch(p *peer, trail trust.Trail) {
 	now := r.env.Uptime()
-	if !supersede.Credible(&r.State().Trail, &trail) && !r.inLog(trail.Head()) {
+	if own, _ := r.ownHead(trail.Height()); own != trail.Head() && !supersede.Credible(&r.State().Trail, &trail) {
 		if len(supersede.Sealers(&r.State().Trail, &trail)) > 0 {
 			r.foreign = &trail
 		}
@@ -204,21 +241,6 @@ func (r *rivals) fetch(p *peer, trail trust.Trail) {
 		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, maxBytes: maxBytes, began: now, heardAt: now})
 		r.send(p, wire.Encode(&wire.AskBranch{Head: trail.Head().Hash}))
 	}
-}
-
-// A headLog is a Store that knows its earlier heads.
-type headLog interface {
-	HeadAt(height uint64) (trust.Head, error)
-}
-
-// inLog reports whether a head is one of this server's own log. Such a head is not forged, whoever is a signer now.
-func (r *rivals) inLog(head trust.Head) bool {
-	log, ok := r.store.(headLog)
-	if !ok {
-		return false
-	}
-	own, err := log.HeadAt(head.Height)
-	return err == nil && own == head
 }
 
 func (r *rivals) onBranchPart(p *peer, m *wire.BranchPart) {
@@ -248,7 +270,9 @@ func (r *rivals) hold(rival *trust.State) {
 	if slices.ContainsFunc(r.Rivals(), func(held *trust.State) bool { return rival.Precedes(&held.Trail) }) {
 		return
 	}
-	r.env.Log().Warn("a machine is on another branch of the log", "height", rival.Height(), "shared", lineage.Shared(r.State().Lineage(), rival.Lineage()))
+	if parting := r.PartingOf(rival); parting.Certain < rival.Height() {
+		r.env.Log().Warn("a machine is on another branch of the log", "height", rival.Height(), "shared", parting.Likely)
+	}
 	r.held = append(slices.DeleteFunc(r.held, func(held *trust.State) bool { return held.Precedes(&rival.Trail) }), rival)
 	slices.SortFunc(r.held, func(a, b *trust.State) int {
 		ours, theirs := a.Head().Hash, b.Head().Hash
@@ -285,6 +309,9 @@ func (r *rivals) onAskBranch(p *peer, m *wire.AskBranch) {
 	}
 	if r.served != m.Head {
 		heads := append([]*trust.State{r.State()}, r.held...)
+		if r.anchor != nil {
+			heads = append(heads, r.anchor.State)
+		}
 		at := slices.IndexFunc(heads, func(head *trust.State) bool { return head.Head().Hash == m.Head })
 		if at < 0 {
 			return

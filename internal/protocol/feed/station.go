@@ -30,6 +30,8 @@ type station struct {
 	evidence              *trust.Sight
 	fillAt, evidenceSince time.Duration
 
+	anchoring
+
 	plan fetch.Scheduler[*peer]
 	// replays wait for their turn, and the first is under way.
 	replays []replay

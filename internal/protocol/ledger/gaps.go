@@ -84,6 +84,8 @@ func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 		return fmt.Errorf("cross from height %d: %w", head.Height(), trust.ErrBrokenChain)
 	}
 	var w writer
+	next = next.WithEpochsOf(&head.Trail)
+	w.putNodes(next.Summary.Extension.History.Edge())
 	gap := Gap{head.Height(), next.Checkpoint, *order}
 	w.put(gapRows.at(gap.End()), &gap)
 	w.put(landingRows.at(gap.End()), snapshotBytes(new(next.Snapshot())))

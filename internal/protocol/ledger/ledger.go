@@ -107,6 +107,7 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 		return err
 	}
 	var w writer
+	w.putHistory(l.State(), next, applied)
 	changed := newChanges()
 	for i := range applied {
 		w.putBlock(&applied[i], l.reader)

@@ -38,6 +38,7 @@ const (
 	arrivalRows    table = 'q' // by the same: its number in the order of arrival
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it
+	historyRows    table = 'H' // by index: a node of the head's chain.History
 	pageRows       table = 'p' // by index: a page of the roster
 	credentialRows table = 'c' // by slot: the current credential
 	formerRows     table = 'f' // by identity: a Machine that was revoked or left

@@ -126,8 +126,8 @@ func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Dire
 
 // putHead writes the head, and its epochs from the first that is not yet stored.
 func (w *writer) putHead(head *trust.State, storedEpochs int) {
-	for epoch := storedEpochs; epoch < len(head.Epochs); epoch++ {
-		w.put(epochRows.at(uint64(epoch)), &head.Epochs[epoch])
+	for i := storedEpochs; i < len(head.Epochs); i++ {
+		w.put(epochRows.at(uint64(head.Epochs[i].EpochAfter())), &head.Epochs[i])
 	}
 	w.put(headRow.key(), &head.Checkpoint)
 }

@@ -25,6 +25,8 @@ type WitnessConfig struct {
 	StoreFailed func(error)
 	// ShowBranch sends the node's head to a peer that seems to be on another branch.
 	ShowBranch func(*neighbour.Peer)
+	// Disowned reports whether a head above a server's own is proved to be on another branch. If not, it may ask the peer.
+	Disowned func(*neighbour.Peer, *trust.Trail) bool
 }
 
 // testimony is what has passed on one link about forks.
@@ -67,7 +69,7 @@ func (w *Witness) Fork() *trust.Fork { return w.fork }
 // Rival returns the height of a sealed block that is not the one in this server's log, or 0.
 // It shows a fork even where the server lacks the seal that would prove it to others.
 func (w *Witness) Rival() uint64 {
-	if w.table.State().Lineage().SupersedesAt(w.rival) {
+	if w.table.State().SupersedesAt(w.rival) {
 		return 0
 	}
 	return w.rival
@@ -78,7 +80,7 @@ func (w *Witness) Rival() uint64 {
 func (w *Witness) Forked() bool { return w.fork != nil && !w.superseded(w.fork) }
 
 func (w *Witness) superseded(fork *trust.Fork) bool {
-	return w.table.State().Lineage().SupersedesAt(min(fork.Ours.Header.Height, fork.Rival.Header.Height))
+	return w.table.State().SupersedesAt(min(fork.Ours.Header.Height, fork.Rival.Header.Height))
 }
 
 // CompareBlock looks for a fork between our head and a block that a peer sent.

@@ -31,6 +31,13 @@ func (w *Witness) Lost() *Shown {
 	return w.shown
 }
 
+// Disown forgets the shown head, if that has turned out to be on another branch.
+func (w *Witness) Disown() {
+	if w.shown != nil && w.config.Disowned(nil, &w.shown.Trail) {
+		w.shown = nil
+	}
+}
+
 // furthest is the highest head that is known to be sealed.
 func (w *Witness) furthest() *trust.Trail {
 	if w.shown != nil {
@@ -64,7 +71,7 @@ func (w *Witness) OnCheckpoints(p *neighbour.Peer, m *wire.Checkpoints) {
 	if err != nil {
 		trail, err = base.Branch(w.table.Verifier, m.Checkpoints) // it may supersede this server's branch
 	}
-	if err != nil || !base.YieldsTo(&trail) {
+	if err != nil || !base.Allows(&trail) || w.config.Disowned(p, &trail) {
 		w.links.Of(p).doubtedUntil = w.table.Env.Uptime() + doubtFor
 		w.config.ShowBranch(p)
 		w.compareEpochs(m.Checkpoints)
@@ -100,8 +107,7 @@ func removedBelow(trail *trust.Trail, key trust.PublicKey) bool {
 // compareEpochs looks for a fork at the first of some checkpoints that opened no epoch of ours.
 func (w *Witness) compareEpochs(checkpoints []trust.Checkpoint) {
 	for i := range checkpoints {
-		theirs := &checkpoints[i]
-		if !slices.ContainsFunc(w.table.State().Epochs, func(ours trust.Checkpoint) bool { return ours.Header == theirs.Header }) {
+		if theirs := &checkpoints[i]; !w.table.State().Opens(theirs) {
 			w.OnWitness(&theirs.SealedHeader)
 			return
 		}
@@ -127,7 +133,7 @@ func (w *Witness) GainOnShown() {
 	if w.shown == nil {
 		return
 	}
-	if own := w.table.State(); own.Height() < w.shown.Height() && own.YieldsTo(&w.shown.Trail) {
+	if own := w.table.State(); own.Height() < w.shown.Height() && own.Allows(&w.shown.Trail) {
 		w.shown.Superseding = !own.Precedes(&w.shown.Trail)
 	} else {
 		reached := &w.shown.SealedHeader

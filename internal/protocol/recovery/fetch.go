@@ -137,7 +137,7 @@ func (b *Bridge) proceed() {
 	if f.offer != nil && b.cross(state, f.offer.Order) || b.cross(state, b.Order()) {
 		return
 	}
-	if state.Height() > b.Furthest().Height() && b.cfg.Ledger.State().YieldsTo(&state.Trail) {
+	if state.Height() > b.Furthest().Height() && b.cfg.Ledger.State().Allows(&state.Trail) {
 		b.cfg.Feed.SetFurthest(state)
 		b.Announce()
 	}

@@ -59,8 +59,8 @@ func (m *BranchPart) Code(c *codec.Coder) {
 	c.Bytes(&m.Data, BranchPartBytes)
 }
 
-// Annex is what one signer wants in the annex of the next block: its own start, and its own vote to
-// supersede a branch. Both are signed for a run. The message replaces that signer's last.
+// Annex is what one signer wants in the annex of the next block: its own start, which is signed for a run.
+// Only a signer of 0.9.1 also asks for a supersession. The message replaces that signer's last.
 type Annex struct {
 	Run lineage.ID
 	trust.Annex

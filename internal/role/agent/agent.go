@@ -65,6 +65,7 @@ type Agent struct {
 	moving       moving
 	offer        offer
 	branchReport branchReport
+	anchor       anchorKeeper
 	await        await
 
 	writer     *store.Writer
@@ -160,6 +161,8 @@ func (a *Agent) open() error {
 		Forked:     a.forked,
 		Superseded: a.superseded,
 		Parted:     a.reportBranch,
+		Left:       a.anchor.kept,
+		Anchored:   a.anchored,
 		Verified:   a.verified,
 		Advanced:   a.advanced,
 		Denied:     a.enforceDenial,
@@ -168,6 +171,7 @@ func (a *Agent) open() error {
 		Evidence:   evidenceKeeper{a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need relay.Need, waits func() bool) { a.relay.Seek(need, waits) }}
+	a.anchored(a.feed.Anchor())
 	a.setFloor()
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)

@@ -78,5 +78,5 @@ func (w *lossWait) checkBranch(last *trust.Sight) {
 // undone reports whether a credential that is older than the machine's own is its current one again,
 // because the rotation or re-vouch that replaced it was on a branch that the log has superseded.
 func (a *Agent) undone(older *trust.Credential) bool {
-	return a.head.Shows(older) && len(a.head.Summary.Extension.Lineage.Superseded) > 0
+	return a.head.Shows(older) && a.head.Overtakes() > 0
 }

@@ -82,6 +82,7 @@ func (a *Agent) load() error {
 	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
+	a.anchor.load(a)
 	a.revouches.inherit(a.places.known)
 	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {
 		if held = held[:min(len(held), maxRevouches)]; len(held) > 0 && !slices.Equal(held, a.revouches.held) {
@@ -102,12 +103,12 @@ func (a *Agent) load() error {
 }
 
 // beforeHead lists what a start could not get back from the head: the re-vouches that came
-// with it, and the height that a damaged file was the only evidence of.
+// with it, the head that it jumped from, and the height that a damaged file was the only evidence of.
 func (a *Agent) beforeHead() []*store.File {
 	if a.keys.revouched != nil || a.keys.floor > a.keys.reached {
-		return []*store.File{a.revouches.file, a.keys.file}
+		return []*store.File{a.revouches.file, a.anchor.file, a.keys.file}
 	}
-	return []*store.File{a.revouches.file}
+	return []*store.File{a.revouches.file, a.anchor.file}
 }
 
 func (a *Agent) headStored(head *trust.Sight, applied []trust.Applied) {

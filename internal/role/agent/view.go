@@ -19,12 +19,14 @@ type view struct {
 	denials *denial.Set
 	// excluded is whom an earlier run shut out by a head that it could not store.
 	excluded exclusion.List
-	lockOff  bool
+	// left is the head from which the machine has jumped, until that jump is checked.
+	left    *trust.State
+	lockOff bool
 }
 
 // gateView returns the view as it now stands, to judge by.
 func (v *view) gateView() gate.View {
-	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Denials: v.denials, Excluded: v.excluded, LockOff: v.lockOff}
+	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Denials: v.denials, Excluded: v.excluded, Left: v.left, LockOff: v.lockOff}
 }
 
 // objection returns why the holder of a credential may not exchange traffic with this machine, or nil.

@@ -57,11 +57,11 @@ func (a *Agent) vouchesFor(machine trust.Target) (found []wire.SealedVouch) {
 	}
 	// Even a machine that has jumped over a removal, or has joined since, fetches the removal.
 	for _, d := range a.removals.held {
-		if d.Change == nil || int(d.Change.Authority.Epoch) >= len(a.head.Epochs) {
+		if d.Change == nil || d.Change.Authority.Epoch > a.head.EpochAfter() {
 			continue
 		}
 		if i := slices.IndexFunc(d.Change.Revouches, func(r trust.Revouch) bool { return r.Machine == machine }); i >= 0 {
-			found = append(found, wire.SealedVouch{Revouch: d.Change.Revouches[i], Height: a.head.Epochs[d.Change.Authority.Epoch].Header.Height})
+			found = append(found, wire.SealedVouch{Revouch: d.Change.Revouches[i], Height: a.head.OpeningOf(d.Change.Authority.Epoch).Header.Height})
 		}
 	}
 	return found

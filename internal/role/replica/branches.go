@@ -5,12 +5,14 @@ import (
 	"strings"
 
 	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
 // The group compares heights, which mean nothing between branches of the log. So two replicas whose logs have
 // parted exchange no message of the group, and each takes the other for down. Their feeds stay linked,
-// which is how the signers get a lost branch to supersede. A replica up to release 0.9.0 does not tell its head, and is heard.
+// which is how the signers get a lost branch to supersede.
+// Runs may not tell two branches apart. The higher replica then sees it by its block hashes, and the lower one counts no copy that it has not checked.
 
 // tellHead goes before each message of the group, so the other end knows the branch of every height that it reads.
 // The head is repeated each second, since a replica does not read a link that it has yet to let in.
@@ -27,7 +29,26 @@ func (r *Replica) heardHead(from *conn, m *wire.ReplicaHead) {
 }
 
 // parted also holds of a log that is too old to be compared with the other, until that has caught up.
-func (r *Replica) parted(c *conn) bool { return c.head != nil && lineage.Parted(r.lineage, *c.head) }
+func (r *Replica) parted(c *conn) bool {
+	if c.head == nil {
+		return false
+	}
+	if told := (trust.Head{Height: c.head.Height, Hash: c.head.Hash}); told != c.compared && told.Height <= r.head().Height() {
+		own, err := r.ledger.HeadAt(told.Height)
+		if c.compared, c.differs = told, err == nil && own != told; own == told {
+			c.shared = told.Height
+		}
+	}
+	return c.differs || lineage.Parted(r.lineage, *c.head)
+}
+
+// sharedWith returns a height up to which another replica is known to have this one's blocks.
+func (r *Replica) sharedWith(key trust.PublicKey) uint64 {
+	if c := r.believed[key]; c != nil && !r.parted(c) {
+		return c.shared
+	}
+	return 0
+}
 
 // passToGroup takes a message of the group from another replica.
 func (r *Replica) passToGroup(from *conn, message wire.Message) {

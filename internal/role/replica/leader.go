@@ -209,7 +209,7 @@ func (g *reign) consider() {
 	backlog := g.pool.backlog(g.head())
 	backlog.urgent = backlog.urgent || len(g.sealable()) > 0
 	switch wait, wanted := backlog.delay(g.env.Uptime() - g.lastBlock); {
-	case g.supersedingDue(), g.bindingDue():
+	case g.healingDue(), g.bindingDue():
 		g.build()
 	case wanted && wait > 0:
 		g.pacer = g.env.After(wait, g.consider)
@@ -249,7 +249,8 @@ func (g *reign) build() {
 	}
 	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
 	g.addBinding(k.builder)
-	if k.builder.Len() > 0 || g.supersedingDue() {
+	g.addHeal(k.builder)
+	if k.builder.Len() > 0 || g.healingDue() {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(g.date()))
 	} else if len(k.refused) > 0 {

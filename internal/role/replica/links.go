@@ -64,6 +64,10 @@ type conn struct {
 	head       *lineage.Head
 	toldHead   trust.Head
 	toldHeadAt int
+	// compared is the last of its heads that was looked up in the ledger, which differs from it or not. Shared is the height of the last that matched.
+	compared trust.Head
+	differs  bool
+	shared   uint64
 	// wantsStamps is what it asked for as a stranger, or nil.
 	wantsStamps *wire.GetStamps
 }

@@ -33,8 +33,8 @@ func (g *reign) sealable() []trust.Update {
 // withoutReleased leaves out the denials that a rival branch has released. They stay in force until approvers have repeated the release.
 func (g *reign) withoutReleased(updates []trust.Update) []trust.Update {
 	for _, rival := range g.feed.Rivals() {
-		for _, release := range supersede.Unreleased(&g.head().Trail, &rival.Trail) {
-			updates = slices.DeleteFunc(updates, func(u trust.Update) bool { return u.Kind == trust.KindDenial && release.Ends(u.Denial) })
+		for _, id := range supersede.Unreleased(&g.head().Trail, &rival.Trail) {
+			updates = slices.DeleteFunc(updates, func(u trust.Update) bool { return u.Kind == trust.KindDenial && u.Signer == id })
 		}
 	}
 	return updates

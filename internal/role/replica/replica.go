@@ -84,6 +84,7 @@ type Replica struct {
 	health   health
 	bridge   *recovery.Bridge
 	annexes  annexes
+	heals    healVotes
 	stamps   *stampbook.Book
 
 	members   []trust.Coordinator
@@ -105,7 +106,7 @@ type Replica struct {
 // Start opens the ledger and begins to serve.
 func Start(env node.Env, cfg Config) (*Replica, error) {
 	r := &Replica{
-		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(), annexes: annexes{},
+		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(), annexes: annexes{}, heals: healVotes{},
 		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
 	}
 	open := ledger.Open
@@ -138,6 +139,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		Send:          r.links.sendToReplica,
 		LeaderChanged: r.leaderChanged,
 		Committed:     r.committed,
+		Shared:        r.sharedWith,
 	})
 	r.group.SetHeight(r.head().Height())
 	r.followAuthority()
@@ -327,6 +329,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		return true
 	case *wire.Annex:
 		r.receiveAnnex(from.signer, m)
+		return true
+	case *wire.HealVote:
+		r.receiveHealVote(from.signer, m)
 		return true
 	case *wire.Starting:
 		r.signerStarting(from, m)

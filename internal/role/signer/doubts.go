@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/supersede"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/role/signer/rows"
@@ -148,7 +147,7 @@ func errStillIn(kept []*trust.Credential) error {
 // noteLostVouches finds the machines that were cut off before a fork, and have another credential on the rival branch.
 func (dk *proposalStore) noteLostVouches(rival *trust.State) {
 	live := dk.state()
-	later := trust.Above(live.Epochs[1:], supersede.Shared(&live.Trail, &rival.Trail))
+	later := trust.Above(live.Epochs[1:], dk.feed.PartingOf(rival).Likely)
 	atFork := &live.Epochs[len(live.Epochs)-len(later)-1].Summary.Authority
 	for k := range dk.ledger.Credentials() {
 		if k.StandsIn() || int(k.Voucher) >= len(atFork.Signers) || !view.CutsOff(atFork.Signers[k.Voucher].HandOver, k) {

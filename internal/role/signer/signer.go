@@ -129,8 +129,9 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	env, s.env, s.view.Env = guard, guard, guard
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals,
-		Attest: func(q wire.Question) *wire.Attestation { return s.sealer.Attest(q) },
-		Fork:   s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.view.Fatal(s.ledger.SaveFork(fork)) }, Pilot: feed.ByReplicas,
+		Disowned: func() { s.sealer.Disowned() },
+		Attest:   func(q wire.Question) *wire.Attestation { return s.sealer.Attest(q) },
+		Fork:     s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.view.Fatal(s.ledger.SaveFork(fork)) }, Pilot: feed.ByReplicas,
 	})
 	s.view.Feed, s.mail = s.feed, mail.New(s.view)
 	s.feed.Watch(guard.Review)
@@ -212,7 +213,6 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.desk.FlushSoon()
 	s.checkDrains()
 	s.sealer.AnswerConfirmed()
-	s.env.Post(s.keepRuns)
 	s.env.Post(s.renewRecovery)
 }
 

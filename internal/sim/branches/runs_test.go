@@ -1,13 +1,11 @@
 package branches
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/supersede"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
 )
@@ -48,15 +46,6 @@ func TestG5ABranchThatIsOlderThanTheListedRunsKeepsItsRevocations(t *testing.T) 
 	withAndWithoutEpochs(t, func(w *world, changeOpen bool) {
 		c := w.cast()
 		w.fork(c, func() { w.revoke(c.victims[0]) }, func() { w.outlastTheList(changeOpen) })
-		if changeOpen { // nothing shows where the branches parted, so the operator revokes whom the alarm names
-			w.Run(patience)
-			s := w.signers[0].signer
-			for _, rival := range slices.Clone(s.Feed().Rivals()) {
-				for _, named := range supersede.Undecided(w.head(), rival, s.Ledger().Directory().Slot) {
-					w.revoke(&machine{target: named.Target()})
-				}
-			}
-		}
 		w.awaitTogether()
 		w.requireEnded(c, c.victims[:1])
 	})

@@ -23,11 +23,20 @@ func (n *Network) BeginRun(name string, updates ...trust.Update) trust.Applied {
 	return n.CommitWith(trust.Annex{Starts: n.Starts(name, n.State.Authority().ActiveIDs()...)}, updates...)
 }
 
+// VoteFor returns the update of a heal that a quorum has voted for at the head.
+func (n *Network) VoteFor(h *trust.Heal) trust.Update {
+	h.Votes = n.Quorum(h.Statement(n.ID, &n.State.Summary))
+	return trust.Update{Kind: trust.KindHeal, Heal: h}
+}
+
 // Supersede adds a block that supersedes a rival head, and empty blocks until the log is above that head.
 func (n *Network) Supersede(rival *trust.State) {
-	s := &trust.Supersession{Stretches: lineage.Unsuperseded(n.State.Lineage(), rival.Lineage())}
-	s.Votes = n.Quorum(s.Statement(n.ID, n.State.Summary.Extension.Lineage.Current()))
-	n.CommitWith(trust.Annex{Supersedes: s})
+	live, lost := n.State.Lineage(), rival.Lineage()
+	final := &trust.Healing{Stretches: lineage.Unsuperseded(live, lost)}
+	if lineage.Rivals(live, lost) {
+		final.Shared = lineage.Shared(live, lost)
+	}
+	n.Commit(n.VoteFor(&trust.Heal{Rival: rival.Head(), Final: final}))
 	for n.State.Height() <= rival.Height() {
 		n.Commit()
 	}

@@ -27,7 +27,9 @@ type View struct {
 	Denials *denial.Set
 	// Excluded is whom an earlier run shut out by a head that it could not store.
 	Excluded exclusion.List
-	LockOff  bool
+	// Left is a head from which the machine has jumped without a proof of descent, or nil. Whom that had ended or suspended stays out.
+	Left    *trust.State
+	LockOff bool
 }
 
 // A Pass is the ground on which a credential was let in. The zero value is none.
@@ -95,6 +97,11 @@ func (v View) checkInFull(k *trust.Credential) error {
 		return ErrUnproved
 	} else if err != nil {
 		return err
+	}
+	if v.Left != nil {
+		if err := v.Left.Objects(k, v.Head); err != nil {
+			return err
+		}
 	}
 	at := v.Head.Showing(k)
 	if at.Height() < v.Floor {

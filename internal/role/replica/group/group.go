@@ -39,6 +39,8 @@ type Config struct {
 	LeaderChanged func()
 	// Committed follows each entry that a majority has acknowledged.
 	Committed func(Entry)
+	// Shared, if set, returns the height up to which another replica is known to have the same blocks.
+	Shared func(trust.PublicKey) uint64
 }
 
 // A Group is one replica's part in the Raft group.
@@ -144,7 +146,7 @@ func (g *Group) announcedByMost() uint64 {
 	heights := []uint64{g.height}
 	for _, p := range g.peers {
 		if p.alive > 0 && p.Incarnation == g.current.id {
-			heights = append(heights, p.Height)
+			heights = append(heights, g.sharedOf(p))
 		}
 	}
 	majority := len(g.keys)/2 + 1
@@ -153,6 +155,13 @@ func (g *Group) announcedByMost() uint64 {
 	}
 	slices.Sort(heights)
 	return heights[len(heights)-majority]
+}
+
+func (g *Group) sharedOf(p *peer) uint64 {
+	if g.cfg.Shared == nil {
+		return p.Height
+	}
+	return min(p.Height, g.cfg.Shared(p.key))
 }
 
 // Committed is a height up to which a majority has stored the sealed log, with or without this replica.

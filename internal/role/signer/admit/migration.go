@@ -240,3 +240,6 @@ func (b *Book) oldSpending(key trust.PublicKey) Spending {
 	}
 	return Spending{}
 }
+
+// hasSuperseded reports whether the log has superseded a branch. That ends what an earlier release issued and the log has yet to record.
+func (b *Book) hasSuperseded() bool { return b.cfg.head().Overtakes() > 0 }

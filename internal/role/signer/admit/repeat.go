@@ -52,15 +52,6 @@ func (b *Book) repeat(p *PermitInfo, wanted wire.TokenWanted, origin []byte, don
 	return false
 }
 
-// pinAt pins a height at or below the head.
-func pinAt(head *trust.State, height uint64) trust.Pin {
-	epoch := head.Authority().Epoch
-	for head.Epochs[epoch].Header.Height > height {
-		epoch--
-	}
-	return trust.Pin{Height: height, Epoch: epoch, Opening: head.Epochs[epoch].Header.Hash()}
-}
-
 func (b *Book) grantAgain(p *PermitInfo, wanted wire.TokenWanted, token trust.RecordedToken, origin []byte) (Fetched, error) {
 	depot, err := p.tokenDepot(wanted.Depot)
 	lifetime := cmp.Or(uint64(wanted.Seconds), uint64(p.TokenLifetime/time.Second))
@@ -69,6 +60,6 @@ func (b *Book) grantAgain(p *PermitInfo, wanted wire.TokenWanted, token trust.Re
 	}
 	now, _ := b.cfg.Signer.JudgingTime()
 	again := b.cfg.Signer.Grant(trust.Grant{Issuer: token.Signer, Uses: token.Uses, Depot: token.Depot, Expires: token.Expires}, origin)
-	again.Pin = pinAt(b.cfg.head(), token.Height)
+	again.Pin = b.cfg.head().PinAt(token.Height)
 	return Fetched{again, token.Label, ledger.Receipt{Head: trust.Head{Height: token.Height}}, b.describeRecorded(token, now)}, nil
 }

@@ -23,8 +23,6 @@ type annexWishes struct {
 	nonce *lineage.Nonce
 	// starts counts the nonces that this process has drawn.
 	starts int
-	// supersedes is set while the log has all that a rival branch asks for, and has yet to supersede it.
-	supersedes *trust.Supersession
 	// told is the last message to the replicas, and toldAbout what that was made from.
 	told      wire.Frame
 	toldAbout []byte
@@ -56,9 +54,6 @@ func (se *Sealer) settleAnnex(applied []trust.Applied) {
 	}) {
 		se.annex.nonce = nil
 	}
-	if len(se.view.Feed.Rivals()) == 0 || applied == nil {
-		se.annex.supersedes = nil
-	}
 	se.tellAnnex()
 }
 
@@ -73,18 +68,12 @@ func (se *Sealer) tellAnnex() {
 	if wishes.nonce != nil {
 		m.Starts = []trust.Start{{Nonce: *wishes.nonce, Vote: trust.Vote{Signer: id}}}
 	}
-	if wishes.supersedes != nil {
-		m.Supersedes = new(*wishes.supersedes)
-	}
 	unsigned := codec.Encode(m)
 	if bytes.Equal(unsigned, wishes.toldAbout) {
 		return
 	}
 	if wishes.nonce != nil {
 		m.Starts[0].Signature = se.key.Sign(trust.StartStatement(head.Network, m.Run, *wishes.nonce))
-	}
-	if s := m.Supersedes; s != nil {
-		s.Votes = []trust.Vote{{Signer: id, Signature: se.key.Sign(s.Statement(head.Network, m.Run))}}
 	}
 	wishes.told, wishes.toldAbout = wire.Encode(m), unsigned
 	for _, link := range se.view.Replicas() {
@@ -97,12 +86,6 @@ func (se *Sealer) RepeatAnnex(link node.Link) {
 	if se.annex.told != nil {
 		link.SendFirst(se.annex.told)
 	}
-}
-
-// Supersede asks that the next block supersede a rival branch, or with nil that it supersede none.
-func (se *Sealer) Supersede(s *trust.Supersession) {
-	se.annex.supersedes = s
-	se.tellAnnex()
 }
 
 // Starts counts the starts and pauses of this process.

@@ -81,6 +81,15 @@ func (se *Sealer) Outrun(height uint64) {
 	se.env.Post(se.sealLock)
 }
 
+// Disowned lets the voting go on, because the head that was shown has turned out to be on another branch.
+func (se *Sealer) Disowned() {
+	if se.view.Feed.Shown() == nil {
+		se.voter.Outrun(0)
+		se.catchUp()
+		se.answerSoon()
+	}
+}
+
 // sealLock completes the block that the signer is locked on, if that is the one shown.
 // So whoever gathers a seal gains nothing by showing it without its block.
 func (se *Sealer) sealLock() {

@@ -1,0 +1,113 @@
+package supersede
+
+import (
+	"slices"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+)
+
+// A departures tells which machines have gone on a rival branch. A roster has no list of those. But a vacant slot
+// keeps its last machine's binding until it is used again, and mesh addresses are given out in order.
+type departures struct {
+	live, rival *trust.State
+	parting     Parting
+	// members has the rival's machines by identity, and gone the addresses of those that its vacant slots remember.
+	members map[[8]byte]uint32
+	gone    map[[8]byte]bool
+	// held has each address that some machine is known to have, or to have had, on the rival.
+	held    map[roster.Host]bool
+	wrapped bool
+}
+
+func departuresOf(live, rival *trust.State, parting Parting) *departures {
+	d := &departures{live, rival, parting, map[[8]byte]uint32{}, map[[8]byte]bool{}, map[roster.Host]bool{}, false}
+	last := rival.Summary.LastHost()
+	d.wrapped = rival.Summary.Admissions > uint64(last)
+	for slot := range rival.Roster.Slots() {
+		switch entry := rival.Roster.Entry(slot); {
+		case entry.Occupied():
+			d.members[entry.Binding.Identity], d.held[entry.HostIn(slot)] = slot, true
+			d.wrapped = d.wrapped || entry.HostIn(slot) > last
+		case entry.Binding.Bound():
+			d.gone[entry.Binding.Identity], d.held[entry.Binding.Host] = true, true
+		}
+	}
+	return d
+}
+
+// ends reports whether the rival has ended a live machine's admission.
+func (d *departures) ends(k *trust.Credential, reinstated bool) bool {
+	target, entry := k.Target(), d.live.Roster.Entry(k.Slot)
+	if d.rival.Holds(target) {
+		return false
+	}
+	if target.Since() <= d.parting.Certain {
+		return true
+	}
+	identity, host := entry.Binding.Identity, entry.HostIn(k.Slot)
+	_, readmitted := d.members[identity]
+	switch mayPredate := d.mayPredate(k, host); {
+	case entry.Binding.Bound() && readmitted:
+		return mayPredate
+	case entry.Binding.Bound() && d.gone[identity]:
+		return mayPredate || d.parting.Fresh
+	default:
+		// The machine was never on a rival that has not given out its address, or has given it to another.
+		return (mayPredate || reinstated && d.parting.Fresh) && (d.wrapped || host <= d.rival.Summary.LastHost() && !d.held[host])
+	}
+}
+
+// suspends reports whether the rival has suspended a live machine, and the log has yet to take that over.
+// A machine that both have suspended is suspended again, since a resumption on either may be meant for another suspension.
+func (d *departures) suspends(live roster.Entry) (_ roster.Standing, stricter bool) {
+	slot, member := d.members[live.Binding.Identity]
+	ours, theirs := live.Standing, d.rival.Roster.Entry(slot).Standing
+	takenOver := ours.Holder == roster.Approvers && ours.After(theirs)
+	return theirs, member && theirs.Suspended() && (theirs.After(ours) || d.parting.Fresh && !takenOver)
+}
+
+// mayPredate reports whether an admission may be from before the branches parted.
+func (d *departures) mayPredate(k *trust.Credential, host roster.Host) bool {
+	if target := k.Target(); !target.StandsIn() {
+		return target.Since() <= d.parting.AtMost
+	} else if k.Slot >= d.rival.Summary.Slots {
+		return false
+	} else if target.Since() <= d.parting.AtMost+1 { // a stand-in dates from a recovery, whose block admits nobody
+		return true
+	} else if host > d.live.Summary.LastHost() {
+		return true // the addresses have wrapped since it joined
+	}
+	// The first checkpoint after the parting bounds the addresses that had gone out by then.
+	// Slots are reused at once, so the rival's machine in that slot is a later one only if it has a later address.
+	after := append(slices.Clip(trust.Above(d.live.Epochs, d.parting.AtMost)), d.live.Checkpoint)[0].Summary
+	theirs := d.rival.Roster.Entry(k.Slot)
+	return host <= after.LastHost() && (!theirs.Occupied() || theirs.HostIn(k.Slot) > host)
+}
+
+// Ends returns, by slot, the live machines that the rival is stricter with.
+func Ends(live, rival *trust.State, directory *trust.Directory, parting Parting) (ends []trust.HealEnd) {
+	d := departuresOf(live, rival, parting)
+	for slot := range live.Roster.Depots() {
+		k := directory.Slot(slot)
+		if d.ends(k, directory.Registry.WasReinstated(k.Identity)) {
+			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
+		} else if standing, stricter := d.suspends(live.Roster.Entry(slot)); stricter {
+			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Standing: standing})
+		}
+	}
+	return ends
+}
+
+// Revives reports whether a head seems to have a machine that an earlier one had ended or suspended. A machine, which has no
+// credentials, can tell no more. It may be true of a descendant, since approvers can let a machine back in.
+func Revives(earlier, later *trust.State) bool {
+	last := earlier.Summary.LastHost()
+	for slot := range later.Roster.Depots() {
+		was, is := earlier.Roster.Entry(slot), later.Roster.Entry(slot)
+		if same := was.Occupied() && was.Occupant == is.Occupant; !same && is.HostIn(slot) <= last || same && was.Standing.Suspended() && !is.Standing.Suspended() {
+			return true
+		}
+	}
+	return false
+}

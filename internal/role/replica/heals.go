@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"meshlock/internal/core/supersede"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// A healVote is the heal that a signer last voted for, and the statement that its verified vote signs.
+type healVote struct {
+	heal      *trust.Heal
+	statement string
+}
+
+// healVotes has each signer's. All replicas keep them, since any may come to lead.
+type healVotes map[trust.SignerID]healVote
+
+// receiveHealVote drops a vote that was given at another head. The signer repeats it every second.
+func (r *Replica) receiveHealVote(from trust.SignerID, m *wire.HealVote) {
+	delete(r.heals, from)
+	head, h := r.head(), m.Heal
+	if h == nil || len(h.Votes) != 1 || h.Votes[0].Signer != from {
+		return
+	}
+	statement := h.Statement(head.Network, &head.Summary)
+	if head.Authority().CheckVote(r.verifier, statement, h.Votes[0]) != nil {
+		return
+	}
+	if r.heals[from] = (healVote{h, string(statement)}); r.reign != nil {
+		r.reign.considerSoon()
+	}
+}
+
+// agreed returns the heal that a quorum has voted for and that may follow a head, or nil.
+func (votes healVotes) agreed(head *trust.State) *trust.Update {
+	authority, gathered, weights := head.Authority(), map[string][]trust.Vote{}, map[string]int{}
+	for _, id := range slices.Sorted(maps.Keys(votes)) {
+		v := votes[id]
+		if authority.Weight(id) == 0 || v.statement != string(v.heal.Statement(head.Network, &head.Summary)) {
+			delete(votes, id)
+			continue
+		}
+		gathered[v.statement] = append(gathered[v.statement], v.heal.Votes...)
+		if weights[v.statement] += authority.Weight(id); weights[v.statement] >= authority.Quorum() {
+			heal := *v.heal
+			heal.Votes = gathered[v.statement]
+			return &trust.Update{Kind: trust.KindHeal, Heal: &heal}
+		}
+	}
+	return nil
+}
+
+// healingDue reports whether a block is wanted even if the pool is empty. One block heals a fork,
+// and more follow until the log is above the other branch, because a machine's height never falls.
+func (g *reign) healingDue() bool {
+	head := g.head()
+	if g.loading() || g.ledger.Directory().AwaitsRecovery() {
+		return false
+	}
+	return head.Height() < head.Overtakes() || g.heals.agreed(head) != nil || g.owesSeal()
+}
+
+// addHeal puts an agreed heal in a block. If the block begins a run, the heal waits for votes in that run.
+func (g *reign) addHeal(builder *trust.Builder) {
+	if u := g.heals.agreed(g.head()); u != nil && !g.loading() {
+		_, _ = builder.Add(u) // a later block tries again
+	}
+}
+
+// convincing returns the test that machines on a superseded branch put to a seal, if the running signers can pass it.
+// Those machines go by their own branch's signers, of whom the first quorum to vote may hold too few.
+func (g *reign) convincing() func([]trust.SignerID) bool {
+	stranded, live := g.feed.Stranded(), g.head().Authority()
+	if stranded == nil {
+		return nil
+	}
+	test := func(signers []trust.SignerID) bool { return supersede.Convinces(live, signers, stranded.Authority()) }
+	if voters, _ := g.heardSigners(); !test(voters) {
+		return nil
+	}
+	return test
+}
+
+// owesSeal reports whether such machines wait for a head that they can take.
+func (g *reign) owesSeal() bool {
+	stranded := g.feed.Stranded()
+	return stranded != nil && g.convincing() != nil && !stranded.SupersededBy(&g.head().Trail)
+}
