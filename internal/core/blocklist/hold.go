@@ -1,0 +1,98 @@
+package blocklist
+
+import (
+	"errors"
+
+	"meshlock/internal/core/trust"
+)
+
+type hold struct {
+	*trust.Hold
+	// times counts the machine's suspensions before this hold could have been sealed.
+	times uint16
+}
+
+func (l *List) newHold(h *trust.Hold) hold {
+	entry := l.whole.Entry(h.Machine.Slot)
+	if !h.Machine.In(entry) || l.whole.Summary.Tickets(h.Signer).Spent(h.Ticket) {
+		return hold{Hold: h}
+	}
+	return hold{h, entry.Standing.Times}
+}
+
+func isHold(r rule) bool {
+	switch r.(type) {
+	case hold, oldHold:
+		return true
+	}
+	return false
+}
+
+func (h hold) signers() []trust.SignerID          { return []trust.SignerID{h.Signer} }
+func (hold) count() int                           { return 1 }
+func (h hold) ref(int) trust.Ref                  { return h.Machine }
+func (h hold) done(head *trust.Sight, _ int) bool { return head.Ended(h.Machine) }
+
+// refusal lets in a hold of a machine that has gone, since the leader must still spend its ticket. It also lets in one
+// whose ticket only a checkpoint shows spent, since the page that shows the result may be missing.
+func (h hold) refusal(l *List) error {
+	if err := l.refusesKey(h.Signer); err != nil {
+		return err
+	}
+	switch err := l.head.Summary.CheckHold(h.Hold); {
+	case errors.Is(err, trust.ErrTicketUnknown), errors.Is(err, trust.ErrOldAgents):
+		return ErrAhead
+	case errors.Is(err, trust.ErrTicketSpent) && h.Ticket >= l.head.Summary.Tickets(h.Signer).Burnt && !l.head.Settings().NamesRelay(h.Machine):
+	case err != nil:
+		return err
+	}
+	if other := l.tickets[ticket{h.Signer, h.Ticket}]; other != nil && other.id != h.ID() {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// refusesKey says why the list takes no new hold of a signer.
+func (l *List) refusesKey(id trust.SignerID) error {
+	switch authority := l.head.Authority(); {
+	case int(id) >= len(authority.Signers):
+		return ErrAhead
+	case authority.Active(id) == nil:
+		return trust.ErrNotSigner
+	case l.Frozen(id):
+		return trust.ErrSignerSuspended
+	}
+	return nil
+}
+
+func (h hold) fate(l *List) Fate {
+	tickets := l.whole.Summary.Tickets(h.Signer)
+	if tickets.Spent(h.Ticket) {
+		if h.Ticket >= tickets.Burnt && h.wasInVain(l.whole) {
+			return Lapsed
+		}
+		return ended
+	}
+	err := l.head.Summary.CheckHold(h.Hold)
+	return l.fateOfHold(h.Signer, err == nil || errors.Is(err, trust.ErrTicketSpent), h.done(l.whole, 0))
+}
+
+// fateOfHold is for a hold that the log has not ended.
+func (l *List) fateOfHold(id trust.SignerID, sealable, gone bool) Fate {
+	switch {
+	case l.voids(id):
+		return voided
+	case sealable:
+		return Pending
+	case gone:
+		return ended
+	default:
+		return Stale
+	}
+}
+
+// wasInVain reports whether a whole head has the machine, and no sign of what the hold asked for.
+func (h hold) wasInVain(whole *trust.Sight) bool {
+	entry := whole.Entry(h.Machine.Slot)
+	return h.Machine.In(entry) && (!h.Suspend || entry.Standing.Times == h.times && !entry.Standing.Suspended())
+}
