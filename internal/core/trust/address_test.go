@@ -54,7 +54,7 @@ func TestG7NoAddressOrNameHasASecondOwnerThroughAnyRecovery(t *testing.T) {
 				}
 				in, held[m], last = append(in, m), n.Credential(m), address
 			case choice < 6:
-				n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{n.Directory.Slot(held[in[at]].Slot).Target()}}))
+				n.Commit(n.Approved(trust.NewRevocation([]trust.Target{n.Directory.Slot(held[in[at]].Slot).Target()})))
 				in = slices.Delete(in, at, at+1)
 			case choice < 7:
 				n.Commit(n.Recover())
@@ -99,7 +99,7 @@ func TestAddressesWrapOnlyAtTheEndAndSkipThoseInUse(t *testing.T) {
 func TestAnUpgradedNetworkKeepsItsPagesAndAddressesUntilOldAgentsEnd(t *testing.T) {
 	n := trusttest.New(1, 4, trusttest.FirstRules, func(a *trust.Authority) { a.Policy.Rest = 0 })
 	old := n.Enrol(0, "oslo", 300)
-	n.Commit(n.Switch())
+	n.Commit(n.SwitchTo(trust.RulesRecords))
 	n.Commit(n.Leave(old[0]))
 	during := n.Credential(n.Enrol(0, "oslo", 1)[0])
 	if during.Slot != 300 || during.Fresh != 0 || len(n.State.Roster.Page(2)) != 27*roster.PageSlots {

@@ -17,7 +17,11 @@ func TestCheckAuthorsFindsEachForgeryInABatch(t *testing.T) {
 		forged.Signature[0] ^= 1
 		forged.Claim.Signature[0] ^= 1
 		if good.Change != nil {
-			forged.Change = &trust.Change{Authority: good.Change.Authority, Refill: []trust.SignerID{1}}
+			forged = n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} })
+			forged.Approvals = good.Approvals
+		} else if good.Hold != nil {
+			forged.Hold = new(*good.Hold)
+			forged.Hold.Signature[0] ^= 1
 		}
 		updates = append(updates, &good, &forged)
 	}

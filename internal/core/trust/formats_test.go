@@ -62,16 +62,17 @@ func samples() map[string]codec.Value {
 	all["stand-in"] = n.Directory.Slot(0)
 	commit(trust.NewRestoration(n.State.Height(), restored))
 	maps.Copy(all, samplesOfVersion3())
+	maps.Copy(all, samplesOfVersion4())
 	return all
 }
 
 // samplesOfVersion3 takes a network through the switch, and through each kind of block that follows it.
 func samplesOfVersion3() map[string]codec.Value {
 	n := trusttest.New(2, 4, trusttest.FirstRules)
-	all := map[string]codec.Value{"3 genesis": &trusttest.New(2, 4).Genesis}
+	all := map[string]codec.Value{"3 genesis": &trusttest.New(2, 4, trusttest.ThirdRules).Genesis}
 	commit := func(name string, u trust.Update) { all["3 block "+name] = new(n.Commit(u).SealedBlock) }
 	ms := n.Enrol(0, "oslo", 3)
-	commit("switch", n.Switch())
+	commit("switch", n.SwitchTo(trust.RulesRecords))
 	relay, denied := n.Credential(ms[0]), n.Credential(ms[1]).Target()
 	commit("settings", n.Set(func(s *trust.Settings) {
 		s.Binds, s.ExpireAfter = true, 86400
@@ -108,6 +109,44 @@ func samplesOfVersion3() map[string]codec.Value {
 	all["3 credential"], all["3 checkpoint"] = n.Credential(newcomer), &n.State.Checkpoint
 	commit("recovery", n.Recover())
 	all["3 stand-in"] = n.Directory.Slot(1)
+	return all
+}
+
+// denial is a trust.Denial with its kind.
+type denial struct{ trust.Denial }
+
+func (d *denial) Code(c *codec.Coder) { trust.CodeDenial(c, &d.Denial) }
+
+// samplesOfVersion4 has each kind of block and denial of that version.
+func samplesOfVersion4() map[string]codec.Value {
+	n := trusttest.New(1, 4)
+	all := map[string]codec.Value{"4 genesis": &n.Genesis}
+	commit := func(name string, u trust.Update) {
+		if d := n.Denial(u); d != nil {
+			all["4 denial "+name] = &denial{d}
+		}
+		all["4 update "+name], all["4 block "+name] = &u, new(n.Commit(u).SealedBlock)
+	}
+	ms, reason := n.Enrol(0, "oslo", 3), &trust.Reason{Salt: [16]byte{1}, Text: "stolen", Actor: "desk"}
+	revoked, hold := n.Credential(ms[0]), *n.Hold(1, 0, ms[0])
+	hold.Motive = trust.Motive{Permit: trust.PublicKey{1}, Reason: reason.Digest()}
+	all["4 denial hold"], all["4 denial disablement"] = &denial{n.SignHold(hold)}, &denial{&trust.Disablement{Secret: n.Secret}}
+	commit("hold", n.SignHold(hold).Update(reason))
+	commit("reason", n.Record(1, reason))
+	commit("return", n.Return(1))
+	commit("reinstate", n.Reinstate(2, revoked))
+	commit("suspend", n.Suspension(1, 0, ms[1]).Update(nil))
+	commit("resume", n.Resume(1, ms[1]))
+	commit("approved suspension", n.OrderSuspension(ms[1], ms[2]))
+	commit("approved resumption", n.Approved(n.Resumption(ms[1])))
+	commit("order", n.Order(ms[1]))
+	commit("cancel", n.Record(1, &trust.Cancel{Mandate: trust.Hash{1}}))
+	commit("burn", n.Change(func(c *trust.Change) {
+		c.Burn, c.Dismiss, c.Settings = []trust.SignerID{1}, true, n.State.Summary.NextSettings()
+		c.Settings.FixedReturns, c.Settings.ReturnsPerDay = true, 4
+	}))
+	commit("recovery", n.Recover())
+	all["4 checkpoint"] = &n.State.Checkpoint
 	return all
 }
 
@@ -186,10 +225,13 @@ func FuzzCredential(f *testing.F) {
 }
 
 func FuzzDenial(f *testing.F) {
-	fuzzFormat(f, func(n *trusttest.Network, d *trust.OldDenial) {
-		if a := n.State.Authority(); d.CheckSigners(a) == nil {
-			_ = d.Verify(n.Verifier, n.ID, a)
+	for _, sample := range samples() {
+		if old, is := sample.(*trust.OldDenial); is {
+			f.Add(codec.Encode(old))
 		}
+	}
+	fuzzFormat(f, func(n *trusttest.Network, d *denial) {
+		_, _, _ = d.ID(), trust.TwinOf(d.Denial), n.State.VerifyDenials(n.Verifier, d.Denial)
 	})
 }
 

@@ -114,7 +114,7 @@ func TestAStandInPassesNoGateAndCanBeRevoked(t *testing.T) {
 	}
 	vouch := trust.Revouch{Machine: standIn.Target(), Voucher: 1, Vouch: n.Signers[1].Signing.Sign(standIn.VouchStatement(n.ID))}
 	expect(t, "a vouch", refusalOf(n, n.Sign(1, trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{vouch}})), trust.ErrNotCurrent)
-	n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{standIn.Target()}}))
+	n.Commit(n.SignHold(trust.Hold{Signer: 1, Machine: standIn.Target().Ref()}).Update(nil))
 	state, _, err := n.Begin().Replay(n.Verifier, n.Blocks)
 	expect(t, "replay", err, nil)
 	expect(t, "its machine", state.Gate(n.Verifier, held[0]), trust.ErrNoSuchMachine)

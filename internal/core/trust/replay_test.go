@@ -18,7 +18,7 @@ func randomBlock(n *trusttest.Network, r *rand.Rand, in *[]*trusttest.Machine) {
 	r.Shuffle(len(*in), func(i, j int) { (*in)[i], (*in)[j] = (*in)[j], (*in)[i] })
 	var updates []trust.Update
 	if ms := *in; len(ms) > 3 {
-		for _, u := range []trust.Update{n.Rotate(ms[0]), n.Leave(ms[1]), n.Revoke(active[0], ms[2], ms[r.IntN(3)])} {
+		for _, u := range []trust.Update{n.Rotate(ms[0]), n.Leave(ms[1]), n.Order(ms[2], ms[3])} {
 			if r.IntN(2) == 0 {
 				updates = append(updates, u)
 			}

@@ -43,7 +43,7 @@ func TestUpdatesNeedTheirOwnSignatures(t *testing.T) {
 	ms := n.Enrol(0, "oslo", 2)
 	target := n.Credential(ms[0]).Target()
 	sign := func(network trust.Hash, key trust.PrivateKey) trust.Update {
-		u := trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}
+		u := trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{{1}}, Hashed: true}
 		u.Sign(network, 1, trust.Position{}, key)
 		return u
 	}
@@ -111,8 +111,8 @@ func TestAFreedSlotRestsAndIsReused(t *testing.T) {
 	gate(t, n, "the slot's former machine", old, trust.ErrNoSuchMachine)
 }
 
-func TestOneSignerCannotEmptyTheFleet(t *testing.T) {
-	n := trusttest.New(1, 12)
+func TestOneSignerCannotEmptyTheFleetUnderVersion3(t *testing.T) {
+	n := trusttest.New(1, 12, trusttest.ThirdRules)
 	ms := n.Enrol(0, "oslo", 60)
 	outcome(t, n, "a full budget", n.Revoke(1, ms[:16]...), nil)
 	outcome(t, n, "one more", n.Revoke(1, ms[16]), trust.ErrBudgetSpent)

@@ -19,7 +19,7 @@ func TestTheNewKindsNeedTheSwitchAndTheSwitchLeavesTheExtensionAlone(t *testing.
 	refused(t, n, "a sealed denial", sealedDenial(n, 1, 0, m), trust.ErrUnknownRule)
 	refused(t, n, "settings", n.Set(func(*trust.Settings) {}), trust.ErrUnknownRule)
 
-	n.Commit(n.Switch())
+	n.Commit(n.SwitchTo(trust.RulesRecords))
 	if extension := codec.Encode(&n.State.Summary.Extension); !bytes.Equal(extension, []byte{0}) {
 		t.Errorf("an agent of 0.8.0 replays the switch to an empty extension, and this one is %x", extension)
 	}
@@ -94,7 +94,7 @@ func TestOnlyAnAdopterAdmitsOnAnothersTokensAndNeverOnAThiefs(t *testing.T) {
 }
 
 func TestADiscardEndsOneApprovalAndTheNextOneCounts(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	change := n.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 3 })
 	statement, approval := change.Change.Statement(n.ID), &change.Approvals[0]
 	discard := trust.NewDiscard(statement, approval.Signature)
@@ -114,7 +114,7 @@ func TestADiscardEndsOneApprovalAndTheNextOneCounts(t *testing.T) {
 }
 
 func TestTheLogTakesNoReleaseThatNeedsADiscardedApproval(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	release := trust.Update{Kind: trust.KindRelease, Release: &trust.Release{Signer: 3, Before: 1}}
 	statement := release.Release.Statement(n.ID)
 	release.Approvals = n.Approve(statement)
@@ -129,7 +129,7 @@ func TestTheLogTakesNoReleaseThatNeedsADiscardedApproval(t *testing.T) {
 }
 
 func TestAReleasedSignerRevokesNothingAloneByANumberedUpdate(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	m := n.Enrol(0, "oslo", 1)[0]
 	release := &trust.Release{Signer: 3, Before: 1}
 	n.Commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: n.Approve(release.Statement(n.ID))})
@@ -143,7 +143,7 @@ func sealedDenial(n *trusttest.Network, signer trust.SignerID, epoch uint32, m *
 }
 
 func TestAnyServerSealsADenialUntilItsSignersBudgetIsSpent(t *testing.T) {
-	n := trusttest.New(1, 4, func(a *trust.Authority) { a.Policy.Budget = 2 })
+	n := trusttest.New(1, 4, trusttest.ThirdRules, func(a *trust.Authority) { a.Policy.Budget = 2 })
 	ms := n.Enrol(0, "oslo", 6)
 	forged := sealedDenial(n, 1, 0, ms[0])
 	forged.Denial.Issued++
@@ -175,7 +175,7 @@ func TestAnyServerSealsADenialUntilItsSignersBudgetIsSpent(t *testing.T) {
 }
 
 func TestOnlyApproversReleaseDenials(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	denial := sealedDenial(n, 1, 0, n.Enrol(0, "oslo", 1)[0])
 	release := trust.Update{Kind: trust.KindRelease, Release: &trust.Release{Signer: 1, Before: 1}}
 	approvals := n.Approve(release.Release.Statement(n.ID))
@@ -191,7 +191,7 @@ func TestOnlyApproversReleaseDenials(t *testing.T) {
 }
 
 func TestSettingsChangeOnlyAsApproved(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	m := n.Enrol(0, "oslo", 1)[0]
 	relay := trust.Relay{Machine: n.Credential(m).Target(), Addresses: []netip.AddrPort{n.Credential(m).Address}}
 	n.Commit(n.Set(func(s *trust.Settings) {
@@ -214,7 +214,7 @@ func TestSettingsChangeOnlyAsApproved(t *testing.T) {
 		refused(t, n, what, n.Set(edit), trust.ErrBadSettings)
 	}
 	swapped := n.Change(func(*trust.Change) {})
-	swapped.Change.Settings = &trust.Settings{OldAgentsEnded: true, Tags: n.State.Settings().Tags}
+	swapped.Change.Settings = &trust.Settings{Binds: true, Tags: n.State.Settings().Tags}
 	refused(t, n, "settings added to an approved change", swapped, trust.ErrBadSignature)
 }
 
