@@ -6,6 +6,7 @@
 package sheet
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -98,7 +99,11 @@ func ReadUpTo(r io.Reader, maxBytes int64, names []string, others ...string) (*T
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
 	l := layout{names: names, columns: slices.Concat(names, others), damaged: !utf8.Valid(data)}
-	if l.findHeading(text); l.heading == nil {
+	l.findHeading(text)
+	if err := l.checkQuotesAbove(text); err != nil {
+		return nil, err
+	}
+	if l.heading == nil {
 		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(names, ", "))
 	}
 	for _, column := range l.columns {
@@ -128,6 +133,7 @@ func (l *layout) read(text string) (*Table, error) {
 		} else {
 			row = l.row(record)
 			row.Line, _ = reader.FieldPos(0)
+			row.Problem = cmp.Or(l.swallowed(reader, record), row.Problem)
 		}
 		if row.Line < l.line {
 			table.Titles = append(table.Titles, row)
@@ -155,21 +161,12 @@ func (l *layout) mayBeText(text string) bool {
 	return text != "" && staysText(text) && !plainNumber.MatchString(text) && !isAddress(text) && !hasKey.MatchString(text) && countKnown(looseCells(text), l.columns) == 0
 }
 
-// swallowsRows reports whether a cell is what lay between two ditto marks: the end of one row, and the start of another.
-func (l *layout) swallowsRows(cell string) bool {
-	cell, ends := strings.Trim(cell, " "), "\n"+string(l.separator)
-	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, l.separator) && strings.Contains(ends, cell[:1]) && strings.Contains(ends, cell[len(cell)-1:])
-}
-
 func (l *layout) row(record []string) Row {
 	row := Row{cells: map[string]string{}, Others: l.others(record)}
 	for i, cell := range record {
 		text := clean(cell)
 		if i >= len(l.heading) && text != "" {
 			row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(l.heading))
-		}
-		if l.swallowsRows(cell) {
-			row.Problem = "a lone quotation mark joins it to the next row; write the cell out in place of a ditto mark"
 		}
 		if i >= len(l.heading) || !slices.Contains(l.columns, l.heading[i]) {
 			continue

@@ -70,6 +70,22 @@ func TestBadFilesNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestAnOpenQuotationMarkHidesNoRow(t *testing.T) {
+	for text, want := range map[string]string{
+		"name,note\na,\"on the ramp\nb,stolen\nc,tablet 10\"\nd,\n": "bad line 2 d@",
+		"name;note\na;\"left; on the ramp\nb;10\"\n":                "bad line 2",
+		"note,name\n\"on the ramp,a\ntablet 10\",b\n":               "bad line 2",
+		"name,\"note\na,stolen\nb,10\"\nc,\n":                       "the quotation mark on line 1 runs on to line 3",
+		"\"Lost\nname,note\na,stolen\n":                             "the quotation mark on line 1 runs on to line 3",
+		"\"Lost\nname,note\na,10\"\nname,note\nb,\n":                "the quotation mark on line 1 runs on to line 3",
+		"name,address\na,\"1 High Street,\nLeeds\"\n":               "a@",
+	} {
+		if got := describe(text); !strings.HasPrefix(got, want) {
+			t.Errorf("%q: got %q, want %q", text, got, want)
+		}
+	}
+}
+
 func TestASecondTableIsNeverPassedOver(t *testing.T) {
 	for text, want := range map[string]string{
 		"name\na\nname,depot\nb,york\n":           "lines 1 and 3 both look like headings",
