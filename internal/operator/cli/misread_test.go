@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -11,9 +12,9 @@ import (
 )
 
 func TestASheetsDepotUnderAnotherHeadingIsNotPassedOver(t *testing.T) {
-	for heading, refused := range map[string]bool{"Depot name,x": true, "x,home_depot": true, "depot,Depot manager": false, "notes,houses": false} {
-		a := &app{ctx: t.Context(), in: strings.NewReader("name," + heading + "\ntill,leeds,3\n")}
-		if _, err := a.tokenRequests("-", control.TokenRequest{Uses: 1, Lifetime: time.Hour}); (err != nil) != refused {
+	for heading, refused := range map[string]bool{"Depot name,x": true, "x,home_depot": true, "depot,Depot manager": false, "Depot manager,x": false, "Site,x": true, "notes,houses": false} {
+		a := &app{ctx: t.Context(), errOut: io.Discard, in: strings.NewReader("name," + heading + "\ntill,leeds,3\n")}
+		if _, err := a.tokenRequests(tokenSheet{path: "-", defaults: control.TokenRequest{Uses: 1, Lifetime: time.Hour}}); (err != nil) != refused {
 			t.Errorf("%s: %v", heading, err)
 		}
 	}

@@ -70,7 +70,9 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 func (a *app) tokenCreate() *cobra.Command {
 	var request control.TokenRequest
 	var csvFile, outFile string
-	cmd := &cobra.Command{
+	var ignored []string
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:     "create",
 		Aliases: []string{"issue", "new"},
 		Short:   "Issue a join token, or one for each row of a CSV file",
@@ -80,7 +82,8 @@ its label go into the log, so issuing needs a quorum of signers.
 
 With --csv it issues a token for each row, into the CSV file --out. The heading
 row needs a column called name, which gives each token its label. It may have
-depot, uses and expires; the flags of those names fill what a row leaves empty.
+depot, uses and expires. An empty cell in one of those is refused, unless the flag
+of that name is given. The depot * means any. Other columns are named and not read.
 Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
@@ -98,9 +101,11 @@ since removed.`,
 				return invalid("--label does not go with --csv: each token's label is its row's name").
 					WithHint("give the tokens a depot, so that `meshlock token withdraw --depot` can end them together")
 			case csvFile != "":
-				return a.issueFromSheet(csvFile, outFile, request)
+				return a.issueFromSheet(tokenSheet{csvFile, request, cmd.Flags().Changed, ignored}, outFile)
 			case outFile != "":
 				return invalid("--out goes with --csv")
+			case len(ignored) > 0:
+				return invalid("--ignore-column goes with --csv")
 			case a.dryRun:
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
@@ -114,6 +119,7 @@ since removed.`,
 	tokenFlags(cmd, &request)
 	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
 	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
+	cmd.Flags().StringArrayVar(&ignored, "ignore-column", nil, "with --csv, a `heading` that only looks like a limit on the tokens (repeatable)")
 	return a.withDryRun(cmd)
 }
 

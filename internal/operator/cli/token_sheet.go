@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,9 +10,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/selection"
-	"meshlock/internal/operator/service"
-	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -27,8 +22,6 @@ const (
 	maxTokenRows = 500_000
 )
 
-var labelColumns = slices.Concat(selection.NameColumns, []string{"label"})
-
 type sheetResult struct {
 	Wanted []control.TokenRequest `json:"tokens"`
 	// Earlier counts the rows that an earlier run had done.
@@ -39,11 +32,11 @@ type sheetResult struct {
 	Out      string `json:"out,omitempty"`
 }
 
-func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequest) error {
+func (a *app) issueFromSheet(input tokenSheet, outFile string) error {
 	if outFile == "" && !a.dryRun {
 		return invalid("--csv needs --out, the file that receives the tokens")
 	}
-	wanted, err := a.tokenRequests(csvFile, defaults)
+	wanted, err := a.tokenRequests(input)
 	if err != nil {
 		return err
 	}
@@ -87,54 +80,6 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 	return a.print(result, func() {
 		a.say("Issued %s into %s; %d were there already.", terminal.Count(result.Issued, "token"), outFile, result.Earlier)
 	})
-}
-
-func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]control.TokenRequest, error) {
-	table, err := a.readSheet(csvFile, labelColumns, "depot", "uses", "expires")
-	if err != nil {
-		return nil, err
-	}
-	for _, heading := range table.Others {
-		if strings.Contains(strings.ToLower(heading), "depot") && len(table.Has("depot")) == 0 && defaults.Depot == "" {
-			return nil, invalid("%s has the column %q but none called depot, so its tokens would admit to any depot", csvFile, heading).WithHint("rename that column")
-		}
-	}
-	var requests []control.TokenRequest
-	var bad selection.Problems
-	lines := map[string]int{}
-	labelColumn := table.Has(labelColumns...)[0]
-	for _, row := range table.Rows {
-		request, err := tokenRequestOf(row, labelColumn, defaults)
-		if name := trust.FoldName(request.Label); err != nil {
-			bad.Add(row.Line, "%v", err)
-		} else if first := lines[name]; first > 0 {
-			bad.Add(row.Line, "%q is also on line %d", request.Label, first)
-		} else {
-			requests, lines[name] = append(requests, request), row.Line
-		}
-	}
-	return requests, bad.In(csvFile)
-}
-
-func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequest) (_ control.TokenRequest, err error) {
-	if row.Problem != "" {
-		return request, errors.New(row.Problem)
-	}
-	if request.Label = row.Get(labelColumn); request.Label == "" {
-		return request, fmt.Errorf("it has no %s", labelColumn)
-	}
-	request.Depot = cmp.Or(row.Get("depot"), request.Depot)
-	if text := row.Get("uses"); text != "" {
-		if request.Uses, err = sheet.WholeNumber(text); err != nil {
-			return request, fmt.Errorf("uses is %q: %w", text, err)
-		}
-	}
-	if text := row.Get("expires"); text != "" {
-		if request.Lifetime, err = parseDuration(text); err != nil {
-			return request, fmt.Errorf("expires is %q: %w", text, err)
-		}
-	}
-	return request, service.CheckTokenRequest(request)
 }
 
 // stillMissing returns the requests that have no token yet, or one that ended before

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/selection"
+	"meshlock/internal/operator/service"
+	"meshlock/internal/operator/sheet"
+)
+
+// anyDepot is the cell of a token that admits to any depot.
+const anyDepot = "*"
+
+var (
+	labelColumns = slices.Concat(selection.NameColumns, []string{"label"})
+	termColumns  = []string{"depot", "uses", "expires"}
+
+	// lookAlikes match the headings that seem to limit a token as one of termColumns does.
+	lookAlikes = map[string]*regexp.Regexp{
+		"depot":   regexp.MustCompile(`d[eé]p[oô]|(^|[^a-z])(site|loca|branch|warehouse|office|facility|hub|yard)`),
+		"uses":    regexp.MustCompile(`(^|[^a-z])(uses?|usages?|count|quantity|qty|machines|devices|seats|limit|max)($|[^a-z])|uses$`),
+		"expires": regexp.MustCompile(`expi|valid|life ?time|duration|deadline|(^|[^a-z])(exp|ttl|until|ends?|lasts|life|days|hours|minutes)($|[^a-z])`),
+	}
+	// aboutPeople matches a heading such as "Depot manager", which limits nothing.
+	aboutPeople = regexp.MustCompile(`manager|supervisor|owner|contact|phone|mail|notes?$|comments?$`)
+)
+
+// A tokenSheet is the input of `token create --csv`.
+type tokenSheet struct {
+	path string
+	// defaults are the flags' terms, and given says whether the flag for one of termColumns was on the command line.
+	defaults control.TokenRequest
+	given    func(flag string) bool
+	// ignored are the headings that the operator says limit nothing.
+	ignored []string
+}
+
+func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
+	table, err := a.readSheet(s.path, labelColumns, termColumns...)
+	if err != nil {
+		return nil, err
+	}
+	labels := table.Has(labelColumns...)
+	unread := labels[1:]
+	for i, heading := range table.Others {
+		if !slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return i < len(row.Others) && strings.TrimSpace(row.Others[i]) != "" }) && heading == "" {
+			continue
+		}
+		if term := s.termSuggestedBy(table, i); term != "" {
+			return nil, invalid("%s has the column %q but none called %s, so its tokens could allow more than it says", s.path, heading, term).
+				WithHint("call that column %s, or pass --ignore-column %q", term, heading)
+		}
+		unread = append(unread, heading)
+	}
+	if len(unread) > 0 {
+		for i := range unread {
+			unread[i] = strconv.Quote(unread[i])
+		}
+		a.note("These columns of %s are not read: %s.", s.path, strings.Join(unread, ", "))
+	}
+	if len(table.Has("depot")) == 0 && s.defaults.Depot == "" {
+		a.note("%s has no column called depot, so its tokens admit to any depot.", s.path)
+	}
+	var requests []control.TokenRequest
+	var bad selection.Problems
+	lines, terms := map[string]int{}, table.Has(termColumns...)
+	for _, row := range table.Rows {
+		request, err := s.requestOf(row, labels[0], terms)
+		if name := trust.FoldName(request.Label); err != nil {
+			bad.Add(row.Line, "%v", err)
+		} else if first := lines[name]; first > 0 {
+			bad.Add(row.Line, "%q is also on line %d", request.Label, first)
+		} else {
+			requests, lines[name] = append(requests, request), row.Line
+		}
+	}
+	return requests, bad.In(s.path)
+}
+
+// termSuggestedBy returns the term that one of the table's other columns seems to limit, if its tokens would go without that limit.
+func (s tokenSheet) termSuggestedBy(table *sheet.Table, other int) string {
+	heading := sheet.Heading(table.Others[other])
+	if aboutPeople.MatchString(heading) || slices.ContainsFunc(s.ignored, func(ignored string) bool { return sheet.Heading(ignored) == heading }) {
+		return ""
+	}
+	holdsDurations := slices.ContainsFunc(table.Rows, func(row sheet.Row) bool {
+		if other >= len(row.Others) {
+			return false
+		}
+		_, err := parseDuration(strings.TrimSpace(row.Others[other]))
+		return err == nil
+	})
+	narrowest := map[string]bool{"depot": s.defaults.Depot != "", "uses": s.defaults.Uses == 1}
+	for _, term := range termColumns {
+		if len(table.Has(term)) == 0 && !narrowest[term] && (lookAlikes[term].MatchString(heading) || term == "expires" && holdsDurations) {
+			return term
+		}
+	}
+	return ""
+}
+
+// requestOf reads a row of a table that has some of termColumns. An empty cell may be part of a merged one, so only a flag fills it.
+func (s tokenSheet) requestOf(row sheet.Row, labelColumn string, terms []string) (request control.TokenRequest, err error) {
+	if request = s.defaults; row.Problem != "" {
+		return request, errors.New(row.Problem)
+	}
+	if request.Label = row.Get(labelColumn); request.Label == "" {
+		return request, fmt.Errorf("it has no %s", labelColumn)
+	}
+	if text := row.Get("depot"); text == anyDepot {
+		request.Depot = ""
+	} else if text != "" {
+		request.Depot = text
+	}
+	if text := row.Get("uses"); text != "" {
+		if request.Uses, err = sheet.WholeNumber(text); err != nil {
+			return request, fmt.Errorf("uses is %q: %w", text, err)
+		}
+	}
+	if text := row.Get("expires"); text != "" {
+		if request.Lifetime, err = parseDuration(text); err != nil {
+			return request, fmt.Errorf("expires is %q: %w", text, err)
+		}
+	}
+	for _, term := range terms {
+		switch {
+		case row.Get(term) != "" || s.given(term):
+		case term == "depot":
+			return request, fmt.Errorf("depot is empty: fill it in, write %s for any depot, or pass --depot", anyDepot)
+		default:
+			return request, fmt.Errorf("%s is empty: fill it in, or pass --%[1]s", term)
+		}
+	}
+	return request, service.CheckTokenRequest(request)
+}
