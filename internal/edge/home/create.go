@@ -2,10 +2,12 @@ package home
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"meshlock/internal/core/trust"
 )
@@ -43,10 +45,9 @@ func ParseCards(data []byte) ([]Card, error) {
 	var cards []Card
 	for {
 		data = Text(bytes.TrimLeft(data, " \t\r\n"))
-		decoder := json.NewDecoder(bytes.NewReader(data))
-		decoder.DisallowUnknownFields()
+		decoder := jsontext.NewDecoder(bytes.NewReader(data))
 		var card Card
-		err := decoder.Decode(&card)
+		err := json.UnmarshalDecode(decoder, &card, strictly)
 		if errors.Is(err, io.EOF) && len(cards) > 0 {
 			return cards, nil
 		} else if err != nil {

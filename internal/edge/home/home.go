@@ -21,7 +21,6 @@
 package home
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -174,9 +173,7 @@ func (d Dir) readJSON(name string, into any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(Text(data)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
+	if err := decodeJSON(data, into); err != nil {
 		return fmt.Errorf("%s: %w", d.Path(name), err)
 	}
 	return nil

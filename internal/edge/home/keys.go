@@ -95,7 +95,7 @@ func (d Dir) readSeeds(passphrase string) (seeds, error) {
 		return seeds{}, err
 	}
 	var s seeds
-	if json.Unmarshal(data, &s) != nil { // its error could quote a secret
+	if decodeJSON(data, &s) != nil { // its error could quote a secret
 		return seeds{}, fmt.Errorf("%s is damaged", d.KeysPath())
 	}
 	if d.Encrypted() {
