@@ -16,8 +16,15 @@ import (
 
 const agentLog = "agent.log"
 
-// ensureAgent starts an agent in the background unless one is running, and returns its process if it did.
-func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
+// A startedAgent is one that this command has started.
+type startedAgent struct {
+	// whereabouts tells the operator how it runs.
+	whereabouts string
+	stop        func() error
+}
+
+// ensureAgent starts an agent unless one is running, and returns it if it did.
+func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*startedAgent, error) {
 	answers := func() error {
 		_, err := call(a, a.agent(), control.StatusRoute, control.None{})
 		return err
@@ -42,13 +49,25 @@ func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
 	if unlock(); err != nil {
 		return nil, err
 	}
+	if isServicesDir(dir) {
+		return a.startService()
+	}
 	cmd, err := startAgent(dir)
 	if err != nil {
 		return nil, err
 	}
 	exited := make(chan error, 1)
 	go func() { exited <- cmd.Wait() }()
-	return cmd.Process, a.poll("the agent to start", func() (bool, error) {
+	started := &startedAgent{
+		fmt.Sprintf("The agent runs in the background as process %d until the host restarts, and logs to %s. `meshlock stop` ends it.", cmd.Process.Pid, dir.Path(agentLog)),
+		func() error {
+			if err := cmd.Process.Signal(syscall.SIGTERM); err != nil {
+				return err
+			}
+			return a.awaitStop(dir, cmd.Process.Pid)
+		},
+	}
+	return started, a.poll("the agent to start", func() (bool, error) {
 		select {
 		case err := <-exited:
 			return false, fmt.Errorf("the agent could not start: %s", cmp.Or(lastLine(dir.Path(agentLog)), fmt.Sprint(err)))

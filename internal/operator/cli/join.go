@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"reflect"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -54,8 +53,9 @@ func (a *app) joinCommand() *cobra.Command {
 		Long: `Put this machine on the mesh, with a token from ` + "`meshlock token create`" + `. The token
 says which network to trust and where its replicas are.
 
-If no agent is running, one is started in the background. The settings given
-here are saved. An interrupted join is safe to repeat, and uses the token once.`,
+With the package, the agent's service is started and enabled. Otherwise an agent is
+started in the background, if none is running. The settings given here are
+saved. An interrupted join is safe to repeat, and uses the token once.`,
 		Example: "  meshlock join --token-file leeds.token\n  meshlock join --name laptop-17 --socks 127.0.0.1:1080 < token",
 		Args:    noSecretArgument,
 		RunE:    a.run(func([]string) error { return a.join(&flags, tokenFile) }),
@@ -137,12 +137,18 @@ func (a *app) enrol(flags *enrolFlags, tokenDepot string, request func(control.E
 	if err != nil {
 		return err
 	}
-	switch err = request(who); {
-	case started == nil:
-	case err == nil || control.Is(err, control.Unavailable):
-		a.note("The agent runs in the background as process %d, and logs to %s. `meshlock stop` ends it.", started.Pid, dir.Path(agentLog))
-	case started.Signal(syscall.SIGTERM) == nil:
-		err = cmp.Or(err, a.awaitStop(dir, started.Pid))
+	err = request(who)
+	if err != nil && !control.Is(err, control.Unavailable) {
+		if started != nil {
+			_ = started.stop() // the refusal is what to report
+		}
+		return err
+	}
+	if err := a.startAtBoot(dir); err != nil {
+		return err
+	}
+	if started != nil {
+		a.note("%s", started.whereabouts)
 	}
 	return err
 }
