@@ -32,7 +32,7 @@ func TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer(
 func TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack(t *testing.T) {
 	p := newPair(t)
 	server := p.b.meshAddress()
-	p.b.run("meshlock agent configure --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
+	p.b.run("meshlock agent configure --userspace --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
 	p.a.await("curl -sS --max-time 2 http://%s/", server)
 	p.a.run("(exec 3<>/dev/tcp/%s/80; touch open; cat <&3 || touch reset) >/dev/null 2>&1 &", server)
 	p.a.await("test -e open")
@@ -65,7 +65,7 @@ func TestAKilledUserspaceMachineResetsAContainersConnectionThroughAStrictFirewal
 	p := newPair(t)
 	container, server := p.masqueraded(), p.b.meshAddress()
 	p.a.run(`nft 'table ip strict { chain c { type filter hook prerouting priority 0; ct state invalid drop; }; }'`)
-	p.b.run("meshlock agent configure --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
+	p.b.run("meshlock agent configure --userspace --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
 	for _, h := range []*host{p.a, container} {
 		h.await("curl -sS --max-time 2 http://%s/", server)
 		h.run("(exec 3<>/dev/tcp/%s/80; touch open; cat <&3 || touch reset) >/dev/null 2>&1 &", server)

@@ -37,10 +37,10 @@ func (t Topic) Only(matters func(nl.Message) bool) Topic {
 	return t
 }
 
-// The topics. Routes are IPv4's, with the rules, and Firewall needs CAP_NET_ADMIN.
+// The topics. Routes are IPv4's, with the rules and next hops, and Firewall needs CAP_NET_ADMIN.
 var (
 	Addresses = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR, nil}
-	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE, nil}
+	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_NEXTHOP-1), nil}
 	Firewall  = Topic{unix.NETLINK_NETFILTER, 1 << (unix.NFNLGRP_NFTABLES - 1), nil}
 )
 

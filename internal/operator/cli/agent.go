@@ -59,6 +59,7 @@ func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
 	} else if f.given.Userspace {
 		c.TUN = ""
 	}
+	inUserspace := daemon.WantsUserspace(c)
 	overlay(f, "listen", &c.Listen, f.given.Listen)
 	overlay(f, "advertise", &c.Advertise, f.given.Advertise)
 	overlay(f, "wireguard-port", &c.WireGuardPort, f.given.WireGuardPort)
@@ -71,7 +72,10 @@ func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
 	overlay(f, "expose", &c.Expose, f.given.Expose)
 	overlay(f, "relay-limit", &c.RelayLimit, f.given.RelayLimit)
 	overlay(f, "direct", &c.Direct, f.given.Direct)
-	if err := daemon.CheckAgentConfig(c); err != nil {
+	if inUserspace && !daemon.WantsUserspace(c) && !f.cmd.Flags().Changed("userspace") {
+		c.Userspace = true // a TUN device would let peers reach every port
+	}
+	if err := daemon.CheckAgentConfig(dir, c); err != nil {
 		return c, invalid("%v", err)
 	}
 	return c, nil

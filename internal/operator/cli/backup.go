@@ -118,7 +118,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 		return backupResult{}, err
 	} else if config.Role == home.Agent {
 		return backupResult{}, invalid("an agent needs no backup").WithHint("a machine that loses its disk joins again")
-	} else if err := daemon.CheckConfig(config); err != nil {
+	} else if err := daemon.CheckConfig(dir, config); err != nil {
 		a.note("Correct %s, or the node starts only with a flag in that setting's place: %v.", dir.ConfigPath(), err)
 	}
 	past := dir.Past() // before the snapshot, which it is then not ahead of

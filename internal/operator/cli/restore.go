@@ -59,7 +59,7 @@ restored signer beside the original.`,
 			}
 			// An older release's backup may hold such settings, and also the only copy of the keys.
 			if config, err := dir.Config(); err == nil {
-				if err := daemon.CheckConfig(config); err != nil {
+				if err := daemon.CheckConfig(dir, config); err != nil {
 					a.note("Correct %s before you start the node: %v.", dir.ConfigPath(), err)
 				}
 			}

@@ -122,7 +122,7 @@ func handleEnrolled[Q, R any](server *control.Server, d *agentDaemon, route cont
 
 func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	defer d.closeLastMesh()
-	plan, err := planMesh(d.settings)
+	plan, err := planMesh(keepingDevice(d.Dir, d.settings))
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	detached := disk.Detach(data)
 	store := &disk.Impatient{Disk: detached, Patience: startPatience, Barred: barred}
-	if err := store.Do(func() error { d.bindings.setAside(); return plan.noteMode(d.Dir) }); err != nil {
+	if err := store.Do(func() error { d.bindings.setAside(); return errors.Join(plan.noteDevice(d.Dir), plan.noteMode(d.Dir)) }); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
 	m := &machine{plan: plan}

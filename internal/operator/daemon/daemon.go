@@ -83,7 +83,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	if s.Drain != nil {
 		defer s.Drain()
 	}
-	if err := CheckConfig(s.Config); err != nil {
+	if err := CheckConfig(s.Dir, s.Config); err != nil {
 		return err
 	}
 	unlock, err := s.Dir.AwaitLock()

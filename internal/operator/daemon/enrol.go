@@ -153,7 +153,7 @@ func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []
 		if settings == nil && unread == nil && !reflect.DeepEqual(saved, d.saved) {
 			next = saved
 		}
-		plan, err := planMesh(next)
+		plan, err := planMesh(keepingDevice(d.Dir, next))
 		if err != nil {
 			return control.Errorf(control.Invalid, "%v", err)
 		}

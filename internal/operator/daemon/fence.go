@@ -22,6 +22,35 @@ const (
 	modeUserspace = "userspace\n"
 )
 
+// deviceFile says that the agent has had a TUN device, and has not been told since to do without.
+const deviceFile = "had-tun"
+
+// keepingDevice names the TUN device of an agent that has had one. So only the setting "userspace" ends that
+// device and its fence: no other setting implies it, and nor does a start without the privilege.
+func keepingDevice(dir home.Dir, config home.Config) home.Config {
+	if !config.Userspace && (exists(dir.Path(deviceFile)) || exists(runPath(dir, "fenced"))) {
+		config.TUN = cmp.Or(config.TUN, defaultTUN)
+	}
+	return config
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// noteDevice leaves for keepingDevice what a reboot would lose.
+func (p *meshPlan) noteDevice(dir home.Dir) error {
+	switch path := dir.Path(deviceFile); {
+	case exists(path) == (p.tun != ""):
+		return nil
+	case p.tun == "":
+		return os.Remove(path)
+	default:
+		return replaceDetached(path, nil)
+	}
+}
+
 // Fence makes mesh addresses unreachable if the agent in dir would do so at its
 // start, and reports whether it would. It writes no file, so it can run early in a boot.
 func Fence(dir home.Dir) (bool, error) {
@@ -40,8 +69,8 @@ func Fence(dir home.Dir) (bool, error) {
 // liftOwnFence removes the fence of an agent that has had a TUN device since the boot, and is now set up without one.
 func liftOwnFence(dir home.Dir) error {
 	trace := runPath(dir, "fenced")
-	if _, err := os.Stat(trace); err != nil || savedMode(dir) != modeUserspace {
-		return nil //nolint:nilerr // it has had no device
+	if !exists(trace) || savedMode(dir) != modeUserspace {
+		return nil
 	}
 	if err := kernel.LiftFence(); err != nil {
 		return err
@@ -80,7 +109,7 @@ func lastMode(dir home.Dir) string {
 
 // savedMode takes unreadable settings for the defaults, so that damage leaks nothing.
 func savedMode(dir home.Dir) string {
-	if config, err := dir.Config(); err == nil && wantsUserspace(config) {
+	if config, err := dir.Config(); err == nil && WantsUserspace(config) && keepingDevice(dir, config).TUN == "" {
 		return modeUserspace
 	}
 	return modeTUN

@@ -73,7 +73,11 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 		return troubles
 	}
 	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
-	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), uint32(state.Summary.LastHost()))...)
+	if health.Uplink == (kernel.Uplink{}) {
+		troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), uint32(state.Summary.LastHost()))...)
+	} else {
+		troubles = append(troubles, m.mesh.visitor.latest.Load().troubles()...)
+	}
 	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, beyond(health.Gateways, m.mesh.dhcpServers.list(hostDHCPServers))...))...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
@@ -135,7 +139,11 @@ func (p *meshPlan) clashesAhead() []control.Trouble {
 		return nil
 	}
 	clashes, gateways, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
-	return slices.Concat(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots), p.dhcpClashes(beyond(gateways, hostDHCPServers())))
+	var resolvers []netip.Addr
+	if !kernel.HasUplinkInMesh() { // there they are spared
+		resolvers = hostResolvers()
+	}
+	return slices.Concat(describeClashes(clashes), p.resolverClashes(resolvers, likelySlots), p.dhcpClashes(beyond(gateways, hostDHCPServers())))
 }
 
 // replicaClashes lists the replicas whose addresses a TUN device takes for mesh addresses.

@@ -16,22 +16,36 @@ import (
 var leaseFiles = []string{"/run/systemd/netif/leases/*", "/run/NetworkManager/devices/*"}
 
 // hostDHCPServers returns those that lie in the mesh's range.
-func hostDHCPServers() (found []netip.Addr) {
+func hostDHCPServers() []netip.Addr { return inLeases(dhcpServersIn) }
+
+// leasedResolvers returns those that lie in the mesh's range.
+func leasedResolvers() []netip.Addr {
+	return inLeases(func(text string) []netip.Addr { return optionIn(text, "DNS", "domain_name_servers") })
+}
+
+func inLeases(read func(text string) []netip.Addr) (found []netip.Addr) {
 	for _, pattern := range leaseFiles {
 		paths, _ := filepath.Glob(pattern) // the patterns are well formed
 		for _, path := range paths {
 			text, _ := os.ReadFile(path) // it may just have gone
-			found = append(found, dhcpServersIn(string(text))...)
+			found = append(found, read(string(text))...)
 		}
 	}
 	return found
 }
 
-func dhcpServersIn(text string) (found []netip.Addr) {
+func dhcpServersIn(text string) []netip.Addr {
+	return optionIn(text, "SERVER_ADDRESS", "dhcp_server_identifier")
+}
+
+// optionIn returns a lease's addresses in the mesh's range for an option, given what each of the two clients calls that.
+func optionIn(text, networkd, networkManager string) (found []netip.Addr) {
 	for line := range strings.Lines(text) {
-		key, value, _ := strings.Cut(strings.TrimSpace(line), "=")
-		if ip, _ := netip.ParseAddr(value); trust.MeshPrefix.Contains(ip) && (key == "SERVER_ADDRESS" || strings.HasSuffix(key, "dhcp_server_identifier")) {
-			found = append(found, ip)
+		key, values, _ := strings.Cut(line, "=")
+		for value := range strings.FieldsSeq(values) {
+			if ip, _ := netip.ParseAddr(value); trust.MeshPrefix.Contains(ip) && (key == networkd || strings.HasSuffix(key, networkManager)) {
+				found = append(found, ip)
+			}
 		}
 	}
 	return found

@@ -39,8 +39,8 @@ type meshPlan struct {
 }
 
 // CheckAgentConfig says what is wrong with an agent's settings, if anything.
-func CheckAgentConfig(config home.Config) error {
-	_, err := planMesh(config)
+func CheckAgentConfig(dir home.Dir, config home.Config) error {
+	_, err := planMesh(keepingDevice(dir, config))
 	return err
 }
 
@@ -72,9 +72,10 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 		return plan, fmt.Errorf("WireGuard needs a port of its own, and the agent listens on %d", config.WireGuardPort)
 	case len(config.TUN) > 15 || strings.ContainsAny(config.TUN, "/: \t\n") || config.TUN == "." || config.TUN == "..":
 		return plan, fmt.Errorf("tun %q is not a device's name: Linux takes up to 15 bytes, with no slash, colon or space", config.TUN)
-	case wantsUserspace(config) && config.TUN != "":
-		return plan, errors.New("socks, forward and expose are for userspace networking; with a TUN device programs use mesh addresses directly")
-	case wantsUserspace(config):
+	case WantsUserspace(config) && config.TUN != "":
+		return plan, errors.New("socks, forward and expose are for userspace networking, and this machine has a TUN device, by which programs use mesh addresses directly; " +
+			"--userspace removes the device and its fence, and what programs then send to mesh addresses leaves in clear")
+	case WantsUserspace(config):
 		return plan, plan.planUserspace(config.Mesh)
 	case config.TUN != "" || mayMakeDevices():
 		plan.tun = cmp.Or(config.TUN, defaultTUN)
@@ -82,7 +83,8 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 	return plan, nil
 }
 
-func wantsUserspace(config home.Config) bool {
+// WantsUserspace reports whether some setting is one of userspace networking.
+func WantsUserspace(config home.Config) bool {
 	return config.Userspace || config.SOCKS != "" || len(config.Forward) > 0 || len(config.Expose) > 0
 }
 
@@ -97,6 +99,7 @@ type mesh struct {
 	*tunnel.Tunnel
 	// device is nil for userspace networking.
 	device   *kernel.Device
+	visitor  *visitor
 	wgStatus io.Closer
 	// relays is nil with a TUN device.
 	relays                 *relays
@@ -128,6 +131,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 			t.Close()
 			return nil, err
 		}
+		m.visitor = startVisitor(m.device)
 		if m.wgStatus, err = kernel.ServeStatus(p.tun, t); err != nil {
 			m.wgStatus = nil
 			log.Warn("wg show will not work", "error", err)
@@ -140,7 +144,13 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 // observer ends programs' connections with the machines that the agent shuts out.
 func (m *mesh) observer(mayHandOver bool) agent.Observer {
 	if m.device != nil {
-		return m.met.observer(m.device.Inherited, m.Part)
+		o := m.met.observer(m.device.Inherited, m.Part)
+		noteMet := o.Enforced
+		o.Enforced = func(e agent.Enforcement) {
+			noteMet(e)
+			m.visitor.sawHead(e.Head.Whole().Summary.LastHost())
+		}
+		return o
 	}
 	o := agent.Observer{Parted: m.Part, Met: slices.Collect(maps.Values(m.admitted))}
 	if mayHandOver {
@@ -158,6 +168,9 @@ func (m *mesh) resume(own agent.Status) {
 }
 
 func (m *mesh) close() {
+	if m.visitor != nil {
+		m.visitor.stop()
+	}
 	if m.wgStatus != nil {
 		m.wgStatus.Close()
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestSettingsWithWhichNoAgentCanStartAreRefused(t *testing.T) {
 	for _, mesh := range []home.Mesh{{Expose: []string{"80=127.0.0.1:1", "80=127.0.0.1:2"}}, {TUN: "harrowgate-mesh0"}, {TUN: "a/b"}, {WireGuardPort: 7411}} {
-		if CheckConfig(home.Config{Role: home.Agent, Mesh: mesh}) == nil {
+		if CheckConfig(home.Dir(t.TempDir()), home.Config{Role: home.Agent, Mesh: mesh}) == nil {
 			t.Errorf("%+v was taken", mesh)
 		}
 	}

@@ -44,7 +44,7 @@ func (e *exam) checkPermissions() {
 
 // checkFiles reads the small files as the next start will.
 func (e *exam) checkFiles() {
-	if err := daemon.CheckConfig(e.config); err != nil {
+	if err := daemon.CheckConfig(e.dir, e.config); err != nil {
 		e.found(Failure, "settings", "correct the file before the next start", "%s: %v", e.dir.ConfigPath(), err)
 	}
 	if e.config.Role == home.Agent {

@@ -31,6 +31,7 @@ const MaxExcluded = 16
 type config struct {
 	name    string
 	exclude []netip.Prefix
+	spared  spared
 	// mayNotRewrite is set once the kernel has refused a rule that changes packets.
 	mayNotRewrite bool
 }
@@ -42,6 +43,7 @@ type Health struct {
 	Clashes []Clash
 	// Gateways are the host's that lie in the mesh's range.
 	Gateways []netip.Addr
+	Uplink   Uplink
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
 	// Refused lists, in order, the peers that have lately tried TCP while the firewall let in nothing of theirs.
@@ -72,6 +74,7 @@ type Device struct {
 	arrivals sync.RWMutex
 	// stopKeeping undoes Keep.
 	stopKeeping func()
+	moved       chan struct{}
 
 	mu      sync.Mutex // held by reconcile
 	index   int
@@ -85,13 +88,15 @@ type Device struct {
 	fenceFailure, routeFailure error
 	clashes                    []Clash
 	gateways                   []netip.Addr
+	uplink                     Uplink
+	closed                     bool
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
 // ends, and mesh addresses are unreachable from then on. The excluded parts of
 // the mesh's range are left to the host's own routes.
 func Open(name string, exclude ...netip.Prefix) (*Device, error) {
-	d := &Device{config: config{name: name, exclude: exclude}, stopKeeping: func() {}}
+	d := &Device{config: config{name: name, exclude: exclude}, stopKeeping: func() {}, moved: make(chan struct{}, 1)}
 	d.Recall("")
 	d.links.Store(new([]int))
 	err := d.create()
@@ -157,6 +162,10 @@ func (d *Device) Health() Health {
 
 // Close implements tunnel.Device.
 func (d *Device) Close() error {
+	d.mu.Lock()
+	d.closed = true
+	d.mu.Unlock()
+	d.Spare(Uplink{}, nil) // nothing would end it when the host moves, or a machine gets such an address
 	d.stopKeeping()
 	defer d.record.close()
 	defer d.ports.close()
@@ -175,6 +184,12 @@ func (d *Device) reconcile() error {
 		err = d.keepInterface(inService)
 		if !inService {
 			routes, unread = meshRoutes() // Linux adds and deletes routes with an address
+		}
+	}
+	if unread == nil {
+		var uplink Uplink
+		if uplink, unread = uplinkOf(routes, d.index); unread == nil {
+			d.noteUplink(uplink)
 		}
 	}
 	if unread == nil || isInterrupted(unread) {
@@ -209,7 +224,7 @@ func (d *Device) keepFence() (fenced bool) {
 }
 
 func (d *Device) publishHealth() {
-	d.health.Store(&Health{Damage: cmp.Or(d.fenceFailure, d.routeFailure), Clashes: d.clashes, Gateways: d.gateways, GuestsShutOut: d.ports.failure})
+	d.health.Store(&Health{Damage: cmp.Or(d.fenceFailure, d.routeFailure), Clashes: d.clashes, Gateways: d.gateways, Uplink: d.uplink, GuestsShutOut: d.ports.failure})
 }
 
 func (d *Device) keepInterface(inService bool) error {

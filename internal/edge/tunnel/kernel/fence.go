@@ -95,7 +95,9 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		in = append(in, inRange(source, excluded, expr.VerdictAccept))
 		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
 	}
-	in = append(slices.Concat(in, c.routersErrors()), inRange(source, trust.MeshPrefix, expr.VerdictDrop))
+	answers, calls := c.spared.fenceRules()
+	out = append(out, calls...)
+	in = append(slices.Concat(in, answers, c.routersErrors()), inRange(source, trust.MeshPrefix, expr.VerdictDrop))
 	return []chain{
 		{nftables.Chain{Name: "fence-first", Hooknum: nftables.ChainHookPrerouting, Priority: beforeJoining}, in},
 		// Saved rulesets name this one at this priority, and would be refused whole if it had another.

@@ -16,17 +16,20 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// The package knows its own routes by their metrics, which are the two worst.
+// The package knows its own routes by their metrics, which are the three worst.
 // They are marked as the kernel's, since systemd-networkd may delete any other.
 const (
 	unreachableMetric = 1<<31 - 1
 	interfaceMetric   = unreachableMetric - 1
+	uplinkMetric      = interfaceMetric - 1
 
 	// A rule puts meshTable before the main one, so that no closer route takes a peer's packets.
 	meshTable    = 7411
 	rulePriority = 741
-	// gatewayPriority is for the exceptions to that.
-	gatewayPriority = rulePriority - 1
+	// gatewayPriority is for the exceptions to that, of which the spared services use uplinkTable.
+	gatewayPriority   = rulePriority - 1
+	ownSourcePriority = gatewayPriority - 1
+	uplinkTable       = meshTable + 1
 )
 
 // A route is what tells one of the kernel's IPv4 routes from another.
@@ -42,7 +45,11 @@ func ownRoute(to netip.Prefix, table, kind, link, metric int) route {
 }
 
 func (r route) netlink() *netlink.Route {
-	return &netlink.Route{Dst: ipNet(r.to), Table: r.table, Type: r.kind, LinkIndex: r.link, Priority: r.metric, Protocol: r.protocol}
+	made := &netlink.Route{Dst: ipNet(r.to), Table: r.table, Type: r.kind, LinkIndex: r.link, Priority: r.metric, Protocol: r.protocol}
+	if r.table == uplinkTable && r.via.IsValid() {
+		made.Gw, made.Flags = r.via.AsSlice(), unix.RTNH_F_ONLINK
+	}
+	return made
 }
 
 // isDefault leaves out the default routes of other tables that have no gateway in the mesh's range, such as another VPN's.
@@ -127,9 +134,14 @@ func without(whole netip.Prefix, excluded []netip.Prefix) []netip.Prefix {
 	case slices.ContainsFunc(excluded, func(e netip.Prefix) bool { return e.Overlaps(whole) && e.Bits() <= whole.Bits() }):
 		return nil
 	}
-	bits, upper := whole.Bits(), whole.Addr().As4()
-	upper[bits/8] |= 0x80 >> (bits % 8)
-	return append(without(netip.PrefixFrom(whole.Addr(), bits+1), excluded), without(netip.PrefixFrom(netip.AddrFrom4(upper), bits+1), excluded)...)
+	lower, upper := halves(whole)
+	return append(without(lower, excluded), without(upper, excluded)...)
+}
+
+func halves(whole netip.Prefix) (lower, upper netip.Prefix) {
+	bits, middle := whole.Bits(), whole.Addr().As4()
+	middle[bits/8] |= 0x80 >> (bits % 8)
+	return netip.PrefixFrom(whole.Addr(), bits+1), netip.PrefixFrom(netip.AddrFrom4(middle), bits+1)
 }
 
 // keepRoutes makes the routes with one metric be those that are wanted. Those of the interface are alone in meshTable.
@@ -180,8 +192,11 @@ func (c config) keepRouted(found []route, whole bool, link int, own netip.Addr) 
 			return fmt.Errorf("cannot set the local route for %s: %w", own, err)
 		}
 	}
-	gateways, unread := gatewayRules(found, link)
-	earlier, err := keepRules(whole && unread == nil, append(gateways, meshRule)...)
+	if err := keepRoutes(found, uplinkMetric, c.spared.routes()); err != nil {
+		return err
+	}
+	gateways, unread := gatewayRules(found, link, own)
+	earlier, err := keepRules(whole && unread == nil, slices.Concat(gateways, c.spared.rules(own), []rule{meshRule})...)
 	if err != nil {
 		return err
 	}
@@ -203,7 +218,7 @@ func Clashes(name string, exclude ...netip.Prefix) (_ []Clash, gateways []netip.
 
 func gatewaysOf(routes []route) (gateways []netip.Addr) {
 	for _, r := range routes {
-		if trust.MeshPrefix.Contains(r.via) && !slices.Contains(gateways, r.via) {
+		if r.hasGatewayInMesh() && r.metric != uplinkMetric && !slices.Contains(gateways, r.via) {
 			gateways = append(gateways, r.via)
 		}
 	}
@@ -225,7 +240,7 @@ func (r route) isUplink(routes []route) bool {
 func (c config) clashes(routes []route) (clashes []Clash) {
 	const enough = 4 // another VPN may have a route for each of thousands of peers
 	for _, r := range routes {
-		if len(clashes) == enough || r.kind != unix.RTN_UNICAST || !InMesh(r.to) || slices.ContainsFunc(c.exclude, r.to.Overlaps) || r.isUplink(routes) {
+		if len(clashes) == enough || r.kind != unix.RTN_UNICAST || r.metric == uplinkMetric || !InMesh(r.to) || slices.ContainsFunc(c.exclude, r.to.Overlaps) || r.isUplink(routes) {
 			continue
 		}
 		clash := Clash{r.to, "several interfaces"}

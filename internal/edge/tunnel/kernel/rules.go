@@ -18,6 +18,8 @@ import (
 type rule struct {
 	priority, table int
 	from, to        netip.Prefix
+	protocol        int
+	port            uint16
 }
 
 var meshRule = rule{priority: rulePriority, table: meshTable, to: trust.MeshPrefix}
@@ -27,6 +29,9 @@ func (r rule) netlink() *netlink.Rule {
 	made.Dst, made.Table, made.Priority, made.Protocol = ipNet(r.to), r.table, r.priority, unix.RTPROT_KERNEL
 	if r.from.IsValid() {
 		made.Src = ipNet(r.from)
+	}
+	if made.IPProto = r.protocol; r.port != 0 {
+		made.Dport = netlink.NewRulePortRange(r.port, r.port)
 	}
 	return made
 }
@@ -40,17 +45,21 @@ func prefixOf(network *net.IPNet) netip.Prefix {
 	return netip.PrefixFrom(ipOf(network.IP), bits)
 }
 
-// gatewayRules keep a gateway in the mesh's range out of the tunnel, but only as seen from the host's addresses on its
-// link. A strict rp_filter would otherwise ignore its ARP requests. Programs still reach the peer that has its address.
-func gatewayRules(routes []route, meshLink int) (rules []rule, unread error) {
+// gatewayRules keep the network of a gateway in the mesh's range out of the tunnel, but only as seen from the host's addresses
+// on its link. A strict rp_filter would otherwise ignore the router's ARP requests, which need not come from the gateway's address.
+// Programs still reach the peers that have those addresses, since they send from the host's mesh address, own.
+func gatewayRules(routes []route, meshLink int, own netip.Addr) (rules []rule, unread error) {
 	for _, r := range routes {
-		if !trust.MeshPrefix.Contains(r.via) || r.link == meshLink {
+		if !trust.MeshPrefix.Contains(r.via) || r.link == meshLink || r.metric == uplinkMetric {
 			continue
 		}
 		held, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4)
 		unread = cmp.Or(unread, err)
 		for _, address := range held {
-			wanted := rule{gatewayPriority, unix.RT_TABLE_MAIN, netip.PrefixFrom(ipOf(address.IP), 32), netip.PrefixFrom(r.via, 32)}
+			wanted := rule{priority: gatewayPriority, table: unix.RT_TABLE_MAIN, from: netip.PrefixFrom(ipOf(address.IP), 32), to: netip.PrefixFrom(r.via, 32)}
+			if network := networkOf(address); network.Contains(r.via) && wanted.from.Addr() != own {
+				wanted.to = network
+			}
 			if !slices.Contains(rules, wanted) {
 				rules = append(rules, wanted)
 			}
@@ -66,8 +75,8 @@ func keepRules(all bool, wanted ...rule) (earlier []rule, _ error) {
 		return nil, fmt.Errorf("cannot read the routing rules: %w", err)
 	}
 	for _, f := range found {
-		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst)}
-		switch own := r == meshRule || r.priority == gatewayPriority && f.Protocol == unix.RTPROT_KERNEL && InMesh(r.to); {
+		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst), f.IPProto, cmp.Or(f.Dport, new(netlink.RulePortRange)).Start}
+		switch own := r == meshRule || (r.priority == gatewayPriority || r.priority == ownSourcePriority) && f.Protocol == unix.RTPROT_KERNEL && InMesh(r.to); {
 		case own && all && !slices.Contains(wanted, r):
 			_ = netlink.RuleDel(r.netlink()) // it does no harm if it stays
 		case !own && r.priority <= rulePriority && r.table != unix.RT_TABLE_LOCAL:
@@ -102,7 +111,7 @@ func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, 
 		for probe, n := part.Addr(), 0; n < 4 && part.Contains(probe); probe, n = probe.Next(), n+1 {
 			taken, err := netlink.RouteGet(probe.AsSlice())
 			routed := err == nil && len(taken) > 0 && (taken[0].LinkIndex == link || taken[0].Type == unix.RTN_LOCAL || taken[0].Type == unix.RTN_BROADCAST)
-			if !routed && !c.excludes(probe) {
+			if !routed && !c.excludes(probe) && !c.spared.takesAll(probe) {
 				if part == first && n > 0 { // not all of it, then: the rule may be newer than the list
 					part = netip.PrefixFrom(probe, 32)
 				} else if part == first {

@@ -32,7 +32,7 @@ func TestEveryFormOfDefaultRouteNamesItsCarriersGateways(t *testing.T) {
 				t.Errorf("clashes %v, gateways %v: %v", clashes, gateways, err)
 			}
 			routes, _ := meshRoutes()
-			if rules, err := gatewayRules(routes, -1); len(rules) != 2 {
+			if rules, err := gatewayRules(routes, -1, netip.Addr{}); len(rules) != 2 {
 				t.Errorf("the gateways' rules are %v: %v", rules, err)
 			}
 		})

@@ -77,6 +77,9 @@ func (d *Device) isAboutMeshLink(m nl.Message) bool {
 
 // isAboutMeshRoute picks the routes and rules that could take a packet for a peer, or whose gateway is in the mesh's range.
 func (d *Device) isAboutMeshRoute(m nl.Message) bool {
+	if m.Header.Type == unix.RTM_NEWNEXTHOP || m.Header.Type == unix.RTM_DELNEXTHOP { // the routes that use it may change unannounced
+		return true
+	}
 	r := routeIn(m.Data)
 	if m.Header.Type == unix.RTM_NEWRULE || m.Header.Type == unix.RTM_DELRULE {
 		inverted := r.to.IsValid() && rtnl.DeserializeRtMsg(m.Data).Flags&unix.FIB_RULE_INVERT != 0

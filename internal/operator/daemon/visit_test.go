@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/edge/tunnel/kernel"
+)
+
+func guestNetwork(network string) kernel.Uplink {
+	p := netip.MustParsePrefix(network)
+	return kernel.Uplink{Device: "wlan0", Address: p.Addr().Next().Next(), Gateway: p.Addr().Next(), Network: p}
+}
+
+func (v *visit) spares(protocol byte, address string) bool {
+	to := netip.MustParseAddrPort(address)
+	return slices.ContainsFunc(v.services(), func(s kernel.Service) bool {
+		return !to.Addr().Less(s.First) && !s.Last.Less(to.Addr()) && (s.Protocol == 0 || s.Protocol == protocol) && (s.Port == 0 || s.Port == to.Port())
+	})
+}
+
+func TestAResolverStaysWhoseItWasWhenItWasListed(t *testing.T) {
+	firms, guests := netip.MustParseAddr("100.64.0.5"), netip.MustParseAddr("100.64.0.9")
+	v := visit{givenOut: 100}
+	v.takeResolvers([]netip.Addr{firms})
+	for _, uplink := range []kernel.Uplink{guestNetwork("100.64.0.0/24"), {}, guestNetwork("100.64.0.0/24")} {
+		v.uplink = uplink
+		v.takeResolvers([]netip.Addr{firms, guests})
+	}
+	if v.spares(unix.IPPROTO_UDP, "100.64.0.5:53") || !v.spares(unix.IPPROTO_UDP, "100.64.0.9:53") || v.spares(unix.IPPROTO_UDP, "100.64.0.9:514") {
+		t.Errorf("it spares %v", v.services())
+	}
+	if v.leased = optionIn("DNS=10.0.0.1 100.64.0.5\n", "DNS", "domain_name_servers"); !v.spares(unix.IPPROTO_UDP, "100.64.0.5:53") {
+		t.Error("a resolver that the lease names is left to the mesh")
+	}
+}
+
+func TestOfMachinesAddressesOnlyAGatewaysOpenWebPortsAreSpared(t *testing.T) {
+	for network, wanted := range map[string]map[string]bool{
+		"100.64.0.0/24": {"100.64.0.1:80": true, "100.64.0.1:443": false, "100.64.0.1:22": false, "100.64.0.100:80": false, "100.64.0.101:80": true, "100.64.0.101:22": false},
+		"100.64.0.0/10": {"100.64.0.101:80": false, "100.100.0.1:8080": true},
+		"100.65.0.0/24": {"100.65.0.1:8080": true, "100.64.0.1:80": false},
+	} {
+		v := visit{uplink: guestNetwork(network), givenOut: 100, closed: []uint16{443}}
+		for to, spared := range wanted {
+			if v.spares(unix.IPPROTO_TCP, to) != spared {
+				t.Errorf("on %s, %s is spared: %v", network, to, !spared)
+			}
+		}
+	}
+}
