@@ -22,7 +22,6 @@ type bait struct {
 
 func (b bait) Opened(link node.Link) {
 	b.impostor.Opened(link)
-	node.Send(link, &wire.Upgraded{})
 	node.Send(link, &wire.Have{SyncSummary: b.feed.SyncSummary()})
 }
 

@@ -260,7 +260,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		}
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
-		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
+		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && !control.IsOldRelease(report.Release)):
 		case len(fleet.Listed) < q.Limit:
 			fleet.Listed, listedAt = append(fleet.Listed, report), append(listedAt, place)
 		default:

@@ -65,7 +65,7 @@ func (c *Census) LastHolder(since time.Time) (slot uint32, found bool) {
 	defer c.mu.Unlock()
 	var slots []uint32
 	for _, latest := range c.latest {
-		if latest.alarmedSince(since) && !latest.release.Old() {
+		if latest.alarmedSince(since) {
 			slots = append(slots, latest.slot)
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Census) Holdings(since time.Time) (all []Holding, awaited int) {
 		if holding != nil {
 			all = append(all, Holding{holding.Holder, slices.Clone(holding.Held)})
 		}
-		if asked && latest.slot <= lastSlot && !latest.release.Old() && !holding.has(wire.MaxHeld) {
+		if asked && latest.slot <= lastSlot && !holding.has(wire.MaxHeld) {
 			awaited++
 		}
 	}

@@ -34,7 +34,7 @@ func TestAMachinesReleaseIsItsOwnWord(t *testing.T) {
 		if want := map[string]int{"1.20.255": 1, "0.8.0 or older": 1}; !maps.Equal(fleet.Releases, want) || fleet.Confirmed != 2 || fleet.Silent != 1 {
 			t.Errorf("the fleet is %+v", fleet)
 		}
-		if len(fleet.Listed) != 2 || fleet.Listed[0].Release != control.OldRelease || fleet.Listed[0].Height != head.Height {
+		if len(fleet.Listed) != 2 || fleet.Listed[0].Release != "0.8.0 or older" || fleet.Listed[0].Height != head.Height {
 			t.Errorf("the old machine and the silent one should be listed: %+v", fleet.Listed)
 		}
 	})

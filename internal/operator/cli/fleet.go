@@ -25,7 +25,7 @@ func (a *app) fleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
 		Long: `Ask every machine for its head, lock state and alarms, and list those that are
-behind, silent, shut out, in trouble or on a release of 0.8.0 or older. Run it on
+behind, silent, shut out, in trouble or on a release before 0.10.0. Run it on
 a signer or a replica.
 
 Who belongs to the fleet is verified from this node's log. How a machine is

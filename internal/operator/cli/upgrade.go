@@ -17,8 +17,8 @@ type upgradeFlags struct {
 
 func (f *upgradeFlags) bind(cmd *cobra.Command) {
 	f.cmd = cmd
-	cmd.Flags().Uint32Var(&f.rules, "rules", 0, "switch to this `version` of the log's rules, without waiting until every server is upgraded")
-	cmd.Flags().BoolVar(&f.endOldAgents, "end-old-agents", false, "end support for agents of 0.8.0, for good")
+	cmd.Flags().Uint32Var(&f.rules, "rules", 0, "switch to this `version` of the log's rules, once the servers are upgraded")
+	cmd.Flags().BoolVar(&f.endOldAgents, "end-old-agents", false, "end support for agents of 0.9.1, for good")
 }
 
 // setPolicy shows which nodes a step of an upgrade would leave behind, before it asks.
@@ -39,25 +39,31 @@ func (a *app) setPolicy(edit control.Edit, flags *upgradeFlags) error {
 func (a *app) noteOldServers() error {
 	status, err := a.runningStatus(a.signer())
 	if err == nil && status.Signer != nil && status.Signer.Unswitched != "" {
-		a.note("The switch has not come by itself: %s.", status.Signer.Unswitched)
+		a.note("As this signer hears them, %s.", status.Signer.Unswitched)
 	}
 	return err
 }
 
 func (a *app) noteOldAgents() error {
 	fleet, err := a.askFleet(control.FleetQuery{}, false)
-	if err == nil {
-		a.note("Of %s, %d run %s, and %d did not answer. `meshlock fleet` lists them.",
-			terminal.Count(fleet.Machines, "machine"), fleet.Releases[control.OldRelease], control.OldRelease, fleet.Silent+fleet.Unreached+fleet.Unasked)
+	if err != nil {
+		return err
 	}
-	return err
+	old, unheard := 0, fleet.Machines
+	for release, machines := range fleet.Releases {
+		if unheard -= machines; control.IsOldRelease(release) {
+			old += machines
+		}
+	}
+	a.note("Of %s, %d run 0.9.1 or older, and %d did not answer. `meshlock fleet` lists them.", terminal.Count(fleet.Machines, "machine"), old, unheard)
+	return nil
 }
 
 func describeRules(authority *control.Authority) string {
 	if authority.OldAgentsEnded {
 		return "is the version of the log's rules"
 	}
-	return "is the version of the log's rules; agents of 0.8.0 are still supported"
+	return "is the version of the log's rules; agents of 0.9.1 are still supported"
 }
 
 // listedSigner and listedReplica add the release that the local node has heard, if any.

@@ -45,7 +45,7 @@ type FleetQuery struct {
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
 	// Limit is the most machines to list. Unless All is set, they are those
-	// that are not confirmed, have something to report or run an OldRelease.
+	// that are not confirmed, have something to report or run an old release.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
 	// Only, unless it is empty, holds the identities of the machines that may be listed. All are counted.

@@ -77,8 +77,11 @@ type Status struct {
 	Agent     *AgentStatus   `json:"agent,omitempty"`
 }
 
-// OldRelease stands for the release of a node that does not say which it runs.
-var OldRelease = wire.Release{}.String()
+// IsOldRelease reports whether a node of some release keeps an upgrade from ending.
+func IsOldRelease(text string) bool {
+	release, _ := wire.ParseRelease(text) // a node that does not say has the zero value, which is old
+	return release.Old()
+}
 
 // Unhealthy says why the node is, or gives "". A server is healthy only if a change can be sealed now.
 // Every check, metric and page goes by this.
@@ -126,7 +129,7 @@ type SignerStatus struct {
 	Proposals int  `json:"proposals"`
 	// Leaderless is set while it reaches no replica that has a leader.
 	Leaderless bool `json:"leaderless,omitempty"`
-	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
+	// Unswitched says what the switch to the newest rules waits for. It is empty after the switch.
 	Unswitched string `json:"unswitched,omitempty"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`
@@ -216,7 +219,7 @@ type Authority struct {
 	Signers      []Signer     `json:"signers"`
 	Replicas     []Replica    `json:"replicas"`
 	Disablements []trust.Hash `json:"disablements"`
-	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.8.0 are no longer supported.
+	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.9.1 are no longer supported.
 	Rules          uint32 `json:"rules"`
 	OldAgentsEnded bool   `json:"old_agents_ended"`
 	// Reserved are the ranges from which no new machine gets its mesh address.

@@ -24,7 +24,7 @@ var audiences = func() (table [256]audience) {
 			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskVouches{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{},
 			&wire.PullManifest{}, &wire.Get{}, &wire.AskEpochs{}, &wire.AskDescent{}, &wire.AskAncestry{},
 			// Sealed headers and authorities, and word of what is large.
-			&wire.Genesis{}, &wire.Upgraded{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Epochs{}, &wire.Descent{}, &wire.Ancestry{}, &wire.Fresh{},
+			&wire.Genesis{}, &wire.ReplaysRecords{}, &wire.ReplaysTickets{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Epochs{}, &wire.Descent{}, &wire.Ancestry{}, &wire.Fresh{},
 			// Only a reader is told the name by which this is asked for.
 			&wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.

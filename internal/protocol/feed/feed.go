@@ -251,7 +251,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		} else {
 			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
-	case *wire.Upgraded:
+	case *wire.ReplaysTickets:
 		f.onUpgraded(f.hear(link))
 	case *wire.Ahead:
 		f.onAhead(f.hear(link), m)

@@ -87,9 +87,7 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 		return
 	}
 	p.Height = m.After
-	if m.Mode == wire.PullEither && m.After < sv.State().Height() && sv.outdated(p) {
-		m = &wire.Pull{After: m.After, Mode: wire.PullCheckpoints}
-	}
+	m = sv.readable(p, m)
 	sv.offerFront(p)
 	if p.serving || p.pinned != nil {
 		sv.endTransfer(p)

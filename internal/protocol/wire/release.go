@@ -19,11 +19,11 @@ func ParseRelease(text string) (r Release, err error) {
 	return r, err
 }
 
-// Old reports whether the program is of 0.8.0 or older, none of which says its release.
-func (r Release) Old() bool { return r == Release{} }
+// Old reports whether the program cannot replay blocks under version 4 of the rules.
+func (r Release) Old() bool { return bytes.Compare(r[:], []byte{0, 10, 0}) < 0 }
 
 func (r Release) String() string {
-	if r.Old() {
+	if r == (Release{}) {
 		return "0.8.0 or older"
 	}
 	return fmt.Sprintf("%d.%d.%d", r[0], r[1], r[2])
@@ -35,7 +35,7 @@ type Running struct {
 	Release Release
 	// Rules is the newest version of the log's rules that the program knows.
 	Rules uint32
-	// Busy says that a signer holds an open change or an unsealed revocation, which a switch of the rules would disturb.
+	// Busy is set only by signers of 0.9.1, and means nothing here.
 	Busy      bool
 	Signature trust.Signature
 }
@@ -63,9 +63,9 @@ func (m *Running) Statement(network, nonce trust.Hash) trust.Statement {
 	}))
 }
 
-// Agents of 0.8.0 relay only the polls and reports that they can read, so a machine's release travels inside those.
-// A poll asks for releases by the start of its nonce. A newer machine then puts its release in the top bits of the
-// height that it signs, and an older one leaves those zero. No relay can change or remove the answer.
+// A machine's release travels inside polls and reports.
+// A poll asks for releases by the start of its nonce. A machine then puts its release in the top bits of the
+// height that it signs. No relay can change or remove the answer.
 const (
 	releaseRequest = "releas"
 	heightBits     = 40

@@ -52,7 +52,7 @@ func (r *Replica) sharedWith(key trust.PublicKey) uint64 {
 
 // passToGroup takes a message of the group from another replica.
 func (r *Replica) passToGroup(from *conn, message wire.Message) {
-	if !r.links.isTwin(from) && !r.parted(from) {
+	if !r.links.isTwin(from) && !r.parted(from) && !r.outdated(from) {
 		r.believed[from.key] = from
 		r.group.Handle(from.key, message)
 		r.giveReceipts()
@@ -62,7 +62,7 @@ func (r *Replica) passToGroup(from *conn, message wire.Message) {
 // reviewBranches follows each new head, of this replica or another. A log that was behind may have caught up along another branch.
 func (r *Replica) reviewBranches() {
 	for _, member := range r.members {
-		if c := r.believed[member.Key]; c != nil && r.parted(c) {
+		if c := r.believed[member.Key]; c != nil && (r.parted(c) || r.outdated(c)) {
 			delete(r.believed, member.Key)
 			r.group.Parted(member.Key)
 		}

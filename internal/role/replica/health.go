@@ -89,7 +89,7 @@ func (r *Replica) tellHealth(to ...*conn) {
 			c.toldStandby = standby
 			c.link.SendFirst(standby)
 		}
-		if c.told == nil && !r.cfg.Release.Old() {
+		if c.told == nil {
 			c.link.SendFirst(wire.Encode(&wire.Running{Release: r.cfg.Release, Rules: trust.Rules}))
 		}
 		if r.ticks%healthTicks == 0 || !bytes.Equal(c.told, frame) {
@@ -116,7 +116,7 @@ func (r *Replica) heardSigners() (voters, idlers []trust.SignerID) {
 	for _, c := range r.links.named {
 		switch {
 		case c.role != roleSigner || !r.links.hears(c) || c != r.links.linkTo(c.key):
-		case c.health.Unable || slices.Contains(starting, c.signer):
+		case c.health.Unable || r.outdated(c) || slices.Contains(starting, c.signer):
 			idlers = append(idlers, c.signer)
 		default:
 			voters = append(voters, c.signer)
@@ -143,7 +143,7 @@ func (r *Replica) votesOf(ids []trust.SignerID) (votes int) {
 func (r *Replica) storers() (count int) {
 	for _, member := range r.members {
 		c := r.links.linkTo(member.Key)
-		if member.Key == r.cfg.Key && r.ledger.Hung() == nil || c != nil && r.links.hears(c) && !c.health.Unable && !r.parted(c) {
+		if member.Key == r.cfg.Key && r.ledger.Hung() == nil || c != nil && r.links.hears(c) && !c.health.Unable && !r.parted(c) && !r.outdated(c) {
 			count++
 		}
 	}

@@ -50,7 +50,7 @@ type conn struct {
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
 	dialled *target
-	release wire.Release
+	running *wire.Running
 	// health is its last word on itself, which came at healthAt. Until the first it is taken to be well.
 	health   wire.Health
 	healthAt time.Duration

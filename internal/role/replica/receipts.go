@@ -81,6 +81,7 @@ func (r *Replica) sendReceipt(w waiter, height uint64) {
 	}
 	r.counts.Receipts++
 	w.conn.send(&wire.Receipt{Tag: w.tag})
+	r.confirmToOldAgent(w, height)
 }
 
 func (r *Replica) proof(height uint64) wire.Frame {

@@ -60,7 +60,7 @@ type Config struct {
 	// Early starts the replica before its directory is loaded, which is the slow part
 	// of a start. It seals only revocations until the caller gives it that, by Loaded.
 	Early bool
-	// Release is what it tells the other servers that it runs. If that is zero it passes for a replica of 0.8.0.
+	// Release is what it tells the other servers that it runs.
 	Release wire.Release
 }
 
@@ -284,7 +284,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 	case *wire.GetStamps:
 		from.wantsStamps = m
 	case *wire.Running:
-		from.release = m.Release
+		from.running = m
+		r.reviewBranches()
 	case *wire.Health:
 		r.heardHealth(from, m)
 	case *wire.Ping:

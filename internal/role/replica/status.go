@@ -74,7 +74,9 @@ func (r *Replica) Status() Status {
 	s.Votes, s.Ready = r.votesOf(s.Signers), s.Waiting == ""
 	s.Releases = map[trust.PublicKey]wire.Release{r.cfg.Key: r.cfg.Release}
 	for _, c := range r.links.named {
-		s.Releases[c.key] = c.release
+		if c.running != nil {
+			s.Releases[c.key] = c.running.Release
+		}
 	}
 	if r.replacing() {
 		s.Override = r.members
