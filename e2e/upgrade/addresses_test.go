@@ -12,9 +12,9 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
-// The machines are admitted by 0.8.0, and one sleeps through the end of its support and the reuse of its peer's slot.
+// The machines are admitted by 0.8.0, and one sleeps through the switch and the reuse of its peer's slot.
 // Every server then goes back to a disk from before the bindings, and one machine to a disk from before its rotation.
-func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.T) {
+func TestG7AddressesAndNamesLastThroughTheSwitchAndARecovery(t *testing.T) {
 	s := foundUpgradable(t, "0.8.0")
 	signer := s.Signers[0]
 	join := func(name string) *machine {
@@ -43,7 +43,7 @@ func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.
 	s.Binary = harness.Binary
 	machines := nodesOf([]*machine{freed, web, sleeper, restored})
 	s.must(localnet.Each(append(s.servers(), machines...), func(node *localnet.Node) error { return node.Start() }))
-	s.awaitSwitch(s.servers()...)
+	s.must(localnet.Each(s.servers(), func(node *localnet.Node) error { return node.AwaitReady(s.ctx) }))
 	for _, node := range s.servers() {
 		node.Kill()
 		copyDisk(node)
@@ -59,7 +59,7 @@ func TestG7AddressesAndNamesLastThroughTheEndOfOldAgentsAndARecovery(t *testing.
 	s.must(restored.AwaitReady(s.ctx))
 	s.run(restored.Node, "rotate")
 
-	s.approve(s.Signers[1], s.propose(signer, "policy", "set", "--end-old-agents"))
+	s.switchRules(s.servers()...)
 	s.run(signer, "revoke", "--yes", "freed")
 	first, second := join("first"), join("second")
 	if first.address != last.address.Next() || second.address != first.address.Next() {

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -32,6 +33,9 @@ const largeRoster = 2100
 const patience = 6 * time.Minute
 
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+
+// previous is the one older release that runs beside this one.
+const previous = "0.9.1"
 
 var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS", "0.9.0": "V0_9", "0.9.1": "V0_9_1"}
 
@@ -140,21 +144,54 @@ func (s *site) refuses(node *localnet.Node, address netip.Addr) error {
 // approve gives a proposal its last approval, once that signer has heard of it.
 func (s *site) approve(by *localnet.Node, id string) {
 	s.t.Helper()
-	for giveUp := time.Now().Add(check.Reach); !strings.Contains(s.run(by, "proposal", "list", "--json"), id); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			s.t.Fatalf("%s has not heard of proposal %s, and lists\n%s", by.Name, id, s.run(by, "proposal", "list"))
-		}
-	}
+	s.awaitProposals(by, id)
 	s.run(by, "approve", "--yes", id)
 }
 
-// awaitSwitch waits until every server that is given has version 3 of the rules.
+func (s *site) awaitProposals(on *localnet.Node, ids ...string) {
+	s.t.Helper()
+	for _, id := range ids {
+		for giveUp := time.Now().Add(check.Reach); !strings.Contains(s.run(on, "proposal", "list", "--json"), id); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(giveUp) {
+				s.t.Fatalf("%s has not heard of proposal %s, and lists\n%s", on.Name, id, s.run(on, "proposal", "list"))
+			}
+		}
+	}
+}
+
+// proposeRevocationOf returns the ID of the proposal for more machines than the first signer may revoke alone.
+func (s *site) proposeRevocationOf(names ...string) string {
+	s.t.Helper()
+	made, err := localnet.Ask[struct{ Proposals []struct{ ID string } }](s.ctx, s.Signers[0], append([]string{"revoke", "--yes"}, names...)...)
+	if len(made.Proposals) != 1 {
+		s.t.Fatalf("revoking %d machines made no proposal: %v", len(names), err)
+	}
+	return made.Proposals[0].ID
+}
+
+// switchRules has the switch approved, once the first signer has heard that some servers are upgraded.
+func (s *site) switchRules(upgraded ...*localnet.Node) {
+	s.t.Helper()
+	s.approve(s.Signers[1], s.proposeSwitch(upgraded...))
+	s.awaitSwitch(upgraded...)
+}
+
+func (s *site) proposeSwitch(upgraded ...*localnet.Node) string {
+	s.t.Helper()
+	s.must(s.Signers[0].Await(s.ctx, "aware of the upgraded servers", func(status control.Status) bool {
+		heard := slices.DeleteFunc(slices.Collect(maps.Values(status.Releases)), control.IsOldRelease)
+		return status.Ready && len(heard) >= len(upgraded)
+	}))
+	return s.propose(s.Signers[0], "policy", "set", "--rules", fmt.Sprint(trust.Rules))
+}
+
+// awaitSwitch waits until every node that is given has the newest rules.
 func (s *site) awaitSwitch(servers ...*localnet.Node) {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.ctx, check.Reach)
 	defer cancel()
 	s.must(localnet.Each(servers, func(node *localnet.Node) error {
-		return node.Await(ctx, "under version 3", func(status control.Status) bool { return status.Ready && status.Authority.Rules == trust.RulesRecords })
+		return node.Await(ctx, "under the newest rules", func(status control.Status) bool { return status.Ready && status.Authority.Rules == trust.Rules })
 	}))
 }
 
@@ -167,11 +204,20 @@ func foundUpgradable(t *testing.T, version string) *site {
 	return found(t, binary, version)
 }
 
-func foundPrevious(t *testing.T) *site { return foundUpgradable(t, "0.9.1") }
+func foundPrevious(t *testing.T) *site { return foundUpgradable(t, previous) }
 
 // markUpgraded has a node run this release from its next start.
 func (s *site) markUpgraded(node *localnet.Node) {
 	s.must(os.WriteFile(string(node.Dir)+".upgraded", nil, 0o600))
+}
+
+func (s *site) markOld(node *localnet.Node) { s.must(os.Remove(string(node.Dir) + ".upgraded")) }
+
+func (s *site) leader() *localnet.Node {
+	s.t.Helper()
+	s.must(s.Replicas[0].AwaitReady(s.ctx))
+	address := s.status(s.Replicas[0]).Replica.LeaderAddress
+	return s.Replicas[slices.IndexFunc(s.Replicas, func(replica *localnet.Node) bool { return replica.Listen() == address })]
 }
 
 func (s *site) upgradeServers(servers ...*localnet.Node) {

@@ -57,8 +57,7 @@ func TestUP3ServersGoBackUntilTheSwitch(t *testing.T) {
 	f := newFleet(t)
 	f.upgradeServers(f.servers()...)
 	f.everydayChanges()
-	f.awaitUpgraded(f.Signers[0])
-	f.propose(f.Signers[0], "policy", "set", "--rules", fmt.Sprint(trust.Rules))
+	f.proposeSwitch(f.servers()...)
 	f.revokeWithoutReplicas(f.Signers[2], func() {
 		for _, server := range f.servers() {
 			server.Kill()
@@ -95,7 +94,8 @@ func TestUP3AQuorumAndMostReplicasAreEnoughForTheSwitch(t *testing.T) {
 		t.Errorf("the refusal does not name an old replica: %s", refusal)
 	}
 	f.upgradeServers(newReplicas[1])
-	f.awaitUpgraded(first, oldSigner, oldReplica)
+	upgraded := slices.Concat(f.Signers[:4], newReplicas)
+	id := f.proposeSwitch(upgraded...)
 	if signers := f.run(first, "signer", "list"); strings.Count(signers, meshlock.Release()) != 4 || strings.Count(signers, previous) != 1 {
 		t.Errorf("the signers are\n%s", signers)
 	}
@@ -104,11 +104,11 @@ func TestUP3AQuorumAndMostReplicasAreEnoughForTheSwitch(t *testing.T) {
 		t.Errorf("the refusal does not name the old signer: %s", refusal)
 	}
 	if f.leader() != oldReplica {
-		t.Log("an upgraded replica has taken the lead already")
+		t.Fatal("the old replica no longer leads")
 	}
 
-	upgraded := slices.Concat(f.Signers[:4], newReplicas)
-	f.switchRules(upgraded...)
+	f.approve(f.Signers[1], id)
+	f.awaitSwitch(upgraded...)
 	f.everydayChanges()
 
 	// The servers that were left behind catch up once they are upgraded.

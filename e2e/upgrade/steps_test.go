@@ -10,6 +10,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
@@ -41,21 +42,26 @@ func (f *fleet) mix() *fleet {
 	f.expectToFollow("leeds2", "leeds0", "leeds1")
 	f.expectToFollow("york2", "york0", "york1")
 	f.upgradeServers(f.servers()...)
-	f.awaitSwitch(f.servers()...)
+	f.switchRules(f.servers()...)
 	return f
 }
 
 // revokeAGuest lets one machine in and revokes it. Its depot, its release and its signers change from call to call.
 func (f *fleet) revokeAGuest() {
 	f.t.Helper()
-	guests := []*machine{f.guest(f.Signers[f.guests%3], depots[f.guests/2%2], f.guests%2 == 0)}
+	guests := []*machine{f.guest(f.Signers[f.guests%3], depots[f.guests/2%2], f.guests%2 == 0 || f.oldAgentsEnded())}
 	f.freeze(guests)
 	revoked := harness.Must(localnet.Ask[struct{ Receipt control.Receipt }](f.ctx, f.Signers[f.guests%5], "revoke", guests[0].Name, "--yes"))(f.t)
 	f.expectOut(revoked.Receipt.Height, guests)
 }
 
-// revokeWithoutReplicas expects every resident to act on a denial alone.
-func (f *fleet) revokeWithoutReplicas(by *localnet.Node) {
+func (f *fleet) oldAgentsEnded() bool {
+	authority := f.status(f.Signers[0]).Authority
+	return authority.Rules == trust.Rules && authority.OldAgentsEnded
+}
+
+// revokeWithoutReplicas expects every resident to act on a denial alone. It calls meanwhile before the replicas return.
+func (f *fleet) revokeWithoutReplicas(by *localnet.Node, meanwhile func()) {
 	f.t.Helper()
 	guests := f.invite(f.Signers[1])
 	f.expectHead(f.status(guests[3].Node).Height, by)
@@ -66,16 +72,23 @@ func (f *fleet) revokeWithoutReplicas(by *localnet.Node) {
 	for _, guest := range guests {
 		f.exits(5, by, "revoke", guest.Name, "--yes", "--timeout", "1s")
 	}
+	f.expectEnforced(len(guests), guests)
+	meanwhile()
+	f.must(localnet.Each(f.Replicas, func(replica *localnet.Node) error { return replica.Start() }))
+	f.must(by.Await(f.ctx, "done sealing", func(s control.Status) bool { return s.Ready && s.Denials == 0 }))
+	f.expectOut(f.status(by).Height, guests)
+}
+
+// expectEnforced requires every resident to hold some number of denials, and to have shut out some frozen guests.
+func (f *fleet) expectEnforced(denials int, guests []*machine) {
+	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.ctx, check.Spread)
 	defer cancel()
 	f.must(localnet.Each(nodesOf(f.running()), func(node *localnet.Node) error {
-		return node.Await(ctx, "rid of the guests", func(s control.Status) bool { return s.Denials == len(guests) && s.Agent.Peers < len(f.running()) })
+		return node.Await(ctx, "rid of the guests", func(s control.Status) bool { return s.Denials == denials && s.Agent.Peers < len(f.running()) })
 	}))
 	f.thaw(guests)
 	f.expectRefused(guests...)
-	f.must(localnet.Each(f.Replicas, func(replica *localnet.Node) error { return replica.Start() }))
-	f.must(by.Await(f.ctx, "done sealing", func(s control.Status) bool { return s.Denials == 0 }))
-	f.expectOut(f.status(by).Height, guests)
 }
 
 // everydayChanges joins, rotates and revokes.

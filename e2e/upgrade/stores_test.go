@@ -18,7 +18,7 @@ import (
 )
 
 // The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
-func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
+func TestUP1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	for version := range olderReleases {
 		t.Run(version, func(t *testing.T) {
@@ -45,7 +45,7 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 }
 
 // Every server is lost, and comes back in a new directory from the backup that the old release made.
-func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
+func TestUP1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
 	t.Parallel()
 	for version := range olderReleases {
 		t.Run(version, func(t *testing.T) {
@@ -79,6 +79,7 @@ type past struct {
 	machines               []control.Machine
 	kept, rotated, blocked *localnet.Node
 	token, proposal        string
+	propose                func() string
 	// enacted reports whether a head has what the proposal asks for.
 	enacted func(control.Status) bool
 }
@@ -105,9 +106,10 @@ func (s *site) makePast(large bool) *past {
 	if large {
 		s.proposeRevocation(p)
 	} else {
-		p.proposal = s.propose(issuer, "policy", "set", "--budget", "77")
+		p.propose = func() string { return s.propose(issuer, "policy", "set", "--budget", "77") }
 		p.enacted = func(status control.Status) bool { return status.Authority.Budget == 77 }
 	}
+	p.proposal = p.propose()
 	p.nodes = slices.Concat(s.Replicas, s.Signers[:4], []*localnet.Node{p.kept, p.rotated})
 
 	// With two of four signers down, this revocation stays unsealed.
@@ -130,17 +132,13 @@ func (s *site) makePast(large bool) *past {
 // proposeRevocation names more machines than one signer may revoke. Unlike a change, it outlasts the end of a wait.
 func (s *site) proposeRevocation(p *past) {
 	const count = 100
-	args := []string{"revoke", "--yes"}
+	var names []string
 	for _, m := range p.machines {
-		if m.Depot == "absent" && len(args) < 2+count {
-			args = append(args, m.Name)
+		if m.Depot == "absent" && len(names) < count {
+			names = append(names, m.Name)
 		}
 	}
-	made, err := localnet.Ask[struct{ Proposals []struct{ ID string } }](s.ctx, s.Signers[0], args...)
-	if len(made.Proposals) != 1 {
-		s.t.Fatalf("revoking %d machines made no proposal: %v", count, err)
-	}
-	p.proposal = made.Proposals[0].ID
+	p.propose = func() string { return s.proposeRevocationOf(names...) }
 	p.enacted = func(status control.Status) bool { return status.Machines < largeRoster-count/2 }
 }
 
@@ -161,9 +159,7 @@ func (s *site) expectAsBefore(node *localnet.Node, p *past) {
 	if is.Height != was.Height || is.Head != was.Head || is.Machines != was.Machines || is.Denials != was.Denials || !reflect.DeepEqual(is.Authority, was.Authority) {
 		s.t.Fatalf("%s was\n%+v\n%+v\nand is\n%+v\n%+v", node.Name, was, was.Authority, is, is.Authority)
 	}
-	if damaged, _ := filepath.Glob(node.Dir.Data() + "-damaged*"); len(damaged) > 0 || slices.ContainsFunc(is.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "disk") }) {
-		s.t.Fatalf("%s set %v aside, and has the alarms %q", node.Name, damaged, is.Alarms)
-	}
+	s.expectNothingSetAside(node)
 	if node.Role == home.Agent {
 		if own := is.Agent.Machine; own.NodeKey != was.Agent.Machine.NodeKey || own.Identity != was.Agent.Machine.Identity || is.Agent.Standing != "member" {
 			s.t.Fatalf("%s was %+v, and is %+v, %s", node.Name, was.Agent.Machine, own, is.Agent.Standing)
@@ -186,6 +182,14 @@ func (s *site) expectAsBefore(node *localnet.Node, p *past) {
 	s.run(node, "audit", log, "--network", fmt.Sprint(s.id))
 }
 
+func (s *site) expectNothingSetAside(node *localnet.Node) {
+	s.t.Helper()
+	alarms := s.status(node).Alarms
+	if damaged, _ := filepath.Glob(node.Dir.Data() + "-damaged*"); len(damaged) > 0 || slices.ContainsFunc(alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "disk") }) {
+		s.t.Fatalf("%s set %v aside, and has the alarms %q", node.Name, damaged, alarms)
+	}
+}
+
 func (s *site) expectMachinesToTalkAlone(p *past) {
 	s.must(localnet.Each([]*localnet.Node{p.kept, p.rotated}, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitUp(s.ctx)) }))
 	s.run(p.kept, "ping", "rotated")
@@ -198,7 +202,7 @@ func (s *site) expectMachinesToTalkAlone(p *past) {
 func (s *site) revokeAgain(p *past) {
 	s.t.Helper()
 	address := p.statuses[p.blocked].Agent.Machine.MeshIP
-	s.awaitSwitch(s.Signers[0], p.kept)
+	s.awaitSwitch(p.kept)
 	s.must(s.refuses(p.kept, address))
 	if alarms := s.status(s.Signers[0]).Alarms; !strings.Contains(fmt.Sprint(alarms), address.String()) {
 		s.t.Errorf("no alarm names %v: %q", address, alarms)
@@ -211,14 +215,18 @@ func (s *site) startServers() {
 	s.must(localnet.Each(slices.Concat(s.Replicas, s.Signers[:4]), func(node *localnet.Node) error { return node.Start() }))
 }
 
-// expectServersToGoOn uses the token, the proposal and the revocation that the old signer kept.
+// expectServersToGoOn switches the rules, uses the token and the revocation that the old signer kept, and replays the whole log.
 func (s *site) expectServersToGoOn(p *past, version string) {
 	servers := slices.Concat(s.Replicas, s.Signers[:4])
 	s.must(localnet.Each(servers, func(node *localnet.Node) error { return node.AwaitReady(s.ctx) }))
+	if listed := s.run(s.Signers[0], "proposal", "list", "--json"); !strings.Contains(listed, p.proposal) {
+		s.t.Errorf("proposal %s is not among %s", p.proposal, listed)
+	}
+	s.switchRules(servers...)
 	newcomer := s.NewNode(home.Agent, "newcomer")
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
-	s.approve(s.Signers[2], p.proposal)
+	s.approve(s.Signers[2], p.propose()) // the switch has ended its epoch
 	if version < "0.7.0" && !simtest.Strict() {
 		s.revokeAgain(p)
 	}
@@ -227,8 +235,6 @@ func (s *site) expectServersToGoOn(p *past, version string) {
 		s.t.Errorf("the blocked machine is %s", shown.State)
 	}
 
-	// The switch follows, and the whole log then replays.
-	s.awaitSwitch(servers...)
 	latest := harness.Must(harness.Join(s.ctx, s.Network, s.Signers[1], "latest", "york"))(s.t)
 	s.run(latest, "ping", "kept")
 	second := s.NewNode(home.Agent, "second")
