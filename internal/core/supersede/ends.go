@@ -68,14 +68,18 @@ func (d *departures) suspends(live roster.Entry) (_ roster.Standing, stricter bo
 }
 
 // mayPredate reports whether an admission may be from before the branches parted.
+// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
 func (d *departures) mayPredate(k *trust.Credential, host roster.Host) bool {
-	if target := k.Target(); !target.StandsIn() {
-		return target.Since() <= d.parting.AtMost
-	} else if k.Slot >= d.rival.Summary.Slots {
+	switch since := k.Target().Since(); {
+	case !k.StandsIn():
+		return since <= d.parting.AtMost
+	case k.Slot >= d.rival.Summary.Slots:
 		return false
-	} else if target.Since() <= d.parting.AtMost+1 { // a stand-in dates from a recovery, whose block admits nobody
+	case since <= d.parting.AtMost+1:
 		return true
-	} else if host > d.live.Summary.LastHost() {
+	case !d.parting.Fresh:
+		return false // the rival may be an ancestor, and the machine reinstated since
+	case host > d.live.Summary.LastHost():
 		return true // the addresses have wrapped since it joined
 	}
 	// The first checkpoint after the parting bounds the addresses that had gone out by then.

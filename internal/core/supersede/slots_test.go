@@ -19,10 +19,10 @@ func TestAStandInHasEndedOnTheRivalWhoeverHasItsSlotThere(t *testing.T) {
 		want := []trust.Target{live.Directory.Slot(1).Target()}
 		lost.Commit(lost.Revoke(0, lost.machines[1]))
 		lost.Enrol(0, "oslo", 1)
-		live.Commit(live.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{live.Directory.Slot(3).Target()}}))
+		live.Commit(live.Approved(trust.NewRevocation([]trust.Target{live.Directory.Slot(3).Target()})))
 		live.Enrol(1, "rome", 2) // the rival has never had these
 		live.Commit(live.Recover())
-		got := Ended(live.State, lost.State, live.Directory.Slot)
+		got := live.ended(lost.State)
 		if !slices.EqualFunc(got, want, func(a, b trust.Target) bool { return a.Names(b) }) {
 			t.Errorf("after %d recoveries: got %v, want %v", recoveries, got, want)
 		}
@@ -32,14 +32,14 @@ func TestAStandInHasEndedOnTheRivalWhoeverHasItsSlotThere(t *testing.T) {
 // Both branches have ended the same machines. The live one gave their slots to newcomers after its first recovery.
 func TestANewcomerDoesNotEndWithItsSlotsLastMachine(t *testing.T) {
 	live, lost := parted()
-	live.Commit(live.Revoke(0, live.machines[1], live.machines[2]))
+	live.Commit(live.Order(live.machines[1], live.machines[2]))
 	live.Commit(live.Recover())
 	live.Enrol(1, "rome", 2)
 	live.Commit(live.Recover())
 	lost.Enrol(0, "oslo", 3)
-	lost.Commit(lost.Revoke(0, lost.machines[1], lost.machines[2]))
+	lost.Commit(lost.Order(lost.machines[1], lost.machines[2]))
 	lost.Enrol(0, "oslo", 1)
-	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) > 0 {
+	if got := live.ended(lost.State); len(got) > 0 {
 		t.Errorf("%v would be revoked", got)
 	}
 }
@@ -53,6 +53,7 @@ func reuseASlot() (live, lost branch) {
 		b.Commit(b.Revoke(0, b.machines[2]))
 	}
 	live.BeginRun("restored")
+	live.NewMachine("rome") // the branches now draw different keys
 	live.Enrol(1, "rome", 1)
 	live.Commit(live.Recover())
 	lost.Commit()
@@ -61,7 +62,7 @@ func reuseASlot() (live, lost branch) {
 
 func TestANewcomerStaysIfTheRivalHasNotGivenOutItsAddress(t *testing.T) {
 	live, lost := reuseASlot()
-	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) > 0 {
+	if got := live.ended(lost.State); len(got) > 0 {
 		t.Errorf("%v would be revoked", got)
 	}
 }
@@ -70,7 +71,7 @@ func TestANewcomerStaysIfAnotherMachineHasItsAddressOnTheRival(t *testing.T) {
 	live, lost := reuseASlot()
 	lost.Commit(lost.Revoke(0, lost.machines[1]))
 	lost.Enrol(0, "oslo", 1)
-	if got := Ended(live.State, lost.State, live.Directory.Slot); len(got) != 1 || got[0].Slot != 1 {
+	if got := live.ended(lost.State); len(got) != 1 || got[0].Slot != 1 {
 		t.Errorf("%v would be revoked, want the machine in slot 1", got)
 	}
 }
@@ -81,16 +82,26 @@ func TestAStandInHasEndedThoughTheRivalsAddressesHaveWrapped(t *testing.T) {
 	lost.Commit(lost.Revoke(0, lost.machines[2]))
 	wrapped := *lost.State
 	wrapped.Summary.Extension.NextAddress -= 3
-	if got := Ended(live.State, &wrapped, live.Directory.Slot); len(got) != 1 || got[0].Slot != 2 {
+	if got := live.ended(&wrapped); len(got) != 1 || got[0].Slot != 2 {
 		t.Errorf("%v would be revoked, want the machine in slot 2", got)
 	}
 }
 
-// This is an expected failure. The two heads would be the same if the newcomer had joined before the fork.
+// The rival's vacant slot still names the machine that had the address.
 func TestANewcomerStaysIfTheRivalRevokedAnotherMachineAtItsAddress(t *testing.T) {
 	live, lost := reuseASlot()
 	lost.Commit(lost.Revoke(0, lost.Enrol(0, "oslo", 1)...))
-	got := Ended(live.State, lost.State, live.Directory.Slot)
+	if got := live.ended(lost.State); len(got) > 0 {
+		t.Errorf("%v would be revoked", got)
+	}
+}
+
+// This is an expected failure. The two heads would be the same if the newcomer had joined before the fork.
+func TestANewcomerStaysIfTheRivalHasForgottenWhoHadItsAddress(t *testing.T) {
+	live, lost := reuseASlot()
+	lost.Commit(lost.Revoke(0, lost.Enrol(0, "oslo", 1)...))
+	lost.Enrol(0, "oslo", 1)
+	got := live.ended(lost.State)
 	if len(got) > 1 || len(got) == 1 && got[0].Slot != 2 {
 		t.Errorf("%v would be revoked", got)
 	}

@@ -26,6 +26,14 @@ func parted() (live, lost branch) {
 	return live, lost
 }
 
+// ended returns the live machines that the next heal would revoke or suspend.
+func (b branch) ended(rival *trust.State) (targets []trust.Target) {
+	for _, end := range Ends(b.State, rival, b.Directory, PartingOf(&b.State.Trail, &rival.Trail, Unknown)) {
+		targets = append(targets, b.Directory.Slot(end.Machine.Slot).Target())
+	}
+	return targets
+}
+
 func TestEndedAreTheSharedMachinesThatWentOnTheRival(t *testing.T) {
 	for _, recovers := range []bool{false, true} {
 		live, lost := parted()
@@ -36,7 +44,7 @@ func TestEndedAreTheSharedMachinesThatWentOnTheRival(t *testing.T) {
 		if recovers {
 			live.Commit(live.Recover())
 		}
-		got := Ended(live.State, lost.State, live.Directory.Slot)
+		got := live.ended(lost.State)
 		if !slices.EqualFunc(got, want, func(a, b trust.Target) bool { return a.Names(b) }) {
 			t.Errorf("after a recovery: %t; got %v, want %v", recovers, got, want)
 		}
