@@ -38,6 +38,15 @@ func sharedOpening(live, rival *trust.Trail) *trust.Checkpoint {
 	return &rival.Epochs[at]
 }
 
+// openingAtFork returns the block that opened the epoch in which the branches parted. The rival's trail may have dropped it.
+func openingAtFork(live, rival *trust.Trail) *trust.Checkpoint {
+	likely := live.Back(PartingOf(live, rival, Unknown).Likely)
+	if epoch := likely.EpochAfter(); epoch < rival.EpochAfter() && rival.OpeningOf(epoch).EpochAfter() != epoch {
+		return likely.Opened()
+	}
+	return sharedOpening(live, rival)
+}
+
 // Unrepeated names the releases, and the changes of authority and settings, that the rival made after
 // the branches parted, and that the live log has not made since then.
 func Unrepeated(live, rival *trust.Trail) (changes []string) {
@@ -49,7 +58,7 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 		}
 		changes = append(changes, change)
 	}
-	shared := sharedOpening(live, rival)
+	shared := openingAtFork(live, rival)
 	if shared == rival.Opened() {
 		return changes
 	}

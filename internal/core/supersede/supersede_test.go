@@ -82,6 +82,23 @@ func TestEachChangeOfTheRivalMustBeRepeated(t *testing.T) {
 	}
 }
 
+func TestAChangeBackMustBeRepeatedThoughTheRivalHasDroppedTheSharedEpochs(t *testing.T) {
+	var live, lost branch
+	budget := func(b branch, to uint32) { b.Commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = to })) }
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5)
+		b.BeginRun("founding")
+		budget(*b, 3)
+	}
+	live.BeginRun("restored")
+	for range 20 {
+		budget(lost, trust.DefaultPolicy().Budget)
+	}
+	if got := Unrepeated(&live.State.Trail, &lost.State.Thinned().Trail); !slices.Equal(got, []string{"set the budget to 16"}) {
+		t.Errorf("approvers are asked for %q", got)
+	}
+}
+
 func TestWhatTheRivalAddedMayBeRepeatedWithNewKeys(t *testing.T) {
 	for name, add := range map[string]func(branch) trust.Update{
 		"signer": func(b branch) trust.Update {

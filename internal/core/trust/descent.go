@@ -113,11 +113,12 @@ func (t *Trail) Backing(sealed *SealedHeader, in *Authority) (votes int) {
 // Branch verifies some rising checkpoints that may be of another branch, and returns the trail to the last.
 // They must include all of its Proof that this trail lacks.
 func (t *Trail) Branch(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
-	for len(checkpoints) > 1 && t.Opens(&checkpoints[0]) {
-		checkpoints = checkpoints[1:]
-	}
-	if len(checkpoints) == 0 || checkpoints[0].Header.Epoch > t.EpochAfter() {
+	if len(checkpoints) == 0 {
 		return Trail{}, ErrWrongEpoch
 	}
-	return t.Back(t.OpeningOf(checkpoints[0].Header.Epoch).Header.Height).Follow(v, checkpoints)
+	from := t.OpeningOf(checkpoints[0].Header.Epoch)
+	for len(checkpoints) > 1 && t.Opens(&checkpoints[0]) {
+		from, checkpoints = &checkpoints[0], checkpoints[1:]
+	}
+	return t.Back(from.Header.Height).Follow(v, checkpoints)
 }

@@ -30,7 +30,7 @@ func commitEmpty(n *trusttest.Network, blocks int) {
 }
 
 func TestStartsBeginARunOnlyIfTheyOutweighTheTolerance(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	n.CommitWith(trust.Annex{Starts: n.Starts("alone", 2)})
 	replayed := n.Starts("together", 0, 3)
 	if runs := n.State.Lineage().Runs; len(runs) != 0 {
@@ -117,7 +117,7 @@ func FuzzAnnex(f *testing.F) {
 
 // A coordinator keeps the votes to supersede a branch. The servers are then restored to before its revocation was repeated.
 func TestRestoredSignersSealNoSupersessionOfTheirEarlierRun(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
 	n.BeginRun("founding")
 	kept := &trust.Supersession{Stretches: []lineage.Stretch{{Run: lineage.ID{1}, Last: 9}}}
 	kept.Votes = n.Quorum(kept.Statement(n.ID, n.State.Summary.Extension.Lineage.Current()))

@@ -30,6 +30,17 @@ func TestAHealNeedsAQuorumsVoteForItsOwnRunEpochAndTurn(t *testing.T) {
 	}
 }
 
+func TestAHealIsVoidInABlockThatBeginsARun(t *testing.T) {
+	n := trusttest.New(1, 4)
+	u := n.VoteFor(&trust.Heal{Final: new(trust.Healing)})
+	if _, err := n.ProposeWith(trust.Annex{Starts: n.Starts("alone", 2)}, u); err != nil {
+		t.Errorf("within the run: %v", err)
+	}
+	if _, err := n.ProposeWith(trust.Annex{Starts: n.Starts("restored", 0, 1, 2)}, u); !errors.Is(err, trust.ErrBadSignature) {
+		t.Errorf("in the first block after a restore: %v", err)
+	}
+}
+
 func TestAHealThatOpensAnEpochEndsItsBlock(t *testing.T) {
 	n := trusttest.New(1, 4)
 	machines := n.Enrol(0, "oslo", 1)

@@ -11,9 +11,10 @@ import (
 	"meshlock/internal/sim"
 )
 
-func (w *world) refill(times int) {
+// reweigh opens epochs that no proof may leave out.
+func (w *world) reweigh(times int) {
 	for range times {
-		w.Commit(w.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
+		w.Commit(w.Change(func(c *trust.Change) { c.Authority.Signers[0].Votes = 3 - c.Authority.Signers[0].Votes }))
 	}
 }
 
@@ -22,10 +23,10 @@ func TestAServerAsksForTheRosterOfABranchOfAnyNumberOfEpochs(t *testing.T) {
 	for _, changes := range []struct{ lost, live int }{{many, 0}, {many, many}, {more, 0}} {
 		t.Run(fmt.Sprint(changes), func(t *testing.T) {
 			live, lost := restored(t)
-			lost.refill(changes.lost)
+			lost.reweigh(changes.lost)
 			lost.rotate(40)
 			live.rotate(20)
-			live.refill(changes.live)
+			live.reweigh(changes.live)
 			server, askedRoster, askedEpochs := live.server(), false, 0
 			live.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
 				if ask, is := m.(*wire.AskBranch); is {

@@ -105,7 +105,7 @@ func TestABranchThatOnlyFormerSignersSealedIsNotFetched(t *testing.T) {
 		live.Commit(live.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, live.NewSigner()) }))
 		live.Commit(live.Remove(id, 3, live.State.Height(), false))
 	}
-	forged.Commit(forged.Revoke(0, forged.machines...))
+	forged.Commit(forged.Order(forged.machines...))
 	server, asked := live.server(), false
 	live.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		_, asks := m.(*wire.AskBranch)
