@@ -55,7 +55,7 @@ func (c *conductor) planAilment(o occasion) {
 // findRelays asks every machine whom it follows, and picks those on which the most depend.
 func (c *conductor) findRelays(ctx context.Context, count int) ([]*machine, error) {
 	var mu sync.Mutex
-	sources := map[record.MachineID]netip.AddrPort{}
+	sources := map[record.MachineID]worker.Upstream{}
 	err := each(c.workers, func(w *remote.Peer) error {
 		found, err := worker.Sources.Call(ctx, w, remote.None{})
 		mu.Lock()
@@ -68,7 +68,7 @@ func (c *conductor) findRelays(ctx context.Context, count int) ([]*machine, erro
 
 // relays goes round the depots, largest first, and takes from each the machine with
 // the most dependants that is left. Only the machines in sources are running.
-func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) []*machine {
+func (f *fleet) relays(sources map[record.MachineID]worker.Upstream, count int) []*machine {
 	dependants := f.countDependants(sources)
 	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
 		_, runs := sources[m.id]
@@ -91,8 +91,9 @@ func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) [
 	return running[:count]
 }
 
-// countDependants counts for each machine those that follow it, directly or not.
-func (f *fleet) countDependants(sources map[record.MachineID]netip.AddrPort) map[*machine]int {
+// countDependants counts for each machine those that follow it, directly or not, and its links to traffic
+// relays, through which its depot is reached.
+func (f *fleet) countDependants(sources map[record.MachineID]worker.Upstream) map[*machine]int {
 	type inside struct {
 		depot   int
 		address netip.AddrPort
@@ -106,10 +107,11 @@ func (f *fleet) countDependants(sources map[record.MachineID]netip.AddrPort) map
 		}
 	}
 	sourceOf := func(m *machine) *machine {
-		return cmp.Or(private[inside{m.depot, sources[m.id]}], public[sources[m.id]])
+		return cmp.Or(private[inside{m.depot, sources[m.id].Source}], public[sources[m.id].Source])
 	}
 	dependants := map[*machine]int{}
-	for id := range sources {
+	for id, upstream := range sources {
+		dependants[f.machines[id]] += upstream.RelayLinks
 		passed := []*machine{f.machines[id]} // a tree that is changing may show a loop
 		for m := sourceOf(passed[0]); m != nil && !slices.Contains(passed, m); m = sourceOf(m) {
 			dependants[m]++

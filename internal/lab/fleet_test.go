@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/worker"
 )
 
 func TestOnlyWholeSmallDepotsRun(t *testing.T) {
@@ -67,12 +68,16 @@ func TestRelaysAreTakenRoundTheDepots(t *testing.T) {
 		m.address = netip.AddrPortFrom(localhost, uint16(1+m.id))
 	}
 	// 4 has one follower, but more dependants than 2, which has two. 6 and 7 follow each other, and 5 is down.
-	sources := map[record.MachineID]netip.AddrPort{4: {}}
+	sources := map[record.MachineID]worker.Upstream{4: {}}
 	for follower, source := range map[record.MachineID]int{0: 2, 1: 2, 2: 3, 3: 4, 6: 7, 7: 6} {
-		sources[follower] = f.machines[source].address
+		sources[follower] = worker.Upstream{Source: f.machines[source].address}
 	}
 	if got, want := idsOf(f.relays(sources, 8)), []record.MachineID{4, 6, 3, 7, 2, 0, 1, 5}; !slices.Equal(got, want) {
 		t.Errorf("picked %v, want %v", got, want)
+	}
+	sources[1] = worker.Upstream{Source: sources[1].Source, RelayLinks: 6}
+	if got := idsOf(f.relays(sources, 1)); got[0] != 1 {
+		t.Errorf("picked %v before a machine with six links to traffic relays", got)
 	}
 }
 

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -64,7 +63,7 @@ func (a *ailments) ailing() bool { return a.net.Frozen() || a.brake.Applied() ||
 const sourcesPatience = 250 * time.Millisecond
 
 // Sources answers the order of that name.
-func (w *Worker) Sources(_ remote.None, sources *map[record.MachineID]netip.AddrPort) error {
+func (w *Worker) Sources(_ remote.None, sources *map[record.MachineID]Upstream) error {
 	var asked sync.WaitGroup
 	machines := w.all()
 	for _, m := range machines {
@@ -78,10 +77,10 @@ func (w *Worker) Sources(_ remote.None, sources *map[record.MachineID]netip.Addr
 		answered()
 	}()
 	<-ctx.Done()
-	*sources = map[record.MachineID]netip.AddrPort{}
+	*sources = map[record.MachineID]Upstream{}
 	for _, m := range machines {
 		if l := m.life.Load(); l != nil && m.role == record.Member && !m.dismissed.Load() {
-			(*sources)[m.ID] = *l.source.Load()
+			(*sources)[m.ID] = *l.upstream.Load()
 		}
 	}
 	return nil

@@ -77,8 +77,8 @@ type life struct {
 	forwarder *forwarder.Forwarder
 
 	observed
-	key    atomic.Pointer[trust.NodeKey]
-	source atomic.Pointer[netip.AddrPort] // when it was last asked
+	key      atomic.Pointer[trust.NodeKey]
+	upstream atomic.Pointer[Upstream] // when it was last asked
 }
 
 func (m *machine) powerOn() error {
@@ -152,7 +152,7 @@ func (m *machine) boot() error {
 	l.fuse = &fusedDisk{Disk: m.disk, ailments: &m.ailments, power: l.sockets}
 	l.volatile = &fusedDisk{Disk: m.run, ailments: new(ailments), power: l.sockets, onBlow: func() {}}
 	l.sockets.Runs() // a frozen machine starts at its thaw
-	l.source.Store(new(netip.AddrPort))
+	l.upstream.Store(new(Upstream))
 	l.key.Store(new(trust.NodeKey))
 	identity, err := agent.Identity(l.fuse, rand.Reader)
 	if err != nil {
@@ -242,10 +242,10 @@ func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 // hasSource reports whether the machine follows another or a replica.
 func (l *life) hasSource() (has bool, err error) {
 	err = l.host.Do(func() {
-		source := l.agent.Status().Relay.Source
-		address, _ := netip.ParseAddrPort(source) // a name is no machine's
-		l.source.Store(&address)
-		has = source != ""
+		status := l.agent.Status().Relay
+		address, _ := netip.ParseAddrPort(status.Source) // a name is no machine's
+		l.upstream.Store(&Upstream{Source: address, RelayLinks: status.Relays})
+		has = status.Source != ""
 	})
 	if l.fuse.blown.Load() {
 		return true, nil

@@ -49,8 +49,8 @@ const (
 	// Afflict freezes machines or harms their disks, until Cure names the same event.
 	Afflict = remote.Order[Affliction, remote.None]("Worker.Afflict")
 	Cure    = remote.Order[int, remote.None]("Worker.Cure")
-	// Sources returns whom each running member follows, or the zero address.
-	Sources = remote.Order[remote.None, map[record.MachineID]netip.AddrPort]("Worker.Sources")
+	// Sources returns the Upstream of each running member.
+	Sources = remote.Order[remote.None, map[record.MachineID]Upstream]("Worker.Sources")
 
 	Clone   = remote.Order[Cloning, remote.None]("Worker.Clone")
 	Skew    = remote.Order[Skewing, remote.None]("Worker.Skew")
@@ -134,6 +134,12 @@ type Member struct {
 type Keys struct {
 	Identity, Node [32]byte
 	Credential     trust.Credential
+}
+
+// Upstream is whom a machine follows, or the zero address, and how many traffic relays it has links to.
+type Upstream struct {
+	Source     netip.AddrPort
+	RelayLinks int
 }
 
 // Stragglers counts machines below a height, and those that have no source.
