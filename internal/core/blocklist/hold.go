@@ -28,7 +28,6 @@ func isHold(r rule) bool {
 	return false
 }
 
-func (h hold) signers() []trust.SignerID          { return []trust.SignerID{h.Signer} }
 func (hold) count() int                           { return 1 }
 func (h hold) ref(int) trust.Ref                  { return h.Machine }
 func (h hold) done(head *trust.Sight, _ int) bool { return head.Ended(h.Machine) }

@@ -1,7 +1,6 @@
 package blocklist
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -32,9 +31,7 @@ func (l *List) leaveBranch(change *Change, lost *trust.Sight) {
 		}
 	}
 	l.replace(change, lost, func(e *entry) bool { return !l.carriesOver(e, lost) }, func(machine trust.Ref) (uint32, bool) {
-		if entry := lost.Entry(machine.Slot); machine.In(entry) {
-			machine.Identity = cmp.Or(machine.Identity, entry.Binding.Identity)
-		}
+		machine = Identified(machine, lost)
 		if machine.In(l.whole.Entry(machine.Slot)) {
 			return machine.Slot, true
 		}
@@ -101,7 +98,7 @@ func (l *List) leftoverOf(e *entry, slots []uint32) *trust.Order {
 		}
 		o.Revocation.Machines = append(o.Revocation.Machines, listed)
 	}
-	for _, id := range e.signers() {
+	for _, id := range Signers(e.denial) {
 		o.Approvals = append(o.Approvals, trust.Vote{Signer: id})
 	}
 	return o

@@ -37,7 +37,6 @@ type rule interface {
 	// refusal says why the list would not take the denial, even with good signatures.
 	refusal(*List) error
 	fate(*List) Fate
-	signers() []trust.SignerID
 	// The denial names count machines, in rising order of their slots. It asks nothing more for those that are done at a head.
 	count() int
 	ref(item int) trust.Ref
@@ -48,7 +47,7 @@ type entry struct {
 	rule
 	denial trust.Denial
 	id     trust.Hash
-	// name is the ID of its twin, if it has one. So a node that has only the twin agrees on the digest.
+	// name is its Name.
 	name trust.Hash
 	now  Fate
 	// lapsedAt is the log's date when it lapsed.
@@ -86,7 +85,7 @@ func (l *List) Clone() *List {
 func (l *List) newEntry(d trust.Denial) *entry {
 	e := &entry{denial: d, id: d.ID(), now: Pending}
 	if e.name = e.id; trust.TwinOf(d) != nil {
-		e.name = trust.TwinOf(d).ID()
+		e.name = Name(d)
 	}
 	switch d := d.(type) {
 	case *trust.Hold:
@@ -94,7 +93,7 @@ func (l *List) newEntry(d trust.Denial) *entry {
 	case *trust.Order:
 		e.rule = order{d}
 	case *trust.Removal:
-		e.rule = removal{change: &d.Change, mandate: &d.Mandate, approvals: d.Approvals}
+		e.rule = removal{change: &d.Change, mandate: &d.Mandate}
 	case *trust.Disablement:
 		e.rule = secret{Secret: d.Secret}
 	case *trust.OldDenial:

@@ -18,6 +18,25 @@ func Forms(d trust.Denial) []trust.Denial {
 	return []trust.Denial{d}
 }
 
+// OldForms returns as much of some denials as an agent of 0.9.1 can read.
+func OldForms(denials []trust.Denial) (old []trust.Denial) {
+	for _, d := range denials {
+		switch d.(type) {
+		case *trust.OldDenial, *trust.Disablement:
+			old = append(old, d)
+		default:
+			old = append(old, Forms(d)[1:]...)
+		}
+	}
+	return old
+}
+
+// Name returns the ID under which nodes compare a denial. It is that of any twin, so a node that has only the twin agrees.
+func Name(d trust.Denial) trust.Hash {
+	forms := Forms(d)
+	return forms[len(forms)-1].ID()
+}
+
 // checkTwin refuses a twin that says something else. No signature covers the pairing, so anyone could have added it.
 func checkTwin(d trust.Denial) error {
 	var twin *trust.OldDenial
@@ -44,7 +63,7 @@ func oldRule(d *trust.OldDenial) rule {
 	case d.Kind == trust.DenyApproved:
 		return oldOrder{targets, d}
 	case d.Kind == trust.DenyRemoval:
-		return removal{change: d.Change, approvals: d.Approvals}
+		return removal{change: d.Change}
 	case d.Kind == trust.DenyDisable:
 		return secret{Secret: d.Secret}
 	default: // a release lets machines in, and so can wait for its seal
@@ -63,8 +82,6 @@ type oldHold struct {
 	oldTargets
 	*trust.OldDenial
 }
-
-func (h oldHold) signers() []trust.SignerID { return []trust.SignerID{h.Signer} }
 
 func (h oldHold) refusal(l *List) error {
 	switch err := l.refusesKey(h.Signer); {
@@ -122,8 +139,6 @@ type oldOrder struct {
 	oldTargets
 	*trust.OldDenial
 }
-
-func (o oldOrder) signers() []trust.SignerID { return signersOf(o.Approvals) }
 
 func (o oldOrder) refusal(l *List) error {
 	left := slices.ContainsFunc(l.entries, func(e *entry) bool {

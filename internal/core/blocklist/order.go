@@ -4,7 +4,6 @@ import "meshlock/internal/core/trust"
 
 type order struct{ *trust.Order }
 
-func (o order) signers() []trust.SignerID             { return signersOf(o.Approvals) }
 func (o order) count() int                            { return len(o.Revocation.Machines) }
 func (o order) ref(item int) trust.Ref                { return o.Revocation.Ref(item) }
 func (o order) done(head *trust.Sight, item int) bool { return head.Fulfils(&o.Revocation, item) }
@@ -47,13 +46,6 @@ func allDone(r rule, head *trust.Sight) bool {
 		}
 	}
 	return true
-}
-
-func signersOf(approvals []trust.Vote) (ids []trust.SignerID) {
-	for _, approval := range approvals {
-		ids = append(ids, approval.Signer)
-	}
-	return ids
 }
 
 // noMachines is part of the rules that name none.

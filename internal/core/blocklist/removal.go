@@ -11,8 +11,7 @@ import (
 // and shuts out the machines that a stolen one vouched for after its cut-off. Any other part of the change acts only when sealed.
 type removal struct {
 	noMachines
-	change    *trust.Change
-	approvals []trust.Vote
+	change *trust.Change
 	// mandate is nil in the old form.
 	mandate *trust.Mandate
 }
@@ -20,8 +19,7 @@ type removal struct {
 // epoch is that of the approvers.
 func (r removal) epoch() uint32 { return r.change.Authority.Epoch - 1 }
 
-func (r removal) signers() []trust.SignerID { return signersOf(r.approvals) }
-func (r removal) refusal(l *List) error     { return l.refusesEpoch(r.epoch()) }
+func (r removal) refusal(l *List) error { return l.refusesEpoch(r.epoch()) }
 
 func (r removal) fate(l *List) Fate {
 	switch {

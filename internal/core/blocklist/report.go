@@ -1,7 +1,6 @@
 package blocklist
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -30,16 +29,13 @@ func (l *List) Cases() (cases []Case) {
 		if e.now == voided || e.now == ended {
 			continue
 		}
-		signers := e.signers()
+		signers := Signers(e.denial)
 		for item := range e.count() {
 			machine := e.ref(item)
 			if e.done(l.head, item) || e.now == Lapsed && l.BlocksSlot(machine.Slot) {
 				continue
 			}
-			if entry := l.head.Entry(machine.Slot); machine.In(entry) {
-				machine.Identity = cmp.Or(machine.Identity, entry.Binding.Identity)
-			}
-			cases = append(cases, Case{machine, signers, isHold(e.rule), suspends(e.rule), e.now})
+			cases = append(cases, Case{Identified(machine, l.head), signers, isHold(e.rule), suspends(e.rule), e.now})
 		}
 	}
 	return cases

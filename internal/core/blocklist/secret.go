@@ -12,8 +12,6 @@ type secret struct {
 	trust.Secret
 }
 
-func (secret) signers() []trust.SignerID { return nil }
-
 func (s secret) refusal(l *List) error {
 	if s.fate(l) == ended {
 		return trust.ErrWrongSecret

@@ -1,6 +1,7 @@
 package blocklist
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -60,4 +61,33 @@ func Machines(d trust.Denial) (machines []trust.Ref) {
 		}
 	}
 	return machines
+}
+
+// Identified gives a name the start of its machine's identity, if it lacks that and a head has it.
+func Identified(machine trust.Ref, head *trust.Sight) trust.Ref {
+	if entry := head.Entry(machine.Slot); machine.In(entry) {
+		machine.Identity = cmp.Or(machine.Identity, entry.Binding.Identity)
+	}
+	return machine
+}
+
+// Signers returns a denial's one signer, or its approvers.
+func Signers(d trust.Denial) (ids []trust.SignerID) {
+	var approvals []trust.Vote
+	switch d := d.(type) {
+	case *trust.Hold:
+		return []trust.SignerID{d.Signer}
+	case *trust.Order:
+		approvals = d.Approvals
+	case *trust.Removal:
+		approvals = d.Approvals
+	case *trust.OldDenial:
+		if approvals = d.Approvals; len(approvals) == 0 {
+			return []trust.SignerID{d.Signer}
+		}
+	}
+	for _, approval := range approvals {
+		ids = append(ids, approval.Signer)
+	}
+	return ids
 }

@@ -61,7 +61,11 @@ func (e *exclusions) compare(stored *trust.State, next *trust.Sight, page uint32
 		case !is.Occupied():
 			e.vacant = append(e.vacant, slot)
 		default:
-			e.changed, e.tags = append(e.changed, slot), append(e.tags, tag(is.Fingerprint[:]))
+			passes := tag(is.Fingerprint[:])
+			if is.Standing.Suspended() {
+				passes = tag{}
+			}
+			e.changed, e.tags = append(e.changed, slot), append(e.tags, passes)
 			if was.Occupied() && is.Occupant != was.Occupant {
 				e.gone = append(e.gone, slot)
 			}

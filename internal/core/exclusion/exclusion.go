@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
@@ -23,7 +23,7 @@ type exclusions struct {
 	from, to uint64
 	// gone have another machine than the stored head has, and vacant have none.
 	gone, vacant slots
-	// changed have another credential. The first of them have a tag each.
+	// changed have another credential. The first of them have a tag each. That of a suspended machine is zero.
 	changed slots
 	tags    []tag
 	cutOffs []cutOff
@@ -123,12 +123,12 @@ func (e *exclusions) same(other exclusions) bool {
 	return e.from == other.from && e.to == other.to && slices.Equal(e.pages, other.pages)
 }
 
-func (e *exclusions) ended(t trust.Target) bool {
-	return t.Since() <= e.from && e.gone.has(t.Slot) || t.Since() <= e.to && e.vacant.has(t.Slot)
+func (e *exclusions) ended(slot uint32, admitted uint64) bool {
+	return admitted <= e.from && e.gone.has(slot) || admitted <= e.to && e.vacant.has(slot)
 }
 
 func (e *exclusions) denies(k *trust.Credential) error {
-	if e.ended(k.Target()) {
+	if e.ended(k.Slot, k.Target().Since()) {
 		return trust.ErrNoSuchMachine
 	}
 	if len(e.pages) > 0 && !e.pages.has(k.Slot/roster.PageSlots) {
@@ -137,6 +137,9 @@ func (e *exclusions) denies(k *trust.Credential) error {
 	i, changed := slices.BinarySearch(e.changed, k.Slot)
 	if changed && i >= len(e.tags) || e.short && k.Slot >= e.untold {
 		return trust.ErrUnproved
+	}
+	if changed && e.tags[i] == (tag{}) {
+		return trust.ErrSuspended
 	}
 	fingerprint := k.Fingerprint()
 	current := changed && e.tags[i] == tag(fingerprint[:])
@@ -220,9 +223,11 @@ func (x List) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 }
 
 // Allay takes out of the trouble at a head each lapse that is none, since a higher head still shuts those machines out.
-func (x List) Allay(head *trust.Sight, t denial.Trouble) denial.Trouble {
-	t.Overtaken = slices.DeleteFunc(t.Overtaken, func(machine trust.Target) bool {
-		return slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
+func (x List) Allay(head *trust.Sight, t blocklist.Trouble) blocklist.Trouble {
+	t.Lapsed = slices.DeleteFunc(t.Lapsed, func(machine trust.Ref) bool {
+		return slices.ContainsFunc(x.records, func(e exclusions) bool {
+			return head.At(machine.Slot).Height() < e.to && e.ended(machine.Slot, machine.Seen)
+		})
 	})
 	return t
 }

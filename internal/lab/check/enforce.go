@@ -37,9 +37,13 @@ func (c *checker) indexRevocations() {
 			first[step.Subject] = min(first[step.Subject], step.At)
 		}
 	}
+	byStart := map[[8]byte]*revocation{}
+	for identity, r := range c.revocations {
+		byStart[[8]byte(identity[:])] = r
+	}
 	for denial, identities := range c.Denials {
 		for _, identity := range identities {
-			if r := c.revocations[identity]; r != nil {
+			if r := byStart[[8]byte(identity[:])]; r != nil {
 				r.denials, r.firstDenied = append(r.denials, uint32(denial)), min(r.firstDenied, max(first[denial], r.due))
 			}
 		}

@@ -74,7 +74,7 @@ func (p *impostor) fakeDisable(c *client, asked wire.Message) {
 		secrets = append(secrets, trust.Secret(hash))
 	}
 	for _, secret := range secrets {
-		p.tell(c, wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: secret}))
+		p.tell(c, wire.Deny(&trust.Disablement{Secret: secret}))
 	}
 }
 

@@ -50,6 +50,6 @@ func (s *store) Jump(next *trust.State) error {
 	return s.Append(next, nil)
 }
 
-func (*store) Denials() []*trust.OldDenial { return nil }
+func (*store) Denials() []trust.Denial { return nil }
 
-func (*store) KeepDenials(*trust.OldDenial, []trust.Hash) error { return nil }
+func (*store) KeepDenials(trust.Denial, []trust.Hash) error { return nil }

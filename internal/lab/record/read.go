@@ -34,7 +34,7 @@ type Record struct {
 	Faults      []Fault
 	// Heads lists the distinct heads that machines held.
 	Heads []Head
-	// Denials lists the identities that each unsealed revocation shuts out. It may repeat one.
+	// Denials lists the first eight bytes of the identities that each unsealed revocation shuts out. It may repeat one.
 	Denials [][]trust.PublicKey
 	// Progress is indexed by machine.
 	Progress []Progress

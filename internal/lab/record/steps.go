@@ -68,7 +68,7 @@ func (w *Writer) Deny(machine MachineID, at Time, number uint32, flags Flags) {
 }
 
 // Denial returns the number of an unsealed revocation, for Deny.
-func (w *Writer) Denial(machines []trust.Target) uint32 { return w.denials.number(machines) }
+func (w *Writer) Denial(machines []trust.Ref) uint32 { return w.denials.number(machines) }
 
 // A shard buffers the steps of some machines, in order, so that thousands
 // of machines that take one head at once do not queue for one lock.
@@ -135,7 +135,13 @@ type denialTable struct {
 	sets    [][]trust.PublicKey
 }
 
-func (t *denialTable) number(machines []trust.Target) uint32 {
+// padded returns as much of an identity as a denial names, followed by zeros.
+func padded(machine trust.Ref) (identity trust.PublicKey) {
+	copy(identity[:], machine.Identity[:])
+	return identity
+}
+
+func (t *denialTable) number(machines []trust.Ref) uint32 {
 	t.mu.RLock()
 	number, known := t.find(machines)
 	t.mu.RUnlock()
@@ -149,16 +155,16 @@ func (t *denialTable) number(machines []trust.Target) uint32 {
 	}
 	set := make([]trust.PublicKey, len(machines))
 	for i := range machines {
-		set[i] = machines[i].Identity
+		set[i] = padded(machines[i])
 	}
 	number = uint32(len(t.sets))
 	t.sets, t.byFirst[set[0]] = append(t.sets, set), append(t.byFirst[set[0]], number)
 	return number
 }
 
-func (t *denialTable) find(machines []trust.Target) (number uint32, known bool) {
-	for _, number := range t.byFirst[machines[0].Identity] {
-		if slices.EqualFunc(t.sets[number], machines, func(id trust.PublicKey, m trust.Target) bool { return id == m.Identity }) {
+func (t *denialTable) find(machines []trust.Ref) (number uint32, known bool) {
+	for _, number := range t.byFirst[padded(machines[0])] {
+		if slices.EqualFunc(t.sets[number], machines, func(id trust.PublicKey, m trust.Ref) bool { return id == padded(m) }) {
 			return number, true
 		}
 	}

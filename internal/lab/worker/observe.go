@@ -65,7 +65,7 @@ func (l *life) noteEnforced(e agent.Enforcement) {
 	}
 }
 
-func (l *life) noteDenied(machines []trust.Target, stored bool) {
+func (l *life) noteDenied(machines []trust.Ref, stored bool) {
 	number := l.worker.record.Denial(machines)
 	bit, flags := 2*int(number), record.Flags(0)
 	if stored {

@@ -33,7 +33,7 @@ func Names() []string {
 // Files is what those hold.
 type Files struct {
 	Notices  notices.List
-	Denials  []*trust.OldDenial
+	Denials  []trust.Denial
 	Excluded exclusion.List
 	// Durable says that the files of denials and notices are.
 	Durable bool

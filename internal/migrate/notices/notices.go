@@ -56,7 +56,7 @@ func (n *Notice) Code(c *codec.Coder) {
 func (n *Notice) singleSigner() bool { return n.Kind == plain || n.Kind == dated }
 
 // Denials returns what blocks the same machines as the notices did at a head.
-func (list List) Denials(s *trust.Sight) (denials []*trust.OldDenial) {
+func (list List) Denials(s *trust.Sight) (denials []trust.Denial) {
 	a := s.Authority()
 	carry := func(targets []trust.Target, signer trust.SignerID, round uint32) {
 		denials = append(denials, &trust.OldDenial{Kind: trust.DenyCarried, Targets: targets, Epoch: a.Epoch, Signer: signer, Round: round})

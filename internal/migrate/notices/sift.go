@@ -12,14 +12,18 @@ import (
 // Those releases stored pardons, and the notices that the pardons lifted. They also stored all of a flood, as
 // the proof of a theft. No honest signer has had over two budgets open in one epoch, so a store with more keeps
 // the earliest budget of them, as those releases ranked them.
-func Sift(stored []*trust.OldDenial, head *trust.Sight) []*trust.OldDenial {
+func Sift(stored []trust.Denial, head *trust.Sight) []trust.Denial {
 	type account struct {
 		signer trust.SignerID
 		epoch  uint32
 	}
 	var allPardons []*trust.OldDenial
 	accounts := map[account][]*trust.OldDenial{}
-	for _, d := range stored {
+	for _, one := range stored {
+		d, isOld := one.(*trust.OldDenial)
+		if !isOld {
+			continue
+		}
 		if d.Pardon() {
 			allPardons = append(allPardons, d)
 		} else if (d.Kind == trust.DenySingleSigner || d.Kind == trust.DenyUndated) && d.Targets[0].Since() <= head.Height() && !head.Gone(d.Targets[0]) {
@@ -40,7 +44,11 @@ func Sift(stored []*trust.OldDenial, head *trust.Sight) []*trust.OldDenial {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(stored), func(d *trust.OldDenial) bool {
+	return slices.DeleteFunc(slices.Clone(stored), func(one trust.Denial) bool {
+		d, isOld := one.(*trust.OldDenial)
+		if !isOld {
+			return false
+		}
 		pardoned := d.Kind == trust.DenyCarried && slices.ContainsFunc(allPardons, func(p *trust.OldDenial) bool { return pardons(p, d) })
 		return d.Pardon() || pardoned || flood[d]
 	})

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
@@ -20,15 +20,15 @@ type Holding struct {
 }
 
 // Cases finds the machines that a holding names. It leaves out those that have gone from the directory, since their ends are sealed.
-func (h Holding) Cases(directory *trust.Directory) (cases []denial.Case) {
+func (h Holding) Cases(directory *trust.Directory) (cases []blocklist.Case) {
 	for _, held := range h.Held {
-		k, fate := directory.Slot(held.Slot), denial.Fate(held.Fate)
-		if fate < denial.Pending || fate > denial.Overtaken || k == nil || !isTarget(k, held) {
+		k, fate := directory.Slot(held.Slot), blocklist.Fate(held.Fate)
+		if fate < blocklist.Pending || fate > blocklist.Lapsed || k == nil || !isTarget(k, held) {
 			continue
 		}
-		at := slices.IndexFunc(cases, func(c denial.Case) bool { return c.Machine == k.Target() && c.Fate == fate })
+		at := slices.IndexFunc(cases, func(c blocklist.Case) bool { return c.Machine == k.Target().Ref() && c.Fate == fate })
 		if at < 0 {
-			at, cases = len(cases), append(cases, denial.Case{Machine: k.Target(), Fate: fate})
+			at, cases = len(cases), append(cases, blocklist.Case{Machine: k.Target().Ref(), Fate: fate})
 		}
 		cases[at].Signers = append(cases[at].Signers, held.Signer)
 	}

@@ -14,7 +14,7 @@ const maxNamedMachines = 50
 
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
 func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
-	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
+	alarms := denialAlarms(f.Sight(), f.Blocklist().Trouble())
 	if f.Forked() {
 		alarms = append(alarms, forkAlarm)
 	} else if height := f.Rival(); height > 0 {

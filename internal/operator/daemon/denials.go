@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
@@ -16,12 +16,12 @@ import (
 const namedInAlarm = 16
 
 // denialAlarms words the trouble with a node's denials.
-func denialAlarms(head *trust.Sight, trouble denial.Trouble) (alarms []string) {
-	if len(trouble.Unsealed) > 0 {
-		alarms = append(alarms, "unsealed: revoke or release these machines, which revocations that the log cannot take block here: "+meshAddresses(head, trouble.Unsealed))
+func denialAlarms(head *trust.Sight, trouble blocklist.Trouble) (alarms []string) {
+	if len(trouble.Stale) > 0 {
+		alarms = append(alarms, "unsealed: revoke or release these machines, which revocations that the log cannot take block here: "+meshAddresses(head, trouble.Stale))
 	}
-	if len(trouble.Overtaken) > 0 {
-		alarms = append(alarms, "lapsed: these machines are in, because the signer that revoked them spent its whole budget on others first: "+meshAddresses(head, trouble.Overtaken))
+	if len(trouble.Lapsed) > 0 {
+		alarms = append(alarms, "lapsed: these machines are in, because the signer that revoked them spent its whole budget on others first: "+meshAddresses(head, trouble.Lapsed))
 	}
 	for _, id := range trouble.Unremoved {
 		alarms = append(alarms, fmt.Sprintf("lapsed: signer %s is trusted again, since the approvals of its removal no longer count", query.SignerName(head.Authority(), id)))
@@ -39,16 +39,17 @@ func overspentAlarms(f *feed.Feed) (alarms []string) {
 }
 
 // unsealedRevocations lists for `fleet` the revocations that the log does not have, each with those who hold it.
-func unsealedRevocations(view query.View, own *denial.Set, holdings []census.Holding) (revocations []control.UnsealedRevocation) {
-	states := map[denial.Fate]string{denial.Pending: control.RevocationPending, denial.Unsealed: control.RevocationUnsealed, denial.Overtaken: control.RevocationLapsed}
+func unsealedRevocations(view query.View, own *blocklist.List, holdings []census.Holding) (revocations []control.UnsealedRevocation) {
+	states := map[blocklist.Fate]string{blocklist.Pending: control.RevocationPending, blocklist.Stale: control.RevocationUnsealed, blocklist.Lapsed: control.RevocationLapsed}
 	type key struct {
 		identity  trust.PublicKey
 		by, state string
 	}
 	rows := map[key]int{}
-	rowOf := func(c denial.Case) *control.UnsealedRevocation {
-		r := control.UnsealedRevocation{Name: "a machine that this log lacks", Identity: c.Machine.Identity, State: states[c.Fate]}
-		if k := view.Ledger.Directory().Meant(c.Machine); k != nil {
+	rowOf := func(c blocklist.Case) *control.UnsealedRevocation {
+		r := control.UnsealedRevocation{Name: "a machine that this log lacks", State: states[c.Fate]}
+		copy(r.Identity[:], c.Machine.Identity[:])
+		if k := view.Ledger.Directory().Ref(c.Machine); k != nil {
 			r.Name, r.Identity = k.Name, k.Identity
 		}
 		for _, id := range c.Signers {
@@ -72,7 +73,7 @@ func unsealedRevocations(view query.View, own *denial.Set, holdings []census.Hol
 	return revocations
 }
 
-func meshAddresses(head *trust.Sight, machines []trust.Target) string {
+func meshAddresses(head *trust.Sight, machines []trust.Ref) string {
 	var addresses []string
 	for _, t := range machines[:min(len(machines), namedInAlarm)] {
 		addresses = append(addresses, head.AddressIn(t.Slot).String())

@@ -29,7 +29,7 @@ func RunReplica(ctx context.Context, o Options) error {
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
 			}
-			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Denials()) }, r.Feed, r.Storage, h, key.Public()}, err
+			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Blocklist()) }, r.Feed, r.Storage, h, key.Public()}, err
 		})
 		if err != nil {
 			return nil, err
@@ -80,7 +80,7 @@ func reportReplica(k replicaRole, status *control.Status) {
 	if own.Ready {
 		status.Alarms = append(status.Alarms, overspentAlarms(k.feed())...)
 	}
-	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
+	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Blocklist().LockOff(), feed.Blocklist().InForce(), feed.Stale(), feed.Skew()
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Storing: own.Storing, Waiting: own.Pending}
 	status.Replica.Signers, status.Replica.Votes = tallySigners(status, own.Signers, own.Starting, own.Unable)
 }

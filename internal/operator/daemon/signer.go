@@ -53,7 +53,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			r.Inherit(last)
 			last = r
 			view := func() query.View {
-				v := query.NewView(r.Ledger(), r.Denials())
+				v := query.NewView(r.Ledger(), r.Feed().Blocklist())
 				v.Proposer, v.Furthest, v.Noting = r.Proposer, r.Feed().Furthest(), r.Noting
 				v.OldTokens = r.Book().OldTokens()
 				return v

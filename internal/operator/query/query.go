@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
@@ -36,11 +36,11 @@ type View struct {
 	head    *trust.State
 	records []*trust.Logged
 	labels  PermitLabels
-	denials *denial.Set
+	denials *blocklist.List
 }
 
 // NewView returns the view of a ledger as it stands.
-func NewView(l *ledger.Ledger, denials *denial.Set) View {
+func NewView(l *ledger.Ledger, denials *blocklist.List) View {
 	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), labels: labelsIn(l.Records()), denials: denials.Clone()}
 }
 

@@ -13,30 +13,31 @@ import (
 	"io"
 	"slices"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
 // Sign makes a signer's answer to a question.
-func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.OldDenial) *wire.Attestation {
-	return sign(key, q, head.Network, head.Lineage(), denials)
+func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []trust.Denial) *wire.Attestation {
+	return sign(key, q, head, head.Lineage(), denials)
 }
 
 // SignLocked is Sign for a signer that is locked on the block after its head. That block may be sealed, so the answer names it.
 // If the block begins a run or is never sealed, no head reaches the answer, and the signer's next answer replaces it.
-func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []*trust.OldDenial) *wire.Attestation {
+func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []trust.Denial) *wire.Attestation {
 	next := head.Lineage()
 	next.Height, next.Hash = locked.Height, locked.Hash()
-	return sign(key, q, head.Network, next, denials)
+	return sign(key, q, head, next, denials)
 }
 
-func sign(key trust.PrivateKey, q wire.Question, network trust.Hash, head lineage.Head, denials []*trust.OldDenial) *wire.Attestation {
-	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: head.Point()}
-	for _, d := range denials {
-		answer.Denials = append(answer.Denials, *d)
+func sign(key trust.PrivateKey, q wire.Question, head *trust.State, named lineage.Head, denials []trust.Denial) *wire.Attestation {
+	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: named.Point(), Denials: denials}
+	if !head.Settings().OldAgentsEnded { // an agent of 0.9.1 may have asked, or may carry the answer
+		answer.Denials = blocklist.OldForms(denials)
 	}
-	answer.Signature = key.Sign(answer.Statement(network))
+	answer.Signature = key.Sign(answer.Statement(head.Network))
 	return answer
 }
 
@@ -116,7 +117,7 @@ func reached(head *trust.Sight, answer *wire.Attestation) bool {
 }
 
 // TakeDenials hands over, once, the denials of the answers whose heads the whole head has reached. Another head might refuse them.
-func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.OldDenial) {
+func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.Denial) {
 	for _, answer := range t.answers {
 		if reached(head, answer) {
 			denials, answer.Denials = append(denials, answer.Denials...), nil

@@ -1,4 +1,4 @@
-// Package broadcast spreads denials: revocations, removals and releases that count before the log has sealed them.
+// Package broadcast spreads denials: revocations, suspensions and removals that count before the log has sealed them.
 //
 // A node verifies a new denial, passes it on, has its role enforce it, and only then stores it (take.go).
 //
@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
@@ -34,16 +34,16 @@ const maxUnread = 2 << 20
 // A Store is the part of feed.Store that a Board uses.
 type Store interface {
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
-	KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error
+	KeepDenials(news trust.Denial, forgotten []trust.Hash) error
 }
 
 // A BurstStore is a Store that can keep many new denials with one sync.
 type BurstStore interface {
-	KeepBurst(news []*trust.OldDenial)
+	KeepBurst(news []trust.Denial)
 }
 
 // A LazyStore is a Store that leaves forgotten denials on its disk, since a start forgets them again at the same head.
-// A start would enforce one that had only found no room, so such a store is told to erase it.
+// A start would not forget one that a leftover has replaced, so such a store is told to erase it.
 type LazyStore interface {
 	EraseDenials(ids []trust.Hash)
 }
@@ -55,9 +55,9 @@ type Feed interface {
 	// Hurry fetches a link's head without waiting for the tree.
 	Hurry(node.Link)
 	// Announce returns what is flooded in place of a denial whose frame is too large for that, or nil. Nodes fetch such a denial.
-	Announce(d *trust.OldDenial, whole wire.Frame) wire.Frame
+	Announce(d trust.Denial, whole wire.Frame) wire.Frame
 	// Arrived ends any fetch of a denial.
-	Arrived(*trust.OldDenial)
+	Arrived(trust.Denial)
 	// Yields reports whether a contact leaves a full uplink to a download.
 	Yields(*neighbour.Peer) bool
 	// Queued reports whether a link's handshake stood in a queue.
@@ -66,8 +66,7 @@ type Feed interface {
 
 // Config connects a Board to its node's role. The fields are those of feed.Config, and only StoreFailed is required.
 type Config struct {
-	Denied      func(*trust.OldDenial)
-	Learnt      func()
+	Denied      func(trust.Denial)
 	StoreFailed func(error)
 }
 
@@ -77,12 +76,17 @@ type Board struct {
 	feed    Feed
 	store   Store
 	config  Config
-	denials *denial.Set
+	denials *blocklist.List
 	links   neighbour.PerLink[link]
+
+	// unsettled is what the latest heads ask of the store.
+	unsettled blocklist.Change
+	// parked are the peers that have sent denials from above the head.
+	parked []*neighbour.Peer
 
 	// changedAt is when a denial last came into force.
 	changedAt time.Duration
-	onNews    []func(*trust.OldDenial)
+	onNews    []func(trust.Denial)
 	named     inventory
 	// spent names the latest denials that are no longer open here.
 	spent []wire.DenialName
@@ -103,23 +107,25 @@ type link struct {
 	// digest is that of the denials in the peer's latest summary.
 	digest [8]byte
 	told   telling
-	// toldRemovals says that the peer has been sent the denials that void others.
+	// toldRemovals says that the peer has been sent the removals.
 	toldRemovals bool
 	// passed counts the new denials that it has been sent while the link was not a standing one.
 	passed int
 	doubts doubts
 	// owed are the denials that it gets at the next repair.
-	owed []*trust.OldDenial
+	owed []trust.Denial
 	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
 	noDatagrams, toldNoDatagrams bool
 
 	evening
-	keeping
+	ahead ahead
 }
 
-// New returns a Board on the denials that a node starts with.
-func New(table *neighbour.Table, denials *denial.Set, feed Feed, store Store, config Config) *Board {
+// New returns a Board with the denials that a node has stored. The first Settle tells the store which of those have ended.
+func New(table *neighbour.Table, stored []trust.Denial, feed Feed, store Store, config Config) *Board {
+	denials := blocklist.New(table.Sight())
 	b := &Board{table: table, feed: feed, store: store, config: config, denials: denials, unconfirmed: map[trust.Hash]bool{}}
+	b.unsettled = denials.Restore(stored)
 	b.inbox.forgeries = rate.NewLimiter(forgeriesPerSecond, forgeriesPerSecond)
 	for _, d := range denials.Open() {
 		b.unconfirmed[d.ID()] = true
@@ -130,20 +136,16 @@ func New(table *neighbour.Table, denials *denial.Set, feed Feed, store Store, co
 // Handle takes a message about denials.
 func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
 	switch m := message.(type) {
-	case *wire.Denial:
-		b.Take(p, &m.OldDenial)
-	case *wire.Decree:
-		b.Take(p, &m.OldDenial)
-	case *wire.Released:
-		b.Take(p, m.Denial())
+	case *wire.Denial, *wire.Decree, *wire.OldDenial, *wire.OldDecree:
+		b.Take(p, wire.DenialIn(m))
+	case *wire.AskHead:
+		b.feed.ShowSummary(p)
 	case *wire.Inventory:
 		b.onInventory(p, m)
 	case *wire.NoDatagrams:
 		b.onNoDatagrams(p)
 	case *wire.Even:
 		b.links.Of(p).isEven = true
-	case *wire.AskRemoval:
-		b.onAskRemoval(p, m)
 	}
 }
 
@@ -161,8 +163,6 @@ func (b *Board) Heard(p *neighbour.Peer, theirs wire.SyncSummary) {
 
 // Reconcile answers a peer's summary with the denials that the peer may lack.
 func (b *Board) Reconcile(p *neighbour.Peer, theirs wire.SyncSummary) {
-	b.tellKept(p, theirs.Height)
-	b.askKept(p)
 	if b.links.Of(p).told.done || p.Chosen || p.Standing() {
 		b.compareDenials(p, theirs)
 	} else {
@@ -182,18 +182,46 @@ func (b *Board) Wants(p *neighbour.Peer, id trust.Hash) bool {
 	return b.table.Env.Uptime() >= b.links.Of(p).doubts.largeUntil && b.denials.Get(id) == nil && !slices.Contains(b.spent, nameOf(id))
 }
 
-// Settle follows the start and each new head. The store forgets the denials that the head has ended, and those that it has brought into force are enforced.
-func (b *Board) Settle() { b.keep(nil) }
+// List returns the node's denials, to read.
+func (b *Board) List() *blocklist.List { return b.denials }
+
+// Advance moves the denials to a new head, or to new evidence. Settle follows once that has been passed on.
+func (b *Board) Advance(head *trust.Sight) { b.note(b.denials.Advance(head)) }
+
+func (b *Board) note(change blocklist.Change) {
+	due := &b.unsettled
+	due.Ended, due.Leftovers, due.Replaced = append(due.Ended, change.Ended...), append(due.Leftovers, change.Leftovers...), append(due.Replaced, change.Replaced...)
+}
+
+// Settle follows the start and each Advance. The store forgets the denials that have ended, and those that waited for the head are tried again.
+func (b *Board) Settle() {
+	change := b.unsettled
+	b.unsettled = blocklist.Change{}
+	for _, leftover := range change.Leftovers {
+		b.keep(leftover, nil)
+	}
+	forgotten := slices.Concat(change.Ended, change.Replaced)
+	for _, id := range forgotten {
+		b.spend(id)
+	}
+	b.keep(nil, forgotten)
+	if store, isLazy := b.store.(LazyStore); isLazy && len(change.Replaced) > 0 {
+		store.EraseDenials(change.Replaced)
+	}
+	if len(b.parked) > 0 {
+		b.table.Env.Post(b.retryParked)
+	}
+}
 
 // Forget drops what is known of a link that has ended.
 func (b *Board) Forget(p *neighbour.Peer) { b.links.Forget(p) }
 
 // WatchDenials calls news with each new denial, once it is on the links.
-func (b *Board) WatchDenials(news func(*trust.OldDenial)) { b.onNews = append(b.onNews, news) }
+func (b *Board) WatchDenials(news func(trust.Denial)) { b.onNews = append(b.onNews, news) }
 
 // RestoreDenials puts back denials that this node verified and stored earlier.
-func (b *Board) RestoreDenials(denials []*trust.OldDenial) {
-	b.denials.Restore(denials)
+func (b *Board) RestoreDenials(denials []trust.Denial) {
+	b.note(b.denials.Restore(denials))
 	b.enforce(nil)
-	b.keep(nil)
+	b.Settle()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/wire"
@@ -43,7 +44,7 @@ type evening struct {
 type inventory struct {
 	digest [8]byte
 	names  []wire.DenialName
-	open   map[wire.DenialName]*trust.OldDenial
+	open   map[wire.DenialName]trust.Denial
 	// held has the settled ones that the node keeps, too.
 	held map[wire.DenialName]bool
 }
@@ -52,13 +53,13 @@ func nameOf(id trust.Hash) wire.DenialName { return wire.DenialName(id[:]) }
 
 func (b *Board) inventory() *inventory {
 	if digest := b.denials.Digest(); digest != b.named.digest || b.named.held == nil {
-		b.named = inventory{digest: digest, open: map[wire.DenialName]*trust.OldDenial{}, held: map[wire.DenialName]bool{}}
-		for id := range b.denials.IDs() {
-			b.named.held[nameOf(id)] = true
+		b.named = inventory{digest: digest, open: map[wire.DenialName]trust.Denial{}, held: map[wire.DenialName]bool{}}
+		for _, d := range b.denials.All() {
+			b.named.held[nameOf(d.ID())], b.named.held[nameOf(blocklist.Name(d))] = true, true
 		}
-		for _, id := range b.denials.OpenIDs() {
-			name := nameOf(id)
-			b.named.names, b.named.open[name] = append(b.named.names, name), b.denials.Get(id)
+		for _, d := range b.denials.Open() {
+			name := nameOf(blocklist.Name(d))
+			b.named.names, b.named.open[name] = append(b.named.names, name), d
 		}
 	}
 	return &b.named

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
@@ -25,18 +26,27 @@ const (
 	forgeriesPerSecond = 64
 )
 
-// fitsDatagram is true only of revocations. A datagram is not encrypted, and must not show a secret or a change of authority.
-func fitsDatagram(d *trust.OldDenial) bool {
-	if d.Kind != trust.DenyApproved {
-		return d.Kind == trust.DenySingleSigner
+// fitsDatagram is true only of revocations and suspensions. A datagram is not encrypted, and must not show a secret or a change of authority.
+func fitsDatagram(d trust.Denial) bool {
+	switch d := d.(type) {
+	case *trust.Hold:
+		return true
+	case *trust.Order:
+		return sizeOf(d) <= datagramRoom
+	case *trust.OldDenial:
+		return d.Kind == trust.DenySingleSigner || d.Kind == trust.DenyApproved && sizeOf(d) <= datagramRoom
 	}
-	return len(d.Targets) < datagramRoom/len(trust.PublicKey{}) && len(codec.Encode(d)) <= datagramRoom
+	return false
+}
+
+func sizeOf(d trust.Denial) int {
+	return len(codec.Encode(codec.Func(func(c *codec.Coder) { trust.CodeDenial(c, &d) })))
 }
 
 // An outbox lets a burst share datagrams. A lone denial sets no timer, and waits for none.
 type outbox struct {
 	// A timer for quietAt is set while any are waiting.
-	waiting []*trust.OldDenial
+	waiting []trust.Denial
 	quietAt time.Duration
 }
 
@@ -44,8 +54,8 @@ type outbox struct {
 func (b *Board) sendDatagrams(news []arrival) {
 	timerSet := len(b.outbox.waiting) > 0
 	for _, a := range news {
-		if (!b.table.Server || b.depots != nil && a.from == nil) && fitsDatagram(a.OldDenial) {
-			b.outbox.waiting = append(b.outbox.waiting, a.OldDenial)
+		if (!b.table.Server || b.depots != nil && a.from == nil) && fitsDatagram(a.Denial) {
+			b.outbox.waiting = append(b.outbox.waiting, a.Denial)
 		}
 	}
 	switch wait := b.outbox.quietAt - b.table.Env.Uptime(); {
@@ -74,20 +84,22 @@ func (b *Board) emptyOutbox() {
 }
 
 // Datagrams packs small denials into as few datagrams as will hold them.
-func Datagrams(network trust.Hash, route wire.Route, denials []*trust.OldDenial) (datagrams [][]byte) {
-	for len(denials) > 0 {
-		count := max(1, fitting(denials))
-		datagrams = append(datagrams, codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(network), Route: route, Denials: denials[:count]}))
-		denials = denials[count:]
+func Datagrams(network trust.Hash, route wire.Route, denials []trust.Denial) (datagrams [][]byte) {
+	for _, denials := range byForm(denials) {
+		for len(denials) > 0 {
+			count := max(1, fitting(denials))
+			datagrams = append(datagrams, codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(network), Route: route, Denials: denials[:count]}))
+			denials = denials[count:]
+		}
 	}
 	return datagrams
 }
 
 // fitting returns how many of the first denials fit in one datagram.
-func fitting(denials []*trust.OldDenial) int {
+func fitting(denials []trust.Denial) int {
 	size := 0
 	for i, d := range denials {
-		size += len(codec.Encode(d))
+		size += sizeOf(d)
 		if size > datagramRoom || i == wire.MaxBroadcast {
 			return i
 		}
@@ -129,10 +141,10 @@ func (b *Board) Hear(m *wire.Broadcast) {
 		return
 	}
 	for _, d := range m.Denials {
-		if !fitsDatagram(d) || !b.denials.Lacks(d) {
+		if !fitsDatagram(d) || b.denials.Get(d.ID()) != nil {
 			continue
 		}
-		b.inbox.waiting = append(b.inbox.waiting, arrival{OldDenial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
+		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
 		switch len(b.inbox.waiting) {
 		case 1:
 			b.table.Env.AfterProbes(b.TakeHeard)
@@ -150,12 +162,12 @@ func (b *Board) TakeHeard() {
 	}
 	b.inbox.waiting = nil
 	denials, news := denialsOf(heard), heard[:0]
-	for i, outcome := range b.denials.AddAll(b.table.Verifier, denials) {
+	for i, outcome := range b.denials.Add(b.table.Verifier, denials...) {
 		if outcome.News {
 			b.feed.Arrived(denials[i])
 			news = append(news, heard[i])
 		} else if errors.Is(outcome.Err, trust.ErrBadSignature) {
-			b.inbox.forgeries.ReserveN(b.clock(), max(1, len(denials[i].Approvals)))
+			b.inbox.forgeries.ReserveN(b.clock(), len(blocklist.Signers(denials[i])))
 		}
 	}
 	if len(news) > 0 {

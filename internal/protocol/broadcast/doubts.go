@@ -2,9 +2,12 @@ package broadcast
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 // doubtFor is how long a bad signature spares a node the checks of others like it on that link.
@@ -32,9 +35,14 @@ func (d *doubts) note(id trust.SignerID, err error, large bool, now time.Duratio
 }
 
 // newestSigner returns the one of a denial's signers that was added last, and so is the first in which branches can differ.
-func newestSigner(d *trust.OldDenial) trust.SignerID {
-	if len(d.Approvals) > 0 {
-		return d.Approvals[len(d.Approvals)-1].Signer
+func newestSigner(d trust.Denial) trust.SignerID {
+	return slices.Max(append(blocklist.Signers(d), 0))
+}
+
+func byOneSigner(d trust.Denial) bool {
+	switch wire.Deny(d).(type) {
+	case *wire.Denial, *wire.OldDenial:
+		return true
 	}
-	return d.Signer
+	return false
 }

@@ -20,7 +20,7 @@ func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
 // forward puts a new denial on the links, or notes that they are owed it.
 func (b *Board) forward(a arrival) {
-	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.OldDenial)
+	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.Denial)
 	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
 	spares := len(peers)
 	if a.from != nil && b.table.Server {
@@ -30,7 +30,7 @@ func (b *Board) forward(a arrival) {
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
 	for i := range peers {
 		p := peers[(first+i)%len(peers)]
-		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !b.voids(a.OldDenial) {
+		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !isRemoval(a.Denial) {
 			continue
 		}
 		if p.Spare {
@@ -51,10 +51,10 @@ func (b *Board) forward(a arrival) {
 		switch {
 		case hasDatagram && p.Lazy: // its parent sees to the repair
 		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
-			b.owe(p, a.OldDenial)
+			b.owe(p, a.Denial)
 		default:
-			if frames.whole == nil {
-				frames = b.framesOf(a.OldDenial)
+			if frames == nil {
+				frames = b.framesOf(a.Denial)
 			}
 			b.pass(p, frames)
 		}
@@ -99,7 +99,7 @@ func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
 }
 
 // owe has a denial sent on a link at the next repair. One timer serves all links and all denials.
-func (b *Board) owe(p *neighbour.Peer, d *trust.OldDenial) {
+func (b *Board) owe(p *neighbour.Peer, d trust.Denial) {
 	l := b.links.Of(p)
 	l.owed = append(l.owed, d)
 	if !b.repairDue {
@@ -111,43 +111,50 @@ func (b *Board) owe(p *neighbour.Peer, d *trust.OldDenial) {
 // repair sends what is owed, even if it has been sealed meanwhile: its block may wait for a wave.
 func (b *Board) repair() {
 	b.repairDue = false
-	frames := map[*trust.OldDenial]denialFrames{}
+	frames := map[trust.Denial]denialFrames{}
 	for _, p := range b.table.Peers() {
 		l := b.links.Of(p)
 		for _, d := range l.owed {
-			if frames[d].whole == nil {
+			if frames[d] == nil {
 				frames[d] = b.framesOf(d)
 			}
 			if p.Chosen {
 				b.pass(p, frames[d])
 			} else { // no slow line lies between, and ordinary frames share one write
-				p.Link.Send(frames[d].whole)
+				for _, form := range frames[d] {
+					p.Link.Send(form.whole)
+				}
 			}
 		}
 		l.owed = nil
 	}
 }
 
-// denialFrames are a denial, and the announcement that stands for it if it is large.
-type denialFrames struct{ whole, announcement wire.Frame }
+// denialFrames has the frames of each of a denial's forms.
+type denialFrames []formFrames
 
-func (b *Board) framesOf(d *trust.OldDenial) denialFrames {
-	if d.Kind == trust.DenyApproved {
-		return b.announcementOf(d)
+// formFrames are a denial, and the announcement that stands for it if it is a large revocation.
+type formFrames struct{ whole, announcement wire.Frame }
+
+func (b *Board) framesOf(d trust.Denial) (frames denialFrames) {
+	for _, form := range formsOf(d) {
+		message := wire.Deny(form)
+		next := formFrames{whole: wire.Encode(message)}
+		if !isRemoval(form) && b.mayAnnounce(message) {
+			next.announcement = b.feed.Announce(form, next.whole)
+		}
+		frames = append(frames, next)
 	}
-	return denialFrames{whole: wire.Encode(wire.Deny(d))}
-}
-
-func (b *Board) announcementOf(d *trust.OldDenial) denialFrames {
-	whole := wire.Encode(wire.Deny(d))
-	return denialFrames{whole, b.feed.Announce(d, whole)}
+	return frames
 }
 
 // pass puts a denial on a link, ahead of whatever a slow line is holding up.
 func (b *Board) pass(p *neighbour.Peer, frames denialFrames) {
-	if frames.announcement == nil || b.table.Server && b.table.InAuthority(p) {
-		p.Link.SendFirst(frames.whole)
-	} else {
-		p.Link.SendFirst(frames.announcement)
+	for _, form := range frames {
+		if form.announcement == nil || b.table.Server && b.table.InAuthority(p) {
+			p.Link.SendFirst(form.whole)
+		} else {
+			p.Link.SendFirst(form.announcement)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -22,7 +21,7 @@ type telling struct {
 	// behind says that it had yet to reach our epoch, and may not have known the signers.
 	behind       bool
 	ours, theirs [8]byte
-	// epoch is there because a refill makes room on a node without changing its digest.
+	// epoch is there because a node takes more in a new epoch, without any change of its digest.
 	epoch uint32
 }
 
@@ -31,15 +30,16 @@ func (b *Board) passing(p *neighbour.Peer) bool {
 	return !p.Standing() && (!b.table.Server || !p.Chosen && !b.table.InAuthority(p))
 }
 
-// voids reports whether a denial stops a signer's own: a release, or a removal as stolen.
-func (b *Board) voids(d *trust.OldDenial) bool {
-	return d.Kind == trust.DenyRelease || d.Kind == trust.DenyRemoval && slices.ContainsFunc(b.table.State().Authority().ActiveIDs(), func(id trust.SignerID) bool {
-		return d.Removes(id) != nil && d.Removes(id).Stolen
-	})
+func isRemoval(d trust.Denial) bool {
+	if old, isOld := d.(*trust.OldDenial); isOld {
+		return old.Change != nil
+	}
+	_, is := d.(*trust.Removal)
+	return is
 }
 
 // putOff reports whether a link is only offered the names of many denials. Marks differ anyway between two heads, and while denials keep
-// coming. Each passing link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
+// coming. Each passing link would carry all that are open, and they are many just when the fleet is in trouble. It gets only the removals.
 // A node that is behind holds those that the other's head has settled.
 func (b *Board) putOff(p *neighbour.Peer, theirs wire.SyncSummary) bool {
 	l := b.links.Of(p)
@@ -51,7 +51,7 @@ func (b *Board) putOff(p *neighbour.Peer, theirs wire.SyncSummary) bool {
 	if !l.toldRemovals {
 		l.toldRemovals = true
 		for _, d := range b.denials.Open() {
-			if b.voids(d) {
+			if isRemoval(d) {
 				b.pass(p, b.framesOf(d))
 			}
 		}
@@ -74,7 +74,7 @@ func (b *Board) compareDenials(p *neighbour.Peer, theirs wire.SyncSummary) {
 		return
 	}
 	state, last := b.table.Sight(), l.told
-	now := telling{true, max(theirs.Height, p.Ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials, state.Authority().Epoch}
+	now := telling{true, max(theirs.Height, p.Ahead) < state.Opened().Header.Height, b.denials.Digest(), theirs.Denials, state.Authority().Epoch}
 	lasting := now != last && theirs.Height == state.Height() && b.table.Env.Uptime()-b.changedAt >= denialsSettle
 	switch {
 	case now.ours == now.theirs:

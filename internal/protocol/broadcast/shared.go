@@ -26,7 +26,7 @@ func (b *Board) forgetEnded() {
 }
 
 // noteShared follows each denial that has been taken, or was known.
-func (b *Board) noteShared(from *neighbour.Peer, d *trust.OldDenial, news bool) {
+func (b *Board) noteShared(from *neighbour.Peer, d trust.Denial, news bool) {
 	if from == nil && news {
 		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true
@@ -38,4 +38,8 @@ func (b *Board) noteShared(from *neighbour.Peer, d *trust.OldDenial, news bool) 
 }
 
 // Confirm notes that another node has said that it holds a denial.
-func (b *Board) Confirm(id trust.Hash) { delete(b.unconfirmed, id) }
+func (b *Board) Confirm(id trust.Hash) {
+	if d := b.denials.Get(id); d != nil { // the ID may be that of its twin
+		delete(b.unconfirmed, d.ID())
+	}
+}

@@ -75,12 +75,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.env.Log().Info("synced from a checkpoint, and relied on its seal for the updates between", "from", before.Height, "to", next.Height())
 	}
 	f.guess = next.Roster
-	hadEvidence, haste := f.evidence != nil, wave.HasteOf(f.denials, applied)
-	if f.caughtUp(next); hadEvidence {
-		f.denials.Follow(f.Sight(), nil)
-	} else {
-		f.denials.Follow(f.Sight(), applied)
-	}
+	haste := wave.HasteOf(f.denials, applied)
+	f.caughtUp(next)
+	f.board.Advance(f.Sight())
 	f.dropOvertaken()
 	f.GainOnShown()
 	f.gainOnFurthest()
@@ -111,7 +108,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 
 // learned follows new evidence.
 func (f *Feed) learned(last *trust.Sight) {
-	f.denials.Follow(f.evidence, nil)
+	f.board.Advance(f.evidence)
 	f.config.Evidence.Proved(f.evidence)
 	f.board.Settle()
 	f.offerFrontToAll()

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
@@ -16,22 +17,21 @@ const maxDenialOffers, strangersDenialOffers = 256, 32
 
 // An announced denial is kept for a while, since its block may settle it here before it is asked for.
 type announced struct {
-	denial *trust.OldDenial
 	object *fetch.Object
 	expiry node.Timer
 }
 
 // announce returns what is flooded in place of a denial's frame, or nil if the frame is small.
-func (sv *server) announce(d *trust.OldDenial, whole wire.Frame) wire.Frame {
+func (sv *server) announce(d trust.Denial, whole wire.Frame) wire.Frame {
 	if len(whole) <= bulkBytes {
 		return nil
 	}
-	id := sv.denials.IDOf(d)
+	id := d.ID()
 	a, found := sv.announced[id]
 	if found {
 		a.expiry.Stop()
 	} else {
-		a = announced{denial: d, object: fetch.OfDenial(id, whole)}
+		a = announced{object: fetch.OfDenial(id, whole)}
 	}
 	a.expiry = sv.env.After(fetch.Limit, func() { delete(sv.announced, id) })
 	if sv.announced == nil {
@@ -54,8 +54,10 @@ func (f *Feed) onAnnouncement(p *peer, m *wire.Announcement) {
 
 func (sv *server) serveDenial(p *peer, m *wire.Announcement) {
 	if _, found := sv.announced[m.Denial]; !found {
-		if d := sv.denials.Get(m.Denial); d != nil {
-			sv.announce(d, wire.Encode(wire.Deny(d)))
+		for _, form := range blocklist.Forms(sv.denials.Get(m.Denial)) {
+			if form != nil && form.ID() == m.Denial {
+				sv.announce(form, wire.Encode(wire.Deny(form)))
+			}
 		}
 	}
 	switch a, found := sv.announced[m.Denial]; {
@@ -101,7 +103,7 @@ func (pl *puller) takeDenial(o *offer) {
 		return
 	}
 	message, err := wire.Read(bytes.NewReader(o.Bytes(0, len(o.Chunks))))
-	if decree, is := message.(*wire.Decree); !o.Preferred && (err != nil || !is || decree.ID() != o.Denial) {
+	if d := wire.DenialIn(message); !o.Preferred && (d == nil || d.ID() != o.Denial) {
 		o.Source.offeredFalsely = true
 	}
 	if err == nil {
@@ -110,11 +112,11 @@ func (pl *puller) takeDenial(o *offer) {
 }
 
 // denialArrived ends the offers of a denial, also of one that was no news.
-func (pl *puller) denialArrived(d *trust.OldDenial) {
-	if len(pl.plan.Offers()) == 0 || d.Kind == trust.DenySingleSigner {
+func (pl *puller) denialArrived(d trust.Denial) {
+	if len(pl.plan.Offers()) == 0 {
 		return
 	}
-	id := pl.denials.IDOf(d)
+	id := d.ID()
 	for _, o := range pl.plan.Offers() {
 		if o.Denial == id {
 			pl.dropOffer(o)

@@ -9,29 +9,26 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// MaxRemovals is how many of the newest sealed removals a machine keeps.
-const MaxRemovals = broadcast.MaxRemovals
-
 // Board returns the part that spreads denials.
 func (st *station) Board() *broadcast.Board { return st.board }
 
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
-func (st *station) Deny(d *trust.OldDenial) error { return st.board.Deny(d) }
+func (st *station) Deny(d trust.Denial) error { return st.board.Deny(d) }
 
 // Disable presents a disablement secret. A server that has been shown a later head than its own refuses a secret which that head has replaced.
 func (f *Feed) Disable(secret trust.Secret) error {
-	d := &trust.OldDenial{Kind: trust.DenyDisable, Secret: secret}
-	if err := d.CheckSigners(f.FurthestKnown().Authority()); err != nil {
+	d := &trust.Disablement{Secret: secret}
+	if err := f.FurthestKnown().VerifyDenials(f.verifier, d); err != nil {
 		return err
 	}
 	return f.Deny(d)
 }
 
 // WatchDenials calls news with each new denial, once it is on the links.
-func (st *station) WatchDenials(news func(*trust.OldDenial)) { st.board.WatchDenials(news) }
+func (st *station) WatchDenials(news func(trust.Denial)) { st.board.WatchDenials(news) }
 
 // RestoreDenials puts back denials that this node verified and stored earlier.
-func (st *station) RestoreDenials(denials []*trust.OldDenial) { st.board.RestoreDenials(denials) }
+func (st *station) RestoreDenials(denials []trust.Denial) { st.board.RestoreDenials(denials) }
 
 // Shared reports whether another node is known to hold each denial in force that this node's role has made, or started with.
 func (st *station) Shared() bool { return st.board.Shared() }
@@ -65,13 +62,13 @@ type forBoard struct{ feed *Feed }
 
 func (b forBoard) ShowSummary(p *neighbour.Peer) { b.feed.Compare(p.Link) }
 func (b forBoard) Hurry(link node.Link)          { b.feed.Hurry(link) }
-func (b forBoard) Arrived(d *trust.OldDenial)    { b.feed.denialArrived(d) }
+func (b forBoard) Arrived(d trust.Denial)        { b.feed.denialArrived(d) }
 func (b forBoard) Queued(link node.Link) bool    { return b.feed.Queued(link) }
 
 func (b forBoard) Yields(p *neighbour.Peer) bool {
 	return p.Attached() && b.feed.yields(b.feed.byLink[p.Link])
 }
 
-func (b forBoard) Announce(d *trust.OldDenial, whole wire.Frame) wire.Frame {
+func (b forBoard) Announce(d trust.Denial, whole wire.Frame) wire.Frame {
 	return b.feed.announce(d, whole)
 }

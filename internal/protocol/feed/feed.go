@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notices"
 	"meshlock/internal/protocol/broadcast"
@@ -34,19 +33,14 @@ type Store interface {
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	Append(next *trust.State, applied []trust.Applied) error
 	// Denials returns those that were stored before the start.
-	Denials() []*trust.OldDenial
+	Denials() []trust.Denial
 	// KeepDenials adds one, unless it is nil, and drops others by their IDs.
-	KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error
+	KeepDenials(news trust.Denial, forgotten []trust.Hash) error
 }
 
 // A Jumper is a Store that need not hold the whole log.
 type Jumper interface {
 	Jump(next *trust.State) error
-}
-
-// A discardLog is a Store that knows every sealed discard.
-type discardLog interface {
-	Discarded(trust.Statement, trust.Vote) bool
 }
 
 // Config connects a Feed to its node. Every field is optional. In both head
@@ -55,7 +49,7 @@ type Config struct {
 	// Verified is called before a new head is passed on, and Advanced after.
 	Verified, Advanced func(next *trust.State, applied []trust.Applied)
 	// Denied is called before a new denial is passed on or stored, and with nil after RestoreDenials.
-	Denied func(*trust.OldDenial)
+	Denied func(trust.Denial)
 	// StoreFailed reports an error from the store.
 	StoreFailed func(error)
 	// Fork is evidence that the node stored earlier, and Forked reports new.
@@ -72,8 +66,6 @@ type Config struct {
 	Outrun func()
 	// Disowned reports that such a head has turned out to be on another branch.
 	Disowned func()
-	// Learnt reports that the denials have gained a SealedRemoval between two heads.
-	Learnt func()
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
 	// Evidence is for a machine too. Without it nothing counts but whole heads.
@@ -151,12 +143,8 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
 	}
-	st.denials = denial.NewSet(st.Sight())
-	if log, isLog := store.(discardLog); isLog {
-		st.denials.GoByLog(log.Discarded)
-	}
-	st.denials.Restore(notices.Sift(store.Denials(), st.Sight()))
-	st.board = broadcast.New(st.table, st.denials, forBoard{f}, store, broadcast.Config{Denied: config.Denied, Learnt: config.Learnt, StoreFailed: st.storeFailed})
+	st.board = broadcast.New(st.table, notices.Sift(store.Denials(), st.Sight()), forBoard{f}, store, broadcast.Config{Denied: config.Denied, StoreFailed: st.storeFailed})
+	st.denials = st.board.List()
 	st.board.Settle()
 	return f
 }
@@ -229,10 +217,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onSharedChunk(f.hear(link), m)
 	case *wire.PullManifest:
 		f.servePages(f.hear(link), &pageRequest{0, m})
-	case *wire.Denial, *wire.Decree, *wire.Released, *wire.Inventory, *wire.Even, *wire.AskRemoval, *wire.NoDatagrams:
+	case *wire.Denial, *wire.Decree, *wire.OldDenial, *wire.OldDecree, *wire.AskHead, *wire.Inventory, *wire.Even, *wire.NoDatagrams:
 		f.board.Handle(&f.hear(link).Peer, m)
-	case *wire.Discarded:
-		f.board.TakeDiscard(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)
 	case *wire.Unsure:

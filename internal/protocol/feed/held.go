@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -32,15 +32,12 @@ func (c *census) reportHeld(to *poll, lastSlot uint32) {
 }
 
 // heldIn lists each signer's part in some revocations once. Those that block for good come first, and those that only await a seal last.
-func heldIn(cases []denial.Case) (all []wire.Held) {
-	urgency := map[denial.Fate]int{denial.Unsealed: 2, denial.Overtaken: 1}
-	slices.SortStableFunc(cases, func(a, b denial.Case) int { return cmp.Compare(urgency[b.Fate], urgency[a.Fate]) })
+func heldIn(cases []blocklist.Case) (all []wire.Held) {
+	urgency := map[blocklist.Fate]int{blocklist.Stale: 2, blocklist.Lapsed: 1}
+	slices.SortStableFunc(cases, func(a, b blocklist.Case) int { return cmp.Compare(urgency[b.Fate], urgency[a.Fate]) })
 	listed := map[wire.Held]bool{}
 	for _, c := range cases {
-		held := wire.Held{Slot: c.Machine.Slot, Since: c.Machine.Since(), Fate: uint8(c.Fate)}
-		if c.Machine.HasIdentity() {
-			held.Identity = [8]byte(c.Machine.Identity[:])
-		}
+		held := wire.Held{Slot: c.Machine.Slot, Since: c.Machine.Seen, Identity: c.Machine.Identity, Fate: uint8(c.Fate)}
 		for _, held.Signer = range c.Signers {
 			if !listed[held] {
 				listed[held], all = true, append(all, held)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -23,7 +24,7 @@ type station struct {
 	store    Store
 	config   Config
 
-	denials *denial.Set
+	denials *blocklist.List
 	board   *broadcast.Board
 	forks   *monitor.Witness
 	// evidence is the Sight, or nil if that is only the State. No roster is asked for before fillAt.
@@ -108,8 +109,11 @@ func (st *station) SyncSummaryOf(state *trust.Sight, denials [8]byte) wire.SyncS
 	return wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.forks.Fork() != nil}
 }
 
-// Denials returns those that the node knows, at its head. The caller only reads them.
-func (st *station) Denials() *denial.Set { return st.denials }
+// Blocklist returns those that the node knows, at its head. The caller only reads them.
+func (st *station) Blocklist() *blocklist.List { return st.denials }
+
+// Denials is empty. It goes with package denial.
+func (st *station) Denials() *denial.Set { return denial.NewSet(st.Sight()) }
 
 func (st *station) isServer() bool { return st.table.Server }
 

@@ -7,18 +7,23 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notices"
 )
 
 type storedDenials struct {
-	loaded []*trust.OldDenial
+	loaded []trust.Denial
 	rows   map[trust.Hash]bool
 	// arrivals is the highest number in the order of arrival, which is the order in which a leader seals denials.
 	arrivals uint64
 	// converted are those that are on disk only as notices.
-	converted []*trust.OldDenial
+	converted []trust.Denial
 	notices   bool
+}
+
+func denialAt(d *trust.Denial) codec.Value {
+	return codec.Func(func(c *codec.Coder) { trust.CodeDenial(c, d) })
 }
 
 func (l *Ledger) loadDenials() error {
@@ -30,8 +35,8 @@ func (l *Ledger) loadDenials() error {
 	_, datedErr := l.get(datedRow.key(), &dated)
 	_, countErr := l.get(deniedRow.key(), number(&count))
 	err := l.scan(denialRows.key(), func(key, row []byte) error {
-		denial := new(trust.OldDenial)
-		if err := decode(key, bytes.Clone(row), denial); err != nil {
+		var denial trust.Denial
+		if err := decode(key, bytes.Clone(row), denialAt(&denial)); err != nil {
 			return err
 		}
 		d.loaded, d.rows[denial.ID()] = append(d.loaded, denial), true
@@ -51,7 +56,7 @@ func (l *Ledger) loadDenials() error {
 
 // sortDenials puts the loaded ones in the order of their arrival. Those that 0.8.0 stored have no number, and come first.
 func (l *Ledger) sortDenials() (err error) {
-	d, order := &l.denials, map[*trust.OldDenial]uint64{}
+	d, order := &l.denials, map[trust.Denial]uint64{}
 	for _, denial := range d.loaded {
 		id, arrival := denial.ID(), uint64(0)
 		if _, err = l.get(arrivalRows.key(id[:]...), number(&arrival)); err != nil {
@@ -59,28 +64,28 @@ func (l *Ledger) sortDenials() (err error) {
 		}
 		order[denial], d.arrivals = arrival, max(d.arrivals, arrival)
 	}
-	slices.SortStableFunc(d.loaded, func(a, b *trust.OldDenial) int { return cmp.Compare(order[a], order[b]) })
+	slices.SortStableFunc(d.loaded, func(a, b trust.Denial) int { return cmp.Compare(order[a], order[b]) })
 	return nil
 }
 
 // Denials returns those that were stored when the ledger was opened, in the order of their arrival.
-func (l *Ledger) Denials() []*trust.OldDenial { return l.denials.loaded }
+func (l *Ledger) Denials() []trust.Denial { return l.denials.loaded }
 
 // KeepDenials adds a denial, unless it is nil, and deletes others, in one write of their own rows.
-func (l *Ledger) KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error {
+func (l *Ledger) KeepDenials(news trust.Denial, forgotten []trust.Hash) error {
 	d := &l.denials
 	if news == nil && len(forgotten) == 0 && !d.notices {
 		return nil
 	}
 	var w writer
-	add := func(denial *trust.OldDenial) {
+	add := func(denial trust.Denial) {
 		id := denial.ID()
 		if !d.rows[id] {
 			d.arrivals++
 			w.put(arrivalRows.key(id[:]...), number(&d.arrivals))
 		}
 		d.rows[id] = true
-		w.put(denialRows.key(id[:]...), denial)
+		w.put(denialRows.key(id[:]...), denialAt(&denial))
 	}
 	if d.notices {
 		w.put(noticesRow.key(), new(notices.List))

@@ -34,7 +34,7 @@ const maxShouted = 320
 
 // A shout is the denials of one burst, which share a timer and datagrams.
 type shout struct {
-	denials []*trust.OldDenial
+	denials []trust.Denial
 	since   time.Duration
 }
 
@@ -44,11 +44,11 @@ func (r *Relay) startBroadcasts() {
 	r.feed.WatchDenials(r.broadcasts.onNews)
 }
 
-func (s *broadcasts) datagrams(route wire.Route, denials ...*trust.OldDenial) [][]byte {
+func (s *broadcasts) datagrams(route wire.Route, denials ...trust.Denial) [][]byte {
 	return broadcast.Datagrams(s.feed.State().Network, route, denials)
 }
 
-func (s *broadcasts) onNews(d *trust.OldDenial) {
+func (s *broadcasts) onNews(d trust.Denial) {
 	if s.hearing != nil { // parents that are alive would have brought it
 		s.doubt()
 	}
@@ -59,7 +59,7 @@ func (s *broadcasts) onNews(d *trust.OldDenial) {
 	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
 		return
 	}
-	if d.Kind == trust.DenyDisable || len(codec.Encode(&wire.Broadcast{Denials: []*trust.OldDenial{d}})) > maxShouted || !s.sent.AllowN(s.clock(), 1) {
+	if _, isSecret := d.(*trust.Disablement); isSecret || len(codec.Encode(&wire.Broadcast{Denials: []trust.Denial{d}})) > maxShouted || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
 	if s.latest == nil || s.env.Uptime() > s.latest.since+broadcastAfter/2 { // a later one must have time to go down the tree first
@@ -87,7 +87,7 @@ func (s *broadcasts) send(planned *shout) {
 	if s.latest == planned {
 		s.latest = nil
 	}
-	var denials []*trust.OldDenial
+	var denials []trust.Denial
 	for _, d := range planned.denials {
 		if id := d.ID(); s.pending[id] {
 			denials = append(denials, d)

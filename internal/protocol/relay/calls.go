@@ -17,11 +17,11 @@ func (r *Relay) call() {
 	if r.config.Direct || !r.head && (r.chart.height == 0 || r.chart.rank >= firstRanks) && len(r.feed.Dependants()) == 0 || !r.reached(r.callsDue) {
 		return
 	}
-	if r.feed.Denials().BlocksSlot(r.config.Slot) {
+	if r.feed.Blocklist().BlocksSlot(r.config.Slot) {
 		return
 	}
 	mates := r.chart.members()
-	if r.feed.Denials().Len() > 0 {
+	if r.feed.Blocklist().Len() > 0 {
 		mates = slices.DeleteFunc(slices.Clone(mates), r.chart.denied)
 	}
 	rank, _ := slices.BinarySearch(mates, r.config.Slot)

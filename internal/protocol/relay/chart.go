@@ -76,7 +76,7 @@ func (c *chart) life() time.Duration {
 // so a depot that waited for that block to replace its roots would have to get it without them.
 // Those that are denied keep to their own places meanwhile.
 func (c *chart) denied(slot uint32) bool {
-	return c.feed.Denials().BlocksSlot(slot) && !c.feed.Denials().BlocksSlot(c.slot)
+	return c.feed.Blocklist().BlocksSlot(slot) && !c.feed.Blocklist().BlocksSlot(c.slot)
 }
 
 // noteDenial has the place found again if a denial has taken a parent, and reports that.

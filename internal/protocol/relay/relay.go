@@ -113,7 +113,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.startPings()
 	r.startBroadcasts()
 	f.Watch(r.advanced)
-	f.WatchDenials(func(*trust.OldDenial) {
+	f.WatchDenials(func(trust.Denial) {
 		if !r.stopped && r.chart.noteDenial() {
 			r.repairIn(0)
 		}

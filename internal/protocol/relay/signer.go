@@ -43,7 +43,7 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 			l.repairIn(0)
 		}
 	})
-	f.WatchDenials(func(*trust.OldDenial) { restart() })
+	f.WatchDenials(func(trust.Denial) { restart() })
 	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
 		if slot, found := l.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 			l.Try(f.Furthest().Roster.Entry(slot).Address)
@@ -72,7 +72,7 @@ func (s signer) choose() {
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.
 // That ends some time after its last news, since a fleet may have none that can be dialled.
 func (s signer) unheard() bool {
-	return (s.feed.Denials().InForce() > 0 || s.feed.Denials().LockOff() || s.feed.Overdue()) && len(s.far(true)) == 0 && s.now-s.searchBegan < urgentFor
+	return (s.feed.Blocklist().InForce() > 0 || s.feed.Blocklist().LockOff() || s.feed.Overdue()) && len(s.far(true)) == 0 && s.now-s.searchBegan < urgentFor
 }
 
 func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.Furthest().Roster.Entry(slot).Depot }

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
@@ -159,14 +159,20 @@ func (w *Pacer) mayLead(p *neighbour.Peer) bool {
 }
 
 // HasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
-func HasteOf(denials *denial.Set, applied []trust.Applied) (haste time.Duration) {
-	unheralded := func(t trust.Target) bool { return !denials.Blocks(t) }
-	for _, block := range applied {
-		for _, e := range block.Entries {
-			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRelease || e.Update.Revokes() && slices.ContainsFunc(e.Update.Targets, unheralded) {
-				return Every
-			} else if e.Update.Revokes() {
+func HasteOf(denials *blocklist.List, applied []trust.Applied) (haste time.Duration) {
+	for i := range applied {
+		if slices.ContainsFunc(applied[i].Entries, func(e trust.Entry) bool { return e.Update.OpensEpoch() || e.Update.Kind == trust.KindRelease }) {
+			return Every
+		}
+		for _, effect := range applied[i].Effects {
+			switch effect.Kind {
+			case trust.KindRevoke, trust.KindDenial, trust.KindSuspend:
+				if !denials.Blocks(effect.Old.Target()) {
+					return Every
+				}
 				haste = heraldedHaste
+			case trust.KindResume, trust.KindReinstate:
+				return Every
 			}
 		}
 	}

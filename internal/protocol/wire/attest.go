@@ -78,7 +78,7 @@ type Attestation struct {
 	Key trust.PublicKey
 	// Head names the signer's head with its branch, since a lost branch may have a head of the same height.
 	Head      lineage.Point
-	Denials   []trust.OldDenial
+	Denials   []trust.Denial
 	Signature trust.Signature
 }
 
@@ -95,7 +95,7 @@ func (m *Attestation) codeSigned(c *codec.Coder) {
 	m.Question.Code(c)
 	m.Key.Code(c)
 	m.Head.Code(c)
-	codec.List(c, &m.Denials, 1<<16)
+	codec.ListOf(c, &m.Denials, 1<<16, trust.CodeDenial)
 }
 
 // Statement is what the signer signs. It covers the denials, so that no node on the way can leave one out.

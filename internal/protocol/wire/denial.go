@@ -6,82 +6,95 @@ import (
 )
 
 func init() {
-	define[Denial](160)
-	define[Decree](2 << 20)
+	define[Denial](512)
+	define[Decree](4 << 20)
+	define[OldDenial](160)
+	define[OldDecree](2 << 20)
+	define[AskHead](0)
 	define[NoDatagrams](0)
-	define[Released](8 << 10)
-	define[Discarded](256)
 }
 
 // Deny returns the message in which a denial travels.
-func Deny(d *trust.OldDenial) Message {
-	switch d.Kind {
-	case trust.DenySingleSigner:
-		return &Denial{*d}
-	case trust.DenyRelease:
-		return &Released{*d.Release(), d.Approvals}
-	default:
-		return &Decree{*d}
+func Deny(d trust.Denial) Message {
+	switch d := d.(type) {
+	case *trust.Hold:
+		return &Denial{d}
+	case *trust.Order, *trust.Removal:
+		return &Decree{d}
+	case *trust.OldDenial:
+		if d.Kind == trust.DenySingleSigner {
+			return &OldDenial{d}
+		}
 	}
+	return &OldDecree{d}
 }
 
-// Released passes on an approved release.
-// That agent would close a link that brought a release in a Decree.
-type Released struct {
-	trust.Release
-	Approvals []trust.Vote
+// DenialIn returns the denial that a message passes on, or nil.
+func DenialIn(message Message) trust.Denial {
+	switch m := message.(type) {
+	case *Denial:
+		return m.Denial
+	case *Decree:
+		return m.Denial
+	case *OldDenial:
+		return m.Denial
+	case *OldDecree:
+		return m.Denial
+	}
+	return nil
 }
+
+// A Denial passes on a hold.
+type Denial struct{ trust.Denial }
 
 // Kind implements Message.
-func (*Released) Kind() Kind { return 230 }
+func (*Denial) Kind() Kind { return 233 }
 
 // Code implements codec.Value.
-func (m *Released) Code(c *codec.Coder) {
-	m.Release.Code(c)
-	trust.CodeVotes(c, &m.Approvals)
-}
+func (m *Denial) Code(c *codec.Coder) { trust.CodeDenial(c, &m.Denial) }
 
-// Denial returns the release as nodes hold it.
-func (m *Released) Denial() *trust.OldDenial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
-
-// Discarded shows that an approval in a denial was taken back.
-type Discarded struct{ Discard trust.Update }
+// A Decree passes on an order or a removal.
+type Decree struct{ trust.Denial }
 
 // Kind implements Message.
-func (*Discarded) Kind() Kind { return 231 }
+func (*Decree) Kind() Kind { return 234 }
 
 // Code implements codec.Value.
-func (m *Discarded) Code(c *codec.Coder) {
-	u := &m.Discard
-	if u.Record == nil {
-		*u = trust.NewRecord(new(trust.Discard))
-	}
-	codec.Uint(c, &u.Signer)
-	u.After.Code(c)
-	u.Record.Code(c)
-	u.Signature.Code(c)
-}
+func (m *Decree) Code(c *codec.Coder) { trust.CodeDenial(c, &m.Denial) }
 
-// A Denial passes on a single-signer one. Kind 30 is that of 0.6.0, whose single-signer denials sign no epoch, and is skipped.
-type Denial struct{ trust.OldDenial }
+// An OldDenial passes on one signer's denial in the form of 0.9.1. Kind 30 was that of 0.6.0, and is not to be used again.
+type OldDenial struct{ trust.Denial }
 
 // Kind implements Message.
-func (*Denial) Kind() Kind { return 31 }
+func (*OldDenial) Kind() Kind { return 31 }
 
-// A Decree passes on an approved denial or a secret.
-type Decree struct{ trust.OldDenial }
+// Code implements codec.Value.
+func (m *OldDenial) Code(c *codec.Coder) { trust.CodeDenial(c, &m.Denial) }
+
+// An OldDecree passes on a secret, or an approved denial in the form of 0.9.1.
+// Kinds 209, 230 and 231 belonged to that form too, and are skipped.
+type OldDecree struct{ trust.Denial }
 
 // Kind implements Message.
-func (*Decree) Kind() Kind { return 7 }
+func (*OldDecree) Kind() Kind { return 7 }
 
 // Code implements codec.Value. On the wire it is a list of one.
-func (m *Decree) Code(c *codec.Coder) {
+func (m *OldDecree) Code(c *codec.Coder) {
 	count := uint8(1)
 	if codec.Uint(c, &count); count != 1 {
 		c.Reject("a decree of %d denials", count)
 	}
-	m.OldDenial.Code(c)
+	trust.CodeDenial(c, &m.Denial)
 }
+
+// AskHead says that a denial from the other end is newer than the sender's head. The answer is a Have, without waiting for a wave.
+type AskHead struct{}
+
+// Kind implements Message.
+func (*AskHead) Kind() Kind { return 235 }
+
+// Code implements codec.Value.
+func (*AskHead) Code(*codec.Coder) {}
 
 // NoDatagrams says that forged datagrams have made the sender stop reading them. It is to get each denial on this link at once.
 type NoDatagrams struct{}

@@ -32,7 +32,7 @@ type Held struct {
 	Since    uint64
 	Identity [8]byte
 	Signer   trust.SignerID
-	// Fate is a denial.Fate. It is zero in the only answer of a machine that has nothing to name.
+	// Fate is a blocklist.Fate. It is zero in the only answer of a machine that has nothing to name.
 	Fate uint8
 	// Of counts all that the machine holds, including those beyond MaxHeld.
 	Of uint16

@@ -64,7 +64,7 @@ type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte
 	Route   Route
-	Denials []*trust.OldDenial
+	Denials []trust.Denial
 }
 
 // IsShout reports whether m is a late copy.
@@ -80,21 +80,15 @@ func (m *Broadcast) Code(c *codec.Coder) {
 	if m.Route > FromParent {
 		c.Reject("unknown route %d", m.Route)
 	}
-	code := func(c *codec.Coder, d **trust.OldDenial) {
-		if c.Decoding() {
-			*d = new(trust.OldDenial)
-		}
-		(*d).Code(c)
-	}
 	if !m.IsShout() {
-		codec.ListOf(c, &m.Denials, MaxBroadcast, code)
+		codec.ListOf(c, &m.Denials, MaxBroadcast, trust.CodeDenial)
 		return
 	}
 	if c.Decoding() {
-		m.Denials = make([]*trust.OldDenial, 1)
+		m.Denials = make([]trust.Denial, 1)
 	}
 	for i := 0; i < len(m.Denials); i++ {
-		code(c, &m.Denials[i])
+		trust.CodeDenial(c, &m.Denials[i])
 		if c.Decoding() && !c.AtEnd() && len(m.Denials) < MaxBroadcast {
 			m.Denials = append(m.Denials, nil)
 		}

@@ -81,7 +81,6 @@ type Agent struct {
 	earlier    earlier
 	// shown is the newest sealed authority that came from a node which does not serve this machine.
 	shown     *trust.Authority
-	removals  removals
 	names     names
 	nameIndex nameIndex
 	// damage is what the start found wrong with the files.
@@ -166,16 +165,14 @@ func (a *Agent) open() error {
 		Verified:   a.verified,
 		Advanced:   a.advanced,
 		Denied:     a.enforceDenial,
-		Learnt:     func() { a.removals.review(a.feed.State(), a.denials) },
 		Revouches:  revouchKeeper{a},
 		Evidence:   evidenceKeeper{a},
 	})
-	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need relay.Need, waits func() bool) { a.relay.Seek(need, waits) }}
+	a.denials, a.await = a.feed.Blocklist(), await{env: a.env, client: a.client, feed: a.feed, seek: func(need relay.Need, waits func() bool) { a.relay.Seek(need, waits) }}
 	a.anchored(a.feed.Anchor())
 	a.setFloor()
-	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
-	a.feed.WatchDenials(func(*trust.OldDenial) { a.wake.noteRunning() })
+	a.feed.WatchDenials(func(trust.Denial) { a.wake.noteRunning() })
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)
@@ -242,9 +239,6 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.older = next.Roster
 	a.vouches.learn(next, applied)
 	a.keepRevouches(next, store.RevouchedIn(applied))
-	if next.Authority().Epoch != a.head.Whole().Authority().Epoch {
-		a.removals.review(next, a.denials)
-	}
 	a.enforceHead(applied)
 }
 

@@ -73,7 +73,7 @@ type Observer struct {
 	// Denied tells of the machines that one unsealed revocation shuts out, once no
 	// packet of theirs can pass. Stored says that a restart would also keep them
 	// out. It may tell the same again.
-	Denied func(machines []trust.Target, stored bool)
+	Denied func(machines []trust.Ref, stored bool)
 	// Lock tells of the lock going off, or on again.
 	Lock func(on bool)
 	// Credential tells of a credential that the machine starts to show.

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"slices"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
 )
@@ -12,7 +10,7 @@ type keptDenials struct {
 	agent   *Agent
 	journal *store.Journal
 	// found is what the disk had at the start, until the view has it.
-	found []*trust.OldDenial
+	found []trust.Denial
 	// awaited says that the head may be too old to accept those. No traffic passes meanwhile.
 	awaited bool
 	// resumed says that the view and the journal have been made to agree.
@@ -31,7 +29,7 @@ func (a *Agent) loadDenials(journal *store.Journal) {
 }
 
 // Denials implements feed.Store.
-func (k *keptDenials) Denials() []*trust.OldDenial {
+func (k *keptDenials) Denials() []trust.Denial {
 	if k.awaited {
 		return nil
 	}
@@ -40,7 +38,6 @@ func (k *keptDenials) Denials() []*trust.OldDenial {
 
 // resume follows the view's having all that the disk had.
 func (k *keptDenials) resume() {
-	k.journal.End(k.agent.denials.Forgotten(), k.agent.head.Height())
 	k.add(k.agent.denials.All()...)
 	k.found, k.resumed = nil, true
 	k.note()
@@ -48,7 +45,7 @@ func (k *keptDenials) resume() {
 }
 
 // KeepDenials implements feed.Store. What the view forgets stays on the disk until that has a head as high.
-func (k *keptDenials) KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error {
+func (k *keptDenials) KeepDenials(news trust.Denial, forgotten []trust.Hash) error {
 	if k.journal.End(forgotten, k.agent.head.Height()); news != nil {
 		k.add(news)
 	}
@@ -57,18 +54,14 @@ func (k *keptDenials) KeepDenials(news *trust.OldDenial, forgotten []trust.Hash)
 }
 
 // KeepBurst implements broadcast.BurstStore.
-func (k *keptDenials) KeepBurst(news []*trust.OldDenial) { k.add(news...) }
+func (k *keptDenials) KeepBurst(news []trust.Denial) { k.add(news...) }
 
-// EraseDenials implements broadcast.LazyStore. Until the view has all that the disk had, the last run may have enforced them.
-func (k *keptDenials) EraseDenials(ids []trust.Hash) {
-	if k.resumed {
-		k.journal.Erase(slices.DeleteFunc(ids, func(id trust.Hash) bool { return k.agent.denials.Get(id) != nil }))
-	}
-}
+// EraseDenials implements broadcast.LazyStore.
+func (k *keptDenials) EraseDenials(ids []trust.Hash) { k.journal.Erase(ids) }
 
 // add stores a burst with one sync. The agent calls note after each write.
-func (k *keptDenials) add(denials ...*trust.OldDenial) {
-	k.journal.DenyAll(denials, func(d *trust.OldDenial) { k.agent.tellDenied(true, d) })
+func (k *keptDenials) add(denials ...trust.Denial) {
+	k.journal.DenyAll(denials, func(d trust.Denial) { k.agent.tellDenied(true, d) })
 }
 
 // note takes the set for what is durable, if it is.

@@ -67,7 +67,7 @@ func (w *lossWait) active() bool {
 func (w *lossWait) reason() error {
 	a, answered := w.agent, 0
 	if w.tally != nil {
-		answered, _ = w.tally.Count(a.head, a.denials.Suspends)
+		answered, _ = w.tally.Count(a.head, a.denials.Stolen)
 	}
 	return fmt.Errorf("%w, because %w; it waits for more signers to confirm its head, and %d have", ErrLostState, cmp.Or(w.cause, errEarlierLoss), answered)
 }
@@ -115,10 +115,10 @@ func (w *lossWait) review() {
 	a := w.agent
 	if w.tally != nil {
 		for _, d := range w.tally.TakeDenials(a.head) {
-			_ = a.feed.Deny(&d) // the head may have settled it, or the signer may lie
+			_ = a.feed.Deny(d) // the head may have settled it, or the signer may lie
 		}
 		// Below its pin the machine does not know who the signers are, or how many may lie.
-		if _, enough := w.tally.Count(a.head, a.denials.Suspends); enough && a.head.Reaches(a.keys.pin) {
+		if _, enough := w.tally.Count(a.head, a.denials.Stolen); enough && a.head.Reaches(a.keys.pin) {
 			a.env.Log().Info("signers have confirmed what this machine must enforce")
 			w.end()
 		} else if !w.active() {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
@@ -94,7 +94,7 @@ type Status struct {
 	LockOff  bool
 	// Denials counts those in force that are durable.
 	Denials int
-	Trouble denial.Trouble
+	Trouble blocklist.Trouble
 	// Behind says that the head is below one that the machine has had, or that its token pins.
 	Behind bool
 	// Stale says that nothing has lately shown the head to be the newest.
@@ -186,7 +186,7 @@ func (a *Agent) report() (wire.Report, bool) {
 	return wire.Report{Slot: a.self.credential.Slot, SyncSummary: a.feed.SyncSummaryOf(stored, a.kept.digest), Conditions: conditions}, true
 }
 
-func (a *Agent) trouble() denial.Trouble { return a.excluded.Allay(a.head, a.denials.Trouble()) }
+func (a *Agent) trouble() blocklist.Trouble { return a.excluded.Allay(a.head, a.denials.Trouble()) }
 
 func (a *Agent) standing() Standing {
 	switch err := a.ready(); {

@@ -78,7 +78,6 @@ func (a *Agent) load() error {
 	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
 	a.vouches.file = store.AddValue(a.writer, vouchesFile, &a.vouches)
 	a.earlier.file = store.AddValue(a.writer, earlierFile, &a.earlier)
-	a.removals.file = store.AddValue(a.writer, removalsFile, &a.removals)
 	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)

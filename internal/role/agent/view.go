@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -16,7 +16,7 @@ type view struct {
 	older roster.Roster
 	// floor is the height below which no entry counts, so that an old proof brings nobody back.
 	floor   uint64
-	denials *denial.Set
+	denials *blocklist.List
 	// excluded is whom an earlier run shut out by a head that it could not store.
 	excluded exclusion.List
 	// left is the head from which the machine has jumped, until that jump is checked.

@@ -49,29 +49,14 @@ func (v *vouches) keep(head *trust.State, all []wire.SealedVouch) {
 	v.file.Save()
 }
 
-// vouchesFor lists the re-vouches of an admission that this machine knows.
-func (a *Agent) vouchesFor(machine trust.Target) (found []wire.SealedVouch) {
-	at, held := slices.BinarySearchFunc(a.vouches.held, machine.Slot, func(v wire.SealedVouch, slot uint32) int { return cmp.Compare(v.Machine.Slot, slot) })
-	if held {
-		found = append(found, a.vouches.held[at])
-	}
-	// Even a machine that has jumped over a removal, or has joined since, fetches the removal.
-	for _, d := range a.removals.held {
-		if d.Change == nil || d.Change.Authority.Epoch > a.head.EpochAfter() {
-			continue
-		}
-		if i := slices.IndexFunc(d.Change.Revouches, func(r trust.Revouch) bool { return r.Machine == machine }); i >= 0 {
-			found = append(found, wire.SealedVouch{Revouch: d.Change.Revouches[i], Height: a.head.OpeningOf(d.Change.Authority.Epoch).Header.Height})
-		}
-	}
-	return found
-}
 
 // renewals lists what a re-vouch may have made of a credential. Only the roster can bear one out.
-func (a *Agent) renewals(old trust.Credential) (renewed []trust.Credential) {
-	for _, v := range a.vouchesFor(old.Target()) {
-		old.Vouched, old.Voucher, old.Vouch = v.Height, v.Voucher, v.Vouch
-		renewed = append(renewed, old)
+func (a *Agent) renewals(old trust.Credential) []trust.Credential {
+	at, held := slices.BinarySearchFunc(a.vouches.held, old.Slot, func(v wire.SealedVouch, slot uint32) int { return cmp.Compare(v.Machine.Slot, slot) })
+	if !held {
+		return nil
 	}
-	return renewed
+	v := a.vouches.held[at]
+	old.Vouched, old.Voucher, old.Vouch = v.Height, v.Voucher, v.Vouch
+	return []trust.Credential{old}
 }

@@ -203,7 +203,8 @@ func (r *Replica) stored() {
 	r.giveReceipts()
 }
 
-func (r *Replica) denied(d *trust.OldDenial) {
+func (r *Replica) denied(news trust.Denial) {
+	d, _ := news.(*trust.OldDenial)
 	if r.reign == nil {
 		return
 	}

@@ -119,7 +119,7 @@ func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
 
 // guide names a newcomer's parents, which it would ask for next. Only a member may learn them.
 func (r *Replica) guide(to *conn, k *trust.Credential) {
-	if !to.closed && to.key == k.Identity && r.head().Gate(r.verifier, k) == nil && r.feed.Denials().Refuses(k) == nil {
+	if !to.closed && to.key == k.Identity && r.head().Gate(r.verifier, k) == nil && r.feed.Blocklist().Refuses(k) == nil {
 		r.feed.Handle(to.link, &wire.AskSources{Slot: k.Slot, Depot: trust.DepotOf(k.Depot)})
 	}
 }

@@ -31,14 +31,15 @@ func (s *Signer) Inherit(last *Signer) {
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
-	s.feed.RestoreDenials(last.Denials().All())
+	s.feed.RestoreDenials(last.feed.Blocklist().All())
 	for _, l := range last.sortedLapses() {
 		s.watchDenied(l.machine)
 	}
 }
 
 // denied follows a new denial. Nothing here comes before its way onto the links.
-func (s *Signer) denied(d *trust.OldDenial) {
+func (s *Signer) denied(news trust.Denial) {
+	d, _ := news.(*trust.OldDenial)
 	switch id, _ := s.view.ID(); {
 	case d == nil: // denials have been put back
 	case d.Kind == trust.DenyRelease:

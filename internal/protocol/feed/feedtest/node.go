@@ -22,7 +22,7 @@ type Store struct {
 	Pin     uint64
 	Jumps   int
 	blocks  []trust.SealedBlock
-	denials []*trust.OldDenial
+	denials []trust.Denial
 }
 
 // State implements feed.Store.
@@ -67,15 +67,15 @@ func (s *Store) Jump(next *trust.State) error {
 }
 
 // Denials implements feed.Store.
-func (s *Store) Denials() []*trust.OldDenial { return s.denials }
+func (s *Store) Denials() []trust.Denial { return s.denials }
 
 // KeepDenials implements feed.Store.
-func (s *Store) KeepDenials(news *trust.OldDenial, forgotten []trust.Hash) error {
+func (s *Store) KeepDenials(news trust.Denial, forgotten []trust.Hash) error {
 	if s.Err != nil {
 		return s.Err
 	}
 	for _, id := range forgotten {
-		s.denials = slices.DeleteFunc(s.denials, func(d *trust.OldDenial) bool { return d.ID() == id })
+		s.denials = slices.DeleteFunc(s.denials, func(d trust.Denial) bool { return d.ID() == id })
 	}
 	if news != nil {
 		s.denials = append(s.denials, news)

@@ -116,5 +116,5 @@ func (v View) shutsOut(p *formerPeer) bool {
 			p.judged = Pass{}
 		}
 	}
-	return v.Denials.Blocks(k.Target()) || p.current && v.Denials.Refuses(k) != nil
+	return v.Suspends(k) || v.Denials.Blocks(k.Target()) || p.current && v.Denials.Refuses(k) != nil
 }

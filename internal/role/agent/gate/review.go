@@ -3,6 +3,7 @@ package gate
 import (
 	"slices"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 )
 
@@ -14,13 +15,9 @@ type Scope struct {
 }
 
 // OfDenial returns the scope of a new denial at some head. A nil denial stands for any number.
-func OfDenial(d *trust.OldDenial, head *trust.Sight) Scope {
-	if d == nil || len(d.Targets) == 0 {
-		return Scope{}
-	}
-	scope := Scope{from: head}
-	for _, target := range d.Targets {
-		scope.slots = append(scope.slots, target.Slot)
+func OfDenial(d trust.Denial, head *trust.Sight) (scope Scope) {
+	for _, machine := range blocklist.Machines(d) {
+		scope.from, scope.slots = head, append(scope.slots, machine.Slot)
 	}
 	return scope
 }
@@ -29,7 +26,7 @@ func OfDenial(d *trust.OldDenial, head *trust.Sight) Scope {
 // A change of authority or a signer's removal affects machines that it does not name, and so may any update that names none.
 func OfBlocks(applied []trust.Applied, from *trust.Sight, v View) Scope {
 	if len(applied) == 0 || applied[0].Header.Height != from.Height()+1 || !from.Known.Whole() || !v.Head.Known.Whole() ||
-		from.Authority().Epoch != v.Head.Authority().Epoch || len(v.Denials.Removals()) > 0 {
+		from.Authority().Epoch != v.Head.Authority().Epoch || v.Denials.HasRemovals() {
 		return Scope{}
 	}
 	scope := Scope{from: from}
@@ -40,7 +37,7 @@ func OfBlocks(applied []trust.Applied, from *trust.Sight, v View) Scope {
 				scope.slots = append(scope.slots, effect.Old.Slot)
 			case effect.New != nil:
 				scope.slots = append(scope.slots, effect.New.Slot)
-			default:
+			case effect.Kind != trust.KindReturn:
 				return Scope{}
 			}
 		}

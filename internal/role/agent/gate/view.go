@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/exclusion"
 	"meshlock/internal/core/trust"
 )
@@ -24,7 +24,7 @@ type View struct {
 	Head *trust.Sight
 	// Floor is the height below which no entry counts, so that an old proof brings nobody back.
 	Floor   uint64
-	Denials *denial.Set
+	Denials *blocklist.List
 	// Excluded is whom an earlier run shut out by a head that it could not store.
 	Excluded exclusion.List
 	// Left is a head from which the machine has jumped without a proof of descent, or nil. Whom that had ended or suspended stays out.
@@ -57,6 +57,11 @@ func (v View) passOn(ground ground, k *trust.Credential) Pass {
 // Proves reports whether a slot has an entry that counts.
 func (v View) Proves(slot uint32) bool { return v.Head.At(slot).Height() >= v.Floor }
 
+// Suspends reports whether the head shows a machine suspended.
+func (v View) Suspends(k *trust.Credential) bool {
+	return v.Head.Entry(k.Slot).Standing.Suspended() && !v.Head.Gone(k.Target()) && k.Admitted <= v.Head.At(k.Slot).Height()
+}
+
 // Judge decides whether the holder of a credential may exchange traffic with this machine.
 func (v View) Judge(k *trust.Credential) (Pass, error) { return v.Rejudge(k, Pass{}) }
 
@@ -71,8 +76,10 @@ func (v View) Rejudge(k *trust.Credential, last Pass) (Pass, error) {
 	switch same := next.entry == last.entry; {
 	case !v.Proves(k.Slot):
 		return Pass{}, cmp.Or(v.Denials.Refuses(k), ErrUnproved)
+	case v.Suspends(k): // a suspension leaves the credential as it is, and outlasts the lock
+		return Pass{}, trust.ErrSuspended
 	case same && last.ground == listed && v.LockOff:
-		// A replica may be behind, and nothing undoes a revocation.
+		// A replica may be behind, and no admission comes back.
 		next.ground = listed
 		if v.Head.Gone(k.Target()) || errors.Is(v.Excluded.Denies(v.Head.At(k.Slot), k), trust.ErrNoSuchMachine) {
 			return Pass{}, trust.ErrNoSuchMachine

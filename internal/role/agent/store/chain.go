@@ -270,20 +270,25 @@ func (c *Chain) aloneShutsOut(next *trust.State, applied []trust.Applied) bool {
 	if applied == nil || newRun || next.Authority().Epoch != c.stored.Authority().Epoch {
 		return true
 	}
-	ended := map[trust.Target]bool{}
+	ended := map[uint32]trust.Target{}
 	for i := range applied {
 		for _, effect := range applied[i].Effects {
-			if effect.New == nil && effect.Old == nil {
+			switch {
+			case effect.Kind == trust.KindReturn:
+			case effect.New == nil && effect.Old == nil:
 				return true
-			} else if effect.New == nil {
-				ended[effect.Old.Target()] = true
+			case effect.New == nil, effect.Kind == trust.KindSuspend:
+				if _, again := ended[effect.Old.Slot]; again {
+					return true
+				}
+				ended[effect.Old.Slot] = effect.Old.Target()
 			}
 		}
 	}
 	for _, it := range c.config.Journal.ending {
-		for _, target := range it.targets {
-			if it.kept != nil && !it.due {
-				delete(ended, target)
+		for _, machine := range it.targets {
+			if target, found := ended[machine.Slot]; found && it.kept != nil && !it.due && machine.Names(target) {
+				delete(ended, machine.Slot)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ type entry struct {
 	kind    entryKind
 	network trust.Hash
 	owed    Owed
-	denial  trust.OldDenial
+	denial  trust.Denial
 	// overflowing says that a denial had no room.
 	overflowing bool
 	beyond      beyond
@@ -76,7 +76,7 @@ func (e *entry) Code(c *codec.Coder) {
 		c.Fixed(make([]byte, 8)) // older versions kept a digest here
 		codec.Uint(c, &e.owed.Height)
 	case entryDenial:
-		e.denial.Code(c)
+		trust.CodeDenial(c, &e.denial)
 	case entryEvidence:
 		parts := [3][]trust.Evidence{e.evidence} // older versions filled all three
 		for i := range parts {

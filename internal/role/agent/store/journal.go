@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
@@ -36,7 +37,7 @@ type Journal struct {
 
 	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
 	found   entry
-	denials []*trust.OldDenial
+	denials []trust.Denial
 	owed    Owed
 	branch  lineage.Stretch
 	noted   note
@@ -57,7 +58,7 @@ type item struct {
 	// data is the encoded entry, and kept the version of it that the disk has.
 	data, kept []byte
 	// targets are the machines that a denial is against.
-	targets []trust.Target
+	targets []trust.Ref
 	// until is the height of the stored head that makes it needless.
 	until  uint64
 	stored func()
@@ -159,7 +160,7 @@ func (j *Journal) take(e *entry, kept bool) {
 	switch e.kind {
 	case entryDenial:
 		if !known {
-			j.denials = append(j.denials, new(e.denial))
+			j.denials = append(j.denials, e.denial)
 		}
 	case entryOwed:
 		j.found.owed = e.owed
@@ -184,7 +185,7 @@ func (j *Journal) take(e *entry, kept bool) {
 }
 
 // Denials hands over those that were found at the start, settled or not.
-func (j *Journal) Denials() (found []*trust.OldDenial) {
+func (j *Journal) Denials() (found []trust.Denial) {
 	found, j.denials = j.denials, nil
 	return found
 }
@@ -193,15 +194,15 @@ func (j *Journal) Denials() (found []*trust.OldDenial) {
 func (j *Journal) Legacy() *Legacy { return j.legacy }
 
 // Deny has a denial kept until it is ended. It calls stored once that is durable, perhaps at once.
-func (j *Journal) Deny(d *trust.OldDenial, stored func()) {
-	j.keep(&entry{kind: entryDenial, denial: *d}, forever, stored)
+func (j *Journal) Deny(d trust.Denial, stored func()) {
+	j.keep(&entry{kind: entryDenial, denial: d}, forever, stored)
 	j.save()
 }
 
 // DenyAll is Deny for a burst, which shares one write and one sync.
-func (j *Journal) DenyAll(denials []*trust.OldDenial, stored func(*trust.OldDenial)) {
+func (j *Journal) DenyAll(denials []trust.Denial, stored func(trust.Denial)) {
 	for _, d := range denials {
-		j.keep(&entry{kind: entryDenial, denial: *d}, forever, func() { stored(d) })
+		j.keep(&entry{kind: entryDenial, denial: d}, forever, func() { stored(d) })
 	}
 	j.save()
 }
@@ -247,7 +248,7 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 		it = &item{key: key, until: forever}
 		j.byKey[key], j.items = it, append(j.items, it)
 		if e.kind == entryDenial {
-			it.targets = e.denial.Targets
+			it.targets = blocklist.Machines(e.denial)
 			j.tmpfsCopy.addDenial(data)
 		}
 	}

@@ -57,16 +57,16 @@ func (l *Legacy) Remove() bool {
 func (l *Legacy) HasNotices() bool { return len(l.files.Notices) > 0 }
 
 // Noticed returns the denials that those amount to at a head, and has them kept.
-func (j *Journal) Noticed(head *trust.Sight) []*trust.OldDenial {
+func (j *Journal) Noticed(head *trust.Sight) []trust.Denial {
 	denials := j.legacy.files.Notices.Denials(head)
 	j.inherit(denials)
 	return denials
 }
 
-func (j *Journal) inherit(denials []*trust.OldDenial) {
+func (j *Journal) inherit(denials []trust.Denial) {
 	for _, d := range denials {
 		if j.byKey[d.ID()] == nil {
-			j.keep(&entry{kind: entryDenial, denial: *d}, forever, nil).legacy = true
+			j.keep(&entry{kind: entryDenial, denial: d}, forever, nil).legacy = true
 		}
 	}
 }

@@ -17,9 +17,9 @@ func (se *Sealer) Attest(q wire.Question) *wire.Attestation {
 		return nil
 	}
 	if lock := se.voter.Standing().Lock; lock != nil && (se.askedBySigner(q) || se.shutsOutUndenied(&lock.Block)) {
-		return attest.SignLocked(se.key, q, se.view.Head(), &lock.Block.Header, se.view.Denials().Open())
+		return attest.SignLocked(se.key, q, se.view.Head(), &lock.Block.Header, se.view.Feed.Blocklist().Open())
 	}
-	return attest.Sign(se.key, q, se.view.Head(), se.view.Denials().Open())
+	return attest.Sign(se.key, q, se.view.Head(), se.view.Feed.Blocklist().Open())
 }
 
 func (se *Sealer) askedBySigner(q wire.Question) bool {
