@@ -38,19 +38,32 @@ func (p *pass) noteBranches(blocks []trust.Applied, later *trust.State) error {
 			p.runs = append(p.runs, run)
 		}
 	}
-	if slices.Equal(before.Superseded, after.Superseded) {
+	if slices.Equal(before.Superseded, after.Superseded) && p.Head.Healed().Count == later.Healed().Count {
 		return nil
 	}
 	for i := range blocks {
+		height := blocks[i].Header.Height
 		annex, err := blocks[i].Annex()
 		if err != nil {
 			return err
 		} else if annex.Supersedes != nil && len(annex.Supersedes.Stretches) > 0 {
-			height := blocks[i].Header.Height
 			p.branches = append(p.branches, branch{p.partings(annex.Supersedes.Stretches[0], height), height})
+		}
+		for _, entry := range blocks[i].Entries {
+			p.noteHeal(entry.Update.Heal, height)
 		}
 	}
 	return nil
+}
+
+func (p *pass) noteHeal(h *trust.Heal, height uint64) {
+	switch {
+	case h == nil || h.Final == nil || h.Final.Shared == h.Rival.Height:
+	case len(h.Final.Stretches) > 0 && h.Final.Stretches[0].Run != p.runs[len(p.runs)-1].ID:
+		p.branches = append(p.branches, branch{p.partings(h.Final.Stretches[0], height), height})
+	default: // no run says where it left
+		p.branches = append(p.branches, branch{[]uint64{h.Final.Shared}, height})
+	}
 }
 
 // partings takes the oldest stretch of a branch that was superseded at a height. The branch

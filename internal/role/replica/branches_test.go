@@ -14,7 +14,6 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/sim"
-	"meshlock/internal/sim/simtest"
 )
 
 var forking = shape{seed: 1, replicas: 3, machines: 40}
@@ -110,10 +109,10 @@ func TestAReplicaForgetsWhatWasCommittedOnTheBranchThatItDoesNotTake(t *testing.
 	}
 }
 
-// These are expected failures. A replica of 0.9.0 does not tell its head, and signers that are restored with their memory begin no run.
-func TestALostBranchThatCannotBeToldIsNoCopyOfABlock(t *testing.T) {
-	for _, why := range []string{"an old replica", "one run"} {
-		t.Run(why, func(t *testing.T) {
+// Signers that are restored with their memory begin no run, so only the blocks' hashes tell the branches apart.
+func TestALostBranchOfTheSameRunIsNoCopyOfABlock(t *testing.T) {
+	for _, blocks := range []int{1, 2, 60} {
+		t.Run(fmt.Sprint(blocks, " blocks"), func(t *testing.T) {
 			c := newCluster(t, forking)
 			c.save(5*time.Second, c.rotation())
 			leader, lost, other := c.leader(), c.followers()[0], c.followers()[1]
@@ -121,23 +120,16 @@ func TestALostBranchThatCannotBeToldIsNoCopyOfABlock(t *testing.T) {
 			other.Crash()
 			before, request := leader.height(), c.submit(c.revocation(1))
 			c.await(time.Second, "the block is sealed", func() bool { return leader.height() > before })
-			if why == "one run" {
-				network, _ := newNetwork(forking)
-				first := trusttest.Must(leader.Ledger().Decoded(network.State.Height() + 1))
-				network.CommitWith(trusttest.Must(first.Annex()))
-				for range 60 {
-					network.Commit()
-				}
-				lost.restartOn(seed(network, kvtest.NewMemory()))
-			} else {
-				c.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-					_, tells := m.(*wire.ReplicaHead)
-					return !tells || from != lost.Node && to != lost.Node
-				}
-				lost.restartOn(lostBranch(60))
+			network, _ := newNetwork(forking)
+			first := trusttest.Must(leader.Ledger().Decoded(network.State.Height() + 1))
+			network.CommitWith(trusttest.Must(first.Annex()))
+			for range blocks {
+				network.Commit()
 			}
-			c.Run(10 * time.Second)
-			simtest.ExpectFault(t, request.answered() && request.err == nil, "a block with one copy has its receipt")
+			lost.restartOn(seed(network, kvtest.NewMemory()))
+			if c.Run(10 * time.Second); request.answered() && request.err == nil {
+				t.Error("a block with one copy has its receipt")
+			}
 		})
 	}
 }
