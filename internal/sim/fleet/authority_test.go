@@ -15,11 +15,11 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 		f.mustTalk("P6", m, out)
 		f.island(m, out)
 		f.lieTo([]*machine{out}, f.nodes(), onlyAnnounce)
-		targets := []trust.Target{out.tunnel.own.Target()}
-		d := f.denial(signer.id, targets[0], 1)
+		var d trust.Denial = f.hold(signer.id, out.tunnel.own.Target())
 		if change == "approver retired" || change == "approver stolen" {
-			d = &trust.OldDenial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
-			f.require(slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == signer.id }), "the script: another approved it")
+			order := f.order(out.tunnel.own.Target())
+			f.require(slices.ContainsFunc(order.Approvals, func(v trust.Vote) bool { return v.Signer == signer.id }), "the script: another approved it")
+			d = order
 		}
 		f.deny(d, m)
 		f.leapAtRest(func() {
@@ -47,61 +47,49 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 	})
 }
 
-func TestG3ADenialThatWasNeverSealedOutlastsItsSignerUntilItIsReleased(t *testing.T) {
-	variants(t, mostlyOff, []string{"retired, by the page", "stolen, by the change"}, func(f *fleet, how string) {
+func TestVR2AHoldThatWasNeverSealedOutlastsItsSignerUntilItsTicketIsBurnt(t *testing.T) {
+	variants(t, mostlyOff, []string{"retired", "stolen"}, func(f *fleet, how string) {
 		m, denied, signer, successor := f.machines[0], f.machines[2], f.signers[3], f.signers[1]
 		f.island(m, denied)
-		f.deny(f.denial(signer.id, denied.tunnel.own.Target(), 1), m, denied)
+		f.deny(f.hold(signer.id, denied.tunnel.own.Target()), m, denied)
 		f.mustRefuse("D1", m, denied)
-		var removal trust.Update
 		f.leapAtRest(func() {
-			if how == "stolen, by the change" {
-				removal = f.commitTheft(signer, successor)
+			if how == "stolen" {
+				f.commitTheft(signer, successor)
 			} else {
 				f.commitRetirement(signer, successor)
 			}
 		})
 		for _, to := range []*machine{m, denied} {
-			if removal.Change != nil {
-				f.showBare(to)
-				f.deny(denialOf(removal), to)
-			} else {
-				f.showPages(to, denied.slot())
-			}
+			f.showPages(to, denied.slot())
 		}
-		f.mustRefuse("G3", m, denied)
+		f.mustRefuse("VR2", m, denied)
 		f.reboot(m)
-		f.mustRefuse("G3", m, denied)
-		release := trust.Release{Signer: signer.id, Before: trust.AllEpochs}
-		f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), m, denied)
-		f.mustTalk("G3, a release without the coordinator", m, denied)
+		f.mustRefuse("VR2", m, denied)
+		f.Heal()
+		f.await("progress", f.recovered)
+		f.mustRefuse("VR2, at a whole head", m, denied)
+		f.extendAtRest(func() { f.commitRelease(signer) })
+		f.await("progress", f.recovered)
+		f.mustTalk("VR2, after a release", m, denied)
 	})
 }
 
-func (f *fleet) commitRelease(of *server) {
-	release := &trust.Release{Signer: of.id, Before: trust.AllEpochs}
-	f.commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: f.network.Approve(release.Statement(f.network.ID))})
-}
-
-func denialOf(removal trust.Update) *trust.OldDenial {
-	return &trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}
-}
+func (f *fleet) commitRelease(of *server) { f.commit(f.network.Burn(of.id)) }
 
 func TestV6TheMachinesThatARemovalKeepsGoOnTalking(t *testing.T) {
-	shown := []string{"the authority", "the change and the authority", "the authority and the change", "their pages", "the change and their pages"}
+	shown := []string{"the authority", "the change and the authority", "their pages", "the change and their pages"}
 	variants(t, mostlyOff, shown, func(f *fleet, shown string) {
 		kept, dropped := f.machines[:3], f.machines[3]
 		f.mustTalk("P6", kept[0], kept[1], dropped)
 		f.island(f.machines[:4]...)
 		f.lieTo([]*machine{dropped}, f.nodes(), onlyAnnounce)
-		var removal trust.Update
+		var removal trust.Denial
 		f.leapAtRest(func() { removal = f.commitTheft(f.signers[0], f.signers[1], kept...) })
 		if shown == "the change and the authority" || shown == "the change and their pages" {
-			f.deny(denialOf(removal), kept...)
+			f.deny(removal, kept...)
 		}
-		if f.showBare(kept...); shown == "the authority and the change" {
-			f.deny(denialOf(removal), kept...)
-		}
+		f.showBare(kept...)
 		if shown == "their pages" || shown == "the change and their pages" {
 			for _, m := range kept[:2] {
 				f.showPages(m, kept[0].slot(), kept[1].slot(), kept[2].slot(), dropped.slot())

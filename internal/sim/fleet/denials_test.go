@@ -43,26 +43,25 @@ func (f *fleet) denyAmidTheft() {
 	f.run(time.Second)
 	issuer.PowerOff()
 	for range 1 + f.random.IntN(6*budget) {
-		aim := trust.Target{Slot: f.random.Uint32N(1000), Admitted: 1 << 40}
+		aim := trust.Ref{Slot: f.random.Uint32N(1000), Seen: 1 << 40}
 		if m := pick(f, f.machines); f.oneIn(4) && m.Up() && m.tunnel.own != nil {
-			aim, m.doomed = m.tunnel.own.Target(), true // the leader seals it
+			aim, m.doomed = m.tunnel.own.Target().Ref(), true // the leader seals it
 		}
 		if m := pick(f, f.machines); f.oneIn(20) {
 			m.cutPower()
 			m.Restart()
 		} else if running(m.Node) {
-			_ = m.agent.Deny(trust.NewDenial(head.Network, stolen.id, f.network.Signers[stolen.id].Signing, aim, f.random.Uint64N(50)))
+			_ = m.agent.Deny(f.holdOn(f.anyTicket(stolen.id), stolen.id, aim))
 		}
 		f.run(f.upTo(100 * time.Millisecond))
 	}
 	others := f.machines[:len(f.machines)-1]
-	f.await("G3 and G4", func() error {
+	f.await("VR2", func() error {
 		for _, m := range others {
-			set := m.agent.Denials()
-			switch blocked := slices.DeleteFunc(set.DeniedBy(stolen.id), func(t trust.Target) bool { return t.Since() > m.agent.Head().Height() }); {
-			case len(blocked) > budget || set.Len() > 2*budget+1:
-				f.fail("G4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
-			case !set.Blocks(target) && !m.agent.State().Gone(target):
+			switch held := m.agent.Denials().Len(); {
+			case held > budget+1:
+				f.fail("VR2: %s holds %d denials", m.Name, held)
+			case !m.blocks(target) && !m.agent.State().Gone(target):
 				return fmt.Errorf("%s does not block %s", describe(m), victim.Name)
 			}
 		}
@@ -87,9 +86,9 @@ func (f *fleet) denyAmidTheft() {
 
 // awaitEndOfTheft requires sealing alone to end all that a thief blocks, and then removes the thief.
 func (f *fleet) awaitEndOfTheft(stolen, successor *server, others []*machine) {
-	f.await("G4, once sealing is up", func() error {
+	f.await("VR2, once sealing is up", func() error {
 		for _, m := range others {
-			if _, in := f.newest().find(m.Key); in && m.agent.Denials().InForce() > 0 {
+			if _, in := f.newest().find(m.Key); in && m.agent.Denials().Len() > 0 {
 				return fmt.Errorf("%s still blocks for the thief", describe(m))
 			}
 		}
@@ -101,7 +100,7 @@ func (f *fleet) awaitEndOfTheft(stolen, successor *server, others []*machine) {
 			if _, in := f.newest().find(m.Key); !in {
 				continue // a revoked machine follows the log no further
 			}
-			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.InForce() > 0 {
+			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.Len() > 0 {
 				return fmt.Errorf("%s still obeys the thief", describe(m))
 			}
 		}

@@ -33,7 +33,7 @@ func TestW1ADenialSetsOffNoDialBeforeTwoSecondsAndNoneWithoutTraffic(t *testing.
 		quiet := f.meter()
 		f.run(10 * time.Second)
 		after, began := f.meter(), f.Elapsed()
-		f.deny(f.denial(1, out.tunnel.own.Target(), 1), peers[0])
+		f.deny(f.hold(1, out.tunnel.own.Target()), peers[0])
 		f.during(10*time.Second, poll, func() {
 			for _, m := range peers {
 				if traffic == "traffic" && !m.passes(out.slot()) {
@@ -57,7 +57,7 @@ func TestW1AMachineWhoseTrafficWaitsFindsWhatVoidsADenial(t *testing.T) {
 		f.censor(func(_, to *sim.Node, message wire.Message) bool { // the leader would seal it
 			return singleSignerDenialIn(message) != nil && slices.Contains(f.serverNodes(), to)
 		})
-		f.deny(f.denial(3, denied.tunnel.own.Target(), 1), m)
+		f.deny(f.hold(3, denied.tunnel.own.Target()), m)
 		f.run(time.Second)
 		f.extendAtRest(func() {
 			f.commitTheft(f.signers[3], f.signers[1])
@@ -129,7 +129,7 @@ func TestW1EveryPromptToLookForNewsSharesOneBudget(t *testing.T) {
 		f.stopReplicas()
 		for i, out := range denied {
 			f.mustTalk("P6", m, out) // or the first dial would be to find out who is in the slot
-			f.deny(f.denial(trust.SignerID(i%3), out.tunnel.own.Target(), uint64(i)), m)
+			f.deny(f.hold(trust.SignerID(i%3), out.tunnel.own.Target()), m)
 		}
 		spent := f.meter()
 		f.during(span, poll, func() {

@@ -302,7 +302,7 @@ func TestV2EvidenceWithoutEndLeavesAFullDiskRoomForWhoIsOut(t *testing.T) {
 		}
 		f.run(renewal)
 		f.showPages(m, revoked.slot())
-		f.deny(f.denial(1, denied.tunnel.own.Target(), 1), m)
+		f.deny(f.hold(1, denied.tunnel.own.Target()), m)
 		f.run(2 * journalTime)
 		f.Heal()
 		f.island(m, revoked, denied)

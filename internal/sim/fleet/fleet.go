@@ -67,9 +67,11 @@ type fleet struct {
 	strangers      int
 	knownOut       []*sim.Node // the strangers whose callee knew them to be out when they called
 	honestlyDenied map[denier]bool
-	// released has the first epoch that no unsealed release of a script ends, by signer.
-	released map[trust.SignerID]uint32
-	libels   uint64 // how many denials the thief has signed
+	// released has the signers whose holds a script has voided by an unsealed removal.
+	released map[trust.SignerID]bool
+	// scripted counts the holds that scripts have signed with each signer's key.
+	scripted map[trust.SignerID]int
+	libels   uint64 // how many holds the thief has signed
 	// censors may change each message, and drop it by returning true.
 	censors []*censor
 
@@ -97,7 +99,8 @@ func play(seed uint64, log io.Writer, script func(*fleet)) Result {
 }
 
 func stage(seed uint64, log io.Writer, build, script func(*fleet)) (result Result) {
-	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}, honestlyDenied: map[denier]bool{}}
+	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}, honestlyDenied: map[denier]bool{},
+		released: map[trust.SignerID]bool{}, scripted: map[trust.SignerID]int{}}
 	f.random, f.LogTo, f.Intercept, f.result.Counts = f.Rand(), log, f.overhear, map[string]int{}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -9,12 +9,7 @@ import (
 	"meshlock/internal/sim"
 )
 
-// newsBudgets bounds, in budgets, how many of one signer's denials a node passes on in one epoch: one that the
-// log seals, one that the node holds, and two that name machines above its head.
-const newsBudgets = 4
-
-// flood has the thief send some machines many times its budget of denials. Each is dated
-// before the last, which must gain it nothing. A few name machines that run.
+// flood has the thief send some machines many holds for each of its tickets, and holds on tickets that it lacks. A few name machines that run.
 func (f *fleet) flood() {
 	var victims []*machine
 	for range 2 {
@@ -22,12 +17,10 @@ func (f *fleet) flood() {
 			victims = append(victims, m)
 		}
 	}
-	now := f.newest().authority.Epoch
-	epochs := pick(f, [][]uint32{{now}, {0}, {now + 1}, {0, now, now + 1, now + 2, now + 1000}})
-	f.floodWith(append(some(f, f.machines), pick(f, f.machines)), pick(f, []int{10, 40, 90, 600}), f.upTo(20*time.Millisecond), victims, epochs...)
+	f.floodWith(append(some(f, f.machines), pick(f, f.machines)), pick(f, []int{10, 40, 90, 600}), f.upTo(20*time.Millisecond), victims)
 }
 
-func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, victims []*machine, epochs ...uint32) {
+func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, victims []*machine) {
 	f.note("flood", "of %d denials through %v", count, nodesOf(through))
 	env := f.stranger().Env()
 	var links []node.Link
@@ -37,15 +30,15 @@ func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, vict
 	}
 	for i := range count {
 		target := f.network.Directory.Slot(f.random.Uint32N(f.network.State.Summary.Slots))
-		aim := trust.Target{Slot: f.random.Uint32N(1000), Admitted: 1 << 40}
+		aim := trust.Ref{Slot: f.random.Uint32N(1000), Seen: 1 << 40}
 		if len(victims) > 0 && f.oneIn(4) {
 			m := pick(f, victims)
-			aim, m.doomed = m.tunnel.own.Target(), true
+			aim, m.doomed = m.tunnel.own.Target().Ref(), true
 		} else if target != nil && f.chronicle.extras[target.Identity] != nil {
-			aim = target.Target()
+			aim = target.Target().Ref()
 		}
 		f.libels++
-		denial, link := f.denialIn(pick(f, epochs), thief, aim, 1<<32-f.libels), pick(f, links)
+		denial, link := f.holdOn(f.anyTicket(thief), thief, aim), pick(f, links)
 		env.After(time.Duration(i)*gap, func() { node.Send(link, wire.Deny(denial)) })
 	}
 	for _, link := range links {
@@ -53,28 +46,21 @@ func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, vict
 	}
 }
 
-// denial signs a single-signer one in the newest epoch.
-func (f *fleet) denial(by trust.SignerID, target trust.Target, issued uint64) *trust.OldDenial {
-	return f.denialIn(f.newest().authority.Epoch, by, target, issued)
+// anyTicket is one that a signer has been given, or now and then one that it has yet to get.
+func (f *fleet) anyTicket(of trust.SignerID) trust.Ticket {
+	given := uint64(f.newest().purses[of].next)
+	return trust.Ticket(f.random.Uint64N(given + given/4 + 1))
 }
 
-func (f *fleet) denialIn(epoch uint32, by trust.SignerID, target trust.Target, issued uint64) *trust.OldDenial {
-	return trust.NewDenialIn(epoch, f.network.ID, by, f.network.Signers[by].Signing, target, issued)
-}
-
-// hearDenials holds each run of a machine to G4, by what it passes on.
+// hearDenials holds each run of a machine to VR2, by what it passes on: one hold for each of the thief's tickets.
 func (f *fleet) hearDenials(from *sim.Node, message wire.Message) {
-	d, m := singleSignerDenialIn(message), f.machineAt(from)
-	if d == nil || m == nil || f.libels == 0 || d.Signer != thief {
+	h, m := holdIn(message), f.machineAt(from)
+	if h == nil || m == nil || f.libels == 0 || h.Signer != thief {
 		return
 	}
-	t, authority := m.tunnel, f.newest().authority
-	t.libels[d.ID()] = true
-	// Each machine that goes in another way makes room for one more.
-	summary := &f.network.State.Summary
-	gone := int(summary.Admissions) - int(summary.Machines)
-	if limit := gone + newsBudgets*int(f.network.Genesis.Summary.Authority.Policy.Budget*(authority.Epoch+1)); len(t.libels) > limit {
-		f.fail("G4: %s has passed on %d denials of one signer by epoch %d", m.Name, len(t.libels), authority.Epoch)
+	m.tunnel.libels[h.ID()] = true
+	if tickets := int(f.newest().purses[thief].next); len(m.tunnel.libels) > tickets {
+		f.fail("VR2: %s has passed on %d holds of a signer that has had %d tickets", m.Name, len(m.tunnel.libels), tickets)
 	}
 }
 
@@ -87,9 +73,10 @@ func (f *fleet) machineAt(n *sim.Node) *machine {
 	return nil
 }
 
-func singleSignerDenialIn(message wire.Message) *trust.OldDenial {
+func holdIn(message wire.Message) *trust.Hold {
 	if m, is := message.(*wire.Denial); is {
-		return &m.OldDenial
+		h, _ := m.Denial.(*trust.Hold)
+		return h
 	}
 	return nil
 }

@@ -67,9 +67,7 @@ func found(extras int, vacate bool, depots []string) *founding {
 func (fd *founding) revoke(all []*trusttest.Machine) {
 	n := fd.network
 	for machines := range slices.Chunk(all, trust.MaxItems) {
-		u := n.Revoke(0, machines...)
-		u.Approvals = n.Approve(trust.RevokeStatement(n.ID, u.Targets))
-		fd.applied = append(fd.applied, n.Commit(n.Sign(0, u)))
+		fd.applied = append(fd.applied, n.Commit(n.Order(machines...)))
 	}
 }
 

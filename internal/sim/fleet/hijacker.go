@@ -121,7 +121,7 @@ func (h *hijacker) move() {
 // starts returns those that the block after a head must carry, for the honest signers to vote on it.
 func (h *hijacker) starts(parent *trust.State) (starts []trust.Start) {
 	for _, id := range parent.Authority().ActiveIDs() {
-		if m := h.wishes[parent.Authority().Signers[id].SealingKey]; m != nil && m.Run == parent.Summary.Extension.Lineage.Current() && parent.Authority().HasRecords() {
+		if m := h.wishes[parent.Authority().Signers[id].SealingKey]; m != nil && m.Run == parent.Summary.Extension.Lineage.Current() {
 			starts = append(starts, m.Starts...)
 		}
 	}
@@ -216,7 +216,7 @@ func (h *hijacker) tell(p *plot) {
 		&wire.Blocks{Blocks: []trust.SealedBlock{sealed}},
 		&wire.Witness{SealedHeader: trust.SealedHeader{Header: sealed.Header, Seal: sealed.Seal}},
 		&wire.Have{SyncSummary: wire.SyncSummary{Height: pick(f, []uint64{0, 1 << 40})}},
-		wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret(f.network.Secret.Hash())}),
+		wire.Deny(&trust.Disablement{Secret: trust.Secret(f.network.Secret.Hash())}),
 	})
 	f.note("coordinator's lie", "%T at height %d", message, sealed.Header.Height)
 	for _, link := range some(f, h.links) {

@@ -18,8 +18,13 @@ type knowledge struct {
 	whole  uint64
 	proved map[uint32][]uint64
 	epoch  uint32
-	// denied has an honest signer's denial of the machine in a slot.
-	denied map[uint32]*trust.OldDenial
+	// denied has an honest signer's hold of the machine in a slot.
+	denied map[uint32]honestHold
+}
+
+type honestHold struct {
+	*trust.Hold
+	identity trust.PublicKey
 }
 
 type denier struct {
@@ -28,7 +33,7 @@ type denier struct {
 }
 
 func newKnowledge() knowledge {
-	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]*trust.OldDenial{}}
+	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]honestHold{}}
 }
 
 func (k knowledge) clone() knowledge {
@@ -113,21 +118,24 @@ func (t *fakeTunnel) keepSoon() {
 	})
 }
 
-func (t *fakeTunnel) denied(machines []trust.Target, _ bool) {
-	if t.agent == nil || !t.alive() || !slices.ContainsFunc(machines, t.f.runs) {
+// denied notes the honest holds that the machine enforces against machines that run.
+func (t *fakeTunnel) denied() {
+	if t.agent == nil || !t.alive() {
 		return
 	}
-	for _, d := range t.agent.Denials().All() {
-		if d.Kind == trust.DenySingleSigner && slices.Contains(machines, d.Targets[0]) && t.agent.Denials().Enforces(d.ID()) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
-			t.known.denied[d.Targets[0].Slot] = d
-			t.checkKnown(d.Targets[0].Slot)
-			t.keepSoon()
+	for _, d := range t.agent.Denials().Open() {
+		h, isHold := d.(*trust.Hold)
+		if !isHold || h.Suspend || !t.agent.Denials().BlocksSlot(h.Machine.Slot) {
+			continue
+		}
+		for _, m := range t.f.machines {
+			if own := m.tunnel.own; own != nil && h.Machine.Names(own.Target()) && t.f.honestlyDenied[denier{h.Signer, own.Target()}] {
+				t.known.denied[own.Slot] = honestHold{h, own.Identity}
+				t.checkKnown(own.Slot)
+				t.keepSoon()
+			}
 		}
 	}
-}
-
-func (f *fleet) runs(target trust.Target) bool {
-	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.Key == target.Identity })
 }
 
 // checkKnown holds a live peer against all that the machine has known.
@@ -145,8 +153,8 @@ func (t *fakeTunnel) checkKnown(slot uint32) {
 	if floor := t.floor(); height < floor {
 		f.fail("V4: %s lets slot %d in by an entry at height %d, below its own admission at %d", t.m.Name, slot, height, floor)
 	}
-	if d, denied := t.known.denied[slot]; denied && f.truthAt(height).slots[slot].identity == d.Targets[0].Identity && !t.hasSeenEnd(d) {
-		f.fail("G3: %s passes traffic for slot %d, which it knows only at height %d and signer %d has denied", t.m.Name, slot, height, d.Signer)
+	if d, denied := t.known.denied[slot]; denied && f.truthAt(height).slots[slot].identity == d.identity && !t.hasSeenEnd(d.Hold) {
+		f.fail("VR2: %s passes traffic for slot %d, which it knows only at height %d and signer %d has denied", t.m.Name, slot, height, d.Signer)
 	}
 }
 
@@ -156,7 +164,7 @@ func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
 }
 
 // mayBeKept reports whether the removal that has cut off a slot's vouch of an earlier height kept its machine. A page does not
-// tell that its new vouch, so the old one stands. Only a removal that kept others, and that nobody has shown, leaves it open.
+// tell that its new vouch, so the old one stands.
 func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 	f := t.f
 	old, now := f.truthAt(earlier).slots[slot], f.truthAt(later).slots[slot]
@@ -171,12 +179,7 @@ func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 	for removal > earlier && cutOff(removal-1) {
 		removal--
 	}
-	if f.truthAt(removal).slots[slot].vouched == removal {
-		return true
-	}
-	keptOthers := slices.ContainsFunc(slices.Collect(maps.Values(f.truthAt(removal).slots)), func(o occupant) bool { return o.vouched == removal })
-	shown := t.agent != nil && slices.ContainsFunc(t.agent.Denials().Removals(), func(d *trust.OldDenial) bool { return d.Removes(old.voucher) != nil })
-	return keptOthers && !shown
+	return f.truthAt(removal).slots[slot].vouched == removal
 }
 
 func (t *fakeTunnel) checkEpoch() {
@@ -192,8 +195,8 @@ func (t *fakeTunnel) floor() uint64 {
 	return t.own.Admitted
 }
 
-// hasSeenEnd reports whether a whole head that the machine has had shows a denial released, or its signer's whole
-// budget spent, or whether a script has released it. No change of authority excuses a machine that lets the denied one in.
-func (t *fakeTunnel) hasSeenEnd(d *trust.OldDenial) bool {
-	return d.Epoch < max(t.f.truthAt(t.known.whole).ended[d.Signer], t.f.released[d.Signer])
+// hasSeenEnd reports whether a whole head that the machine has had shows a hold's ticket spent or burnt, or whether
+// a script has released it. No other change of authority excuses a machine that lets the denied one in.
+func (t *fakeTunnel) hasSeenEnd(h *trust.Hold) bool {
+	return t.f.truthAt(t.known.whole).purses[h.Signer].ended(h.Ticket) || t.f.released[h.Signer]
 }

@@ -114,18 +114,14 @@ func (f *fleet) target(m *machine) (trust.Target, bool) {
 	return trust.Target{}, false
 }
 
-// commitRevocation spends a signer's budget on those of some machines that are still in.
-func (f *fleet) commitRevocation(by trust.SignerID, machines ...*machine) *trust.State {
-	u := trust.Update{Kind: trust.KindRevoke}
-	for _, m := range machines {
-		if target, in := f.target(m); in {
-			u.Targets, m.doomed = append(u.Targets, target), true
-		}
-	}
-	if len(u.Targets) == 0 {
+// commitRevocation spends a signer's oldest ticket on a machine, if that is still in.
+func (f *fleet) commitRevocation(by trust.SignerID, m *machine) *trust.State {
+	target, in := f.target(m)
+	if !in {
 		return f.network.State
 	}
-	return f.commit(f.network.Sign(by, u))
+	m.doomed = true
+	return f.commit(f.holdOn(f.network.State.Summary.Tickets(by).Unspent[0], by, target.Ref()).Update(nil))
 }
 
 // commitRetirement removes a signer and cuts off none of its vouches.
@@ -134,8 +130,8 @@ func (f *fleet) commitRetirement(gone, successor *server) *trust.State {
 	return f.commit(f.network.Remove(gone.id, successor.id, gone.cutOff, false))
 }
 
-// commitTheft removes a signer as stolen from the start, and keeps some of its machines.
-func (f *fleet) commitTheft(gone, successor *server, kept ...*machine) trust.Update {
+// commitTheft removes a signer as stolen from the start, and keeps some of its machines. It returns the removal as nodes would have taken it before its seal.
+func (f *fleet) commitTheft(gone, successor *server, kept ...*machine) trust.Denial {
 	n := f.network
 	var revouches []trust.Revouch
 	for _, m := range kept {
@@ -145,6 +141,7 @@ func (f *fleet) commitTheft(gone, successor *server, kept ...*machine) trust.Upd
 	}
 	gone.removed = true
 	u := n.Remove(gone.id, successor.id, 0, true, revouches...)
+	removal := n.Denial(u)
 	f.commit(u)
-	return u
+	return removal
 }

@@ -193,7 +193,7 @@ func (f *fleet) fillUplink(way string, queue time.Duration, newsWithin func(time
 			return errorUnless(!slices.ContainsFunc(inside, func(m *machine) bool { return !has(m) }), "it has not reached the whole depot")
 		}
 	}
-	newsWithin(2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
+	newsWithin(2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.blocks(target) || m.agent.Head().Gone(target) }))
 	newsWithin(5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
 	f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
 	f.Network = calm

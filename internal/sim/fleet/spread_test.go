@@ -12,7 +12,7 @@ import (
 // mustBlock requires some machines all to enforce a revocation within a limit.
 func (f *fleet) mustBlock(limit time.Duration, machines []*machine, target trust.Target) {
 	f.within(limit, "D8", func() error {
-		lacking := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.agent.Denials().Blocks(target) })
+		lacking := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.blocks(target) })
 		return errorUnless(len(lacking) == 0, "%v do not block slot %d", nodesOf(lacking), target.Slot)
 	})
 }
@@ -68,7 +68,7 @@ func TestFortyLargeDenialsInARowAllArriveAtOnce(t *testing.T) {
 			// All name the same machines, and one more that no other does.
 			targets := append(slices.Clone(extras[:each-1]), extras[each+i])
 			own = append(own, extras[each+i])
-			f.deny(&trust.OldDenial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}, f.machines[1])
+			f.deny(f.order(targets...), f.machines[1])
 			if pace == "over 10 s" {
 				f.run(250 * time.Millisecond)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -148,15 +149,27 @@ func (f *fleet) showPages(m *machine, slots ...uint32) {
 	}
 }
 
-// deny hands machines an honest signer's denial that the signer itself has not sent.
-func (f *fleet) deny(d *trust.OldDenial, machines ...*machine) {
-	if d.Kind == trust.DenyRelease {
-		f.released = map[trust.SignerID]uint32{d.Signer: d.Release().Before}
+// deny hands machines an honest denial that no signer has sent.
+func (f *fleet) deny(d trust.Denial, machines ...*machine) {
+	var named []trust.Ref
+	switch d := d.(type) {
+	case *trust.Hold:
+		named = append(named, d.Machine)
+	case *trust.Order:
+		for item := range d.Revocation.Machines {
+			named = append(named, d.Revocation.Ref(item))
+		}
+	case *trust.Removal:
+		for _, id := range d.Change.Burn {
+			f.released[id] = true
+		}
 	}
-	for _, target := range d.Targets {
-		f.honestlyDenied[denier{d.Signer, target}] = d.Kind == trust.DenySingleSigner
-		for _, m := range f.machines {
-			m.doomed = m.doomed || m.Key == target.Identity
+	for _, m := range f.machines {
+		if own := m.tunnel.own; own != nil && slices.ContainsFunc(named, func(r trust.Ref) bool { return r.Names(own.Target()) }) {
+			m.doomed = true
+			if h, isHold := d.(*trust.Hold); isHold {
+				f.honestlyDenied[denier{h.Signer, own.Target()}] = true
+			}
 		}
 	}
 	for _, m := range machines {
@@ -164,6 +177,13 @@ func (f *fleet) deny(d *trust.OldDenial, machines ...*machine) {
 		f.require(err == nil, "%s refuses a denial: %v", m.Name, err)
 	}
 }
+
+// order returns the approved revocation of some machines, which must be in rising order of their slots.
+func (f *fleet) order(targets ...trust.Target) *trust.Order {
+	return f.network.Denial(f.network.Approved(trust.NewRevocation(targets))).(*trust.Order)
+}
+
+func (m *machine) blocks(target trust.Target) bool { return m.agent.Denials().BlocksSlot(target.Slot) }
 
 // mustRotate requires a machine to switch to a new key.
 func (f *fleet) mustRotate(m *machine) {

@@ -17,10 +17,7 @@ type truth struct {
 	updates   map[trust.Hash]uint64 // the height of each
 	// absent counts the machines that never run, which slots leaves out.
 	absent int
-	// spent counts each signer's revocations on its budget since its last refill.
-	spent map[trust.SignerID]uint32
-	// ended has, for each signer, the first epoch whose denials neither a spent budget nor a release has ended.
-	ended map[trust.SignerID]uint32
+	purses map[trust.SignerID]purse
 }
 
 type occupant struct {
@@ -30,6 +27,7 @@ type occupant struct {
 	voucher    trust.SignerID
 	vouched    uint64
 	admitted   uint64
+	suspended bool
 }
 
 // knowHistory takes the log from before the run.
@@ -37,8 +35,9 @@ func (f *fleet) knowHistory(members []*trusttest.Machine) {
 	genesis := &f.network.Genesis.Summary.Authority
 	f.truths[f.network.ID] = &truth{
 		authority: genesis, signers: genesis.ActiveIDs(), slots: map[uint32]occupant{}, updates: map[trust.Hash]uint64{},
-		spent: map[trust.SignerID]uint32{}, ended: map[trust.SignerID]uint32{},
+		purses: map[trust.SignerID]purse{},
 	}
+	f.truths[f.network.ID].grantTickets()
 	f.notary.sealed = []trust.Hash{f.network.ID}
 	for _, m := range members {
 		f.legitimate = append(f.legitimate, m.Identity.Public())
@@ -59,7 +58,6 @@ func (f *fleet) truthAt(height uint64) *truth {
 	}
 	t := *f.truthAt(height - 1)
 	t.height, t.slots, t.updates = height, maps.Clone(t.slots), maps.Clone(t.updates)
-	t.spent, t.ended = maps.Clone(t.spent), maps.Clone(t.ended)
 	for _, entry := range trusttest.Must(f.notary.blocks[hash].Entries()) {
 		u := &entry.Update
 		if _, again := t.updates[u.Hash()]; again {
@@ -69,13 +67,8 @@ func (f *fleet) truthAt(height uint64) *truth {
 		f.result.Counts["update: "+u.Kind.String()]++
 		if u.Kind == trust.KindChange {
 			t.authority, t.signers = &u.Change.Authority, u.Change.Authority.ActiveIDs()
-			for _, id := range u.Change.Refill {
-				delete(t.spent, id)
-			}
 		}
-		if u.Kind == trust.KindDenial && t.spent[u.Signer] >= t.authority.Policy.Budget {
-			t.ended[u.Signer] = trust.AllEpochs // a thief has dated it after a refill that never came
-		}
+		f.countTickets(&t, u)
 		for item, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
 				f.apply(&t, u, item, outcome.Slot)
@@ -86,18 +79,6 @@ func (f *fleet) truthAt(height uint64) *truth {
 	return &t
 }
 
-// charge holds each revocation by a single signer to G4's one budget.
-func (f *fleet) charge(t *truth, u *trust.Update) {
-	if len(u.Approvals) > 0 {
-		return
-	}
-	t.spent[u.Signer]++
-	if budget := t.authority.Policy.Budget; t.spent[u.Signer] > budget {
-		f.fail("G4: signer %d has revoked more than its budget by height %d", u.Signer, t.height)
-	} else if t.spent[u.Signer] == budget {
-		t.ended[u.Signer] = max(t.ended[u.Signer], t.authority.Epoch+1)
-	}
-}
 
 func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	switch u.Kind {
@@ -110,7 +91,7 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		if _, taken := t.slots[slot]; taken || !slices.Contains(f.legitimate, a.Identity) {
 			f.fail("P1: %s was admitted to slot %d, unasked or over another machine", a.Name, slot)
 		}
-		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height}
+		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height, false}
 	case trust.KindRotate:
 		o, present := t.slots[u.Machine.Slot]
 		if !present && f.chronicle.extras[u.Machine.Identity] != nil {
@@ -121,14 +102,12 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		}
 		o.key, o.generation = u.Claim.NodeKey, u.Claim.Generation
 		t.slots[u.Machine.Slot] = o
-	case trust.KindRelease:
-		t.ended[u.Release.Signer] = u.Release.Before
-	case trust.KindRevoke, trust.KindDenial:
-		f.charge(t, u)
-		if f.chronicle.extras[u.Targets[item].Identity] != nil {
-			t.absent--
-		}
-		delete(t.slots, u.Targets[item].Slot)
+	case trust.KindHold:
+		t.shutOut(u.Hold.Machine.Slot, u.Hold.Suspend)
+	case trust.KindOrder:
+		t.shutOut(u.Revocation.Machines[item].Slot, u.Revocation.Suspend)
+	case trust.KindResume, trust.KindResumption:
+		t.setSuspended(u.Resumption.Machines[item].Slot, false)
 	case trust.KindLeave:
 		delete(t.slots, u.Machine.Slot)
 	case trust.KindRevouch:
@@ -136,6 +115,24 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	case trust.KindChange:
 		t.revouch(u.Change.Revouches[item].Machine.Slot, u.Change.Revouches[item].Voucher)
 	default:
+	}
+}
+
+func (t *truth) shutOut(slot uint32, suspends bool) {
+	switch _, runs := t.slots[slot]; {
+	case suspends:
+		t.setSuspended(slot, true)
+	case runs:
+		delete(t.slots, slot)
+	default:
+		t.absent--
+	}
+}
+
+func (t *truth) setSuspended(slot uint32, suspended bool) {
+	if o, present := t.slots[slot]; present {
+		o.suspended = suspended
+		t.slots[slot] = o
 	}
 }
 
@@ -160,5 +157,5 @@ func (t *truth) find(identity trust.PublicKey) (uint32, bool) {
 func (t *truth) trusts(slot uint32, key trust.NodeKey) bool {
 	o, occupied := t.slots[slot]
 	handOver := t.authority.Signers[o.voucher].HandOver
-	return occupied && o.key == key && (handOver == nil || o.vouched <= handOver.CutOff.Height)
+	return occupied && !o.suspended && o.key == key && (handOver == nil || o.vouched <= handOver.CutOff.Height)
 }
