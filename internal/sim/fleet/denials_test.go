@@ -3,7 +3,6 @@ package fleet
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +57,7 @@ func (f *fleet) denyAmidTheft() {
 	others := f.machines[:len(f.machines)-1]
 	f.await("VR2", func() error {
 		for _, m := range others {
-			switch held := m.agent.Denials().Len(); {
+			switch held := m.agent.Blocklist().Len(); {
 			case held > budget+1:
 				f.fail("VR2: %s holds %d denials", m.Name, held)
 			case !m.blocks(target) && !m.agent.State().Gone(target):
@@ -88,7 +87,7 @@ func (f *fleet) denyAmidTheft() {
 func (f *fleet) awaitEndOfTheft(stolen, successor *server, others []*machine) {
 	f.await("VR2, once sealing is up", func() error {
 		for _, m := range others {
-			if _, in := f.newest().find(m.Key); in && m.agent.Denials().Len() > 0 {
+			if _, in := f.newest().find(m.Key); in && m.agent.Blocklist().InForce() > 0 {
 				return fmt.Errorf("%s still blocks for the thief", describe(m))
 			}
 		}
@@ -100,7 +99,7 @@ func (f *fleet) awaitEndOfTheft(stolen, successor *server, others []*machine) {
 			if _, in := f.newest().find(m.Key); !in {
 				continue // a revoked machine follows the log no further
 			}
-			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.Len() > 0 {
+			if set := m.agent.Blocklist(); m.agent.State().Authority().Active(stolen.id) != nil || set.InForce() > 0 {
 				return fmt.Errorf("%s still obeys the thief", describe(m))
 			}
 		}

@@ -55,7 +55,7 @@ func TestW1AMachineWhoseTrafficWaitsFindsWhatVoidsADenial(t *testing.T) {
 		f.mustTalk("P6", m, denied)
 		f.lieTo([]*machine{m, denied}, f.linkedTo(m, denied), onlyMarksOfOld(f.newest().height))
 		f.censor(func(_, to *sim.Node, message wire.Message) bool { // the leader would seal it
-			return singleSignerDenialIn(message) != nil && slices.Contains(f.serverNodes(), to)
+			return holdIn(message) != nil && slices.Contains(f.serverNodes(), to)
 		})
 		f.deny(f.hold(3, denied.tunnel.own.Target()), m)
 		f.run(time.Second)

@@ -74,9 +74,6 @@ func (f *fleet) machineAt(n *sim.Node) *machine {
 }
 
 func holdIn(message wire.Message) *trust.Hold {
-	if m, is := message.(*wire.Denial); is {
-		h, _ := m.Denial.(*trust.Hold)
-		return h
-	}
-	return nil
+	h, _ := wire.DenialIn(message).(*trust.Hold)
+	return h
 }

@@ -51,7 +51,7 @@ func (f *fleet) floodTwiceAndRelease() {
 	f.run(5 * time.Second)
 	known, passed := map[trust.Hash]bool{}, 0
 	for _, m := range f.machines {
-		for _, d := range m.agent.Denials().Open() {
+		for _, d := range m.agent.Blocklist().Open() {
 			known[d.ID()] = true
 		}
 	}

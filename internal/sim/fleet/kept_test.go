@@ -25,7 +25,7 @@ func TestV2AThiefsMachineDoesNotPassOnTheKeyBeforeItsRotation(t *testing.T) {
 			f.await("the script", func() error { return m.lacks(old.Slot, f.network.State.Height()) })
 			f.mustTalk("V6", kept...)
 		}
-		head, denials := m.agent.Head(), m.agent.Denials()
+		head, denials := m.agent.Head(), m.agent.Blocklist()
 		f.require(head.Whole().Height() < head.Height(), "the script: %s has a whole head", m.Name)
 		f.require(head.Current(&old) != nil || denials.Refuses(&old) != nil, "V2: %s would let the thief's machine in on its old key", m.Name)
 	})

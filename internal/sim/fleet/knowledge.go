@@ -119,13 +119,13 @@ func (t *fakeTunnel) keepSoon() {
 }
 
 // denied notes the honest holds that the machine enforces against machines that run.
-func (t *fakeTunnel) denied() {
+func (t *fakeTunnel) denied([]trust.Ref, bool) {
 	if t.agent == nil || !t.alive() {
 		return
 	}
-	for _, d := range t.agent.Denials().Open() {
+	for _, d := range t.agent.Blocklist().Open() {
 		h, isHold := d.(*trust.Hold)
-		if !isHold || h.Suspend || !t.agent.Denials().BlocksSlot(h.Machine.Slot) {
+		if !isHold || h.Suspend || !t.agent.Blocklist().BlocksSlot(h.Machine.Slot) {
 			continue
 		}
 		for _, m := range t.f.machines {

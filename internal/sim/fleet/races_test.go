@@ -24,7 +24,7 @@ import (
 var races = flag.Uint64("races", 40, "how many seeds race denials against changes")
 
 // While nothing is sealed, operators revoke, remove and change the authority in any order. Whom
-// the first machine has once refused, it must refuse from then on, and the log must come to agree.
+// the first machine has once refused, it must refuse from then on, and the log must come to agree, or else the machine must raise an alarm (VR4).
 func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
 	t.Parallel()
 	seeds, log := [2]uint64{*first, *first + *races}, io.Writer(nil)
@@ -34,7 +34,7 @@ func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
 	for seed := seeds[0]; seed < seeds[1]; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &race{refused: map[*machine]bool{}, firm: map[*machine]bool{}, deniers: map[*machine][]trust.SignerID{}}
+			r := &race{refused: map[*machine]bool{}}
 			if err := stage(seed, log, func(f *fleet) { r.build(f, seed) }, func(*fleet) { r.play() }).Err; err != nil {
 				t.Errorf("-replay %d: %v", seed, err)
 			}
@@ -52,12 +52,6 @@ type race struct {
 	issuers []*server
 	victims []*machine
 	refused map[*machine]bool
-	// The witness has held denials of a machine by its deniers. It is firm if one was approved, or came before any cut of the budget was.
-	deniers map[*machine][]trust.SignerID
-	firm    map[*machine]bool
-	// cuts are the drafts that cut the budget.
-	cuts        []*proposal.Proposal
-	cutApproved bool
 	// drafted are proposals that have yet to get their other approvals.
 	drafted []*proposal.Proposal
 }
@@ -110,8 +104,8 @@ func (r *race) play() {
 	r.await("D5", func() error {
 		r.check()
 		for _, m := range r.victims {
-			if slot, in := r.newest().find(m.Key); r.refused[m] && in && r.newest().trusts(slot, m.tunnel.key) {
-				return fmt.Errorf("the log still trusts %s", m.Name)
+			if slot, in := r.newest().find(m.Key); r.refused[m] && in && r.newest().trusts(slot, m.tunnel.key) && !r.alarms(m) {
+				return fmt.Errorf("the log still trusts %s, and no alarm says so", m.Name)
 			}
 		}
 		return nil
@@ -140,34 +134,18 @@ func (r *race) watch(d time.Duration) {
 func (r *race) check() {
 	witness := r.machines[0].agent
 	for _, m := range r.victims {
-		refuses := witness.Denials().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) ||
+		refuses := witness.Blocklist().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) ||
 			witness.Head().Authority().Honours(m.tunnel.own) != nil && !r.kept(m)
-		r.noteGrounds(m)
-		r.require(refuses || !r.refused[m] || r.overtaken(m), "D6: %s is back in at height %d", m.Name, witness.Head().Height())
+		r.require(refuses || !r.refused[m], "D6: %s is back in at height %d", m.Name, witness.Head().Height())
 		r.refused[m] = refuses
 	}
 }
 
-func (r *race) noteGrounds(m *machine) {
-	for _, d := range r.machines[0].agent.Denials().All() {
-		switch names := slices.Contains(d.Targets, m.tunnel.own.Target()); {
-		case names && d.Kind == trust.DenySingleSigner:
-			if !slices.Contains(r.deniers[m], d.Signer) {
-				r.deniers[m] = append(r.deniers[m], d.Signer)
-				r.firm[m] = r.firm[m] || !r.cutApproved
-			}
-		case names, d.Removes(m.tunnel.own.Voucher) != nil && d.Removes(m.tunnel.own.Voucher).CutOff.Height < m.tunnel.own.Vouched:
-			r.firm[m] = true
-		}
-	}
-}
-
-// overtaken is G3's third way: only single signers have denied the machine, and the log shows that
-// each has spent its whole budget on others. That takes a cut of the budget which was approved before those denials.
-func (r *race) overtaken(m *machine) bool {
-	head := r.machines[0].agent.Head()
-	hasBudget := func(id trust.SignerID) bool { return head.Summary.Tallies[id].Spent < head.Authority().Policy.Budget }
-	return head.Authority().Policy.Budget < raceBudget && !r.firm[m] && len(r.deniers[m]) > 0 && !slices.ContainsFunc(r.deniers[m], hasBudget)
+// alarms reports whether the witness says that it blocks a machine, or cuts off its voucher, by a denial that the log can no longer take.
+func (r *race) alarms(m *machine) bool {
+	trouble := r.machines[0].agent.Blocklist().Trouble()
+	return slices.Contains(trouble.Unremoved, m.tunnel.own.Voucher) ||
+		slices.ContainsFunc(trouble.Stale, func(stale trust.Ref) bool { return stale.Names(m.tunnel.own.Target()) })
 }
 
 // kept is true of a machine that has a new vouch, even if it has yet to hear so.
@@ -248,11 +226,7 @@ func (r *race) removeSuspect() {
 	r.change(proposal.Edit{Remove: []proposal.Removal{removal}})
 }
 
-func (r *race) cutBudget() {
-	before := len(r.drafted)
-	r.change(proposal.Edit{Budget: new(uint32(1))})
-	r.cuts = append(r.cuts, r.drafted[before:]...)
-}
+func (r *race) cutBudget() { r.change(proposal.Edit{Budget: new(uint32(1))}) }
 
 func (r *race) raiseThreshold() {
 	if len(r.signers) > raceSigners || r.oneIn(2) {
@@ -292,8 +266,6 @@ func (r *race) complete() {
 		if review, err := r.signers[id].signer.Approve(copyOf(p)); err == nil {
 			r.note("approve", "%s on %s", p.ID(), r.signers[id].Name)
 			p = review.Proposal
-			isCut := slices.ContainsFunc(r.cuts, func(cut *proposal.Proposal) bool { return cut.ID() == p.ID() })
-			r.cutApproved = r.cutApproved || isCut && p.Missing() == 0
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (f *fleet) order(targets ...trust.Target) *trust.Order {
 	return f.network.Denial(f.network.Approved(trust.NewRevocation(targets))).(*trust.Order)
 }
 
-func (m *machine) blocks(target trust.Target) bool { return m.agent.Denials().BlocksSlot(target.Slot) }
+func (m *machine) blocks(target trust.Target) bool { return m.agent.Blocklist().Blocks(target) }
 
 // mustRotate requires a machine to switch to a new key.
 func (f *fleet) mustRotate(m *machine) {

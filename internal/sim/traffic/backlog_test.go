@@ -165,7 +165,7 @@ func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
 	for _, m := range b.members {
 		m.ResetLinks()
 	}
-	if b.Run(15 * time.Second); sentBack > 0 || b.members[0].agent.Denials().Len() == 0 {
-		t.Errorf("it went back out %d times, and the depot has %d denials", sentBack, b.members[0].agent.Denials().Len())
+	if b.Run(15 * time.Second); sentBack > 0 || b.members[0].agent.Blocklist().Len() == 0 {
+		t.Errorf("it went back out %d times, and the depot has %d denials", sentBack, b.members[0].agent.Blocklist().Len())
 	}
 }

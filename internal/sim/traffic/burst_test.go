@@ -125,7 +125,7 @@ func (b *burst) revoke(by *signer.Signer, target trust.Target) {
 		look()
 	}
 	b.pending += 2
-	await(&b.slowestDenial, func(m *machine) bool { return !m.agent.Denials().BlocksSlot(target.Slot) && !m.agent.Head().Gone(target) })
+	await(&b.slowestDenial, func(m *machine) bool { return !m.agent.Blocklist().Blocks(target) && !m.agent.Head().Gone(target) })
 	by.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
 		trusttest.Must(receipt, err)
 		if b.prompted {

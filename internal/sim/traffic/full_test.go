@@ -152,7 +152,7 @@ func (b *busyDepot) revoke() {
 		}
 	}
 	b.await(&b.heads, everywhere(sealed))
-	b.await(&b.denials, everywhere(func(m *machine) bool { return sealed(m) || m.agent.Denials().BlocksSlot(target.Slot) }))
+	b.await(&b.denials, everywhere(func(m *machine) bool { return sealed(m) || m.agent.Blocklist().Blocks(target) }))
 }
 
 // carry offers the line a datagram each way.

@@ -92,7 +92,7 @@ func (r *depotRun) timeFor(bytes int) time.Duration {
 // blocks reports whether every running member has a denial of a machine, or a head without it.
 func (r *depotRun) blocks(target trust.Target) bool {
 	return !slices.ContainsFunc(r.members, func(m *machine) bool {
-		return !m.Paused() && !m.agent.Denials().BlocksSlot(target.Slot) && m.agent.State().Roster.Entry(target.Slot).Occupied()
+		return !m.Paused() && !m.agent.Blocklist().Blocks(target) && m.agent.State().Roster.Entry(target.Slot).Occupied()
 	})
 }
 

@@ -79,7 +79,7 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		last := b.network.Directory.Slot(members + absent).Target()
 		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
 		denied := b.RunUntil(time.Second, func() bool {
-			return !slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.Denials().Len() < 2 })
+			return !slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.Blocklist().Len() < 2 })
 		})
 		if !denied || slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() > before }) {
 			t.Errorf("%s: both denials did not come ahead of the block", name)
@@ -147,7 +147,7 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 		}
 		b.revokeMany(slots)
 		if !b.RunUntil(7*time.Second, func() bool {
-			return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Denials().Len() == 0 })
+			return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Blocklist().Len() == 0 })
 		}) {
 			t.Miss("it has not reached every machine")
 		}
