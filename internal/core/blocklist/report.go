@@ -32,7 +32,7 @@ func (l *List) Cases() (cases []Case) {
 		signers := Signers(e.denial)
 		for item := range e.count() {
 			machine := e.ref(item)
-			if e.done(l.head, item) || e.now == Lapsed && l.BlocksSlot(machine.Slot) {
+			if e.done(l.head, item) || e.now == Lapsed && l.deniesSlot(machine.Slot) {
 				continue
 			}
 			cases = append(cases, Case{Identified(machine, l.head), signers, isHold(e.rule), suspends(e.rule), e.now})

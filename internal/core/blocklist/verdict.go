@@ -24,8 +24,12 @@ func (l *List) Blocks(t trust.Target) bool {
 	return l.names(t.Slot, func(machine trust.Ref) bool { return machine.Names(t) })
 }
 
-// BlocksSlot reports whether one is in force for the machine that a slot seems to hold. It is for choosing links, and is no verdict.
+// BlocksSlot reports whether the machine that a slot seems to hold is denied or suspended. It is for choosing links, and is no verdict.
 func (l *List) BlocksSlot(slot uint32) bool {
+	return l.head.Entry(slot).Standing.Suspended() || l.deniesSlot(slot)
+}
+
+func (l *List) deniesSlot(slot uint32) bool {
 	return l.names(slot, func(machine trust.Ref) bool { return machine.In(l.head.Entry(slot)) })
 }
 

@@ -39,7 +39,7 @@ func (x *Exchange) rootsOf(depot roster.Depot) []root {
 
 // ring tells a callee of a call, and reports whether there was any way to.
 func (x *Exchange) ring(ring wire.Ringer) (sent bool) {
-	head, own, denials := x.cfg.Feed.Sight(), x.cfg.Own(), x.cfg.Feed.Denials()
+	head, own, denials := x.cfg.Feed.Sight(), x.cfg.Own(), x.cfg.Feed.Blocklist()
 	callee := ring.Route().Callee
 	entry := head.Entry(callee)
 	if own == nil || denials.BlocksSlot(callee) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -38,7 +39,7 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 	if own == nil && a.joining != nil {
 		own = a.joining.offer.Credential
 	}
-	if own == nil {
+	if own = cmp.Or(a.comeback.offer, own); own == nil {
 		return nil
 	}
 	for _, vouched := range []*trust.Credential{own, a.keys.revouched} {
@@ -65,6 +66,9 @@ func (a *Agent) stayOut() {
 		a.withdraw()
 	case !a.head.Gone(a.keys.credential.Target()):
 		a.depart()
+	}
+	if a.keys.departed {
+		a.env.Post(a.comeback.start)
 	}
 }
 

@@ -62,6 +62,7 @@ type Agent struct {
 	joining      *joining
 	rotation     rotation
 	leaving      leaving
+	comeback     comeback
 	moving       moving
 	offer        offer
 	branchReport branchReport
@@ -114,7 +115,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	env = a.guardLinks()
 	a.env = env
 	a.peers = a.newGate()
-	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent = a, a, a, a
+	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent, a.comeback.agent = a, a, a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
 	a.client = client.New(env, client.Config{
@@ -251,6 +252,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	a.enforceBlocks(last, applied)
 	a.tellEnforced(last, applied)
 	a.locate(applied)
+	a.noteSuspension()
 	if a.head.Authority().Epoch != last.Authority().Epoch || last.Height() < a.keys.pin.Height {
 		a.client.SetCoordinators(a.coordinators())
 	}

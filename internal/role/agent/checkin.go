@@ -58,7 +58,7 @@ func (c *checkIn) step() {
 		}
 	}
 	switch notReady := a.ready(); {
-	case a.keys.departed || errors.Is(notReady, ErrCloned):
+	case a.keys.departed || errors.Is(notReady, ErrCloned) || errors.Is(notReady, ErrSuspended) && level > len(replicas)/2:
 		c.end(notReady)
 	case notReady == nil && level > len(replicas)/2 && a.relay.Surveyed(a.identity.Public()):
 		c.end(a.objection(a.self.credential))

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 
 	"meshlock/internal/core/roster"
@@ -79,8 +80,8 @@ func (a *Agent) tellStored() {
 
 // ownSlot is a replica's word while the machine joins, and beyond every roster before that.
 func (a *Agent) ownSlot() uint32 {
-	if a.self.credential != nil {
-		return a.self.credential.Slot
+	if own := cmp.Or(a.comeback.offer, a.self.credential); own != nil {
+		return own.Slot
 	}
 	if a.joining != nil && a.joining.offer.Credential != nil {
 		return a.joining.offer.Credential.Slot

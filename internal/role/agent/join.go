@@ -207,11 +207,12 @@ func (j *joining) admitted() bool {
 	if !a.gateView().Proves(offered.Slot) {
 		return false
 	}
-	// A machine that is cut off is in the roster all the same, and needs its credential to leave or to be vouched for again.
-	if err := a.head.Gate(a.verifier, offered); err != nil && !errors.Is(err, trust.ErrVouchCutOff) {
+	// A machine that is cut off or suspended is in the roster all the same, and needs its credential to leave or to be vouched for again.
+	if err := a.head.Gate(a.verifier, offered); err != nil && !errors.Is(err, trust.ErrVouchCutOff) && !(errors.Is(err, trust.ErrSuspended) && a.head.Shows(offered)) {
 		return false
 	}
 	a.show(offered)
+	a.noteSuspension()
 	if a.keys.holds(offered) == nil {
 		a.rotation.displaced(offered)
 	}
@@ -222,9 +223,9 @@ func (j *joining) admitted() bool {
 	return true
 }
 
-// shutOut returns an error if the machine's voucher was removed with a cut-off before its vouch.
+// shutOut returns an error if the machine is suspended, or its voucher was removed with a cut-off before its vouch.
 func (a *Agent) shutOut() error {
-	if err := a.head.Current(a.self.credential); errors.Is(err, trust.ErrVouchCutOff) {
+	if err := a.head.Current(a.self.credential); errors.Is(err, trust.ErrVouchCutOff) || errors.Is(err, trust.ErrSuspended) {
 		return fmt.Errorf("this machine was admitted, but is shut out: %w", err)
 	}
 	return nil

@@ -44,7 +44,7 @@ type keyring struct {
 
 	rotated  rotationTime
 	cloned   bool // the clone alarm
-	yielded  bool // the slot is left to the clone until an operator rotates
+	yielded  bool // the slot is left to the clone until an operator rotates, or the machine has left
 	departed bool
 }
 

@@ -68,15 +68,15 @@ func (l *leaving) succeed() {
 func (l *leaving) complete() {
 	a := l.agent
 	if a.keys.departed {
+		a.comeback.start()
 		return
 	}
 	a.keys.departed, a.keys.nodeKeys = true, nil
+	a.keys.yielded = a.keys.yielded || l.call != nil || l.saved
+	a.comeback.start()
 	a.keys.file.Save()
 	a.env.Log().Warn("this machine is no longer in the roster, and passes no traffic")
-	r := &a.rotation
-	r.stop()
-	r.waiters, r.queued = append(r.waiters, r.queued...), nil
-	r.tell(Rotation{}, ErrDeparted)
+	a.rotation.refuse(ErrDeparted)
 	if a.joining != nil {
 		a.joining.tell(Admission{}, ErrDeparted)
 	}

@@ -58,6 +58,8 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 	switch r := &a.rotation; {
 	case a.self.gone || a.keys.departed:
 		done(Rotation{}, ErrDeparted)
+	case a.self.suspended:
+		done(Rotation{}, ErrSuspended)
 	case a.keys.credential == nil:
 		done(Rotation{}, cmp.Or(a.ready(), a.unstored()))
 	case a.writer.Err() != nil:
@@ -73,6 +75,9 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 // pursue makes the next key if one is called for, and submits it.
 func (r *rotation) pursue() {
 	a := r.agent
+	if a.self.suspended { // the log would refuse it
+		return
+	}
 	switch {
 	case a.keys.submitted() != nil:
 	case r.wanted && a.self.keyed && a.feed.Yielding(): // its peers would have the new key long before it saw the block
@@ -147,6 +152,13 @@ func (r *rotation) tell(result Rotation, err error) {
 	for _, done := range waiters {
 		done(result, err)
 	}
+}
+
+// refuse stops submitting, and gives all who wait the reason.
+func (r *rotation) refuse(cause error) {
+	r.stop()
+	r.waiters, r.queued = append(r.waiters, r.queued...), nil
+	r.tell(Rotation{}, cause)
 }
 
 // stop ends the submission, whose generation has been used.

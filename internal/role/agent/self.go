@@ -18,6 +18,8 @@ var (
 	ErrNotReady = gate.ErrNotReady
 	// ErrDeparted reports a machine that is out of the network.
 	ErrDeparted = errors.New("this machine was revoked or has left")
+	// ErrSuspended reports a machine that passes no traffic until a signer or the approvers resume it.
+	ErrSuspended = errors.New("this machine is suspended")
 	// ErrCloned reports a machine whose slot another copy of it holds.
 	ErrCloned = errors.New("another machine with the same identity holds this one's slot")
 
@@ -44,6 +46,8 @@ type self struct {
 	// inRoster says that the credential is its slot's, as far as the view shows.
 	inRoster bool
 	gone     bool
+	// suspended says that the view shows the machine suspended. It goes on following the log, which tells it of its resumption.
+	suspended bool
 	// since is the height at which the credential was taken up, or the machine found gone.
 	since uint64
 
@@ -60,6 +64,8 @@ func (a *Agent) ready() error {
 		return ErrDeparted
 	case a.self.credential == nil:
 		return fmt.Errorf("%w: it has not joined", ErrNotReady)
+	case a.self.suspended:
+		return ErrSuspended
 	case !a.self.keyed && a.keys.yielded:
 		return ErrCloned
 	case !a.self.keyed:
@@ -125,7 +131,7 @@ func (a *Agent) show(credential *trust.Credential) {
 // locate finds the machine in a new head. The roster alone says which of its
 // keys is current, whatever was or was not acknowledged.
 func (a *Agent) locate(applied []trust.Applied) {
-	if a.self.credential == nil && !a.joining.admitted() || a.self.gone {
+	if a.self.credential == nil && !a.joining.admitted() || a.self.gone && !a.comeback.admitted() {
 		return
 	}
 	own := a.self.credential
@@ -149,6 +155,20 @@ func (a *Agent) locate(applied []trust.Applied) {
 		a.peers.Clear(errOwnKeyChanged)
 	}
 	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
+}
+
+// noteSuspension follows each change of head. The machine's peers enforce its suspension too, but may hear of it later.
+func (a *Agent) noteSuspension() {
+	was := a.self.suspended
+	a.self.suspended = a.self.credential != nil && a.gateView().Suspends(a.self.credential)
+	switch {
+	case a.self.suspended && !was:
+		a.env.Log().Warn("this machine is suspended, and passes no traffic until it is resumed")
+		a.peers.Clear(ErrSuspended)
+		a.rotation.refuse(ErrSuspended)
+	case was && !a.self.suspended && !a.self.gone:
+		a.env.Log().Info("this machine was resumed")
+	}
 }
 
 // successors lists what the machine's credential may have become.
@@ -287,6 +307,9 @@ func (a *Agent) settle() {
 	case a.self.gone:
 		a.leaving.complete()
 	case a.self.inRoster:
+		if a.keys.departed {
+			a.comeback.record()
+		}
 		a.joining.announce()
 		a.offerIfDue()
 		if a.keys.credential != a.self.credential {

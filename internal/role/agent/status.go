@@ -29,6 +29,7 @@ const (
 	StandingJoining    Standing = "joining"
 	StandingCatchingUp Standing = "catching-up"
 	StandingMember     Standing = "member"
+	StandingSuspended  Standing = "suspended"
 	StandingDisplaced  Standing = "displaced" // by a clone
 	StandingDeparted   Standing = "departed"  // revoked, or left
 )
@@ -194,6 +195,8 @@ func (a *Agent) standing() Standing {
 		return StandingDeparted
 	case a.joining != nil:
 		return StandingJoining
+	case errors.Is(err, ErrSuspended):
+		return StandingSuspended
 	case errors.Is(err, ErrCloned):
 		return StandingDisplaced
 	case err != nil:

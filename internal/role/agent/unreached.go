@@ -25,6 +25,9 @@ func (w *want) shutOut() error {
 			return trust.ErrVouchCutOff
 		}
 	}
+	if a.head.Entry(w.slot).Standing.Suspended() {
+		return trust.ErrSuspended
+	}
 	if a.denials.BlocksSlot(w.slot) {
 		return trust.ErrDenied
 	}

@@ -49,7 +49,6 @@ func (v *vouches) keep(head *trust.State, all []wire.SealedVouch) {
 	v.file.Save()
 }
 
-
 // renewals lists what a re-vouch may have made of a credential. Only the roster can bear one out.
 func (a *Agent) renewals(old trust.Credential) []trust.Credential {
 	at, held := slices.BinarySearchFunc(a.vouches.held, old.Slot, func(v wire.SealedVouch, slot uint32) int { return cmp.Compare(v.Machine.Slot, slot) })

@@ -275,6 +275,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		r.join(waiter{from, m.Tag}, &m.Request)
 	case *wire.Lookup:
 		r.lookUp(waiter{from, m.Tag}, m)
+	case *wire.AskReinstated:
+		r.tellOwn(waiter{from, m.Tag})
 	case *wire.Crowd:
 		from.send(&wire.Crowd{Size: r.crowd.add(r.env.Uptime())})
 	case *wire.GetGenesis:

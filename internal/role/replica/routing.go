@@ -103,6 +103,19 @@ func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
 	w.conn.send(&wire.JoinReply{Tag: w.tag, Credential: k, Update: receipt.Update, Head: receipt.Head})
 }
 
+// tellOwn answers a revoked machine that asks whether it is in again. That is as cheap as a ping, so it
+// does not use up the allowance of the other machines at its address.
+func (r *Replica) tellOwn(w waiter) {
+	if w.conn.congested() || !r.canSearch(w) {
+		return
+	}
+	own := r.ledger.Directory().ByIdentity(w.conn.key)
+	if own != nil && (own.StandsIn() || own.Admitted > r.group.Saved()) {
+		own = nil
+	}
+	w.conn.send(&wire.Reinstated{Found: wire.Found{Tag: w.tag, Credential: own}})
+}
+
 // passBack gives an issuer's message, whose tag it rewrites, to the machine that it was asked for.
 func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
 	if route, found := r.joins.byTag[*tag]; found && route.issuer == from {

@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// A revoked machine asks about every comebackPause, which costs no more than the pings of an idle link.
+	comebackPause = 1500 * time.Millisecond
+	// After comebackTurn questions it hangs up and turns to the next replica, since one may be behind or lying.
+	comebackTurn = 20
+)
+
+// A comeback is how a revoked machine returns once approvers have reinstated it:
+//
+//  1. It keeps its identity key and one link to a replica, and asks whether that identity is in the log again.
+//  2. It follows the log under the credential that it is offered, until a verified head bears that out.
+//  3. Once that head is durable it takes the credential for its own. Nobody holds that credential's node key, so it rotates.
+//
+// A machine that has left, or has had a clone alarm, does not ask.
+type comeback struct {
+	agent *Agent
+	// call is the question under way, and hold keeps its link open between questions.
+	call, hold *client.Call
+	timer      node.Timer
+	asked      int
+	// offer is a replica's word, and not yet verified.
+	offer *trust.Credential
+}
+
+// start follows the erasure of the machine's node keys, and each start after that.
+func (c *comeback) start() {
+	if keys := c.agent.keys; keys.credential != nil && !keys.cloned && !keys.yielded && c.call == nil && c.timer == nil {
+		c.ask()
+	}
+}
+
+func (c *comeback) ask() {
+	a := c.agent
+	c.call = a.client.Ask(func(tag uint64) wire.Message { return &wire.AskReinstated{Tag: tag} }, func(m wire.Message) bool {
+		found, ok := m.(*wire.Reinstated)
+		if !ok {
+			return false
+		}
+		c.call = nil
+		later(a.env, &c.timer, comebackPause, c.ask)
+		c.pace()
+		c.take(found.Credential)
+		return true
+	})
+}
+
+func (c *comeback) pace() {
+	c.asked++
+	c.hold.Cancel()
+	if c.asked%comebackTurn == 0 {
+		c.agent.env.Post(c.agent.client.PreferAnother)
+	} else {
+		c.hold = c.agent.client.Hold()
+	}
+}
+
+// take starts or stops following the log, as the offer changes.
+func (c *comeback) take(offered *trust.Credential) {
+	a, last := c.agent, c.offer
+	if offered != nil && (offered.Identity != a.identity.Public() || offered.Admitted <= a.keys.credential.Admitted) {
+		offered = nil
+	}
+	if c.offer = offered; offered == nil {
+		if last != nil {
+			a.withdraw()
+		}
+		return
+	}
+	if last == nil || *last != *offered {
+		a.guard.Reintroduce()
+		a.follow(offered.Slot, offered.Depot, a.client.Answerer())
+	}
+	a.await.height(offered.Admitted, nil)
+	a.feed.Seek()
+	a.locate(nil)
+	a.settle()
+}
+
+// admitted takes the offered credential once the head bears it out.
+func (c *comeback) admitted() bool {
+	a, offered := c.agent, c.offer
+	if offered == nil || !a.caughtUp() || !a.gateView().Proves(offered.Slot) || !a.head.Shows(offered) {
+		return false
+	}
+	c.stop()
+	a.self.gone = false
+	a.show(offered)
+	a.noteSuspension()
+	return true
+}
+
+func (c *comeback) stop() {
+	c.call.Cancel()
+	c.hold.Cancel()
+	stop(&c.timer)
+	*c = comeback{agent: c.agent}
+}
+
+// record follows a durable head that holds the new admission.
+func (c *comeback) record() {
+	a := c.agent
+	own := a.self.credential
+	a.keys.departed, a.keys.revouched, a.leaving = false, nil, leaving{agent: a}
+	a.keys.adopt(own)
+	if !own.AwaitsKey() { // a copy of this disk came back first
+		a.rotation.displaced(own)
+	}
+	a.keys.file.Save()
+	a.env.Log().Info("this machine was reinstated", "name", own.Name, "address", own.MeshAddress())
+	a.loss.start()
+}
