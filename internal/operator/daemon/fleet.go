@@ -45,7 +45,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 			holdings, _ = reports.Holdings(q.Since)
 		}
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
-			view, denials := k.view(), k.feed().Denials()
+			view, denials := k.view(), k.feed().Blocklist()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet(), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
 			head := view.Ledger.State()
