@@ -62,18 +62,18 @@ func (l *Ledger) SetDirectory(loaded *Loaded) {
 	l.missed = nil
 }
 
-// Excerpt reads as much of the directory as it takes to revoke the targets.
-func (l *Ledger) Excerpt(targets []trust.Target) (*trust.Directory, error) {
+// Excerpt reads as much of the directory as it takes to revoke the machines in some slots.
+func (l *Ledger) Excerpt(slots []uint32) (*trust.Directory, error) {
 	var credentials []*trust.Credential
-	for _, target := range targets {
-		entry, k := l.State().Roster.Entry(target.Slot), new(trust.Credential)
+	for _, slot := range slots {
+		entry, k := l.State().Roster.Entry(slot), new(trust.Credential)
 		if !entry.Occupied() {
 			continue
 		}
-		if found, err := l.get(credentialRows.at(uint64(target.Slot)), k); err != nil {
+		if found, err := l.get(credentialRows.at(uint64(slot)), k); err != nil {
 			return nil, err
 		} else if !found || !k.Fills(entry) {
-			return nil, damaged("the credential in slot %d is not the roster's", target.Slot)
+			return nil, damaged("the credential in slot %d is not the roster's", slot)
 		}
 		credentials = append(credentials, k)
 	}

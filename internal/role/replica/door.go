@@ -39,7 +39,7 @@ func (r *Replica) submit(w waiter, u *trust.Update) {
 	a := arrival{w, u, u.Hash(), len(codec.Encode(u)) + submissionOverhead}
 	switch class := laneOf(u).class; {
 	case r.attach(a):
-	case class == classControl || class.urgent() && !r.loading():
+	case class == classControl || u.Kind == trust.KindOrder || class.urgent() && !r.loading():
 		if r.affordable(w, a.size+jumpBytes) {
 			r.admit([]arrival{a})
 		}
@@ -82,6 +82,7 @@ func (r *Replica) admit(arrivals []arrival) {
 		switch a := fresh[i]; {
 		case err != nil:
 			r.turnAway(a.waiter, err)
+		case r.refusesDenial(a):
 		case r.attach(a): // it came twice in this slice
 		case !r.limiter.allowUpdate(r.env.Uptime(), a.update, r.ledger.Directory()):
 			r.pushBack(a.waiter, "its author is sending updates too fast")
@@ -89,6 +90,15 @@ func (r *Replica) admit(arrivals []arrival) {
 			r.attach(a)
 		}
 	}
+}
+
+// refusesDenial answers a hold or an order that the blocklist does not take.
+func (r *Replica) refusesDenial(a arrival) bool {
+	err := r.enforce(a.update)
+	if err != nil {
+		r.turnAway(a.waiter, err)
+	}
+	return err != nil
 }
 
 func (r *Replica) addToPool(a arrival) *submission {
@@ -107,6 +117,9 @@ func (r *Replica) attach(a arrival) bool {
 		return false
 	}
 	s.wait(a.waiter, r.env.Uptime())
+	if reason := a.update.Reason; s.update.Reason == nil && reason != nil && reason.Digest() == s.update.Motive().Reason {
+		s.update.Reason = reason // anyone can submit the same update without it
+	}
 	switch {
 	case !s.queued():
 	case r.reign != nil:
@@ -145,6 +158,10 @@ func (r *Replica) plausible(a arrival) bool {
 	case u.Kind == trust.KindDenial, u.Kind == trust.KindRelease:
 		// Anyone can repeat one, so none may take a place in the pool. It is submitted only to get its receipt.
 		r.pushBack(a.waiter, "this replica has yet to see that denial sealed")
+	case u.Kind == trust.KindHeal: // only a leader makes one
+		r.turnAway(a.waiter, trust.ErrMalformed)
+	case u.Kind == trust.KindReturn && !r.owes(u.Return):
+		r.turnAway(a.waiter, trust.ErrNothingToDo)
 	case err != nil:
 		r.turnAway(a.waiter, err)
 	case u.Kind == trust.KindChange && u.Change.Authority.Epoch != r.head().Authority().Epoch+1:
@@ -153,6 +170,11 @@ func (r *Replica) plausible(a arrival) bool {
 		return true
 	}
 	return false
+}
+
+func (r *Replica) owes(t *trust.TicketReturn) bool {
+	next, owed := r.head().Summary.NextReturn(t.Signer)
+	return owed && next == *t
 }
 
 // machineProblem says why the directory has no place for a machine's own update, if so.

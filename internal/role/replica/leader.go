@@ -17,8 +17,7 @@ const rollCallTicks = 3
 // A reign is the work of one leader in one term. None of it needs to survive.
 type reign struct {
 	*Replica
-	denialsAside denialsAside
-	roll         *sealing.RollCall
+	roll *sealing.RollCall
 	// caughtUp is set once a quorum of signers has shown, since the reign began,
 	// that nothing can have been sealed beyond this replica's head.
 	caughtUp bool
@@ -32,16 +31,12 @@ type reign struct {
 	hurried    bool            // the last block left routine updates out
 	pacer      node.Timer
 	posted     bool
-	dispute    dispute
-	setbacks   setbacks
 	rebuilding rebuilding
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
 	// carried counts those in which something was.
 	ignored, carried int
 	beacon           beaconRound
 	binder           binder
-	// postdatedUntil is the tick until which postdated denials wait, or 0 while there are none.
-	postdatedUntil int
 }
 
 func newReign(r *Replica) *reign {
@@ -49,7 +44,6 @@ func newReign(r *Replica) *reign {
 		Replica:  r,
 		roll:     sealing.NewRollCall(r.env.Entropy(), r.verifier),
 		repeater: node.NewRepeater(r.env),
-		setbacks: setbacks{byChange: map[string]setback{}},
 		driver:   sealing.NewDriver(r.head(), r.verifier),
 	}
 }
@@ -99,10 +93,6 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 			g.call(g.driver.Resume(m.Standing)) // a lock proves itself, however late it turns up
 		}
 	case *wire.SealReply:
-		if m.Step == sealing.StepPrepare {
-			g.suspended() // the vote may be older than a denial
-		}
-		g.noteDispute(id, &m.Reply)
 		if next := g.driver.Receive(id, &m.Reply); next != nil {
 			g.ignored, g.carried = 0, 0
 			g.call(next)
@@ -149,24 +139,25 @@ func (g *reign) tick() {
 	if sealed := g.driver.Sealed(); busy && sealed != nil {
 		g.store(sealed)
 	}
-	if g.ticks%ticksPerSecond == 0 && g.owesSeal() || g.ticks == g.denialsAside.until || g.ticks == g.postdatedUntil {
+	if g.ticks%ticksPerSecond == 0 && (g.owesSeal() || len(g.sealable().removals) > 0) { // both depend on which signers run
 		g.considerSoon()
 	}
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
 		g.env.Log().Warn("building the block again", "error", err)
-		g.setChangeAside()
-		g.setDenialsAside(err)
+		g.refuseChange(err)
 		g.startHeight()
 	}
 	g.rebuildForStarts()
-	g.reviewDispute()
 	g.tickBeacon()
 }
 
-// suspended withdraws a proposal that signers will no longer vote for.
-func (g *reign) suspended() {
-	if g.proposal != nil && g.feed.Denials().CheckBlock(g.proposal, g.ledger.Directory()) != nil {
-		g.startHeight()
+// refuseChange ends the submission of a change that the signers have refused, so that other updates go on without it.
+// They judge a recovery or the end of a wait by the heads that they have been shown. Signers of 0.9.1 judge any change by their denials.
+func (g *reign) refuseChange(cause error) {
+	for i := range g.proposal.Entries {
+		if u := &g.proposal.Entries[i].Update; u.Change != nil && !u.Recovers() && g.pool.byHash[u.Hash()] != nil {
+			g.refuse([]refusal{{g.pool.byHash[u.Hash()], cause}})
+		}
 	}
 }
 
@@ -207,7 +198,7 @@ func (g *reign) consider() {
 	}
 	g.end()
 	backlog := g.pool.backlog(g.head())
-	backlog.urgent = backlog.urgent || len(g.sealable()) > 0
+	backlog.urgent = backlog.urgent || g.sealable().any()
 	switch wait, wanted := backlog.delay(g.env.Uptime() - g.lastBlock); {
 	case g.healingDue(), g.bindingDue():
 		g.build()
@@ -226,28 +217,25 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil || g.lacksStart(proposal) || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil {
+	if err != nil || g.lacksStart(proposal) {
 		return nil
 	}
 	return proposal
 }
 
 func (g *reign) build() {
-	directory, err := g.directory()
+	denials := g.sealable()
+	directory, err := g.directory(denials.revocations)
 	if err != nil {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: g.feed.Denials(), sealable: g.sealable(), setAside: g.setAside, inTurn: g.inTurn,
-		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
-	if g.ticks < g.denialsAside.until {
-		k.released = g.denialsAside.signers
-	}
+	k := packing{head: g.head(), denials: denials, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
 	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
 		return
 	}
-	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
+	g.hurried = k.pack(g.pool, !g.hurried)
 	g.addBinding(k.builder)
 	g.addHeal(k.builder)
 	if k.builder.Len() > 0 || g.healingDue() {
@@ -261,24 +249,31 @@ func (g *reign) build() {
 
 // directory is enough for what is in the pool, which the door keeps to revocations
 // and withdrawals while the whole one is loading.
-func (g *reign) directory() (*trust.Directory, error) {
+func (g *reign) directory(denials []trust.Update) (*trust.Directory, error) {
 	if !g.loading() {
 		return g.ledger.Directory(), nil
 	}
-	var targets []trust.Target
+	var slots []uint32
+	add := func(u *trust.Update) {
+		for item := range u.Items() {
+			if machine, names := u.Ref(item); names {
+				slots = append(slots, machine.Slot)
+			}
+		}
+	}
 	for _, s := range g.pool.queued() {
-		targets = append(targets, s.update.Targets...)
+		add(s.update)
 	}
-	for _, u := range g.feed.Denials().Sealable() {
-		targets = append(targets, u.Targets...)
+	for i := range denials {
+		add(&denials[i])
 	}
-	return g.ledger.Excerpt(targets)
+	return g.ledger.Excerpt(slots)
 }
 
 // propose asks the signers at once. Raft carries the block to the followers
 // meanwhile, for a successor to propose again.
 func (g *reign) propose(proposal *trust.Proposal) {
-	g.proposal, g.dispute = proposal, dispute{}
+	g.proposal = proposal
 	g.driver.Prefer(g.convincing())
 	g.call(g.driver.Propose(&proposal.Block))
 	g.group.Propose(codec.Encode(&proposal.Block))

@@ -106,11 +106,11 @@ func newKeys(u *trust.Update, directory *trust.Directory) (count int) {
 }
 
 // allowAuthor charges an update, whose signature must be good, to its author.
-// Departures, authority changes and restored credentials limit themselves.
+// Departures, holds, restored credentials and all that takes approvals or votes limit themselves.
 func (l *limiter) allowAuthor(now time.Duration, u *trust.Update) bool {
 	who, limit, cost := author{laneID: laneOf(u)}, l.Revocations, 1
 	switch {
-	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange || u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
+	case u.Kind == trust.KindLeave, u.Kind == trust.KindHold, u.Kind == trust.KindRestore, u.Kind == trust.KindReclaim, who.class == classApproved, who.class == classChange:
 		return true
 	case u.Kind == trust.KindRotate:
 		who.machine, limit = u.Machine, l.Rotations

@@ -5,25 +5,20 @@ import (
 	"errors"
 	"slices"
 
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 )
 
-// A packing fills one block from the pool.
+// A packing fills one block from the leader's denials and the pool.
 type packing struct {
-	// released are the signers whose denials stay out of this block.
-	released []trust.SignerID
-	head     *trust.State
-	denials  *denial.Set
-	sealable []trust.Update
-	setAside func(*trust.Update) error
-	inTurn   func(changes []*submission) []*submission
-	builder  *trust.Builder
-	revoked  map[trust.Target]bool // in this block
+	head    *trust.State
+	denials sealable
+	builder *trust.Builder
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
 	refused []refusal
+	// tried has what became of each denial's update.
+	tried map[trust.Hash]error
 }
 
 type refusal struct {
@@ -31,7 +26,7 @@ type refusal struct {
 	cause      error
 }
 
-// pack takes the leader's denials, then submitted revocations, then the best authority change, which ends a block,
+// pack takes the leader's holds and orders, then the other urgent updates, then the best authority change, which ends a block,
 // and then routine updates. A recovery goes before all: signers may accept nothing else.
 // It reports whether it left routine updates out for the sake of urgent ones,
 // which it does only if it may hurry.
@@ -41,7 +36,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	var changes []*submission
 	for _, l := range p.lanes {
 		switch l.class {
-		case classControl:
+		case classControl, classApproved:
 			control = append(control, l.queue)
 		case classChange:
 			changes = slices.Clone(l.queue)
@@ -50,12 +45,14 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 		}
 	}
 	k.sortRivals(changes)
-	changes = k.inTurn(changes)
 	recovers := func(s *submission) bool { return s.update.Recovers() }
 	k.takeInTurn([][]*submission{slices.DeleteFunc(slices.Clone(changes), func(s *submission) bool { return !recovers(s) })})
-	k.takeDenials()
-	k.takeInTurn(control)
-	k.takeInTurn([][]*submission{slices.DeleteFunc(changes, recovers)})
+	// A change would make the orders stale, so it waits until a block has had room for them all.
+	allTaken := k.takeDenials(k.denials.revocations)
+	if k.takeInTurn(control); allTaken {
+		k.takeDenials(k.denials.removals)
+		k.takeInTurn([][]*submission{slices.DeleteFunc(changes, recovers)})
+	}
 	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
 		return true
 	}
@@ -63,14 +60,18 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	return false
 }
 
-// takeDenials seals releases and single signers' denials without their authors. They go before any submitted
-// revocation, so a thief cannot overtake a denial that the leader already holds. Nobody waits for an answer.
-func (k *packing) takeDenials() {
-	for _, u := range k.sealable {
-		if k.builder.Len() < blockItems && (u.Kind != trust.KindDenial || !slices.Contains(k.released, u.Signer)) {
-			_ = k.add(&u) // the denial stays in force, and the next block tries it again
+// takeDenials seals denials without their authors, and reports whether the block had room for all.
+// One that the log refuses stays in force, and holds nothing back.
+func (k *packing) takeDenials(updates []trust.Update) bool {
+	allTaken := true
+	for i := range updates {
+		var err error = trust.ErrBlockFull
+		if allTaken && k.builder.Len() < blockItems {
+			err = k.add(&updates[i])
 		}
+		k.tried[updates[i].Hash()], allTaken = err, !errors.Is(err, trust.ErrBlockFull)
 	}
+	return allTaken
 }
 
 // takeInTurn takes one update from each queue in turn, up to blockItems. Each
@@ -83,11 +84,8 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 		}
 		turn %= len(queues)
 		s := queues[turn][0]
-		if queues[turn] = queues[turn][1:]; k.repeats(s) {
-			s.repeatedAt = cmp.Or(s.repeatedAt, s.asked)
-			continue
-		}
-		switch err := k.add(s.update); {
+		queues[turn] = queues[turn][1:]
+		switch err := k.take(s); {
 		case err == nil:
 			items += max(s.update.Items(), 1)
 		case errors.Is(err, trust.ErrBlockFull), errors.Is(err, trust.ErrNumberEarly):
@@ -100,19 +98,21 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 	}
 }
 
+// take adds a submission, unless it has been tried as a denial. A hold goes in only as one, since a removal may have voided it.
+func (k *packing) take(s *submission) error {
+	if err, tried := k.tried[s.hash]; tried {
+		return err
+	} else if s.update.Kind == trust.KindHold {
+		return cmp.Or(k.head.Summary.CheckHold(s.update.Hold), trust.ErrSignerSuspended.Err())
+	}
+	return k.add(s.update)
+}
+
 func (k *packing) add(u *trust.Update) error {
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
 		return err
 	}
-	if err := cmp.Or(k.denials.CheckUpdate(u, k.builder.Meant), k.setAside(u)); err != nil {
-		return err
-	}
-	outcomes, err := k.builder.AddChecked(u)
-	for i := range min(len(outcomes), len(u.Targets)) {
-		if outcomes[i].Refusal == 0 {
-			k.revoked[u.Targets[i]] = true
-		}
-	}
+	_, err := k.builder.AddChecked(u)
 	return err
 }
 

@@ -21,10 +21,11 @@ const (
 type class uint8
 
 const (
-	classControl class = iota // one signer's revocations and token withdrawals
-	classChange               // authority changes
-	classVouch                // one signer's admissions and re-vouches
-	classMachine              // all machines' rotations and departures
+	classControl  class = iota // one signer's holds, resumptions and token withdrawals
+	classApproved              // approved actions on machines, and returns of tickets
+	classChange                // authority changes
+	classVouch                 // one signer's admissions and re-vouches
+	classMachine               // all machines' rotations and departures
 )
 
 func (c class) urgent() bool { return c <= classChange }
@@ -36,12 +37,14 @@ type laneID struct {
 
 func laneOf(u *trust.Update) laneID {
 	switch sequence, sequenced := u.Kind.Sequence(); {
-	case sequenced && sequence == trust.SequenceControl, u.Kind == trust.KindDenial, u.Kind == trust.KindRelease:
+	case sequenced && sequence == trust.SequenceControl, u.Kind == trust.KindHold, u.Kind == trust.KindDenial, u.Kind == trust.KindRelease:
 		return laneID{classControl, u.Signer}
 	case sequenced:
 		return laneID{classVouch, u.Signer}
 	case u.Kind == trust.KindChange:
 		return laneID{class: classChange}
+	case u.Warrant != nil, u.Kind == trust.KindReturn, u.Kind == trust.KindHeal:
+		return laneID{class: classApproved}
 	default:
 		return laneID{class: classMachine}
 	}
@@ -64,9 +67,7 @@ type submission struct {
 	waiters []waiter
 	asked   time.Duration // when it was last submitted
 	height  uint64        // of its block, once this replica holds that
-	// repeatedAt is its first submission at which it was found to repeat another, or 0.
-	repeatedAt time.Duration
-	removed    bool
+	removed bool
 }
 
 // A waiter is a request that has not been answered.
