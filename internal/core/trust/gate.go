@@ -30,9 +30,9 @@ func (s *Sight) Current(k *Credential) error {
 		return at.Authority().honours(k).Err()
 	case !k.Target().occupies(entry):
 		return ErrNoSuchMachine
-	case at.earlier != nil && !k.Owns(entry) && at.Authority().honours(k) == ErrVouchCutOff && at.mayHaveKept(k):
+	case at.earlier != nil && entry.Binding.Bound() && !k.Owns(entry) && at.Authority().honours(k) == ErrVouchCutOff && at.mayHaveKept(k):
 		// The machine has been vouched for again. A page does not tell it the new vouch, so the old one stands until a whole head does.
-		// A page without bindings cannot tell that from a rotation, and then the same goes for a machine that the removal did not keep.
+		// A page without bindings cannot tell that from a rotation, and refuses.
 		return at.earlier.Current(k)
 	default:
 		return ErrNotCurrent

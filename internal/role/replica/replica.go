@@ -203,15 +203,10 @@ func (r *Replica) stored() {
 	r.giveReceipts()
 }
 
-func (r *Replica) denied(news trust.Denial) {
-	d, _ := news.(*trust.OldDenial)
-	if r.reign == nil {
-		return
+func (r *Replica) denied(trust.Denial) {
+	if r.reign != nil {
+		r.reign.considerSoon()
 	}
-	if d != nil && (d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease) {
-		r.reign.suspended()
-	}
-	r.reign.considerSoon()
 }
 
 func (r *Replica) leaderChanged() {
