@@ -175,3 +175,5 @@ Each entry records one design decision: the problem, the options and what failed
 - [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)
 - [Receipts: what each kind needs, and one rule for leaving a replica](receipts.md)
 - [Signers that restart](signers-that-restart.md)
+- [A visited network in the mesh's range](visited-networks.md)
+- [The clone alarm without a clone](false-clone-alarm.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
@@ -60,6 +61,30 @@ func TestARestoreIsReportedUntilItIsAcknowledgedIfItHasLostAKey(t *testing.T) {
 		f.await(time.Hour, "a weekly rotation", func() bool { return m.Status().Credential.Generation > generation })
 		if !slices.Contains(m.Status().Alarms, agent.AlarmClone) {
 			t.Fatal("time, a restart or a rotation that nobody asked for has ended the alarm")
+		}
+	}
+}
+
+// An agent that stops, or loses its power, closes its tunnel before its last callback has run.
+func TestATunnelThatClosesAtAnyStepOfARotationRaisesNoAlarm(t *testing.T) {
+	for step := agent.RotationStored; step <= agent.RotationErased; step++ {
+		f := newFleet(t, 3, 2)
+		m := f.machines[0]
+		closed := false
+		m.config.Observer.Rotation = func(reached agent.RotationStep, _ *trust.Update) {
+			if reached == step && !closed {
+				closed, m.tunnel.closed = true, true
+			}
+		}
+		m.powerCycle()
+		f.awaitHead(m)
+		m.Rotate(func(agent.Rotation, error) {})
+		f.world.Run(5 * time.Second)
+		if m.powerCycle(); !closed {
+			t.Fatalf("step %v never came", step)
+		}
+		if f.talk(m, f.machines[1]); len(m.alarms) > 0 {
+			t.Errorf("step %v: %v", step, m.alarms)
 		}
 	}
 }

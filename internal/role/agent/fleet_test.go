@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -213,6 +214,9 @@ func (m *machine) checkPeers(state *trust.Sight) {
 }
 
 func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
+	if tell := m.config.Observer.Rotation; tell != nil {
+		tell(step, update)
+	}
 	if step != agent.RotationSubmitted || m.tunnel == nil {
 		return
 	}
@@ -311,6 +315,7 @@ func (f *fleet) reach(from *machine, to netip.Addr) (err error) {
 // A fakeTunnel passes a packet only where WireGuard would: each side has the
 // other's present key, and the sender has the right endpoint.
 type fakeTunnel struct {
+	closed  bool
 	events  tunnel.Events
 	key     trust.NodeKey
 	address netip.Addr
@@ -343,6 +348,9 @@ func (t *fakeTunnel) Tell(to netip.Addr, word uint64) {
 func (t *fakeTunnel) HeardWithin(netip.Addr, time.Duration) bool { return t.heard }
 
 func (t *fakeTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
+	if t.closed {
+		return net.ErrClosed
+	}
 	if key := agent.PublicNodeKey(private); key != t.key {
 		t.key, t.address = key, address
 		clear(t.peers)

@@ -203,7 +203,7 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 	a.show(next)
 	if a.self.keyed && next.NodeKey != own.NodeKey {
 		a.rotation.step(RotationSwitched, next.Claim)
-	} else if !a.self.keyed && next.Generation > own.Generation {
+	} else if a.keys.holds(next) == nil && next.Generation > own.Generation { // keyed is also unset by a tunnel that has closed
 		a.rotation.displaced(own)
 	}
 	return true

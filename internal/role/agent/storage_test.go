@@ -84,7 +84,7 @@ func (f *fleet) checkWhole(m *machine, when string) {
 	f.world.Isolate(m.node)
 	m.powerCycle()
 	s, logged := m.Status(), f.net.Directory.ByIdentity(m.node.Key)
-	if !m.atHead() || s.Damage != nil || *s.Credential != *logged || m.tunnel.key != logged.NodeKey || logged.Generation > 1 {
+	if !m.atHead() || s.Damage != nil || len(s.Alarms) > 0 || *s.Credential != *logged || m.tunnel.key != logged.NodeKey || logged.Generation > 1 {
 		f.Fatalf("%s: %+v", when, s)
 	}
 	if m.keys == nil && f.net.State.Summary.Admissions != 3 {
