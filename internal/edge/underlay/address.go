@@ -8,8 +8,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/vishvananda/netlink"
+
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/sockets"
 )
 
 // Usable returns ip if the host has it on an interface that is up, and else no
@@ -92,12 +93,13 @@ func (h Host) outward() netip.Addr {
 	return netip.Addr{}
 }
 
-// sourceFor returns the address from which the host reaches another, if it has a route. It sends nothing.
+// sourceFor returns the address from which the host reaches another, if it has a route. It names no port,
+// so a route that balances connections over several uplinks gives the same answer each time.
 func sourceFor(to netip.Addr) netip.Addr {
-	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
-	if err != nil {
+	routes, err := netlink.RouteGet(to.AsSlice())
+	if err != nil || len(routes) == 0 {
 		return netip.Addr{}
 	}
-	defer conn.Close()
-	return sockets.AddrPort(conn.LocalAddr()).Addr()
+	ip, _ := netip.AddrFromSlice(routes[0].Src)
+	return ip.Unmap()
 }

@@ -15,6 +15,9 @@ import (
 const (
 	addressInterval  = 2 * time.Second
 	announceInterval = 10 * time.Second
+	// A new address is logged once it has lasted for firstHold. Each one that is logged doubles that, until the address has been the same for
+	// calmAfter. So a link that keeps changing it costs a few blocks in all, and hints keep the machine findable.
+	firstHold, calmAfter = 2 * time.Second, time.Hour
 )
 
 // moving keeps the machine findable when its address is not the one in the roster.
@@ -26,7 +29,10 @@ type moving struct {
 	lost, better netip.Addr
 	probe        *client.Call
 	announcing   node.Timer
-	deliveries   map[delivery]*deliveryState
+	// heldSince is when held last changed, and logged counts the addresses that were logged since it was last calm.
+	heldSince  time.Duration
+	logged     int
+	deliveries map[delivery]*deliveryState
 }
 
 // address is where the machine is now, as far as it knows.
@@ -77,7 +83,10 @@ func (m *moving) check() {
 	m.leaveSecondAddress()
 	m.lookForBetter()
 	if was, now := m.held, m.address().Addr(); now != was {
-		m.held = now
+		if a.env.Uptime()-m.heldSince >= calmAfter {
+			m.logged = 0
+		}
+		m.held, m.heldSince = now, a.env.Uptime()
 		if was.IsValid() && !m.usable(was).IsValid() {
 			a.env.Post(a.relay.Moved)
 		}
@@ -92,7 +101,8 @@ func (m *moving) check() {
 	switch {
 	case a.joining != nil || a.keys.credential != a.self.credential: // the next key waits for the disk, which a hint does not
 	case m.address().IsValid():
-		if a.keys.submitted() == nil {
+		if a.keys.submitted() == nil && !a.rotation.wanted && m.isStable() {
+			m.logged++
 			a.rotation.wanted = true
 			a.rotation.pursue()
 		}
@@ -103,6 +113,16 @@ func (m *moving) check() {
 			return true
 		})
 	}
+}
+
+// isStable reports whether the machine's address is worth a block. One that its settings name always is.
+func (m *moving) isStable() bool {
+	a := m.agent
+	if ip := a.cfg.Address.Addr(); ip.IsValid() && !ip.IsUnspecified() {
+		return true
+	}
+	const mostDoublings = 11 // which passes calmAfter
+	return a.env.Uptime()-m.heldSince >= min(firstHold<<min(m.logged, mostDoublings), calmAfter)
 }
 
 // lookForBetter brings a machine back from a standby link. It takes the address from which it now reaches
