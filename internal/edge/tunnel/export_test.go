@@ -84,3 +84,9 @@ func (t *Tunnel) Expel(address netip.Addr) {
 	t.mu.Unlock()
 	t.expel(r)
 }
+
+func (t *Tunnel) SetMaxPeers(n int) {
+	t.control.Lock()
+	defer t.control.Unlock()
+	t.maxPeers = n
+}

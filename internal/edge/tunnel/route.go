@@ -3,7 +3,6 @@ package tunnel
 import (
 	"container/list"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -369,8 +368,7 @@ func (r *route) patience(now time.Time) (probeEvery, silence time.Duration) {
 }
 
 func (t *Tunnel) reviewQuiet(r *route, now time.Time) func(netip.Addr) {
-	used := slices.MaxFunc([]time.Time{r.added, r.sent, r.heard}, time.Time.Compare)
-	if idle := used.Add(t.config.IdleAfter); now.Before(idle) {
+	if idle := r.lastUsed().Add(t.config.IdleAfter); now.Before(idle) {
 		t.wake(r, idle)
 		return nil
 	}

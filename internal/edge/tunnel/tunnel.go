@@ -74,7 +74,7 @@ type Events struct {
 	// Silent says that a peer answers nothing. It may have restarted, or its
 	// clock may have gone back. A new contact with Reset mends both.
 	Silent func(address netip.Addr)
-	// Idle says that a peer is unused, and can be removed.
+	// Idle says that a peer is unused, or among the idlest of a full Tunnel, and is to be removed.
 	Idle func(address netip.Addr)
 	// Hailed says that a peer has hailed this machine, or has been hailed by it: see SetHailing.
 	Hailed func(address netip.Addr)
@@ -113,8 +113,9 @@ type Tunnel struct {
 	linger      *time.Timer
 	leaving     peerSet // known to WireGuard and passing nothing: removed, or being prepared
 	// These wait for a teardown: peers that were added, and a change of key.
-	waiting peerSet
-	rekey   bool
+	waiting  peerSet
+	rekey    bool
+	maxPeers int
 
 	// Writing engine, address, public, closed, peers or leavingAt takes both locks.
 	mu        sync.Mutex
@@ -139,6 +140,8 @@ type Tunnel struct {
 	// unheard counts the contacts that were made again because nothing came of them, since any initiation arrived.
 	unheard   int
 	unheardAt time.Time
+	// fullAt is when room was last made for a peer.
+	fullAt time.Time
 
 	// connections is nil unless the device knows them.
 	connections           Connections
@@ -181,6 +184,7 @@ func New(config Config) (*Tunnel, error) {
 		config.Listen = netip.AddrPortFrom(netip.Addr{}, config.Listen.Port())
 	}
 	t := &Tunnel{
+		maxPeers:  MaxPeers,
 		config:    config,
 		source:    source,
 		peers:     map[trust.NodeKey]*route{},
@@ -277,6 +281,8 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 		if t.removePeer(known); unheard { // this end may get through where the other cannot
 			t.route([][]byte{echoRequest(t.address, peer.Address, 0)})
 		}
+	} else {
+		t.makeRoom()
 	}
 	t.removeAddress(peer.Address)
 	t.waiting.add(peer)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
@@ -63,6 +64,10 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
 	}
 	troubles = append(troubles, m.plan.firewallTroubles(health)...)
+	if m.mesh.Full() {
+		troubles = append(troubles, control.Trouble{Check: checkPeers, Next: "spread its callers over more machines",
+			Detail: fmt.Sprintf("this machine has had its most peers, %d, and has parted with the idlest to let others in", tunnel.MaxPeers)})
+	}
 	if m.mesh.Unreached() {
 		troubles = append(troubles, control.Trouble{Check: checkFirewall,
 			Detail: fmt.Sprintf("callers pass the gate, and then get no datagram through to WireGuard's UDP port %d", m.mesh.Port()),
