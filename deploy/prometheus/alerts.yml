@@ -75,6 +75,10 @@ groups:
         expr: meshlock_forward_alarm > 0
         labels: {severity: warning}
         annotations: {summary: "A forward has lost its target, or cannot store it. `meshlock status` there names it."}
+      - alert: MeshlockCertificateExpired
+        expr: meshlock_certificate_alarm > 0
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of this signer's API has expired. Renew its file."}
       - alert: MeshlockStoppedAdmitting
         expr: meshlock_stopped_alarm > 0
         for: 1h

@@ -215,3 +215,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No signer can get a change sealed, or none answers. Run meshlock doctor on one."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_certificate_alarm{role="signer"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockCertificateExpired, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockCertificateExpired
+        exp_alerts:
+          - exp_labels: {severity: warning, role: signer}
+            exp_annotations: {summary: "The certificate of this signer's API has expired. Renew its file."}

@@ -62,7 +62,7 @@ type server struct {
 type connKey struct{}
 
 // Serve answers on a TCP listener until stop is called. Signer should be a local client of the signer's control server.
-func Serve(listener net.Listener, certificate tls.Certificate, signer *control.Client, log *slog.Logger) (stop func()) {
+func Serve(listener net.Listener, certificate func() *tls.Certificate, signer *control.Client, log *slog.Logger) (stop func()) {
 	s, mux := &server{signer: signer, log: log}, http.NewServeMux()
 	for _, op := range operations {
 		mux.Handle(op.pattern, s.handler(op))
@@ -94,7 +94,10 @@ func Serve(listener net.Listener, certificate tls.Certificate, signer *control.C
 			return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
 		},
 	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	config := &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
+		MinVersion:     tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+	}
 	go func() {
 		if err := h.Serve(tls.NewListener(newDoor(listener), config)); !errors.Is(err, http.ErrServerClosed) {
 			log.Error("the API's listener failed", "error", err)

@@ -37,7 +37,7 @@ func TestEveryPathNeedsAPermit(t *testing.T) {
 	signer := control.NewServer("signer", log)
 	control.Handle(signer, control.PermitCheckRoute, func(context.Context, trust.PublicKey) (control.Permit, error) { return control.Permit{}, nil })
 	certificate, listener := trusttest.Must(SelfSigned(key, "127.0.0.1")), trusttest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer Serve(listener, certificate, signer.Local(), log)()
+	defer Serve(listener, func() *tls.Certificate { return &certificate }, signer.Local(), log)()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
 	transport.TLSClientConfig.RootCAs.AddCert(trusttest.Must(x509.ParseCertificate(certificate.Certificate[0])))
 	// The permit has no scope, so 403 shows that a request has found its operation.

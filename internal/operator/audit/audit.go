@@ -45,6 +45,8 @@ type Result struct {
 	// Updates counts them by kind, and Seals those that the file holds.
 	Updates map[trust.Kind]int
 	Seals   int
+	// Machines counts them by what the file's blocks did to them.
+	Machines MachineCounts
 	// Gaps are the runs of blocks that the file lacks, and Recoveries the heights at which the log was recovered.
 	Gaps       []Gap
 	Recoveries []uint64
@@ -67,6 +69,25 @@ type Result struct {
 	PermitLabels map[trust.PublicKey]string
 	// discards are kept along with the notes.
 	discards []*trust.Logged
+}
+
+// MachineCounts go by machines, of which one update may name many or none.
+type MachineCounts struct {
+	Admitted int `json:"admitted"`
+	Revoked  int `json:"revoked"`
+	Left     int `json:"left"`
+}
+
+func (c *MachineCounts) add(e trust.Effect) {
+	switch {
+	case e.Old == nil && e.New != nil:
+		c.Admitted++
+	case e.Old == nil || e.New != nil:
+	case e.Kind == trust.KindLeave:
+		c.Left++
+	default:
+		c.Revoked++
+	}
 }
 
 type pass struct {
@@ -221,6 +242,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if err := p.checkItem(authority, u, item); err != nil {
 				return err
 			}
+			p.Machines.add(effects[0])
 			p.keepRecord(effects[0].Logged)
 			p.noteEffect(effects[0], block.Header.Height, &block.Entries[i])
 			p.directory.Record(effects[:1])

@@ -28,13 +28,14 @@ import (
 func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
 
 type auditReport struct {
-	Height     uint64         `json:"height"`
-	Head       trust.Hash     `json:"head"`
-	Seals      int            `json:"seals"`
-	Updates    map[string]int `json:"updates"`
-	Gaps       []lostBlocks   `json:"gaps,omitempty"`
-	Recoveries []uint64       `json:"recoveries,omitempty"`
-	At         auditPoint     `json:"at"`
+	Height     uint64              `json:"height"`
+	Head       trust.Hash          `json:"head"`
+	Seals      int                 `json:"seals"`
+	Updates    map[string]int      `json:"updates"`
+	Machines   audit.MachineCounts `json:"machines"`
+	Gaps       []lostBlocks        `json:"gaps,omitempty"`
+	Recoveries []uint64            `json:"recoveries,omitempty"`
+	At         auditPoint          `json:"at"`
 }
 
 type auditPoint struct {
@@ -257,7 +258,7 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 	if err != nil {
 		return auditReport{}, err
 	}
-	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
+	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Machines: r.Machines, Updates: map[string]int{}}
 	if r.Bookkeeping > 0 {
 		report.Updates[migrate.KindBookkeeping] = r.Bookkeeping
 	}
@@ -299,6 +300,8 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 
 func (a *app) printAudit(r *auditReport) {
 	a.say("The log verifies: %s and %s, up to head %s.", terminal.Count(blocksHeld(r.Height, r.Gaps), "block"), terminal.Count(r.Seals, "seal"), r.Head)
+	a.say("Its blocks admitted %s and revoked %d, and %d left. These are its updates, each of which may name many machines:",
+		terminal.Count(r.Machines.Admitted, "machine"), r.Machines.Revoked, r.Machines.Left)
 	for _, kind := range slices.Sorted(maps.Keys(r.Updates)) {
 		a.say("  %8d %s", r.Updates[kind], kind)
 	}

@@ -3,8 +3,11 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -52,6 +55,9 @@ func (a *app) client(roles ...home.Role) *control.Client {
 	dir := string(a.dir(roles...))
 	if a.clients[dir] == nil {
 		a.clients[dir] = control.Dial(dir)
+		if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) && a.dirFlag == "" && !slices.Contains(roles, home.Agent) {
+			a.clients[dir].Elsewhere = fmt.Sprintf("this host has no %s; run the command on one that has, or name its directory with --dir", roles[0])
+		}
 	}
 	return a.clients[dir]
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,9 @@ import (
 // Client calls the daemon of one directory. It is safe for concurrent use, and
 // keeps working across that daemon's restarts.
 type Client struct {
+	// Elsewhere, if set, is the advice in place of starting a process, for a role that this host does not have.
+	Elsewhere string
+
 	dir  string
 	http *http.Client
 	// serving are roles that serve every call that this client makes.
@@ -167,7 +171,7 @@ func (c *Client) explainNoSocket(ctx context.Context) *Error {
 				WithHint("it may be starting; if its disk is full or read-only, commands reach it only through /dev/shm")
 		}
 		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
-			WithHint("start it, or name another directory with --dir")
+			WithHint("%s", cmp.Or(c.Elsewhere, "start it, or name another directory with --dir"))
 	}
 }
 

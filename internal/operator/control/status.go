@@ -46,6 +46,8 @@ type Status struct {
 	Unsealable string `json:"unsealable,omitempty"`
 	// Alarms are what needs a person, whether or not the node is ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// APICertificateEnds is when the certificate expires that an operator has given a signer's API.
+	APICertificateEnds time.Time `json:"api_certificate_ends,omitzero"`
 	// Starting names the signers that have just started, and wait for machines before they vote.
 	Starting []string `json:"signers_starting,omitempty"`
 	// Unable names the other signers that run and cannot vote.

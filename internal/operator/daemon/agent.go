@@ -228,7 +228,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Alarms = append(status.Alarms, m.mesh.relays.alarms()...)
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
-			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: this machine's disk was restored or copied; if it was only restored, `meshlock rotate` clears this"}[alarm])
+			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: this machine's disk was restored or copied; if it was only restored, `meshlock rotate` clears this; a disk in memory is restored at each boot"}[alarm])
 	}
 	status.Alarms = append(status.Alarms, denialAlarms(m.agent.Head(), own.Trouble)...)
 	for _, trouble := range []error{own.DiskError, own.Damage, own.TmpfsCopyError} {
@@ -302,7 +302,7 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 			return control.Pong{}, err
 		}
 		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).
-			WithHint("check that UDP gets through between the two machines")
+			WithHint("try again; if that lasts, run `meshlock doctor` on both machines")
 	}
 	via, err := d.via(ctx, address)
 	if errors.Is(err, errPeerGone) {

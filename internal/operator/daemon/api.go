@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/pem"
 	"fmt"
@@ -26,11 +27,21 @@ func openAPI(s *supervisor[signerRole], sealing trust.PrivateKey) (_ *control.AP
 	if err != nil {
 		return nil, nil, fmt.Errorf("the API: %w", err)
 	}
+	served, reportRole := new(servedCertificate), s.report
+	served.Store(&certificate)
+	following, stopFollowing := context.WithCancel(context.Background())
+	if file := s.Config.APICertificate; file != "" {
+		go served.follow(following, file, s.Log)
+		s.report = func(role signerRole, status *control.Status) {
+			reportRole(role, status)
+			served.report(status)
+		}
+	}
 	s.beside = func(local *control.Client) (stop func()) {
 		s.Log.Info("serving the API", "address", listener.Addr().String())
-		return api.Serve(listener, certificate, local, s.Log)
+		return api.Serve(listener, served.Load, local, s.Log)
 	}
-	return &control.API{URL: "https://" + s.Config.API + "/v1", Certificate: pinned}, func() { listener.Close() }, nil
+	return &control.API{URL: "https://" + s.Config.API + "/v1", Certificate: pinned}, func() { stopFollowing(); listener.Close() }, nil
 }
 
 // apiCertificate also returns the text that callers pin, unless the operator has supplied the certificate.

@@ -127,15 +127,17 @@ func (e *exam) checkDisk(ctx context.Context) {
 	if e.config.Role == home.Agent {
 		room = agentRoom
 	}
-	switch {
+	switch medium := e.dir.Medium(); {
 	case err != nil:
 		e.found(Failure, "disk", "free space or repair the disk; the node recovers by itself", "a write failed: %v", err)
 	case free < room:
 		e.found(Warning, "disk", "free space before it runs out", "only %d MiB free", free>>20)
-	case space.Type == unix.TMPFS_MAGIC:
+	case medium == home.InMemory:
 		e.found(Warning, "disk", "move the directory to a real disk", "%s is in memory, and will not survive a restart of the host", e.dir)
 	case took > slowSync && e.config.Role != home.Agent:
 		e.found(Warning, "disk", "use a faster or less busy disk", "one sync took %v, and each update waits for several", took.Round(time.Millisecond))
+	case medium == home.HiddenLayer:
+		e.ok("disk", "%d MiB free; one sync took %v; whether this overlay outlasts a restart cannot be seen from here", free>>20, took.Round(10*time.Microsecond))
 	default:
 		e.ok("disk", "%d MiB free; one sync took %v", free>>20, took.Round(10*time.Microsecond))
 	}

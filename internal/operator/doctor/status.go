@@ -7,10 +7,14 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/role/agent"
 )
 
 // maxSkew is well above the age of a fresh block or beacon, against which a clock is judged.
 const maxSkew = time.Minute
+
+// renewalTime is the notice that an operator gets of a certificate's end.
+const renewalTime = 14 * 24 * time.Hour
 
 func (e *exam) checkStatus(s *control.Status) {
 	unlisted := e.isUnlisted(s)
@@ -30,6 +34,9 @@ func (e *exam) checkStatus(s *control.Status) {
 	}
 	for _, alarm := range s.Alarms {
 		e.found(Failure, "alarm", "see docs/runbooks.md", "%s", alarm)
+	}
+	if left := time.Until(s.APICertificateEnds); left > 0 && left < renewalTime {
+		e.found(Warning, "certificate", "renew its file; the signer then serves the new one", "the API's certificate expires at %s", s.APICertificateEnds.UTC().Format(time.RFC3339))
 	}
 	if s.Agent != nil {
 		for _, trouble := range s.Agent.Troubles {
@@ -91,6 +98,8 @@ func adviceFor(s *control.Status) string {
 		return "meshlock join, with a new token"
 	case s.Agent != nil && s.Agent.Member:
 		return "see the checks below"
+	case s.Agent != nil && s.Agent.Standing == string(agent.StandingJoining):
+		return "the signer that is to admit it must be running, a quorum too, and a replica reachable"
 	case s.Agent != nil:
 		return "on a signer, `meshlock show` this machine; and check that a replica or another machine can be reached"
 	case s.Signer != nil && !s.Signer.Trusted:

@@ -136,7 +136,7 @@ func (e emitter) buildInfo(release string) {
 }
 
 func (e emitter) alarms(s *control.Status, departed bool) {
-	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "overspent", "lapsed", "withdrawal", "forward"} {
+	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "overspent", "lapsed", "withdrawal", "forward", "certificate"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised && (!departed || kind == "disk"))
 	}

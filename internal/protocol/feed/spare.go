@@ -88,13 +88,17 @@ func (pl *puller) noteLead(p *peer, height uint64) {
 	}
 }
 
-// dialBack knocks only at the host that is asking. One that asks from another address is behind NAT.
+// dialBack knocks only at the host that is asking. One that asks from another address is behind NAT, unless a proxy has brought its link.
 func (g *guide) dialBack(link node.Link, slot uint32) {
 	entry, answer := g.State().Roster.Entry(slot), func(reached bool) { node.Send(link, &wire.DialledBack{Reached: reached}) }
 	switch {
 	case !entry.Occupied() || g.knocks >= maxKnocks:
 	case entry.Address.Addr().Unmap() != link.Remote().Addr().Unmap().WithZone(""):
-		answer(false)
+		if g.mayBeProxied(link) {
+			g.callBack(entry.Address, link.Peer(), answer)
+		} else {
+			answer(false)
+		}
 	default:
 		g.knocks++
 		g.env.Knock(entry.Address.String(), func(listening bool) {

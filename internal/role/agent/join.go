@@ -42,7 +42,9 @@ type joining struct {
 	offer       Admission // not yet verified
 	refusal     error
 	stopped     bool
-	waiters     []func(Admission, error)
+	// putOff says that the last reply to a request with a token decided nothing.
+	putOff  bool
+	waiters []func(Admission, error)
 }
 
 // Joined calls done once the machine is in the network, or is refused. A refused
@@ -140,7 +142,8 @@ func (j *joining) pursue() {
 		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
 		func(m wire.Message) bool {
 			reply, ok := m.(*wire.JoinReply)
-			if !ok || reply.Retry() || a.feed == nil { // an answer that overtakes the genesis is asked for again
+			j.putOff = ok && reply.Retry()
+			if !ok || j.putOff || a.feed == nil { // an answer that overtakes the genesis is asked for again
 				return false
 			}
 			if reply.Credential == nil && !doubted {

@@ -208,6 +208,8 @@ func (a *Agent) standing() Standing {
 
 var errUnsealed = errors.New("a replica is linked, but has not had the request sealed; `meshlock doctor` on a signer says what is missing")
 
+var errIssuerSilent = errors.New("a replica answers, but the signer that issued the token has not admitted this machine; that signer may be down or busy")
+
 var errOwnUnknown = errors.New("its slot holds a credential that its disk lacks, and nobody has supplied that; " +
 	"if the servers lost it too, as in a recovery, the machine must be revoked and join again")
 
@@ -230,6 +232,8 @@ func (a *Agent) problem() error {
 		return errors.New("waiting for a signer to admit this machine's application")
 	case j != nil && a.keys.genesis == nil && j.genesisCall != nil:
 		return a.delayOf(j.genesisCall)
+	case j != nil && j.call != nil && j.putOff && len(a.client.Links()) > 0:
+		return errIssuerSilent
 	case j != nil && j.call != nil:
 		return a.delayOf(j.call)
 	case r.problem != nil:
