@@ -7,18 +7,24 @@ import (
 
 // passes reports whether Intercept lets a message through. A message that offers or carries an object in chunks is also
 // shown as the message that would have carried that object whole, so nothing gets past a test's censor by being large.
+// Nor does a signed ring, or a denial for a door.
 func (l *link) passes(message wire.Message) bool {
 	intercept, from, to := l.world.Intercept, l.other.process.node, l.process.node
 	if intercept == nil {
 		return true
 	}
+	if door, is := message.(*wire.Door); is && !l.world.passesDenials(from, to, door.Denials) {
+		return false
+	}
 	whole := standIn(message)
 	return intercept(from, to, message) && (whole == nil || intercept(from, to, whole))
 }
 
-// standIn returns that whole message without its contents, or nil.
+// standIn returns that whole message without its contents, or the ring without its signature, or nil.
 func standIn(message wire.Message) wire.Message {
 	switch m := message.(type) {
+	case *wire.SignedRing:
+		return m.Ringer
 	case *wire.Manifest:
 		switch m.Class {
 		case wire.ClassDenial:

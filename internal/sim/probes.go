@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -23,9 +24,13 @@ func (w *World) censors(from, to *Node, datagram []byte) (dropped bool) {
 	if w.Intercept == nil || codec.Decode(datagram, &broadcast) != nil || broadcast.IsShout() {
 		return false
 	}
-	for _, d := range broadcast.Denials {
-		passes := w.Intercept(from, to, wire.Deny(d))
-		dropped = dropped || !passes
+	return !w.passesDenials(from, to, broadcast.Denials)
+}
+
+func (w *World) passesDenials(from, to *Node, denials []*trust.Denial) bool {
+	all := true
+	for _, d := range denials {
+		all = w.Intercept(from, to, wire.Deny(d)) && all
 	}
-	return dropped
+	return all
 }

@@ -71,6 +71,7 @@ func (b *Board) emptyOutbox() {
 		b.table.Env.SendProbes(to, datagram)
 	}
 	b.outbox.quietAt = b.table.Env.Uptime() + burstGap
+	b.depots.followUp(denials)
 }
 
 // Datagrams packs small denials into as few datagrams as will hold them.

@@ -37,6 +37,8 @@ type depots struct {
 	keepUntil time.Duration
 	// turn is the depot at which the next tick begins.
 	turn int
+	// owed are the denials that wait to be sent to the doors.
+	owed []*trust.Denial
 }
 
 // A membership changes whenever a machine comes or goes.

@@ -11,6 +11,9 @@ import (
 // KeepAlive is how often a path carries something, so that a NAT keeps its mapping.
 const KeepAlive = 15 * time.Second
 
+// UDPProofLife is how long a datagram that has got through shows that later silence is no lack of UDP.
+const UDPProofLife = 5 * time.Minute
+
 // Knocks are firstKnockGap apart at first. The gap doubles up to KeepAlive.
 const firstKnockGap = 250 * time.Millisecond
 

@@ -98,12 +98,43 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 		b.ticket = x.draw()
 	}
 	x.bridges[b.ticket], b.timer = b, x.env.After(joinWithin, b.expire)
+	x.noteUDP(r.Credential.Slot)
 	own := x.cfg.Own()
-	if !x.ring(&wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.origin.From, Call: r.Datagram}) {
+	ring := &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.origin.From, Call: r.Datagram}
+	if x.ring(ring) {
+		b.unlessAnswered(func() { b.insist(ring) })
+	} else {
 		b.reply(&greeting.Reply{})
 		b.close()
 	}
 	return true
+}
+
+// unlessAnswered takes a step once the callee has had time to answer, unless the bridge is joined or closed by then.
+func (b *bridge) unlessAnswered(step func()) {
+	x := b.exchange
+	x.env.After(x.answerTime(b.request.Callee, 1), func() {
+		if x.bridges[b.ticket] == b && !b.joined() {
+			step()
+		}
+	})
+}
+
+// insist follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
+// It is sent to a link only if the callee's depot has links to the relay, and yet has sent it no datagram.
+func (b *bridge) insist(ring wire.Ringer) {
+	x := b.exchange
+	x.ringAtDoors(ring)
+	b.reply(greeting.Ringing())
+	b.unlessAnswered(func() {
+		if x.env.Uptime() >= x.udpUntil[x.depotOf(b.request.Callee)] {
+			b.reply(&greeting.Reply{})
+		}
+	})
+}
+
+func (x *Exchange) noteUDP(slot uint32) {
+	x.udpUntil[x.depotOf(slot)] = x.env.Uptime() + circuit.UDPProofLife
 }
 
 func (b *bridge) joined() bool { return b.ends[1].gate != nil }
@@ -118,6 +149,8 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	x := b.exchange
 	if callee.gate() != nil {
 		response = nil
+	} else {
+		x.noteUDP(b.request.Callee)
 	}
 	if lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})

@@ -8,7 +8,7 @@
 //	line.go       one end's link, from its Call to its close
 //	bridge.go     a circuit that was set up by datagrams, and has no links
 //	datagrams.go  routes, knocks, and ends without UDP
-//	roots.go      where to ring
+//	doors.go      where to ring
 package exchange
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
@@ -65,7 +66,9 @@ type Config struct {
 	// Gate returns a function that judges a credential at the view of the moment.
 	Gate func(*trust.Credential) func() error
 	// Rung gets the rings for the machine's own depot.
-	Rung func(wire.Ringer)
+	Rung func(wire.Message)
+	// Doors returns the quiet links that depots' doors keep to the machine.
+	Doors func() []node.Link
 	// Ports, if set, turns the ports that the head names into those to listen on. No call is carried unless the head names some.
 	Ports func(named []uint16) []uint16
 }
@@ -93,14 +96,16 @@ type Exchange struct {
 	callers               map[uint32]*caller // by slot
 	unjudged              map[netip.Addr]int
 	strays                *rate.Limiter
-	roots                 rootIndex
+	doors                 doorIndex
 	totals                lane.Totals
 	calls, callsOverLimit uint64
 
 	// These are for calls in datagrams, and are unset until the machine is a relay.
-	party       *greeting.Party
-	opener      *greeting.Opener
-	requests    requests
+	party    *greeting.Party
+	opener   *greeting.Opener
+	requests requests
+	// udpUntil is how long each depot's last datagram shows that it has UDP.
+	udpUntil    map[roster.Depot]time.Duration
 	bridges     map[uint64]*bridge // by ticket
 	bridgeByTag map[lane.Tag]*bridge
 }
@@ -115,7 +120,7 @@ type caller struct {
 // New returns an Exchange. The machine must call Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
-		callers: map[uint32]*caller{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
+		callers: map[uint32]*caller{}, udpUntil: map[roster.Depot]time.Duration{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
 }
 
 // Status describes a relay's work.

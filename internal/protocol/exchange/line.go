@@ -18,6 +18,8 @@ const (
 	joinWithin = 4 * time.Second
 	// ringEvery repeats a ring, since the callee's depot may be repairing its links.
 	ringEvery = time.Second
+	// dialTrips is how many round trips lie between a ring and the callee's Call.
+	dialTrips = 3
 	// maxBacklog is far more than the ends' window and the datagrams' share let an honest circuit queue.
 	maxBacklog = 1 << 20
 )
@@ -165,9 +167,19 @@ func (x *Exchange) drawTag() (tag lane.Tag) {
 }
 
 func (l *line) ring() {
-	if own := l.exchange.cfg.Own(); own == nil || !l.exchange.ring(&wire.Ring{Relay: own.Slot, Callee: l.call.Callee, Ticket: l.ticket}) {
-		l.decline(wire.NoWayToCallee)
+	x, ring := l.exchange, &wire.Ring{Callee: l.call.Callee, Ticket: l.ticket}
+	if own := x.cfg.Own(); own != nil {
+		ring.Relay = own.Slot
 	}
+	if !x.ring(ring) {
+		l.decline(wire.NoWayToCallee)
+		return
+	}
+	x.env.After(x.answerTime(ring.Callee, dialTrips), func() {
+		if l.state == ringing {
+			x.ringAtDoors(ring)
+		}
+	})
 }
 
 func (l *line) tick() {

@@ -44,6 +44,9 @@ type census struct {
 	release   wire.Release
 	freshness *monitor.Freshness
 
+	// doors, if set, returns the links that other depots' doors keep to this machine.
+	doors func() []node.Link
+
 	// seen is when the latest polls were opened here, oldest first.
 	seen         []time.Duration
 	crowdedUntil time.Duration
@@ -127,10 +130,8 @@ func (c *census) standsInForSource(from *peer) bool {
 
 func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
 	return func(reports []wire.Report) {
-		for batch := range slices.Chunk(reports, wire.MaxReports) {
-			if c.attached(asker) && asker.Link.Backlog() < maxReportBacklog {
-				node.Send(asker.Link, &wire.Reports{Nonce: nonce, Reports: batch})
-			}
+		if c.attached(asker) {
+			sendReports(asker.Link, nonce, reports)
 		}
 	}
 }
@@ -187,6 +188,7 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 				c.send(p, frame)
 			}
 		}
+		c.askDoors(frame)
 	})
 	if c.report(opened, c.State().Height() < question.Height); !opened.reported {
 		c.env.After(storePatience, func() { c.report(opened, !opened.reported) })

@@ -25,6 +25,8 @@ type broadcasts struct {
 	latest *shout
 	// hearing is the broadcast that the feed is being given.
 	hearing *wire.Broadcast
+	// covers is a door's part.
+	covers covers
 	// sent and refused bound the work that a run of denials, or of forged broadcasts, can cause.
 	sent, refused *rate.Limiter
 }
@@ -41,6 +43,8 @@ type shout struct {
 func (r *Relay) startBroadcasts() {
 	r.broadcasts = broadcasts{Relay: r, sent: rate.NewLimiter(rate.Every(broadcastGap), broadcastBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
 	r.feed.Board().SetDepot(r.depot)
+	r.broadcasts.covers = newCovers(&r.broadcasts)
+	r.feed.WatchDenials(r.broadcasts.covers.onNews)
 	r.feed.WatchDenials(r.broadcasts.onNews)
 }
 
@@ -59,6 +63,10 @@ func (s *broadcasts) onNews(d *trust.Denial) {
 	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
 		return
 	}
+	s.plan(d)
+}
+
+func (s *broadcasts) plan(d *trust.Denial) {
 	if d.Kind == trust.DenyDisable || len(codec.Encode(&wire.Broadcast{Denials: []*trust.Denial{d}})) > maxShouted || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
@@ -77,8 +85,10 @@ func (s *broadcasts) wait() time.Duration {
 	switch {
 	case s.hearing != nil: // the links have had their time already
 		return node.Jitter(s.env, 0, echoAfter)
-	case s.chart.rank > 0:
+	case s.chart.rank >= feed.Roots:
 		return node.Jitter(s.env, echoAfter, 2*echoAfter)
+	case s.chart.rank > 0:
+		return echoAfter
 	}
 	return broadcastAfter
 }
@@ -116,6 +126,7 @@ func (s *broadcasts) hear(datagram []byte) {
 	if codec.Decode(slices.Clone(datagram), &heard) != nil {
 		return
 	}
+	s.covers.note(&heard)
 	if !heard.IsShout() {
 		s.feed.Board().Hear(&heard)
 		return
@@ -126,9 +137,22 @@ func (s *broadcasts) hear(datagram []byte) {
 		if heard.Route == wire.ShoutAtHome {
 			delete(s.pending, d.ID())
 		}
-		if s.refused.TokensAt(s.clock()) >= 1 && s.feed.Deny(d) != nil {
-			s.refused.AllowN(s.clock(), 1)
-		}
+		s.deny(d)
 	}
 	s.hearing = nil
+}
+
+// enter takes the denials that have come on a door's link.
+func (s *broadcasts) enter(from *tie, denials []*trust.Denial) {
+	s.bringing = from
+	for _, d := range denials {
+		s.deny(d)
+	}
+	s.bringing = nil
+}
+
+func (s *broadcasts) deny(d *trust.Denial) {
+	if s.refused.TokensAt(s.clock()) >= 1 && s.feed.Deny(d) != nil {
+		s.refused.AllowN(s.clock(), 1)
+	}
 }

@@ -58,7 +58,9 @@ type Links struct {
 	feed  *feed.Feed
 	owner owner
 
-	ties     []*tie
+	ties []*tie
+	// bringing is the one whose message the feed is being given.
+	bringing *tie
 	failures map[string]failure
 	// resolved is where each replica's address has last led, for pinging one that goes by a name.
 	resolved map[string]netip.AddrPort
@@ -147,14 +149,20 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		if t == nil || slices.Contains(live, t) || !t.becomes(c) { // two sites of a depot may use the same addresses
 			continue
 		}
+		if first == quiet && t.inFeed() && !t.wanted && !t.neverQuiet {
+			t.close()
+			t = l.dial(c)
+		}
 		t.wanted = true
 		if first == followed && l.feed.Outdated(t.link) {
 			t.put(spare, false) // it brings denials, and no blocks
 			continue
 		}
-		if len(live) == 0 {
+		switch {
+		case first == quiet && t.inFeed(): // it does as it is
+		case len(live) == 0:
 			t.put(first, false)
-		} else {
+		default:
 			t.put(spare, first == followed)
 		}
 		if t.live() {

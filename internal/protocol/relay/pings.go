@@ -271,7 +271,11 @@ func (g *pings) seekFar(known *abroad) {
 // wantsFar reports whether another that has answered is to be dialled. A firewall also lets through the
 // answer of one that has lately pinged this machine, so each dial that has not connected makes room for two.
 func (g *pings) wantsFar() bool {
-	room := farSpares
+	want := farSpares
+	if !g.head {
+		want = 1 // a door's
+	}
+	room := want
 	for _, t := range g.ties {
 		switch {
 		case !t.far:
@@ -281,7 +285,7 @@ func (g *pings) wantsFar() bool {
 			room--
 		}
 	}
-	return room > 0 && len(g.far(true)) < farSpares
+	return room > 0 && len(g.far(true)) < want && (g.head || g.doors.list != nil)
 }
 
 // ping claims nothing, so every machine that has a roster answers it.
@@ -298,8 +302,10 @@ func (g *pings) onProbe(from netip.AddrPort, datagram []byte) {
 	var sources wire.SourcesProbe
 	var hint wire.HintProbe
 	network := g.feed.State().Network
-	switch tag, broadcast, hints := wire.SourcesTag(network), wire.BroadcastTag(network), wire.HintTag(network); {
+	switch tag, broadcast, hints, ring := wire.SourcesTag(network), wire.BroadcastTag(network), wire.HintTag(network), wire.RingTag(network); {
 	case g.stopped:
+	case bytes.HasPrefix(datagram, ring[:]):
+		g.rings.hear(datagram[len(ring):])
 	case bytes.HasPrefix(datagram, broadcast[:]):
 		g.broadcasts.hear(datagram)
 	case bytes.HasPrefix(datagram, hints[:]) && codec.Decode(datagram, &hint) == nil:
@@ -331,7 +337,7 @@ func (g *pings) take(from netip.AddrPort, probe *wire.Probe) {
 	})
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
-		if g.sought = slices.Delete(g.sought, i, i+1); g.head && probe.Height > 0 && g.wantsFar() { // an empty one would take its roster out of turn
+		if g.sought = slices.Delete(g.sought, i, i+1); probe.Height > 0 && g.wantsFar() { // an empty one would take its roster out of turn
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}

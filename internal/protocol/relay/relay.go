@@ -11,7 +11,9 @@
 //	pings.go, calls.go    datagrams, which show whom to dial
 //	hails.go              peers of which one is cut off
 //	broadcast.go          datagrams that carry a denial past the dead
-//	relays.go, rings.go   spares to the named relays, and a ring's way through the tree
+//	doors.go, served.go   the machines through which a depot hears the outside, and the other end of their links
+//	relays.go, rings.go   links to the named relays, and a ring's way to the callee
+//	oldparents.go         what parents of 0.9.1 ask
 //	placing.go            asking the replicas for a place, without a roster
 //	survey.go             counting answers after a start
 //	timing.go             every interval, and why
@@ -41,6 +43,8 @@ const (
 type Config struct {
 	Slot  uint32
 	Depot string
+	// Verifier checks the relays' signatures on rings.
+	Verifier *trust.Verifier
 	// Direct makes the machine follow the replicas, whatever its place, and keep no spare.
 	Direct bool
 	// Coordinators are tried besides those of the head, which may be too old
@@ -72,9 +76,13 @@ type Relay struct {
 	hails      hails
 	placing    placing
 	broadcasts broadcasts
+	doors      doors
 	rings      rings
 	search     search
 	survey     *survey // nil unless it has just started or woken
+
+	// served are the links that doors of other depots keep to this machine.
+	served []node.Link
 
 	// head is set while the machine has no two links up into its depot.
 	head      bool
@@ -106,6 +114,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.Links = Links{env: env, feed: f, owner: r, hostHas: config.HostHas, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
 	r.hails, r.rings = hails{Relay: r, peers: map[uint32]*hail{}}, newRings(r)
+	r.doors = doors{Relay: r, below: map[node.Link]doorReport{}, told: map[node.Link]wire.Doors{}}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
@@ -113,13 +122,23 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.startPings()
 	r.startBroadcasts()
 	f.Watch(r.advanced)
-	f.WatchDenials(func(*trust.Denial) {
-		if !r.stopped && r.chart.noteDenial() {
+	f.PollDoors(r.Doors)
+	f.WatchDenials(func(d *trust.Denial) {
+		if r.denyAtDoors(d); !r.stopped && r.chart.noteDenial() {
 			r.repairIn(0)
 		}
 	})
 	r.repair()
 	return r
+}
+
+// Stop closes the links, and those of other depots' doors.
+func (r *Relay) Stop() {
+	r.Links.Stop()
+	for _, link := range r.served {
+		link.Close()
+	}
+	r.served = nil
 }
 
 // Leave is Stop for a machine that will hear no more. Those that depend on it are hung up on, once they have its last head.
@@ -144,16 +163,18 @@ type Status struct {
 	// Relays counts its live links to the relays that the log names. ShortOfRelays is set if its depot needs two of those, and it has fewer.
 	Relays        int
 	ShortOfRelays bool
+	// Door says that the machine is one of those through which its depot hears the outside.
+	Door bool
 }
 
 // Status returns the machine's place in the overlay.
 func (r *Relay) Status() Status {
 	source := r.source()
-	status := Status{Followers: r.feed.Followers(), Reach: r.reach}
+	status := Status{Followers: r.feed.Followers(), Reach: r.reach, Door: r.doors.linked}
 	if r.reach == Reachable { // that depot may be behind the same NAT
 		status.Reach = r.replicaSaid
 	}
-	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
+	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.use != quiet && t.live() })
 	status.Relays = r.count(func(t *tie) bool { return t.relays && t.wanted && t.live() })
 	status.ShortOfRelays = r.head && status.Reach == DialsOutOnly && status.Relays < 2
 	if source != nil {
@@ -198,7 +219,8 @@ func (r *Relay) choose() {
 		r.feed.SetRank(0)
 		r.keepOutside(up)
 	}
-	r.standByRelays()
+	r.doors.review()
+	r.rings.review()
 	r.feed.Waves().Review()
 	if r.listed() {
 		r.call()
@@ -352,7 +374,7 @@ func (r *Relay) askToBeDialled() {
 		r.dial(question).trialEnd = r.now + 2*answerTime
 	}
 	for _, t := range r.ties {
-		if t.far && t.answered && !t.knocked && r.reach != Reachable {
+		if t.far && t.answered && t.use != quiet && !t.knocked && r.reach != Reachable {
 			t.knocked = true
 			node.Send(t.link, &wire.DialBack{Slot: r.config.Slot})
 		}
@@ -365,10 +387,18 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		if from.question != nil {
 			r.placing.directed(m, from)
 		}
-	case wire.Ringer:
+	case wire.Ringer, *wire.SignedRing:
 		r.rings.rung(from, m)
+	case *wire.Door:
+		r.broadcasts.enter(from, m.Denials)
+	case *wire.Poll:
+		if from.use == quiet {
+			r.feed.PollAtDoor(from.link, m)
+		}
+	case *wire.Doors:
+		r.doors.heard(from, m)
 	case *wire.Depute:
-		r.rings.deputed(from, m)
+		r.depute(from, m)
 	case *wire.DialledBack:
 		from.dialledBack = m.Reached
 		if m.Reached {
@@ -385,7 +415,10 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		}
 		r.repairIn(0)
 	}
-	r.wasLevel = r.wasLevel || from.use == followed && r.feed.Level(from.link)
+	if !r.wasLevel && from.use == followed && r.feed.Level(from.link) {
+		r.wasLevel = true
+		r.repairIn(0) // it may now be a door
+	}
 	if r.config.Heard != nil {
 		r.config.Heard()
 	}

@@ -8,45 +8,50 @@ import (
 	"meshlock/internal/protocol/circuit"
 )
 
-// This file keeps the spares that roots and signers have to the relays that the log names.
-// A depot behind NAT can be called only while it has one. A caller may reach just one relay, so there is a spare to each.
+// This file keeps the links that doors and signers have to the relays that the log names.
+// A depot behind NAT can be called only while it has one. A caller may reach just one relay, so a root has a spare to each.
 
-// keepRelays keeps a spare to each relay, at any one of its addresses. It reports whether any relay can ring this node.
-func (l *Links) keepRelays(relays []trust.Relay) (linked bool) {
+func (r *Relay) rankedRelays() []trust.Relay { return circuit.Ranked(r.feed.Sight(), r.depot) }
+
+// keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It reports whether any relay can ring this node.
+func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 	maxRest := crowdedHedge
-	if l.count(func(t *tie) bool { return t.relays && t.live() }) == 0 {
-		maxRest = orphanRest // nobody can call the depot meanwhile
+	switch hasRelay := l.count(func(t *tie) bool { return t.relays && t.live() }) > 0; {
+	case as == spare && !hasRelay:
+		maxRest = orphanRest // nobody may be able to call the depot meanwhile
+	case as == quiet && hasRelay:
+		maxRest = longRest
 	}
+	linked, pending := 0, 0
 	for _, relay := range relays {
-		if l.owner.is(relay.Machine.Slot) {
-			linked = true
+		slot := relay.Machine.Slot
+		if l.owner.is(slot) {
+			linked++
+			continue
+		}
+		// A worse relay is kept until a better one has answered.
+		if linked >= n || linked+pending >= n && l.count(func(t *tie) bool { return t.relays && t.slot == slot }) == 0 {
 			continue
 		}
 		var list []candidate
 		for _, address := range relay.Addresses {
-			list = append(list, candidate{address: address.String(), relays: true, slot: relay.Machine.Slot})
+			list = append(list, candidate{address: address.String(), relays: true, slot: slot})
 		}
-		live, _ := l.keep(list, 1, spare, maxRest)
-		linked = linked || len(live) > 0
+		if live, dialling := l.keep(list, 1, as, maxRest); len(live) > 0 {
+			linked++
+		} else if dialling {
+			pending++
+		}
 	}
-	return linked
+	return linked > 0
 }
 
-// standByRelays makes the depot callable, if that is this machine's job. A high rank is a root mostly for a moment, so it waits.
-func (r *Relay) standByRelays() {
-	if len(r.feed.Sight().Settings().Relays) == 0 {
-		return
-	}
-	root := r.head && (r.config.Direct || r.chart.rank < smallDepot || r.reached(r.headSince+detourTime))
-	deputy := r.count(func(t *tie) bool { return t.wanted && t.deputed }) > 0
-	onDuty := root || deputy
-	linked := onDuty && r.keepRelays(circuit.Ranked(r.feed.Sight(), r.depot))
-	r.rings.review(onDuty, linked)
+// watchRelays has one machine of a depot notice soon that its links to the relays have gone. That is its first door, or a head with no parent.
+func (r *Relay) watchRelays(firstDoor bool) {
 	switch source := r.source(); {
-	case !onDuty:
 	case r.shutIn():
 		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
-	case r.replicaSaid != Reachable && (deputy || r.count((*tie).leadsUp) == 0) && source != nil && source.replica():
+	case r.replicaSaid != Reachable && (firstDoor || r.count((*tie).leadsUp) == 0) && source != nil && source.replica():
 		// A relay that has lost power cannot tell the depot so. High ranks may be many on one line, and have a slower beat.
 		r.watchRelay(max(relayQuiet, time.Duration(source.beat)*time.Second))
 	}
@@ -57,10 +62,10 @@ func (r *Relay) shutIn() bool {
 	return r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0
 }
 
-// watchRelay asks one relay for a sign of life whenever that has been quiet for some time.
-func (l *Links) watchRelay(quiet time.Duration) {
+// watchRelay asks one relay for a sign of life whenever that has been silent for some time.
+func (l *Links) watchRelay(limit time.Duration) {
 	first := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.answered })
-	if first >= 0 && l.reached(l.ties[first].heard()+quiet) {
+	if first >= 0 && l.reached(l.ties[first].heard()+limit) {
 		l.ties[first].ping()
 	}
 }

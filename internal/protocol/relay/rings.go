@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/circuit"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -21,96 +21,54 @@ const (
 	ringRate, ringBurst = 1000, 2000
 )
 
-// rings is the way from a relay to a machine that is called. A ring enters the depot at a machine that has a link to the relay,
-// and goes down the tree. Ranks alone do not say where that leads, so each machine tells its parents two things:
+// rings is the way from a relay to a machine that is called. A ring enters the depot at a door, and goes down the tree.
+// Ranks alone do not say where that leads, so each machine tells its parents whether others hang from it.
+// A parent that is no door gets the ring from below.
 //
-//   - Others hang from it. It then gets the rings for machines that have no link to the parent.
-//   - As a deputy, it has reached a relay.
-//
-// A root that reaches no relay makes deputies of a few machines below it. They link to the relays in its place, and pass rings up
-// as well as down. So however long the relays are away, only a few machines of a depot dial them.
+// The tree may be dead. So a relay that gets no answer signs the ring, and each door then sends that straight to the callee too.
 type rings struct {
 	*Relay
-	// recent and older hold the rings of the last ringLife at least.
-	recent, older map[wire.Ring]bool
-	since         time.Duration
-
-	// reports has the last word of each machine below, and deputies the limit on the rings that each deputy brings.
-	reports  map[node.Link]wire.RingReport
-	deputies map[node.Link]*rate.Limiter
-	// deputiesDue is when deputies are next chosen. It is zero while the machine lacks no relay.
-	deputiesDue time.Duration
-	rota        rota
+	seen recent[wire.Ring]
+	// parents has the children that others hang from.
+	parents map[node.Link]bool
+	// fromBelow limits the rings that children bring, and forged the bad signatures that are checked.
+	fromBelow, forged *rate.Limiter
 }
 
 func newRings(r *Relay) rings {
-	return rings{Relay: r, reports: map[node.Link]wire.RingReport{}, deputies: map[node.Link]*rate.Limiter{}, rota: rota{turns: map[node.Link]turn{}}}
+	return rings{Relay: r, seen: recent[wire.Ring]{life: ringLife}, parents: map[node.Link]bool{},
+		fromBelow: rate.NewLimiter(ringRate, ringBurst), forged: rate.NewLimiter(ringRate, answerBurst)}
 }
 
-// children returns the links that higher machines of the depot keep to this one.
-func (s *rings) children() []node.Link {
-	return slices.DeleteFunc(s.feed.Dependants(), func(link node.Link) bool {
-		slot, member := access.Member(link)
-		return !member || slot <= s.config.Slot || s.feed.Sight().Entry(slot).Depot != s.depot
-	})
-}
-
-// review is a part of the repair loop. OnDuty says that the machine is to link to the relays, and linked that it has.
-func (s *rings) review(onDuty, linked bool) {
-	dependants, children := s.feed.Dependants(), s.children()
-	maps.DeleteFunc(s.reports, func(link node.Link, _ wire.RingReport) bool { return !slices.Contains(dependants, link) })
-	maps.DeleteFunc(s.deputies, func(link node.Link, _ *rate.Limiter) bool { return !slices.Contains(children, link) })
-	maps.DeleteFunc(s.rota.turns, func(link node.Link, _ turn) bool { return !slices.Contains(dependants, link) })
-	switch {
-	case !onDuty || linked:
-		s.deputiesDue = 0
-		s.rota.restart(s.now)
-		s.depute(children, nil)
-	case s.deputiesDue == 0:
-		s.deputiesDue = s.now + detourTime + s.slack
-	case s.now >= s.deputiesDue:
-		s.deputiesDue = s.now + deputyTime + s.slack
-		s.depute(children, s.chooseDeputies(children))
+// review is a part of the repair loop.
+func (s *rings) review() {
+	if len(s.feed.Sight().Settings().Relays) == 0 {
+		return
 	}
-	if s.deputiesDue != 0 {
-		s.reached(s.deputiesDue)
-		for _, link := range children {
-			if s.deputies[link] == nil && s.isVeteran(link) {
-				s.appoint(link)
-			}
-		}
-	}
-	relayed := linked || slices.ContainsFunc(children, s.hasRelay)
+	children := s.children()
+	maps.DeleteFunc(s.parents, func(link node.Link, _ bool) bool { return !slices.Contains(children, link) })
 	for _, t := range s.ties {
-		if report := (wire.RingReport{Parent: len(children) > 0, Relayed: relayed && t.deputed}); t.below > 0 && t.answered && report != t.reported {
+		report := wire.RingReport{Parent: len(children) > 0, Relayed: t.deputed && len(s.doors.subtree()) > 0}
+		if t.below > 0 && t.answered && report != t.reported {
 			t.reported = report
 			node.Send(t.link, &report)
 		}
 	}
 }
 
-func (s *rings) hasRelay(child node.Link) bool { return s.reports[child].Relayed }
-
-// deputed takes a parent's word that this machine is its deputy, or is so no longer.
-func (s *rings) deputed(by *tie, m *wire.Depute) {
-	if _, member := access.Member(by.link); member && by.below > 0 {
-		by.deputed, by.reported.Relayed = m.On, by.reported.Relayed && !m.On
-		s.repairIn(0)
-	}
-}
-
 // FromBelow takes a message on a link that another machine has opened, and reports whether it has dealt with it.
 func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
+	case *wire.Door:
+		return r.serveDoor(link)
+	case *wire.DoorsBelow:
+		r.doors.reported(link, m)
 	case *wire.RingReport:
 		if len(r.feed.Sight().Settings().Relays) > 0 && slices.Contains(r.feed.Dependants(), link) { // only then does a review forget it
-			r.rings.reports[link] = *m
-			if slot, member := access.Member(link); member && m.Relayed && r.rings.deputies[link] != nil {
-				r.rings.rota.succeeded(slot)
-			}
+			r.rings.parents[link] = m.Parent
 		}
 	case wire.Ringer:
-		if limit := r.rings.deputies[link]; limit != nil && r.rings.allows(limit) {
+		if !r.doors.linked && len(r.doors.below[link].slots) > 0 && r.rings.allows(r.rings.fromBelow) {
 			r.Ring(m)
 		}
 	default:
@@ -120,14 +78,14 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 }
 
 // Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents,
-// and a head that follows another depot looks again at whether it needs a replica.
+// a new child hears if doors are missing, and a head that follows another depot looks again at whether it needs a replica.
 func (r *Relay) Serves(link node.Link) bool {
-	if _, known := r.rings.rota.turns[link]; !known && len(r.feed.Sight().Settings().Relays) > 0 {
-		r.rings.rota.turns[link] = turn{linkedAt: r.env.Uptime()}
-	}
+	r.Closed(link) // it is no longer a quiet one
 	untold := func(t *tie) bool { return t.below > 0 && t.answered && !t.reported.Parent }
 	detour := func(t *tie) bool { return t.far && t.use == followed }
-	if len(r.feed.Sight().Settings().Relays) > 0 && r.count(untold) > 0 || r.count(detour) > 0 && r.fromAbroad(link) {
+	_, toldOfDoors := r.doors.told[link]
+	lacksDoors := paceOf(r.doors.list) != paceNone && !toldOfDoors && !r.fromAbroad(link)
+	if len(r.feed.Sight().Settings().Relays) > 0 && r.count(untold) > 0 || lacksDoors || r.count(detour) > 0 && r.fromAbroad(link) {
 		r.repairIn(0)
 	}
 	return !r.placing.closesLoop(link)
@@ -135,41 +93,58 @@ func (r *Relay) Serves(link node.Link) bool {
 
 func (s *rings) allows(limit *rate.Limiter) bool { return limit.AllowN(s.clock().Add(time.Hour), 1) }
 
-// rung takes a ring from a link that this machine has dialled. What has come down never goes up again.
-func (s *rings) rung(from *tie, ring wire.Ringer) {
+// rung takes a ring, signed or not, from a link that this machine has dialled. What has come down never goes up again.
+func (s *rings) rung(from *tie, message wire.Message) {
 	if from.rings == nil {
 		from.rings = rate.NewLimiter(ringRate, ringBurst)
 	}
 	if _, member := access.Member(from.link); member && s.allows(from.rings) {
-		s.pass(ring, from.below == 0)
+		s.take(message, from.below == 0)
 	}
 }
 
-// Ring takes a ring that enters the depot at this machine.
-func (r *Relay) Ring(message wire.Ringer) { r.rings.pass(message, true) }
+// Ring takes a ring, signed or not, that enters the depot at this machine.
+func (r *Relay) Ring(message wire.Message) { r.rings.take(message, true) }
 
-func (s *rings) isNew(ring wire.Ring) bool {
-	now := s.env.Uptime()
-	if age := now - s.since; s.recent == nil || age >= ringLife {
-		s.older, s.recent, s.since = s.recent, map[wire.Ring]bool{}, now
-		if age >= 2*ringLife {
-			s.older = nil
+func (s *rings) take(message wire.Message, up bool) {
+	switch m := message.(type) {
+	case wire.Ringer:
+		s.pass(m, up)
+	case *wire.SignedRing:
+		head, callee := s.feed.Sight(), m.Ringer.Route().Callee
+		if tag := wire.RingTag(head.Network); head.Entry(callee).Depot == s.depot && !s.is(callee) {
+			s.env.SendProbe(head.Entry(callee).Address, codec.Append(tag[:], m))
 		}
+		s.pass(m.Ringer, up)
 	}
-	if s.recent[ring] || s.older[ring] {
-		return false
+}
+
+// hear takes a datagram, without its tag, that claims to be a SignedRing for this machine. Its copies cost no signature check.
+func (s *rings) hear(datagram []byte) {
+	var signed wire.SignedRing
+	if codec.Decode(slices.Clone(datagram), &signed) != nil {
+		return
 	}
-	s.recent[ring] = true
-	return true
+	head, ring := s.feed.Sight(), signed.Ringer.Route()
+	relay, named := circuit.Named(head, ring.Relay)
+	if !named || !s.is(ring.Callee) || s.seen.has(ring, s.env.Uptime()) || s.forged.TokensAt(s.clock().Add(time.Hour)) < 1 {
+		return
+	}
+	if s.config.Verifier.Verify(relay.Machine.Identity, signed.Statement(head.Network), signed.Signature) {
+		s.pass(signed.Ringer, false)
+	} else {
+		s.allows(s.forged)
+	}
 }
 
 // pass takes a ring for this machine, or sends it to the callee and to the machines that may lie above the callee. So no other leaf hears of it.
 // Those machines get it even if the callee has a link here, since only the callee would notice that this link is dead.
 func (s *rings) pass(message wire.Ringer, up bool) {
 	head, ring := s.feed.Sight(), message.Route()
-	if _, named := circuit.Named(head, ring.Relay); !named || s.stopped || !s.isNew(ring) {
+	if _, named := circuit.Named(head, ring.Relay); !named || s.stopped || s.seen.has(ring, s.env.Uptime()) {
 		return
 	}
+	s.seen.add(ring, s.env.Uptime())
 	if s.is(ring.Callee) {
 		if s.config.Rung != nil {
 			s.config.Rung(message)
@@ -182,21 +157,13 @@ func (s *rings) pass(message wire.Ringer, up bool) {
 	for _, link := range s.feed.Dependants() {
 		slot, member := access.Member(link)
 		between := slot > s.config.Slot && slot < ring.Callee && head.Entry(slot).Depot == s.depot
-		if member && (slot == ring.Callee || between && (s.reports[link].Parent || s.hasBrood(slot))) {
+		if member && (slot == ring.Callee || between && s.parents[link]) {
 			node.Send(link, message)
 		}
 	}
 	for _, t := range s.ties {
-		if up && t.deputed {
+		if up && (t.deputed || t.doors != nil && !slices.Contains(t.doors.Slots, t.slot)) {
 			node.Send(t.link, message)
 		}
 	}
-}
-
-// hasBrood reports whether a machine's rank gives it others below it. An agent of 0.9.0 does not say so itself.
-func (s *rings) hasBrood(slot uint32) bool {
-	mates := s.chart.members()
-	rank, _ := slices.BinarySearch(mates, slot)
-	first, end := feed.Brood(rank)
-	return first < min(end, len(mates))
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -66,7 +67,7 @@ func (s signer) choose() {
 			}
 		}
 	})
-	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0))
+	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), math.MaxInt, spare)
 }
 
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.

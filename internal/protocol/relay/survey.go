@@ -96,7 +96,7 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		return false
 	}
 	// Links that are up will answer once the machine has caught up with them, and more links would only slow that.
-	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() })
+	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() || t.use == quiet })
 	wait := s.since + moment + r.slack - r.env.Uptime() // for its parents to take their links
 	if wait <= 0 {
 		wait = moment

@@ -19,6 +19,8 @@ type use uint8
 
 const (
 	trial use = iota
+	// quiet is for a door's link to the outside. It is no part of the feed: see served.go.
+	quiet
 	spare
 	followed
 )
@@ -47,15 +49,23 @@ type tie struct {
 	slowUntil time.Duration
 	// rings limits those that it brings.
 	rings *rate.Limiter
-	// deputed says that this parent has made the machine its deputy, and reported is what it was last told.
-	deputed  bool
-	reported wire.RingReport
+	// doors is a parent's last word of the depot's. DoorsBelow and reported are what it was last told.
+	doors      *wire.Doors
+	doorsBelow doorReport
+	reported   wire.RingReport
+	// deputed is set by a parent of 0.9.1, and neverQuiet for any other machine of 0.9.1.
+	deputed, neverQuiet bool
 }
 
 // put tells the other end what the link is for.
 func (t *tie) put(u use, twin bool) {
 	l := t.links
 	if t.use == u || t.question != nil {
+		return
+	}
+	if u == quiet {
+		node.Send(t.link, &wire.Door{})
+		t.use = u
 		return
 	}
 	if t.far || t.relays || t.replica() {
@@ -98,8 +108,12 @@ func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadli
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
 func (t *tie) watch() {
 	l := t.links
-	if t.use == spare && l.reached(t.heard()+spareQuiet) {
+	if (t.use == spare || t.use == quiet) && l.reached(t.heard()+spareQuiet) {
 		t.ping()
+	}
+	if _, introduced := access.Member(t.link); t.use == quiet && !t.answered && introduced && l.reached(t.overdue()+l.slack) {
+		t.neverQuiet, t.hedge = true, 2*t.hedge // it has skipped the message
+		t.put(spare, false)
 	}
 	wasLate := t.late
 	t.late = t.answered && l.reached(t.expected())
@@ -113,10 +127,21 @@ func (t *tie) watch() {
 
 // ping asks for a sign of life, unless there has just been one, or one is owed.
 func (t *tie) ping() {
-	if t.answered && t.link.Silence() >= pingTime && t.pingedAt <= t.heard() && t.links.feed.Ping(t.link) {
+	if t.answered && t.link.Silence() >= pingTime && t.pingedAt <= t.heard() && t.sendPing() {
 		t.pingedAt = t.links.env.Uptime()
 	}
 }
+
+func (t *tie) sendPing() bool {
+	if t.use != quiet {
+		return t.links.feed.Ping(t.link)
+	}
+	node.Send(t.link, &wire.Door{})
+	return true
+}
+
+// inFeed reports whether the link has been attached to the feed, which cannot be undone.
+func (t *tie) inFeed() bool { return t.use > quiet || t.use == trial && t.trialEnd != 0 }
 
 // overdue returns when the next candidate is to be dialled, if this one has not answered.
 func (t *tie) overdue() time.Duration {
@@ -209,6 +234,9 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 	// An address is a guess: it may have passed to another machine, or mean one at each site.
 	// A machine without a roster finds out only later who has answered, so it looks again then.
 	_, marks := message.(*wire.Have)
+	if t.use == quiet {
+		_, marks = message.(*wire.Door)
+	}
 	_, known := access.Member(link)
 	if marks && !t.answered || known && t.answered && !t.proved {
 		t.proved = known
@@ -227,7 +255,10 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 	if t.late {
 		t.late, t.slowUntil, wasLive = false, l.env.Uptime()+longRest, false
 	}
-	l.feed.Handle(link, message)
+	if l.bringing = t; t.use != quiet {
+		l.feed.Handle(link, message)
+	}
+	l.bringing = nil
 	if !wasLive && t.answered || wasOutdated != l.feed.Outdated(link) {
 		l.repairIn(0)
 	}

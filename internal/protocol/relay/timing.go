@@ -58,6 +58,21 @@ const (
 	abroadLives = 50
 )
 
+// Doors.
+const (
+	// A door tells its parents of itself once in doorReportEvery, and is forgotten after missing that twice.
+	doorReportEvery, doorReportLife = 20 * time.Second, 45 * time.Second
+	// A machine of a high rank has doorTrial to become a door, which allows for several relays that do not answer.
+	// One that has been a door goes on trying for doorTenure, since it may be the depot's only way out.
+	doorTrial, doorTenure = 2 * answerTime, 5 * time.Minute
+	// The ranks that have tried double with each refillStep, which is time enough to hear that others have succeeded.
+	// In a depot that is shut in, nearly all dials come to nothing, and so cost nobody a handshake.
+	refillStep, urgentStep = 3 * time.Second, 300 * time.Millisecond
+	// A door gives the tree shoutAfter to bring a denial that has come from outside, and shoutGap more for each lower door.
+	// That covers the difference between two paths across a WAN, since the roots hear from every relay.
+	shoutAfter, shoutGap = 30 * time.Millisecond, 10 * time.Millisecond
+)
+
 // Datagrams.
 const (
 	// A ping and its answer every one or two pingEvery cost 2.5 MB a day.

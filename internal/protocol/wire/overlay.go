@@ -80,23 +80,24 @@ func (m *Broadcast) Code(c *codec.Coder) {
 	if m.Route > FromParent {
 		c.Reject("unknown route %d", m.Route)
 	}
-	code := func(c *codec.Coder, d **trust.Denial) {
-		if c.Decoding() {
-			*d = new(trust.Denial)
-		}
-		(*d).Code(c)
-	}
 	if !m.IsShout() {
-		codec.ListOf(c, &m.Denials, MaxBroadcast, code)
+		codec.ListOf(c, &m.Denials, MaxBroadcast, codeDenial)
 		return
 	}
 	if c.Decoding() {
 		m.Denials = make([]*trust.Denial, 1)
 	}
 	for i := 0; i < len(m.Denials); i++ {
-		code(c, &m.Denials[i])
+		codeDenial(c, &m.Denials[i])
 		if c.Decoding() && !c.AtEnd() && len(m.Denials) < MaxBroadcast {
 			m.Denials = append(m.Denials, nil)
 		}
 	}
+}
+
+func codeDenial(c *codec.Coder, d **trust.Denial) {
+	if c.Decoding() {
+		*d = new(trust.Denial)
+	}
+	(*d).Code(c)
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"net/netip"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -27,4 +28,10 @@ func FuzzBroadcast(f *testing.F) {
 			t.Fatalf("%x was accepted, but encodes as %x", data, codec.Encode(&m))
 		}
 	})
+}
+
+func FuzzSignedRing(f *testing.F) {
+	f.Add(codec.Encode(&SignedRing{Ringer: &Ring{Relay: 1, Callee: 2, Ticket: 3}}))
+	f.Add(codec.Encode(&SignedRing{Ringer: &DatagramRing{Name: "hub", From: netip.MustParseAddrPort("192.0.2.1:9"), Call: make([]byte, 640)}}))
+	f.Fuzz(func(t *testing.T, body []byte) { checkOneEncoding(t, kindSignedRing, body) })
 }

@@ -15,7 +15,7 @@ func init() {
 
 // RingReport tells a parent what part the sender has in passing rings on. It replaces the last one on its link.
 type RingReport struct {
-	// Parent says that other machines keep links to the sender. Relayed says that it is a deputy, and that relays can ring it.
+	// Parent says that other machines keep links to the sender. Relayed answers a Depute: relays can ring the sender.
 	Parent, Relayed bool
 }
 
@@ -25,7 +25,7 @@ func (m *RingReport) Code(c *codec.Coder) {
 	c.Bool(&m.Relayed)
 }
 
-// Depute asks a machine to keep links to the relays in its parent's place, or to stop.
+// Depute is sent only by agents of 0.9.1. It asks a machine to keep links to the relays in its parent's place, or to stop.
 type Depute struct{ On bool }
 
 // Code implements codec.Value.

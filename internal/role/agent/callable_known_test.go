@@ -19,11 +19,10 @@ func TestTheFirstSearchForADepotsOnlyWayOutIsQuick(t *testing.T) {
 	const size, rank = 140, 135
 	w := newWAN(t, 36, 1)
 	york := w.hidden("york", size)
-	office := york[rank].m.node
-	_, relayed := w.deputies()
+	office := york[rank].m
 	w.shutIn(slices.Delete(york, rank, rank+1))
 	began := w.world.Elapsed()
-	w.await(90*time.Second, "the search", func() bool { return relayed[office] })
+	w.await(90*time.Second, "the search", office.isDoor)
 	took := w.world.Elapsed() - began
 	simtest.ExpectFault(t, took > 5*time.Second, fmt.Sprint("the search took ", took))
 }

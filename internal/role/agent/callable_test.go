@@ -42,30 +42,6 @@ func TestADepotWhoseRootsHaveNoWayOutIsCalledAndHearsDenials(t *testing.T) {
 	}
 }
 
-func TestOnlyAFewMachinesStandInForRootsAndOnlyWhileThatIsNeeded(t *testing.T) {
-	w := newWAN(t, 31, 1)
-	york := w.hidden("york", 40)
-	linked := func() int {
-		return len(slices.DeleteFunc(slices.Clone(york[2:]), func(s *site) bool { return !s.m.node.LinkedTo(w.relays[0].m.node) }))
-	}
-	beat := func(lasting int) {
-		for range lasting {
-			w.churn(1)
-			w.world.Run(5 * time.Second)
-		}
-	}
-	w.world.Partition(nodesOf(york[:2]...), nodesOf(w.relays...))
-	beat(12)
-	if n := linked(); n == 0 || n > 4 {
-		t.Errorf("%d machines stand in", n)
-	}
-	w.world.Heal()
-	beat(8)
-	if n := linked(); n > 0 {
-		t.Errorf("%d machines still stand in", n)
-	}
-}
-
 func TestAMachineThatIsCutOffFromItsRootsIsCalled(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{5, 135} {
@@ -151,7 +127,7 @@ func TestANameIsFoundThroughARelayWithoutTheCoordinator(t *testing.T) {
 
 func TestWhoeverKeepsADepotCallableNoticesThatTheRelayHasLostPower(t *testing.T) {
 	t.Parallel()
-	for name, rank := range map[string]int{"second root": 1, "deputy": 2, "alone at home": 16} {
+	for name, rank := range map[string]int{"second root": 1, "third": 2, "alone at home": 16} {
 		t.Run(name, func(t *testing.T) {
 			w := newWAN(t, 35, 1)
 			caller, york, hub := w.leaf("leeds", "easy"), w.hidden("york", rank+1), w.relays[0]
@@ -178,23 +154,6 @@ func (w *wan) shutIn(sites []*site) {
 	w.world.Partition(nodesOf(sites...), append(nodesOf(w.relays...), w.replica))
 }
 
-// deputies follows who is a deputy, and who has told a parent that it has reached a relay.
-func (w *wan) deputies() (onDuty, relayed map[*sim.Node]bool) {
-	onDuty, relayed = map[*sim.Node]bool{}, map[*sim.Node]bool{}
-	w.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
-		switch m := message.(type) {
-		case *wire.Depute:
-			if onDuty[to] = true; !m.On {
-				delete(onDuty, to)
-			}
-		case *wire.RingReport:
-			relayed[from] = relayed[from] || m.Relayed
-		}
-		return true
-	}
-	return onDuty, relayed
-}
-
 func TestADepotsOnlyWayOutIsFoundAndRemembered(t *testing.T) {
 	t.Parallel()
 	for size, limit := range map[int]time.Duration{24: 45 * time.Second, 140: 90 * time.Second} {
@@ -202,39 +161,16 @@ func TestADepotsOnlyWayOutIsFoundAndRemembered(t *testing.T) {
 			w := newWAN(t, 36, 1)
 			york := w.hidden("york", size)
 			office := york[size-5].m
-			_, relayed := w.deputies()
 			w.shutIn(slices.Delete(york, size-5, size-4))
-			w.await(limit, "the search", func() bool { return relayed[office.node] })
+			w.await(limit, "the search", office.isDoor)
 			for _, off := range []time.Duration{time.Second, 25 * time.Second} {
 				w.world.Run(time.Second)
 				office.flush()
 				office.node.PowerOff()
 				w.world.Run(off)
-				clear(relayed)
 				office.node.Restart()
-				w.await(3*time.Second, "the deputy's return", func() bool { return relayed[office.node] })
+				w.await(3*time.Second, "the door's return", office.isDoor)
 			}
 		})
 	}
-}
-
-func TestFewMachinesDialRelaysThatAreDown(t *testing.T) {
-	t.Parallel()
-	w := newWAN(t, 37, 1)
-	secondRoot := w.hidden("york", 40)[1].m.node
-	onDuty, _ := w.deputies()
-	staysFew := func(when string) {
-		for range 12 {
-			w.world.Run(5 * time.Second)
-			delete(onDuty, secondRoot) // it dials in any case
-			if len(onDuty) > 4 {
-				t.Fatalf("%s there are %d deputies", when, len(onDuty))
-			}
-		}
-	}
-	w.relays[0].m.node.PowerOff()
-	staysFew("while the roots have a replica")
-	w.replica.PowerOff()
-	w.world.Run(time.Minute)
-	staysFew("after each machine has had a turn")
 }

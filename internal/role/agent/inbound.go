@@ -52,10 +52,13 @@ func (a inbound) Closed(link node.Link, _ error) {
 	if a.feed != nil {
 		a.feed.Detach(link)
 	}
+	if a.relay != nil {
+		a.relay.Closed(link)
+	}
 }
 
 func (a inbound) hangUp(link node.Link) {
-	a.feed.Detach(link)
+	a.Closed(link, nil)
 	link.Close()
 }
 

@@ -1,25 +1,11 @@
 package agent_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"meshlock/internal/sim/simtest"
 )
-
-func TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials(t *testing.T) {
-	w := newWAN(t, 1, 2)
-	caller, york := w.leaf("leeds", "easy"), w.hidden("york", 8)
-	york[0].m.node.Pause()
-	york[1].m.node.Pause()
-	must(w.relays[0].m.Deny(w.denialOf(0, york[7].m)))
-	gap := w.stream(caller, york[6], 15*time.Second)
-	if caller.got == 0 || york[6].m.Denials().Len() == 0 {
-		t.Fatal("the depot has not replaced its roots")
-	}
-	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
-}
 
 func TestAHailEvensOutTwoPeersAtARoundTripThatNoLinkBears(t *testing.T) {
 	if talksAfterAHail(t, 6*time.Second) {

@@ -89,7 +89,8 @@ func (a *Agent) startExchange() {
 				return err
 			}
 		},
-		Rung:  func(ring wire.Ringer) { a.relay.Ring(ring) },
+		Rung:  func(ring wire.Message) { a.relay.Ring(ring) },
+		Doors: func() []node.Link { return a.relay.Doors() },
 		Ports: func(named []uint16) []uint16 { return a.relayPorts.review(named, a.feed.Sight().Height()) },
 	})
 }
@@ -230,10 +231,10 @@ func (w *want) planDetour() {
 // lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.
 func (w *want) lacksDirectUDP() bool {
 	a, p := w.agent, w.agent.peers.At(w.slot)
-	if p == nil {
-		return (w.call.Unheard() || a.meetings.Mute()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+	if p != nil && (a.unheard(p) || lane.IsStandIn(p.Endpoint)) {
+		return true
 	}
-	return a.unheard(p) || lane.IsStandIn(p.Endpoint)
+	return (w.call.Unheard() || p == nil && a.meetings.Mute()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

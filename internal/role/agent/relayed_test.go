@@ -275,7 +275,7 @@ func TestARingPassesFrozenRootsAndReachesNoOtherLeaf(t *testing.T) {
 		return true
 	}
 	f.converse(caller, york[139], time.Second) // two levels below the roots
-	for _, leaf := range york[4:139] {
+	for _, leaf := range york[wire.MaxDoors:139] {
 		if rung[leaf.node] || leaf.node.LinkedTo(f.relays[0].node) {
 			t.Fatalf("the idle leaf %s was rung, or has a link to the relay", leaf.node)
 		}
@@ -283,7 +283,7 @@ func TestARingPassesFrozenRootsAndReachesNoOtherLeaf(t *testing.T) {
 	york[0].node.Pause()
 	f.converse(caller, york[138], time.Second)
 	york[1].node.Pause()
-	f.converse(caller, york[137], 30*time.Second)
+	f.converse(caller, york[137], time.Second)
 }
 
 func TestTrafficOutlivesItsRelay(t *testing.T) {

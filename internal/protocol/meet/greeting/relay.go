@@ -85,6 +85,12 @@ type Reply struct {
 	Datagram []byte
 }
 
+// Ringing returns the Reply which says that the relay is still ringing. Its Datagram is too short for an agent of 0.9.1 to act on.
+func Ringing() *Reply { return &Reply{Datagram: []byte{0}} }
+
+// IsRinging reports whether r is such a Reply.
+func (r *Reply) IsRinging() bool { return len(r.Datagram) == 1 }
+
 // Code implements codec.Value.
 func (r *Reply) Code(c *codec.Coder) {
 	c.String(&r.Name, trust.MaxName)

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// Messages of a depot's doors, which are its ways in. Agents of 0.9.1 skip them.
+const (
+	kindDoor Kind = 180 + iota
+	kindDoorsBelow
+	kindDoors
+	kindSignedRing
+)
+
+// MaxDoors is how many doors a depot wants.
+const MaxDoors = 8
+
+func init() {
+	define[Door](2 << 10)
+	define[DoorsBelow](64)
+	define[Doors](64)
+	define[SignedRing](1 << 10)
+}
+
+// Door is the message of a link that a door keeps to the outside, and that carries no heads. The door sends an
+// empty one at first and whenever it wants a sign of life, and gets an empty one back. Any other brings it denials.
+type Door struct{ Denials []*trust.Denial }
+
+// Code implements codec.Value.
+func (m *Door) Code(c *codec.Coder) { codec.ListOf(c, &m.Denials, MaxBroadcast, codeDenial) }
+
+// DoorsBelow tells a parent the lowest slots that are doors, of the sender and of the machines below it.
+// It replaces the last one on its link.
+type DoorsBelow struct{ Slots []uint32 }
+
+// Code implements codec.Value.
+func (m *DoorsBelow) Code(c *codec.Coder) { codec.ListOf(c, &m.Slots, MaxDoors, codec.Uint[uint32]) }
+
+// Doors tells a child the lowest slots that are doors, of the whole depot. Only a depot that wants doors sends it.
+type Doors struct {
+	Slots []uint32
+	// ShutIn says that nothing outside the depot even takes a root's connections.
+	ShutIn bool
+}
+
+// Code implements codec.Value.
+func (m *Doors) Code(c *codec.Coder) {
+	codec.ListOf(c, &m.Slots, MaxDoors, codec.Uint[uint32])
+	c.Bool(&m.ShutIn)
+}
+
+// A SignedRing is a ring that proves which relay made it, so that a door can pass it to the callee in a datagram.
+type SignedRing struct {
+	Ringer    Ringer
+	Signature trust.Signature
+}
+
+// Statement returns what the relay signs with its identity key.
+func (m *SignedRing) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("ring", network, codec.Func(m.codeRinger))
+}
+
+// Code implements codec.Value.
+func (m *SignedRing) Code(c *codec.Coder) {
+	m.codeRinger(c)
+	c.Fixed(m.Signature[:])
+}
+
+func (m *SignedRing) codeRinger(c *codec.Coder) {
+	_, bringsCall := m.Ringer.(*DatagramRing)
+	c.Bool(&bringsCall)
+	switch {
+	case m.Ringer != nil:
+	case bringsCall:
+		m.Ringer = new(DatagramRing)
+	default:
+		m.Ringer = new(Ring)
+	}
+	m.Ringer.Code(c)
+}
+
+// RingTag returns the bytes that come before a SignedRing in a datagram.
+func RingTag(network trust.Hash) [4]byte { return [4]byte(network[20:]) }
+
+// Kind implements Message.
+func (*Door) Kind() Kind { return kindDoor }
+
+// Kind implements Message.
+func (*DoorsBelow) Kind() Kind { return kindDoorsBelow }
+
+// Kind implements Message.
+func (*Doors) Kind() Kind { return kindDoors }
+
+// Kind implements Message.
+func (*SignedRing) Kind() Kind { return kindSignedRing }
