@@ -25,6 +25,8 @@ const (
 	maxUnread = 128
 	// maxQueued is a few seconds' Calls.
 	maxQueued = 8192
+	// A Call that has waited for longestQueued is dropped, since its caller would give up before the contact was of use.
+	longestQueued = 2500 * time.Millisecond
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -56,6 +58,8 @@ type answers struct {
 	// since of callers that only try again at random, some would stay unlucky for many times the queue's length.
 	queue  []queuedCall
 	queued map[greeting.ID]bool
+	// dropped has those that waited too long, and droppedEarlier those of the generation before. Their callers are not queued again.
+	dropped, droppedEarlier map[greeting.ID]bool
 	// resting is set while a timer will serve them.
 	resting bool
 }
@@ -63,17 +67,25 @@ type answers struct {
 type queuedCall struct {
 	from netip.AddrPort
 	call []byte
+	at   time.Duration
 }
 
-func (s *answers) enqueue(from netip.AddrPort, call []byte) {
+func (s *answers) enqueue(from netip.AddrPort, call []byte, now time.Duration) {
 	id := greeting.IDOf(call)
-	if s.queued[id] || s.find(id) != nil || len(s.queue) >= maxQueued {
+	if s.queued[id] || s.dropped[id] || s.droppedEarlier[id] || s.find(id) != nil || len(s.queue) >= maxQueued {
 		return
 	}
 	if s.queued == nil {
 		s.queued = map[greeting.ID]bool{}
 	}
-	s.queue, s.queued[id] = append(s.queue, queuedCall{from, call}), true
+	s.queue, s.queued[id] = append(s.queue, queuedCall{from, call, now}), true
+}
+
+func (s *answers) drop(id greeting.ID) {
+	if s.dropped == nil || len(s.dropped) >= 2*maxQueued {
+		s.droppedEarlier, s.dropped = s.dropped, map[greeting.ID]bool{}
+	}
+	s.dropped[id] = true
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -134,10 +146,14 @@ func (m *Meetings) serveWaiting() {
 		next := s.queue[0]
 		s.queue = s.queue[1:]
 		delete(s.queued, greeting.IDOf(next.call))
-		m.reply(next.from, next.call, false)
+		if m.Uptime()-next.at < longestQueued {
+			m.reply(next.from, next.call, false)
+		} else {
+			s.drop(greeting.IDOf(next.call))
+		}
 	}
 	if len(s.waiting)+len(s.queue) == 0 {
-		s.waiting, s.queue, s.queued = nil, nil, nil
+		s.waiting, s.queue, s.queued, s.dropped, s.droppedEarlier = nil, nil, nil, nil, nil
 	} else if !s.resting {
 		s.resting = true
 		m.After(maxRestOwed, func() {
@@ -153,7 +169,7 @@ func (m *Meetings) called(from netip.AddrPort, call []byte) {
 	busy := m.busy()
 	m.reply(from, call, busy)
 	if busy {
-		m.answers.enqueue(from, call)
+		m.answers.enqueue(from, call, m.Uptime())
 		m.serveWaiting() // which sets the timer
 	}
 }
@@ -264,6 +280,7 @@ func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 	if theirs == nil || theirs.Credential.Slot != a.caller || !theirs.Relayed && tag != 0 {
 		return
 	}
+	m.hear()
 	delete(m.answers.recent, a.channel.ID)
 	delete(m.answers.older, a.channel.ID)
 	old := m.bySlot[a.caller]

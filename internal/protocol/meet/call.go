@@ -16,17 +16,16 @@ import (
 )
 
 const (
-	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Links are due after two such waits.
+	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Each further wait is twice as long.
 	resendAfter = 200 * time.Millisecond
-	// longestLead is the most that an unanswered Call holds links back, however slow the path.
-	longestLead = 2 * time.Second
-	// soleLead is the least lead of a Call that has no alternative: see sole. It covers a round trip through a full router both ways.
-	soleLead = 1500 * time.Millisecond
+	// A Call's deadline lies between these, by how long recent answers took. Silence until then nearly always means a
+	// full line or a slow machine, and a link would cost either several times as much. The rest of 5 s is enough for one.
+	shortestLead, longestLead = 1500 * time.Millisecond, 2 * time.Second
 	// busyLead is how long a callee may go on saying that it is busy. A relay could forge that word, and so gets only longestLead.
 	busyLead = 10 * time.Second
-	// maxResent is how many more Calls a machine may send again than it gets answers. Datagrams have
-	// no congestion control, and on a full line the copies would only queue behind their originals.
-	maxResent = 2 * circuit.PerDepot
+	// maxResent is how many more Calls a machine may send again than it gets answers, and each counts for resentLife at most.
+	// Datagrams have no congestion control, and on a full line the copies would only queue behind their originals.
+	maxResent, resentLife = 2 * circuit.PerDepot, time.Second
 )
 
 var errRefused = errors.New("the peer did not let this machine in")
@@ -40,6 +39,8 @@ type Callee struct {
 	Keep bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
+	// Hurry, if set, is called when the Call's Lead has been cut short.
+	Hurry func()
 	// Done is called once, unless the Call is cancelled. The session is nil if the two must use a link.
 	Done func(*Session)
 }
@@ -59,19 +60,19 @@ type Call struct {
 	session *Session
 	confirm []byte
 
-	// sends counts those of the present datagram, the first of which was at sentAt.
-	sends                  int
-	began, sentAt, linksAt time.Duration
-	heard                  bool
-	timer                  node.Timer
-	// sole says that traffic has no other way than the one that the Call takes, and that every agent answers Calls.
-	// Silence then nearly always means a full line or a slow machine, and a link would cost either several times as much.
+	// The present datagram was first sent at sentAt. The timer sends it again after wait, until the deadline.
+	began, sentAt, wait, deadline time.Duration
+	timer                         node.Timer
+	// heard says that some datagram has come back, and referred that a relay has said to use a link.
+	heard, referred bool
+	// sole says that traffic has no other way than the one that the Call takes.
 	sole bool
 }
 
 type asked struct {
 	relay trust.Relay
 	key   [32]byte
+	at    time.Duration
 }
 
 // Call begins a contact. It returns nil if only a link can make one.
@@ -82,7 +83,7 @@ func (m *Meetings) Call(callee Callee) *Call {
 	}
 	m.calling[callee.Slot].Cancel()
 	now := m.Uptime()
-	c := &Call{m: m, callee: callee, began: now, sentAt: now, linksAt: now}
+	c := &Call{m: m, callee: callee, began: now, sentAt: now, sole: m.soleWay()}
 	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint}, entry.Fingerprint)
 	if old := m.bySlot[callee.Slot]; old != nil { // it has gone silent
 		c.record = old.failed()
@@ -90,10 +91,7 @@ func (m *Meetings) Call(callee Callee) *Call {
 			m.cfg.Shun(old.relay.Relay.Slot)
 		}
 	}
-	c.sole = m.soleWay()
-	if !m.mute {
-		c.linksAt += min(c.patience(), longestLead)
-	}
+	c.deadline = now + min(max(2*c.pause(), shortestLead), longestLead)
 	m.calls[greeting.IDOf(c.outgoing.Call)], m.calling[callee.Slot] = c, c
 	c.send()
 	return c
@@ -103,13 +101,28 @@ func (m *Meetings) soleWay() bool {
 	return len(m.cfg.Head().Settings().Relays) == 0
 }
 
-// Lead returns how much longer links should wait for the Call. A nil Call has none.
+// Lead returns how much longer links should wait for the Call. A nil Call has none. They wait for the deadline unless one end
+// may have no UDP: by a relay's word, or because no datagram has lately reached this machine. A second relay then still gets its chance.
 func (c *Call) Lead() time.Duration {
 	if c == nil {
 		return 0
 	}
-	return max(0, c.linksAt-c.m.Uptime())
+	until, now := c.deadline, c.m.Uptime()
+	switch {
+	case c.m.mute:
+		return 0
+	case c.session == nil && (c.referred || !c.sole && !c.m.heardWithin(circuit.UDPProofLife)):
+		until = min(until, c.began+2*c.pause())
+	}
+	return max(0, until-now)
 }
+
+func (m *Meetings) heardWithin(d time.Duration) bool {
+	return m.heardAt > 0 && m.Uptime()-m.heardAt < d
+}
+
+// hear follows a datagram that answers one of this machine's.
+func (m *Meetings) hear() { m.heardAt, m.mute = max(1, m.Uptime()), false }
 
 // Unheard reports whether the Call was made, and not one datagram has come back.
 func (c *Call) Unheard() bool { return c != nil && !c.heard }
@@ -117,7 +130,7 @@ func (c *Call) Unheard() bool { return c != nil && !c.heard }
 // Overtaken says that a link has made the contact. If no Call has been heard lately, this machine may have no UDP, and its next Call has no lead.
 // Otherwise that one callee was slow, which is no reason to send every other a link.
 func (c *Call) Overtaken() {
-	if c.Unheard() && c.m.Uptime() >= c.m.heardUntil {
+	if c.Unheard() && !c.m.heardWithin(answerLife) {
 		c.m.mute = true
 	}
 }
@@ -129,7 +142,7 @@ func (m *Meetings) Mute() bool { return m.mute }
 func (c *Call) Cancel() {
 	if c != nil && c.m.calling[c.callee.Slot] == c {
 		c.timer.Stop()
-		c.linksAt = 0
+		c.deadline = 0
 		delete(c.m.calls, greeting.IDOf(c.outgoing.Call))
 		delete(c.m.calling, c.callee.Slot)
 	}
@@ -150,49 +163,55 @@ func (c *Call) pause() time.Duration {
 	return max(resendAfter, c.m.roundTrip*5/4)
 }
 
-// patience is how long links wait for the response to a Call or a Confirm.
-func (c *Call) patience() time.Duration {
-	if c.sole {
-		return max(2*c.pause(), soleLead)
-	}
-	return 2 * c.pause()
-}
-
-// send sends the Call or the Confirm, once for each of the relays that a depot uses.
+// send begins to send the Call or the Confirm.
 func (c *Call) send() {
-	if c.session != nil {
-		c.session.sendEverywhere(c.confirm)
-	} else {
-		c.sendCall()
+	if c.wait = c.pause(); c.sole && c.session == nil { // a copy can only follow its original, and the round trip is yet to be measured
+		c.wait *= 2
 	}
-	c.sends++
-	wait := c.pause()
-	if c.sole && c.session == nil { // a copy can only follow its original, and the round trip is yet to be measured
-		wait = min(wait<<c.sends, soleLead)
-	}
-	if c.sends < circuit.PerDepot {
-		c.timer = c.m.After(wait, c.resend)
-	}
+	c.transmit(false)
+	c.timer = c.m.After(c.wait, c.resend)
 }
 
 func (c *Call) resend() {
-	if c.session != nil || c.callee.Keep { // a peer without UDP must not use up the copies of other calls
-		c.send()
-	} else if c.m.resent < maxResent {
-		c.m.resent++
-		c.send()
+	if c.m.Uptime() >= c.deadline {
+		return
 	}
+	if c.session != nil || c.callee.Keep || c.m.mayResend() { // a peer without UDP must not use up the copies of other calls
+		c.transmit(true)
+	}
+	c.wait *= 2
+	c.timer = c.m.After(c.wait, c.resend)
 }
 
-// sendCall sends to the relay first. Linux's NAT may otherwise give the two destinations different ports.
-func (c *Call) sendCall() {
-	m := c.m
+// mayResend spends one of the copies that a machine may send without getting answers.
+func (m *Meetings) mayResend() bool {
+	now := m.Uptime()
+	if m.resentUntil-now > (maxResent-1)*resentLife {
+		return false
+	}
+	m.resentUntil = max(m.resentUntil, now) + resentLife
+	return true
+}
+
+// transmit sends a Call to the relays first. Linux's NAT may otherwise give the two destinations different ports.
+// A copy goes through two, so that one round is enough if two relays have failed.
+func (c *Call) transmit(again bool) {
+	if c.session != nil {
+		c.session.sendEverywhere(c.confirm)
+		return
+	}
+	m, relays := c.m, 1
 	if len(c.untried) == 0 {
 		c.untried = m.cfg.Toward(c.callee.Slot)
 	}
 	onlyRelays := len(c.untried) > 0 && (c.callee.Keep || c.record.holds(m.Uptime()))
-	if len(c.untried) > 0 && (onlyRelays || c.sends > 0 || !c.looksDirect()) {
-		next := asked{relay: c.untried[0]}
+	if again && !c.callee.Keep {
+		relays = 2
+	} else if !onlyRelays && len(c.asked) == 0 && c.looksDirect() {
+		relays = 0
+	}
+	for range min(relays, len(c.untried)) {
+		next := asked{relay: c.untried[0], at: m.Uptime()}
 		_, _ = io.ReadFull(m.Entropy(), next.key[:]) // it never fails
 		c.untried, c.asked = c.untried[1:], append(c.asked, next)
 		m.request(next.relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: c.outgoing.Call})
@@ -234,6 +253,9 @@ func (c *Call) takeReply(from lane.Origin, datagram []byte) {
 			continue
 		}
 		if reply := greeting.OpenReply(datagram, &a.key); reply != nil {
+			if len(reply.Datagram) > 0 && !reply.IsRinging() {
+				c.sentAt = max(c.sentAt, a.at) // the wait for other relays is no part of the round trip
+			}
 			c.replied(relayPath{c.m.describe(a.relay, reply.Name, from.From), reply.Tag}, reply)
 			return
 		}
@@ -242,9 +264,13 @@ func (c *Call) takeReply(from lane.Origin, datagram []byte) {
 
 func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 	switch s := c.session; {
-	case s == nil && len(reply.Datagram) == 0: // another relay may yet do better
+	case s == nil && reply.IsRinging():
+		c.m.hear()
+	case s == nil && len(reply.Datagram) == 0:
 		c.hear()
-		c.linksAt = 0
+		if c.referred = true; c.callee.Hurry != nil {
+			c.callee.Hurry()
+		}
 	case s == nil && path.tag == 0:
 		c.declined(c.outgoing.ReadDecline(reply.Datagram), false)
 	case s == nil:
@@ -273,8 +299,8 @@ func (c *Call) shunSlower(answerer uint32) {
 }
 
 func (c *Call) hear() {
-	c.heard, c.m.mute, c.m.resent = true, false, max(0, c.m.resent-1)
-	c.m.heardUntil = c.m.Uptime() + answerLife
+	c.heard, c.m.resentUntil = true, c.m.resentUntil-resentLife
+	c.m.hear()
 }
 
 func (c *Call) declined(reason greeting.Reason, direct bool) {
@@ -286,7 +312,7 @@ func (c *Call) declined(reason greeting.Reason, direct bool) {
 	case reason == greeting.Busy && now < until:
 		c.hear()
 		wait := node.Jitter(c.m, resendAfter/2, min(resendAfter+now-c.began, longestLead/2))
-		c.sends, c.sentAt, c.linksAt = 0, now+wait, min(now+wait+c.patience(), until)
+		c.sentAt, c.deadline = now+wait, min(now+wait+max(2*c.pause(), shortestLead), until)
 		c.timer.Stop()
 		c.timer = c.m.After(wait, c.send)
 	case reason != 0, c.sole && direct: // a Decline that cannot be read shows that the two disagree on the callee's fingerprint
@@ -317,7 +343,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	route(s)
 	own.Relayed, own.Keep = s.relayed(), s.Keep
 	c.session, c.confirm = s, channel.Confirm(own)
-	c.sends, c.linksAt = 0, now+c.patience()
+	c.deadline = max(c.deadline, now+2*c.pause())
 	c.timer.Stop()
 	c.send()
 	if admit(s) != nil {

@@ -1,7 +1,7 @@
 // Package meet makes two machines peers with three datagrams, and then keeps the best path between them.
 //
 // A Call leaves from WireGuard's socket. It goes to the callee's roster address, and also to a relay, which rings
-// the callee through its depot's tree. A callee that was rung answers to the relay and then straight to the
+// the callee through its depot's doors. A callee that was rung answers to the relay and then straight to the
 // caller, which opens its NAT. The caller's Confirm takes both ways back, with WireGuard's handshake right behind it.
 //
 // Datagrams settle only the case in which both gates pass. For any other, and for an end without UDP, a Call
@@ -84,9 +84,8 @@ type Meetings struct {
 	// roundTrip is how long recent answers took. Mute says that the last call had none, although a link got through.
 	roundTrip time.Duration
 	mute      bool
-	// heardUntil is how long the last datagram that came back shows that the machine has UDP.
-	heardUntil time.Duration
-	resent     int
+	// heardAt is when a datagram last showed that the machine has UDP, or 0. The copies of its Calls count against it until resentUntil.
+	heardAt, resentUntil time.Duration
 
 	answers answers
 	// unread counts the datagrams that have been handed over, and wait behind the machine's other work.

@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -310,6 +311,9 @@ func (c *contact) judge() {
 		return
 	}
 	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTrip, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
+	if circuit.IsNested(c.link) { // its handshake has also waited for the circuit
+		peer.RoundTrip = min(peer.RoundTrip, c.dialTrip/2)
+	}
 	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.admitByLink(peer, c.link, c.want != nil)
 	}

@@ -53,7 +53,7 @@ func (w *want) callFirst() {
 		return
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.claim, Done: w.called})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.claim, Hurry: w.plan, Done: w.called})
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins
