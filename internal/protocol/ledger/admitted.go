@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 
@@ -9,13 +10,22 @@ import (
 )
 
 // AdmittedBy keeps those of some machines that a wanted token admitted. It reads
-// only the blocks that admitted them, so any goroutine may call it. A stand-in goes by its Earlier credential.
+// only the blocks that admitted them, so any goroutine may call it. A stand-in goes by its Earlier credential,
+// and a reinstated machine by its first admission.
 func (l *Ledger) AdmittedBy(wanted func(token trust.PublicKey) bool, machines []Machine, earlier map[uint32]*trust.Credential) ([]Machine, error) {
+	past, err := l.scanPast(pastRows.key())
+	if err != nil {
+		return nil, err
+	}
+	first := map[trust.PublicKey]trust.Target{}
+	for _, p := range slices.Backward(past) {
+		first[p.Identity] = p.Target()
+	}
 	admission := func(m Machine) trust.Target {
 		if k := earlier[m.Slot]; k != nil && m.End == nil {
-			return k.Target()
+			m.Credential = k
 		}
-		return m.Target()
+		return cmp.Or(first[m.Identity], m.Target())
 	}
 	heights := make([]uint64, len(machines))
 	for i, m := range machines {
@@ -24,14 +34,14 @@ func (l *Ledger) AdmittedBy(wanted func(token trust.PublicKey) bool, machines []
 	slices.Sort(heights)
 	heights = slices.Compact(heights)
 	found := make([][]trust.PublicKey, len(heights))
-	err := parallel.Each(len(heights), runtime.GOMAXPROCS(0)/coreShare, func(i int) (err error) {
+	err = parallel.Each(len(heights), runtime.GOMAXPROCS(0)/coreShare, func(i int) (err error) {
 		found[i], err = l.admittedAt(heights[i], wanted)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	admitted := map[trust.PublicKey]bool{} // no identity is admitted twice
+	admitted := map[trust.PublicKey]bool{} // no token admits an identity twice
 	for _, identity := range slices.Concat(found...) {
 		admitted[identity] = true
 	}

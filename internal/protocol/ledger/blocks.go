@@ -111,25 +111,6 @@ func (l *Ledger) Receipt(update trust.Hash) (Receipt, error) {
 	return l.Find(height, func(e *trust.Entry) bool { return e.Update.Hash() == update })
 }
 
-// Cause returns the receipt of the admission, revocation or departure that
-// took effect on an identity at a height.
-func (l *Ledger) Cause(height uint64, kind trust.Kind, identity trust.PublicKey) (Receipt, error) {
-	return l.Find(height, func(e *trust.Entry) bool { return caused(e, kind, identity) })
-}
-
-func caused(e *trust.Entry, kind trust.Kind, identity trust.PublicKey) bool {
-	ofKind := e.Update.Kind == kind || kind == trust.KindRevoke && e.Update.Revokes()
-	for i, o := range e.Outcomes {
-		if !ofKind || o.Refusal != 0 {
-			continue
-		}
-		if kind == trust.KindAdmit && e.Update.Admissions[i].Identity == identity || o.Old != nil && o.Old.Identity == identity {
-			return true
-		}
-	}
-	return false
-}
-
 // Find returns the receipt of a block's first entry that matches, or ErrNotFound.
 func (l *Ledger) Find(height uint64, matches func(*trust.Entry) bool) (Receipt, error) {
 	block, err := l.Decoded(height)

@@ -64,7 +64,7 @@ func (l *Ledger) SharesShortForm(depot string) bool { return l.earlier.sharesSho
 // follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
 	for _, effect := range effects {
-		if e.noteDepot(effect.New); effect.Old == nil {
+		if e.noteDepot(effect.New); effect.Old == nil || KeepsCredential(effect) {
 			continue
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {

@@ -98,7 +98,7 @@ func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 // beginAgain ends a write that moves the head and leaves a directory of stand-ins.
 // Unwritten has the slots that the same write changes.
 func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten map[uint32]*trust.Credential) error {
-	err := errors.Join(w.clear(credentialRows, l.reader), w.clear(tokenRows, l.reader), w.clear(earlierRows, l.reader), l.setAside(w, next, unwritten))
+	err := errors.Join(w.clear(credentialRows, l.reader), w.clear(tokenRows, l.reader), w.clear(earlierRows, l.reader), l.setAside(w, next, unwritten), l.findLostReturns(w, next, gaps))
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*tr
 			w.put(stoodInRows.key(k.Identity[:]...), went[k.Slot])
 		default:
 			went[k.Slot] = &k.Identity
-			w.put(formerRows.key(k.Identity[:]...), &Machine{k, &End{Kind: EndLost, Height: next.Height()}})
+			w.putFormer(&Machine{k, &End{Kind: EndLost, Height: next.Height()}})
 		}
 	}
 	for _, k := range unwritten {

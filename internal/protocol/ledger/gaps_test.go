@@ -76,7 +76,7 @@ func TestLedgersThatKeptDifferentBlocksJudgeAlikeAfterARecovery(t *testing.T) {
 			x.Commit(trust.NewRestoration(x.State.Summary.Recovered(), k))
 		}
 		if i%2 > 0 {
-			x.Commit(x.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{x.Directory.Slot(k.Slot).Target()}}))
+			x.Commit(x.Approved(trust.NewRevocation([]trust.Target{x.Directory.Slot(k.Slot).Target()})))
 		}
 	}
 	probes := x.probes(t)

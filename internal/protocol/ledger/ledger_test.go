@@ -36,7 +36,7 @@ func history(seed uint64, blocks int) *trusttest.Network {
 			n.Commit(n.Leave(m))
 			machines = slices.Delete(machines, i, i+1)
 		case 1:
-			n.Commit(n.Revoke(2, m, m)) // the second item is refused
+			n.Commit(n.Hold(2, 0, m).Update(nil), n.Hold(2, 1, m).Update(nil)) // the second is refused
 			machines = slices.Delete(machines, i, i+1)
 		case 2, 3:
 			machines = append(machines, n.NewMachine("south"))

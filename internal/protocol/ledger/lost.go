@@ -40,7 +40,7 @@ func (l *Ledger) FormerMachine(identity trust.PublicKey) (m Machine, _ error) {
 func (l *Ledger) Earlier() map[uint32]*trust.Credential { return maps.Clone(l.earlier.bySlot) }
 
 // Forgotten counts, for each of some gaps, the machines that went in it without leaving a record:
-// they were admitted in lost blocks too. Former is every machine that has gone.
+// they were admitted in lost blocks too. Former is every admission that has ended.
 func Forgotten(gaps []Gap, former []Machine) []int {
 	counts, before := make([]int, len(gaps)), 0
 	for i := range gaps {

@@ -48,8 +48,8 @@ func (w *writer) putNote(logged *trust.Logged, stored reader) {
 			w.noted = map[Subject]bool{}
 		}
 		w.noted[SubjectOf(m.Identity)] = true
-		if k := w.leaver(m.Identity, stored); k != nil {
-			w.putVacated(k, trust.KindRevoke)
+		if gone := w.former(m.Identity, stored); gone != nil && gone.End.Kind == trust.KindLeave {
+			w.putVacated(gone.Credential, trust.KindRevoke)
 		}
 	}
 }
@@ -58,26 +58,6 @@ func (w *writer) putNote(logged *trust.Logged, stored reader) {
 func (w *writer) isNoted(identity trust.PublicKey, stored reader) bool {
 	notes, err := stored.notesUnder(SubjectOf(identity))
 	return w.noted[SubjectOf(identity)] || len(notes) > 0 || err != nil
-}
-
-// leaver returns the credential of a machine that has left, or nil. A row that cannot be read is reported by whoever next reads it.
-func (w *writer) leaver(identity trust.PublicKey, stored reader) *trust.Credential {
-	if k := w.leavers[identity]; k != nil {
-		return k
-	}
-	var m Machine
-	if found, err := stored.get(formerRows.key(identity[:]...), &m); found && err == nil && m.End.Kind == trust.KindLeave {
-		return m.Credential
-	}
-	return nil
-}
-
-func askedBy(signer trust.SignerID, permit trust.PublicKey) []byte {
-	return binary.BigEndian.AppendUint64(askedRows.key(permit[:]...), uint64(signer))
-}
-
-func askedFrom(signer trust.SignerID, permit trust.PublicKey, height uint64) []byte {
-	return binary.BigEndian.AppendUint64(askedBy(signer, permit), height)
 }
 
 // Notes returns every signer's notes about a machine, oldest first, without their lists of machines. Any goroutine may call it.
@@ -163,13 +143,4 @@ func lastWord(notes []*trust.Logged, wanted func(*trust.Logged) bool) *trust.Log
 
 func isBlank(n *trust.Note) bool {
 	return n.Reason == "" && n.Actor == "" && n.Permit == trust.PublicKey{}
-}
-
-// AskedBy returns the machines of a signer's notes that name a permit, from a height upward.
-func (l *Ledger) AskedBy(signer trust.SignerID, permit trust.PublicKey, from uint64) (identities []trust.PublicKey, _ error) {
-	err := l.scanTo(askedFrom(signer, permit, from), kv.PrefixEnd(askedBy(signer, permit)), func(key, row []byte) error {
-		identities = append(identities, trust.PublicKey{})
-		return decode(key, row, &identities[len(identities)-1])
-	})
-	return identities, err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/hex"
 	"iter"
 	"slices"
@@ -36,7 +37,7 @@ type End struct {
 	// Kind is KindRevoke, KindLeave or EndLost.
 	Kind   trust.Kind
 	Height uint64
-	// Revoker submitted the revocation. If that has approvals, they decided it: see Ending.
+	// Revoker is the update's Signer, which means nothing for approvals or a heal. Ending says who decided.
 	Revoker trust.SignerID
 }
 
@@ -54,6 +55,8 @@ type Filter struct {
 	Key [32]byte
 	// Former includes machines that were revoked or left.
 	Former bool
+	// Past adds to those the ended admissions of machines that have since been reinstated.
+	Past bool
 	// Also is a further test, which several goroutines may call at once.
 	Also func(Machine) bool
 }
@@ -101,7 +104,7 @@ func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 		if !f.Former {
 			return current, nil
 		}
-		former, err := l.former(head, matches)
+		former, err := l.former(head, f.Past, matches)
 		return append(current, former...), err
 	}
 }
@@ -117,8 +120,8 @@ func (l *Ledger) candidates(name string) iter.Seq[*trust.Credential] {
 	return slices.Values(found)
 }
 
-// former relies on a former machine's row never changing.
-func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machine, error) {
+// former relies on a former machine's row changing only by a move to the past rows, which it reads afterwards.
+func (l *Ledger) former(head *trust.State, withPast bool, matches func(Machine) bool) ([]Machine, error) {
 	spare := sync.Pool{New: func() any { return new(Machine) }} // most rows do not match
 	former, err := gather(l.reader, formerBounds(head), func(found *[]Machine, key, row []byte) error {
 		m := spare.Get().(*Machine)
@@ -132,8 +135,22 @@ func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machin
 		}
 		return nil
 	})
+	past, pastErr := l.scanPast(pastRows.key())
+	past = slices.DeleteFunc(past, func(p Past) bool {
+		return p.End.Height > head.Height() || p.Returned <= head.Height() && !withPast || !matches(p.Machine)
+	})
+	if len(past) > 0 {
+		moved := map[trust.Target]bool{}
+		for _, p := range past {
+			moved[p.Target()] = true
+		}
+		former = slices.DeleteFunc(former, func(m Machine) bool { return moved[m.Target()] })
+	}
+	for _, p := range past {
+		former = append(former, p.Machine)
+	}
 	slices.SortStableFunc(former, func(a, b Machine) int { return int(b.End.Height) - int(a.End.Height) })
-	return former, err
+	return former, cmp.Or(err, pastErr)
 }
 
 // Machine returns the machine with an identity. Its Credential is nil if that
@@ -171,7 +188,7 @@ func (l *Ledger) Machines(targets []trust.Target) (found []Machine, err error) {
 	if len(sought) == 0 {
 		return found, nil
 	}
-	former, err := l.former(l.State(), func(m Machine) bool { return sought[m.Slot] != nil })
+	former, err := l.former(l.State(), false, func(m Machine) bool { return sought[m.Slot] != nil })
 	for _, m := range former {
 		for _, i := range sought[m.Slot] {
 			if found[i].Credential == nil && targets[i].Names(m.Target()) {

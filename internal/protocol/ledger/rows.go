@@ -31,8 +31,14 @@ const (
 	recordCountRow table = 'R' // how many record rows there are, or missing for none
 	recordRows     table = 'r' // by number: a record, with its place in the log
 
-	noteRows  table = 'w' // by identity, height and signer: a logged note, without its machines
-	askedRows table = 'W' // by permit, signer, height and identity: the identity, of a machine in a note that names the permit
+	noteRows   table = 'w' // by identity, height and signer: a note of version 3 of the rules, without its machines
+	askedRows  table = 'W' // by permit, signer, height and identity: the identity of a machine that the permit asked for
+	reasonRows table = 'y' // by digest: a reason, with the first height that has it
+	motiveRows table = 'Y' // by digest and height: the height of a statement that was sealed before that reason
+
+	suspendedRows table = 'z' // by slot and height: the height of a suspension
+	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
+	pastRows      table = 'F' // by identity and the height of its end: a Machine that has since been reinstated
 
 	denialRows     table = 'D' // by ID: a denial
 	arrivalRows    table = 'q' // by the same: its number in the order of arrival
@@ -57,6 +63,10 @@ func (t table) key(rest ...byte) []byte {
 
 func (t table) at(n uint64) []byte { return binary.BigEndian.AppendUint64(t.key(), n) }
 
+func (t table) ofSlot(slot uint32, height uint64) []byte {
+	return binary.BigEndian.AppendUint64(t.at(uint64(slot)), height)
+}
+
 // oldKeyRow names the machine too, or one that took the key later would erase this holder.
 // Rows of older stores end with the node key.
 func oldKeyRow(k *trust.Credential) []byte {
@@ -78,8 +88,10 @@ func damaged(format string, args ...any) error {
 type writer struct {
 	batch   kv.Batch
 	scratch []byte
-	// leavers holds, by identity, the machines whose departures are in the batch.
-	leavers map[trust.PublicKey]*trust.Credential
+	// ended holds, by identity, the former rows that the batch changes, and nil for one that it deletes.
+	ended map[trust.PublicKey]*Machine
+	// reasons holds the digests of the reasons in the batch.
+	reasons map[trust.Hash]bool
 	// noted holds the machines of the notes in the batch.
 	noted map[Subject]bool
 }
@@ -140,6 +152,10 @@ var errStop = errors.New("stop")
 // The slices are valid only during the visit.
 func (r reader) scan(from []byte, visit func(key, row []byte) error) error {
 	return r.scanTo(from, kv.PrefixEnd(from[:2]), visit)
+}
+
+func (r reader) scanUnder(prefix []byte, visit func(key, row []byte) error) error {
+	return r.scanTo(prefix, kv.PrefixEnd(prefix), visit)
 }
 
 func (r reader) scanTo(from, to []byte, visit func(key, row []byte) error) error {

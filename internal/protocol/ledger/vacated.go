@@ -33,7 +33,7 @@ func (w *writer) putVacated(k *trust.Credential, kind trust.Kind) {
 // completeVacated adds any rows that the store may lack, and notes that they will be complete up to a height.
 func (l *Ledger) completeVacated(w *writer, height uint64) error {
 	if l.vacatedTo != l.State().Height() {
-		former, err := l.former(l.State(), func(Machine) bool { return true })
+		former, err := l.former(l.State(), true, func(Machine) bool { return true })
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 
 	"meshlock/internal/core/codec"
@@ -17,9 +18,10 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 		entry := &block.Entries[i]
 		hash := entry.Update.Hash()
 		w.put(updateRows.key(hash[:]...), number(&height))
+		w.putReason(entry, height, stored)
 		for _, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
-				w.putPast(effects[0], &entry.Update, height, stored)
+				w.putEffect(effects[0], &entry.Update, outcome, height, stored)
 				effects = effects[1:]
 			}
 		}
@@ -31,16 +33,42 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 	}
 }
 
+// putEffect writes the indexes of one accepted item.
+func (w *writer) putEffect(e trust.Effect, cause *trust.Update, outcome trust.Outcome, height uint64, stored reader) {
+	if k := cmp.Or(e.Old, e.New); k != nil {
+		w.putAsked(cause, k.Identity, height)
+	}
+	if e.Old != nil && e.Old.StandsIn() && outcome.Old == nil && e.Kind != trust.KindRestore {
+		named, _ := stored.nameStandIn(e.Old)
+		w.put(standInRows.ofSlot(named.Slot, height), named)
+	}
+	if e.Kind == trust.KindSuspend {
+		w.put(suspendedRows.ofSlot(e.Old.Slot, height), number(&height))
+	} else if e.Kind == trust.KindReinstate {
+		w.putReturn(e.New.Identity, height, stored)
+	}
+	if e.Old != nil && e.Kind != trust.KindRevouch && !KeepsCredential(e) {
+		w.putPast(e, cause, height, stored)
+	}
+}
+
+// nameStandIn gives a stand-in the name and depot of its earlier credential, and returns that too. If the row
+// is missing or cannot be read, the stand-in only goes without a name.
+func (r reader) nameStandIn(k *trust.Credential) (named, before *trust.Credential) {
+	before = new(trust.Credential)
+	if found, err := r.get(earlierRows.at(uint64(k.Slot)), before); !found || err != nil {
+		return k, nil
+	}
+	named = new(*k)
+	named.Name, named.Depot = before.Name, before.Depot
+	return named, before
+}
+
 // putPast keeps what an effect takes out of the directory.
 func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, stored reader) {
-	if e.Old == nil || e.Kind == trust.KindRevouch {
-		return
-	}
 	if e.Old.StandsIn() {
-		key, before := earlierRows.at(uint64(e.Old.Slot)), new(trust.Credential)
-		if found, err := stored.get(key, before); found && err == nil { // or it only goes without a name
-			e.Old = new(*e.Old)
-			e.Old.Name, e.Old.Depot = before.Name, before.Depot
+		var before *trust.Credential
+		if e.Old, before = stored.nameStandIn(e.Old); before != nil {
 			if e.New == nil || e.New.NodeKey != before.NodeKey {
 				w.put(oldKeyRow(before), &before.Identity)
 			}
@@ -48,25 +76,18 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 				w.put(stoodInRows.key(before.Identity[:]...), &e.Old.Identity)
 			}
 		}
-		if w.batch.Delete(key); e.New != nil {
+		if w.batch.Delete(earlierRows.at(uint64(e.Old.Slot))); e.New != nil {
 			w.put(stoodInRows.key(e.Old.Identity[:]...), &e.New.Identity)
 		}
 	} else {
 		w.put(oldKeyRow(e.Old), &e.Old.Identity)
 	}
 	if e.New == nil {
-		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
-		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
+		w.putFormer(&Machine{e.Old, &End{Kind: e.Kind, Height: height, Revoker: cause.Signer}})
 		w.putVacated(e.Old, e.Kind)
 	}
-	if e.Kind == trust.KindLeave {
-		if w.leavers == nil {
-			w.leavers = map[trust.PublicKey]*trust.Credential{}
-		}
-		w.leavers[e.Old.Identity] = e.Old
-		if w.isNoted(e.Old.Identity, stored) {
-			w.putVacated(e.Old, trust.KindRevoke)
-		}
+	if e.Kind == trust.KindLeave && w.isNoted(e.Old.Identity, stored) {
+		w.putVacated(e.Old, trust.KindRevoke)
 	}
 }
 
