@@ -24,11 +24,11 @@ func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	if err := db.Write(&w.batch); err != nil {
 		t.Fatal(err)
 	}
-	want := old[:1:1]
+	want := []trust.Denial{old[0]}
 	for issued := range uint64(12) {
 		want = append(want, deny(12-issued))
 		l = open(t, db, n)
-		for _, d := range []*trust.OldDenial{want[len(want)-1], want[len(want)/2]} { // storing one again keeps its place
+		for _, d := range []trust.Denial{want[len(want)-1], want[len(want)/2]} { // storing one again keeps its place
 			if err := l.KeepDenials(d, []trust.Hash{old[1].ID()}); err != nil {
 				t.Fatal(err)
 			}
