@@ -21,7 +21,12 @@ import (
 
 // Sign makes a signer's answer to a question.
 func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []trust.Denial) *wire.Attestation {
-	return sign(key, q, head, head.Lineage(), denials)
+	return sign(key, q, head, head.Lineage(), denials, nil)
+}
+
+// SignEnding is Sign for a signer that is locked on a block which ends the keys in some slots, and shuts out nobody else.
+func SignEnding(key trust.PrivateKey, q wire.Question, head *trust.State, denials []trust.Denial, slots []uint32) *wire.Attestation {
+	return sign(key, q, head, head.Lineage(), denials, slots)
 }
 
 // SignLocked is Sign for a signer that is locked on the block after its head. That block may be sealed, so the answer names it.
@@ -29,11 +34,11 @@ func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []tr
 func SignLocked(key trust.PrivateKey, q wire.Question, head *trust.State, locked *trust.Header, denials []trust.Denial) *wire.Attestation {
 	next := head.Lineage()
 	next.Height, next.Hash = locked.Height, locked.Hash()
-	return sign(key, q, head, next, denials)
+	return sign(key, q, head, next, denials, nil)
 }
 
-func sign(key trust.PrivateKey, q wire.Question, head *trust.State, named lineage.Head, denials []trust.Denial) *wire.Attestation {
-	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: named.Point(), Denials: denials}
+func sign(key trust.PrivateKey, q wire.Question, head *trust.State, named lineage.Head, denials []trust.Denial, ending []uint32) *wire.Attestation {
+	answer := &wire.Attestation{Question: q, Key: key.Public(), Head: named.Point(), Denials: denials, Ending: ending}
 	if !head.Settings().OldAgentsEnded { // an agent of 0.9.1 may have asked, or may carry the answer
 		answer.Denials = blocklist.OldForms(denials)
 	}
@@ -124,6 +129,17 @@ func (t *Tally) TakeDenials(head *trust.Sight) (denials []trust.Denial) {
 		}
 	}
 	return denials
+}
+
+// Undecided returns the slots whose keys a block directly above the whole head may have ended. Only a higher head can judge them.
+func (t *Tally) Undecided(head *trust.Sight) (slots []uint32) {
+	for _, answer := range t.answers {
+		if reached(head, answer) && answer.Head.Last == head.Whole().Height() {
+			slots = append(slots, answer.Ending...)
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }
 
 // Count returns how many signers have answered with a head that the whole head has reached, and whether those are enough:

@@ -71,14 +71,20 @@ func (m *SignedQuestion) Statement(network trust.Hash) trust.Statement {
 	return trust.NewStatement("machine asks", network, codec.Func(m.codeSigned))
 }
 
+// MaxEnding is the most slots that an Attestation lists.
+const MaxEnding = 4096
+
 // An Attestation is a signer's answer: all that it knew after the question was asked. It goes back the way that the question came.
 type Attestation struct {
 	Question
 	// Key is the signer's sealing key.
 	Key trust.PublicKey
 	// Head names the signer's head with its branch, since a lost branch may have a head of the same height.
-	Head      lineage.Point
-	Denials   []trust.Denial
+	Head    lineage.Point
+	Denials []trust.Denial
+	// Ending are the slots whose keys the next block ends, if the signer is locked on that block. It may be sealed already.
+	// Agents of 0.9.1 could not read them, so they are coded only if there are any.
+	Ending    []uint32
 	Signature trust.Signature
 }
 
@@ -87,11 +93,26 @@ func (*Attestation) Kind() Kind { return 58 }
 
 // Code implements codec.Value.
 func (m *Attestation) Code(c *codec.Coder) {
-	m.codeSigned(c)
+	m.codeAnswer(c)
 	m.Signature.Code(c)
+	m.codeEnding(c)
 }
 
 func (m *Attestation) codeSigned(c *codec.Coder) {
+	m.codeAnswer(c)
+	m.codeEnding(c)
+}
+
+func (m *Attestation) codeEnding(c *codec.Coder) {
+	if c.AtEnd() || !c.Decoding() && len(m.Ending) == 0 {
+		return
+	}
+	if codec.ListOf(c, &m.Ending, MaxEnding, codec.Uint); len(m.Ending) == 0 {
+		c.Reject("an empty list is left out")
+	}
+}
+
+func (m *Attestation) codeAnswer(c *codec.Coder) {
 	m.Question.Code(c)
 	m.Key.Code(c)
 	m.Head.Code(c)

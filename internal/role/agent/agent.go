@@ -258,7 +258,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	}
 	a.await.review()
 	a.reconsider()
-	if a.loss.tally != nil || a.kept.awaited {
+	if a.loss.tally != nil || a.undecided != nil || a.kept.awaited {
 		a.env.Post(a.loss.review) // it gives the feed denials, which is not for the middle of a change of head
 	}
 }

@@ -69,6 +69,7 @@ func (w *lossWait) checkBranch(last *trust.Sight) {
 	if !isBack || a.head.Lineage().Continues(lost) {
 		return
 	}
+	a.undecided = nil
 	journal.Owe(store.Owed{Unknown: true, Height: journal.Owed().Height})
 	if w.tally == nil {
 		a.env.Post(w.start)

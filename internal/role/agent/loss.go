@@ -35,7 +35,7 @@ var (
 //   - It knows that it has lost only a head, and has a checkpoint as high again. No older entry counts until the roster has followed.
 //   - Root ends it on the machine.
 //
-// No restart ends it.
+// No restart ends it. If signers have listed undecided slots, the journal keeps the loss until a higher head has come, so a restart asks again.
 type lossWait struct {
 	agent *Agent
 	// cause is the evidence, if this start found it.
@@ -43,6 +43,8 @@ type lossWait struct {
 	// tally is set while the machine asks.
 	tally *attest.Tally
 	timer node.Timer
+	// confirmed is the height at which the wait ended, while some slots are undecided.
+	confirmed uint64
 }
 
 // isReadOnly reports whether a disk refuses all writes. It writes nothing, so a disk that is slow or full passes.
@@ -56,7 +58,7 @@ func isReadOnly(d disk.Disk) bool {
 
 // active reports whether the machine still owes something.
 func (w *lossWait) active() bool {
-	if w.agent.feed == nil {
+	if w.agent.feed == nil || w.agent.undecided != nil {
 		return false
 	}
 	owed := w.agent.kept.journal.Owed()
@@ -113,6 +115,9 @@ func (w *lossWait) heard(answer *wire.Attestation) {
 // review follows each answer and each head.
 func (w *lossWait) review() {
 	a := w.agent
+	if a.undecided != nil && a.State().Height() > w.confirmed {
+		w.end()
+	}
 	if w.tally != nil {
 		for _, d := range w.tally.TakeDenials(a.head) {
 			_ = a.feed.Deny(d) // the head may have settled it, or the signer may lie
@@ -120,7 +125,7 @@ func (w *lossWait) review() {
 		// Below its pin the machine does not know who the signers are, or how many may lie.
 		if _, enough := w.tally.Count(a.head, a.denials.Stolen); enough && a.head.Reaches(a.keys.pin) {
 			a.env.Log().Info("signers have confirmed what this machine must enforce")
-			w.end()
+			w.endBut(w.tally.Undecided(a.head))
 		} else if !w.active() {
 			w.stopAsking()
 		}
@@ -129,10 +134,22 @@ func (w *lossWait) review() {
 	a.reconsider()
 }
 
+// endBut ends the wait, but for some slots.
+func (w *lossWait) endBut(undecided []uint32) {
+	if a := w.agent; len(undecided) == 0 {
+		w.end()
+	} else {
+		w.stopAsking()
+		a.undecided, w.confirmed = undecided, a.State().Height()
+		a.setFloor()
+	}
+}
+
 // end leaves the present height owed until that head is durable, so that a crash cannot undo the catching up alone.
 func (w *lossWait) end() {
 	a := w.agent
 	w.stopAsking()
+	a.undecided, w.confirmed = nil, 0
 	a.kept.journal.Owe(store.Owed{Height: a.State().Height()})
 	a.setFloor()
 }

@@ -89,7 +89,7 @@ func (a *Agent) setFloor() {
 	if own := a.self.credential; own != nil {
 		joined = max(joined, own.Admitted)
 	}
-	a.floor = max(a.keys.floor, a.kept.journal.Owed().Height, joined)
+	a.floor = max(a.keys.floor, a.kept.journal.Owed().Height, a.loss.confirmed, joined)
 }
 
 // behind reports whether the machine knows that its head is an old one, or has lost what would tell.

@@ -15,8 +15,10 @@ type view struct {
 	head  *trust.Sight
 	older roster.Roster
 	// floor is the height below which no entry counts, so that an old proof brings nobody back.
-	floor   uint64
-	denials *blocklist.List
+	floor uint64
+	// undecided are the slots whose keys the block above the floor may have ended, by the word of signers that are locked on it.
+	undecided []uint32
+	denials   *blocklist.List
 	// excluded is whom an earlier run shut out by a head that it could not store.
 	excluded exclusion.List
 	// left is the head from which the machine has jumped, until that jump is checked.
@@ -26,7 +28,7 @@ type view struct {
 
 // gateView returns the view as it now stands, to judge by.
 func (v *view) gateView() gate.View {
-	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Denials: v.denials, Excluded: v.excluded, Left: v.left, LockOff: v.lockOff}
+	return gate.View{Verifier: v.verifier, Head: v.head, Floor: v.floor, Undecided: v.undecided, Denials: v.denials, Excluded: v.excluded, Left: v.left, LockOff: v.lockOff}
 }
 
 // objection returns why the holder of a credential may not exchange traffic with this machine, or nil.
@@ -34,3 +36,6 @@ func (v *view) objection(k *trust.Credential) error {
 	_, err := v.gateView().Judge(k)
 	return err
 }
+
+// Judge returns why the machine's gate would refuse the holder of a credential, or nil.
+func (a *Agent) Judge(k *trust.Credential) error { return a.objection(k) }

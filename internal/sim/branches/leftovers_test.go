@@ -41,7 +41,7 @@ func TestAMachineThatIsOlderThanTheListedRunsCatchesUpThoughItsSealersHaveRetire
 		switchOff(c.holders)
 		w.signers[1].Restart()
 		w.awaitSealing()
-		w.outlastTheList(true)
+		w.outlastTheList()
 		w.change(proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-2"}, {Signer: "signer-3"}}})
 		if supersede.Credible(&w.head().Trail, &old.Trail) {
 			w.t.Fatal("current signers have sealed the old head")

@@ -1,12 +1,13 @@
 package branches
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"meshlock/internal/role/agent"
-	"meshlock/internal/sim/simtest"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent/store"
 )
 
 // Worlds with one seed are the same until they are treated differently. So each stands for the servers as they
@@ -46,28 +47,49 @@ func (w *world) bringBack(m, twin *machine) {
 	w.Run(patience)
 }
 
-// The servers cannot tell this branch from lost blocks of their own. A restart, with its machines away, begins a run that can.
-func TestARestartHealsAHigherBranchThatWasLostWithinOneRun(t *testing.T) {
+// The holder's blocks show the servers that its head does not follow from theirs.
+func TestAHigherBranchThatWasLostWithinOneRunHeals(t *testing.T) {
 	t.Parallel()
 	lost := loseBranch(t, 0, 8)
 	w, c := imaged(t)
 	switchOff(c.holders)
 	w.revoke(c.victims[1])
 	w.seal(2)
-	if w.bringBack(c.holders[0], lost[0]); w.signers[0].signer.Feed().Lost() == nil {
-		t.Fatal("the servers do not stop")
-	}
-	c.holders[0].PowerOff()
-	for _, s := range w.servers {
-		s.Restart()
-	}
-	w.awaitSealing()
-	w.rotate(c.others[0])
-	c.holders[0].Restart()
-	w.Run(patience)
+	w.bringBack(c.holders[0], lost[0])
 	w.awaitTogether()
 	if w.head().Holds(c.victims[0].target) || w.head().Holds(c.victims[1].target) {
 		t.Error("the log lacks a revocation")
+	}
+}
+
+// The machine is too far behind for blocks, so it jumps to the live head. It restarts before any server has seen the head that it left.
+func TestAMachineThatJumpsOffABranchOfTheSameRunKeepsItsRevocations(t *testing.T) {
+	t.Parallel()
+	lost := loseBranch(t, 0, 3)
+	w, c := imaged(t)
+	holder, victim := c.holders[0], c.victims[0]
+	switchOff(c.holders)
+	w.net.NewMachine("north") // the branches now draw different keys
+	w.seal(300)
+	for _, s := range w.servers {
+		s.PowerOff()
+	}
+	holder.ended[victim] = true
+	w.bringBack(holder, lost[0])
+	holder.PowerOff()
+	holder.ended[victim] = false // the judge cannot ask an agent that is still starting
+	holder.Restart()
+	w.Run(time.Second)
+	if err := holder.agent.Judge(victim.admitted); holder.agent.State().Head() != w.head().Head() || !errors.Is(err, trust.ErrNoSuchMachine) {
+		t.Fatalf("at height %d the revoked machine gets %v", holder.agent.State().Height(), err)
+	}
+	for _, s := range w.servers {
+		s.Restart()
+	}
+	w.Run(3 * patience)
+	w.awaitTogether()
+	if _, err := holder.disk.Read(store.AnchorFile); w.head().Holds(victim.target) || err == nil {
+		t.Errorf("the log has the revoked machine: %t; reading the anchor gives %v", w.head().Holds(victim.target), err)
 	}
 }
 
@@ -77,6 +99,7 @@ func TestAMachineThatJoinedBeforeRestoredSignersClocksLeaptStays(t *testing.T) {
 	lost := loseBranch(t, 0, 8)
 	w, c := imaged(t)
 	switchOff(c.holders)
+	w.net.NewMachine("north") // the branches now draw different keys
 	newcomer := w.join()
 	w.awaitTogether()
 	for _, s := range w.servers {
@@ -93,7 +116,7 @@ func TestAMachineThatJoinedBeforeRestoredSignersClocksLeaptStays(t *testing.T) {
 	}
 }
 
-// That the log repeats neither revocation is an expected failure. Superseding one branch by its run and height would cover the other too.
+// Superseding one branch by its run and height would cover the other too.
 func TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations(t *testing.T) {
 	t.Parallel()
 	w, c := imaged(t)
@@ -107,9 +130,8 @@ func TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations(t *testing.T) {
 		if !holder.agent.State().Gone(victim.target) {
 			t.Errorf("%s has taken back a revocation", holder.Name)
 		}
-		if w.head().Holds(victim.target) && !slices.Contains(holder.agent.Status().Alarms, agent.AlarmFork) {
-			t.Errorf("%s raises no alarm", holder.Name)
+		if w.awaitTogether(); w.head().Holds(victim.target) {
+			t.Errorf("the log lacks the revocation of lost branch %d", i)
 		}
-		simtest.ExpectFault(t, w.head().Holds(victim.target), "the log lacks a lost branch's revocation")
 	}
 }

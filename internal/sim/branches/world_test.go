@@ -1,6 +1,7 @@
 package branches
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -47,8 +48,10 @@ type server struct {
 type machine struct {
 	*sim.Node
 	target trust.Target
-	agent  *agent.Agent
-	disk   *disktest.Memory
+	// admitted is its first credential.
+	admitted *trust.Credential
+	agent    *agent.Agent
+	disk     *disktest.Memory
 	// height is that of the last head that it enforced, and ended has the machines that any of its heads lacked.
 	height uint64
 	ended  map[*machine]bool
@@ -105,7 +108,7 @@ func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credenti
 	d := disktest.NewMemory()
 	w.check(agent.ProvisionHead(d, head))
 	w.check(agent.Provision(d, agent.Machine{Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: credential, Genesis: w.net.Genesis}))
-	m := &machine{target: credential.Target(), disk: d, ended: map[*machine]bool{}}
+	m := &machine{target: credential.Target(), admitted: credential, disk: d, ended: map[*machine]bool{}}
 	w.machines = append(w.machines, m)
 	m.Node = w.Add(credential.Name, credential.Address, credential.Identity, func(env node.Env) (err error) {
 		observer := agent.Observer{Enforced: func(e agent.Enforcement) { w.judge(m, e.Head) }}
@@ -115,7 +118,8 @@ func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credenti
 	return m
 }
 
-// judge holds each head that a machine enforces to G5: it is no lower than the last, and brings nobody back.
+// judge holds each head that a machine enforces to G5: it is no lower than the last, and the machine lets nobody back in.
+// A head that it has jumped to may have such a machine, whom its gate must then refuse all the same.
 func (w *world) judge(m *machine, head *trust.Sight) {
 	if head.Height() < m.height {
 		w.t.Errorf("%s went back from height %d to %d", m.Name, m.height, head.Height())
@@ -124,7 +128,7 @@ func (w *world) judge(m *machine, head *trust.Sight) {
 	for _, other := range w.machines {
 		if head.Gone(other.target) {
 			m.ended[other] = true
-		} else if m.ended[other] {
+		} else if m.ended[other] && !(head.Shows(other.admitted) && errors.Is(m.agent.Judge(other.admitted), trust.ErrNoSuchMachine)) {
 			w.t.Errorf("at %v and height %d, %s lets %s back in", w.Elapsed(), head.Height(), m.Name, other.Name)
 		}
 	}
@@ -230,9 +234,8 @@ func (w *world) admitStranger() {
 
 func (w *world) change(edit proposal.Edit) { w.approve(signer.Draft{Edit: edit}) }
 
-// approve has two signers approve a change of authority, and waits for its seal.
-func (w *world) approve(draft signer.Draft) {
-	epoch := w.head().Authority().Epoch
+// propose has two signers approve something.
+func (w *world) propose(draft signer.Draft) {
 	w.finish("a proposal", func(done func(error)) {
 		w.signers[0].signer.Propose(draft, func(p *proposal.Proposal, err error) {
 			if err == nil {
@@ -241,6 +244,12 @@ func (w *world) approve(draft signer.Draft) {
 			done(err)
 		})
 	})
+}
+
+// approve has two signers approve a change of authority, and waits for its seal.
+func (w *world) approve(draft signer.Draft) {
+	epoch := w.head().Authority().Epoch
+	w.propose(draft)
 	w.await(func() error {
 		if w.head().Authority().Epoch == epoch {
 			return fmt.Errorf("epoch %d does not end", epoch)

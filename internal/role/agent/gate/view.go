@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/exclusion"
@@ -23,8 +24,10 @@ type View struct {
 	// Head is the whole head with the evidence above it.
 	Head *trust.Sight
 	// Floor is the height below which no entry counts, so that an old proof brings nobody back.
-	Floor   uint64
-	Denials *blocklist.List
+	Floor uint64
+	// Undecided are slots, in rising order, whose entries count only above the Floor.
+	Undecided []uint32
+	Denials   *blocklist.List
 	// Excluded is whom an earlier run shut out by a head that it could not store.
 	Excluded exclusion.List
 	// Left is a head from which the machine has jumped without a proof of descent, or nil. Whom that had ended or suspended stays out.
@@ -55,7 +58,12 @@ func (v View) passOn(ground ground, k *trust.Credential) Pass {
 }
 
 // Proves reports whether a slot has an entry that counts.
-func (v View) Proves(slot uint32) bool { return v.Head.At(slot).Height() >= v.Floor }
+func (v View) Proves(slot uint32) bool { return v.counts(slot, v.Head.At(slot)) }
+
+func (v View) counts(slot uint32, at *trust.Sight) bool {
+	_, undecided := slices.BinarySearch(v.Undecided, slot)
+	return at.Height() > v.Floor || at.Height() == v.Floor && !undecided
+}
 
 // Suspends reports whether the head shows a machine suspended.
 func (v View) Suspends(k *trust.Credential) bool {
@@ -111,7 +119,7 @@ func (v View) checkInFull(k *trust.Credential) error {
 		}
 	}
 	at := v.Head.Showing(k)
-	if at.Height() < v.Floor {
+	if !v.counts(k.Slot, at) {
 		return ErrUnproved
 	}
 	return v.Excluded.Denies(at, k)

@@ -16,24 +16,45 @@ func (se *Sealer) Attest(q wire.Question) *wire.Attestation {
 	if se.CheckAwake(); !se.knowsItsVotes() {
 		return nil
 	}
-	if lock := se.voter.Standing().Lock; lock != nil && (se.askedBySigner(q) || se.shutsOutUndenied(&lock.Block)) {
-		return attest.SignLocked(se.key, q, se.view.Head(), &lock.Block.Header, se.view.Feed.Blocklist().Open())
+	head, denials, lock := se.view.Head(), se.view.Feed.Blocklist().Open(), se.voter.Standing().Lock
+	if lock == nil {
+		return attest.Sign(se.key, q, head, denials)
 	}
-	return attest.Sign(se.key, q, se.view.Head(), se.view.Feed.Blocklist().Open())
+	if slots, told := se.endedBy(&lock.Block); told && !se.askedBySigner(q) {
+		return attest.SignEnding(se.key, q, head, denials, slots)
+	}
+	return attest.SignLocked(se.key, q, head, &lock.Block.Header, denials)
 }
 
 func (se *Sealer) askedBySigner(q wire.Question) bool {
 	return slices.ContainsFunc(se.view.Head().Authority().Signers, func(other trust.Signer) bool { return attest.AskedBy(q, other.SealingKey) })
 }
 
-// shutsOutUndenied reports whether a block may end a machine that the denials in an answer do not.
-// Only then must a machine wait for a locked block, whose seal may not come until a replica does.
-func (se *Sealer) shutsOutUndenied(block *trust.Block) bool {
+// endedBy returns the slots whose keys a block ends, beyond what the denials in an answer do. If they do not tell
+// all, a machine must wait for that block, whose seal may not come until a replica does.
+func (se *Sealer) endedBy(block *trust.Block) (slots []uint32, told bool) {
 	entries, err := block.Entries()
-	talks := func(machine trust.Target) bool { return !se.view.Denials().Blocks(machine) }
-	return err != nil || slices.ContainsFunc(entries, func(e trust.Entry) bool {
-		return e.Update.Kind == trust.KindLeave || e.Update.Kind == trust.KindChange || slices.ContainsFunc(e.Update.Targets, talks)
-	})
+	listing := se.view.Head().Settings().OldAgentsEnded
+	for i := range entries {
+		switch u := &entries[i].Update; u.Kind {
+		case trust.KindChange:
+			return nil, false
+		case trust.KindRotate:
+			if listing {
+				slots = append(slots, u.Machine.Slot)
+			}
+		case trust.KindLeave:
+			slots = append(slots, u.Machine.Slot)
+		case trust.KindResume, trust.KindResumption:
+		default:
+			for item := range u.Items() {
+				if ref, names := u.Ref(item); names && !se.view.Feed.Blocklist().BlocksSlot(ref.Slot) {
+					slots = append(slots, ref.Slot)
+				}
+			}
+		}
+	}
+	return slots, err == nil && (len(slots) == 0 || listing && len(slots) <= wire.MaxEnding)
 }
 
 // AskThroughMachines asks the other signers for their heads in the way that such a machine does, which needs no replica.
