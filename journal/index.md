@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options and what failed
 ## Sealing, forks and recovery
 
 - [Rounds, statuses and the leader's patience](sealing-rounds.md)
+- [Healing forks by a vote, and descent by hashes](healing-by-vote.md)
 - [What signers cannot tell](signers-cannot-tell.md)
 - [Forks and waits: what stays open](forks-that-cannot-be-told.md)
 - [Expected failures for the narrow cases](expected-failures.md)

@@ -3,6 +3,7 @@ package trust
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"meshlock/internal/core/codec"
 )
@@ -36,9 +37,33 @@ func (t *Trail) openingsAfter(epoch uint32) []Checkpoint {
 	return t.Epochs[at:]
 }
 
-// lasts reports whether a Pin may name one of the Epochs, so that every trail must keep it.
-func (t *Trail) lasts(index int) bool {
-	return index == 0 || !t.Epochs[index-1].skipsTo(&t.Epochs[index])
+// addEpoch notes whether a Pin may name the checkpoint, so that every trail must keep it.
+func (t *Trail) addEpoch(k *Checkpoint) {
+	if !t.Opened().skipsTo(k) {
+		t.lasting = append(slices.Clip(t.lasting), len(t.Epochs))
+	}
+	t.Epochs = append(slices.Clip(t.Epochs), *k)
+}
+
+func (s *State) withEpochs(epochs []Checkpoint) *State {
+	next := *s
+	next.Epochs, next.lasting = epochs, []int{0}
+	for i := 1; i < len(epochs); i++ {
+		if !epochs[i-1].skipsTo(&epochs[i]) {
+			next.lasting = append(next.lasting, i)
+		}
+	}
+	return &next
+}
+
+// Back returns the last checkpoint of the trail that is not above a height, as a trail.
+func (t *Trail) Back(height uint64) Trail {
+	if t.Height() <= height {
+		return *t
+	}
+	count := sort.Search(len(t.Epochs), func(i int) bool { return t.Epochs[i].Header.Height > height })
+	last, lasting := t.Epochs[count-1], sort.SearchInts(t.lasting, count)
+	return Trail{t.Network, last, t.Epochs[:count:count], t.lasting[:lasting:lasting], last.Header.Hash(), last.Summary.Authority.Hash()}
 }
 
 // skipsTo reports whether a later checkpoint has the same signers and replicas, and no other recovery. A trail then needs nothing in between.
@@ -55,26 +80,21 @@ func (t *Trail) thinnedEpochs() []Checkpoint {
 		return slices.Clone(t.Epochs)
 	}
 	var kept []Checkpoint
-	for i := range t.Epochs {
-		if i >= len(t.Epochs)-recentEpochs || t.lasts(i) || t.lasts(i+1) {
-			kept = append(kept, t.Epochs[i])
+	recent, next := max(0, len(t.Epochs)-recentEpochs), 0
+	for _, i := range t.lasting {
+		if from, to := max(i-1, next), min(i+1, recent); from < to {
+			kept, next = append(kept, t.Epochs[from:to]...), to
 		}
 	}
-	return kept
+	return append(kept, t.Epochs[recent:]...)
 }
 
 // Thinned returns the state with only the epochs that its Proof has.
-func (s *State) Thinned() *State {
-	thin := *s
-	thin.Epochs = s.thinnedEpochs()
-	return &thin
-}
+func (s *State) Thinned() *State { return s.withEpochs(s.thinnedEpochs()) }
 
 // WithEpochsOf returns the state with the epochs of an ancestor too, of which it may lack some.
 func (s *State) WithEpochsOf(ancestor *Trail) *State {
-	full := *s
-	full.Epochs = slices.Concat(ancestor.Epochs, s.openingsAfter(ancestor.EpochAfter()))
-	return &full
+	return s.withEpochs(slices.Concat(ancestor.Epochs, s.openingsAfter(ancestor.EpochAfter())))
 }
 
 // Proof returns checkpoints that lead from the genesis to the head, and that satisfy every Pin on the way.
@@ -151,11 +171,9 @@ func (t *Trail) Pin() Pin { return t.PinAt(t.Height()) }
 
 // PinAt pins the head as it was at a height.
 func (t *Trail) PinAt(height uint64) Pin {
-	at := len(t.Epochs) - 1
-	for t.Epochs[at].Header.Height > height || !t.lasts(at) {
-		at--
-	}
-	return Pin{height, t.Epochs[at].EpochAfter(), t.Epochs[at].Header.Hash()}
+	lasting := t.Back(height).lasting
+	k := &t.Epochs[lasting[len(lasting)-1]]
+	return Pin{height, k.EpochAfter(), k.Header.Hash()}
 }
 
 // Reaches reports whether the head is at or past a pin. Every head reaches the zero Pin.

@@ -2,7 +2,6 @@ package trust
 
 import (
 	"fmt"
-	"slices"
 
 	"meshlock/internal/core/roster"
 )
@@ -140,9 +139,9 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 }
 
 func (s *State) successor(r *run, sealed SealedHeader, hash Hash, table roster.Roster) *State {
-	next := Trail{s.Network, Checkpoint{sealed, r.summary}, s.Epochs, hash, r.authority}.with(table)
+	next := Trail{s.Network, Checkpoint{sealed, r.summary}, s.Epochs, s.lasting, hash, r.authority}.with(table)
 	if r.authority != s.authority {
-		next.Epochs = append(slices.Clip(s.Epochs), next.Checkpoint)
+		next.addEpoch(&next.Checkpoint)
 	}
 	return next
 }

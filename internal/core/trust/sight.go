@@ -2,7 +2,6 @@ package trust
 
 import (
 	"errors"
-	"slices"
 
 	"meshlock/internal/core/roster"
 )
@@ -83,17 +82,4 @@ func (t Target) occupies(entry roster.Entry) bool {
 		return false
 	}
 	return entry.Occupied() && entry.Occupant == t.occupant()
-}
-
-// Back returns the last checkpoint of the trail that is not above a height, as a trail.
-func (t *Trail) Back(height uint64) Trail {
-	if t.Height() <= height {
-		return *t
-	}
-	above := slices.IndexFunc(t.Epochs, func(k Checkpoint) bool { return k.Header.Height > height })
-	if above < 0 {
-		above = len(t.Epochs)
-	}
-	last := t.Epochs[above-1]
-	return Trail{t.Network, last, t.Epochs[:above:above], last.Header.Hash(), last.Summary.Authority.Hash()}
 }

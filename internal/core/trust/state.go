@@ -117,7 +117,7 @@ func Begin(network Hash, genesis Checkpoint, pool *roster.Pool) (*State, error) 
 	if rebuilt.Header.Hash() != network {
 		return nil, ErrWrongNetwork
 	}
-	trail := Trail{Network: network, Checkpoint: rebuilt, Epochs: []Checkpoint{rebuilt}, hash: network, authority: rebuilt.Summary.Authority.Hash()}
+	trail := Trail{Network: network, Checkpoint: rebuilt, Epochs: []Checkpoint{rebuilt}, lasting: []int{0}, hash: network, authority: rebuilt.Summary.Authority.Hash()}
 	return trail.with(pool.Empty()), nil
 }
 

@@ -1,8 +1,6 @@
 package trust
 
 import (
-	"slices"
-
 	"meshlock/internal/core/roster"
 )
 
@@ -13,6 +11,8 @@ type Trail struct {
 	// Epochs holds the checkpoints that opened epochs, from the genesis to the current one. Each was sealed by the
 	// signers of the one before. A machine keeps only some, so find one by OpeningOf, and never by its index.
 	Epochs []Checkpoint
+	// lasting has the indexes of the Epochs that every trail keeps.
+	lasting []int
 
 	hash      Hash
 	authority Hash
@@ -51,7 +51,7 @@ func (t Trail) Follow(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
 			return Trail{}, err
 		}
 		if opens {
-			t.Epochs = append(slices.Clip(t.Epochs), *next)
+			t.addEpoch(next)
 		}
 		t.Checkpoint, t.hash, t.authority = *next, next.Header.Hash(), next.Summary.Authority.Hash()
 	}

@@ -161,7 +161,7 @@ func (a *Agent) open() error {
 		Forked:     a.forked,
 		Superseded: a.superseded,
 		Parted:     a.reportBranch,
-		Left:       a.anchor.kept,
+		Left:       a.anchor.filed,
 		Anchored:   a.anchored,
 		Verified:   a.verified,
 		Advanced:   a.advanced,

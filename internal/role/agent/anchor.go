@@ -25,8 +25,8 @@ const (
 type anchorKeeper struct {
 	agent *Agent
 	file  *store.File
-	// kept is what the file should hold.
-	kept  *trust.State
+	// filed is what the file should hold.
+	filed *trust.State
 	timer node.Timer
 	call  *client.Call
 	// pause is the time before the next inquiry about a suspect anchor.
@@ -37,23 +37,30 @@ type anchorKeeper struct {
 func (k *anchorKeeper) load(a *Agent) {
 	k.agent = a
 	var err error
-	if k.kept, err = store.LoadAnchor(a.cfg.Disk, a.verifier, a.keys.network, a.cfg.Pool); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if k.filed, err = store.LoadAnchor(a.cfg.Disk, a.verifier, a.keys.network, a.cfg.Pool); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		a.env.Log().Warn("the head from before the last jump is unreadable, so that jump stays unchecked", "error", err)
 	}
-	k.file = a.writer.Add(func() store.Write { return store.WriteAnchor(k.kept) })
+	k.file = a.writer.Add(func() store.Write { return store.WriteAnchor(k.filed) })
 }
 
 // follow takes each new anchor, or nil, before the head that replaces it is enforced or stored.
+// One that is not suspect shuts nobody out. It is written only if its first inquiry fails, so a jump seldom costs a second roster.
 func (k *anchorKeeper) follow(anchor *feed.Anchor) {
-	var next *trust.State
 	stop(&k.timer)
 	k.call.Cancel()
 	if k.pause = time.Second; anchor != nil {
-		next = anchor.State
 		k.inquireLater()
 	}
-	if next != k.kept {
-		k.kept = next
+	if anchor != nil && (anchor.Suspect || anchor.State == k.filed) {
+		k.store(anchor.State)
+	} else {
+		k.store(nil)
+	}
+}
+
+func (k *anchorKeeper) store(head *trust.State) {
+	if head != k.filed {
+		k.filed = head
 		k.file.Save()
 	}
 }
@@ -77,6 +84,7 @@ func (k *anchorKeeper) inquire() {
 	k.timer = a.env.After(branchReportLasts, func() {
 		k.call.Cancel()
 		k.timer = nil
+		k.store(a.feed.Anchor().State)
 		k.inquireLater()
 	})
 }
@@ -84,5 +92,7 @@ func (k *anchorKeeper) inquire() {
 // anchored keeps the gate in step. What only the last anchor refused is judged again at the next contact.
 func (a *Agent) anchored(anchor *feed.Anchor) {
 	a.anchor.follow(anchor)
-	a.left = a.anchor.kept
+	if a.left = nil; anchor != nil {
+		a.left = anchor.State
+	}
 }

@@ -51,16 +51,20 @@ func TestAMachineThatIsOlderThanTheListedRunsCatchesUp(t *testing.T) {
 		switchOn(c.holders)
 		w.Run(time.Millisecond)
 		w.awaitTogether()
+		requireAnchors := func(want bool) {
+			w.Run(3 * patience)
+			for _, m := range c.holders {
+				if _, err := m.disk.Read(store.AnchorFile); (err == nil) != want {
+					w.t.Errorf("%s has stored the head that it jumped from: %t", m.Name, !want)
+				}
+			}
+		}
+		requireAnchors(true)
 		w.requireEnded(c, nil)
 		for _, s := range w.servers {
 			s.Restart()
 		}
-		w.Run(3 * patience)
-		for _, m := range c.holders {
-			if _, err := m.disk.Read(store.AnchorFile); err == nil {
-				w.t.Errorf("%s still keeps the head that it jumped from", m.Name)
-			}
-		}
+		requireAnchors(false)
 		if w.head().Healed().Count > 0 || len(w.signers[0].signer.Book().LiveTokens(func(*admit.TokenInfo) bool { return true })) != 1 {
 			w.t.Error("the log has healed something or ended a token, though it never forked")
 		}
