@@ -36,7 +36,13 @@ func (n *Network) Supersede(rival *trust.State) {
 	if lineage.Rivals(live, lost) {
 		final.Shared = lineage.Shared(live, lost)
 	}
-	n.Commit(n.VoteFor(&trust.Heal{Rival: rival.Head(), Final: final}))
+	if n.State.Authority().HasTickets() {
+		n.Commit(n.VoteFor(&trust.Heal{Rival: rival.Head(), Final: final}))
+	} else {
+		s := &trust.Supersession{Stretches: final.Stretches}
+		s.Votes = n.Quorum(s.Statement(n.ID, live.Current()))
+		n.CommitWith(trust.Annex{Supersedes: s})
+	}
 	for n.State.Height() <= rival.Height() {
 		n.Commit()
 	}
