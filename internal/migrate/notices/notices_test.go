@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/migrate/notices"
@@ -23,7 +23,7 @@ func oldNetwork(machines int) (n *trusttest.Network, targets []trust.Target) {
 func TestAStoredPardonLiftsOnlyTheNoticeThatItNames(t *testing.T) {
 	n, targets := oldNetwork(3)
 	const laterPardon = 7
-	var carried, stored []*trust.OldDenial
+	var carried, stored []trust.Denial
 	for i := range targets {
 		carried = append(carried, &trust.OldDenial{Kind: trust.DenyCarried, Signer: 1, Targets: targets[i : i+1], Round: 2})
 	}
@@ -32,14 +32,14 @@ func TestAStoredPardonLiftsOnlyTheNoticeThatItNames(t *testing.T) {
 		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[:1], Round: 2},
 		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[1:2], Round: 1},
 		&trust.OldDenial{Kind: laterPardon, Signer: 2, Targets: targets[2:], Round: 2})
-	if kept := notices.Sift(stored, &n.State.Sight); !slices.Equal(kept, []*trust.OldDenial{carried[1], carried[2], honest}) {
+	if kept := notices.Sift(stored, &n.State.Sight); !slices.Equal(kept, []trust.Denial{carried[1], carried[2], honest}) {
 		t.Errorf("it keeps %+v", kept)
 	}
 }
 
 func TestAStoredFloodKeepsItsEarliestBudget(t *testing.T) {
 	n, targets := oldNetwork(9)
-	var flood, honest []*trust.OldDenial
+	var flood, honest []trust.Denial
 	for i, target := range targets {
 		flood = append(flood, trust.NewDenial(n.ID, 1, n.Signers[1].Signing, target, uint64(99-i)))
 	}
@@ -65,6 +65,6 @@ func FuzzList(f *testing.F) {
 		if !bytes.Equal(codec.Encode(&list), data) {
 			t.Fatal("the list has two encodings")
 		}
-		denial.NewSet(&n.State.Sight).Restore(notices.Sift(list.Denials(&n.State.Sight), &n.State.Sight))
+		blocklist.New(&n.State.Sight).Restore(notices.Sift(list.Denials(&n.State.Sight), &n.State.Sight))
 	})
 }

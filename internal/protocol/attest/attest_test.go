@@ -15,7 +15,7 @@ import (
 
 func nobody(trust.SignerID) bool { return false }
 
-func answer(n *trusttest.Network, signer int, q wire.Question, denials ...*trust.OldDenial) *wire.Attestation {
+func answer(n *trusttest.Network, signer int, q wire.Question, denials ...trust.Denial) *wire.Attestation {
 	return attest.Sign(n.Signers[signer].Sealing, q, n.State, denials)
 }
 
@@ -36,7 +36,7 @@ func TestItTakesAnHonestSignerOfEveryQuorumAndTwoIfThereAreTwo(t *testing.T) {
 
 func TestOnlyAFreshAndWholeAnswerCounts(t *testing.T) {
 	n := trusttest.New(1, 4)
-	denial := trust.NewDenial(n.ID, 0, n.Signers[0].Signing, n.Credential(n.Enrol(0, "north", 1)[0]).Target(), 1)
+	denial := n.Deny(0, n.Credential(n.Enrol(0, "north", 1)[0]).Target())
 	tally := attest.NewTally(n.Entropy)
 	q, earlier := tally.NextQuestion(), attest.NewTally(n.Entropy).NextQuestion()
 	for name, spoil := range map[string]func(*wire.Attestation){
@@ -57,7 +57,7 @@ func TestOnlyAFreshAndWholeAnswerCounts(t *testing.T) {
 func TestAnAnswerCountsOnlyAtItsHeightAndWhileItsSignerDoes(t *testing.T) {
 	n := trusttest.New(1, 4)
 	old := n.State
-	denial := trust.NewDenial(n.ID, 0, n.Signers[0].Signing, n.Credential(n.Enrol(0, "north", 1)[0]).Target(), 1)
+	denial := n.Deny(0, n.Credential(n.Enrol(0, "north", 1)[0]).Target())
 	tally := attest.NewTally(n.Entropy)
 	for signer := range 3 {
 		tally.Add(n.Verifier, &old.Sight, answer(n, signer, tally.NextQuestion(), denial))

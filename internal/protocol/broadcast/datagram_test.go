@@ -123,15 +123,15 @@ func TestLinksRepairWhatDatagramsDoNotBring(t *testing.T) {
 
 func TestT6ForgedDatagramsCrowdOutNoDenial(t *testing.T) {
 	eachSeed(t, func(f *fleet) {
-		forged := f.denialOf(9)
+		forged := new(*f.denialOf(9))
 		forged.Signature[0]++
-		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.OldDenial{forged}})
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []trust.Denial{forged}})
 		leaf := f.machines[160]
 		for i := range 500 {
 			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })
 		}
 		f.Run(10 * time.Millisecond)
-		if leaf.Feed.Denials().Len() != 0 {
+		if leaf.Feed.Blocklist().Len() != 0 {
 			f.t.Fatal("a forged denial was taken")
 		}
 		f.machines[150].Pause() // so no repair comes from the parent
@@ -149,11 +149,11 @@ func TestNoDatagramShowsADisablementSecret(t *testing.T) {
 				}
 			})
 		}
-		if err := f.signer.Feed.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: secret}); err != nil {
+		if err := f.signer.Feed.Deny(&trust.Disablement{Secret: secret}); err != nil {
 			f.t.Fatal(err)
 		}
 		f.Run(2 * time.Second)
-		if !f.machines[149].Feed.Denials().LockOff() {
+		if !f.machines[149].Feed.Blocklist().LockOff() {
 			f.t.Fatal("the links have not brought the secret")
 		}
 	}, func(a *trust.Authority) { a.Disablements = []trust.Hash{secret.Hash()} })
@@ -171,9 +171,9 @@ func TestADepotWhoseRootsHaveJustFrozenHearsWithoutTheReplicas(t *testing.T) {
 
 func TestDatagramsServeALeafAgainOnceTheForgeriesEnd(t *testing.T) {
 	eachSeed(t, func(f *fleet) {
-		forged := f.denialOf(9)
+		forged := new(*f.denialOf(9))
 		forged.Signature[0]++
-		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []*trust.OldDenial{forged}})
+		datagram := codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(f.ID), Route: wire.FromParent, Denials: []trust.Denial{forged}})
 		leaf := f.machines[160]
 		for i := range 500 {
 			f.After(time.Duration(i)*50*time.Microsecond, func() { f.machines[229].Env().SendProbe(leaf.Address(), datagram) })

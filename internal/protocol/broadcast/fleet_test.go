@@ -67,8 +67,8 @@ func (f *fleet) addServer(address string, key trust.PublicKey, started func(*fee
 	return n
 }
 
-func (f *fleet) denialOf(machine int) *trust.OldDenial {
-	return trust.NewDenial(f.ID, 0, f.Signers[0].Signing, f.Credential(f.keys[machine]).Target(), 1)
+func (f *fleet) denialOf(machine int) *trust.Hold {
+	return f.Deny(0, f.Credential(f.keys[machine]).Target()).(*trust.Hold)
 }
 
 // revoke has the signer deny some machines, and waits for all that are running to block them.
@@ -77,14 +77,14 @@ func (f *fleet) revoke(limit time.Duration, victims ...int) {
 	var targets []trust.Target
 	for _, victim := range victims {
 		d := f.denialOf(victim)
-		targets = append(targets, d.Targets[0])
+		targets = append(targets, f.Credential(f.keys[victim]).Target())
 		if err := f.signer.Feed.Deny(d); err != nil {
 			f.t.Fatal(err)
 		}
 	}
 	f.Run(limit)
 	for i, n := range f.machines {
-		if n.Up() && !n.Paused() && slices.ContainsFunc(targets, func(t trust.Target) bool { return !n.Feed.Denials().Blocks(t) }) {
+		if n.Up() && !n.Paused() && slices.ContainsFunc(targets, func(t trust.Target) bool { return !n.Feed.Blocklist().Blocks(t) }) {
 			f.t.Fatalf("machine %d has not heard after %v", i, limit)
 		}
 	}

@@ -11,22 +11,27 @@ import (
 	"meshlock/internal/sim"
 )
 
-// fill gives a node one budget of signer 1's denials, of the machines from the given one on.
-func (w *world) fill(n *feedtest.Node, first int) {
-	for _, m := range w.machines[first:][:w.State.Budget(1)] {
-		if err := n.Feed.Deny(trust.NewDenial(w.ID, 1, w.Signers[1].Signing, w.Credential(m).Target(), 1)); err != nil {
-			w.t.Fatal(err)
-		}
+func (w *world) deny(n *feedtest.Node, d trust.Denial) {
+	w.t.Helper()
+	if err := n.Feed.Deny(d); err != nil {
+		w.t.Fatal(err)
 	}
 }
 
-func TestG4NodesWithNoRoomForEachOthersDenialsFallSilent(t *testing.T) {
+// fill gives a node a hold on each of signer 1's tickets, of the machines from the given one on.
+func (w *world) fill(n *feedtest.Node, first int) {
+	for i, m := range w.machines[first:][:w.State.Budget(1)] {
+		w.deny(n, w.Hold(1, i, m))
+	}
+}
+
+func TestVR2NodesWithRivalHoldsFallSilentUntilTheLogDecides(t *testing.T) {
 	w := newWorld(t, 40)
 	a, b, told := w.source(), w.source(), 0
 	w.fill(a, 0)
 	w.fill(b, 16)
 	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		if _, isDenial := m.(*wire.Denial); isDenial {
+		if wire.DenialIn(m) != nil {
 			told++
 		}
 		return true
@@ -37,45 +42,58 @@ func TestG4NodesWithNoRoomForEachOthersDenialsFallSilent(t *testing.T) {
 		w.offer(a)
 		w.Run(10 * time.Second)
 	}
-	if a.Feed.Denials().Digest() == b.Feed.Denials().Digest() || told == 0 || told > 2*32 {
+	if a.Feed.Blocklist().Digest() == b.Feed.Blocklist().Digest() || told == 0 || told > 2*32 {
 		t.Fatalf("in five minutes they told each other %d denials", told)
 	}
-
-	// A machine's end makes room, and the other node fills it unasked.
-	w.Commit(w.Revoke(0, w.machines[16]))
-	w.offer(a)
-	first := w.Credential(w.machines[0]).Target()
-	for range 3 {
-		w.Run(2 * time.Second)
-		w.rotate(1)
-		w.offer(a)
+	for _, d := range a.Feed.Blocklist().Open() {
+		w.Commit(d.(*trust.Hold).Update(nil))
 	}
-	w.await("the denial that now has room", time.Second, func() bool { return b.Feed.Denials().Blocks(first) })
+	w.offer(a)
+	w.await("the end of the other node's holds", 5*time.Second, func() bool { return b.Feed.Blocklist().InForce() == 0 })
+	if lapsed := b.Feed.Blocklist().Trouble().Lapsed; len(lapsed) != 16 {
+		t.Errorf("it reports %d lapsed holds", len(lapsed))
+	}
 }
 
-func TestG3AReleaseTravelsInItsOwnKindOfFrameAndEndsDenialsOnEveryNode(t *testing.T) {
+func TestVR4AStolenSignersRemovalWithABurnLiftsItsHoldsOnEveryNode(t *testing.T) {
 	w := newWorld(t, 40)
 	a, linked, late := w.source(), w.source(), w.source()
 	w.fill(linked, 0)
 	w.fill(late, 16)
 	linked.Link(a, feed.Upstream)
 	w.Run(time.Second)
-	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		if _, isDecree := m.(*wire.Decree); isDecree {
-			t.Error("an agent of 0.8.0 would close a link that brings a release in a Decree")
-		}
-		return true
-	}
-	release := trust.Release{Signer: 1, Before: 1}
-	if err := a.Feed.Deny(trust.NewReleaseDenial(release, w.Approve(release.Statement(w.ID)))); err != nil {
-		t.Fatal(err)
-	}
+	change := w.Remove(1, 0, w.State.Height(), true).Change
+	change.Burn = []trust.SignerID{1}
+	w.deny(a, w.Denial(w.Approved(change)))
 	late.Link(linked, feed.Upstream)
 	w.Run(5 * time.Second)
 	late.Restart()
 	for i, n := range []*feedtest.Node{a, linked, late} {
-		if set := n.Feed.Denials(); set.InForce() > 0 || set.Digest() != a.Feed.Denials().Digest() {
-			t.Errorf("node %d holds %+v", i, set.All())
+		if list := n.Feed.Blocklist(); len(list.Cases()) > 0 || !list.Stolen(1) || list.Digest() != a.Feed.Blocklist().Digest() {
+			t.Errorf("node %d holds %+v", i, list.Cases())
 		}
 	}
+}
+
+// The other node is a spare, which would hear of the new head only with a later wave.
+func TestVR3AHoldOnATicketThatANodeHasYetToSeeWaitsForNoWave(t *testing.T) {
+	w := newWorld(t, 40)
+	a, behind := w.source(), w.source()
+	behind.Link(a, feed.Visit)
+	w.Run(time.Second)
+	w.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		_, isMark := m.(*wire.Have)
+		return !isMark || from != a.Node
+	}
+	w.Commit(w.Revoke(1, w.machines[0]))
+	w.Commit(w.Return(1))
+	w.offer(a)
+	w.Run(5 * time.Second)
+	w.Intercept = nil
+	if behind.Feed.State().Height() == w.State.Height() {
+		t.Fatal("the node is not behind")
+	}
+	victim := w.Credential(w.machines[1]).Target()
+	w.deny(a, w.Deny(1, victim))
+	w.await("the hold", 100*time.Millisecond, func() bool { return behind.Feed.Blocklist().Blocks(victim) })
 }

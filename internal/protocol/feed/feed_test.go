@@ -251,13 +251,13 @@ func TestHeadsAndDenialsAlsoTravelUpstream(t *testing.T) {
 	w.awaitHead(top, 3*time.Second) // a routine block first gives the tree its time
 
 	victim := w.Credential(w.machines[1])
-	if err := leaf.Feed.Deny(trust.NewDenial(w.ID, 1, w.Signers[1].Signing, victim.Target(), 1)); err != nil {
+	if err := leaf.Feed.Deny(w.Deny(1, victim.Target())); err != nil {
 		t.Fatal(err)
 	}
 	w.Run(time.Second)
 	top.Restart()
 	late.Link(top, feed.Upstream)
-	w.await("the denial", time.Second, func() bool { return late.Feed.Denials().Refuses(victim) != nil })
+	w.await("the denial", time.Second, func() bool { return late.Feed.Blocklist().Refuses(victim) != nil })
 	w.Commit(w.Revoke(1, w.machines[1]))
 	w.offer(top)
 	w.await("its settlement", time.Second, func() bool { return len(late.Store.Denials()) == 0 })

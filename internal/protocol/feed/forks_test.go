@@ -13,16 +13,17 @@ func TestADenialWithAnotherBranchsKeyStopsNoOtherDenialOnItsLink(t *testing.T) {
 	w := newWorld(t, 3)
 	target := func(i int) trust.Target { return w.Credential(w.machines[i]).Target() }
 	holder, child := w.source(), w.source()
-	holder.Feed.RestoreDenials([]*trust.OldDenial{
-		trust.NewDenial(w.ID, 3, trust.GenerateKey(w.Entropy), target(0), 1),
-		trust.NewDenial(w.ID, 1, w.Signers[1].Signing, target(1), 1),
+	foreign := w.Hold(3, 0, w.machines[0])
+	foreign.Signature = trust.GenerateKey(w.Entropy).Sign(foreign.Statement(w.ID))
+	holder.Feed.RestoreDenials([]trust.Denial{
+		foreign,
+		w.Deny(1, target(1)),
 	})
 	child.Link(holder, feed.Upstream)
-	w.await("another signer's denial", time.Second, func() bool { return child.Feed.Denials().Blocks(target(1)) })
+	w.await("another signer's denial", time.Second, func() bool { return child.Feed.Blocklist().Blocks(target(1)) })
 	w.Run(time.Minute)
-	if err := holder.Feed.Deny(trust.NewDenial(w.ID, 3, w.Signers[3].Signing, target(2), 1)); err != nil {
+	if err := holder.Feed.Deny(w.Deny(3, target(2))); err != nil {
 		t.Fatal(err)
 	}
-	w.await("a later denial under that number", time.Second, func() bool { return child.Feed.Denials().Blocks(target(2)) })
+	w.await("a later denial under that number", time.Second, func() bool { return child.Feed.Blocklist().Blocks(target(2)) })
 }
-

@@ -10,15 +10,15 @@ import (
 func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	n := history(1, 0)
 	l, db := filled(t, n, 10)
-	deny := func(issued uint64) *trust.OldDenial {
+	deny := func(issued uint64) trust.Denial {
 		return trust.NewDenial(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), issued)
 	}
 	// These two are stored as 0.8.0 did, with no number.
-	old := []*trust.OldDenial{deny(98), deny(99)}
+	old := []trust.Denial{deny(98), deny(99)}
 	var w writer
 	for _, d := range old {
 		id := d.ID()
-		w.put(denialRows.key(id[:]...), d)
+		w.put(denialRows.key(id[:]...), denialAt(&d))
 	}
 	w.put(deniedRow.key(), number(new(uint64(len(old)))))
 	if err := db.Write(&w.batch); err != nil {

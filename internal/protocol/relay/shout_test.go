@@ -17,11 +17,11 @@ import (
 func (f *fleet) expectDenial(from *feedtest.Node, victim int, limit time.Duration) {
 	f.t.Helper()
 	credential := f.network.Credential(f.keys[victim])
-	if err := from.Feed.Deny(trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, credential.Target(), f.network.State.Height())); err != nil {
+	if err := from.Feed.Deny(f.network.Deny(0, credential.Target())); err != nil {
 		f.t.Fatal(err)
 	}
 	unaware := func(n *feedtest.Node) bool {
-		return n.Up() && !n.Paused() && n.Feed.Denials().Refuses(credential) == nil
+		return n.Up() && !n.Paused() && n.Feed.Blocklist().Refuses(credential) == nil
 	}
 	if !f.RunUntil(limit, func() bool { return !slices.ContainsFunc(f.machines, unaware) }) {
 		i := slices.IndexFunc(f.machines, unaware)
@@ -93,10 +93,10 @@ func TestAShoutFromAbroadIsPassedOnWithoutWaitingForTheLinksAgain(t *testing.T) 
 	eachSeed(t, false, func(f *fleet) {
 		f.machines[0].PowerOff()
 		f.machines[1].PowerOff()
-		denial := trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, f.network.Credential(f.keys[9]).Target(), f.network.State.Height())
-		broadcast := &wire.Broadcast{Network: wire.BroadcastTag(f.network.ID), Route: wire.ShoutAbroad, Denials: []*trust.OldDenial{denial}}
+		denial := f.network.Deny(0, f.network.Credential(f.keys[9]).Target())
+		broadcast := &wire.Broadcast{Network: wire.BroadcastTag(f.network.ID), Route: wire.ShoutAbroad, Denials: []trust.Denial{denial}}
 		f.machines[160].Env().SendProbe(f.machines[20].Address(), codec.Encode(broadcast))
-		if f.Run(410 * time.Millisecond); f.machines[21].Feed.Denials().Len() == 0 {
+		if f.Run(410 * time.Millisecond); f.machines[21].Feed.Blocklist().Len() == 0 {
 			f.t.Fatal("the depot has not heard")
 		}
 	})

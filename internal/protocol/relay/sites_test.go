@@ -50,10 +50,10 @@ func TestASignersDenialFindsTheFewMachinesThatRun(t *testing.T) {
 		f.Isolate(signer.Node)
 		f.Run(5 * time.Minute)
 		f.Heal()
-		if err := signer.Feed.Deny(trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, f.network.Credential(f.keys[3]).Target(), 1)); err != nil {
+		if err := signer.Feed.Deny(f.network.Deny(0, f.network.Credential(f.keys[3]).Target())); err != nil {
 			f.t.Fatal(err)
 		}
-		if !f.RunUntil(30*time.Second, func() bool { return f.machines[0].Feed.Denials().Len() > 0 }) {
+		if !f.RunUntil(30*time.Second, func() bool { return f.machines[0].Feed.Blocklist().Len() > 0 }) {
 			f.t.Fatal("it has reached nobody")
 		}
 	})

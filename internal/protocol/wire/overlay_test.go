@@ -11,7 +11,7 @@ import (
 
 func TestAShoutKeepsTheBytesThatOldAgentsRead(t *testing.T) {
 	d := &trust.OldDenial{Kind: trust.DenySingleSigner, Targets: make([]trust.Target, 1)}
-	got := codec.Encode(&Broadcast{Network: [4]byte{1, 2, 3, 4}, Route: ShoutAbroad, Denials: []*trust.OldDenial{d}})
+	got := codec.Encode(&Broadcast{Network: [4]byte{1, 2, 3, 4}, Route: ShoutAbroad, Denials: []trust.Denial{d}})
 	if want := append([]byte{1, 2, 3, 4, 1}, codec.Encode(d)...); !bytes.Equal(got, want) {
 		t.Fatalf("got %x, want %x", got, want)
 	}
@@ -19,9 +19,9 @@ func TestAShoutKeepsTheBytesThatOldAgentsRead(t *testing.T) {
 
 func FuzzBroadcast(f *testing.F) {
 	d := &trust.OldDenial{Kind: trust.DenySingleSigner, Targets: make([]trust.Target, 1)}
-	f.Add(codec.Encode(&Broadcast{Denials: []*trust.OldDenial{d}}))
-	f.Add(codec.Encode(&Broadcast{Route: FromParent, Denials: []*trust.OldDenial{d, d}}))
-	f.Add(codec.Encode(&Broadcast{Denials: []*trust.OldDenial{d, d}}))
+	f.Add(codec.Encode(&Broadcast{Denials: []trust.Denial{d}}))
+	f.Add(codec.Encode(&Broadcast{Route: FromParent, Denials: []trust.Denial{d, d}}))
+	f.Add(codec.Encode(&Broadcast{Denials: []trust.Denial{d, d}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m Broadcast
 		if codec.Decode(data, &m) == nil && !bytes.Equal(codec.Encode(&m), data) {

@@ -43,12 +43,12 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 		f.publish()
 		f.world.Run(time.Second)
 		for _, other := range others {
-			must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, f.net.Credential(other).Target(), 0, 0)))
+			must(m.Deny(f.net.Deny(0, f.net.Credential(other).Target())))
 		}
 		f.commit(f.net.Revoke(0, others...))
 		f.commit(f.net.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
 		f.world.Run(time.Second)
-		must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, out.Status().Credential.Target(), f.net.State.Authority().Epoch, 1e6)))
+		must(m.Deny(f.net.Deny(0, out.Status().Credential.Target())))
 	},
 	"denied after a head and another": func(f *fleet, m, out *machine) {
 		f.flood(m, 1)
@@ -72,7 +72,7 @@ func (f *fleet) flood(m *machine, count int) {
 	f.world.Run(time.Second)
 	for i, other := range others {
 		signer := trust.SignerID(2 + i%10)
-		must(m.Deny(trust.NewDenial(f.net.ID, signer, f.net.Signers[signer].Signing, f.net.Credential(other).Target(), 1)))
+		must(m.Deny(f.net.Deny(signer, f.net.Credential(other).Target())))
 	}
 }
 
@@ -224,7 +224,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 			f.talk(m, out)
 		} else {
 			f.mute(m, out)
-			if trouble := m.Status().Trouble; slices.Contains(trouble.Overtaken, out.Status().Credential.Target()) || len(trouble.Unremoved) > 0 {
+			if trouble := m.Status().Trouble; slices.Contains(trouble.Lapsed, out.Status().Credential.Target()) || len(trouble.Unremoved) > 0 {
 				t.Fatalf("the peer is refused, and it reports %+v", trouble)
 			}
 		}

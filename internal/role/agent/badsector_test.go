@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
@@ -39,7 +38,7 @@ func TestABadSectorIsDamageLikeAnyOtherAndOneFailedReadIsNone(t *testing.T) {
 			m, denied, revoked := f.machines[0], f.machines[2], f.machines[3]
 			revoked.node.PowerOff()
 			f.commit(f.net.Revoke(0, revoked.keys))
-			m.deny(trust.NewDenial(f.net.ID, 0, f.net.Signers[0].Signing, denied.Status().Credential.Target(), 1))
+			m.deny(f.net.Deny(0, denied.Status().Credential.Target()))
 			f.world.Run(2 * time.Second)
 			d := &badSector{m.disk, file, reads}
 			m.config.Disk = d

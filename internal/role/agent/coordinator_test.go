@@ -47,8 +47,8 @@ func (c *coordinator) boot(env node.Env) error {
 	return nil
 }
 
-func (c *coordinator) State() *trust.State         { return c.served }
-func (c *coordinator) Denials() []*trust.OldDenial { return nil }
+func (c *coordinator) State() *trust.State     { return c.served }
+func (c *coordinator) Denials() []trust.Denial { return nil }
 
 func (c *coordinator) Directory() *trust.Directory {
 	if c.noDirectory {
@@ -66,7 +66,7 @@ func (c *coordinator) Append(next *trust.State, _ []trust.Applied) error {
 	return nil
 }
 
-func (c *coordinator) KeepDenials(*trust.OldDenial, []trust.Hash) error { return nil }
+func (c *coordinator) KeepDenials(trust.Denial, []trust.Hash) error { return nil }
 
 // publish serves all that has been sealed.
 func (c *coordinator) publish() {
@@ -100,9 +100,11 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 			c.falseRefusals, found = c.falseRefusals-1, nil
 		}
 		node.Send(link, &wire.Found{Tag: m.Tag, Credential: c.handOut(found)})
+	case *wire.AskReinstated:
+		node.Send(link, &wire.Reinstated{Found: wire.Found{Tag: m.Tag, Credential: c.handOut(c.net.Directory.ByIdentity(link.Peer()))}})
 	case *wire.AskSigners:
 		for _, id := range c.served.Authority().ActiveIDs() {
-			node.Send(link, attest.Sign(c.net.Signers[id].Sealing, m.Question, c.served, c.feed.Denials().Open()))
+			node.Send(link, attest.Sign(c.net.Signers[id].Sealing, m.Question, c.served, c.feed.Blocklist().Open()))
 		}
 	case *wire.Submit:
 		c.submit(link, m)
@@ -170,6 +172,7 @@ func (c *coordinator) admit(request *trust.JoinRequest) error {
 	}
 	// The token's record shares the block of its first use, so that each join takes one block.
 	record := c.net.Record(grant.Issuer, trusttest.Batch(grant.Key, grant.Uses))
+	update.Hashed = c.net.State.Authority().HasTickets()
 	update.Sign(c.net.ID, grant.Issuer, record.Position(), c.net.Signers[grant.Issuer].Signing)
 	if _, err := c.net.Propose(record, update); err != nil {
 		return err

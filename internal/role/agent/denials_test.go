@@ -166,7 +166,7 @@ func TestACopyOfAnotherNetworksDenialsIsIgnored(t *testing.T) {
 		must(m.disk.Write(name, trusttest.Must(other.machines[1].disk.Read(name))))
 	}
 	must(m.disk.Write("denials-copy", oldFiles("store-0.6.0")["denials-copy"]))
-	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil || m.Denials().Len() > 0 {
+	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil || m.Blocklist().Len() > 0 {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
@@ -316,7 +316,7 @@ func TestTheFileOfDenialsDoesNotGrowWithThoseThatAreSettled(t *testing.T) {
 	m := f.machines[0]
 	m.deny(f.denialOf(1, f.machines[1]))
 	for _, k := range f.net.Enrol(0, "absent", 300) {
-		m.deny(trust.NewDenial(f.net.ID, 2, f.net.Signers[2].Signing, f.net.Credential(k).Target(), 1))
+		m.deny(f.net.Deny(2, f.net.Credential(k).Target()))
 		f.commit(f.net.Leave(k))
 		f.awaitHead(m)
 	}

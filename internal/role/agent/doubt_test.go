@@ -15,8 +15,8 @@ import (
 
 const stolen trust.SignerID = 3
 
-func (f *fleet) denialOf(signer trust.SignerID, victim *machine) *trust.OldDenial {
-	return trust.NewDenial(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target(), 1)
+func (f *fleet) denialOf(signer trust.SignerID, victim *machine) trust.Denial {
+	return f.net.Deny(signer, victim.Status().Credential.Target())
 }
 
 // apartFleet has each machine in a depot of its own, no spares and no gossip. With the replica
@@ -35,11 +35,8 @@ func apartFleet(t *testing.T, machines int) *fleet {
 	return f
 }
 
-// sealRelease ends all the denials of the stolen signer.
-func (f *fleet) sealRelease() {
-	release := &trust.Release{Signer: stolen, Before: trust.AllEpochs}
-	f.commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: f.net.Approve(release.Statement(f.net.ID))})
-}
+// sealRelease ends all the holds of the stolen signer.
+func (f *fleet) sealRelease() { f.commit(f.net.Burn(stolen)) }
 
 // releaseStolen seals the release, and gives it only to some machines.
 func (f *fleet) releaseStolen(told ...*machine) {

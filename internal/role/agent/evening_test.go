@@ -38,7 +38,7 @@ func cutOffDepot(t *testing.T, seed uint64) (f *fleet, till, stolen, office *mac
 func (f *fleet) know(knower, stolen *machine, absent []trust.Target, denials, blocks int) {
 	for i := 1; i < denials; i++ {
 		signer := trust.SignerID(i % 3)
-		must(knower.Deny(knower.Denials().Issue(signer, f.net.Signers[signer].Signing, absent[i], 0, 0)))
+		must(knower.Deny(f.net.Deny(signer, absent[i])))
 	}
 	if denials > 0 {
 		must(knower.Deny(f.denialOf(3, stolen)))
@@ -95,7 +95,7 @@ func TestAMachineThatIsCutOffAndCannotDialItsPeerIsVisitedByIt(t *testing.T) {
 func TestAContactCarriesOnlyTheDenialsThatOneEndLacks(t *testing.T) {
 	f, till, stolen, office, absent := cutOffDepot(t, 1)
 	f.know(office, stolen, absent, 30, 0)
-	for _, d := range office.Denials().Open()[2:] {
+	for _, d := range office.Blocklist().Open()[2:] {
 		must(till.Deny(d))
 	}
 	carried := 0
@@ -106,8 +106,8 @@ func TestAContactCarriesOnlyTheDenialsThatOneEndLacks(t *testing.T) {
 		return true
 	}
 	f.talk(till, office)
-	if f.world.Run(3 * time.Second); carried != 2 || till.Denials().Len() != 30 || till.node.LinkedTo(office.node) {
-		t.Errorf("%d denials crossed, and the till has %d; the link is open: %v", carried, till.Denials().Len(), till.node.LinkedTo(office.node))
+	if f.world.Run(3 * time.Second); carried != 2 || till.Blocklist().Len() != 30 || till.node.LinkedTo(office.node) {
+		t.Errorf("%d denials crossed, and the till has %d; the link is open: %v", carried, till.Blocklist().Len(), till.node.LinkedTo(office.node))
 	}
 }
 

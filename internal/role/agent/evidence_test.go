@@ -648,7 +648,7 @@ func TestADenialThatWasLostIsToldAgainAmongMachinesThatKnowOfANewerHead(t *testi
 	f.drop = func(from, _ *sim.Node, m wire.Message) bool {
 		return from == holder.node && m.Kind() == new(wire.Denial).Kind()
 	}
-	f.tell(holder, &wire.Denial{OldDenial: *f.denialOf(1, f.machines[3])})
+	f.tell(holder, wire.Deny(f.denialOf(1, f.machines[3])))
 	f.wantBlocked(holder, 3)
 	f.wantBlocked(f.machines[1])
 	f.drop = nil

@@ -226,7 +226,7 @@ func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
 }
 
 // deny gives the machine a denial, and lets it store that.
-func (m *machine) deny(denial *trust.OldDenial) {
+func (m *machine) deny(denial trust.Denial) {
 	must(m.Deny(denial))
 	m.flush()
 }

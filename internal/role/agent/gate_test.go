@@ -142,7 +142,7 @@ func TestDenialCutsOffAPeerWithoutTheCoordinator(t *testing.T) {
 	m, thief := f.machines[0], f.machines[4]
 	f.talk(m, thief)
 	f.replica.Crash()
-	must(f.machines[2].Deny(trust.NewDenial(f.net.ID, 3, f.net.Signers[3].Signing, thief.Status().Credential.Target(), 1)))
+	must(f.machines[2].Deny(f.net.Deny(3, thief.Status().Credential.Target())))
 	f.await(10*time.Second, "the peer's removal", func() bool { return len(m.tunnel.peers) == 0 })
 	m.powerCycle()
 	if m.Status().Denials != 1 {

@@ -102,7 +102,7 @@ func TestAHailEvensOutTwoPeersWhicheverCanDial(t *testing.T) {
 			target := f.net.Credential(stolen.keys).Target()
 			f.know(office, stolen, nil, c.denials, 1)
 			f.world.Run(2 * time.Second)
-			knows := func(m *machine) bool { return m.State().Gone(target) || m.Denials().Blocks(target) }
+			knows := func(m *machine) bool { return m.State().Gone(target) || m.Blocklist().Blocks(target) }
 			if slices.ContainsFunc(tills, knows) {
 				t.Fatal("a till has heard before its hail")
 			}
@@ -126,7 +126,7 @@ func TestAHailBringsADenialOutToAPeerWhoseHeadIsFresh(t *testing.T) {
 	f.world.Run(2 * time.Second)
 	f.know(till, stolen, absent, 1, 0)
 	hail(till, office)
-	f.await(2*time.Second, "the office's knowing", func() bool { return office.Denials().Len() > 0 })
+	f.await(2*time.Second, "the office's knowing", func() bool { return office.Blocklist().Len() > 0 })
 }
 
 func TestAHailEvensOutTwoPeersOnASlowLine(t *testing.T) {

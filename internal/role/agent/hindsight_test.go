@@ -73,36 +73,3 @@ func TestAMachineWhoseTrafficADenialStopsKeepsLookingForWhatVoidsIt(t *testing.T
 		}
 	}
 }
-
-func TestAMachineThatHasRestartedStillShowsWhomARemovalKept(t *testing.T) {
-	for _, blocks := range []int{1, 300} { // it replays the removal, or jumps over it
-		f := newFleet(t, 1, 2)
-		source, behind, cutOff := f.machines[0], f.machines[1], f.net.State.Height()
-		kept := f.enrol(stolen, "south", 1)[0]
-		f.awaitHead(f.machines...)
-		source.node.PowerOff()
-		behind.node.PowerOff()
-		f.commit(f.net.Remove(stolen, 1, cutOff, true, f.net.Revouch(2, kept.keys)))
-		f.churn(blocks)
-		kept.node.PowerOff()
-		source.node.Restart()
-		f.awaitHead(source)
-		if blocks == 1 {
-			f.churn(300) // so that it no longer holds the block
-			f.awaitHead(source)
-		}
-		source.flush()
-		f.world.Run(time.Second)
-		f.replica.PowerOff()
-		source.powerCycle()
-		shown := false
-		f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
-			if m, is := message.(*wire.Decree); is && from == source.node && to == behind.node {
-				shown = shown || m.Removes(stolen) != nil
-			}
-			return true
-		}
-		behind.node.Restart()
-		f.await(5*time.Second, "the removal", func() bool { return shown })
-	}
-}

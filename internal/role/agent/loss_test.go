@@ -87,7 +87,7 @@ func TestG6AWaitingMachineStillForwardsDenials(t *testing.T) {
 			return !isDenial || sender == m.node || receiver == m.node
 		}
 		must(from.Deny(f.denialOf(0, denied)))
-		f.await(100*time.Millisecond, "the denial", func() bool { return to.Denials().Len() == 1 })
+		f.await(100*time.Millisecond, "the denial", func() bool { return to.Blocklist().Len() == 1 })
 		if !m.waitsForSigners() {
 			f.Fatalf("status: %+v", m.Status())
 		}

@@ -287,7 +287,7 @@ func TestTheGateIsAsStrictInDatagrams(t *testing.T) {
 	member, revoked, denied, rotated := w.net.Credential(others[0]), w.net.Credential(others[1]), w.net.Credential(others[2]), w.net.Credential(others[3])
 	w.commit(w.net.Revoke(0, others[1]), w.net.Rotate(others[3]))
 	w.world.Run(5 * time.Second)
-	public.m.deny(trust.NewDenial(w.net.ID, 0, w.net.Signers[0].Signing, denied.Target(), 1))
+	public.m.deny(w.net.Deny(0, denied.Target()))
 	w.world.Run(5 * time.Second)
 	thief, forged := trust.NewKey([32]byte{1}), *member
 	forged.Identity = thief.Public()

@@ -57,8 +57,8 @@ func TestAnUnsealedRevocationIsToldAsStoredOnlyOnceItIs(t *testing.T) {
 	var told []bool
 	var m, peer *machine
 	var f *fleet
-	f, m, peer = watched(t, agent.Observer{Denied: func(machines []trust.Target, stored bool) {
-		if told = append(told, stored); len(machines) != 1 || machines[0] != f.net.Credential(peer.keys).Target() || len(m.tunnel.peers) != 0 {
+	f, m, peer = watched(t, agent.Observer{Denied: func(machines []trust.Ref, stored bool) {
+		if told = append(told, stored); len(machines) != 1 || machines[0] != f.net.Credential(peer.keys).Target().Ref() || len(m.tunnel.peers) != 0 {
 			t.Errorf("told of %v with %d live peers", machines, len(m.tunnel.peers))
 		}
 	}})

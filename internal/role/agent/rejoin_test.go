@@ -130,7 +130,7 @@ func TestAMachineConfirmsItsPlaceOnlyIfItPassesTheGateNow(t *testing.T) {
 		agent.ErrUnconfirmed: func(f *fleet, _ *machine) { f.replica.Crash() },
 		trust.ErrVouchCutOff: func(f *fleet, _ *machine) { f.commit(f.net.Remove(0, 1, 0, true)) },
 		trust.ErrDenied: func(f *fleet, m *machine) {
-			f.machines[0].deny(trust.NewDenial(f.net.ID, 1, f.net.Signers[1].Signing, f.net.Credential(m.keys).Target(), 1))
+			f.machines[0].deny(f.net.Deny(1, f.net.Credential(m.keys).Target()))
 		},
 	} {
 		for seed := range uint64(4) {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
@@ -303,7 +302,7 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 				f.churn(1)
 				f.awaitHead(m)
 			}
-			must(m.Deny(trust.NewDenial(f.net.ID, 0, f.net.Signers[0].Signing, thief.Status().Credential.Target(), 1)))
+			must(m.Deny(f.net.Deny(0, thief.Status().Credential.Target())))
 			f.world.Run(time.Second)
 			m.node.Crash()
 			damage(m.disk)

@@ -49,13 +49,14 @@ func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire
 			denials = append(denials, &stored[i].OldDenial)
 		}
 	}
-	for _, d := range denials {
+	for _, each := range denials {
+		d := each.(*trust.OldDenial)
 		if d.Pardon() {
 			later := *d
 			later.Kind, later.Round = 7, 9 // would lift the second notice of machine 2
 			frames = append(frames, wire.Encode(wire.Deny(d)), wire.Encode(wire.Deny(&later)))
 		} else if d.Kind == trust.DenyCarried {
-			frames = append(frames, append(wire.Frame{30}, wire.Encode(&wire.Denial{OldDenial: *d})[1:]...))
+			frames = append(frames, append(wire.Frame{30}, wire.Encode(&wire.OldDenial{Denial: d})[1:]...))
 		}
 	}
 	for _, name := range lost {
@@ -69,7 +70,7 @@ func (f *fleet) wantBlocked(m *machine, want ...int) {
 	f.Helper()
 	var got []int
 	for i, other := range f.machines {
-		if k := f.net.Credential(other.keys); k != nil && m.Denials().Refuses(k) != nil {
+		if k := f.net.Credential(other.keys); k != nil && m.Blocklist().Refuses(k) != nil {
 			got = append(got, i)
 		}
 	}
@@ -121,7 +122,7 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 			for _, frame := range frames {
 				link.Send(frame)
 			}
-			node.Send(link, wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: f.net.Secret}))
+			node.Send(link, wire.Deny(&trust.Disablement{Secret: f.net.Secret}))
 		}
 		return nil
 	})
@@ -133,7 +134,7 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 	f.wantBlocked(newer, 3)
 
 	// What only one machine's notices block is reported, and no change of authority ends it.
-	if carried := m.Status().Trouble.Unsealed; len(carried) != 2 {
+	if carried := m.Status().Trouble.Stale; len(carried) != 2 {
 		t.Fatalf("it reports %v", carried)
 	}
 	f.commit(f.net.Change(func(*trust.Change) {}))

@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
@@ -100,11 +99,12 @@ func TestAMachineThatMissedItsSignersRetirementTalksAtOnce(t *testing.T) {
 }
 
 func TestAMachineGetsItsRevouchHoweverManyRemovalsAndEpochsFollowed(t *testing.T) {
-	f := newFleetOf(t, 1, 5+feed.MaxRemovals, 1)
+	const removals = 8
+	f := newFleetOf(t, 1, 5+removals, 1)
 	peer, cutOff := f.machines[0], f.net.State.Height()
 	sleeper, all := f.sleeperAmong(400)
 	f.commit(f.net.Remove(3, 1, cutOff, true, f.vouchesOf(2, all)...))
-	for signer := trust.SignerID(5); signer < 5+feed.MaxRemovals; signer++ {
+	for signer := trust.SignerID(5); signer < 5+removals; signer++ {
 		kept := f.vouchesOf(2, f.net.Enrol(signer, "east", 1))
 		f.commit(f.net.Remove(signer, 1, cutOff, true, kept...))
 	}

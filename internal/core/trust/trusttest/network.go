@@ -31,6 +31,7 @@ type Network struct {
 	Entropy  *rand.ChaCha8
 
 	machines uint32
+	holds    []*trust.Hold
 }
 
 // New starts a network of one-vote signers and three replicas, at 127.0.1.1 to
@@ -253,6 +254,9 @@ func (n *Network) Revoke(signer trust.SignerID, machines ...*Machine) trust.Upda
 	if n.State.Authority().HasTickets() {
 		if len(machines) != 1 {
 			panic("a hold names one machine; use Order")
+		}
+		if h := n.openHold(signer, n.Credential(machines[0]).Target()); h != nil {
+			return h.Update(nil)
 		}
 		return n.Hold(signer, 0, machines[0]).Update(nil)
 	}

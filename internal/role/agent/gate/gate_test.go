@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/tunnel"
@@ -47,11 +47,11 @@ func (m *machine) meet(tb testing.TB, net *trusttest.Network, v gate.View, membe
 }
 
 func viewOf(net *trusttest.Network) gate.View {
-	return gate.View{Verifier: net.Verifier, Head: &net.State.Sight, Denials: denial.NewSet(&net.State.Sight)}
+	return gate.View{Verifier: net.Verifier, Head: &net.State.Sight, Denials: blocklist.New(&net.State.Sight)}
 }
 
-func denialOf(net *trusttest.Network, signer trust.SignerID, m *trusttest.Machine) *trust.OldDenial {
-	return trust.NewDenial(net.ID, signer, net.Signers[signer].Signing, net.Credential(m).Target(), 1)
+func denialOf(net *trusttest.Network, signer trust.SignerID, m *trusttest.Machine) trust.Denial {
+	return net.Deny(signer, net.Credential(m).Target())
 }
 
 func TestP1AReviewOfTheNamedSlotsDoesAllThatAReviewOfEveryPeerDoes(t *testing.T) {
@@ -83,7 +83,9 @@ func TestP1AReviewOfTheNamedSlotsDoesAllThatAReviewOfEveryPeerDoes(t *testing.T)
 				scope = commit(net.Leave(member))
 			default:
 				d := denialOf(net, trust.SignerID(step%3), member)
-				trusttest.Must(v.Denials.Add(net.Verifier, d))
+				if err := v.Denials.Add(net.Verifier, d)[0].Err; err != nil {
+					panic(err)
+				}
 				scope = gate.OfDenial(d, v.Head)
 			}
 			denied, want := narrow.Review(v, scope, nil), wide.Review(v, gate.Scope{}, nil)
@@ -118,7 +120,9 @@ func TestP1APassFromBeforeADenialLetsNobodyIn(t *testing.T) {
 	member := net.Enrol(0, "north", 1)[0]
 	v, k := viewOf(net), net.Credential(member)
 	pass := trusttest.Must(v.Judge(k))
-	trusttest.Must(v.Denials.Add(net.Verifier, denialOf(net, 0, member)))
+	if err := v.Denials.Add(net.Verifier, denialOf(net, 0, member))[0].Err; err != nil {
+		panic(err)
+	}
 	if err := m.add(v, k, pass); !errors.Is(err, trust.ErrDenied) || len(m.open) != 0 {
 		t.Fatalf("%d peers: %v", len(m.open), err)
 	}
@@ -130,8 +134,10 @@ func BenchmarkDenialAmongThreeThousandPeers(b *testing.B) {
 	members := net.Enrol(0, "north", 3001)
 	v, d := viewOf(net), denialOf(net, 0, members[3000])
 	m.meet(b, net, v, members[:3000])
-	trusttest.Must(v.Denials.Add(net.Verifier, d))
-	for name, news := range map[string]*trust.OldDenial{"by look-up": d, "by walking": nil} {
+	if err := v.Denials.Add(net.Verifier, d)[0].Err; err != nil {
+		panic(err)
+	}
+	for name, news := range map[string]trust.Denial{"by look-up": d, "by walking": nil} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				m.Review(v, gate.OfDenial(news, v.Head), nil)

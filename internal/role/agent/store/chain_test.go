@@ -24,7 +24,7 @@ type chained struct {
 	syncTime time.Duration
 	// These are what the start found.
 	damage   error
-	found    []*trust.OldDenial
+	found    []trust.Denial
 	excluded exclusion.List
 	// stored has the number of blocks that came with each durable head.
 	stored []int

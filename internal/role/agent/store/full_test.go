@@ -193,7 +193,7 @@ func TestAJournalTakesUpADiskThatIsMountedAgain(t *testing.T) {
 	d := &remounted{Disk: l.disk}
 	c := l.start(d)
 	d.mounts++
-	c.journal.Deny(trust.NewDenial(l.net.ID, 0, l.net.Signers[0].Signing, l.net.Credential(l.machines[0]).Target(), 1), nil)
+	c.journal.Deny(l.net.Deny(0, l.net.Credential(l.machines[0]).Target()), nil)
 	if c.world.Run(3 * time.Second); len(l.start(l.disk.Clone()).found) != 1 {
 		t.Fatalf("the denial is not stored: %v", c.writer.Err())
 	}

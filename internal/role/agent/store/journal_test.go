@@ -23,14 +23,14 @@ func (l *log) denial(n int) *trust.OldDenial {
 	return &trust.OldDenial{Kind: trust.DenySingleSigner, Targets: []trust.Target{{Identity: l.machines[n%len(l.machines)].Identity.Public(), Slot: uint32(n), Admitted: 1}}, Issued: uint64(n), Signature: trust.Signature{63: 1}}
 }
 
-func (l *log) massDenial(n, machines int) *trust.OldDenial {
+func (l *log) massDenial(n, machines int) trust.Denial {
 	d := &trust.OldDenial{Kind: trust.DenyApproved, Targets: slices.Repeat(l.denial(0).Targets, machines)}
 	d.Targets[0].Admitted = uint64(n)
 	return d
 }
 
 // deny reports whether a denial is called durable at once.
-func (c *chained) deny(d *trust.OldDenial) bool {
+func (c *chained) deny(d trust.Denial) bool {
 	stored := false
 	c.journal.Deny(d, func() { stored = true })
 	c.world.Run(time.Millisecond)
@@ -47,8 +47,8 @@ func (c *chained) learn(slots ...uint32) {
 	c.world.Run(time.Second)
 }
 
-func (c *chained) has(d *trust.OldDenial) bool {
-	return slices.ContainsFunc(c.found, func(found *trust.OldDenial) bool { return found.ID() == d.ID() })
+func (c *chained) has(d trust.Denial) bool {
+	return slices.ContainsFunc(c.found, func(found trust.Denial) bool { return found.ID() == d.ID() })
 }
 
 func (c *chained) flush() {
@@ -175,12 +175,12 @@ func TestJ3WhatIsCalledDurableOutlastsFailedSyncsKillsAndPowerCuts(t *testing.T)
 	}
 	for seed := range uint64(300) {
 		random, d := rand.New(rand.NewPCG(seed, 0)), l.disk.Clone()
-		var durable []*trust.OldDenial
+		var durable []trust.Denial
 		var height uint64
 		for life := range 12 {
 			c := l.start(d)
 			head, sure := c.chain.Stored()
-			if c.damage != nil || head.Height() < height || slices.ContainsFunc(durable, func(d *trust.OldDenial) bool { return !c.has(d) }) {
+			if c.damage != nil || head.Height() < height || slices.ContainsFunc(durable, func(d trust.Denial) bool { return !c.has(d) }) {
 				t.Fatalf("seed %d, life %d: %d denials of %d and head %d of %d; %v", seed, life, len(c.found), len(durable), head.Height(), height, c.damage)
 			}
 			if durable = c.found; sure {

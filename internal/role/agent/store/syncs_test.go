@@ -12,8 +12,8 @@ import (
 )
 
 // revoke stores a revocation's block, after its denial if it has one.
-func (c *chained) revoke(machine int, denied bool) *trust.OldDenial {
-	d := trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, c.net.Credential(c.machines[machine]).Target(), 1)
+func (c *chained) revoke(machine int, denied bool) trust.Denial {
+	d := c.net.Deny(0, c.net.Credential(c.machines[machine]).Target())
 	if denied && !c.deny(d) {
 		c.Fatal("the denial is not stored")
 	}
