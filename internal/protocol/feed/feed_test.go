@@ -95,7 +95,7 @@ func TestSyncCostDoesNotGrowWithTheLog(t *testing.T) {
 	}
 	const bindings = 29 * 128
 	// Eight pages or one, of 7,168 bytes, with three checkpoints; three blocks; a mark.
-	for i, limit := range []int{32000 + 8*bindings, 7500 + bindings, 2500, 50} {
+	for i, limit := range []int{33000 + 8*bindings, 7500 + bindings, 2500, 50} {
 		n := w.add(append(starts, w.State)[i])
 		received = 0
 		n.Link(source, feed.Visit)

@@ -103,9 +103,11 @@ func eachSeed(t *testing.T, empty bool, test func(*fleet)) {
 // seal gives the running holders a new block that revokes some machines, or else
 // one that is already gone.
 func (f *fleet) seal(holders []*feedtest.Node, revoked ...*trusttest.Machine) {
-	u := f.network.Revoke(0, revoked...)
-	u.Targets = append(u.Targets, trust.Target{})
-	f.commit(holders, f.network.Sign(0, u))
+	if len(revoked) > 0 {
+		f.commit(holders, f.network.Order(revoked...))
+	} else {
+		f.commit(holders, f.network.Approved(trust.NewRevocation([]trust.Target{{Admitted: 1}})))
+	}
 }
 
 func (f *fleet) commit(holders []*feedtest.Node, u trust.Update) {

@@ -161,22 +161,32 @@ func (w *Pacer) mayLead(p *neighbour.Peer) bool {
 // HasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
 func HasteOf(denials *blocklist.List, applied []trust.Applied) (haste time.Duration) {
 	for i := range applied {
-		if slices.ContainsFunc(applied[i].Entries, func(e trust.Entry) bool { return e.Update.OpensEpoch() || e.Update.Kind == trust.KindRelease }) {
-			return Every
-		}
-		for _, effect := range applied[i].Effects {
-			switch effect.Kind {
-			case trust.KindRevoke, trust.KindDenial, trust.KindSuspend:
-				if !denials.Blocks(effect.Old.Target()) {
+		for j := range applied[i].Entries {
+			u := &applied[i].Entries[j].Update
+			switch u.Kind {
+			case trust.KindChange, trust.KindHeal, trust.KindRelease, trust.KindResume, trust.KindResumption, trust.KindReinstate:
+				return Every
+			case trust.KindHold, trust.KindOrder, trust.KindRevoke, trust.KindDenial:
+				if !heralded(denials, u) {
 					return Every
 				}
 				haste = heraldedHaste
-			case trust.KindResume, trust.KindReinstate:
-				return Every
 			}
 		}
 	}
 	return haste
+}
+
+// heralded reports whether the node held a revocation or a suspension as a denial, which has then gone ahead of its block.
+func heralded(denials *blocklist.List, u *trust.Update) bool {
+	switch u.Kind {
+	case trust.KindHold:
+		return denials.Enforces(u.Hold.ID())
+	case trust.KindOrder:
+		return denials.Enforces(u.AsDenial(nil).ID())
+	default:
+		return !slices.ContainsFunc(u.Targets, func(t trust.Target) bool { return !denials.Blocks(t) })
+	}
 }
 
 // PushToHosts has a server send blocks at once to the depots that they admit machines to, since

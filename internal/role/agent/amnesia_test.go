@@ -224,7 +224,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 			f.talk(m, out)
 		} else {
 			f.mute(m, out)
-			if trouble := m.Status().Trouble; slices.Contains(trouble.Lapsed, out.Status().Credential.Target()) || len(trouble.Unremoved) > 0 {
+			if trouble := m.Status().Trouble; slices.Contains(trouble.Lapsed, out.Status().Credential.Target().Ref()) || len(trouble.Unremoved) > 0 {
 				t.Fatalf("the peer is refused, and it reports %+v", trouble)
 			}
 		}

@@ -23,7 +23,7 @@ func (l *log) denial(n int) *trust.OldDenial {
 	return &trust.OldDenial{Kind: trust.DenySingleSigner, Targets: []trust.Target{{Identity: l.machines[n%len(l.machines)].Identity.Public(), Slot: uint32(n), Admitted: 1}}, Issued: uint64(n), Signature: trust.Signature{63: 1}}
 }
 
-func (l *log) massDenial(n, machines int) trust.Denial {
+func (l *log) massDenial(n, machines int) *trust.OldDenial {
 	d := &trust.OldDenial{Kind: trust.DenyApproved, Targets: slices.Repeat(l.denial(0).Targets, machines)}
 	d.Targets[0].Admitted = uint64(n)
 	return d
