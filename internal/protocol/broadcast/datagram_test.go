@@ -29,7 +29,7 @@ func (f *fleet) watch(n *feedtest.Node) *tally {
 	seen := new(tally)
 	f.Meter = func(_, to *sim.Node, kind sim.Traffic, size int) {
 		switch {
-		case to != n.Node || size < 100:
+		case to != n.Node || size < 80:
 		case kind == sim.Probe:
 			seen.datagrams++
 		default:

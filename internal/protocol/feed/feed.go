@@ -237,6 +237,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		} else {
 			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
+	case *wire.ReplaysRecords: // it is meant for 0.9.1
 	case *wire.ReplaysTickets:
 		f.onUpgraded(f.hear(link))
 	case *wire.Ahead:

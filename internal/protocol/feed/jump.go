@@ -259,7 +259,7 @@ func (pl *puller) endJump(p *peer, overtaken bool) {
 			}
 			from := pl.State().Height()
 			err = pl.head.advance(p, next, nil)
-			if err == nil && from > 0 && len(revouched) == wire.MaxRevouched {
+			if err == nil && len(revouched) == wire.MaxRevouched {
 				pl.fetchVouches(p, from)
 			}
 		} else {

@@ -8,7 +8,8 @@ import (
 )
 
 // A jump carries only some of the re-vouched credentials. If there may be more, the machine afterwards asks the same source
-// for the bare vouches of the blocks that it has skipped, one page at a time. Nothing waits for those.
+// for the bare vouches of the blocks that it has skipped, a burst of pages at a time. Nothing waits for those.
+// A machine that is joining takes one burst only, since a whole depot may be joining with it.
 // The source may have just jumped too. It answers with what it has, and says so once it has fetched more.
 
 // vouching is the state of that exchange on one link.
@@ -16,6 +17,8 @@ type vouching struct {
 	// askedVouches is the request that the peer has yet to answer, or nil. With askAgain, another fetch follows this one.
 	askedVouches *wire.AskVouches
 	askAgain     bool
+	// pagesDue counts the answers that may yet come to that request.
+	pagesDue int
 	// broughtVouches is set once this fetch has brought one that was lacking.
 	broughtVouches bool
 	// givesVouches and takesVouches say that the peer has ever been asked, and has ever asked.
@@ -23,7 +26,9 @@ type vouching struct {
 }
 
 func (pl *puller) fetchVouches(p *peer, after uint64) {
-	pl.skippedAfter, p.givesVouches = min(cmp.Or(pl.skippedAfter, after), after), true
+	if after > 0 {
+		pl.skippedAfter, p.givesVouches = min(cmp.Or(pl.skippedAfter, after), after), true
+	}
 	p.askAgain = p.askedVouches != nil
 	if !p.askAgain {
 		pl.askVouches(p, &wire.AskVouches{After: after})
@@ -31,8 +36,16 @@ func (pl *puller) fetchVouches(p *peer, after uint64) {
 }
 
 func (pl *puller) askVouches(p *peer, ask *wire.AskVouches) {
-	p.askedVouches = ask
+	ask.Burst = p.upgraded || pl.State().Settings().OldAgentsEnded
+	p.askedVouches, p.pagesDue = ask, pagesFor(ask)
 	pl.send(p, wire.Encode(ask))
+}
+
+func pagesFor(ask *wire.AskVouches) int {
+	if ask.Burst {
+		return wire.VouchBurst
+	}
+	return 1
 }
 
 // onMoreVouches ignores spares, so that the vouches do not cross an uplink once for each.
@@ -50,7 +63,12 @@ func (pl *puller) onVouches(p *peer, m *wire.Vouches) {
 	p.askedVouches = nil
 	if len(m.List) == wire.MaxVouches {
 		if last := m.List[len(m.List)-1].Machine.Slot; last >= asked.Slot+wire.MaxVouches-1 && last < head.Roster.Slots() {
-			pl.askVouches(p, &wire.AskVouches{After: asked.After, Slot: last + 1})
+			next := &wire.AskVouches{After: asked.After, Slot: last + 1}
+			if p.pagesDue--; p.pagesDue > 0 {
+				p.askedVouches = next
+			} else if asked.After > 0 {
+				pl.askVouches(p, next)
+			}
 		}
 	}
 	skipped := slices.DeleteFunc(m.List, func(v wire.SealedVouch) bool {
@@ -88,10 +106,10 @@ func (sv *server) onAskVouches(p *peer, m *wire.AskVouches) {
 		return
 	}
 	p.takesVouches = true
-	var page wire.Vouches
+	var list []wire.SealedVouch
 	offer := func(v wire.SealedVouch) {
-		if v.Height > m.After && v.Machine.Slot >= m.Slot && len(page.List) < wire.MaxVouches {
-			page.List = append(page.List, v)
+		if v.Height > m.After && v.Machine.Slot >= m.Slot && len(list) < pagesFor(m)*wire.MaxVouches {
+			list = append(list, v)
 		}
 	}
 	if keeper := sv.config.Revouches; keeper != nil {
@@ -104,5 +122,11 @@ func (sv *server) onAskVouches(p *peer, m *wire.AskVouches) {
 			offer(wire.VouchOf(&held[i]))
 		}
 	}
-	sv.send(p, wire.Encode(&page))
+	for range pagesFor(m) {
+		page := list[:min(len(list), wire.MaxVouches)]
+		sv.send(p, wire.Encode(&wire.Vouches{List: page}))
+		if list = list[len(page):]; len(page) < wire.MaxVouches {
+			break
+		}
+	}
 }

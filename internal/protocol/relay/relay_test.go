@@ -106,12 +106,17 @@ func (f *fleet) seal(holders []*feedtest.Node, revoked ...*trusttest.Machine) {
 	if len(revoked) > 0 {
 		f.commit(holders, f.network.Order(revoked...))
 	} else {
-		f.commit(holders, f.network.Approved(trust.NewRevocation([]trust.Target{{Admitted: 1}})))
+		nobody := f.network.SignHold(trust.Hold{Ticket: f.network.State.Summary.Tickets(0).Unspent[0]})
+		if _, owed := f.network.State.Summary.NextReturn(0); owed {
+			f.commit(holders, f.network.Return(0), nobody.Update(nil))
+		} else {
+			f.commit(holders, nobody.Update(nil))
+		}
 	}
 }
 
-func (f *fleet) commit(holders []*feedtest.Node, u trust.Update) {
-	f.network.Commit(u)
+func (f *fleet) commit(holders []*feedtest.Node, updates ...trust.Update) {
+	f.network.Commit(updates...)
 	for _, n := range holders {
 		if n.Up() && !n.Paused() {
 			if err := n.Feed.Offer(f.network.Blocks); err != nil {

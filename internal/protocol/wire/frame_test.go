@@ -42,6 +42,13 @@ func scramble(v reflect.Value, random *rand.Rand, depth int) {
 		v.SetUint(random.Uint64N(4))
 	case reflect.String:
 		v.SetString("abc"[:random.IntN(4)])
+	case reflect.Interface:
+		if v.Type() == reflect.TypeFor[trust.Denial]() {
+			kinds := []trust.Denial{new(trust.Hold), new(trust.Order), new(trust.Removal), new(trust.Disablement)}
+			d := reflect.ValueOf(kinds[random.IntN(len(kinds))])
+			scramble(d.Elem(), random, depth+1)
+			v.Set(d)
+		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		scramble(v.Elem(), random, depth+1)
@@ -60,10 +67,19 @@ func scramble(v reflect.Value, random *rand.Rand, depth int) {
 	}
 }
 
+// holdsOneDenial is true of the messages whose zero value has no encoding.
+func holdsOneDenial(m Message) bool {
+	_, has := reflect.TypeOf(m).MethodByName("ID")
+	return has
+}
+
 // sampleBodies returns encodings of a kind. Not all of them are valid.
 func sampleBodies(kind Kind, count int) [][]byte {
 	random := rand.New(rand.NewPCG(1, uint64(kind)))
-	bodies := [][]byte{codec.Encode(definitions[kind].empty())}
+	var bodies [][]byte
+	if !holdsOneDenial(definitions[kind].empty()) {
+		bodies = append(bodies, codec.Encode(definitions[kind].empty()))
+	}
 	for range count {
 		m := definitions[kind].empty()
 		scramble(reflect.ValueOf(m).Elem(), random, 0)

@@ -8,6 +8,9 @@ import (
 // MaxVouches keeps one Vouches to about 7 KB, so that it holds no denial up for long on a thin line.
 const MaxVouches = 64
 
+// VouchBurst answers hold all the machines that one removal can keep.
+const VouchBurst = 16
+
 func init() {
 	define[AskVouches](32)
 	define[Vouches](MaxVouches << 8)
@@ -35,6 +38,8 @@ func (v *SealedVouch) Code(c *codec.Coder) {
 type AskVouches struct {
 	After uint64
 	Slot  uint32
+	// Burst asks for up to VouchBurst answers in a row. A program of 0.9.1 cannot read it.
+	Burst bool
 }
 
 // Kind implements Message.
@@ -44,6 +49,11 @@ func (*AskVouches) Kind() Kind { return 248 }
 func (m *AskVouches) Code(c *codec.Coder) {
 	codec.Uint(c, &m.After)
 	codec.Uint(c, &m.Slot)
+	if m.Burst || c.Decoding() && !c.AtEnd() {
+		if c.Bool(&m.Burst); !m.Burst {
+			c.Reject("not in its shortest form")
+		}
+	}
 }
 
 // Vouches answers AskVouches, by rising slot. There may be more if it is full.

@@ -20,10 +20,11 @@ import (
 
 // Each of these has m shut out a stopped machine, as it is on its disk.
 var shutOuts = map[string]func(f *fleet, m, out *machine){
-	"denied":  func(f *fleet, m, out *machine) { must(m.Deny(f.denialOf(0, out))) },
-	"revoked": func(f *fleet, _, out *machine) { f.commit(f.net.Revoke(0, out.keys)) },
-	"cut off": func(f *fleet, _, _ *machine) { f.commit(f.net.Remove(1, 0, 1, true)) },
-	"rotated": func(f *fleet, _, out *machine) { f.commit(f.net.Rotate(out.keys)) },
+	"denied":    func(f *fleet, m, out *machine) { must(m.Deny(f.denialOf(0, out))) },
+	"revoked":   func(f *fleet, _, out *machine) { f.commit(f.net.Revoke(0, out.keys)) },
+	"suspended": func(f *fleet, _, out *machine) { f.commit(f.net.Suspension(0, 0, out.keys).Update(nil)) },
+	"cut off":   func(f *fleet, _, _ *machine) { f.commit(f.net.Remove(1, 0, 1, true)) },
+	"rotated":   func(f *fleet, _, out *machine) { f.commit(f.net.Rotate(out.keys)) },
 	"denied by a new signer": func(f *fleet, m, out *machine) {
 		added := trust.SignerID(len(f.net.Signers))
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
@@ -34,7 +35,7 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 		added := trust.SignerID(len(f.net.Signers))
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
 		f.world.Run(time.Second)
-		removal := trust.RemovalIn([]trust.Entry{{Update: f.net.Remove(1, 0, 1, true)}})
+		removal := f.net.Denial(f.net.Remove(1, 0, 1, true)).(*trust.Removal)
 		removal.Approvals[len(removal.Approvals)-1] = trust.Vote{Signer: added, Signature: f.net.Signers[added].Signing.Sign(removal.Statement(f.net.ID))}
 		must(m.Deny(removal))
 	},
@@ -45,7 +46,11 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 		for _, other := range others {
 			must(m.Deny(f.net.Deny(0, f.net.Credential(other).Target())))
 		}
-		f.commit(f.net.Revoke(0, others...))
+		var holds []trust.Update
+		for _, other := range others {
+			holds = append(holds, f.net.Revoke(0, other))
+		}
+		f.commit(holds...)
 		f.commit(f.net.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
 		f.world.Run(time.Second)
 		must(m.Deny(f.net.Deny(0, out.Status().Credential.Target())))

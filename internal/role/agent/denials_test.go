@@ -275,12 +275,9 @@ func TestD8ADenialCostsAMachineOneAppendAndOneFrameHoweverManyAreOpen(t *testing
 	m.config.Disk = d
 	m.node.Restart()
 	deny := func(k *trusttest.Machine) trust.Update {
-		u := f.net.Revoke(0, k)
-		denial := &trust.OldDenial{Kind: trust.DenyApproved, Targets: u.Targets}
-		denial.Approvals = f.net.Approve(denial.Statement(f.net.ID))
-		must(f.feed.Deny(denial))
-		u.Approvals = denial.Approvals
-		return f.net.Sign(0, u)
+		u := f.net.Order(k)
+		must(f.feed.Deny(f.net.Denial(u)))
+		return u
 	}
 	for _, k := range absent[:400] {
 		deny(k)
@@ -317,7 +314,8 @@ func TestTheFileOfDenialsDoesNotGrowWithThoseThatAreSettled(t *testing.T) {
 	m.deny(f.denialOf(1, f.machines[1]))
 	for _, k := range f.net.Enrol(0, "absent", 300) {
 		m.deny(f.net.Deny(2, f.net.Credential(k).Target()))
-		f.commit(f.net.Leave(k))
+		f.commit(f.net.Revoke(2, k))
+		f.commit(f.net.Return(2))
 		f.awaitHead(m)
 	}
 	m.powerCycle()

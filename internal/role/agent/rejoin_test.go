@@ -42,7 +42,7 @@ func TestAMachineRevokedInMidJoinStaysOutUntilItIsGivenAToken(t *testing.T) {
 	for seed := range uint64(5) {
 		f := newFleet(t, seed, 1)
 		m, first := f.admittedUnawares()
-		f.commit(f.net.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{first.Target()}}))
+		f.commit(f.net.Deny(0, first.Target()).(*trust.Hold).Update(nil))
 		f.ended = f.endedBy(1, first.Identity)
 		m.node.Restart()
 		if err := f.joined(m); !errors.Is(err, agent.ErrDeparted) {
