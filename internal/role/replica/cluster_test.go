@@ -38,6 +38,8 @@ type cluster struct {
 	requests []*request
 	// positions are where the test's own updates leave each signer's sequences.
 	positions map[trust.SignerID]*[trust.Sequences]trust.Position
+	// tickets counts those that they have used.
+	tickets map[trust.SignerID]int
 }
 
 type testReplica struct {
@@ -61,7 +63,7 @@ type request struct {
 func (r *request) answered() bool { return r.done != 0 }
 
 type shape struct {
-	// unbound starts from a network that has just switched to version 3 of the rules.
+	// unbound starts from a network that has just switched from the first version of the rules.
 	unbound            bool
 	seed               uint64
 	replicas, machines int
@@ -102,7 +104,7 @@ func seed(network *trusttest.Network, db kv.Store) kv.Store {
 
 func newCluster(t *testing.T, s shape) *cluster {
 	simtest.Parallel(t)
-	c := &cluster{World: sim.NewWorld(s.seed), t: t, limits: s.limits, positions: map[trust.SignerID]*[trust.Sequences]trust.Position{}}
+	c := &cluster{World: sim.NewWorld(s.seed), t: t, limits: s.limits, tickets: map[trust.SignerID]int{}, positions: map[trust.SignerID]*[trust.Sequences]trust.Position{}}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		c.LogTo = os.Stderr
 	}
@@ -222,7 +224,19 @@ func (c *cluster) nextMachine() *trusttest.Machine {
 func (c *cluster) rotation() trust.Update { return c.network.Rotate(c.nextMachine()) }
 
 func (c *cluster) revocation(by trust.SignerID) trust.Update {
-	return c.numbered(c.network.Revoke(by, c.nextMachine()))
+	c.tickets[by]++
+	return c.network.Hold(by, c.tickets[by]-1, c.nextMachine()).Update(nil)
+}
+
+// withdrawal is an urgent update of a signer's own sequence.
+func (c *cluster) withdrawal(by trust.SignerID, token byte) trust.Update {
+	return c.numbered(trust.Update{Kind: trust.KindWithdraw, Signer: by, Tokens: []trust.PublicKey{{token}}})
+}
+
+// approved returns a change for the epoch that the replicas have reached.
+func (c *cluster) approved(change *trust.Change) trust.Update {
+	w := trusttest.Must(trust.NewWarrants(c.head().Opened(), 0, change))[0]
+	return trust.NewApproved(w, change, c.network.Approve(w.Statement(c.network.ID)))
 }
 
 func (c *cluster) admission(by trust.SignerID) trust.Update {

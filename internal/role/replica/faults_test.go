@@ -295,7 +295,7 @@ func TestReplacementCoordinatorTakesOverWithNoOldReplica(t *testing.T) {
 	// The setting has lapsed, so the log can shrink the group to one.
 	shrink := &trust.Change{Authority: c.head().Authority().Next()}
 	shrink.Authority.Coordinators = c.peers[:1]
-	c.save(time.Second, trust.Update{Kind: trust.KindChange, Change: shrink, Approvals: c.network.Approve(shrink.Statement(c.network.ID))})
+	c.save(time.Second, c.approved(shrink))
 	c.Run(time.Second)
 	c.replicas[3].Crash()
 	c.replicas[4].Crash()

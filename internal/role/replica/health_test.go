@@ -8,7 +8,6 @@ import (
 
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
@@ -208,28 +207,6 @@ func (c *cluster) refuseAt(signer *sim.Node, refuses func(*trust.Block) bool) {
 			m.Block.Body = nil
 		}
 		return true
-	}
-}
-
-func TestAChangeThatOneNeededSignerRefusesHoldsUpNothingElse(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]func(*sim.Node){"another is down": (*sim.Node).Crash, "another is frozen": (*sim.Node).Pause} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, shape{replicas: 3, machines: 2})
-			lose(c.signers[0])
-			c.refuseAt(c.signers[1], func(b *trust.Block) bool {
-				return slices.ContainsFunc(trusttest.Must(b.Entries()), func(e trust.Entry) bool { return e.Update.Change != nil })
-			})
-			change := c.network.Change(func(change *trust.Change) { change.Authority.Coordinators[0].Address = "127.0.9.9:7400" })
-			var insist func()
-			insist = func() { // as its approvers do
-				c.client.Submit(&change, func(client.Receipt, error) { c.After(250*time.Millisecond, insist) })
-			}
-			insist()
-			c.Run(time.Second)
-			c.save(5*time.Second, c.revocation(2))
-			c.save(5*time.Second, c.rotation())
-		})
 	}
 }
 

@@ -39,7 +39,7 @@ func TestFormerReplicasCanTakeOverFromOnesThatNeverCameUp(t *testing.T) {
 	first := c.head().Authority().Coordinators
 	mistake := &trust.Change{Authority: c.head().Authority().Next()}
 	mistake.Authority.Coordinators = []trust.Coordinator{coordinator(7)}
-	c.client.Submit(&trust.Update{Kind: trust.KindChange, Change: mistake, Approvals: c.network.Approve(mistake.Statement(c.network.ID))}, func(client.Receipt, error) {})
+	c.client.Submit(new(c.approved(mistake)), func(client.Receipt, error) {})
 	c.await(time.Second, "the change", func() bool { return c.head().Authority().Epoch == 1 })
 	c.Run(time.Second)
 	c.restartWithPeers(first...)

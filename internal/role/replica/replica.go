@@ -152,7 +152,6 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 func (r *Replica) Loaded(directory *ledger.Loaded) {
 	r.ledger.SetDirectory(directory)
 	r.guard.Review()
-	r.feed.RestoreDenials(nil) // the directory's discards may void some
 	if len(r.door.queue) > 0 {
 		r.env.Post(r.admitSlice)
 	}

@@ -79,21 +79,23 @@ func TestSequenceIsSealedInOrderHoweverItArrives(t *testing.T) {
 func TestRefusalsNameTheirReason(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 6})
 	gone, twice := c.nextMachine(), c.nextMachine()
-	c.save(time.Second, c.numbered(c.network.Revoke(0, gone)))
+	c.save(time.Second, c.network.Revoke(0, gone))
+	c.save(time.Second, c.withdrawal(0, 1))
 	c.save(time.Second, c.network.Rotate(twice))
 	forged := c.revocation(1)
-	forged.Signature[0] ^= 1
+	forged.Hold.Signature[0] ^= 1
 	unapproved := c.network.Change(func(*trust.Change) {})
 	unapproved.Approvals = unapproved.Approvals[:1]
 	unknown := c.revocation(2)
-	unknown.Signer = 77
+	unknown.Hold.Signer = 77
 	for _, bad := range []struct {
 		update trust.Update
 		want   error
 	}{
 		{c.network.Rotate(gone), trust.ErrNoSuchMachine},
 		{c.network.Rotate(twice), trust.ErrWrongGeneration},
-		{c.network.Revoke(0, c.nextMachine()), trust.ErrNumberUsed},
+		{c.network.Revoke(0, c.nextMachine()), trust.ErrTicketSpent},
+		{c.network.Sign(0, trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{{2}}}), trust.ErrNumberUsed},
 		{forged, trust.ErrBadSignature},
 		{unapproved, trust.ErrTooFewApprovals},
 		{unknown, trust.ErrNotSigner},
@@ -103,7 +105,7 @@ func TestRefusalsNameTheirReason(t *testing.T) {
 			t.Errorf("got %v, want %v", request.err, bad.want)
 		}
 	}
-	if c.head().Height() != 3 {
+	if c.head().Height() != 4 {
 		t.Fatalf("refused updates moved the head to %d", c.head().Height())
 	}
 }
@@ -113,7 +115,7 @@ func TestRivalAuthorityChangesFollowTheForkChoice(t *testing.T) {
 		c := newCluster(t, shape{replicas: 1, machines: 1})
 		weak := c.network.Change(func(change *trust.Change) { change.Authority.Policy.Budget = 1 })
 		strong := c.network.Change(func(change *trust.Change) { change.Authority.Policy.Budget = 2 })
-		strong.Approvals = append(strong.Approvals, trust.Vote{Signature: c.network.Signers[0].Signing.Sign(strong.Change.Statement(c.network.ID))})
+		strong.Approvals = append([]trust.Vote{{Signature: c.network.Signers[0].Signing.Sign(strong.Warrant.Statement(c.network.ID))}}, strong.Approvals...)
 		rivals := []trust.Update{c.revocation(0), weak, strong} // the first keeps the leader busy
 		if strongFirst {
 			rivals[1], rivals[2] = strong, weak
