@@ -55,10 +55,11 @@ func TestVR4ARemovalThatWouldStopTheLogWaitsAndHoldsNothingBack(t *testing.T) {
 }
 
 func TestVR6TheLeaderSealsAReasonBesideAHoldThatItHasAlready(t *testing.T) {
-	c := newCluster(t, shape{replicas: 1, machines: 2})
+	c := newCluster(t, shape{replicas: 1, machines: 3})
 	reason, unsigned := &trust.Reason{Text: "stolen"}, *c.network.Hold(1, 0, c.nextMachine())
 	unsigned.Motive.Reason = reason.Digest()
 	hold := c.network.SignHold(unsigned)
+	c.save(time.Second, c.rotation()) // opens the client's link
 	c.Network.Delay = 20 * time.Millisecond
 	c.deny(c.network.Hold(0, 0, c.nextMachine())) // keeps the leader busy
 	c.Run(time.Millisecond)
