@@ -40,14 +40,14 @@ func TestFleetTellsAStoppedAgentFromOneThatItCouldNotReach(t *testing.T) {
 	harness.Must(0, harness.Settle(ctx, n))(t)
 	stopped.Kill()
 	harness.Must(0, hung.Freeze())(t)
-	expect := func(when, answer string) {
+	expect := func(when string) {
 		listed := harness.Must(localnet.Ask[control.Fleet](ctx, n.Signers[0], "fleet", "--local"))(t).Listed
-		if len(listed) != 2 || listed[0].Answer != control.Silent || listed[0].Call != control.CallRefused || listed[1].Answer != answer || listed[1].Reached() {
+		if len(listed) != 2 || listed[0].Answer != control.Silent || listed[0].Call != control.CallRefused || listed[1].Answer != control.Unreached || listed[1].Reached() {
 			t.Errorf("%s: %+v", when, listed)
 		}
 	}
-	expect("with every replica", control.Silent)
+	expect("with every replica")
 	harness.Must(0, n.Replicas[2].Freeze())(t)
-	expect("while a replica hangs", control.Unreached)
+	expect("while a replica hangs")
 	harness.Must(0, localnet.Each([]*localnet.Node{hung, n.Replicas[2]}, func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))(t)
 }

@@ -32,3 +32,16 @@ def fill(c):
     c.each(lambda h: c.exchange(m[h], m["l0"]), LEEDS[1:])
     assert until(lambda: (c.op("s0", "fleet")["result"] or {}).get("confirmed") == len(c.hosts), 30)
     return m
+
+
+def untold(c, e, m, thief):
+    """Says what a report of enforcement has left out, if anything: a machine that it counts as confirmed must refuse the thief."""
+    named, talking = {x["name"]: x["answer"] for x in e["off"] + e["unconfirmed"]}, []
+    say(f"complete {e['complete']}, {e['confirmed']} of {e['machines']},", named)
+    c.each(lambda h: c.exchange(m[thief], m[h], 1) is None or talking.append(h), [h for h in c.hosts if h in c.up and h != thief and h not in named])
+    if talking:
+        return f"{talking} are counted as confirmed, and still talk to the thief"
+    if e["not_reached"] != sum(answer != "behind" for answer in named.values()) or e["confirmed"] + len(named) != e["machines"]:
+        return f"the counts do not fit the lists: {e}"
+    silent = [h for h, answer in named.items() if answer == "silent" and h in c.up]
+    return silent and f"{silent} run, and are called silent"

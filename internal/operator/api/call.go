@@ -53,7 +53,7 @@ func (s *server) newCall(op operation, held control.Permit, w http.ResponseWrite
 	}
 	c := &call{server: s, permit: held, query: query, w: w, r: r}
 	seconds, err := c.number("timeout", defaultTimeout, maxTimeout)
-	c.service = service.Service{Node: s.signer, Timeout: time.Duration(seconds) * time.Second, Depots: held.Depots, Undated: &s.undated}
+	c.service = service.Service{Node: s.signer, Timeout: time.Duration(seconds) * time.Second, Depots: held.Depots}
 	return c, err
 }
 

@@ -356,12 +356,13 @@ components:
     Enforcement:
       type: object
       description: The counts and `complete` cover the whole fleet. The lists have only machines in the permit's depots.
-      required: [complete, machines, confirmed, "off", unconfirmed, seconds]
+      required: [complete, machines, confirmed, not_reached, "off", unconfirmed, seconds]
       properties:
-        complete: {type: boolean, description: "Every machine has confirmed, or seems to be off."}
+        complete: {type: boolean, description: "No machine is behind, and every site has confirmed."}
         machines: {type: integer}
         confirmed: {type: integer}
-        "off": {$ref: "#/components/schemas/Reports"}
+        not_reached: {type: integer, description: "The machines that gave no answer, in either list."}
+        "off": {$ref: "#/components/schemas/Reports", description: "Machines that were not reached, and do not keep it from being complete. They may be running."}
         unconfirmed: {$ref: "#/components/schemas/Reports"}
         seconds: {type: number}
 
@@ -380,6 +381,8 @@ components:
           reported_height: {type: integer}
           reported_conditions: {$ref: "#/components/schemas/Texts"}
           reported_release: {type: string}
+          site_confirmed: {type: boolean}
+          mobile: {type: boolean}
 
     Event:
       type: object

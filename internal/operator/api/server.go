@@ -20,7 +20,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -55,8 +54,6 @@ var statusOf = map[control.Code]int{
 type server struct {
 	signer *control.Client
 	log    *slog.Logger
-	// undated is every request's Service.Undated.
-	undated sync.Map
 }
 
 type connKey struct{}

@@ -69,7 +69,7 @@ func TestAnOldAnswerNeverCountsWhateverTheClockDoes(t *testing.T) {
 	}
 }
 
-func TestOnlyAMachineThatWasAskedIsSilent(t *testing.T) {
+func TestOnlyAMachineThatWasAskedIsUnreached(t *testing.T) {
 	onBench(t, 2, func(b *bench) {
 		const unasked = control.Unasked
 		b.expect("before any poll", control.FleetQuery{}, serverOf(b.Network), unasked, unasked)
@@ -102,23 +102,5 @@ func TestAMachineThatOthersRefuseIsNotCurrent(t *testing.T) {
 		b.poll(time.Now(), denied, wire.Report{}, denied, denied)
 		b.expect("asked for the head", control.FleetQuery{}, server, yes, yes, control.ShutOut, control.ShutOut)
 		b.expect("asked for the denials", control.FleetQuery{Denials: true}, server, yes, no, control.ShutOut)
-	})
-}
-
-func TestAMachineIsSilentOnlyIfOneOfItsRelaysAnsweredOrItHasNone(t *testing.T) {
-	onBench(t, 4, func(b *bench) {
-		const unreached = control.Unreached
-		b.expect("with no answer", control.FleetQuery{Since: b.poll(time.Now())}, serverOf(b.Network), none, none, unreached, unreached)
-		q := control.FleetQuery{Since: b.poll(time.Now(), wire.Report{})}
-		b.expect("with one root's answer", q, serverOf(b.Network), yes, none, none, none)
-		denied := serverOf(b.Network)
-		denied.Refused = func(k *trust.Credential) string { return map[uint32]string{0: control.StateBlocked}[k.Slot] }
-		b.expect("once that root is denied", q, denied, control.ShutOut, none, none, unreached)
-	})
-	onBench(t, 300, func(b *bench) { // the ranks 2 and 3 relay for the 128 from rank 130 on
-		q := control.FleetQuery{Since: b.poll(time.Now(), wire.Report{}, wire.Report{})}
-		if fleet := b.census.Sum(q, serverOf(b.Network)); fleet.Silent != 128 || fleet.Unreached != 170 {
-			t.Errorf("with only the roots' answers: %+v", fleet.Tally)
-		}
 	})
 }

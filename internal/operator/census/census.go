@@ -8,7 +8,6 @@ package census
 import (
 	"cmp"
 	"math"
-	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,6 +35,7 @@ type Census struct {
 	// settled is the stamp of the newest poll that was sent, and whose direct calls have ended. It outdates all earlier answers.
 	settled time.Time
 	held    holdings
+	book    siteBook
 }
 
 type answer struct {
@@ -49,7 +49,8 @@ type answer struct {
 
 // New returns an empty census.
 func New() *Census {
-	return &Census{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), latest: map[trust.PublicKey]answer{}}
+	return &Census{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), latest: map[trust.PublicKey]answer{},
+		book: siteBook{sites: map[trust.PublicKey]signedSite{}}}
 }
 
 // A Poll is what reports are checked against.
@@ -83,7 +84,14 @@ func (c *Census) Sent(poll Poll) {
 // Take looks up who should have signed each report, and verifies them in the
 // background, so that a signer's votes never wait for a census.
 func (c *Census) Take(poll Poll, reports []wire.Report, directory *trust.Directory) {
-	c.take(poll, reports, directory, (*wire.Report).Statement, c.keep)
+	c.take(poll, reports, directory, reportOrSite, c.keep)
+}
+
+func reportOrSite(report *wire.Report, network trust.Hash, nonce [16]byte) trust.Statement {
+	if _, isSite := report.Site(); isSite {
+		return report.SiteStatement(network, nonce)
+	}
+	return report.Statement(network, nonce)
 }
 
 type (
@@ -127,6 +135,11 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 
 // keep takes the latest report. Two copies of a machine may answer one poll: the one that passes traffic then counts, with the other's alarm.
 func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
+	if site, isSite := report.Site(); isSite {
+		c.noteSite(author.Identity, signedSite{site, poll.Asked})
+		return
+	}
+	c.noteSite(author.Identity, signedSite{}) // which replaces none that it has signed
 	old, release := c.latest[author.Identity], report.TakeRelease()
 	kept := old
 	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(precedence(report.Conditions), precedence(old.conditions)), cmp.Compare(report.Height, old.Height)) >= 0 {
@@ -188,16 +201,12 @@ type Server struct {
 	HeadAt func(uint64) (trust.Head, error)
 	// Machines are in the order of their slots.
 	Machines []*trust.Credential
-	// Address gives where a machine listens.
-	Address func(*trust.Credential) netip.AddrPort
 	// Refused gives the Refused of a machine's report.
 	Refused func(*trust.Credential) string
 	// Denials is the digest of the open ones.
 	Denials [8]byte
 	// ReachesFleet says that answers can come back.
 	ReachesFleet bool
-	// ReplicaUnheard says that some replica has given no sign of life since the poll, and may not have passed it on.
-	ReplicaUnheard bool
 }
 
 // countIn adds a machine's report to the figures of the fleet, and of its depot.
@@ -220,7 +229,10 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	log := chain{s.HeadAt, map[uint64]*trust.Hash{}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.forgetDeparted(s.Machines)
+	c.latest = withoutDeparted(c.latest, s.Machines)
+	if s.ReachesFleet { // an empty server that is catching up has few machines
+		c.book.sites = withoutDeparted(c.book.sites, s.Machines)
+	}
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
@@ -229,21 +241,16 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	}
 	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
-	trees, places := map[string]*tree{}, sites{}
-	var listedAt []*siteTally
+	confirmed := confirmedSites{}
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
 		}
 		depot := trust.FoldName(k.Depot)
 		report := c.describe(k, q, &s, log)
-		if report.Answer == control.Silent && !report.Reached() && (!fleet.Polled || k.Admitted > c.sent.Height) {
+		if report.Answer == control.Unreached && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
-		if trees[depot] == nil {
-			trees[depot] = &tree{replicaUnheard: s.ReplicaUnheard}
-		}
-		trees[depot].place(&report)
 		if q.Denials && report.Refused == control.StateBlocked {
 			continue
 		}
@@ -254,45 +261,50 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if slices.Contains(report.Conditions, control.DenialAlarm) && !c.held.of(k.Identity, q.Since).has(math.MaxInt) {
 			fleet.UnnamedHolders++
 		}
-		var place *siteTally
-		if q.Limit > 0 { // a command that only counts asks many times a second
-			place = places.count(depot, s.Address(k), report.Answer == control.Confirmed || report.Answer == control.ShutOut)
+		if q.Limit > 0 && report.Answer == control.Confirmed && report.FormsSite() { // a command that only counts asks many times a second
+			confirmed.add(c.book.siteOf(&report))
 		}
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
 		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
 		case len(fleet.Listed) < q.Limit:
-			fleet.Listed, listedAt = append(fleet.Listed, report), append(listedAt, place)
+			fleet.Listed = append(fleet.Listed, report)
 		default:
 			fleet.Unlisted++
 		}
 	}
-	for i, place := range listedAt {
-		fleet.Listed[i].SiteConfirmed = !fleet.Listed[i].Reported() && place.confirmed()
+	for i := range fleet.Listed {
+		m := &fleet.Listed[i]
+		m.SiteConfirmed = !m.Reported() && m.FormsSite() && confirmed[c.book.siteOf(m)]
 	}
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet
 }
 
-func (c *Census) forgetDeparted(machines []*trust.Credential) {
-	if len(c.latest) <= 2*len(machines) {
-		return
+// withoutDeparted forgets the machines that have gone, once they are the most.
+func withoutDeparted[T any](all map[trust.PublicKey]T, machines []*trust.Credential) map[trust.PublicKey]T {
+	if len(all) <= 2*len(machines) {
+		return all
 	}
-	kept := make(map[trust.PublicKey]answer, len(machines))
+	kept := make(map[trust.PublicKey]T, len(machines))
 	for _, k := range machines {
-		if latest, known := c.latest[k.Identity]; known {
-			kept[k.Identity] = latest
+		if value, known := all[k.Identity]; known {
+			kept[k.Identity] = value
 		}
 	}
-	c.latest = kept
+	return kept
 }
 
 func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain) control.MachineReport {
-	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent, Refused: s.Refused(k)}
+	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Unreached, Refused: s.Refused(k),
+		Mobile: c.book.sites[k.Identity].Mobile}
 	latest := c.latest[k.Identity]
 	if latest.asked.IsZero() || latest.asked.Before(q.Since) {
 		if !latest.call.ended.Before(q.Since) {
 			report.Call = callNames[latest.call.result]
+		}
+		if report.Reached() {
+			report.Answer = control.Silent
 		}
 		return report
 	}

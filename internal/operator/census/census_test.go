@@ -1,7 +1,6 @@
 package census_test
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -15,7 +14,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const yes, no, none = control.Confirmed, control.Behind, control.Silent
+const yes, no, none = control.Confirmed, control.Behind, control.Unreached
 
 func serverOf(n *trusttest.Network) census.Server {
 	headAt := func(height uint64) (trust.Head, error) {
@@ -25,8 +24,7 @@ func serverOf(n *trusttest.Network) census.Server {
 		return n.HeadAt(height), nil
 	}
 	return census.Server{Head: n.State.Head(), HeadAt: headAt, Machines: slices.Collect(n.Directory.Credentials()),
-		Refused: func(*trust.Credential) string { return "" }, ReachesFleet: true,
-		Address: func(k *trust.Credential) netip.AddrPort { return n.State.Roster.Entry(k.Slot).Address }}
+		Refused: func(*trust.Credential) string { return "" }, ReachesFleet: true}
 }
 
 func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
@@ -67,7 +65,7 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		}{
 			{control.FleetQuery{}, []string{yes, no, none, none, no, yes, none}},
 			{control.FleetQuery{LockOff: true}, []string{no, no, none, none, no, yes, none}},
-			{control.FleetQuery{Depot: "ROME", Since: poll.Asked.Add(1)}, []string{none, none, control.Unreached}},
+			{control.FleetQuery{Depot: "ROME", Since: poll.Asked.Add(1)}, []string{none, none, none}},
 		} {
 			if got := answers(c.query); !slices.Equal(got, c.want) {
 				t.Errorf("%+v: %v, want %v", c.query, got, c.want)

@@ -31,7 +31,7 @@ func TestAMachinesReleaseIsItsOwnWord(t *testing.T) {
 		synctest.Wait()
 
 		fleet := c.Sum(control.FleetQuery{Height: head.Height, Limit: 10}, serverOf(n))
-		if want := map[string]int{"1.20.255": 1, "0.8.0 or older": 1}; !maps.Equal(fleet.Releases, want) || fleet.Confirmed != 2 || fleet.Silent != 1 {
+		if want := map[string]int{"1.20.255": 1, "0.8.0 or older": 1}; !maps.Equal(fleet.Releases, want) || fleet.Confirmed != 2 || fleet.Unreached != 1 {
 			t.Errorf("the fleet is %+v", fleet)
 		}
 		if len(fleet.Listed) != 2 || fleet.Listed[0].Release != control.OldRelease || fleet.Listed[0].Height != head.Height {

@@ -1,41 +1,93 @@
 package census
 
-import "net/netip"
+import (
+	"encoding/json"
+	"maps"
+	"time"
 
-// A site is the machines of a depot that probably share an uplink. The log does not say which those are, so it goes by their subnet.
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/wire"
+)
+
+// A siteBook has the last site that each machine has signed, by identity.
+// A machine that has answered without signing any has the zero site, and one that has never answered has no entry.
+type siteBook struct {
+	sites map[trust.PublicKey]signedSite
+	// save, unless it is nil, stores the book. Unsaved is set while it lacks a change, and saving while a goroutine calls it.
+	save            func([]byte)
+	unsaved, saving bool
+}
+
+type signedSite struct {
+	wire.Site
+	// asked is the stamp of the poll that brought it in this run.
+	asked time.Time
+}
+
+// KeepSites restores what save was last given, and has save called in the background after each change.
+// If stored is damaged, the census starts with no sites, and learns them again from the next answers.
+func (c *Census) KeepSites(stored []byte, save func([]byte)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.book.save = save
+	if len(stored) == 0 {
+		return nil
+	}
+	var sites map[trust.PublicKey]signedSite
+	if err := json.Unmarshal(stored, &sites); err != nil {
+		return err
+	}
+	maps.Copy(c.book.sites, sites)
+	return nil
+}
+
+// noteSite is called with the lock held.
+func (c *Census) noteSite(machine trust.PublicKey, site signedSite) {
+	b := &c.book
+	old, known := b.sites[machine]
+	if known && !site.asked.After(old.asked) {
+		return
+	}
+	b.sites[machine] = site
+	b.unsaved = b.unsaved || !known || old.Site != site.Site
+	if b.unsaved && !b.saving && b.save != nil {
+		b.saving = true
+		go c.saveSites()
+	}
+}
+
+// saveSites writes once for all the changes that came during the last write.
+func (c *Census) saveSites() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for b := &c.book; b.unsaved; {
+		sites := maps.Clone(b.sites)
+		b.unsaved = false
+		c.mu.Unlock()
+		encoded, _ := json.Marshal(sites) // it has no value that could fail
+		b.save(encoded)
+		c.mu.Lock()
+	}
+	c.book.saving = false
+}
+
+// A site is the machines of one depot that have signed the same LAN, or that have answered and signed none.
+// Those that have never answered may be anywhere in their depot.
 type site struct {
-	depot  string
-	subnet netip.Prefix
+	depot    string
+	lan      [8]byte
+	anywhere bool
 }
 
-func siteOf(depot string, address netip.Addr) site {
-	bits := 64
-	if address.Is4() {
-		bits = 24
-	}
-	return site{depot, netip.PrefixFrom(address, bits).Masked()}
+func (b *siteBook) siteOf(m *control.MachineReport) site {
+	signed, known := b.sites[m.Identity]
+	return site{trust.FoldName(m.Depot), signed.LAN, !known}
 }
 
-// A siteTally is what the reports of one site show.
-type siteTally struct {
-	addresses map[netip.AddrPort]bool
-	enforcing bool
-	// shared is set if two machines have one address. Then several sites may use the subnet, and none speaks for the others.
-	shared bool
-}
+// confirmedSites holds those at which a machine is enforcing.
+type confirmedSites map[site]bool
 
-func (t *siteTally) confirmed() bool { return t.enforcing && !t.shared }
-
-type sites map[site]*siteTally
-
-// count adds a machine to its site's tally, and returns that.
-func (s sites) count(depot string, address netip.AddrPort, enforcing bool) *siteTally {
-	own := siteOf(depot, address.Addr())
-	if s[own] == nil {
-		s[own] = &siteTally{addresses: map[netip.AddrPort]bool{}}
-	}
-	t := s[own]
-	t.enforcing, t.shared = t.enforcing || enforcing, t.shared || t.addresses[address]
-	t.addresses[address] = true
-	return t
+func (s confirmedSites) add(at site) {
+	s[at], s[site{depot: at.depot, anywhere: true}] = true, true
 }

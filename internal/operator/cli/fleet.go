@@ -25,7 +25,7 @@ func (a *app) fleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
 		Long: `Ask every machine for its head, lock state and alarms, and list those that are
-behind, silent, shut out, in trouble or on a release of 0.8.0 or older. Run it on
+behind, not reached, shut out, in trouble or on a release of 0.8.0 or older. Run it on
 a signer or a replica.
 
 Who belongs to the fleet is verified from this node's log. How a machine is
@@ -69,7 +69,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
 	if fleet.Unreached > 0 {
-		a.say("                %d unreached: the nodes that pass polls to them did not all answer, and no direct call got through", fleet.Unreached)
+		a.say("                %d unreached: no answer came, and no direct call got through", fleet.Unreached)
 	}
 	if fleet.ShutOut > 0 {
 		a.say("                %d shut out: up to date, but the others refuse them", fleet.ShutOut)
@@ -106,7 +106,7 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 		if m.Refused != "" {
 			answer += " (" + m.Refused + ")"
 		}
-		if m.Answer == control.Silent || m.Answer == control.Unreached || m.Answer == control.Unasked {
+		if !m.Reported() {
 			table.Row(m.Name, m.Depot, answer, "-", "-", callFindings[m.Call])
 		} else {
 			table.Row(m.Name, m.Depot, answer, m.Height, m.Release, strings.Join(m.Conditions, ", "))
@@ -125,13 +125,27 @@ func waitFlag(cmd *cobra.Command, wait *bool) {
 func (a *app) printEnforcement(e *control.Enforcement) {
 	if e != nil {
 		a.say("%d of %s confirmed within %.2f s.", e.Confirmed, terminal.Count(e.Machines, "machine"), e.Seconds)
-		if len(e.Off) > 0 {
-			a.say("No answer came from %s, which may be off or hung. Each was not reached, and may lack the revocation until its next contact.", terminal.Count(len(e.Off), "machine"))
+		if e.NotReached > 0 {
+			a.say("Not reached: %s. Each may be running, and may lack the change until its next contact.", terminal.Count(e.NotReached, "machine"))
+		}
+		if depots := unheardDepots(e); len(depots) > 0 {
+			a.say("No machine confirmed at a site of %s.", strings.Join(depots, ", "))
 		}
 		rest := slices.Concat(e.Unconfirmed, e.Off)
 		shown := min(len(rest), shownMachines)
 		a.printAnswers(rest[:shown], len(rest)-shown)
 	}
+}
+
+// unheardDepots names, in order, the depots that have a site with no answer.
+func unheardDepots(e *control.Enforcement) (depots []string) {
+	for _, m := range e.Unconfirmed {
+		if m.AtUnheardSite() {
+			depots = append(depots, m.Depot)
+		}
+	}
+	slices.Sort(depots)
+	return slices.Compact(depots)
 }
 
 // incomplete is the error of a wait that some machines did not answer.

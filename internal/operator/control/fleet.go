@@ -112,9 +112,9 @@ type DepotTally struct {
 const (
 	Confirmed = "confirmed"
 	Behind    = "behind"
-	Silent    = "silent"
-	// Unreached is a machine that gave no answer, that no direct call has reached, and whose
-	// parents or replicas gave no answer either. So the poll may not have got to it.
+	// Silent is a machine that gave no answer, although a direct call reached its address.
+	Silent = "silent"
+	// Unreached is a machine that gave no answer, and that no direct call has reached. Nothing shows whether it runs.
 	Unreached = "unreached"
 	// ShutOut is a machine that would be confirmed, but that the others refuse.
 	ShutOut = "shut-out"
@@ -147,6 +147,16 @@ type MachineReport struct {
 	Call string `json:"direct_call,omitempty"`
 	// SiteConfirmed is set for a machine that has not reported, if another at its site is enforcing.
 	SiteConfirmed bool `json:"site_confirmed,omitempty"`
+	// Mobile is set if the machine last said that it is away from its depot.
+	Mobile bool `json:"mobile,omitempty"`
+}
+
+// FormsSite reports whether the machine counts as one of its site's.
+func (m *MachineReport) FormsSite() bool { return !m.Mobile && m.Refused == "" }
+
+// AtUnheardSite reports whether the machine has not answered, and no other at its site has confirmed.
+func (m *MachineReport) AtUnheardSite() bool {
+	return !m.Reported() && m.FormsSite() && !m.SiteConfirmed
 }
 
 // Reported reports whether the machine has answered the poll.

@@ -53,11 +53,14 @@ func Pending(outcomes ...Outcome) (ids []string) {
 
 // Enforcement is how far a change has spread, on the machines' own word.
 type Enforcement struct {
-	// Complete says that every machine has confirmed, or seems to be off.
+	// Complete says that no machine is Unconfirmed.
 	Complete  bool `json:"complete"`
 	Machines  int  `json:"machines"`
 	Confirmed int  `json:"confirmed"`
-	// Off are the machines that seem to be off or hung. Unconfirmed are the others that have not confirmed, which run or may run.
+	// NotReached counts the machines that gave no answer, in either list.
+	NotReached int `json:"not_reached"`
+	// Off, despite its name, has the machines that were not reached and do not fail the wait. Nothing shows whether they run.
+	// Unconfirmed has the others that have not confirmed.
 	Off         []MachineReport `json:"off"`
 	Unconfirmed []MachineReport `json:"unconfirmed"`
 	Seconds     float64         `json:"seconds"`

@@ -158,7 +158,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); d.releaseMachine(m); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, OnMesh: plan.tunnels, Conditions: m.allConditions,
+			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(barred), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Local: localAddress(h.Address().Addr()),
 		})

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"iter"
 	mathrand "math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ const (
 
 // fleetRoutes serves the census, which outlives restarts of the role.
 func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
-	reports := census.New()
+	reports := s.openCensus()
 	polls := &poller[T]{s: s, reports: reports}
 	control.Handle(server, control.PollRoute, polls.poll)
 	control.Handle(server, control.HeldRoute, polls.askHolders)
@@ -47,9 +46,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
-				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet(), ReplicaUnheard: !k.feed().HeardEveryReplica(k.linkKey, polls.age(q.Since))}
-			head := view.Ledger.State()
-			own.Address = func(k *trust.Credential) netip.AddrPort { return head.Roster.Entry(k.Slot).Address }
+				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet()}
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})
@@ -88,18 +85,6 @@ type poller[T any] struct {
 	last    atomic.Pointer[sentPoll]
 	// caller is that of the role's present run, and is used only on its loop.
 	caller *census.Caller
-}
-
-// age is the time since the poll with a stamp, or since the latest if the stamp is zero.
-func (p *poller[T]) age(stamp time.Time) time.Duration {
-	last := p.last.Load()
-	switch {
-	case last == nil:
-		return 0
-	case stamp.IsZero():
-		return time.Since(last.at)
-	}
-	return time.Since(last.at) + last.stamp.Sub(stamp)
 }
 
 type sentPoll struct {

@@ -1,12 +1,10 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -51,7 +49,6 @@ func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
 	}
 	p := Progress{Stage: StageNone, Machine: found[0]}
 	if isLetIn(p.Machine) {
-		cmp.Or(s.Undated, new(sync.Map)).Delete(p.Machine.Identity)
 		p.Proposals, err = call(ctx, s, control.ProposedRoute, p.Machine.Identity)
 		if len(p.Proposals) > 0 {
 			p.Stage = StageProposed
@@ -68,7 +65,7 @@ func isLetIn(m control.Machine) bool { return !m.Gone() && !isBlocked(m) }
 
 func isBlocked(m control.Machine) bool { return m.State == control.StateBlocked }
 
-// AwaitRefusal waits until every running machine refuses some others, which must have gone or be blocked. It needs no quorum.
+// AwaitRefusal waits until the machines that can be reached refuse some others, which must have gone or be blocked. It needs no quorum.
 func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*control.Enforcement, error) {
 	var blocked []string
 	for _, m := range refused {
@@ -78,7 +75,7 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 			blocked = append(blocked, m.Identity.String())
 		}
 	}
-	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0}, refused, true)
+	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0})
 	if err != nil || len(blocked) == 0 {
 		return enforcement, err
 	}
@@ -95,55 +92,42 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 
 // AwaitLockOff waits until every machine has its lock off. It excuses none, since a machine that is off would start with its lock on.
 func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error) {
-	return s.await(ctx, control.FleetQuery{LockOff: true}, nil, false)
+	return s.await(ctx, control.FleetQuery{LockOff: true})
 }
 
 // await waits for the machines to reach the node's head, and to have what else the query asks for.
-func (s Service) await(ctx context.Context, query control.FleetQuery, refused []control.Machine, excuseOff bool) (*control.Enforcement, error) {
+func (s Service) await(ctx context.Context, query control.FleetQuery) (*control.Enforcement, error) {
 	started := time.Now()
 	status, err := s.RunningStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	trees := formerTrees{
-		departures: sync.OnceValue(func() departures { return s.departures(ctx, status, refused, started) }),
-		list: func(depot string) (control.Machines, error) {
-			return call(ctx, s, control.MachinesRoute, control.Query{Depot: depot, State: control.StateAny})
-		},
-		listed: map[string]control.Machines{},
-	}
-	judge := func(fleet *control.Fleet, excuse bool) *control.Enforcement {
-		if excuseOff {
-			trees.markStranded(fleet)
-		}
-		return sortOut(fleet, excuse)
-	}
 	var fleet control.Fleet
 	query.Height, query.Limit = status.Height, math.MaxInt32
 	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
-		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return judge(quiet, excuseOff).Complete })
+		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return sortOut(quiet, query.LockOff).Complete })
 	}
 	if control.IsFleetBusy(err) {
 		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
 	} else if err != nil {
 		return nil, err
 	}
-	e, unseen := judge(&fleet, excuseOff && time.Since(started) > pollAgain+quietFleet), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
+	polledTwice := time.Since(started) > pollAgain+quietFleet
+	e, unseen := sortOut(&fleet, query.LockOff || !polledTwice), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
 	e.Off, e.Unconfirmed, e.Seconds = slices.DeleteFunc(e.Off, unseen), slices.DeleteFunc(e.Unconfirmed, unseen), time.Since(started).Seconds()
 	return e, nil
 }
 
-// sortOut tells the machines that seem to be off from the others that have not confirmed.
-//
-// A machine seems off if it is silent while others at its site confirm. A site that is silent as a whole may be running
-// behind a broken uplink, with the revoked machine in it. A refused call proves nothing, since a firewall can send that.
-func sortOut(fleet *control.Fleet, excuseOff bool) *control.Enforcement {
-	e := &control.Enforcement{Machines: fleet.Machines, Confirmed: fleet.Enforcing(), Off: []control.MachineReport{}, Unconfirmed: []control.MachineReport{}}
+// sortOut finds the machines that fail a wait. Unless it needs them all, those are the ones that are behind, whose agents took
+// a call and gave no report, or whose whole site gave no answer. Such a site may be running behind a broken uplink.
+func sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
+	e := &control.Enforcement{Machines: fleet.Machines, Confirmed: fleet.Enforcing(), NotReached: fleet.Unanswered() + fleet.Unasked,
+		Off: []control.MachineReport{}, Unconfirmed: []control.MachineReport{}}
 	for _, m := range fleet.Listed {
 		switch {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case excuseOff && m.Answer == control.Silent && m.Call != control.CallAnswered && m.SiteConfirmed:
+		case !needsAll && fleet.Polled && !m.Reported() && m.Call != control.CallAnswered && !m.AtUnheardSite():
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)

@@ -6,25 +6,28 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-func TestOnlyAMachineThatSeemsOffIsExcusedFromConfirming(t *testing.T) {
+func TestAWaitFailsForAMachineThatIsBehindOrASiteWithNoAnswer(t *testing.T) {
 	for _, c := range []struct {
-		answer, call       string
-		siteConfirmed, off bool
+		control.MachineReport
+		complete bool
 	}{
-		{control.Silent, "", true, true},
-		{control.Silent, control.CallUnanswered, true, true},
-		{control.Silent, control.CallRefused, true, true},
-		{control.Silent, control.CallAnswered, true, false},
-		{control.Behind, "", true, false},
-		{control.Unreached, control.CallUnanswered, true, false},
-		{control.Unasked, "", true, false},
-		{control.Silent, control.CallUnanswered, false, false},
-		{control.Silent, control.CallRefused, false, false},
+		{control.MachineReport{Answer: control.Unreached, SiteConfirmed: true}, true},
+		{control.MachineReport{Answer: control.Unasked, SiteConfirmed: true}, true},
+		{control.MachineReport{Answer: control.Silent, Call: control.CallRefused, SiteConfirmed: true}, true},
+		{control.MachineReport{Answer: control.Unreached, Mobile: true}, true},
+		{control.MachineReport{Answer: control.Unreached, Refused: control.StateBlocked}, true},
+		{control.MachineReport{Answer: control.Silent, Call: control.CallAnswered, SiteConfirmed: true}, false},
+		{control.MachineReport{Answer: control.Behind}, false},
+		{control.MachineReport{Answer: control.Behind, Mobile: true}, false},
+		{control.MachineReport{Answer: control.Unreached, Call: control.CallUnanswered}, false},
+		{control.MachineReport{Answer: control.Silent, Call: control.CallRefused}, false},
 	} {
-		fleet := &control.Fleet{Depots: []control.DepotTally{{Depot: "york", Tally: control.Tally{Confirmed: 1}}},
-			Listed: []control.MachineReport{{Depot: "york", Answer: c.answer, Call: c.call, SiteConfirmed: c.siteConfirmed}}}
-		if e := sortOut(fleet, true); e.Complete != c.off || len(e.Off)+len(e.Unconfirmed) != 1 || sortOut(fleet, false).Complete {
+		fleet := &control.Fleet{Polled: true, Listed: []control.MachineReport{c.MachineReport}}
+		if e := sortOut(fleet, false); e.Complete != c.complete || len(e.Off)+len(e.Unconfirmed) != 1 || sortOut(fleet, true).Complete {
 			t.Errorf("%+v gives %+v", c, e)
+		}
+		if fleet.Polled = false; sortOut(fleet, false).Complete {
+			t.Errorf("%+v is complete, though no poll got through", c)
 		}
 	}
 }

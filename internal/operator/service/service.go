@@ -14,7 +14,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -36,8 +35,6 @@ type Service struct {
 	Depots []string
 	// Tell hears of progress, unless it is nil. It is not called after a workflow has returned.
 	Tell func(control.Progress)
-	// Undated, unless it is nil, keeps between waits when one first met each machine whose refusal has no date.
-	Undated *sync.Map
 }
 
 // call makes one control call within the timeout.

@@ -11,7 +11,6 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
-	"meshlock/internal/sim/simtest"
 )
 
 // pollers returns nodes that all follow each other, and a machine follows the first.
@@ -161,11 +160,6 @@ func TestARootAnswersByItsFarSpareOnlyWhileItHearsNoSource(t *testing.T) {
 			t.Errorf("%s: %d of the depot answered, want %d", name, answered, c.answered)
 		}
 	}
-}
-
-// This is an expected failure. A machine that has heard no signer for 15 s passes no poll on, since a liar could flood the fleet that way.
-func TestADepotAnswersByASpareThatHearsNoSigner(t *testing.T) {
-	simtest.ExpectFault(t, answersByAFarSpare(t, true, 20*time.Second) == 0, "the depot's running machines are silent")
 }
 
 // answersByAFarSpare polls a depot of two through its root's spare, some time after that root's source may have stopped.

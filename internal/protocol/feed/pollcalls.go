@@ -2,9 +2,7 @@ package feed
 
 import (
 	"errors"
-	"slices"
 	"syscall"
-	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -68,16 +66,4 @@ func (p *pollCall) Closed(_ node.Link, cause error) {
 	} else {
 		p.end(CallUnanswered)
 	}
-}
-
-// HeardEveryReplica reports whether each replica other than this node has sent something in the time that has just passed.
-// If not, a poll may have stopped on its way to a depot's roots.
-func (c *census) HeardEveryReplica(own trust.PublicKey, within time.Duration) bool {
-	for _, replica := range c.State().Authority().Coordinators {
-		heard := func(p *peer) bool { return p.Link.Peer() == replica.Key && p.Link.Silence() < within }
-		if replica.Key != own && !slices.ContainsFunc(c.peers, heard) {
-			return false
-		}
-	}
-	return true
 }

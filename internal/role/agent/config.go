@@ -28,6 +28,8 @@ type Config struct {
 	HostHas func(netip.Addr) bool
 	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
 	Conditions func() wire.Condition
+	// Locate, if set, finds the site that the machine signs with that answer: see feed.Feed.ReportSite.
+	Locate func(found func(wire.Site))
 	// Coordinators, if set, replace those that the log names.
 	Coordinators []trust.Coordinator
 	// Direct switches relaying off: the machine follows a replica itself.
