@@ -11,4 +11,4 @@ The flag also holds again for replicas that the log has dropped, which is the wa
 
 **Left.** Replicas that the log still lists cannot shrink back to an earlier group by the flag, since that looks like a flag left over from then. New keys do it.
 
-**Tests.** `TestReplicasThatKeepTheirKeysAreFoundAtTheAddressesGiven`, `TestFormerReplicasCanTakeOverFromOnesThatNeverCameUp`. Script: `servers/moved-replicas-with-old-keys`.
+**Tests.** `TestReplicasThatKeepTheirKeysAreFoundAtTheAddressesGiven`, `TestFormerReplicasCanTakeOverFromOnesThatDiedAtOnce`. Script: `servers/moved-replicas-with-old-keys`.

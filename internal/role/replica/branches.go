@@ -21,8 +21,13 @@ func (r *Replica) tellHead(to *conn) {
 	}
 }
 
+// noteHead takes the head of any replica, a learner included.
+func (c *conn) noteHead(m *wire.ReplicaHead) {
+	c.head = &lineage.Head{Height: m.Head.Height, Hash: m.Head.Hash, Lineage: lineage.Lineage{Runs: m.Runs}}
+}
+
 func (r *Replica) heardHead(from *conn, m *wire.ReplicaHead) {
-	from.head = &lineage.Head{Height: m.Head.Height, Hash: m.Head.Hash, Lineage: lineage.Lineage{Runs: m.Runs}}
+	from.noteHead(m)
 	r.reviewBranches()
 }
 

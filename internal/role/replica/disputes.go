@@ -99,7 +99,7 @@ func (g *reign) setChangeAside() {
 // that have never made way, in the order given, and then the one that did so longest ago.
 func (g *reign) inTurn(changes []*submission) []*submission {
 	all, s := len(changes), &g.setbacks
-	changes = slices.DeleteFunc(changes, func(c *submission) bool {
+	changes = slices.DeleteFunc(slices.DeleteFunc(changes, g.awaitsLearners), func(c *submission) bool {
 		return !c.update.Recovers() && g.setAside(c.update) == nil && (s.fresh || g.setbackOf(c.update).at > 0 && g.env.Uptime() < s.rest)
 	})
 	s.fresh, s.waiting = false, len(changes) < all

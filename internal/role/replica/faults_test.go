@@ -270,6 +270,7 @@ func TestOneReplicaGrowsToThree(t *testing.T) {
 	c.addReplica(kvtest.NewMemory())
 	c.addReplica(kvtest.NewMemory())
 	c.changeReplicas(coordinator(0), coordinator(1), coordinator(2))
+	c.await(10*time.Second, "the learners have the change", func() bool { return c.replicas[1].Status().Epoch == 1 })
 	c.replicas[0].PowerOff()
 	c.load(time.Second)
 	c.settle(5 * time.Second)

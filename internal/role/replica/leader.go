@@ -40,6 +40,7 @@ type reign struct {
 	ignored, carried int
 	beacon           beaconRound
 	binder           binder
+	heights          recentHeights
 	// postdatedUntil is the tick until which postdated denials wait, or 0 while there are none.
 	postdatedUntil int
 }
@@ -51,6 +52,7 @@ func newReign(r *Replica) *reign {
 		repeater: node.NewRepeater(r.env),
 		setbacks: setbacks{byChange: map[string]setback{}},
 		driver:   sealing.NewDriver(r.head(), r.verifier),
+		heights:  recentHeights{r.head().Height()},
 	}
 }
 
@@ -131,6 +133,7 @@ func (g *reign) call(call *sealing.Call) {
 }
 
 func (g *reign) tick() {
+	g.heights.note(g.head().Height())
 	if !g.caughtUp && g.ticks%rollCallTicks == 0 {
 		g.callRoll(everySigner)
 	}

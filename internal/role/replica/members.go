@@ -26,12 +26,12 @@ func (r *Replica) followAuthority() {
 	r.group.SetMembers(keysOf(r.members))
 }
 
-// named returns the replicas that this one was told of, while it syncs with them.
+// named returns the replicas that this one was told of, while it syncs with them, and the learners.
 func (r *Replica) named() []trust.Coordinator {
 	if r.replacing() || !r.head().Authority().Lists(r.cfg.Key) {
 		return r.cfg.Peers
 	}
-	return nil
+	return r.learners()
 }
 
 // replacing reports whether this replica belongs to a replacement coordinator

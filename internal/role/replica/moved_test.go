@@ -34,13 +34,16 @@ func TestReplicasThatKeepTheirKeysAreFoundAtTheAddressesGiven(t *testing.T) {
 	c.save(5*time.Second, c.revocation(0))
 }
 
-func TestFormerReplicasCanTakeOverFromOnesThatNeverCameUp(t *testing.T) {
+func TestFormerReplicasCanTakeOverFromOnesThatDiedAtOnce(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 3})
 	first := c.head().Authority().Coordinators
+	lost := c.addReplica(c.leader().memory().Clone())
 	mistake := &trust.Change{Authority: c.head().Authority().Next()}
-	mistake.Authority.Coordinators = []trust.Coordinator{coordinator(7)}
+	mistake.Authority.Coordinators = []trust.Coordinator{coordinator(3)}
 	c.client.Submit(&trust.Update{Kind: trust.KindChange, Change: mistake, Approvals: c.network.Approve(mistake.Statement(c.network.ID))}, func(client.Receipt, error) {})
 	c.await(time.Second, "the change", func() bool { return c.head().Authority().Epoch == 1 })
+	lost.PowerOff()
+	c.replicas = c.replicas[:3]
 	c.Run(time.Second)
 	c.restartWithPeers(first...)
 	c.save(5*time.Second, c.revocation(0))

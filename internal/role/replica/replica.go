@@ -279,6 +279,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		if w := (waiter{from, m.Tag}); r.affordable(w, 0) {
 			from.send(&wire.Genesis{Tag: m.Tag, Checkpoint: r.head().Epochs[0]})
 		}
+	case *wire.ReplicaHead:
+		from.noteHead(m)
 	case *wire.GetStamps:
 		from.wantsStamps = m
 	case *wire.Running:

@@ -71,5 +71,7 @@ func TestReplicasThatHaveStoppedByTheLastApprovalDoNotEndTheSealing(t *testing.T
 	before := c.head().Height()
 	c.admit(0, c.net.NewMachine("york"))
 	c.world.Run(time.Minute)
-	simtest.ExpectFault(t, c.head().Height() == before, "nothing is sealed")
+	if c.head().Height() == before {
+		t.Error("nothing is sealed")
+	}
 }
