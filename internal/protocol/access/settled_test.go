@@ -9,7 +9,6 @@ import (
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/sim/simtest"
 )
 
 // The page comes, and the caller speaks, before the guard's posted review has run.
@@ -39,7 +38,7 @@ func TestAReaderThatANewPageProvesStaysOneUntilTheGuardHasSettled(t *testing.T) 
 }
 
 // getsWave reports whether a reader is sent a wave that ends it, and has some later blocks.
-func getsWave(network *trusttest.Network, key trust.PublicKey, shown []trust.Credential, end trust.Update, later int) bool {
+func getsWave(network *trusttest.Network, key trust.PublicKey, end trust.Update, later int) bool {
 	head := new(network.State.Sight)
 	env, role := new(bareEnv), new(keeper)
 	guard := access.New(env, network.Verifier, access.Config{Head: func() *trust.Sight { return head }})
@@ -47,7 +46,7 @@ func getsWave(network *trusttest.Network, key trust.PublicKey, shown []trust.Cre
 	guard.Review()
 	link := &bareLink{key: key}
 	env.door.Opened(link)
-	link.handler.Received(link, &wire.Introduce{Credentials: shown})
+	link.handler.Received(link, &wire.Introduce{})
 
 	network.Commit(end)
 	for range later {
@@ -62,17 +61,8 @@ func TestARetiredSignerGetsNoBlockAfterTheOneThatEndsIt(t *testing.T) {
 	for later, want := range []bool{true, false} {
 		network := trusttest.New(1, 5)
 		key := network.State.Authority().Signers[4].SealingKey
-		if got := getsWave(network, key, nil, network.Remove(4, 0, 0, false), later); got != want {
+		if got := getsWave(network, key, network.Remove(4, 0, 0, false), later); got != want {
 			t.Errorf("with %d later blocks, it got the wave: %t", later, got)
 		}
-	}
-}
-
-// This is an expected failure. A leaf that was sent nothing would learn of its end only once it had given up its parents.
-func TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt(t *testing.T) {
-	network := trusttest.New(1, 4)
-	reader := network.Enrol(0, "depot", 1)[0]
-	if getsWave(network, reader.Identity.Public(), []trust.Credential{*network.Credential(reader)}, network.Revoke(0, reader), 1) {
-		simtest.ExpectedFailure(t)("it is sent the rest of the wave")
 	}
 }

@@ -68,6 +68,8 @@ type batch struct {
 	blocks []trust.SealedBlock
 	// Each frame is encoded when it is first needed.
 	whole, manifest wire.Frame
+	// ends is nil until it is first needed: see endsIn.
+	ends map[trust.PublicKey]int
 }
 
 func (b *batch) frame() wire.Frame {
@@ -79,6 +81,9 @@ func (b *batch) frame() wire.Frame {
 
 // pushTo sends a peer a batch, the batch's manifest, or only word of the head.
 func (ps *pusher) pushTo(p *peer, b *batch) {
+	if b != nil && ps.cutShort(p, b) {
+		return
+	}
 	large := b != nil && needsChunks(b.blocks) && !ps.inAuthority(p)
 	switch {
 	// A signer follows every replica, and would get a copy from each.
@@ -162,7 +167,7 @@ func (ps *pusher) Bring(link node.Link) {
 	if p == nil || p.Height >= height || p.Height+smallGap < height || ps.outdated(p) {
 		return
 	}
-	if b := ps.batchAfter(p.Height); b != nil && (!needsChunks(b.blocks) || !ps.crosses(p)) {
+	if b := ps.batchAfter(p.Height); b != nil && (!needsChunks(b.blocks) || !ps.crosses(p)) && !ps.cutShort(p, b) {
 		p.Height = height
 		ps.send(p, b.frame())
 	}
