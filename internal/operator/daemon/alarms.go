@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"meshlock/internal/core/supersede"
@@ -13,7 +14,7 @@ import (
 const maxNamedMachines = 50
 
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
-func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
+func logAlarms(f *feed.Feed, directory *trust.Directory, linkKey trust.PublicKey) []string {
 	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
 	if f.Forked() {
 		alarms = append(alarms, forkAlarm)
@@ -29,11 +30,20 @@ func logAlarms(f *feed.Feed, directory *trust.Directory) []string {
 	if lost.Superseding {
 		return append(alarms, fmt.Sprintf("fork: sealed block %d has superseded the branch that this server is on, so it has stopped. Start it with an empty store", lost.Height()))
 	}
+	if wasRemoved(&lost.Trail, linkKey) { // it may no longer read the log, so no block that it lacks is lost
+		return alarms
+	}
 	if f.Fetching() {
 		return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, and a node is slowly sending them. This server goes on once they have come", own+1, lost.Height()))
 	}
 	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, but no node that this server can reach has them, so it has stopped. "+
 		"Start a server whose disk has them. If none has, and no server's height rises, run `meshlock recover` on a signer", own+1, lost.Height()))
+}
+
+// wasRemoved reports whether a trail has named a server, and no longer does.
+func wasRemoved(trail *trust.Trail, linkKey trust.PublicKey) bool {
+	named := func(epoch trust.Checkpoint) bool { return epoch.Summary.Authority.Lists(linkKey) }
+	return !trail.Authority().Lists(linkKey) && slices.ContainsFunc(trail.Epochs, named)
 }
 
 // branchAlarms name the other branches of the log that machines are on, until the log has superseded them.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"meshlock/internal/core/trust"
@@ -123,8 +122,6 @@ func reportSigner(k signerRole, status *control.Status) {
 		status.Problem = "the log does not name this signer's key yet"
 	case !own.Current:
 		status.Problem = "this signer has been removed"
-		// It may no longer read the log, so no block that it lacks is lost.
-		status.Alarms = slices.DeleteFunc(status.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "gap: ") })
 	case own.Replicas == 0:
 		status.Problem = unreached
 	case !own.Ready:
