@@ -94,9 +94,9 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
 	}
-	earlier, twoDepots := v.Ledger.Earlier(), q.Depot != "" && v.Ledger.SharesShortForm(q.Depot)
+	earlier := v.Ledger.Earlier()
 	filter.Also = func(m ledger.Machine) bool {
-		if twoDepots && m.Nameless() {
+		if q.Depot != "" && m.Nameless() && trust.FoldName(q.Depot) != m.Depot { // only its short form fits, so Unsure has it
 			return false
 		}
 		k := earlierOf(earlier, m)

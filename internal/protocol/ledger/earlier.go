@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -13,58 +12,29 @@ import (
 // ledgers may know more or less, so it decides nothing in a block: it names
 // machines for operators, and offers credentials to be logged again.
 type earlier struct {
+	// bySlot is nil before any recovery.
 	bySlot     map[uint32]*trust.Credential
 	byName     map[string]uint32
 	byIdentity map[trust.PublicKey]uint32
 	byNodeKey  map[trust.NodeKey]uint32
-	// depots gives the name of each that is known, by what a stand-in calls it.
-	// If two have one short form, it gives that. It is nil before any recovery.
-	depots map[string]string
 }
 
 func (d *Loaded) loadEarlier(r reader) error {
-	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[trust.NodeKey]uint32{}, map[string]string{}}
+	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[trust.NodeKey]uint32{}}
 	err := r.scan(earlierRows.key(), func(key, row []byte) error {
 		k := new(trust.Credential)
 		err := decode(key, row, k)
 		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)], e.byIdentity[k.Identity], e.byNodeKey[k.NodeKey] = k, k.Slot, k.Slot, k.Slot
 		return err
 	})
-	seen := map[string]bool{}
-	for k := range d.directory.Credentials() {
-		if k = cmp.Or(e.bySlot[k.Slot], k); !seen[k.Depot] {
-			seen[k.Depot] = true
-			e.noteDepot(k)
-		}
-	}
 	d.earlier = e
 	return err
 }
 
-func (e earlier) noteDepot(k *trust.Credential) {
-	if e.depots == nil || k == nil || k.StandsIn() {
-		return
-	}
-	short := trust.UnknownDepot(trust.DepotOf(k.Depot))
-	if e.sharesShortForm(k.Depot) {
-		e.depots[short] = short
-	} else {
-		e.depots[short] = k.Depot
-	}
-}
-
-func (e earlier) sharesShortForm(depot string) bool {
-	known := e.depots[trust.UnknownDepot(trust.DepotOf(depot))]
-	return known != "" && trust.FoldName(known) != trust.FoldName(depot)
-}
-
-// SharesShortForm reports whether another depot is known that the roster does not tell from this one. A Nameless machine may be in either.
-func (l *Ledger) SharesShortForm(depot string) bool { return l.earlier.sharesShortForm(depot) }
-
 // follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
 	for _, effect := range effects {
-		if e.noteDepot(effect.New); effect.Old == nil {
+		if effect.Old == nil {
 			continue
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
@@ -76,15 +46,14 @@ func (e earlier) follow(effects []trust.Effect) {
 	}
 }
 
-// named gives a stand-in what is known of its name and depot.
+// named gives a stand-in the name and depot that its machine had. Without those its depot is not known,
+// since the roster has only a short form, which a depot that began in lost blocks may share with a known one.
 func (e earlier) named(k *trust.Credential) *trust.Credential {
-	if k == nil || !k.StandsIn() {
+	if k == nil || !k.StandsIn() || e.bySlot[k.Slot] == nil {
 		return k
 	}
 	shown := *k
-	if shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot); e.bySlot[k.Slot] != nil {
-		shown.Name, shown.Depot = e.bySlot[k.Slot].Name, e.bySlot[k.Slot].Depot
-	}
+	shown.Name, shown.Depot = e.bySlot[k.Slot].Name, e.bySlot[k.Slot].Depot
 	return &shown
 }
 
@@ -107,7 +76,7 @@ func (l *Ledger) Named(name string) (found []Machine) {
 
 // Credentials is the directory's, with the names that are known for stand-ins.
 func (l *Ledger) Credentials() iter.Seq[*trust.Credential] {
-	all, now := l.directory.Credentials(), earlier{bySlot: maps.Clone(l.earlier.bySlot), depots: maps.Clone(l.earlier.depots)}
+	all, now := l.directory.Credentials(), earlier{bySlot: maps.Clone(l.earlier.bySlot)}
 	return func(yield func(*trust.Credential) bool) {
 		for k := range all {
 			if !yield(now.named(k)) {

@@ -15,7 +15,7 @@ func (m Machine) Nameless() bool {
 // Identified is Machine, and also finds one that has or went with a stand-in, by the
 // identity of its earlier credential. Other ledgers may know less, so it decides nothing in a block.
 func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
-	if m, err := l.Machine(identity); err != nil || m.Credential != nil || l.earlier.depots == nil {
+	if m, err := l.Machine(identity); err != nil || m.Credential != nil || l.earlier.bySlot == nil {
 		return m, err
 	}
 	if slot, known := l.earlier.byIdentity[identity]; known {

@@ -61,15 +61,11 @@ type Filter struct {
 // Matcher leaves the key to the caller.
 func (f *Filter) Matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
-	short := trust.DepotOf(depot)
-	unknownDepot := trust.UnknownDepot(short)
-	hasShortForm := func(m Machine) bool {
-		return m.Depot == unknownDepot || m.Nameless() && trust.DepotOf(m.Depot) == short
-	}
+	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
 		return (f.Former || m.End == nil) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name) || m.StandsIn() && m.HasName(name)) &&
-			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && hasShortForm(m)) &&
+			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
 	}
 }
@@ -217,7 +213,7 @@ func (l *Ledger) ByOldKey(digits string) (holders []Machine, _ error) {
 		return err
 	}
 	for _, t := range []table{oldKeyRows, stoodInRows} {
-		if from := t.key(start...); err == nil && (t == oldKeyRows || l.earlier.depots != nil) {
+		if from := t.key(start...); err == nil && (t == oldKeyRows || l.earlier.bySlot != nil) {
 			err = l.scanTo(from, kv.PrefixEnd(from), visit)
 		}
 	}
