@@ -127,7 +127,7 @@ func sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
 	for _, m := range fleet.Listed {
 		switch {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case !needsAll && fleet.Polled && !m.Reported() && m.Call != control.CallAnswered && !m.AtUnheardSite():
+		case !needsAll && !m.Reported() && m.Call != control.CallAnswered && (m.SiteConfirmed || !m.FormsSite() && fleet.Polled):
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)

@@ -26,8 +26,8 @@ func TestAWaitFailsForAMachineThatIsBehindOrASiteWithNoAnswer(t *testing.T) {
 		if e := sortOut(fleet, false); e.Complete != c.complete || len(e.Off)+len(e.Unconfirmed) != 1 || sortOut(fleet, true).Complete {
 			t.Errorf("%+v gives %+v", c, e)
 		}
-		if fleet.Polled = false; sortOut(fleet, false).Complete {
-			t.Errorf("%+v is complete, though no poll got through", c)
+		if fleet.Polled = false; sortOut(fleet, false).Complete != (c.complete && c.SiteConfirmed) {
+			t.Errorf("%+v is judged wrongly when only direct calls got through", c)
 		}
 	}
 }
