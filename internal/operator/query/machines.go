@@ -3,6 +3,7 @@ package query
 import (
 	"path"
 	"strings"
+	"sync"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -94,9 +95,9 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
 	}
-	earlier := v.Ledger.Earlier()
+	earlier, inDoubt := v.Ledger.Earlier(), v.shortFormInDoubt(q.Depot)
 	filter.Also = func(m ledger.Machine) bool {
-		if q.Depot != "" && m.Nameless() && trust.FoldName(q.Depot) != m.Depot { // only its short form fits, so Unsure has it
+		if m.Nameless() && inDoubt() { // Unsure has it
 			return false
 		}
 		k := earlierOf(earlier, m)
@@ -108,6 +109,23 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, k, prefix))
 	}
 	return filter, nil
+}
+
+// shortFormInDoubt reports, when first needed, whether a known depot has the short form of a name. A machine of which
+// only that form is known may then be in the known depot, or in one that began in lost blocks.
+func (v View) shortFormInDoubt(depot string) func() bool {
+	if depot == "" || v.head.Summary.Recovered() == 0 {
+		return func() bool { return false }
+	}
+	short, machines := trust.DepotOf(depot), v.Ledger.Credentials()
+	return sync.OnceValue(func() bool {
+		for k := range machines {
+			if !(ledger.Machine{Credential: k}).Nameless() && trust.DepotOf(k.Depot) == short {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // matchName hides slashes, which path.Match would not let a wildcard cross.
