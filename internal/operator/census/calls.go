@@ -84,15 +84,15 @@ func (c *Caller) callMore() {
 		}
 	}
 	if c.underWay == 0 && !c.owed {
-		c.Census.settle()
+		c.Census.settle(c.poll)
 	}
 }
 
 // settle follows the end of the latest poll's calls.
-func (c *Census) settle() {
+func (c *Census) settle(poll Poll) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.settled = c.sent.Asked
+	c.settled = poll.Asked
 }
 
 func (c *Census) verifying() bool {

@@ -32,7 +32,7 @@ type Census struct {
 	// stamp is that of the newest poll, and sent is the newest that could reach the fleet.
 	stamp time.Time
 	sent  Poll
-	// settled is the stamp of the newest poll that was sent, and whose direct calls have ended. It outdates all earlier answers.
+	// settled is the stamp of the newest poll whose direct calls have ended. It outdates all earlier answers.
 	settled time.Time
 	held    holdings
 	book    siteBook
@@ -235,10 +235,10 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	}
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
-	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	if q.Since.IsZero() {
 		q.Since = c.settled
 	}
+	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
 	confirmed := confirmedSites{}
@@ -267,11 +267,15 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
 		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
-		case len(fleet.Listed) < q.Limit:
+		case q.Limit > 0:
 			fleet.Listed = append(fleet.Listed, report)
 		default:
 			fleet.Unlisted++
 		}
+	}
+	if len(fleet.Listed) > q.Limit {
+		slices.SortStableFunc(fleet.Listed, control.ByUrgency)
+		fleet.Listed, fleet.Unlisted = fleet.Listed[:q.Limit], len(fleet.Listed)-q.Limit
 	}
 	for i := range fleet.Listed {
 		m := &fleet.Listed[i]
@@ -309,6 +313,9 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, 
 		return report
 	}
 	report.Answer, report.Height, report.Release = control.Confirmed, latest.Height, latest.release.String()
+	if q.StaleIsExpected {
+		latest.conditions &^= wire.Stale
+	}
 	for _, condition := range conditionNames {
 		if latest.conditions&condition.Condition != 0 {
 			report.Conditions = append(report.Conditions, condition.name)

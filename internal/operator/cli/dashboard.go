@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,12 +14,13 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/dashboard"
+	"meshlock/internal/operator/localnet"
 )
 
 func init() { register(groupAnswers, (*app).dashboardCommand) }
 
 func (a *app) dashboardCommand() *cobra.Command {
-	var listen string
+	var listen, demo string
 	var untilStopped bool
 	cmd := &cobra.Command{
 		Use:   "dashboard",
@@ -41,28 +44,45 @@ is trusted. The address holds a secret, and works only from this machine.`,
 			ctx, stop := context.WithCancel(a.ctx)
 			defer stop()
 			if untilStopped {
-				go stopWithNode(ctx, client, stop)
+				go stopWithNodes(ctx, stop, func() []*control.Client { return []*control.Client{client} })
+			} else if demo != "" {
+				go stopWithNodes(ctx, stop, func() []*control.Client { return nodesIn(demo) })
 			}
 			return server.Serve(ctx)
 		}),
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the loopback `ip:port` to serve on")
 	cmd.Flags().BoolVar(&untilStopped, "until-stopped", false, "end when the signer or replica does")
+	cmd.Flags().StringVar(&demo, "demo", "", "end when every node of the demo in this directory has")
+	cmd.Flags().Lookup("demo").Hidden = true
 	return cmd
 }
 
-func stopWithNode(ctx context.Context, client *control.Client, stop func()) {
+// stopWithNodes calls stop once none of some nodes runs.
+func stopWithNodes(ctx context.Context, stop func(), nodes func() []*control.Client) {
 	defer stop()
+	runs := func(node *control.Client) bool {
+		_, err := node.Status(ctx)
+		return err == nil
+	}
 	for range time.Tick(250 * time.Millisecond) {
-		if _, err := client.Status(ctx); err != nil {
+		if !slices.ContainsFunc(nodes(), runs) {
 			return
 		}
 	}
 }
 
-// startDashboard leaves one running beside a node, and returns its address.
-func startDashboard(binary, dir string) (string, error) {
-	cmd := exec.Command(binary, "dashboard", "--until-stopped", "--dir", dir)
+func nodesIn(demo string) (nodes []*control.Client) {
+	dirs, _ := localnet.Dirs(demo) // a demo that was deleted has none
+	for _, dir := range dirs {
+		nodes = append(nodes, control.Dial(string(dir)))
+	}
+	return nodes
+}
+
+// startDashboard leaves one running beside a demo's first signer, and returns its address.
+func startDashboard(binary, demo string) (string, error) {
+	cmd := exec.Command(binary, "dashboard", "--demo", demo, "--dir", filepath.Join(demo, "signer1"))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	out, err := cmd.StdoutPipe()
 	if err != nil {

@@ -80,7 +80,7 @@ func (a *app) runDemo(keep bool) error {
 	if !keep {
 		return a.print(result, func() {})
 	}
-	if result.Dashboard, err = startDashboard(binary, filepath.Join(dir, "signer1")); err != nil {
+	if result.Dashboard, err = startDashboard(binary, dir); err != nil {
 		return err
 	}
 	return a.print(result, func() { a.suggest(binary, dir, result.Dashboard) })

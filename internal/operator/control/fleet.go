@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -44,7 +46,9 @@ type FleetQuery struct {
 	// Denials also asks for the open denials of this node, and leaves out the machines that those block.
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
-	// Limit is the most machines to list. Unless All is set, they are those
+	// StaleIsExpected leaves that condition out. Every machine has it while no quorum signs.
+	StaleIsExpected bool `json:"stale_is_expected,omitempty"`
+	// Limit is the most machines to list, and the most urgent stay. Unless All is set, they are those
 	// that are not confirmed, have something to report or run an OldRelease.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
@@ -157,6 +161,12 @@ func (m *MachineReport) FormsSite() bool { return !m.Mobile && m.Refused == "" }
 // AtUnheardSite reports whether the machine has not answered, and no other at its site has confirmed.
 func (m *MachineReport) AtUnheardSite() bool {
 	return !m.Reported() && m.FormsSite() && !m.SiteConfirmed
+}
+
+// ByUrgency orders first the machines that have not answered, then those that are behind, and last those of which nothing can be known yet.
+func ByUrgency(a, b MachineReport) int {
+	order := []string{Silent, Unreached, Behind, ShutOut, Confirmed, Unasked}
+	return cmp.Compare(slices.Index(order, a.Answer), slices.Index(order, b.Answer))
 }
 
 // Reported reports whether the machine has answered the poll.

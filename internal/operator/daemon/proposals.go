@@ -165,6 +165,7 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
+	review.Does = k.view().NameRelays(review.Does)
 	review.Missing, review.Done, review.Adopted, review.Unknown = r.Missing, r.Done, r.Adopted, r.Unknown
 	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
 		review.MayLack = k.role.MayLack()

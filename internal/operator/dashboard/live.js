@@ -1,4 +1,4 @@
-// Reloads the page every second, and swaps in the sections that changed.
+// Reloads the page every second, and swaps in only what changed, so lists keep their scroll positions.
 // The server has escaped every name, and keyboard focus stays on its link.
 const patience = 5000;
 let watchdog;
@@ -10,6 +10,14 @@ function setLost(lost) {
   if (!lost) watchdog = setTimeout(setLost, patience, true);
 }
 
+function patch(shown, fresh) {
+  if (shown.isEqualNode(fresh)) return;
+  if (!shown.cloneNode(false).isEqualNode(fresh.cloneNode(false))) return shown.replaceWith(fresh);
+  const old = [...shown.childNodes], next = [...fresh.childNodes];
+  next.forEach((node, i) => i < old.length ? patch(old[i], node) : shown.append(node));
+  old.slice(next.length).forEach(node => node.remove());
+}
+
 async function refresh() {
   try {
     const response = await fetch(location.href, { signal: AbortSignal.timeout(3 * patience) });
@@ -18,12 +26,8 @@ async function refresh() {
     const main = document.querySelector("main");
     const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
     const section = focused && document.activeElement.closest("section").id;
-    if (fresh.children.length !== main.children.length) {
-      main.replaceWith(fresh);
-    } else {
-      [...fresh.children].forEach((next, i) => main.children[i].isEqualNode(next) || main.children[i].replaceWith(next));
-    }
-    if (focused && document.activeElement === document.body) {
+    patch(main, fresh);
+    if (focused && document.activeElement.getAttribute("href") !== focused) {
       document.querySelector(`#${section} a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
     }
     setLost(false);

@@ -16,6 +16,9 @@ const (
 	// answerTime is how long machines have to answer the first poll before they show as silent.
 	answerTime = 3 * time.Second
 
+	// catchUpTime is how long they have to reach a poll's height before they show as behind. Leaves get a wave every 4 s.
+	catchUpTime = 5 * time.Second
+
 	troubledShown = 25
 )
 
@@ -26,6 +29,11 @@ type moment struct{ stamp, at time.Time }
 type polls struct {
 	// opening is the first poll that earlier answers did not lead up to, and news is the first that asked about the latest revocation.
 	last, opening, news moment
+	// previous is the poll before the last. No older answer counts.
+	previous moment
+	// due is the height that machines have had the time to reach, and next will be that from nextAt on.
+	due, next uint64
+	nextAt    time.Time
 	// height and denied are what the last asked machines to confirm, and reached says that it could get to them.
 	height  uint64
 	denied  []string
@@ -44,16 +52,20 @@ func (p *polls) fill(ctx context.Context, client *control.Client, o *overview) (
 		if err := p.poll(ctx, client, o); err != nil {
 			return err
 		}
-		p.opening, p.news = p.last, p.last
+		p.opening, p.previous, p.news = p.last, p.last, p.last
 	}
-	query := control.FleetQuery{Height: p.height, Limit: troubledShown}
-	if o.Fleet, err = control.FleetRoute.Call(ctx, client, query); err == nil && o.Fleet.Since.Before(p.opening.stamp) {
-		query.Since = p.opening.stamp
-		o.Fleet, err = control.FleetRoute.Call(ctx, client, query)
+	if time.Now().After(p.nextAt) {
+		p.due, p.next, p.nextAt = p.next, p.height, time.Now().Add(catchUpTime)
+	}
+	o.query = control.FleetQuery{Height: p.due, Limit: troubledShown, StaleIsExpected: o.Status.Stale || o.Status.Unhealthy() != ""}
+	if o.Fleet, err = control.FleetRoute.Call(ctx, client, o.query); err == nil && o.Fleet.Since.Before(p.previous.stamp) {
+		o.query.Since = p.previous.stamp
+		o.Fleet, err = control.FleetRoute.Call(ctx, client, o.query)
 	}
 	if err != nil {
 		return err
 	}
+	slices.SortStableFunc(o.Fleet.Listed, control.ByUrgency)
 	if o.Spread, err = p.spread(ctx, client, o); err != nil {
 		return err
 	}
@@ -87,7 +99,7 @@ func (p *polls) poll(ctx context.Context, client *control.Client, o *overview) e
 	if err != nil {
 		return err
 	}
-	p.last = moment{stamp, time.Now()}
+	p.previous, p.last = p.last, moment{stamp, time.Now()}
 	if p.hasNews(o) {
 		p.news = p.last
 	}

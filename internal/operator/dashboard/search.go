@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -22,10 +23,16 @@ func questionIn(u *url.URL) question {
 	return question{norm.NFC.String(strings.TrimSpace(values.Get("q"))), values.Get("depot"), values.Get("signer")}
 }
 
+func (q question) length() int {
+	return max(utf8.RuneCountInString(q.text), utf8.RuneCountInString(q.depot), utf8.RuneCountInString(q.signer))
+}
+
 type search struct {
 	// Machine is the one that the text names exactly, with its chain of trust.
 	Machine *control.Machine
-	// Doubt says why the text may mean a machine that is not shown.
+	// Answer is that machine's own, unless it has gone or is being asked.
+	Answer *control.MachineReport
+	// Doubt says why the text may mean a machine that is not shown, or several.
 	Doubt string
 	// Matches are the other machines that it may mean. Unsure counts those of which lost blocks would have told.
 	Matches      []control.Machine
@@ -33,9 +40,9 @@ type search struct {
 }
 
 // search tries text as one machine, and then as a depot, a signer, and part of a name. Text also finds machines that have gone.
-func (s *source) search(ctx context.Context, q question) (*search, error) {
+func (s *source) search(ctx context.Context, status control.Status, q question) (*search, error) {
 	node := service.Service{Node: s.client, Timeout: callTimeout}
-	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer}}
+	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer}, {Depot: q.depot, Signer: q.signer, State: control.StateAny}}
 	if q.text != "" {
 		chosen, err := node.Resolve(ctx, q.text)
 		if err != nil {
@@ -43,6 +50,12 @@ func (s *source) search(ctx context.Context, q question) (*search, error) {
 		}
 		_, found := chosen.Meaning(q.text)
 		result.Machine, result.Doubt = found.Machine, found.Doubt
+		if found.Ambiguous {
+			result.Doubt = found.Problem
+		}
+		if found.Machine != nil && !found.Machine.Gone() {
+			result.Answer, _ = s.answerOf(ctx, status, found.Machine.Identity) // the rest of the page needs no poll
+		}
 		queries = []control.Query{{Name: "*" + q.text + "*", State: control.StateAny}}
 		if result.Machine == nil {
 			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny})

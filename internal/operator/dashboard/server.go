@@ -27,13 +27,14 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
+	"meshlock/internal/operator/terminal"
 )
 
 //go:embed page.html style.css live.js
 var assets embed.FS
 
 // longKey captures the start of a key. `meshlock approve` shows the whole.
-var longKey = regexp.MustCompile(`(key [0-9a-f]{16})[0-9a-f]{48}\b`)
+var longKey = regexp.MustCompile(`((?:key|identity) [0-9a-f]{16})[0-9a-f]{48}\b`)
 
 // pages are parsed at their first use, since every command, `revoke` too, would otherwise wait for that.
 var pages = sync.OnceValue(func() *template.Template {
@@ -133,14 +134,14 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()
 	switch q := questionIn(r.URL); {
-	case max(len(q.text), len(q.depot), len(q.signer)) > maxSearch:
-		http.Error(w, fmt.Sprintf("a search is at most %d bytes", maxSearch), http.StatusBadRequest)
+	case q.length() > maxSearch:
+		render(w, http.StatusBadRequest, view{Err: fmt.Errorf("a search is at most %d characters", maxSearch)})
 	case page == "style.css" || page == "live.js":
 		http.ServeFileFS(w, r, assets, page)
 	case page == "":
-		render(w, s.view(ctx, question{}))
+		render(w, http.StatusOK, s.view(ctx, question{}))
 	case page == "search":
-		render(w, s.view(ctx, q))
+		render(w, http.StatusOK, s.view(ctx, q))
 	default:
 		http.NotFound(w, r)
 	}
@@ -163,17 +164,19 @@ func (s *Server) view(ctx context.Context, q question) view {
 	case q == question{}:
 		v.Overview, v.Err = s.source.overview(ctx, status)
 	default:
-		v.Search, v.Err = s.source.search(ctx, q)
+		v.Search, v.Err = s.source.search(ctx, status, q)
 	}
 	return v
 }
 
-func render(w http.ResponseWriter, v view) {
+// render spells out invisible characters as the command line does, so that two names never look the same.
+func render(w http.ResponseWriter, code int, v view) {
 	var page bytes.Buffer
 	if err := pages().ExecuteTemplate(&page, "page.html", v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = w.Write(page.Bytes()) // it fails only if the browser has gone
+	w.WriteHeader(code)
+	terminal.Printf(w, "%s", &page)
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,12 +29,16 @@ type source struct {
 
 type overview struct {
 	Status *control.Status
-	Fleet  control.Fleet
+	// Fleet is the answer to query.
+	Fleet control.Fleet
+	query control.FleetQuery
 	// Asking is set while the first answers are on their way, or machines may have dropped the poll.
 	Asking bool
 	// Heard are the signers that the node hears, and Votes is their weight.
 	Heard []string
 	Votes int
+	// HearsSigners says that the node would hear a signer that is up.
+	HearsSigners bool
 	// Revocation is the newest in the log, unless Searching is set. Denied are the machines whose revocation is not sealed.
 	Revocation *control.LogEntry
 	Searching  bool
@@ -74,8 +79,10 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 	}
 	if replica := status.Replica; replica != nil {
 		o.Heard, o.Votes = replica.Signers, replica.Votes
+		o.HearsSigners = replica.LeaderAddress != "" || len(o.Heard) > 0
 	} else if signer := status.Signer; signer != nil {
 		o.Heard, o.Votes = signer.Signers, signer.Votes
+		o.HearsSigners = signer.Trusted && signer.Replicas > 0
 		if o.Proposals, err = control.ProposalsRoute.Call(ctx, s.client, control.None{}); err != nil {
 			return nil, err
 		}
@@ -85,7 +92,7 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 
 func shorten(items []string) []string {
 	if len(items) > itemsInOneLine {
-		return slices.Concat(items[:itemsInOneLine], []string{"…"})
+		return slices.Concat(items[:itemsInOneLine], []string{fmt.Sprintf("and %d more", len(items)-itemsInOneLine)})
 	}
 	return items
 }

@@ -44,7 +44,23 @@ func (d *demo) relay(ctx context.Context) error {
 	if !d.Keep {
 		return nil
 	}
-	return d.approve(ctx, "relay", "add", d.server.Name) // at the usual port, where it has UDP too
+	if err := d.approve(ctx, "relay", "add", d.server.Name); err != nil { // at the usual port, where it has UDP too
+		return err
+	}
+	return d.addSecondRelay(ctx)
+}
+
+// addSecondRelay leaves a kept network well: a depot that nobody can dial needs two relays.
+func (d *demo) addSecondRelay(ctx context.Context) error {
+	token, err := d.network.Token(ctx, "--depot", "leeds")
+	if err != nil {
+		return err
+	}
+	hub := d.network.NewNode(home.Agent, "hub")
+	if _, err := hub.Join(ctx, token, "--userspace"); err != nil {
+		return err
+	}
+	return d.approve(ctx, "relay", "add", hub.Name)
 }
 
 // approve proposes a change, and has signers approve it until it is sealed.

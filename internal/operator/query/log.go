@@ -106,7 +106,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.By = []string{e.Outcomes[0].Old.Name}
 	}
 	if u.Kind == trust.KindChange {
-		entry.Items = proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change)
+		entry.Items = v.NameRelays(proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change))
 	}
 	if u.Kind == trust.KindNote {
 		entry.Items = v.noteItems(u)
