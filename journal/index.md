@@ -178,3 +178,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [A visited network in the mesh's range](visited-networks.md)
 - [The clone alarm without a clone](false-clone-alarm.md)
 - [A wait states only what it observed, and machines sign their sites](sites-and-waits.md)
+- [New replicas are learners first](learners.md)
