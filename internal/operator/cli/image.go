@@ -70,11 +70,16 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	if err := a.resetAgent(dir, config, replaceKeys); err != nil {
 		return err
 	}
+	if err := a.startAtBoot(dir); err != nil {
+		return err
+	}
 	described := query.NewToken(token, "")
 	described.Secret = ""
 	return a.print(described, func() {
 		a.say("Ready to clone: the token admits %s in all. Do not start the agent on this disk.", terminal.Count(token.Grant.Uses, "machine"))
-		a.note("A copy joins only if its agent starts at boot: with the package, run `systemctl enable meshlock-agent`.")
+		if !isServicesDir(dir) {
+			a.note("A copy joins only if its agent starts at boot: with the package, run `systemctl enable meshlock-agent`.")
+		}
 	})
 }
 

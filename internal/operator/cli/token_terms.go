@@ -29,7 +29,9 @@ var (
 		"expires": regexp.MustCompile(`expi|valid|life ?time|duration|deadline|(^|[^a-z])(exp|ttl|until|ends?|lasts|life|days|hours|minutes)($|[^a-z])`),
 	}
 	// aboutPeople matches a heading such as "Depot manager", which limits nothing.
-	aboutPeople = regexp.MustCompile(`manager|supervisor|owner|contact|phone|mail|notes?$|comments?$`)
+	aboutPeople = regexp.MustCompile(`(manager|supervisor|owner|contact|phone|mail|note|comment)s?([ _](name|number|address))?$`)
+	// titleTerm matches a title such as "Depot: leeds".
+	titleTerm = regexp.MustCompile(`^([\pL ]+)[:=,]\s*[^,\s]`)
 )
 
 // A tokenSheet is the input of `token create --csv`.
@@ -46,6 +48,14 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 	table, err := a.readSheet(s.path, labelColumns, termColumns...)
 	if err != nil {
 		return nil, err
+	}
+	for _, title := range table.Titles {
+		if said := titleTerm.FindStringSubmatch(strings.ToLower(title.Title)); said != nil {
+			if term := strings.TrimSpace(said[1]); !strings.Contains(term, " ") && s.lacks(table, termLike(term)) && !aboutPeople.MatchString(term) {
+				return nil, invalid("%s, line %d: a title limits no token, and %q seems to", s.path, title.Line, title.Title).
+					WithHint("give the file a column called %s, or delete that line", termLike(term))
+			}
+		}
 	}
 	labels := table.Has(labelColumns...)
 	unread := labels[1:]
@@ -97,13 +107,28 @@ func (s tokenSheet) termSuggestedBy(table *sheet.Table, other int) string {
 		_, err := parseDuration(strings.TrimSpace(row.Others[other]))
 		return err == nil
 	})
-	narrowest := map[string]bool{"depot": s.defaults.Depot != "", "uses": s.defaults.Uses == 1}
 	for _, term := range termColumns {
-		if len(table.Has(term)) == 0 && !narrowest[term] && (lookAlikes[term].MatchString(heading) || term == "expires" && holdsDurations) {
+		if s.lacks(table, term) && (lookAlikes[term].MatchString(heading) || term == "expires" && holdsDurations) {
 			return term
 		}
 	}
 	return ""
+}
+
+// termLike returns the one of termColumns that a word seems to mean, or "".
+func termLike(word string) string {
+	for _, term := range termColumns {
+		if lookAlikes[term].MatchString(word) {
+			return term
+		}
+	}
+	return ""
+}
+
+// lacks reports whether a term has no column, and could be narrower than the flags make it.
+func (s tokenSheet) lacks(table *sheet.Table, term string) bool {
+	mayBeNarrower := map[string]bool{"depot": s.defaults.Depot == "", "uses": s.defaults.Uses > 1, "expires": true}
+	return mayBeNarrower[term] && len(table.Has(term)) == 0
 }
 
 // requestOf reads a row of a table that has some of termColumns. An empty cell may be part of a merged one, so only a flag fills it.

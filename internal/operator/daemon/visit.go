@@ -51,8 +51,10 @@ func (v *visit) mayBeMachine(ip netip.Addr) bool {
 	return host <= v.givenOut
 }
 
-// firstUnused is beyond the machines that may have joined while this one heard nothing.
-func (v *visit) firstUnused() netip.Addr { return trust.HostAddress(v.givenOut + likelySlots) }
+// firstUnused is beyond the machines that may have joined while this one heard nothing. It is round, so that few admissions move it.
+func (v *visit) firstUnused() netip.Addr {
+	return trust.HostAddress((v.givenOut + likelySlots) | 0xffff + 1)
+}
 
 func (v *visit) isOnLink(ip netip.Addr) bool {
 	return v.uplink.Network.Contains(ip) || ip == v.uplink.Gateway

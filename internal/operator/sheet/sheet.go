@@ -50,6 +50,8 @@ type Row struct {
 	Line int
 	// Problem says why the row cannot be read, if it cannot.
 	Problem string
+	// Title is the cells of a row above the heading, with commas between them.
+	Title string
 	// Others are its cells, as they stand, in the table's Others.
 	Others        []string
 	cells, untidy map[string]string
@@ -136,6 +138,7 @@ func (l *layout) read(text string) (*Table, error) {
 			row.Problem = cmp.Or(l.swallowed(reader, record), row.Problem)
 		}
 		if row.Line < l.line {
+			row.Title = tidy(strings.Join(record, ","))
 			table.Titles = append(table.Titles, row)
 		} else if row.Line > l.line {
 			table.Rows = append(table.Rows, row)

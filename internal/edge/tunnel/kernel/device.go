@@ -176,6 +176,10 @@ func (d *Device) Close() error {
 func (d *Device) reconcile() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.reconcileLocked()
+}
+
+func (d *Device) reconcileLocked() error {
 	fenced := d.keepFence()
 	routes, unread := meshRoutes()
 	var err error

@@ -41,15 +41,15 @@ type spared struct {
 // but from a service that is spared in every protocol. It leaves any failure to Health.
 func (d *Device) Spare(uplink Uplink, services []Service) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	wanted := spared{uplink, services}
 	if d.closed || uplink != d.uplink {
 		wanted = spared{}
 	}
 	same := d.config.spared.uplink == wanted.uplink && slices.Equal(d.config.spared.services, wanted.services)
 	d.config.spared = wanted
-	d.mu.Unlock()
 	if !same {
-		_ = d.reconcile()
+		_ = d.reconcileLocked()
 	}
 }
 
