@@ -292,6 +292,20 @@ func (u *Update) Ref(item int) (_ Ref, names bool) {
 	return Ref{}, false
 }
 
+// Ends reports whether an item takes its machine out of the roster, unless it is refused.
+func (u *Update) Ends(item int) bool {
+	switch u.Kind {
+	case KindHold:
+		return !u.Hold.Suspend
+	case KindOrder:
+		return !u.Revocation.Suspend
+	case KindHeal:
+		return item < len(u.Heal.Ends) && !u.Heal.Ends[item].Standing.Suspended()
+	default:
+		return u.Kind == KindLeave || u.Revokes()
+	}
+}
+
 // Revokes reports whether the update is of an old kind that revokes its Targets, by its Signer's word or on approvals.
 func (u *Update) Revokes() bool { return u.Kind == KindRevoke || u.Kind == KindDenial }
 

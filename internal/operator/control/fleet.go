@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -44,7 +46,9 @@ type FleetQuery struct {
 	// Denials also asks for the open denials of this node, and leaves out the machines that those block.
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
-	// Limit is the most machines to list. Unless All is set, they are those
+	// StaleIsExpected leaves that condition out. Every machine has it while no quorum signs.
+	StaleIsExpected bool `json:"stale_is_expected,omitempty"`
+	// Limit is the most machines to list, and the most urgent stay. Unless All is set, they are those
 	// that are not confirmed, have something to report or run an old release.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
@@ -112,9 +116,9 @@ type DepotTally struct {
 const (
 	Confirmed = "confirmed"
 	Behind    = "behind"
-	Silent    = "silent"
-	// Unreached is a machine that gave no answer, that no direct call has reached, and whose
-	// parents or replicas gave no answer either. So the poll may not have got to it.
+	// Silent is a machine that gave no answer, although a direct call reached its address.
+	Silent = "silent"
+	// Unreached is a machine that gave no answer, and that no direct call has reached. Nothing shows whether it runs.
 	Unreached = "unreached"
 	// ShutOut is a machine that would be confirmed, but that the others refuse.
 	ShutOut = "shut-out"
@@ -147,6 +151,22 @@ type MachineReport struct {
 	Call string `json:"direct_call,omitempty"`
 	// SiteConfirmed is set for a machine that has not reported, if another at its site is enforcing.
 	SiteConfirmed bool `json:"site_confirmed,omitempty"`
+	// Mobile is set if the machine last said that it is away from its depot.
+	Mobile bool `json:"mobile,omitempty"`
+}
+
+// FormsSite reports whether the machine counts as one of its site's.
+func (m *MachineReport) FormsSite() bool { return !m.Mobile && m.Refused == "" }
+
+// AtUnheardSite reports whether the machine has not answered, and no other at its site has confirmed.
+func (m *MachineReport) AtUnheardSite() bool {
+	return !m.Reported() && m.FormsSite() && !m.SiteConfirmed
+}
+
+// ByUrgency orders first the machines that have not answered, then those that are behind, and last those of which nothing can be known yet.
+func ByUrgency(a, b MachineReport) int {
+	order := []string{Silent, Unreached, Behind, ShutOut, Confirmed, Unasked}
+	return cmp.Compare(slices.Index(order, a.Answer), slices.Index(order, b.Answer))
 }
 
 // Reported reports whether the machine has answered the poll.

@@ -37,7 +37,9 @@ func (g *reign) sealable() (s sealable) {
 		}
 	}
 	authority := g.head().Authority()
-	s.removals = slices.DeleteFunc(s.removals, func(u trust.Update) bool { return g.loading() || !g.wouldSeal(&u.Change.Authority) })
+	s.removals = slices.DeleteFunc(s.removals, func(u trust.Update) bool {
+		return g.loading() || !g.wouldSeal(&u.Change.Authority) || g.newReplicas(&u) != nil // its submission waits for those
+	})
 	slices.SortStableFunc(s.removals, func(a, b trust.Update) int {
 		return cmp.Compare(len(authority.NewHandOvers(&b.Change.Authority)), len(authority.NewHandOvers(&a.Change.Authority)))
 	})

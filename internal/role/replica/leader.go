@@ -37,6 +37,7 @@ type reign struct {
 	ignored, carried int
 	beacon           beaconRound
 	binder           binder
+	heights          recentHeights
 }
 
 func newReign(r *Replica) *reign {
@@ -45,6 +46,7 @@ func newReign(r *Replica) *reign {
 		roll:     sealing.NewRollCall(r.env.Entropy(), r.verifier),
 		repeater: node.NewRepeater(r.env),
 		driver:   sealing.NewDriver(r.head(), r.verifier),
+		heights:  recentHeights{r.head().Height()},
 	}
 }
 
@@ -121,6 +123,7 @@ func (g *reign) call(call *sealing.Call) {
 }
 
 func (g *reign) tick() {
+	g.heights.note(g.head().Height())
 	if !g.caughtUp && g.ticks%rollCallTicks == 0 {
 		g.callRoll(everySigner)
 	}
@@ -230,7 +233,7 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: denials, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
+	k := packing{head: g.head(), denials: denials, waits: g.awaitsLearners, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
 	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
 		return

@@ -13,6 +13,8 @@ import (
 type packing struct {
 	head    *trust.State
 	denials sealable
+	// waits reports a change that is to stay out of this block.
+	waits   func(*submission) bool
 	builder *trust.Builder
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
@@ -39,7 +41,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 		case classControl, classApproved:
 			control = append(control, l.queue)
 		case classChange:
-			changes = slices.Clone(l.queue)
+			changes = slices.DeleteFunc(slices.Clone(l.queue), k.waits)
 		default:
 			routine = append(routine, l.queue)
 		}
