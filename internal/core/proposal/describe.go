@@ -9,40 +9,52 @@ import (
 
 // Describe says in plain words everything that a verified proposal would do.
 func (p *Proposal) Describe() []string {
-	var lines []string
-	for i := range p.Machines {
-		k := &p.Machines[i]
-		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
-		if k.Name == "" {
-			machine = fmt.Sprintf("the machine in slot %d, known only by its identity %.16s", k.Slot, k.Identity)
-		} else if !k.StandsIn() {
-			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
-				k.Name, k.Depot, k.MeshAddress(), k.Identity, p.Authority().Signers[k.Voucher].Name)
-		}
-		if i >= p.kept() {
-			lines = append(lines, "Revoke "+machine+".")
-		} else {
-			lines = append(lines, fmt.Sprintf("Keep %s in, on the word of %q.", machine, p.Change.Authority.Signers[p.Change.Revouches[i].Voucher].Name))
+	var d description
+	if p.Outdated() {
+		d.add("Nothing: %v.", ErrOutdated)
+		return d
+	}
+	if change := p.Change(); change != nil {
+		d = DescribeChange(p.Summary(), change)
+		for i, k := range p.Machines(Keep) {
+			d.add("Keep %s in, on the word of %q.", describeMachine(&k), change.Authority.Signers[change.Revouches[i].Voucher].Name)
 		}
 	}
-	if p.Release != nil {
-		lines = append(lines, DescribeRelease(p.Authority(), p.Release))
+	for act := Revoke; act <= Reinstate; act++ {
+		machines := p.Machines(act)
+		for i := range machines {
+			d.add("%s %s.", [...]string{Revoke: "Revoke", Suspend: "Suspend", Resume: "Resume", Reinstate: "Reinstate"}[act], describeMachine(&machines[i]))
+		}
+		if act == Reinstate && len(machines) > 0 {
+			d.add("Whoever has a copy of a reinstated machine's disk could return in its place.")
+		}
 	}
-	if p.Kind == KindChange {
-		return append(DescribeChange(&p.Proof[len(p.Proof)-1].Summary, p.Change), lines...)
+	if p.Reason != nil && p.Reason.Text != "" {
+		d.add("The reason given is %q.", p.Reason.Text)
 	}
-	return lines
+	if p.Reason != nil && p.Reason.Actor != "" {
+		d.add("It is said to be asked for by %q.", p.Reason.Actor)
+	}
+	return d
 }
 
-// DescribeRelease says what a release of a known signer's denials does.
-func DescribeRelease(a *trust.Authority, r *trust.Release) string {
-	name := a.Signers[r.Signer].Name
-	if r.Before == trust.AllEpochs {
-		return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, for good.", name)
+func describeMachine(k *trust.Credential) string {
+	switch {
+	case k.Name == "":
+		return fmt.Sprintf("the machine in slot %d, known only by its identity %.16s", k.Slot, k.Identity)
+	case k.StandsIn():
+		return fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
+	default:
+		return fmt.Sprintf("machine %q of depot %q (%s, identity %.16s)", k.Name, k.Depot, k.MeshAddress(), k.Identity)
 	}
-	return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, and let it revoke nothing alone before epoch %d. "+
-		"That ends none that a thief has dated ahead: to end those, remove the signer with --release.", name, r.Before)
 }
+
+// DescribeRelease says what a sealed release of version 3 of the rules did.
+func DescribeRelease(a *trust.Authority, r *trust.Release) string {
+	return fmt.Sprintf(releaseWords, a.Signers[r.Signer].Name)
+}
+
+const releaseWords = "RELEASE every machine that an unsealed revocation by %q blocks."
 
 const stopWaiting = "Stop waiting for machines. A higher head that one of them holds would become a fork."
 
@@ -63,11 +75,11 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 		d.signer(old, next, id)
 	}
 	d.policy(old.Policy, next.Policy)
-	if !old.HasRecords() && next.HasRecords() {
-		d.add("Signers and replicas of 0.8.0 stop working until they are upgraded. Agents of 0.8.0 go on. This cannot be undone.")
+	if !old.HasTickets() && next.HasTickets() {
+		d.add("Signers and replicas of 0.9.1 and older stop working until they are upgraded. Agents of 0.9.1 go on. This cannot be undone.")
 	}
 	if change.Settings != nil {
-		d.settings(&before.Extension.Settings, change.Settings, next)
+		d.settings(before.NextSettings(), change.Settings, next)
 	}
 	if len(old.Disablements) > 0 && !slices.ContainsFunc(old.Disablements, func(h trust.Hash) bool { return slices.Contains(next.Disablements, h) }) {
 		d.add("SWITCH THE LOCK ON, if it is off, by ending every disablement secret so far.")
@@ -78,6 +90,12 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 	differences(old.Coordinators, next.Coordinators,
 		func(k trust.Coordinator) { d.add("Stop using the replica at %q (key %s).", k.Address, k.Key) },
 		func(k trust.Coordinator) { d.add("Use a replica at %q (key %s).", k.Address, k.Key) })
+	for _, id := range change.Burn {
+		d.add(releaseWords+" Burn its tickets, so that it blocks no machine alone until it is refilled.", next.Signers[id].Name)
+	}
+	if change.Dismiss {
+		d.add("DISMISS every approved revocation, suspension or removal that an earlier change has kept from its seal. The machines that those block are let back in.")
+	}
 	for _, id := range change.Refill {
 		d.add("Refill the revocation budget of %q.", next.Signers[id].Name)
 	}

@@ -3,6 +3,7 @@ package proposal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -27,6 +28,10 @@ type Edit struct {
 	Remove     []Removal         `json:"remove,omitempty"`
 	Votes      map[string]uint16 `json:"votes,omitempty"`
 	Refill     []string          `json:"refill,omitempty"`
+	// Release names the signers, current or removed, whose tickets are burnt.
+	Release []string `json:"release,omitempty"`
+	// Dismiss ends the approved revocations and removals that are stale.
+	Dismiss bool `json:"dismiss,omitempty"`
 
 	// Tolerance and Approvals go back to their defaults if negative.
 	Tolerance *int    `json:"tolerance,omitempty"`
@@ -35,7 +40,9 @@ type Edit struct {
 	// Rules switches to that version of the log's rules.
 	Rules *uint32 `json:"rules,omitempty"`
 
-	// EndOldAgents ends support for agents of 0.8.0.
+	// ReturnsPerDay goes back to its default if negative.
+	ReturnsPerDay *int `json:"returns_per_day,omitempty"`
+	// EndOldAgents ends support for agents of 0.9.1.
 	EndOldAgents bool `json:"end_old_agents,omitempty"`
 	// Reserve and Unreserve add and remove ranges from which no new machine gets its mesh address.
 	Reserve   []netip.Prefix `json:"reserve,omitempty"`
@@ -66,7 +73,7 @@ type Removal struct {
 	Release bool `json:"release,omitempty"`
 }
 
-// Apply returns the change that an edit asks for, but for its removals, which
+// Apply returns the change that an edit asks for, but for its hand-overs, which
 // need the log and a successor's key.
 func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 	change := &trust.Change{Authority: current.Next()}
@@ -92,8 +99,22 @@ func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 		}
 		change.Refill = append(change.Refill, id)
 	}
+	released := slices.Clone(e.Release)
+	for _, removal := range e.Remove {
+		if removal.Release {
+			released = append(released, removal.Signer)
+		}
+	}
+	for _, name := range released {
+		id, err := FindSigner(current, name)
+		if err != nil {
+			return nil, err
+		}
+		change.Burn = append(change.Burn, id)
+	}
 	slices.Sort(change.Refill)
-	change.Refill = slices.Compact(change.Refill)
+	slices.Sort(change.Burn)
+	change.Refill, change.Burn, change.Dismiss = slices.Compact(change.Refill), slices.Compact(change.Burn), e.Dismiss
 	if len(e.Disablements) > 0 {
 		next.Disablements = e.Disablements
 	}
@@ -128,9 +149,12 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 }
 
 // ApplySettings returns the settings that an edit asks for, or nil if they are the current ones.
-func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
-	next := current.Clone()
-	next.Binds = next.Binds || e.EndOldAgents
+func (e *Edit) ApplySettings(head *trust.Summary) *trust.Settings {
+	current, next := head.NextSettings(), head.NextSettings()
+	next.OldAgentsEnded = next.OldAgentsEnded || e.EndOldAgents
+	if e.ReturnsPerDay != nil {
+		next.FixedReturns, next.ReturnsPerDay = *e.ReturnsPerDay >= 0, uint32(min(max(0, *e.ReturnsPerDay), math.MaxInt32))
+	}
 	next.Reserved = slices.DeleteFunc(next.Reserved, func(p netip.Prefix) bool { return slices.Contains(e.Unreserve, p) })
 	for _, reserved := range e.Reserve {
 		if !slices.Contains(next.Reserved, reserved) {
@@ -178,8 +202,8 @@ func (e *Edit) setReplicas(next *trust.Authority) error {
 // ChangesNothing reports whether a change would only start a new epoch.
 func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 	same := current.Next()
-	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0 &&
-		change.Recovery == nil && change.Settings == nil
+	return same.Hash() == change.Authority.Hash() && len(change.Refill)+len(change.Burn)+len(change.Revouches) == 0 &&
+		!change.Dismiss && change.Recovery == nil && change.Settings == nil
 }
 
 // FindSigner finds a signer, current or removed, by name or by the start of a key. A removed

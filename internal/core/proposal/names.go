@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"iter"
 	"slices"
 
 	"meshlock/internal/core/armor"
@@ -22,18 +23,31 @@ type Names struct {
 func (n *Names) Code(c *codec.Coder) {
 	codec.List(c, &n.proof, maxEpochs)
 	codec.List(c, &n.pages, roster.MaxPages)
-	codec.List(c, &n.machines, maxMachines)
+	codec.List(c, &n.machines, MaxMachines)
+}
+
+// shown yields the credentials of all the parts.
+func (p *Proposal) shown() iter.Seq[*trust.Credential] {
+	return func(yield func(*trust.Credential) bool) {
+		for _, part := range p.Parts {
+			for i := range part.Machines {
+				if !yield(&part.Machines[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // ProveNames proves those of the machines that are in at a head.
 func (p *Proposal) ProveNames(head *trust.State, directory *trust.Directory) *Names {
 	n := &Names{proof: head.Proof()}
 	var slots []uint32
-	for i := range p.Machines {
-		if k := directory.Target(p.Machines[i].Target()); k != nil && !k.StandsIn() {
+	for shown := range p.shown() {
+		if k := directory.Target(shown.Target()); k != nil && !k.StandsIn() {
 			n.machines, slots = append(n.machines, *k), append(slots, k.Slot)
-		} else if p.Machines[i].StandsIn() {
-			slots = append(slots, p.Machines[i].Slot) // its page proves its mesh address
+		} else if shown.StandsIn() {
+			slots = append(slots, shown.Slot) // its page proves its mesh address
 		}
 	}
 	for wants := range slices.Chunk(roster.Wants(slots), roster.MaxProofPages) {
@@ -62,9 +76,12 @@ func (p *Proposal) File(n *Names) string {
 // AsProved returns a copy of a verified proposal, to describe, in which only the proved machines have names.
 func (p *Proposal) AsProved(v *trust.Verifier, n *Names) *Proposal {
 	logged, shown := n.verified(v, p), *p
-	shown.Machines = slices.Clone(p.Machines)
-	for i := range shown.Machines {
-		if k := &shown.Machines[i]; logged[k.Target()] != nil {
+	shown.Parts = slices.Clone(p.Parts)
+	for i := range shown.Parts {
+		shown.Parts[i].Machines = slices.Clone(shown.Parts[i].Machines)
+	}
+	for k := range shown.shown() {
+		if logged[k.Target()] != nil {
 			*k = *logged[k.Target()]
 		} else {
 			*k = *Unnamed(k.Target())
@@ -80,16 +97,20 @@ func (n *Names) verified(v *trust.Verifier, p *Proposal) map[trust.Target]*trust
 		return logged
 	}
 	trail, err := genesis.Follow(v, n.proof[1:])
-	for i := 0; err == nil && i < len(n.pages); i++ {
-		var sight *trust.Sight
-		sight, err = trail.Sighted(&n.pages[i])
-		for j := 0; err == nil && j < len(n.machines); j++ {
+	if err != nil {
+		return logged
+	}
+	for i := range n.pages {
+		sight, err := trail.Sighted(&n.pages[i])
+		if err != nil {
+			break
+		}
+		for j := range n.machines {
 			if k := &n.machines[j]; sight.Shows(k) && int(k.Voucher) < len(p.Authority().Signers) {
 				logged[k.Target()] = k
 			}
 		}
-		for j := 0; err == nil && j < len(p.Machines); j++ {
-			k := &p.Machines[j]
+		for k := range p.shown() {
 			if entry := sight.Entry(k.Slot); k.StandsIn() && entry.Occupied() && entry.HostIn(k.Slot) == k.Host() {
 				logged[k.Target()] = k
 			}

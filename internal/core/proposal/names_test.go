@@ -3,8 +3,6 @@ package proposal
 import (
 	"strings"
 	"testing"
-
-	"meshlock/internal/core/trust"
 )
 
 func TestASignerWithoutALogIsShownOnlyTheNamesThatTheLogGave(t *testing.T) {
@@ -12,7 +10,7 @@ func TestASignerWithoutALogIsShownOnlyTheNamesThatTheLogGave(t *testing.T) {
 	forged := honest
 	forged.Name, forged.Voucher = "stolen-laptop", 1
 	forged.Vouch = n.Signers[1].Signing.Sign(forged.VouchStatement(n.ID))
-	p := &Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{forged}}
+	p := revoking(n, forged)
 	names, lie := p.ProveNames(n.State, n.Directory), p.ProveNames(n.State, n.Directory)
 	lie.machines[0] = forged
 	for file, want := range map[string]string{p.File(names): honest.Name, p.File(lie): "known only by its identity", p.Text(): "known only by its identity"} {

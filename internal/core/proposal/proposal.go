@@ -1,16 +1,16 @@
-// Package proposal is something that needs several signers' approval, in the
-// form in which it travels between them: an authority change, a revocation
-// beyond one signer's budget, or the release of a signer's unsealed revocations.
+// Package proposal is something that needs several signers' approval, in the form in which it travels
+// between them: a change of authority, or the revocation, suspension, resumption or reinstatement of machines.
 //
-// A proposal proves its own context. It carries the checkpoints from the
-// genesis to the authority that must approve it, and the signed names of the
-// machines it concerns. So a signer with no network and no log can verify it and
+// A proposal is a list of parts, each with one trust.Action. An approval is one signature of the trust.Mandate that
+// covers them all, and counts only in the epoch that the mandate names. Once there are enough, each part is an update.
+//
+// A proposal proves its own context. It carries the checkpoints from the genesis to the authority that must approve it,
+// and the signed names of the machines it concerns. So a signer with no network and no log can verify it and
 // read what it would do, though it takes names only from the proof in Names.
-// The description is always computed from the signed bytes; a proposal has no text of its author's.
+// The description is always computed from the signed bytes.
 package proposal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -20,72 +20,75 @@ import (
 )
 
 const (
-	label       = "PROPOSAL"
-	maxMachines = 50 * trust.MaxItems
+	label = "PROPOSAL"
+	// MaxMachines is the most that one proposal may name.
+	MaxMachines = 50 * trust.MaxItems
 	maxEpochs   = 1 << 16
-)
-
-// Kind says what a proposal is for.
-type Kind uint8
-
-// The kinds of proposal.
-const (
-	KindChange Kind = iota + 1
-	KindRevoke
-	// KindRelease comes after the two kinds of pardon that 0.5.0 had.
-	KindRelease Kind = 5
+	// format follows the kinds of proposal that 0.9.1 had.
+	format uint8 = 6
 )
 
 // A Proposal is one thing to approve, and the approvals so far.
 type Proposal struct {
-	Kind Kind
-	// Proof leads from the genesis to the head at which it was made.
-	Proof  []trust.Checkpoint
-	Change *trust.Change
-	// Machines are those that a change vouches for again, and then those that are revoked.
-	Machines []trust.Credential
-	// Release is all of a KindRelease. A change that removes a signer may have one too.
-	Release   *trust.Release
+	// Proof leads from the genesis to the opening of the proposal's epoch, or for a recovery, to the head that the log is to go on from.
+	Proof []trust.Checkpoint
+	// Nonce is the lowest with which nobody has cancelled these parts. So one command makes the same proposal on every signer.
+	Nonce uint64
+	// Parts are in the order in which they are to be sealed. A change comes last.
+	Parts []Part
+	// Reason is the text of the parts' motive, or nil.
+	Reason    *trust.Reason
 	Approvals []Approval
+
+	// outdated is what a proposal of 0.9.1 had beside a change.
+	outdated *outdated
 }
 
-// An Approval is one signer's signature of each of a proposal's Statements.
+// An Approval is one signer's consent to a whole proposal.
 type Approval struct {
-	Signer     trust.SignerID
+	Signer trust.SignerID
+	// Signatures has one for each of the proposal's Statements.
 	Signatures []trust.Signature
 }
 
 // Code implements codec.Value.
 func (a *Approval) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Signer)
-	codec.List(c, &a.Signatures, trust.MaxItems)
+	codec.List(c, &a.Signatures, 1+trust.MaxActions)
 }
 
-// Code implements codec.Value.
+// New starts a proposal for the epoch of a head.
+func New(head *trust.Trail) *Proposal { return &Proposal{Proof: slices.Clip(head.Epochs)} }
+
+// NewRecovery returns the proposal to continue the log from a head.
+func NewRecovery(from *trust.Trail) *Proposal {
+	return &Proposal{Proof: from.Proof(), Parts: []Part{{Action: trust.NewRecovery(from)}}}
+}
+
+// Code implements codec.Value. A proposal for a network that has yet to switch keeps the format of 0.9.1.
 func (p *Proposal) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Kind)
-	if p.Kind != KindChange && p.Kind != KindRevoke && p.Kind != KindRelease {
-		c.Reject("not a kind of proposal that this version knows; there are no pardons any more")
+	first := format
+	if !c.Decoding() && !p.mandated() {
+		first = p.oldKind()
 	}
+	codec.Uint(c, &first)
 	codec.List(c, &p.Proof, maxEpochs)
-	trust.CodeChange(c, &p.Change)
-	codec.List(c, &p.Machines, maxMachines)
-	codec.Optional(c, &p.Release)
-	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
-	if p.Kind != KindChange && (p.Kind == KindRelease) != (p.Release != nil) || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) || len(p.Machines) < p.kept() {
+	if len(p.Proof) == 0 || p.mandated() != (first == format) {
 		c.Reject("not a proposal")
+		return
+	}
+	if first == format {
+		codec.Uint(c, &p.Nonce)
+		codec.List(c, &p.Parts, trust.MaxActions)
+		codec.Optional(c, &p.Reason)
+	} else {
+		p.codeOld(c, first)
+	}
+	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
+	if len(p.Parts) == 0 && p.outdated == nil {
+		c.Reject("a proposal of nothing")
 	}
 }
-
-func (p *Proposal) kept() int {
-	if p.Change == nil {
-		return 0
-	}
-	return len(p.Change.Revouches)
-}
-
-// Revoked returns the machines that the proposal revokes. A change revokes them first.
-func (p *Proposal) Revoked() []trust.Credential { return p.Machines[min(p.kept(), len(p.Machines)):] }
 
 // Text returns the proposal as it is kept in a file.
 func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
@@ -99,85 +102,74 @@ func (p *Proposal) UnmarshalText(text []byte) error { return armor.Decode(text, 
 // Network returns the network that the proposal claims to be for.
 func (p *Proposal) Network() trust.Hash { return p.Proof[0].Header.Hash() }
 
-// Authority returns the authority whose signers are to approve.
-func (p *Proposal) Authority() *trust.Authority { return &p.Proof[len(p.Proof)-1].Summary.Authority }
+// Summary returns the state in which the proposal was made.
+func (p *Proposal) Summary() *trust.Summary { return &p.Proof[len(p.Proof)-1].Summary }
 
-// Recovers reports whether the proposal is for a recovery. Its Proof then ends at the
-// head that the log is to go on from, which signers may have yet to reach.
-func (p *Proposal) Recovers() bool { return p.Change != nil && p.Change.Recovery != nil }
+// Authority returns the authority whose signers are to approve.
+func (p *Proposal) Authority() *trust.Authority { return &p.Summary().Authority }
+
+// Opening returns the checkpoint that opened the proposal's epoch.
+func (p *Proposal) Opening() *trust.Checkpoint {
+	epoch := p.Authority().Epoch
+	return &p.Proof[slices.IndexFunc(p.Proof, func(k trust.Checkpoint) bool { return k.Summary.Authority.Epoch == epoch })]
+}
+
+// mandated reports whether approvals sign a mandate, as they do from version 4 of the rules on.
+func (p *Proposal) mandated() bool { return p.Authority().HasTickets() }
+
+// Change returns the proposal's change of authority, or nil.
+func (p *Proposal) Change() *trust.Change {
+	if len(p.Parts) == 0 {
+		return nil
+	}
+	change, _ := p.Parts[len(p.Parts)-1].Action.(*trust.Change)
+	return change
+}
+
+// Recovers reports whether the proposal is for a recovery.
+func (p *Proposal) Recovers() bool { return p.Change() != nil && p.Change().Recovery != nil }
 
 // EndsWait reports whether the proposal has signers that have just started go on without hearing
 // the machines. A recovery does, and so does a change that changes nothing, which has no other use.
 func (p *Proposal) EndsWait() bool {
-	return p.Recovers() || p.Change != nil && ChangesNothing(p.Authority(), p.Change)
+	return p.Recovers() || p.Change() != nil && ChangesNothing(p.Authority(), p.Change())
 }
 
-// ID names what is approved, whoever has approved it so far.
-func (p *Proposal) ID() string { return p.hash("proposal").String()[:16] }
-
-// Digest covers all that is signed. The ID is only a short form.
-func (p *Proposal) Digest() trust.Hash { return p.hash("held proposal") }
-
-func (p *Proposal) hash(purpose string) trust.Hash {
-	return trust.HashOf(purpose, codec.Func(func(c *codec.Coder) {
-		for _, statement := range p.Statements() {
-			c.Fixed(statement)
-		}
-	}))
-}
-
-// Targets returns the revoked machines in the batches in which they are approved and submitted.
-func (p *Proposal) Targets() [][]trust.Target {
-	revoked := p.Revoked()
-	targets := make([]trust.Target, len(revoked))
-	for i := range revoked {
-		targets[i] = revoked[i].Target()
+func (p *Proposal) warrants() []trust.Warrant {
+	actions := make([]trust.Action, len(p.Parts))
+	for i, part := range p.Parts {
+		actions[i] = part.Action
 	}
-	return slices.Collect(slices.Chunk(targets, trust.MaxItems))
+	warrants, err := trust.NewWarrants(p.Opening(), p.Nonce, actions...)
+	if err != nil {
+		panic(fmt.Sprintf("proposal: %v", err)) // neither the decoder nor Add makes such a proposal
+	}
+	return warrants
 }
 
-// Statements returns what an approver signs: any change, each batch of Targets, and any release.
+// Digest names what is approved, whoever has approved it so far. A trust.Cancel names a proposal by it.
+func (p *Proposal) Digest() trust.Hash {
+	if !p.mandated() {
+		return p.oldDigest()
+	}
+	return p.warrants()[0].Hash()
+}
+
+// ID is the short form of the Digest.
+func (p *Proposal) ID() string { return p.Digest().String()[:16] }
+
+// Statements returns what an approver signs: the mandate, and then the old forms that the network still needs.
 func (p *Proposal) Statements() (statements []trust.Statement) {
 	network := p.Network()
-	if p.Kind == KindChange {
-		statements = append(statements, p.Change.Statement(network))
+	if p.mandated() {
+		statements = append(statements, p.warrants()[0].Statement(network))
 	}
-	for _, batch := range p.Targets() {
-		statements = append(statements, trust.RevokeStatement(network, batch))
-	}
-	if p.Release != nil {
-		statements = append(statements, p.Release.Statement(network))
+	for i := range p.Parts {
+		if old := p.oldForm(i); old != nil {
+			statements = append(statements, old.Statement(network))
+		}
 	}
 	return statements
-}
-
-// ReleaseDenial returns the denial of the proposal's release, or nil if it has none.
-func (p *Proposal) ReleaseDenial() *trust.OldDenial {
-	if p.Release == nil {
-		return nil
-	}
-	return trust.NewReleaseDenial(*p.Release, p.Votes(len(p.Statements())-1))
-}
-
-// Revocations returns the denial of each batch of Targets.
-func (p *Proposal) Revocations() (denials []*trust.OldDenial) {
-	first := 0
-	if p.Kind == KindChange {
-		first = 1
-	}
-	for i, batch := range p.Targets() {
-		denials = append(denials, &trust.OldDenial{Kind: trust.DenyApproved, Targets: batch, Approvals: p.Votes(first + i)})
-	}
-	return denials
-}
-
-// Votes returns the approvals of one of the Statements.
-func (p *Proposal) Votes(statement int) []trust.Vote {
-	votes := make([]trust.Vote, len(p.Approvals))
-	for i, a := range p.Approvals {
-		votes[i] = trust.Vote{Signer: a.Signer, Signature: a.Signatures[statement]}
-	}
-	return votes
 }
 
 // Missing returns how many more signers must approve.
@@ -185,42 +177,28 @@ func (p *Proposal) Missing() int { return max(0, p.Authority().Approvals()-len(p
 
 // Approve adds a signer's approval. Verify the proposal and show it first.
 func (p *Proposal) Approve(signingKey trust.PrivateKey) error {
-	return p.ApproveWith(signingKey.Public(), p.Sign(signingKey, 0))
-}
-
-// Sign returns one generation of a key's approval. Two proposals may have a statement in common, but get no signature
-// in common, so the discard of one spares the other.
-func (p *Proposal) Sign(signingKey trust.PrivateKey, generation uint32) (signatures []trust.Signature) {
-	statements := p.Statements()
-	if len(statements) == 1 {
-		return []trust.Signature{signingKey.Approve(statements[0], generation)}
-	}
-	whole := p.Digest()
-	for _, statement := range statements {
-		signatures = append(signatures, signingKey.ApprovePart(statement, whole, generation))
-	}
-	return signatures
-}
-
-// ApproveWith is Approve for a signer that has chosen a generation.
-func (p *Proposal) ApproveWith(signingKey trust.PublicKey, signatures []trust.Signature) error {
-	id, known := p.Authority().Find(signingKey)
-	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey {
+	id, known := p.Authority().Find(signingKey.Public())
+	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey.Public() {
 		return trust.ErrNotSigner
 	}
-	p.add(Approval{id, signatures})
+	approval := Approval{Signer: id}
+	for _, statement := range p.Statements() {
+		approval.Signatures = append(approval.Signatures, signingKey.Sign(statement))
+	}
+	p.add(approval)
 	return nil
 }
 
-// Merge takes the approvals of another verified copy of the same proposal.
+// Merge takes the approvals of another verified copy of the same proposal, and its reason.
 func (p *Proposal) Merge(other *Proposal) error {
-	if other.ID() != p.ID() {
+	if !slices.EqualFunc(p.Statements(), other.Statements(), slices.Equal) {
 		return fmt.Errorf("proposals %s and %s are different", p.ID(), other.ID())
 	}
 	for _, approval := range other.Approvals {
-		if p.Authority().Active(approval.Signer) != nil {
-			p.add(approval)
-		}
+		p.add(approval)
+	}
+	if p.Reason == nil {
+		p.Reason = other.Reason
 	}
 	return nil
 }
@@ -228,90 +206,56 @@ func (p *Proposal) Merge(other *Proposal) error {
 func (p *Proposal) add(approval Approval) {
 	at, known := slices.BinarySearchFunc(p.Approvals, approval, func(a, b Approval) int { return int(a.Signer) - int(b.Signer) })
 	if !known {
-		p.Approvals = slices.Insert(p.Approvals, at, approval)
+		p.Approvals = slices.Insert(slices.Clip(p.Approvals), at, approval)
 	}
 }
 
-// Verify checks everything that Describe will say, from the network's name alone.
-func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
-	genesis, err := trust.Begin(network, p.Proof[0], nil)
-	if err != nil {
-		return fmt.Errorf("the proposal %w", err)
+// votes returns the approvals of one of the Statements.
+func (p *Proposal) votes(statement int) []trust.Vote {
+	votes := make([]trust.Vote, len(p.Approvals))
+	for i, a := range p.Approvals {
+		votes[i] = trust.Vote{Signer: a.Signer, Signature: a.Signatures[statement]}
 	}
-	trail, err := genesis.Follow(v, p.Proof[1:])
-	if err != nil {
-		return fmt.Errorf("the proposal's history: %w", err)
-	}
-	if trail.Authority().Hash() != p.Authority().Hash() {
-		return fmt.Errorf("the proposal's history: %w", trust.ErrWrongState)
-	}
-	return p.VerifyContent(v)
+	return votes
 }
 
-func (p *Proposal) checkContent() error {
-	if p.Release != nil && (int(p.Release.Signer) >= len(p.Authority().Signers) || p.Release.Before == 0 || p.Recovers()) {
-		return trust.ErrMalformed
+// Updates returns what seals each part of a proposal that has enough approvals.
+func (p *Proposal) Updates() []trust.Update {
+	if !p.mandated() {
+		return []trust.Update{{Kind: trust.KindChange, Change: p.Change(), Approvals: p.votes(0)}}
 	}
-	if p.Kind != KindChange {
-		if (len(p.Machines) == 0) != (p.Kind == KindRelease) {
-			return trust.ErrMalformed
+	updates, approvals := make([]trust.Update, len(p.Parts)), p.votes(0)
+	for i, w := range p.warrants() {
+		updates[i] = trust.NewApproved(w, p.Parts[i].Action, approvals)
+		if updates[i].Motive().Reason != (trust.Hash{}) {
+			updates[i].Reason = p.Reason
 		}
-		return nil
 	}
-	if from := (trust.Trail{Checkpoint: p.Proof[len(p.Proof)-1]}); p.Recovers() {
-		if p.Change.Recovery.From != from.Height() || len(p.Machines) > 0 {
-			return trust.ErrMalformed
-		}
-		return from.CheckRecovery(p.Change)
-	}
-	next := &p.Change.Authority
-	if err := p.Authority().CheckSuccessor(next); err != nil {
-		return err
-	}
-	gone := func(id trust.SignerID) bool { return next.Active(id) == nil }
-	named := func(r trust.Revouch, k trust.Credential) bool { return r.Machine == k.Target() && !gone(r.Voucher) }
-	if slices.ContainsFunc(p.Change.Refill, gone) || !slices.EqualFunc(p.Change.Revouches, p.Machines[:len(p.Machines)-len(p.Revoked())], named) {
-		return trust.ErrMalformed
-	}
-	return nil
+	return updates
 }
 
-// Unnamed stands for a machine whose credential the proposer lacks. It is all that an approver signs of it.
-func Unnamed(t trust.Target) *trust.Credential {
-	return &trust.Credential{Subject: trust.Subject{Identity: t.Identity}, Slot: t.Slot, Admitted: t.Admitted}
-}
-
-// checkNames makes sure that a signer gave each machine the name that is shown.
-// That signer may be a stolen one, so Describe says who it was.
-func (p *Proposal) checkNames(v *trust.Verifier) error {
-	signers, network := p.Authority().Signers, p.Network()
-	for i := range p.Machines {
-		k := &p.Machines[i]
-		if k.StandsIn() && i >= p.kept() || i < p.kept() && *k == *Unnamed(k.Target()) {
-			continue // Describe shows only what is signed of it
-		}
-		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {
-			return fmt.Errorf("the name of machine %s: %w", k.Identity, trust.ErrBadSignature)
-		}
-		if i < p.kept() && !p.Change.Revouches[i].Verifies(v, network, &p.Change.Authority, k) {
-			return fmt.Errorf("the new vouch for machine %s: %w", k.Identity, trust.ErrBadSignature)
-		}
+// Denials returns what nodes enforce of a proposal that has enough approvals, before it is sealed.
+func (p *Proposal) Denials() (denials []trust.Denial) {
+	statement := 0
+	if p.mandated() {
+		statement++
 	}
-	return nil
-}
-
-func (p *Proposal) checkApprovals(v *trust.Verifier) error {
-	statements := p.Statements()
-	for i, approval := range p.Approvals {
-		signer := p.Authority().Active(approval.Signer)
-		if signer == nil || i > 0 && approval.Signer <= p.Approvals[i-1].Signer || len(approval.Signatures) != len(statements) {
-			return errors.New("the proposal holds an approval that is repeated or not a current signer's")
+	for i, u := range p.Updates() {
+		twin := p.oldForm(i)
+		if twin != nil {
+			twin.Approvals = p.votes(statement)
+			statement++
 		}
-		for j, statement := range statements {
-			if !v.Verify(signer.SigningKey, statement, approval.Signatures[j]) {
-				return fmt.Errorf("the approval of %s: %w", signer.Name, trust.ErrBadSignature)
+		switch d := u.AsDenial(p.Authority()).(type) {
+		case *trust.Order:
+			d.Twin, denials = twin, append(denials, d)
+		case *trust.Removal:
+			d.Twin, denials = twin, append(denials, d)
+		default:
+			if twin != nil && u.Change.RemovesStolen(p.Authority()) {
+				denials = append(denials, twin)
 			}
 		}
 	}
-	return nil
+	return denials
 }

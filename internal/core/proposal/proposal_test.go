@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,22 @@ func later() (*trusttest.Network, trust.Credential) {
 	return n, *n.Credential(machine)
 }
 
+func revoking(n *trusttest.Network, machines ...trust.Credential) *Proposal {
+	p := New(&n.State.Trail)
+	if err := p.Revoke(machines, trust.Motive{}); err != nil {
+		panic(err)
+	}
+	return p
+}
+
+func changing(n *trusttest.Network, change *trust.Change) *Proposal {
+	p := New(&n.State.Trail)
+	if err := p.Add(change); err != nil {
+		panic(err)
+	}
+	return p
+}
+
 func reread(t *testing.T, p *Proposal) *Proposal {
 	var copied Proposal
 	if err := copied.UnmarshalText([]byte("Please sign:\r\n" + strings.ReplaceAll(p.Text(), "\n", "\r\n"))); err != nil {
@@ -29,7 +46,7 @@ func reread(t *testing.T, p *Proposal) *Proposal {
 func TestCopiesApprovedApartMergeIntoWhatTheLogAccepts(t *testing.T) {
 	n, _ := later()
 	change := trusttest.Must((&Edit{Budget: new(uint32(3))}).Apply(n.State.Authority()))
-	p := &Proposal{Kind: KindChange, Proof: n.State.Epochs, Change: change}
+	p := changing(n, change)
 	for _, id := range []int{2, 2, 0} {
 		if p.Missing() == 0 {
 			t.Fatal("one signer counted twice")
@@ -48,7 +65,7 @@ func TestCopiesApprovedApartMergeIntoWhatTheLogAccepts(t *testing.T) {
 	if p.Approve(n.Signers[4].Signing) == nil || p.Approve(n.Signers[1].Sealing) == nil {
 		t.Error("a removed signer or a sealing key approved")
 	}
-	n.Commit(trust.Update{Kind: trust.KindChange, Change: p.Change, Approvals: p.Votes(0)})
+	n.Commit(p.Updates()...)
 	if p.Missing() != 0 || n.State.Authority().Policy.Budget != 3 {
 		t.Error("the change did not take effect")
 	}
@@ -58,18 +75,20 @@ func TestVerifyCatchesWhatWouldMisleadAnApprover(t *testing.T) {
 	n, credential := later()
 	for name, tamper := range map[string]func(*Proposal){
 		"nothing":           func(*Proposal) {},
-		"another name":      func(p *Proposal) { p.Machines[0].Name = "spare" },
-		"another identity":  func(p *Proposal) { p.Machines[0].Identity[0]++ },
-		"unknown voucher":   func(p *Proposal) { p.Machines[0].Voucher = 99 },
+		"another name":      func(p *Proposal) { p.Parts[0].Machines[0].Name = "spare" },
+		"another identity":  func(p *Proposal) { p.Parts[0].Machines[0].Identity[0]++ },
+		"unknown voucher":   func(p *Proposal) { p.Parts[0].Machines[0].Voucher = 99 },
 		"another network":   func(p *Proposal) { p.Proof = trusttest.New(2, 5).State.Epochs },
 		"false authority":   func(p *Proposal) { p.Authority().Signers[1].Name = "trusty" },
 		"false genesis":     func(p *Proposal) { p.Proof = p.Proof[:1]; p.Authority().Policy.Budget++ },
 		"forged approval":   func(p *Proposal) { p.Approvals[0].Signer++ },
 		"repeated approval": func(p *Proposal) { p.Approvals = append(p.Approvals, p.Approvals[0]) },
 		"short approval":    func(p *Proposal) { p.Approvals[0].Signatures = nil },
-		"no machines":       func(p *Proposal) { p.Machines, p.Approvals = nil, nil },
+		"no machines":       func(p *Proposal) { p.Parts[0].Machines, p.Approvals = nil, nil },
+		"unsigned reason":   func(p *Proposal) { p.Reason = &trust.Reason{Text: "routine"} },
+		"another nonce":     func(p *Proposal) { p.Nonce++ },
 	} {
-		p := reread(t, &Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{credential}})
+		p := reread(t, revoking(n, credential))
 		if err := p.Approve(n.Signers[0].Signing); err != nil {
 			t.Fatal(err)
 		}
@@ -84,17 +103,20 @@ func TestVerifyCatchesWhatWouldMisleadAnApprover(t *testing.T) {
 func TestNoPartOfAChangeGoesUndescribed(t *testing.T) {
 	n, _ := later()
 	current := n.State.Authority()
-	honest := trust.Change{Authority: current.Next()}
-	told := DescribeChange(&trust.Summary{Authority: *current}, &honest)
-	encoded, altered := codec.Encode(&honest), 0
+	var honest trust.Action = &trust.Change{Authority: current.Next()}
+	coded := func(action *trust.Action) codec.Func { return func(c *codec.Coder) { trust.CodeAction(c, action) } }
+	told := DescribeChange(&trust.Summary{Authority: *current}, honest.(*trust.Change))
+	encoded, altered := codec.Encode(coded(&honest)), 0
 	for i := range encoded {
-		var change trust.Change
+		var action trust.Action
 		data := slices.Clone(encoded)
 		data[i] ^= 1
-		if codec.Decode(data, &change) != nil || current.CheckSuccessor(&change.Authority) != nil {
+		err := codec.Decode(data, coded(&action))
+		change, isChange := action.(*trust.Change)
+		if err != nil || !isChange || current.CheckSuccessor(&change.Authority) != nil {
 			continue
 		}
-		if altered++; slices.Equal(DescribeChange(&trust.Summary{Authority: *current}, &change), told) {
+		if altered++; slices.Equal(DescribeChange(&trust.Summary{Authority: *current}, change), told) {
 			t.Errorf("altering byte %d changes no word", i)
 		}
 	}
@@ -136,14 +158,77 @@ func TestAddingASignerAgainOnOtherTermsIsRefused(t *testing.T) {
 
 func FuzzProposal(f *testing.F) {
 	n, credential := later()
-	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))
-	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Epochs, Change: &trust.Change{Authority: n.State.Authority().Next()}}))
-	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Proof(), Change: trust.NewRecovery(&n.State.Trail)}))
-	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{*trust.StandIn(0, n.State.Roster.Entry(0), 0)}}))
+	f.Add(codec.Encode(revoking(n, credential)))
+	f.Add(codec.Encode(changing(n, &trust.Change{Authority: n.State.Authority().Next()})))
+	f.Add(codec.Encode(NewRecovery(&n.State.Trail)))
+	f.Add(codec.Encode(revoking(n, *trust.StandIn(0, n.State.Roster.Entry(0), 0))))
+	old := trusttest.New(1, 5, trusttest.ThirdRules)
+	f.Add(codec.Encode(changing(old, &trust.Change{Authority: old.State.Authority().Next()})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var p Proposal
 		if codec.Decode(data, &p) == nil && p.Verify(new(trust.Verifier), n.ID) == nil && len(p.Describe()) == 0 {
 			t.Fatal("a verified proposal has no description")
 		}
 	})
+}
+
+func approve(t *testing.T, n *trusttest.Network, p *Proposal) *Proposal {
+	t.Helper()
+	for id := 0; p.Missing() > 0; id++ {
+		if err := p.Approve(n.Signers[id].Signing); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p = reread(t, p)
+	if err := p.Verify(n.Verifier, n.ID); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func credentials(n *trusttest.Network, machines []*trusttest.Machine) (all []trust.Credential) {
+	for _, m := range machines {
+		all = append(all, *n.Credential(m))
+	}
+	return all
+}
+
+func TestALargeRevocationTravelsInDatagramsThatEachVerifyAlone(t *testing.T) {
+	const datagram = 1190
+	n := trusttest.New(1, 12)
+	p, reason := New(&n.State.Trail), &trust.Reason{Text: "depot closed"}
+	if err := p.Revoke(credentials(n, n.Enrol(0, "hull", 1000)), trust.Motive{Permit: trust.PublicKey{1}, Reason: reason.Digest()}); err != nil {
+		t.Fatal(err)
+	}
+	p.Reason = reason
+	p = approve(t, n, p)
+	for _, d := range p.Denials() {
+		if size := len(codec.Encode(codec.Func(func(c *codec.Coder) { trust.CodeDenial(c, &d) }))); size > datagram {
+			t.Errorf("a part takes %d bytes", size)
+		}
+		if err := n.State.VerifyDenials(n.Verifier, d); err != nil {
+			t.Error(err)
+		}
+	}
+	if block := n.Commit(p.Updates()...); n.State.Summary.Machines != 0 || *block.Entries[0].Update.Reason != *reason {
+		t.Errorf("%d machines are left, or the reason was not sealed", n.State.Summary.Machines)
+	}
+}
+
+func TestOldAgentsGetTwinsUntilTheirSupportEnds(t *testing.T) {
+	n := trusttest.New(1, 4, trusttest.ThirdRules)
+	machines := credentials(n, n.Enrol(0, "hull", 2))
+	if err := New(&n.State.Trail).Revoke(machines, trust.Motive{}); !errors.Is(err, ErrNeedsSwitch) {
+		t.Fatalf("before the switch: %v", err)
+	}
+	n.Commit(approve(t, n, changing(n, trusttest.Must((&Edit{Rules: new(uint32(trust.Rules))}).Apply(n.State.Authority())))).Updates()...)
+	twin := trust.TwinOf(approve(t, n, revoking(n, machines...)).Denials()[0])
+	if twin == nil || n.State.VerifyDenials(n.Verifier, twin) != nil {
+		t.Fatal("the order has no valid twin")
+	}
+	end := &trust.Change{Authority: n.State.Authority().Next(), Settings: (&Edit{EndOldAgents: true}).ApplySettings(&n.State.Summary)}
+	n.Commit(approve(t, n, changing(n, end)).Updates()...)
+	if p := approve(t, n, revoking(n, machines...)); len(p.Statements()) != 1 || trust.TwinOf(p.Denials()[0]) != nil {
+		t.Error("approvers still sign the old form")
+	}
 }

@@ -15,7 +15,7 @@ func (p *Proposal) checkEnforced() error {
 	idle := func(s *trust.Settings) *trust.Settings {
 		return &trust.Settings{Tags: s.Tags, AccessRules: s.AccessRules, ExpireAfter: s.ExpireAfter}
 	}
-	if p.Change == nil || p.Change.Settings == nil || idle(&p.Proof[len(p.Proof)-1].Summary.Extension.Settings).Equal(idle(p.Change.Settings)) {
+	if next := p.Change().Settings; next == nil || idle(&p.Summary().Extension.Settings).Equal(idle(next)) {
 		return nil
 	}
 	return fmt.Errorf("%w: this release enforces no access rules, tags or expiry", trust.ErrBadSettings)
@@ -24,7 +24,13 @@ func (p *Proposal) checkEnforced() error {
 // settings describes every difference between two Settings, since approvers sign them whole.
 func (d *description) settings(old, next *trust.Settings, authority *trust.Authority) {
 	if next.Binds && !old.Binds {
-		d.add("END SUPPORT for agents of 0.8.0 and older. Any that remain stop following the log until they are upgraded, so they can miss revocations and lose their peers. This cannot be undone.")
+		d.add("End support for agents of 0.8.0 and older.")
+	}
+	if next.OldAgentsEnded && !old.OldAgentsEnded {
+		d.add("END SUPPORT for agents of 0.9.1 and older. Any that remain can miss revocations and lose their peers until they are upgraded. This cannot be undone.")
+	}
+	if was, now := describeReturns(old), describeReturns(next); was != now {
+		d.add("Change the spent tickets that come back to each signer from %s to %s.", was, now)
 	}
 	differences(old.Reserved, next.Reserved,
 		func(p netip.Prefix) { d.add("Stop reserving the mesh addresses %v.", p) },
@@ -48,6 +54,17 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 		d.add("Stop revoking machines that are silent.")
 	default:
 		d.add("Revoke each machine that has been silent for %s.", describeSeconds(next.ExpireAfter))
+	}
+}
+
+func describeReturns(s *trust.Settings) string {
+	switch {
+	case s.FixedReturns:
+		return fmt.Sprintf("%d a day", s.ReturnsPerDay)
+	case s.ReturnsPerDay > 0:
+		return fmt.Sprintf("a budget a day (with %d unused)", s.ReturnsPerDay)
+	default:
+		return "a budget a day"
 	}
 }
 

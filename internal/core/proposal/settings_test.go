@@ -11,10 +11,10 @@ import (
 )
 
 func TestApproversAreToldOfEachSetting(t *testing.T) {
-	before := trusttest.New(1, 4).State.Summary
+	before := trusttest.New(1, 4, trusttest.ThirdRules).State.Summary
 	before.Extension.Settings = trust.Settings{}
 	every := reflect.ValueOf(trust.Settings{
-		OldAgentsEnded: true, Reserved: []netip.Prefix{netip.MustParsePrefix("100.64.9.0/24")},
+		Binds: true, OldAgentsEnded: true, FixedReturns: true, ReturnsPerDay: 3, Reserved: []netip.Prefix{netip.MustParsePrefix("100.64.9.0/24")},
 		Relays: []trust.Relay{{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7411")}}},
 		Tags:   []trust.Tag{{Name: "till", Granters: []trust.SignerID{0, 60}}}, AccessRules: trust.Hash{1}, ExpireAfter: 86400,
 	})
