@@ -14,6 +14,8 @@ const (
 	keptRevocationPrefix = "SR"
 	keptWithdrawalPrefix = "SP"
 	keptApprovalPrefix   = "SB"
+	// It also stored the notes that it had yet to seal, with two numbers after each. 0.9.0 stored only the notes.
+	keptNotePrefix, olderNotePrefix = "SN", "Sn"
 )
 
 // KeptCommands are what a signer of 0.9.1 had yet to carry out. They are only reported.
@@ -21,6 +23,8 @@ type KeptCommands struct {
 	// Revoked are the machines of its `revoke` commands.
 	Revoked     []trust.Target
 	Withdrawals []KeptWithdrawal
+	// Notes are signed statements in all but form, so they may still be logged.
+	Notes []trust.Note
 }
 
 // A KeptWithdrawal was asked of a signer that had no quorum, at the height Known.
@@ -55,12 +59,45 @@ func TakeKeptCommands(db kv.Reader, batch *kv.Batch) (kept KeptCommands, err err
 		codec.Uint(c, &w.Known)
 		kept.Withdrawals = append(kept.Withdrawals, w)
 	}
-	err = errors.Join(decodeEach(db, keptRevocationPrefix, revocation), decodeEach(db, keptWithdrawalPrefix, withdrawal))
-	for _, prefix := range []string{keptRevocationPrefix, keptWithdrawalPrefix, keptApprovalPrefix} {
+	note := func(c *codec.Coder) {
+		var n trust.Note
+		n.Code(c)
+		kept.Notes = append(kept.Notes, n)
+	}
+	err = errors.Join(decodeEach(db, olderNotePrefix, note), decodeEach(db, keptNotePrefix, func(c *codec.Coder) { note(c); skipDate(c) }),
+		decodeEach(db, keptRevocationPrefix, revocation), decodeEach(db, keptWithdrawalPrefix, withdrawal))
+	for _, prefix := range []string{keptRevocationPrefix, keptWithdrawalPrefix, keptApprovalPrefix, keptNotePrefix, olderNotePrefix} {
 		err = errors.Join(err, db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, _ []byte) bool {
 			batch.Delete([]byte(string(key)))
 			return true
 		}))
 	}
 	return kept, err
+}
+
+// DropPardons deletes the stored proposals of a kind that 0.5.0 had. A pardon with all its approvals was
+// a notice at once, so these have lifted nothing.
+func DropPardons(disk *kv.Writer, prefix string) error {
+	var batch kv.Batch
+	err := disk.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, row []byte) bool {
+		const pardon, laterPardon = 3, 4
+		var kind uint8
+		_ = codec.Decode(row, codec.Func(func(c *codec.Coder) { // the rest of the row is left unread
+			codec.Uint(c, new(uint64))
+			codec.Uint(c, new(trust.SignerID))
+			c.Bool(new(bool))
+			codec.Uint(c, &kind)
+		}))
+		if kind == pardon || kind == laterPardon {
+			batch.Delete([]byte(string(key)))
+		}
+		return true
+	})
+	disk.Put(&batch)
+	return err
+}
+
+// ProposedRevocation returns the hash under which a signer of 0.9.1 stored who proposed to revoke some machines.
+func ProposedRevocation(targets []trust.Target) trust.Hash {
+	return trust.HashOf("proposed revocation", codec.Func(func(c *codec.Coder) { codec.List(c, &targets, trust.MaxItems) }))
 }

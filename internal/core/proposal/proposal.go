@@ -58,11 +58,15 @@ func (a *Approval) Code(c *codec.Coder) {
 }
 
 // New starts a proposal for the epoch of a head.
-func New(head *trust.Trail) *Proposal { return &Proposal{Proof: slices.Clip(head.Epochs)} }
+func New(head *trust.Trail) *Proposal { return &Proposal{Proof: slices.Clip(head.ShortProof())} }
 
 // NewRecovery returns the proposal to continue the log from a head.
 func NewRecovery(from *trust.Trail) *Proposal {
-	return &Proposal{Proof: from.Proof(), Parts: []Part{{Action: trust.NewRecovery(from)}}}
+	p := New(from)
+	if p.Parts = []Part{{Action: trust.NewRecovery(from)}}; from.Header != from.Opened().Header {
+		p.Proof = append(p.Proof, from.Checkpoint)
+	}
+	return p
 }
 
 // Code implements codec.Value. A proposal for a network that has yet to switch keeps the format of 0.9.1.

@@ -10,16 +10,11 @@ import (
 
 // Verify checks everything that Describe will say, from the network's name alone.
 func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
-	genesis, err := trust.Begin(network, p.Proof[0], nil)
-	if err != nil {
-		return fmt.Errorf("the proposal %w", err)
+	if p.Network() != network {
+		return fmt.Errorf("the proposal %w", trust.ErrWrongNetwork)
 	}
-	trail, err := genesis.Follow(v, p.Proof[1:])
-	if err != nil {
+	if err := trust.CheckShortProof(v, network, p.Proof); err != nil {
 		return fmt.Errorf("the proposal's history: %w", err)
-	}
-	if trail.Authority().Hash() != p.Authority().Hash() || !trail.Settings().Equal(&p.Summary().Extension.Settings) {
-		return fmt.Errorf("the proposal's history: %w", trust.ErrWrongState)
 	}
 	return p.VerifyContent(v)
 }
@@ -143,6 +138,26 @@ func (p *Proposal) checkApprovals(v *trust.Verifier) error {
 				return fmt.Errorf("the approval of %s: %w", signer.Name, trust.ErrBadSignature)
 			}
 		}
+	}
+	return nil
+}
+
+// MergeUnverified is Merge for a copy with the same digest that has not been verified. It checks only what it takes.
+func (p *Proposal) MergeUnverified(v *trust.Verifier, other *Proposal) error {
+	news := *p
+	news.Approvals = slices.DeleteFunc(slices.Clone(other.Approvals), func(a Approval) bool {
+		return slices.ContainsFunc(p.Approvals, func(known Approval) bool { return known.Signer == a.Signer })
+	})
+	if len(news.Approvals) > 0 {
+		if err := news.checkApprovals(v); err != nil {
+			return err
+		}
+	}
+	for _, approval := range news.Approvals {
+		p.add(approval)
+	}
+	if p.Reason == nil && other.Reason != nil && p.Parts[0].Motive().Reason == other.Reason.Digest() {
+		p.Reason = other.Reason
 	}
 	return nil
 }

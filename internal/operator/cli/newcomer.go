@@ -31,7 +31,7 @@ func (a *app) proposeServers(edit control.Edit) error {
 
 // checkNewReplicas refuses new replicas that do not run, if the group would have no majority without them. No later change could undo that.
 func (a *app) checkNewReplicas(p *proposal.Proposal) error {
-	group := p.Change.Authority.Coordinators
+	group := p.Change().Authority.Coordinators
 	isNew := func(replica trust.Coordinator) bool { return !slices.Contains(p.Authority().Coordinators, replica) }
 	if !slices.ContainsFunc(group, isNew) {
 		return nil

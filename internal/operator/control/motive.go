@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/role/signer/notes"
+	"meshlock/internal/role/signer/motive"
 )
 
 var (
@@ -20,7 +20,7 @@ var (
 )
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.
-type Motive = notes.Motive
+type Motive = motive.Motive
 
 // Motivated is some machines, and why they are to be revoked.
 type Motivated struct {

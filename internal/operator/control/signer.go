@@ -85,8 +85,11 @@ func (r *Receipt) Sealed() *Receipt {
 
 // Draft asks for a proposal: to revoke, to release, or else to change the authority.
 type Draft struct {
-	Revoke []trust.Target `json:"revoke,omitempty"`
-	Motive Motive         `json:"motive,omitzero"`
+	Revoke    []trust.Target `json:"revoke,omitempty"`
+	Suspend   []trust.Target `json:"suspend,omitempty"`
+	Resume    []trust.Target `json:"resume,omitempty"`
+	Reinstate []trust.Target `json:"reinstate,omitempty"`
+	Motive    Motive         `json:"motive,omitzero"`
 	// Release names a signer whose unsealed revocations are to end.
 	Release string `json:"release,omitempty"`
 	Edit    Edit   `json:"edit,omitzero"`

@@ -22,7 +22,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handle(server, s, control.ExportRoute, export)
-	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Endorse))
+	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
 	handleStored(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
 	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
 		if p, err := findProposal(k, text); err != nil {
@@ -57,7 +57,7 @@ func preview(k signerRole, draft control.Draft, done func(control.Review, error)
 
 func proposedRevocations(k signerRole, identity trust.PublicKey) (reviews []control.Review, _ error) {
 	for _, r := range k.role.Proposals() {
-		if slices.ContainsFunc(r.Proposal.Revoked(), func(m trust.Credential) bool { return m.Identity == identity }) {
+		if slices.ContainsFunc(r.Proposal.Machines(proposal.Revoke), func(m trust.Credential) bool { return m.Identity == identity }) {
 			whole := describeReview(k, r)
 			reviews = append(reviews, control.Review{ID: whole.ID, Approved: whole.Approved, Missing: whole.Missing, Problem: whole.Problem})
 		}
@@ -70,19 +70,12 @@ func planDiscard(k signerRole, text string) (control.DiscardPlan, error) {
 	if err != nil {
 		return control.DiscardPlan{}, err
 	}
-	records, err := k.role.PlanDiscard(p)
-	if err == nil && len(records) > 0 {
-		err = k.role.RequireRecords()
-	}
-	return control.DiscardPlan{Proposal: p.Text(), Records: records}, err
+	return control.DiscardPlan{Proposal: p.Text()}, nil
 }
 
 // discard answers once the log has the plan's records.
 func discard(k signerRole, plan control.DiscardPlan, done func(control.Discarded, error)) {
 	p, err := findProposal(k, plan.Proposal)
-	if err == nil {
-		err = k.role.CommitDiscard(p, plan.Records)
-	}
 	report := func(err error) {
 		if err != nil {
 			done(control.Discarded{}, err)
@@ -92,10 +85,10 @@ func discard(k signerRole, plan control.DiscardPlan, done func(control.Discarded
 		tooLate := err == nil && (review.Done || review.Proposal.Missing() == 0)
 		stored(k, done)(control.Discarded{Retracted: review.OwnRetracted && !tooLate, TooLate: tooLate}, err)
 	}
-	if err != nil || len(plan.Records) == 0 {
+	if err != nil {
 		report(err)
 	} else {
-		k.role.AwaitDiscards(report)
+		k.role.Discard(p, report)
 	}
 }
 
@@ -176,7 +169,6 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		review.Problem = r.Problem.Error()
 	}
 	view := k.view()
-	review.Note = view.NoteOnProposal(r.Proposal)
 	describe := func(credentials []*trust.Credential) (machines []control.Machine) {
 		for _, credential := range credentials {
 			machines = append(machines, view.Describe(ledger.Machine{Credential: credential}))
@@ -185,9 +177,8 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	}
 	review.ShutOut, review.Released, review.LeftOver = describe(r.ShutOut), describe(r.Released), describe(r.LeftOver)
 	review.StaysIn = describe(r.StaysIn)
-	review.Completes = r.Completes
-	if r.Proposal.Change != nil {
-		for _, k := range r.Proposal.Revoked() {
+	if r.Proposal.Change() != nil {
+		for _, k := range r.Proposal.Machines(proposal.Revoke) {
 			review.RevokedFirst = append(review.RevokedFirst, view.Describe(ledger.Machine{Credential: &k}))
 		}
 	}

@@ -11,12 +11,6 @@ func revokeRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 		revokeFor(k, control.Motivated{Machines: targets}, done)
 	})
-	handleLater(server, s, control.NoteGoneRoute, func(k signerRole, gone control.Motivated, done func(control.None, error)) {
-		k.role.NoteGone(gone.Machines, gone.Motive, func(err error) { done(control.None{}, err) })
-	})
-	handleLater(server, s, control.NoteLostRoute, func(k signerRole, gone control.Motivated, done func(control.None, error)) {
-		k.role.NoteLost(gone.Machines, gone.Motive, func(err error) { done(control.None{}, err) })
-	})
 }
 
 func revokeFor(k signerRole, request control.Motivated, done func(control.Receipt, error)) {

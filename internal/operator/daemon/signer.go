@@ -54,7 +54,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			last = r
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Feed().Blocklist())
-				v.Proposer, v.Furthest, v.Noting = r.Proposer, r.Feed().Furthest(), r.Noting
+				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
 				v.OldTokens = r.Book().OldTokens()
 				return v
 			}
@@ -106,7 +106,7 @@ func reportSigner(k signerRole, status *control.Status) {
 	reportReleases(status, own.Releases)
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	for i, s := range status.Authority.Signers {
-		if k.role.Denials().From(s.ID) > status.Authority.Epoch { // it is released
+		if k.role.Denials().Frozen(s.ID) { // it is released
 			status.Authority.Signers[i].Budget = 0
 		}
 	}

@@ -133,10 +133,10 @@ func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
 
 // endedBy lists the live tokens and permits of the signers that a proposal removes. A recovery ends them all.
 func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
-	if p.Change == nil {
+	if p.Change() == nil {
 		return ends
 	}
-	ended := func(issuer trust.SignerID) bool { return p.Recovers() || p.Change.Authority.Active(issuer) == nil }
+	ended := func(issuer trust.SignerID) bool { return p.Recovers() || p.Change().Authority.Active(issuer) == nil }
 	if !slices.ContainsFunc(authorityOf(k).ActiveIDs(), ended) {
 		return ends
 	}

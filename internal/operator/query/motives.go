@@ -6,11 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/role/signer/notes"
+	"meshlock/internal/role/signer/motive"
 )
 
 // PermitLabels gives the label of a permit, or "" for a key that is none.
@@ -35,7 +34,7 @@ func Note(a *trust.Authority, logged *trust.Logged, label PermitLabels) *control
 	if logged == nil {
 		return nil
 	}
-	note := &control.Note{Motive: notes.MotiveOf(logged.Record.(*trust.Note)), Signer: SignerName(a, logged.Signer), Height: logged.Height}
+	note := &control.Note{Motive: motive.OfNote(logged.Record.(*trust.Note)), Signer: SignerName(a, logged.Signer), Height: logged.Height}
 	if note.Motive == (control.Motive{}) {
 		return nil
 	}
@@ -64,19 +63,6 @@ func (v View) history() ledger.History {
 func (v View) noteOn(revocation *trust.Entry, height uint64, k *trust.Credential) (*control.Note, error) {
 	all, err := v.Ledger.NotesOnRevoked(k, revocation, height, v.history())
 	return Note(v.head.Authority(), ledger.NoteOn(&revocation.Update, all), v.labels), err
-}
-
-// NoteOnProposal returns what one of its approvers has logged about a proposed revocation, or nil.
-// It goes by the first machine that is still in, since another request may have revoked those before it.
-func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
-	if p.Kind != proposal.KindRevoke || len(p.Machines) == 0 || len(p.Approvals) == 0 {
-		return nil
-	}
-	stillIn := func(t trust.Target) bool { return v.Ledger.Directory().Holder(t) != nil }
-	first := max(slices.IndexFunc(p.Machines, func(k trust.Credential) bool { return stillIn(k.Target()) }), 0)
-	batch := ledger.ProposedBatch(p.Targets()[first/trust.MaxItems], stillIn, p.Approvals...)
-	note, _ := v.noteOn(batch, v.head.Height(), &p.Machines[first]) // a proposal can be judged without it
-	return note
 }
 
 // describeRevoked says in words and in fields when a machine was revoked, by whom and why.

@@ -170,9 +170,9 @@ func Summarize(p *proposal.Proposal) control.Review {
 	for _, approval := range p.Approvals {
 		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
 	}
-	if p.Change != nil {
-		for _, id := range p.Authority().NewHandOvers(&p.Change.Authority) {
-			review.CutOff = new(p.Change.Authority.Signers[id].HandOver.CutOff.Height)
+	if p.Change() != nil {
+		for _, id := range p.Authority().NewHandOvers(&p.Change().Authority) {
+			review.CutOff = new(p.Change().Authority.Signers[id].HandOver.CutOff.Height)
 		}
 	}
 	return review

@@ -21,7 +21,7 @@ import (
 type Admitted = admit.Admitted
 
 func (s *Signer) startAdmitting() error {
-	old, err := migrate.ReadIssued(s.disk, s.cfg.OldPermits, s.cfg.Signing)
+	old, err := migrate.ReadIssued(s.ledger.Disk, s.cfg.OldPermits, s.cfg.Signing)
 	if err != nil {
 		return err
 	}
@@ -83,11 +83,12 @@ func (a admitter) Grant(terms trust.Grant, origin []byte) *trust.Token {
 	return token
 }
 
+// tokenSeed derives from the sealing key, so that the signing key can be on a device that only signs.
 func (a admitter) tokenSeed(origin []byte) [32]byte {
 	if origin == nil {
 		return trust.GenerateKey(a.s.env.Entropy()).Seed()
 	}
-	secret, recovered := a.s.cfg.Signing.Seed(), a.s.state().Summary.Recovered()
+	secret, recovered := a.s.cfg.Sealing.Seed(), a.s.state().Summary.Recovered()
 	mac := hmac.New(sha256.New, secret[:])
 	mac.Write(trust.NewStatement("token seed", a.s.state().Network, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &recovered)
@@ -102,8 +103,6 @@ func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {
 	}
 }
 
-func (a admitter) AwaitSaved(height uint64, done func(error)) { a.s.AwaitSaved(height, done) }
-
 func (a admitter) Unsealed() []*trust.Update { return a.s.outbox.Unsealed(trust.SequenceVouch) }
 
 func (a admitter) Recovering() bool {
@@ -111,7 +110,7 @@ func (a admitter) Recovering() bool {
 }
 
 func (a admitter) MayIssue() error {
-	if err := a.s.mayVouch(); err != nil || a.s.sealer.Sound() {
+	if err := a.s.approver.MayVouch(); err != nil || a.s.sealer.Sound() {
 		return err
 	}
 	if !a.s.sealer.Ready() {
@@ -123,7 +122,7 @@ func (a admitter) MayIssue() error {
 func (a admitter) ID() (trust.SignerID, error)      { return a.s.view.ID() }
 func (a admitter) Ready() bool                      { return a.s.sealer.Ready() }
 func (a admitter) RequireRecords() error            { return a.s.RequireRecords() }
-func (a admitter) MayVouch() error                  { return a.s.mayVouch() }
+func (a admitter) MayVouch() error                  { return a.s.approver.MayVouch() }
 func (a admitter) Denies(k *trust.Credential) error { return a.s.Denials().Refuses(k) }
 func (a admitter) Fatal(err error) error            { return a.s.view.Fatal(err) }
 func (a admitter) JudgingTime() (time.Time, error)  { return a.s.clock.Now() }

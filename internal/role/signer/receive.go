@@ -34,11 +34,10 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	case *wire.RollReport:
 		s.sealer.ReceiveReport(m)
 	case *wire.Proposed:
-		s.completeProof(&m.Proposal)
-		s.receiveCopy(&m.Proposal, s.view.Trails(via))
+		s.approver.Receive(&m.Proposal, s.view.Trails(via))
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)
-		s.sendMissing(via, mail.From, m)
+		s.approver.SendMissing(via, sender, m)
 	case *wire.Running:
 		s.receiveRunning(sender, m)
 	case *wire.Present:
@@ -46,7 +45,9 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 			s.rollout.Note(mail.From, wire.Running{})
 		}
 	case *wire.Drained:
-		s.receiveDrained(mail.From, m)
+		s.approver.ReceiveDrained(sender, m)
+	case *wire.ReturnVote:
+		s.returns.Receive(sender, m)
 	case *wire.AskTime:
 		s.mail.Send(via, mail.From, s.clock.Tell(m.Nonce))
 	case *wire.ToldTime:
@@ -76,7 +77,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s.health.Opened(link)
 	s.greetReplica(link)
 	s.feed.Attach(link, feed.Upstream)
-	s.nameGuests(link)
+	s.approver.NameGuests(link)
 	s.clock.Ask(link)
 	s.stamps.Opened(link)
 	if s.sealer.Ready() {
@@ -102,13 +103,12 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.mail.Repeat(link, wire.Encode(s.sealer.Report(m)))
 	case *wire.Running:
 		s.rollout.Note(link.Peer(), *m)
-		s.approveSwitch()
 	case *wire.Health:
 		s.health.NoteHealth(link, m)
-		s.resumeChanges()
+		s.approver.Resubmit()
 	case *wire.Standby:
 		s.health.NoteStandby(link, m)
-		s.resumeChanges()
+		s.approver.Resubmit()
 	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept, *wire.Settled:
 		s.startup.FromReplica(link, m)
 	case *wire.SavedHead:

@@ -7,30 +7,30 @@ import (
 )
 
 // newest is the authority of the highest head that is known to be sealed.
-func (b *base) newest() *trust.Authority {
-	if shown := b.feed.Shown(); shown != nil && shown.Height() > b.feed.Furthest().Height() {
+func (s *Signer) newest() *trust.Authority {
+	if shown := s.feed.Shown(); shown != nil && shown.Height() > s.feed.Furthest().Height() {
 		return shown.Authority()
 	}
-	return b.feed.Furthest().Authority()
+	return s.feed.Furthest().Authority()
 }
 
 // followReplicas dials those of a new head. A head that the signer only passes as it catches up ends no override.
-func (b *base) followReplicas() {
-	if b.sealer.Ready() {
-		b.override.Follow(b.state().Authority().Coordinators)
+func (s *Signer) followReplicas() {
+	if s.sealer.Ready() {
+		s.override.Follow(s.state().Authority().Coordinators)
 	}
-	b.client.SetCoordinators(b.coordinators())
+	s.client.SetCoordinators(s.coordinators())
 }
 
 // coordinators are the replicas to dial. A signer that is behind adds those of later epochs, as nobody dials it.
-func (b *base) coordinators() []trust.Coordinator {
-	if len(b.override.Replicas) > 0 {
-		return b.override.Replicas
+func (s *Signer) coordinators() []trust.Coordinator {
+	if len(s.override.Replicas) > 0 {
+		return s.override.Replicas
 	}
-	replicas, newest := slices.Clip(b.state().Authority().Coordinators), b.newest()
+	replicas, newest := slices.Clip(s.state().Authority().Coordinators), s.newest()
 	later := newest.Coordinators
-	if b.sealer.Past().Epoch > newest.Epoch {
-		later = b.sealer.Past().Replicas
+	if s.sealer.Past().Epoch > newest.Epoch {
+		later = s.sealer.Past().Replicas
 	}
 	for _, replica := range later {
 		if !slices.Contains(replicas, replica) {

@@ -14,10 +14,17 @@
 //
 //	vote     catches up and votes on blocks, with startup
 //	admit    issues tokens and admits machines
+//	revoke   revokes, suspends and resumes machines alone
+//	draft    writes proposals
+//	approve  approves, shares and enacts the proposals on the shelf
+//	returns  votes to give spent tickets back
+//	motive   logs reasons, and counts what permits ask for
+//	doubt    reports machines that are in or out against an operator's order
 //	restore  brings a recovery to the replicas
 //	health   knows which servers run
 //
 // The parts share four services: view for the log, mail for other signers, clock for the time and outbox for updates.
+// Only admit, revoke, draft, approve and outbox can sign with the signing key.
 //
 // A Signer is a reactor: every method must be called from its Env's callbacks.
 // A method that takes done calls it once, perhaps before it returns, and does
@@ -25,7 +32,6 @@
 package signer
 
 import (
-	"errors"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -41,25 +47,22 @@ import (
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/role/signer/clock"
+	"meshlock/internal/role/signer/doubt"
+	"meshlock/internal/role/signer/draft"
 	"meshlock/internal/role/signer/health"
 	"meshlock/internal/role/signer/mail"
-	"meshlock/internal/role/signer/notes"
+	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/restore"
-	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/returns"
+	"meshlock/internal/role/signer/revoke"
+	"meshlock/internal/role/signer/rollout"
+	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
-)
-
-var (
-	// ErrBusy means that too much is waiting. Nothing was done; try again later.
-	ErrBusy = retry.ErrBusy
-	// ErrBehind means that the signer has yet to catch up with the log.
-	ErrBehind = retry.ErrBehind
-	// ErrStopped means that the signer vouches for no more machines.
-	ErrStopped = errors.New("the signer has stopped admitting, because its removal is proposed")
 )
 
 // Config describes a Signer.
@@ -84,41 +87,67 @@ type Config struct {
 	Dials int
 }
 
-// A Signer is one running signer. It joins its parts, none of which can reach back to it.
+// A Signer is one running signer. It joins its parts, and hands each only what it needs.
 type Signer struct {
-	*base
-	*proposalStore
+	env      node.Env
+	cfg      Config
+	verifier *trust.Verifier
+	ledger   *ledger.Live
+	feed     *feed.Feed
+	client   *client.Client
+	override client.Override
+	machines *relay.Links
+	stamps   *stampbook.Book
+	bridge   *recovery.Bridge
 
-	book  *admit.Book
-	desk  *admit.Desk
-	notes *notes.Book
-	// backed is the order that this signer's operator has proposed, approved or imported during this run.
-	backed trust.Hash
+	view   *view.View
+	mail   *mail.Office
+	clock  *clock.Clock
+	outbox *outbox.Outbox
+
+	sealer   *vote.Sealer
+	startup  *startup.Check
+	health   *health.Monitor
+	courier  *restore.Courier
+	book     *admit.Book
+	desk     *admit.Desk
+	revoker  *revoke.Revoker
+	shelf    *shelf.Shelf
+	drafter  *draft.Drafter
+	approver *approve.Approver
+	returns  *returns.Voter
+	reasons  *motive.Keeper
+	counter  motive.Counter
+	doubts   *doubt.List
+
+	rollout rollout.Tracker
+	release wire.Release
 	// toldRelease holds the signers that have signed their release for the current nonce.
 	toldRelease map[trust.SignerID]bool
-	drains      []*drain
-	// revocations are the commands that wait for this signer's own denials to be sealed.
-	revocations []*revocation
-	lapses      map[trust.Target]*lapse
-	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
-	owesDrained bool
-	sealingOwn  bool // sealOwn is posted
-	// atLatestHead is set while a draft is written for which a quorum has just confirmed the head.
-	atLatestHead bool
 }
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	b := &base{cfg: cfg, verifier: new(trust.Verifier)}
-	s := &Signer{base: b, proposalStore: &proposalStore{base: b}, toldRelease: map[trust.SignerID]bool{}}
+	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier), toldRelease: map[trust.SignerID]bool{}}
+	for _, start := range []func() error{s.startServices, s.startAdmitting, s.startDeciding, s.takeOverOldWork, s.startVoting} {
+		if err := start(); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// startServices opens the log and the links.
+func (s *Signer) startServices() error {
+	env, cfg := s.env, s.cfg
 	s.override.Replicas = cfg.Coordinators
 	var err error
 	if s.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, s.verifier) }); err != nil {
-		return nil, err
+		return err
 	}
-	s.disk, s.stamps = s.ledger.Disk, stampbook.Open(s.ledger, s.verifier)
+	s.stamps = stampbook.Open(s.ledger, s.verifier)
 	s.view = &view.View{
-		Verifier: s.verifier, Ledger: s.ledger, Disk: s.disk, SigningKey: cfg.Signing.Public(), SealingKey: cfg.Sealing.Public(),
+		Verifier: s.verifier, Ledger: s.ledger, Disk: s.ledger.Disk, SigningKey: cfg.Signing.Public(), SealingKey: cfg.Sealing.Public(),
 		Replicas: func() []node.Link { return s.client.Links() }, Ready: func() bool { return s.sealer.Ready() },
 	}
 	// Every link of the signer serves only those who may read the log.
@@ -138,106 +167,68 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.bridge = recovery.New(env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.view.Replicas})
 	s.sealer = vote.New(s.view, s.mail, cfg.Sealing, vote.Config{
 		Stamps: s.stamps, Bridge: s.bridge, Past: cfg.Past, Remember: cfg.Remember, Farewell: cfg.Farewell, Dials: cfg.Dials,
-		Backed: s.backedOrder, CaughtUp: s.caughtUp, Enacted: s.followRecovery, Owed: s.renewRecovery,
+		Backed: func() *trust.Update { return s.approver.Backed() }, CaughtUp: s.caughtUp, Enacted: s.followRecovery,
 	})
 	s.startup = s.sealer.Startup()
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
 	s.outbox = outbox.New(s.view, s.client, cfg.Signing, s.sealer.AdoptChecked)
-	s.courier = restore.New(s.view, s.client, s.outbox)
-	env.Post(s.followRecovery)
-	for _, start := range []func() error{s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadConcluded, s.loadProposals, s.loadLapses, s.sealer.Start, s.openNotes} {
-		if err := start(); err != nil {
-			return nil, err
-		}
+	s.health = health.Start(s.view, s.sealer, cfg.Sealing)
+	return nil
+}
+
+// startDeciding opens the parts that revoke and approve.
+func (s *Signer) startDeciding() (err error) {
+	v, key := s.view, s.cfg.Signing
+	if s.shelf, err = shelf.Open(v); err != nil {
+		return err
 	}
-	s.sealOwnSoon() // once its denials are back, from the disk and from Inherit
-	s.health, s.clock = health.Start(s.view, s.sealer, cfg.Sealing), clock.Start(s.view, s.mail, cfg.Sealing)
-	node.Every(env, health.Round*3/4, health.Round*5/4, func() {
+	if s.doubts, err = doubt.Open(v); err != nil {
+		return err
+	}
+	if s.reasons, err = motive.Open(v, s.outbox, func(digest trust.Hash) (*trust.Reason, time.Duration) { return s.approver.ReasonOf(digest) }); err != nil {
+		return err
+	}
+	s.counter = motive.Counter{View: v, Stamps: s.stamps}
+	s.approver = approve.New(v, s.shelf, approve.Config{
+		Key: key, Mail: s.mail, Outbox: s.outbox, Reasons: s.reasons, Doubts: s.doubts, Sealer: s.sealer, Bridge: s.bridge, Health: s.health, Ordered: s.followRecovery,
+	})
+	s.drafter = &draft.Drafter{View: v, Key: key, Shelf: s.shelf, Doubts: s.doubts, Stamps: s.stamps, Sealer: s.sealer, Bridge: s.bridge, MayVouch: s.approver.MayVouch}
+	s.revoker, err = revoke.Open(v, revoke.Config{Key: key, Outbox: s.outbox, Reasons: s.reasons, Releasing: s.approver.Releasing})
+	return err
+}
+
+func (s *Signer) startVoting() error {
+	s.courier, s.returns = restore.New(s.view, s.client, s.outbox), returns.New(s.view, s.mail, s.outbox, s.cfg.Sealing)
+	s.env.Post(s.followRecovery)
+	if err := s.sealer.Start(); err != nil {
+		return err
+	}
+	s.clock = clock.Start(s.view, s.mail, s.cfg.Sealing)
+	node.Every(s.env, health.Round*3/4, health.Round*5/4, func() {
 		s.health.RenewNonce()
 		clear(s.toldRelease)
 		s.mail.Broadcast(s.holdings())
 	})
-	s.machines = relay.ForSigner(env, s.feed)
-	return s, nil
+	s.machines = relay.ForSigner(s.env, s.feed)
+	return nil
 }
 
-// A Past is what a signer knows of its log apart from its store.
-type Past = vote.Past
-
-// A Farewell is what a signer knew when it stopped.
-type Farewell = vote.Farewell
-
-// LastVoteKey is the row of Config.DB that is best kept apart from the others.
-const LastVoteKey = vote.LastVoteKey
-
-// Farewell is for a signer that has stopped. It returns the zero Farewell if the signer may have lost state.
-func (s *Signer) Farewell() Farewell { return s.sealer.Farewell() }
-
-// EndWait lets the signer go on without the machines' answers, until it next starts.
-func (s *Signer) EndWait() { s.sealer.EndWait() }
-
-// Survey asks machines in every depot for their heads. It changes nothing.
-func (s *Signer) Survey(done func(startup.Survey)) { s.sealer.Survey(done) }
-
-// ConfirmHead calls done once the head holds every block that was sealed before the call, or with ErrBehind.
-func (s *Signer) ConfirmHead(patience time.Duration, done func(error)) {
-	s.sealer.ConfirmHead(patience, done)
-}
-
-// AwaitSaved calls done once a majority of replicas has stored the ledger up to a height.
-func (s *Signer) AwaitSaved(height uint64, done func(error)) { s.outbox.AwaitSaved(height, done) }
-
-// advanced follows a new verified head.
-func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
-	if len(applied) > 0 {
-		s.clock.NoteBlock(next.Header.Time, len(applied) == 1 && s.sealer.Ready())
+// Inherit takes the denials of the process's last signer, which may be nil, and its unfinished work. Its disk may have taken none of that.
+func (s *Signer) Inherit(last *Signer) {
+	if last == nil {
+		return
 	}
-	// The signer may become ready in this turn and number its updates. Those that these blocks hold must be out by then.
-	sealed := s.outbox.TakeSealed(applied)
-	s.sealer.Advanced(next, applied)
-	s.followReplicas()
-	s.afterBlocks(applied)
-	s.dropNeedless()
-	s.outbox.Settle(sealed)
-	s.noteReleasesIn(applied)
-	s.settleRevocations()
-	s.followDiscards(applied)
-	s.settleProposals()
-	if s.Denials().Len() > 0 {
-		s.sealOwnSoon() // a refill or a departure makes room in the budget
+	s.book.Inherit(last.book)
+	s.reasons.Inherit(last.reasons)
+	s.revoker.Inherit(last.revoker)
+	for _, d := range last.Denials().Open() {
+		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
-	s.book.Advanced(applied)
-	s.notes.Advanced(applied)
-	s.desk.FlushSoon()
-	s.checkDrains()
-	s.sealer.AnswerConfirmed()
-	s.env.Post(s.renewRecovery)
+	s.feed.RestoreDenials(last.Denials().All())
 }
 
-// outrunBy follows the proof of a higher head, which may name other replicas or relays.
-func (s *Signer) outrunBy() {
-	s.sealer.Outrun(s.feed.Shown().Height())
-	s.env.Post(s.settleRevocations)
-	s.env.Post(s.followReplicas)
-}
+func (s *Signer) state() *trust.State { return s.ledger.State() }
 
-// caughtUp starts the work that must not be done from an old head.
-func (s *Signer) caughtUp() {
-	s.env.Log().Info("caught up and voting", "height", s.state().Height())
-	s.discardsCaughtUp()
-	s.health.Tell()
-	if !s.clock.Known() {
-		s.clock.Ask(s.client.Links()...)
-	}
-	s.followReplicas()
-	s.sealDenials()
-	s.env.Post(s.settleRevocations)
-	s.book.CaughtUp()
-	s.notes.CaughtUp(s.cfg.Past.Restored)
-	s.renewRemovals()
-	s.env.Post(s.renewRecovery)
-	s.mail.Broadcast(s.holdings())
-	s.desk.FlushSoon()
-}
+func (s *Signer) holdings() *wire.Holdings { return s.approver.Holdings(s.health.Nonce()) }

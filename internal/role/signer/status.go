@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.health.Voters()
-	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubtAlarms(), s.lapsedAlarms(), s.book.Alarms())
+	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.revoker.Alarms(), s.book.Alarms())
 	if !state.Authority().HasRecords() {
 		status.Unswitched = s.rollout.Hindrance(state.Authority())
 	}
@@ -84,10 +85,10 @@ func (s *Signer) Status() Status {
 		if s.startup.Announced() {
 			status.Starting = append(status.Starting, id)
 		}
-		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
+		status.Budget, status.Stopped = s.revoker.Budget(), status.Current && s.approver.MayVouch() != nil
 	}
-	if id, err := s.view.ID(); err == nil && len(s.affordable(id)) > 0 && len(s.singleSignerJobs()) == 0 {
-		status.Unsealed, status.Problem = len(s.affordable(id)), cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
+	if open := s.revoker.Unsealed(); open > 0 && status.Current {
+		status.Unsealed, status.Problem = open, cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
 	}
 	for stream := range trust.Sequences {
 		status.Unsealed += len(s.outbox.Unsealed(stream))
@@ -95,14 +96,18 @@ func (s *Signer) Status() Status {
 			status.Problem = err.Error()
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, s.quorumProblem())
+	status.Problem = cmp.Or(status.Problem, s.approver.Problem())
 	if s.sealer.VoidedRecovery() != nil {
 		status.Problem = "another change has voided the approved recovery, so it admits nobody until that is approved again: run `meshlock recover`"
 	}
-	for _, h := range s.proposals {
-		if !h.discarded {
-			status.Proposals++
-		}
-	}
+	status.Proposals = len(s.shelf.Listed())
 	return status
+}
+
+// MayLack says why the signer may lack blocks, if it has cause to think so.
+func (s *Signer) MayLack() string {
+	if why := s.sealer.WaitingFor(); why != "" || !s.startup.Outranked() {
+		return why
+	}
+	return fmt.Sprintf("height %d is sealed", s.startup.HighestSealed())
 }

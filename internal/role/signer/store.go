@@ -1,24 +1,14 @@
 package signer
 
 import (
+	"errors"
+	"fmt"
+
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/migrate"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/role/signer/vote"
-)
-
-// The signer's own rows, beside the ledger's. Losing any of them is safe.
-const (
-	proposalPrefix = "Sp" // by digest: a held proposal
-	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
-	cutOffPrefix   = "Sc" // by signer and approver: the cut-off of a removal that was voided
-	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
-	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se" and "SU", and package notes "Sm", "SM", "Sn" and "SN".
-
-	concludedPrefix  = "SC" // by number: a proposal that the log has lately settled
-	ownDiscardPrefix = "SD" // by the approval's hash: a discard that this signer has made
-	datePrefix       = "SA" // by digest: an approvalDate
-	doubtPrefix      = "SQ" // by identity: a doubt
-	// Package migrate reads "Sr", "Sb", "SB", "SP" and "SR".
 )
 
 // Salvage copies the record of votes and an earlier release's tokens, where they can still be
@@ -28,4 +18,24 @@ func Salvage(damaged, fresh kv.Store) error {
 	vote.Salvage(damaged, &batch)
 	migrate.SalvageTokens(damaged, &batch)
 	return fresh.Write(&batch)
+}
+
+// takeOverOldWork turns the commands that 0.9.1 kept into alarms, and submits its unsealed notes while the log takes any.
+func (s *Signer) takeOverOldWork() error {
+	var taken kv.Batch
+	kept, err := migrate.TakeKeptCommands(s.ledger.Disk, &taken)
+	if errors.Is(err, migrate.ErrBadRow) {
+		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	s.revoker.Watch(kept.Revoked)
+	for _, w := range kept.Withdrawals {
+		_ = s.book.Unfinished(admit.Subjects(w.Depots, w.Names), w.Known) // it is refused if the signer has been removed
+	}
+	for i := range kept.Notes {
+		s.revoker.LogOldNote(&kept.Notes[i])
+	}
+	s.ledger.Disk.Put(&taken)
+	return nil
 }

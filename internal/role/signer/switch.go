@@ -1,9 +1,6 @@
 package signer
 
 import (
-	"slices"
-
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -14,27 +11,27 @@ import (
 var ErrNotSwitched = rollout.ErrNotSwitched
 
 // RequireRecords returns nil under version 3 of the rules, and otherwise ErrNotSwitched with the servers that are still old.
-func (b *base) RequireRecords() error { return b.rollout.Require(b.state().Authority()) }
+func (s *Signer) RequireRecords() error { return s.rollout.Require(s.state().Authority()) }
 
 // SayRelease has the signer tell the other servers what it runs. Call it right after Start. A signer that says
 // nothing passes for one of 0.8.0, so the network does not switch its rules unasked.
-func (b *base) SayRelease(release wire.Release) {
-	b.release = release
-	b.rollout.Note(b.cfg.Sealing.Public(), *b.ownRunning())
+func (s *Signer) SayRelease(release wire.Release) {
+	s.release = release
+	s.rollout.Note(s.cfg.Sealing.Public(), *s.ownRunning())
 }
 
-func (b *base) ownRunning() *wire.Running {
-	if b.release.Old() {
+func (s *Signer) ownRunning() *wire.Running {
+	if s.release.Old() {
 		return &wire.Running{}
 	}
-	return &wire.Running{Release: b.release, Rules: trust.Rules}
+	return &wire.Running{Release: s.release, Rules: trust.Rules}
 }
 
 // greetReplica tells a replica this signer's release. The replica counts as old until it tells its own.
-func (b *base) greetReplica(link node.Link) {
-	b.rollout.Note(link.Peer(), wire.Running{})
-	if !b.release.Old() {
-		node.Send(link, b.ownRunning())
+func (s *Signer) greetReplica(link node.Link) {
+	s.rollout.Note(link.Peer(), wire.Running{})
+	if !s.release.Old() {
+		node.Send(link, s.ownRunning())
 	}
 }
 
@@ -44,7 +41,6 @@ func (s *Signer) mailRunning(via node.Link, to trust.PublicKey, nonce trust.Hash
 		return
 	}
 	m := s.ownRunning()
-	m.Busy = s.state().Authority().Policy.Rules < trust.Rules && s.draftSwitch() == nil
 	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, nonce))
 	s.mail.Send(via, to, m)
 }
@@ -56,35 +52,5 @@ func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 	if !s.toldRelease[sender] && authority.CheckVote(s.verifier, m.Statement(s.state().Network, s.health.Nonce()), vote) == nil {
 		s.toldRelease[sender] = true
 		s.rollout.Note(authority.Signers[sender].SealingKey, *m)
-		s.approveSwitch()
 	}
-}
-
-// approveSwitch approves the switch to the newest rules once it is due. Every signer drafts the same change, so
-// their approvals add up. It runs whenever a server tells its release, which each signer does every few seconds.
-func (s *Signer) approveSwitch() {
-	authority := s.state().Authority()
-	if authority.Policy.Rules >= trust.Rules || !s.sealer.Sound() || !s.rollout.Due(authority) {
-		return
-	}
-	if p := s.draftSwitch(); p != nil {
-		if err := s.approveUnasked(p); err != nil {
-			s.env.Log().Warn("cannot approve the switch to the newest rules", "error", err)
-		}
-	}
-}
-
-// draftSwitch returns nil while the switch would disturb something.
-func (s *Signer) draftSwitch() *proposal.Proposal {
-	p, err := s.Draft(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}})
-	if err != nil || s.disturbs(p) {
-		return nil
-	}
-	return p
-}
-
-// disturbs reports whether the new epoch of a change would void another change, or end a revocation that is not sealed.
-func (s *Signer) disturbs(p *proposal.Proposal) bool {
-	digest := digestOf(p)
-	return len(p.Revoked()) > 0 || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest })
 }

@@ -9,17 +9,16 @@ import (
 
 	"meshlock/e2e/outside/trust/stolen"
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/trust"
 )
 
 func main() {
 	var p proposal.Proposal
 	stolen.Must(0, p.UnmarshalText(stolen.Must(os.ReadFile(os.Args[3]))))
 	if os.Args[1] != "spoil" {
-		stolen.Offer(os.Args[2], &trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
+		stolen.Offer(os.Args[2], p.Denials()[len(p.Denials())-1])
 		return
 	}
-	p.Change.Revouches[0].Vouch[0] ^= 1
+	p.Change().Revouches[0].Vouch[0] ^= 1
 	p.Approvals = nil
 	stolen.Must(0, p.Approve(stolen.KeyIn(os.Args[2]).Signing))
 	stolen.Must(0, os.WriteFile(os.Args[3], []byte(p.Text()), 0o600))

@@ -68,7 +68,7 @@ func (*Handler) Received(node.Link, wire.Message) {}
 func (h *Handler) Closed(node.Link, error) { h.Ended = true }
 
 // Offer sends denials to one node, and gives them time to arrive.
-func Offer(address string, denials ...*trust.OldDenial) {
+func Offer[D trust.Denial](address string, denials ...D) {
 	h := Host()
 	Must(0, h.Do(func() {
 		link := h.Dial(address, trust.PublicKey{}, new(Handler))

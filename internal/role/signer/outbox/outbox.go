@@ -60,7 +60,7 @@ type job struct {
 }
 
 func contentOf(u trust.Update) trust.Hash {
-	u.Signer, u.After, u.Signature = 0, trust.Position{}, trust.Signature{}
+	u.Signer, u.After, u.Signature, u.Hashed = 0, trust.Position{}, trust.Signature{}, false
 	return u.Hash()
 }
 
@@ -104,12 +104,13 @@ func (q *sequence) remove(j *job) {
 // number chains the first jobs to the sealed head, and sends those that changed.
 func (o *Outbox) number(stream trust.Sequence, id trust.SignerID) {
 	if stream == trust.SequenceControl && !o.view.Ready() {
-		return // an old disk might spend the budget that a forgotten denial needs
+		return // an old disk would sign numbers that are taken
 	}
 	state, jobs := o.view.Head(), o.sequences[stream].jobs
 	after := state.Summary.Tallies[id].Sequences[stream]
 	for _, j := range jobs[:min(len(jobs), Window)] {
 		if j.sending == nil || j.update.After != after {
+			j.update.Hashed = state.Authority().HasTickets()
 			j.update.Sign(state.Network, id, after, o.key)
 			j.next = j.update.Position()
 			j.sending.Cancel()

@@ -18,15 +18,6 @@ func (v *View) AsLogged(target trust.Target) trust.Target {
 	return target
 }
 
-// Sealable is AsLogged only for a target that the log would refuse: a stand-in's if the lost blocks
-// have turned up, or that of a credential which is lost.
-func (v *View) Sealable(target trust.Target) trust.Target {
-	if directory := v.Ledger.Directory(); directory.Holder(target) != nil && (v.Head().Summary.Recovered() > 0 || directory.AwaitsRecovery()) {
-		return target
-	}
-	return v.AsLogged(target)
-}
-
 // Unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
 func (v *View) Unlisted(target trust.Target) error {
 	k := v.Ledger.Directory().Slot(target.Slot)

@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
@@ -44,7 +44,14 @@ type View struct {
 func (v *View) Head() *trust.State { return v.Ledger.State() }
 
 // Denials returns the denials that the signer holds.
-func (v *View) Denials() *denial.Set { return v.Feed.Denials() }
+func (v *View) Denials() *blocklist.List { return v.Feed.Blocklist() }
+
+// TrailAt returns the log's trail at the opening of an epoch up to the current one, or of an earlier epoch if that one was lost.
+func (v *View) TrailAt(epoch uint32) *trust.Trail {
+	head := v.Head()
+	later := head.OpeningsFrom(epoch)
+	return &trust.Trail{Network: head.Network, Checkpoint: later[0], Epochs: head.Epochs[:len(head.Epochs)-len(later)+1]}
+}
 
 // NoteLaterHead finds out that the signer was removed while it was away. It is not sent the block that says so.
 func (v *View) NoteLaterHead(head *trust.Trail, _ *roster.Proof) {

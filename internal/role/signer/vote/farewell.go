@@ -37,7 +37,10 @@ func (se *Sealer) checkFarewell() {
 
 // knowledge hashes all that goes into an answer to a machine.
 func (se *Sealer) knowledge() trust.Hash {
-	denials := se.view.Denials().OpenIDs()
+	var denials []trust.Hash
+	for _, d := range se.view.Denials().Open() {
+		denials = append(denials, d.ID())
+	}
 	slices.SortFunc(denials, func(a, b trust.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return trust.HashOf("farewell", codec.Func(func(c *codec.Coder) {
 		for _, hash := range append(denials, se.view.Head().Head().Hash) {

@@ -88,7 +88,7 @@ func (se *Sealer) OwesRecovery() bool {
 func (se *Sealer) resumesBy(order *trust.Update) bool {
 	authority := se.view.Head().Authority()
 	return order.Change != nil && proposal.ChangesNothing(authority, order.Change) && !se.LacksBlocks() &&
-		authority.CheckApprovals(se.view.Verifier, order.Change.Statement(se.view.Head().Network), order.Approvals) == nil
+		se.view.Head().CheckApproved(se.view.Verifier, order) == nil
 }
 
 // LacksBlocks reports whether a block is known to have been sealed that the signer does not hold.
@@ -165,7 +165,6 @@ func (se *Sealer) ReceiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 	if order == c.obeyedBefore || given > authority.Tolerance() {
 		if se.isOwed(&m.Order) {
 			se.owe(&m.Order)
-			se.env.Post(se.cfg.Owed)
 		}
 		se.Obey(&m.Order)
 	}
@@ -177,9 +176,12 @@ func (se *Sealer) isOwed(order *trust.Update) bool {
 	if !order.Recovers() || order.Change.Recovery.From > head.Height() || order.Change.Recovery.From < head.Summary.Recovered() {
 		return false
 	}
-	epoch := int(order.Change.Authority.Epoch) - 1
-	return epoch >= 0 && epoch < len(head.Epochs) &&
-		head.Epochs[epoch].Summary.Authority.CheckApprovals(se.view.Verifier, order.Change.Statement(head.Network), order.Approvals) == nil
+	epoch := order.Change.Authority.Epoch
+	if epoch == 0 || epoch-1 > head.Authority().Epoch {
+		return false
+	}
+	approvers := se.view.TrailAt(epoch - 1)
+	return approvers.Authority().Epoch == epoch-1 && approvers.CheckApproved(se.view.Verifier, order) == nil
 }
 
 // overrideHint says how an operator ends the wait.

@@ -55,8 +55,8 @@ type Config struct {
 	Backed func() *trust.Update
 	// CaughtUp follows each time that the signer begins to vote.
 	CaughtUp func()
-	// Enacted follows an order that has started a recovery, and Owed one that has left the signer owing a recovery.
-	Enacted, Owed func()
+	// Enacted follows an order that has started a recovery.
+	Enacted func()
 }
 
 // A Sealer finds out whether the signer's head is the latest, and then votes on the next block.

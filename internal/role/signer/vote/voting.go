@@ -13,9 +13,6 @@ import (
 // beaconSkew is how far a beacon's time may be from the signer's clock.
 const beaconSkew = time.Minute
 
-// groundsEvery bounds what a leader that keeps asking for a refused block costs the signer's line.
-const groundsEvery = 5 * time.Second
-
 type voting struct {
 	rollCall *sealing.RollCall
 	// votesFrom is the height at which the signer last began to vote.
@@ -32,8 +29,6 @@ type voting struct {
 	// it can be, which is sooner than its sender would repeat it.
 	requests  []request
 	answering bool
-	// nextGrounds is when it may next send the denials behind a refusal.
-	nextGrounds time.Duration
 }
 
 type request struct {
@@ -154,14 +149,10 @@ func (se *Sealer) vote(r request) {
 	se.view.Disk.Then("vote for "+r.from.Peer().String(), send)
 }
 
-// CheckBlock decides whether a block may follow the head.
+// CheckBlock decides whether a block may follow the head. It goes by sealed state alone, and the signer's own start.
 func (se *Sealer) CheckBlock(block *trust.Block) error {
 	proposed, err := trust.CheckProposal(se.view.Head(), se.view.Ledger.Directory(), se.view.Verifier, block)
 	if err != nil {
-		return err
-	}
-	if err := se.view.Denials().CheckBlock(proposed, se.view.Ledger.Directory()); err != nil {
-		se.offerGrounds(proposed)
 		return err
 	}
 	if err := se.checkAnnex(proposed); err != nil {
@@ -169,31 +160,6 @@ func (se *Sealer) CheckBlock(block *trust.Block) error {
 	}
 	se.voting.checked = proposed
 	return nil
-}
-
-// offerGrounds sends the replicas the denials that may stand against a block. A leader that held them would not have
-// proposed it, and the feed tells a link only once. It tells them all, since the leader may be the one that drops them.
-func (se *Sealer) offerGrounds(block *trust.Proposal) {
-	if se.env.Uptime() < se.voting.nextGrounds {
-		return
-	}
-	se.voting.nextGrounds = se.env.Uptime() + groundsEvery
-	atStake := map[trust.Target]bool{}
-	for _, e := range block.Entries {
-		if e.Update.Change != nil {
-			for _, target := range se.view.Denials().Awaited(e.Update.Change) {
-				atStake[target] = true
-			}
-		}
-	}
-	for _, d := range se.view.Denials().Open() {
-		if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
-			frame := wire.Encode(wire.Deny(d))
-			for _, link := range se.view.Replicas() {
-				se.mail.Repeat(link, frame)
-			}
-		}
-	}
 }
 
 // AdoptChecked takes the block that the signer has just verified to vote on it,

@@ -1,0 +1,117 @@
+package approve
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/shelf"
+)
+
+// Discard takes a proposal off this signer's list, and takes back its approval, whether or not this disk remembers one.
+// It calls done once the log has that. It comes too late for a proposal that is settled, or that nodes enforce already.
+func (a *Approver) Discard(p *proposal.Proposal, done func(error)) {
+	merged, h, err := a.verify(p)
+	if err != nil || a.settled(merged) {
+		done(err)
+		return
+	}
+	own, err := a.view.ID()
+	if err != nil {
+		done(err)
+		return
+	}
+	if h == nil {
+		h = merged
+		a.add(h, own)
+	}
+	h.Discarded = true
+	a.save(h)
+	if a.tooLate(h) {
+		done(nil)
+		return
+	}
+	a.recount(h)
+	a.end(h, ledger.Receipt{}, errors.New("the proposal was discarded"))
+	a.logCancel(h, done)
+}
+
+// tooLate reports whether the log would take a proposal despite any cancellation, or machines enforce it already.
+func (a *Approver) tooLate(h *shelf.Held) bool {
+	if h.Recovers() {
+		order := a.cfg.Bridge.Order()
+		return a.effortOf(h).started || order != nil && SameAction(order.Change, h.Change())
+	}
+	return a.enforced(h)
+}
+
+// logCancel calls done once the log has this signer's cancellation of a proposal, and has saved it.
+func (a *Approver) logCancel(h *shelf.Held, done func(error)) {
+	own, _ := a.view.Number()
+	if !h.Authority().HasTickets() {
+		done(proposal.ErrNeedsSwitch)
+		return
+	}
+	if a.view.Ledger.Directory().Registry.Cancelled(own, h.Hash) {
+		a.cfg.Outbox.AwaitSaved(a.view.Head().Height(), done)
+		return
+	}
+	err := a.cfg.Outbox.Enqueue(trust.NewRecord(&trust.Cancel{Mandate: h.Hash}), func(receipt ledger.Receipt, err error) {
+		if err != nil {
+			done(err)
+		} else {
+			a.cfg.Outbox.AwaitSaved(receipt.Head.Height, done)
+		}
+	})
+	if err != nil {
+		done(err)
+	}
+}
+
+// logCancels submits those that a restart has interrupted.
+func (a *Approver) logCancels() {
+	own, err := a.view.ID()
+	for _, h := range a.shelf.All() {
+		if err == nil && h.Discarded && h.Authority().HasTickets() && a.view.Ready() && !a.tooLate(h) && !a.view.Ledger.Directory().Registry.Cancelled(own, h.Hash) {
+			_ = a.cfg.Outbox.Enqueue(trust.NewRecord(&trust.Cancel{Mandate: h.Hash}), nil) // the next head tries again
+		}
+	}
+}
+
+// cancelled reports whether a signer has taken back its approval of a proposal.
+func (a *Approver) cancelled(h *shelf.Held, id trust.SignerID) bool {
+	return h.Discarded && a.view.IsOwn(id) || a.view.Ledger.Directory().Registry.Cancelled(id, h.Hash) ||
+		!h.Authority().HasTickets() && a.view.Ledger.Directory().Registry.Discards(id, h.Statements()[0]) > 0
+}
+
+// retractors lists the signers that have.
+func (a *Approver) retractors(h *shelf.Held) []trust.SignerID {
+	return slices.DeleteFunc(h.Authority().ActiveIDs(), func(id trust.SignerID) bool { return !a.cancelled(h, id) })
+}
+
+// discount takes the cancelled approvals out of a proposal, unless it is too late for that, and reports whether there were any.
+func (a *Approver) discount(h *shelf.Held) bool {
+	void := func(approval proposal.Approval) bool { return a.cancelled(h, approval.Signer) }
+	if !slices.ContainsFunc(h.Approvals, void) || a.tooLate(h) {
+		return false
+	}
+	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), void)
+	return true
+}
+
+// recount applies new cancellations to a proposal on the shelf, and reports whether there were any. It forgets one that nobody approves any more.
+func (a *Approver) recount(h *shelf.Held) bool {
+	if !a.discount(h) {
+		return false
+	}
+	if len(h.Approvals) == 0 && !h.Discarded {
+		a.shelf.Remove(h)
+	}
+	a.save(h)
+	if h.Missing() > 0 {
+		a.end(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
+	}
+	return true
+}

@@ -1,0 +1,71 @@
+package approve
+
+import (
+	"fmt"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/shelf"
+)
+
+// problem applies the rules that need the log to an unsettled proposal.
+func (a *Approver) problem(h *shelf.Held) error {
+	if h.EndsWait() {
+		return a.recoveryProblem(h)
+	}
+	if later := a.view.Feed.Furthest(); later.Authority().Epoch > h.Epoch() {
+		return fmt.Errorf("%w: machines have seen a later change, at height %d or below, and would refuse these approvals", retry.ErrBehind, later.Height())
+	}
+	for _, part := range h.Parts {
+		if action, is := part.Action.(*trust.Reinstatement); is {
+			for i := range action.Machines {
+				if err := a.returningProblem(&action.Machines[i]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	for _, id := range h.Removed() {
+		if err := a.handOverProblem(&h.Change().Authority, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// returningProblem holds a machine to the record of its revocation. The log cannot, since its state does not keep that.
+func (a *Approver) returningProblem(m *trust.Returning) error {
+	if a.isBack(m) {
+		return nil
+	}
+	was, err := a.view.Revoked(m.Identity)
+	if err != nil {
+		return err
+	}
+	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host {
+		return fmt.Errorf("%w: the proposal does not give %q as it was last revoked", trust.ErrMalformed, was.Name)
+	}
+	if err := a.view.Ledger.Directory().CheckReturning(m); err != nil {
+		return fmt.Errorf("%q cannot be reinstated: %w", m.Name, err)
+	}
+	return nil
+}
+
+func (a *Approver) handOverProblem(next *trust.Authority, id trust.SignerID) error {
+	head, handOver := a.view.Head(), next.HandOver(id)
+	if !a.view.Verifier.Verify(next.Signers[handOver.Successor].SigningKey, handOver.Statement(head.Network, next.Signers[id].SigningKey), handOver.Signature) {
+		return fmt.Errorf("the heir's hand-over: %w", trust.ErrBadSignature)
+	}
+	if handOver.CutOff.Height > head.Height() {
+		return retry.ErrBehind
+	}
+	if own, err := a.view.CutOffAt(handOver.CutOff.Height); err != nil {
+		return err
+	} else if own != handOver.CutOff && own.Height >= head.Summary.Recovered() {
+		return trust.ErrUnknownCutOff
+	}
+	if !handOver.Stolen && head.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {
+		return fmt.Errorf("%w, so propose its retirement again", trust.ErrVouchedAfterCutOff)
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package approve
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/shelf"
+)
+
+// verify checks a proposal against the signer's own log, and not the proof that it carries.
+// It returns a copy with all the known approvals that count, and the one on the shelf, if any.
+func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err error) {
+	switch {
+	case p == nil || len(p.Proof) == 0:
+		return nil, nil, trust.ErrMalformed
+	case p.Network() != a.view.Head().Network:
+		return nil, nil, fmt.Errorf("the proposal %w", trust.ErrWrongNetwork)
+	case p.Outdated():
+		return nil, nil, proposal.ErrOutdated
+	}
+	if merged, err = shelf.New(p, a.view); err != nil {
+		return nil, nil, err
+	}
+	known = a.shelf.Get(merged.Hash)
+	switch {
+	case known != nil:
+		offered := merged
+		merged = &shelf.Held{Proposal: *known.Copy(), Hash: known.Hash, Discarded: known.Discarded}
+		err = merged.MergeUnverified(a.view.Verifier, &offered.Proposal)
+	case p.Recovers():
+		err = a.verifyRecovery(p)
+	default:
+		err = cmp.Or(a.checkNames(p), merged.VerifyContent(a.view.Verifier))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	a.discount(merged)
+	return merged, known, nil
+}
+
+// checkNames compares the names and addresses that approvers will read with the log's. A stolen signer can sign any name for any machine.
+func (a *Approver) checkNames(p *proposal.Proposal) error {
+	directory := a.view.Ledger.Directory()
+	for _, part := range p.Parts {
+		for i := range part.Machines {
+			shown := &part.Machines[i]
+			if k := directory.ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
+				return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
+			}
+			if k := directory.Meant(shown.Target()); k != nil && shown.Name != "" && k.Host() != shown.Host() {
+				return fmt.Errorf("the proposal gives the machine at %s another mesh address", k.MeshAddress())
+			}
+			// A list signs only a slot and two bytes, so a credential that is made up could stand for another machine.
+			if list := listOf(part.Action); list != nil {
+				if k := directory.Ref(list.Ref(i)); k != nil && !k.StandsIn() && !shown.Target().MayName(k.Target()) {
+					return fmt.Errorf("the proposal shows another machine in the place of %q of depot %q", k.Name, k.Depot)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func listOf(action trust.Action) *trust.List {
+	switch action := action.(type) {
+	case *trust.Revocation:
+		return &action.List
+	case *trust.Resumption:
+		return &action.List
+	default:
+		return nil
+	}
+}
+
+// hasNews reports whether a copy of a proposal has an approval or a reason that another copy lacks.
+func hasNews(merged, known *shelf.Held) bool {
+	return known == nil || merged.Reason != nil && known.Reason == nil ||
+		slices.ContainsFunc(merged.Approvers(), func(id trust.SignerID) bool { return !known.ApprovedBy(id) })
+}

@@ -1,0 +1,171 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/outbox"
+	"meshlock/internal/role/signer/revoke"
+	"meshlock/internal/role/signer/shelf"
+	"meshlock/internal/role/signer/view"
+)
+
+// This file has the commands that need more than one part.
+
+// Revoke is RevokeFor with no motive.
+func (s *Signer) Revoke(machines []trust.Target, done func(ledger.Receipt, error)) {
+	s.RevokeFor(machines, Motive{}, done)
+}
+
+// RevokeFor revokes machines on the signer's own tickets, and fails at once with trust.ErrBudgetSpent if those are too few.
+// The holds leave before it returns. The receipt's outcome for a machine that went in another way is trust.ErrNoSuchMachine.
+func (s *Signer) RevokeFor(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
+	s.block(proposal.Revoke, revoke.Request{Machines: machines, Motive: why}, done)
+}
+
+// Suspend is RevokeFor for a suspension.
+func (s *Signer) Suspend(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
+	s.block(proposal.Suspend, revoke.Request{Machines: machines, Suspend: true, Motive: why}, done)
+}
+
+func (s *Signer) block(act proposal.Act, request revoke.Request, done func(ledger.Receipt, error)) {
+	if err := s.checkMotive(act, request.Machines, request.Motive); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	s.revoker.Block(request, done)
+}
+
+// Resume ends suspensions that are this signer's alone, and fails with trust.ErrTooFewApprovals if any is not.
+func (s *Signer) Resume(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
+	if err := s.checkMotive(proposal.Resume, machines, why); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	s.revoker.Resume(machines, why, done)
+}
+
+// permitDay is the span of a permit's daily limits.
+const permitDay = 24 * time.Hour
+
+// checkMotive holds a permit's request to its scopes, its depots and its daily count. It asks no quorum, since a revocation waits for nothing.
+func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) error {
+	if err := why.Check(); err != nil || why.Permit == (trust.PublicKey{}) {
+		return err
+	}
+	permit, err := s.book.Permit(why.Permit)
+	if err != nil {
+		return err
+	}
+	if targets = view.Retargeted(targets, s.view.Latest); act != proposal.Reinstate {
+		targets = s.view.Present(targets)
+	}
+	machines, err := s.ledger.Machines(targets)
+	if s.view.Fatal(err) != nil {
+		return err
+	}
+	if err := permit.MayRevoke(machines); err != nil {
+		return err
+	}
+	now, _ := s.clock.Now()
+	unsealed := slices.Concat(targets, s.revoker.AskedBy(why.Permit), s.approver.AskedBy(why.Permit))
+	if within, err := s.counter.Within(why.Permit, unsealed, int(permit.RevocationsPerDay), now.Truncate(permitDay)); err != nil || within {
+		return err
+	}
+	return admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)
+}
+
+// Draft writes a proposal and does nothing with it.
+func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) { return s.drafter.WriteNow(d) }
+
+// Preview is Draft for an operator, who may give a cut-off by a time that no stamp follows yet.
+func (s *Signer) Preview(d Draft, done func(*proposal.Proposal, error)) { s.drafter.Write(d, done) }
+
+// Propose writes a proposal, approves it and sends it to the other signers. For a retirement it waits
+// for the vouches that were under way, and moves the cut-off past them if there were any.
+func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
+	s.propose(d, func(first *proposal.Proposal, err error) {
+		again := func() {
+			if s.ledger.State().Authority().Epoch > first.Authority().Epoch { // a new draft would be an approval for another epoch
+				done(first, nil)
+				return
+			}
+			s.propose(d, done)
+		}
+		if err != nil || !s.approver.AwaitDrain(first, again) {
+			done(first, err)
+		}
+	})
+}
+
+func (s *Signer) propose(d Draft, done func(*proposal.Proposal, error)) {
+	act, machines := d.Machines()
+	if err := s.checkMotive(act, machines, d.Motive); err != nil {
+		done(nil, err)
+		return
+	}
+	s.drafter.Write(d, func(p *proposal.Proposal, err error) {
+		var review Review
+		if err == nil {
+			review, err = s.approver.Approve(p)
+		}
+		done(review.Proposal, err)
+	})
+}
+
+// EarlierCutOff returns the height beyond which no time moves a signer's cut-off, if there is one.
+func (s *Signer) EarlierCutOff(signer string) (height uint64, ok bool) {
+	id, err := proposal.FindSigner(s.state().Authority(), signer)
+	if err != nil {
+		return 0, false
+	}
+	earlier, err := s.shelf.EarlierCutOffs(id)
+	return earlier.Binding, err == nil && earlier.Binding != shelf.NoCutOff
+}
+
+// Revouch vouches again for machines that are cut off. It passes over those
+// that are not, so it is safe to repeat.
+func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error)) {
+	for _, target := range targets {
+		s.doubts.LetStay(target)
+	}
+	items, err := s.drafter.Revouches(targets, s.state().Authority())
+	switch {
+	case err != nil:
+		done(ledger.Receipt{}, err)
+	case len(items) == 0:
+		done(ledger.Receipt{Head: s.state().Head()}, nil)
+	default:
+		build := func(items []trust.Revouch) trust.Update {
+			return trust.Update{Kind: trust.KindRevouch, Revouches: items}
+		}
+		outbox.EnqueueAll(s.outbox, items, build, func(receipt ledger.Receipt, err error) {
+			for i, outcome := range receipt.Outcomes {
+				if outcome.Refusal != 0 && outcome.Refusal != trust.ErrVouchStillGood {
+					err = errors.Join(err, fmt.Errorf("machine %s: %w", items[i].Machine.Identity, outcome.Refusal))
+				}
+			}
+			receipt.Outcomes = nil
+			done(receipt, err)
+		})
+	}
+}
+
+// Disable presents a disablement secret. It needs no other signer and no coordinator.
+func (s *Signer) Disable(secret trust.Secret) error {
+	if id, listed := s.view.Number(); s.view.Dismissed() || listed && s.state().Authority().Active(id) == nil {
+		return fmt.Errorf("%w, so no node would take the secret from this one; give it on a machine, a replica or a current signer", trust.ErrNotSigner)
+	}
+	return s.feed.Disable(secret)
+}
+
+// CreatePermit logs a permit whose secret follows from this signer's key.
+func (s *Signer) CreatePermit(request admit.PermitRequest, done func(admit.Created, ledger.Receipt, error)) {
+	s.book.CreatePermit(request, admitter{s}.tokenSeed, done)
+}

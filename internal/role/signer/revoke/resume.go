@@ -1,0 +1,61 @@
+package revoke
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/motive"
+	"meshlock/internal/role/signer/outbox"
+	"meshlock/internal/role/signer/view"
+)
+
+// Resume ends the suspensions that the head shows for some machines. It fails with trust.ErrTooFewApprovals,
+// and signs nothing, unless each is this signer's alone. It passes over machines that are not suspended.
+func (r *Revoker) Resume(machines []trust.Target, why motive.Motive, done func(ledger.Receipt, error)) {
+	machines = view.Retargeted(machines, r.view.Latest)
+	suspended, err := r.resumable(machines)
+	answer := func(receipt ledger.Receipt, err error) {
+		for _, outcome := range receipt.Outcomes {
+			if outcome.Refusal != trust.ErrNothingToDo && outcome.Refusal != trust.ErrNoSuchMachine {
+				err = cmp.Or(err, outcome.Refusal.Err())
+			}
+		}
+		receipt.Outcomes = r.view.Absences(machines)
+		done(receipt, err)
+	}
+	if err != nil || len(suspended) == 0 {
+		answer(ledger.Receipt{Head: r.view.Head().Head()}, err)
+		return
+	}
+	signed, reason := why.Salted(r.view.Env.Entropy())
+	outbox.EnqueueAll(r.cfg.Outbox, suspended, func(some []trust.Target) trust.Update {
+		resumption := r.view.Head().NewResumption(some)
+		resumption.Motive = signed
+		return trust.NewResume(resumption, reason)
+	}, answer)
+}
+
+// resumable returns those of some machines that are suspended, by slot.
+func (r *Revoker) resumable(machines []trust.Target) ([]trust.Target, error) {
+	id, err := r.view.ID()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(machines) == 0:
+		return nil, errors.New("no machine is named")
+	case r.view.Denials().Stolen(id):
+		return nil, trust.ErrSignerSuspended
+	}
+	suspended, err := r.view.Suspended(machines)
+	for _, machine := range suspended {
+		if holder, single := r.view.Standing(machine).Holder.Signer(); !single || trust.SignerID(holder) != id {
+			return nil, fmt.Errorf("%w: this signer did not suspend them all, or not alone", trust.ErrTooFewApprovals)
+		}
+	}
+	slices.SortFunc(suspended, func(a, b trust.Target) int { return cmp.Compare(a.Slot, b.Slot) })
+	return slices.Compact(suspended), err
+}

@@ -1,0 +1,92 @@
+package revoke
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// An openHold is one of the signer's own that is in force. An old denial is given in the same form.
+type openHold struct {
+	*trust.Hold
+	id trust.Hash
+	// ticketed is false of an old denial that is no hold's twin.
+	ticketed bool
+}
+
+// open returns them in the order of arrival.
+func (r *Revoker) open() (open []openHold) {
+	list := r.view.Denials()
+	for _, d := range list.All() {
+		h := openHold{ticketed: true}
+		switch d := d.(type) {
+		case *trust.Hold:
+			h.Hold = d
+		case *trust.OldDenial:
+			h.Hold, h.ticketed = holdOf(d)
+		}
+		if h.Hold == nil || !r.view.IsOwn(h.Signer) {
+			continue
+		}
+		if h.id = d.ID(); list.Enforces(h.id) {
+			open = append(open, h)
+		}
+	}
+	return open
+}
+
+// covering returns a hold that asks at least as much for a machine, or nil.
+func covering(open []openHold, machine trust.Target, suspend bool) *trust.Hold {
+	for _, h := range open {
+		if h.Machine.Names(machine) && (suspend || !h.Suspend) {
+			return h.Hold
+		}
+	}
+	return nil
+}
+
+// freeTickets returns those that no known hold uses, and that no lost block is known to have spent, the oldest first.
+func (r *Revoker) freeTickets(id trust.SignerID) []trust.Ticket {
+	open, furthest := r.open(), r.view.Feed.FurthestKnown().Summary.Tickets(id)
+	return slices.DeleteFunc(slices.Clone(r.view.Head().Summary.Tickets(id).Unspent), func(ticket trust.Ticket) bool {
+		return furthest.Spent(ticket) || slices.ContainsFunc(open, func(h openHold) bool { return h.ticketed && h.Ticket == ticket })
+	})
+}
+
+// Budget returns how many more machines the signer may block alone.
+func (r *Revoker) Budget() int {
+	id, err := r.view.ID()
+	if err != nil || r.released(id) {
+		return 0
+	}
+	head := r.view.Head()
+	budget := max(0, min(head.Budget(id), r.view.Feed.Furthest().Budget(id))-len(r.open()))
+	if head.Authority().HasTickets() {
+		budget = min(budget, len(r.freeTickets(id)))
+	}
+	return budget
+}
+
+// released reports whether approvers have ended the signer's holds, and have yet to refill it.
+func (r *Revoker) released(id trust.SignerID) bool {
+	furthest := r.view.Feed.Furthest()
+	return r.view.Denials().Frozen(id) || furthest.Summary.Tickets(id).Halted || releasedInOldForm(furthest, id)
+}
+
+// Unsealed counts the signer's holds that await their seal.
+func (r *Revoker) Unsealed() int { return len(r.open()) }
+
+// AskedBy returns the machines that a permit has had blocked, as far as the log does not show that yet.
+func (r *Revoker) AskedBy(permit trust.PublicKey) (machines []trust.Target) {
+	for _, h := range r.open() {
+		if k := r.view.Ledger.Directory().Ref(h.Machine); k != nil && h.Motive.Permit == permit {
+			machines = append(machines, k.Target())
+		}
+	}
+	for _, u := range r.cfg.Outbox.Unsealed(trust.SequenceControl) {
+		if note, is := u.Record.(*trust.Note); is && note.Permit == permit {
+			machines = append(machines, note.Machines...)
+		}
+	}
+	return machines
+}
