@@ -21,7 +21,7 @@ func markUpgraded(node *localnet.Node) error {
 // playUpgrade restarts one node at a time on the newer binary, in the documented order. Half the
 // residents stay old, so that each depot has an old machine below or above an upgraded one.
 func (w *world) playUpgrade(ctx context.Context, r *rand.Rand) error {
-	nodes := slices.Concat(w.replicas, w.signers, []*client{w.stolen})
+	nodes := slices.Concat(w.signers, []*client{w.stolen}, w.replicas)
 	for i, m := range w.residents {
 		if i%4 == 0 || i%4 == 3 {
 			nodes = append(nodes, m.client)
