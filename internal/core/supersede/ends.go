@@ -46,7 +46,8 @@ func (d *departures) ends(k *trust.Credential, reinstated bool) bool {
 		return true
 	}
 	identity, host := entry.Binding.Identity, entry.HostIn(k.Slot)
-	_, readmitted := d.members[identity]
+	slot, member := d.members[identity]
+	readmitted := member && d.rival.Roster.Entry(slot).HostIn(slot) == host // a reinstatement keeps the address
 	switch mayPredate := d.mayPredate(k, host); {
 	case entry.Binding.Bound() && readmitted:
 		return mayPredate

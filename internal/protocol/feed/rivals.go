@@ -95,10 +95,6 @@ func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
 // explains a rival block at any of its heights, unless a machine has shown a head that the log has yet to name.
 func (f *Feed) Forked() bool { return f.Witness.Forked() || f.Fork() != nil && len(f.Rivals()) > 0 }
 
-// Contested reports whether a server holds a rival head, or is getting the roster of one.
-func (r *rivals) Contested() bool {
-	return len(r.Rivals()) > 0 || slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return r.env.Uptime()-f.heardAt <= fetchSilence })
-}
 
 // Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
 // signers vouch for that head, so a thief may have made it up, to have machines revoked.

@@ -20,11 +20,13 @@ func (g *reign) sealable() (s sealable) {
 	if len(open) == 0 {
 		return s
 	}
-	reasons := g.pool.reasons()
+	reasons, burnt := g.pool.reasons(), g.burntByRivals()
 	for _, d := range open {
 		switch d := d.(type) {
 		case *trust.Hold:
-			s.revocations = append(s.revocations, d.Update(reasons[d.Motive.Reason]))
+			if d.Ticket >= burnt[d.Signer] {
+				s.revocations = append(s.revocations, d.Update(reasons[d.Motive.Reason]))
+			}
 		case *trust.Order:
 			s.revocations = append(s.revocations, d.Update(reasons[d.Revocation.Motive.Reason]))
 		case *trust.Removal:

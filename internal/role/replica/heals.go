@@ -89,3 +89,16 @@ func (g *reign) owesSeal() bool {
 	stranded := g.feed.Stranded()
 	return stranded != nil && g.convincing() != nil && !stranded.SupersededBy(&g.head().Trail)
 }
+
+// burntByRivals returns, by signer, the number below which a lost branch has burnt its tickets.
+// Holds on those stay in force, and unsealed, until approvers have repeated the release.
+func (g *reign) burntByRivals() map[trust.SignerID]trust.Ticket {
+	burnt := map[trust.SignerID]trust.Ticket{}
+	for _, rival := range g.feed.Rivals() {
+		for _, id := range supersede.Unreleased(&g.head().Trail, &rival.Trail) {
+			theirs, _ := rival.Authority().Find(g.head().Authority().Signers[id].SigningKey)
+			burnt[id] = max(burnt[id], rival.Summary.Tickets(theirs).Burnt)
+		}
+	}
+	return burnt
+}

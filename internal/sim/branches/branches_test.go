@@ -1,6 +1,7 @@
 package branches
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -152,6 +153,30 @@ func TestG5ABranchThatChangedTheAuthorityIsSupersededOnceThatIsRepeated(t *testi
 		w.change(edit)
 		w.awaitTogether()
 		w.requireEnded(c, revoked)
+	})
+}
+
+func TestG5ASuspensionOfALostBranchLastsUntilApproversEndIt(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		victim := []trust.Target{c.victims[0].target}
+		w.fork(c, func() {
+			w.finish("a suspension", func(done func(error)) {
+				w.signers[0].signer.Suspend(victim, signer.Motive{}, func(_ ledger.Receipt, err error) { done(err) })
+			})
+		}, func() { w.work(c.others, c.victims[1:], 1+w.random.IntN(8)) })
+		require := func(want error) {
+			w.awaitTogether()
+			for _, m := range slices.Concat(c.holders, c.others) {
+				if err := m.agent.Judge(c.victims[0].admitted); !errors.Is(err, want) {
+					w.t.Fatalf("%s says %v, want %v", m.Name, err, want)
+				}
+			}
+		}
+		require(trust.ErrSuspended)
+		w.propose(signer.Draft{Resume: victim})
+		w.Run(5 * time.Second)
+		require(nil)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/signer"
-	"meshlock/internal/sim/simtest"
 )
 
 func (w *world) proposeFile(draft signer.Draft) (file *proposal.Proposal) {
@@ -21,11 +20,7 @@ func (w *world) proposeFile(draft signer.Draft) (file *proposal.Proposal) {
 }
 
 func (w *world) discardFile(file *proposal.Proposal) {
-	proposer := w.signers[0].signer
-	plan, err := proposer.PlanDiscard(file)
-	w.check(err)
-	w.check(proposer.CommitDiscard(file, plan))
-	w.finish("the discard", proposer.AwaitDiscards)
+	w.finish("the discard", func(done func(error)) { w.signers[0].signer.Discard(file, done) })
 }
 
 // approveHealed has a second signer approve a file once the fork has healed.
@@ -85,17 +80,23 @@ func TestAnApprovalOfARevocationStaysDiscardedWhenItsBranchIsSuperseded(t *testi
 	})
 }
 
-func TestAnApprovalFromAfterTheRestoreOutlastsTheSupersession(t *testing.T) {
+// The lost branch may have made and cancelled the very same proposal, since both were in one epoch.
+func TestAProposalFromAfterTheRestoreEndsWithTheHealAndCanBeRepeated(t *testing.T) {
 	eachSeed(t, 2, func(w *world) {
 		c := w.cast()
 		victim := c.victims[0].target
+		draft := signer.Draft{Revoke: []trust.Target{victim}}
 		var file *proposal.Proposal
 		w.fork(c, w.admitStranger, func() {
 			w.admitStranger()
-			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
+			file = w.proposeFile(draft)
 		})
-		if w.approveHealed(file); w.head().Holds(victim) {
-			w.t.Error("the approval was lost")
+		w.awaitTogether()
+		if _, err := w.signers[1].signer.Approve(file); err == nil {
+			w.t.Error("the approver is not told that the proposal has ended")
+		}
+		if w.approveHealed(w.proposeFile(draft)); w.head().Holds(victim) {
+			w.t.Error("the revocation cannot be repeated")
 		}
 	})
 }
@@ -106,26 +107,6 @@ func (w *world) restoreProposer() {
 	s.PowerOff()
 	s.db = s.backup.Clone()
 	s.Restart()
-}
-
-func TestAnApprovalFromAfterTheForkOutlastsAReplayOfTheSupersession(t *testing.T) {
-	eachSeed(t, 2, func(w *world) {
-		c := w.cast()
-		victim := c.victims[0].target
-		var file *proposal.Proposal
-		w.fork(c, w.admitStranger, func() {
-			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
-			w.Run(time.Second)
-			w.backUp()
-			w.admitStranger()
-		})
-		w.awaitTogether()
-		w.restoreProposer()
-		w.Run(time.Minute)
-		if w.approveHealed(file); w.head().Holds(victim) {
-			w.t.Error("the approval was lost")
-		}
-	})
 }
 
 func TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession(t *testing.T) {
@@ -140,10 +121,10 @@ func TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession(t *testing.
 		for w.restoreProposer(); w.signers[0].signer == before; {
 			w.Run(time.Microsecond)
 		}
-		mailed := *file
-		mailed.Proof = file.Proof[:1]
-		_, err := w.signers[0].signer.Import(&mailed)
-		w.check(err)
+		w.await(func() error { // it takes no proposal until it has caught up
+			_, err := w.signers[0].signer.Import(file)
+			return err
+		})
 		w.Run(time.Minute)
 		if w.approveHealed(file); w.head().Holds(victim) {
 			w.t.Error("the approval was lost")
@@ -151,7 +132,7 @@ func TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession(t *testing.
 	})
 }
 
-// This is an expected failure. Only the file has the approval, and it is the same whether or not that was discarded.
+// Only the file has the approval, and it is the same whether or not that was discarded.
 func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
 		c := w.cast()
@@ -161,25 +142,8 @@ func TestAnApprovalThatOnlyALostBranchKnewStaysDiscarded(t *testing.T) {
 			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
 			w.discardFile(file)
 		}, w.admitStranger)
-		w.approveHealed(file)
-		simtest.ExpectFault(w.t, !w.head().Holds(victim), "the machine was revoked on a discarded approval")
-	})
-}
-
-// This is an expected failure. The signer starts again before any block has carried the nonce that would date its approval.
-func TestAnApprovalFromAfterTheForkOutlastsARestartBeforeTheNextBlock(t *testing.T) {
-	eachSeed(t, 1, func(w *world) {
-		c := w.cast()
-		victim := c.victims[0].target
-		var file *proposal.Proposal
-		w.fork(c, w.admitStranger, func() {
-			file = w.proposeFile(signer.Draft{Revoke: []trust.Target{victim}})
-			w.Run(time.Second)
-			w.signers[0].Restart()
-			w.awaitSealing()
-			w.admitStranger()
-		})
-		w.approveHealed(file)
-		simtest.ExpectFault(w.t, w.head().Holds(victim) && len(w.signers[0].signer.Status().Alarms) == 0, "the approval was discarded, with no alarm")
+		if w.approveHealed(file); !w.head().Holds(victim) {
+			w.t.Error("the machine was revoked on a discarded approval")
+		}
 	})
 }

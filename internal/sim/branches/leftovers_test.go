@@ -18,8 +18,7 @@ func TestALostRevocationIsRepeatedThoughItsProposalWasOnceDiscarded(t *testing.T
 			p := trusttest.Must(s.signer.Draft(signer.Draft{Revoke: []trust.Target{c.victims[0].target}}))
 			p = trusttest.Must(s.signer.Approve(p)).Proposal
 			w.Run(time.Second)
-			w.check(s.signer.CommitDiscard(p, trusttest.Must(s.signer.PlanDiscard(p))))
-			w.finish("a discard", s.signer.AwaitDiscards)
+			w.finish("a discard", func(done func(error)) { s.signer.Discard(p, done) })
 			w.Run(time.Second)
 		}
 		if !w.head().Holds(c.victims[0].target) {

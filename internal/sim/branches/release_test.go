@@ -2,12 +2,14 @@ package branches
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim/simtest"
 )
@@ -71,7 +73,7 @@ func (w *world) denyAndRelease(till trust.Target, laptop *machine) {
 		replica.Restart()
 	}
 	w.await(func() error {
-		if w.head().Summary.DenialsFrom(2) == 0 {
+		if w.head().Summary.Tickets(2).BurntIn == 0 {
 			return errors.New("the release is not sealed")
 		}
 		return nil
@@ -92,5 +94,13 @@ func TestAReleasedDenialThatComesBeforeItsLostBranchIsNotSealed(t *testing.T) {
 		w.release("signer-2")
 		w.awaitTogether()
 		simtest.ExpectFault(w.t, !w.head().Holds(till), "the released machine is revoked")
+		w.propose(signer.Draft{Reinstate: []trust.Target{till}})
+		c.victims[0].Restart()
+		w.await(func() error {
+			if status := c.victims[0].agent.Status(); status.Standing != agent.StandingMember || status.Credential.Admitted == till.Admitted {
+				return fmt.Errorf("a reinstatement does not undo that: %+v", status)
+			}
+			return nil
+		})
 	})
 }
