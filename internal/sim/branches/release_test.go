@@ -8,7 +8,6 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim/simtest"
@@ -58,26 +57,21 @@ func (w *world) denyAndRelease(till trust.Target, laptop *machine) {
 	laptop.Restart()
 	w.Run(time.Second)
 	w.awaitTogether()
-	for _, replica := range w.servers[1:3] {
-		replica.PowerOff()
-	}
-	w.Run(10 * time.Second)
-	w.signers[2].signer.Revoke([]trust.Target{till}, func(ledger.Receipt, error) {})
-	if w.Run(20 * time.Second); laptop.agent.Status().Denials != 1 {
-		w.t.Fatal("the denial did not spread")
-	}
-	laptop.PowerOff()
-	w.release("signer-2")
+	w.Isolate(laptop.Node) // or the leader would seal the hold before the release
+	w.check(laptop.agent.Deny(w.net.SignHold(trust.Hold{Signer: 2, Ticket: w.head().Summary.Tickets(2).Unspent[0], Machine: till.Ref()})))
 	w.Run(20 * time.Second)
-	for _, replica := range w.servers[1:3] {
-		replica.Restart()
-	}
+	laptop.PowerOff()
+	w.Heal()
+	w.release("signer-2")
 	w.await(func() error {
 		if w.head().Summary.Tickets(2).BurntIn == 0 {
 			return errors.New("the release is not sealed")
 		}
 		return nil
 	})
+	if !w.head().Holds(till) {
+		w.t.Fatal("the hold was sealed before its release")
+	}
 }
 
 // This is an expected failure. Until the lost branch turns up, the servers see the same as if there had been no release.
