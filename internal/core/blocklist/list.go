@@ -128,7 +128,7 @@ func (l *List) Add(v *trust.Verifier, denials ...trust.Denial) []Outcome {
 			continue
 		}
 		if !verified || wanted[e.id] != e.denial {
-			if err := l.head.VerifyDenials(v, Forms(e.denial)...); err != nil {
+			if err := l.verify(v, e.denial); err != nil {
 				outcomes[i] = Outcome{Err: err}
 				continue
 			}
@@ -136,6 +136,14 @@ func (l *List) Add(v *trust.Verifier, denials ...trust.Denial) []Outcome {
 		l.enter(e)
 	}
 	return outcomes
+}
+
+func (l *List) verify(v *trust.Verifier, d trust.Denial) error {
+	err := l.head.VerifyDenials(v, Forms(d)...)
+	if errors.Is(err, trust.ErrWrongEpoch) && l.whole != l.head {
+		return l.whole.VerifyDenials(v, Forms(d)...)
+	}
+	return err
 }
 
 // weigh returns the outcome of a denial whose signatures are good.

@@ -16,11 +16,12 @@ func (o order) fate(l *List) Fate {
 	return l.fateOfMandate(&o.Mandate)
 }
 
+// refusesEpoch lets in the whole head's epoch too. The denial may have been sealed since, in pages that the node lacks.
 func (l *List) refusesEpoch(epoch uint32) error {
 	switch newest := l.head.Authority().Epoch; {
 	case epoch > newest:
 		return ErrAhead
-	case epoch < newest:
+	case epoch < newest && epoch != l.whole.Authority().Epoch:
 		return trust.ErrWrongEpoch
 	}
 	return nil

@@ -70,10 +70,11 @@ func TestAVoidDenialRefusesNobody(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", the victim dials: ", victimDials), func(t *testing.T) {
 				f := apartFleet(t, 5)
 				misled, victim := f.machines[0], f.machines[1]
+				hold := f.denialOf(stolen, victim)
 				f.world.Isolate(misled.node) // or one of its routine looks might find the release first
 				void(f, misled, victim)
 				f.world.Heal()
-				must(misled.Deny(f.denialOf(stolen, victim)))
+				must(misled.Deny(hold))
 				from, to := misled, victim
 				if victimDials {
 					from, to = to, from
@@ -97,10 +98,11 @@ func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
 				misled, victim := f.machines[0], f.machines[1]
 				f.talk(misled, victim)
 				f.world.Run(5 * time.Second)
+				hold := f.denialOf(stolen, victim)
 				f.world.Isolate(misled.node) // or one of its routine looks might find the release first
 				f.releaseStolen(victim)
 				f.world.Heal()
-				must(misled.Deny(f.denialOf(stolen, victim)))
+				must(misled.Deny(hold))
 				if len(misled.tunnel.peers) > 0 {
 					t.Fatal("the denial did not cut the peer off at once")
 				}

@@ -1,0 +1,12 @@
+package blocklist_test
+
+import (
+	"testing"
+
+	"meshlock/e2e/turn"
+)
+
+func TestMain(m *testing.M) {
+	turn.Share()
+	m.Run()
+}
