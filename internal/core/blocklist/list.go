@@ -159,7 +159,7 @@ func (l *List) weigh(e *entry) Outcome {
 }
 
 // has is false of a known denial that now comes with its twin, which anyone on the way could have stripped.
-func (l *List) has(e *entry) bool { return l.byID[e.id] != nil && l.byID[e.name] != nil }
+func (l *List) has(e *entry) bool { return l.byID[e.id] != nil && l.byID[e.id] == l.byID[e.name] }
 
 // enter puts a denial in the place of any other form of it.
 func (l *List) enter(e *entry) {
