@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/sim/simtest"
 )
 

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/sim"
 )
 
@@ -16,7 +17,7 @@ import (
 // signers in turn, each with a real disk, up to the moment of its submission.
 func BenchmarkFourApprovals(b *testing.B) {
 	net, world := trusttest.New(1, 12), sim.NewWorld(1)
-	machines := net.Enrol(0, "depot", min(b.N, maxCharged))
+	machines := net.Enrol(0, "depot", min(b.N, shelf.MaxCharged))
 	signers := make([]*Signer, 4)
 	for i := range signers {
 		db, keys := trusttest.Must(kv.Open(b.TempDir())), net.Signers[i]
@@ -32,7 +33,7 @@ func BenchmarkFourApprovals(b *testing.B) {
 		p := trusttest.Must(signers[0].Draft(Draft{Revoke: []trust.Target{target}}))
 		for _, s := range signers {
 			p = trusttest.Must(s.Approve(p)).Proposal
-			s.proposals = nil // as if it had been sealed
+			s.shelf.Remove(s.shelf.All()[0]) // as if it had been sealed
 		}
 	}
 }

@@ -326,6 +326,7 @@ func (c *cluster) entries(kind trust.Kind) (entries []trust.Entry) {
 // steal signs an update with a signer's key, as its next at the newest head.
 func (c *cluster) steal(signer trust.SignerID, u trust.Update) trust.Update {
 	stream, _ := u.Kind.Sequence()
+	u.Hashed = c.head().Authority().HasTickets()
 	u.Sign(c.net.ID, signer, c.head().Summary.Tallies[signer].Sequences[stream], c.net.Signers[signer].Signing)
 	return u
 }

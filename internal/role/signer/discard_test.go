@@ -1,14 +1,21 @@
 package signer
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/health"
+	"meshlock/internal/role/signer/shelf"
+	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 func threeApprove(a *trust.Authority) { a.Policy.Approvals = 3 }
@@ -58,29 +65,14 @@ func TestADiscardTakesAnApprovalBack(t *testing.T) {
 			if len(c.signers[0].Proposals()) != 0 {
 				t.Fatal("it came back")
 			}
-			c.submit(0, c.propose(0, d).must()).must()
+			_, err := c.signers[0].Approve(file)
+			c.want(err, ErrCancelled)
+			again := c.propose(0, d).must()
+			if again.ID() == file.ID() {
+				t.Fatal("the discarded proposal is made again")
+			}
+			c.submit(3, c.approve(again, 1, 3)).must()
 		})
-	}
-}
-
-func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
-	c := newCluster(t, 5, threeApprove)
-	p := c.propose(0, setSecret(7)).must()
-	c.awaitApprovals(1, 1)
-	c.check(c.signers[0].Discard(p))
-	c.awaitApprovals(1, 0)
-	c.stored(c.signers[1])
-	c.signers[1].node.Crash()
-	c.approve(p, 0)
-	c.awaitApprovals(2, 1)
-	c.signers[0].node.Crash()
-	c.signers[1].node.Restart()
-	c.awaitApprovals(1, 1)
-
-	// The first approval, sent again, does not displace the second.
-	c.signers[1].ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
-	if listed := c.signers[1].Proposals(); len(listed) != 1 || slices.Equal(listed[0].Proposal.Approvals[0].Signatures, p.Approvals[0].Signatures) {
-		t.Fatalf("it holds %+v", listed)
 	}
 }
 
@@ -133,91 +125,7 @@ func TestPaddingDoesNotBringARetractedApprovalBack(t *testing.T) {
 	if len(c.signers[2].Proposals()) != 0 {
 		t.Error("the approval counts again")
 	}
-	c.check(c.signers[2].mayVouch())
-}
-
-// Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
-func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		// before and after the backup, and once restored: d discards the first proposal, and a approves it. D and A are for the second, and r restarts.
-		before, after, restored string
-		skew                    time.Duration
-	}{
-		"another discard":          {"", "d", "D", 0},
-		"another approval":         {"D", "d", "A", 0},
-		"an older second approval": {"da", "d", "D", 0},
-		"the same discard":         {"d", "a", "d", 0},
-		"another, and a restart":   {"", "d", "Dr", 0},
-		"the same, and a restart":  {"d", "a", "dr", 0},
-		"a slow clock":             {"", "da", "d", -time.Hour},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 7, threeApprove)
-			s, targets := c.signers[1], c.enrol(0, 4)
-			first := c.approve(c.propose(0, Draft{Revoke: targets[:2]}).must(), 1)
-			second := c.approve(c.propose(0, Draft{Revoke: targets[2:]}).must(), 1)
-			failed := "" // the discards that found no quorum
-			do := func(steps string) {
-				for _, step := range steps {
-					if p := map[rune]*proposal.Proposal{'d': first, 'D': second}[step]; p != nil {
-						if !c.discard(1, p) {
-							failed += string(step)
-						}
-					} else if step == 'r' {
-						c.stored(s)
-						s.node.Restart()
-					} else {
-						c.approve(map[rune]*proposal.Proposal{'a': first, 'A': second}[step], 1)
-					}
-					c.world.Run(time.Second)
-				}
-			}
-			counted := func(want bool) {
-				t.Helper()
-				c.world.Run(3 * health.Round)
-				for i, other := range c.signers {
-					if h := other.findHeld(digestOf(first)); h.approvedBy(1) != want {
-						t.Fatalf("signer %d counts the approvals of %v", i, h.approvers())
-					}
-				}
-			}
-			do(test.before)
-			c.stored(s)
-			backup := s.db.Clone()
-			do(test.after)
-			c.stopReplicas()
-			s.node.Skew = test.skew
-			s.restartWith(backup)
-			do(test.restored)
-			c.startReplicas()
-			do(failed)
-			counted(false)
-			c.stored(c.signers[2])
-			c.signers[2].node.Restart()
-			counted(false)
-			s.node.Skew = 0
-			do("a")
-			counted(true)
-		})
-	}
-}
-
-func TestARestoreAloneTakesNoApprovalBack(t *testing.T) {
-	c := newCluster(t, 7, threeApprove)
-	s, p := c.signers[1], c.approve(c.propose(0, setSecret(7)).must(), 1)
-	c.check(s.Discard(p))
-	c.stored(s)
-	backup := s.db.Clone()
-	c.approve(p, 1)
-	c.world.Run(time.Second)
-	s.restartWith(backup)
-	c.world.Run(3 * health.Round)
-	for i, other := range c.signers {
-		if listed := other.Proposals(); len(listed) != 1 || len(listed[0].Proposal.Approvals) != 2 {
-			t.Errorf("signer %d has %+v", i, listed)
-		}
-	}
+	c.check(c.signers[2].approver.MayVouch())
 }
 
 func TestAProposalThatIsMadeAgainLeavesAtOnce(t *testing.T) {
@@ -233,4 +141,225 @@ func TestAProposalThatIsMadeAgainLeavesAtOnce(t *testing.T) {
 		}
 		c.check(c.signers[0].Discard(p))
 	}
+}
+
+// Discard returns at once, with any error so far.
+func (s *testSigner) Discard(p *proposal.Proposal) (err error) {
+	s.Signer.Discard(p, func(refused error) { err = refused })
+	return err
+}
+
+// discard reports whether the command succeeds in time.
+func (c *cluster) discard(signer int, p *proposal.Proposal) (confirmed bool) {
+	c.signers[signer].Signer.Discard(p, func(err error) { confirmed = err == nil })
+	return c.world.RunUntil(5*time.Second, func() bool { return confirmed })
+}
+
+func (c *cluster) mustDiscard(signer int, p *proposal.Proposal) {
+	c.t.Helper()
+	if !c.discard(signer, p) {
+		c.t.Fatal("the discard was not confirmed")
+	}
+}
+
+func (c *cluster) stop(signer int) {
+	c.stored(c.signers[signer])
+	c.signers[signer].node.Crash()
+}
+
+// starve lets a signer have mail and summaries, but no blocks.
+func (c *cluster) starve(signer int) {
+	c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Blocks, *wire.Manifest, *wire.Receipt:
+			return to != c.signers[signer].node
+		}
+		return true
+	}
+}
+
+// wantCounted checks whether every signer counts an approval of signer 1's when it is handed each of some files.
+func (c *cluster) wantCounted(want bool, story string, files ...*proposal.Proposal) {
+	c.t.Helper()
+	for i, s := range c.signers {
+		for _, file := range files {
+			review := trusttest.Must(s.Review(file))
+			if got := (&shelf.Held{Proposal: *review.Proposal}).ApprovedBy(1); got != want {
+				c.t.Fatalf("after %s, signer %d counts the approval: %t", story, i, got)
+			}
+		}
+	}
+}
+
+// G2: signer 1 approves and discards two proposals, and is put back on old disks, with and without the coordinator.
+// Once it has caught up, an approval stands on every signer until it is discarded, and a discard stands for good.
+func TestG2AConfirmedDiscardStandsOnAnyOldDisk(t *testing.T) {
+	for seed := range simtest.Seeds(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, c := rand.New(rand.NewPCG(seed, 2)), startCluster(t, trusttest.New(1, 4, threeApprove), seed)
+			s := c.signers[1]
+			proposals := []*proposal.Proposal{c.propose(0, Draft{Revoke: c.enrol(0, 2)}).must(), c.propose(0, retire("signer-3")).must()}
+			files, lastWord, story := [2][]*proposal.Proposal{}, map[int]bool{}, ""
+			discarded := map[int]bool{}
+			c.world.Run(time.Second)
+			backups := []*kvtest.Memory{kvtest.NewMemory()}
+			for range 10 {
+				outage, which := random.IntN(3) == 0, random.IntN(2)
+				if outage {
+					story += "outage, "
+					c.stopReplicas()
+				}
+				if random.IntN(2) == 0 {
+					story += "restore, "
+					s.restartWith(backups[random.IntN(len(backups))].Clone())
+					c.world.Run(time.Second)
+				}
+				_, err := s.Review(proposals[which])
+				switch {
+				case err != nil: // an empty disk lacks the proposal's machines
+				case random.IntN(2) == 0:
+					story += fmt.Sprint("approve ", which, ", ")
+					if review, err := s.Approve(proposals[which]); err == nil {
+						files[which], lastWord[which] = append(files[which], review.Proposal), !discarded[which]
+					} else if !discarded[which] || !errors.Is(err, ErrCancelled) {
+						t.Fatalf("after %s: %v", story, err)
+					}
+				case s.shelf.Get(proposals[which].Digest()) != nil:
+					story += fmt.Sprint("discard ", which, ", ")
+					if confirmed := c.discard(1, proposals[which]); !confirmed && !outage {
+						t.Fatalf("after %s the discard fails", story)
+					}
+					discarded[which], lastWord[which] = true, false
+				}
+				if outage {
+					c.startReplicas()
+				}
+				c.settle()
+				c.world.Run(2 * health.Round)
+				for i, approved := range lastWord {
+					c.wantCounted(approved, story, append(files[i], proposals[i])...)
+				}
+				c.stored(s)
+				backups = append(backups, s.db.Clone())
+			}
+		})
+	}
+}
+
+func TestOnlyItsSignerDiscardsAnApproval(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	file := c.approve(c.propose(0, retire("signer-3")).must(), 1)
+	c.send(c.steal(3, trust.NewRecord(&trust.Cancel{Mandate: file.Digest()}))).must()
+	c.settle()
+	c.wantCounted(true, "another's discard", file)
+}
+
+func TestAChangeThatIsCompletedAsItsApprovalIsDiscardedWaitsForAnother(t *testing.T) {
+	c := newCluster(t, 4)
+	file := c.propose(1, Draft{Edit: proposal.Edit{Budget: new(uint32(7))}}).must()
+	c.world.Isolate(c.signers[2].node)
+	if !c.discard(1, file) {
+		t.Fatal("the discard was not confirmed")
+	}
+	complete := c.approve(file, 2)
+	c.world.Heal()
+	c.signers[3].ask(c.mailFrom(2, &wire.Proposed{Proposal: *complete}))
+	c.world.Run(3 * health.Round)
+	c.wantCounted(false, "the discard", complete)
+	c.submit(3, c.approve(complete, 3)).must()
+}
+
+func TestAReturningSignerCompletesNothingUnaskedWithAnApprovalThatWasDiscarded(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	p := c.propose(0, Draft{Revoke: targets}).must()
+	c.awaitApprovals(3, 1)
+	c.stop(3)
+	c.mustDiscard(0, p)
+	c.settle()
+	again := c.propose(1, Draft{Revoke: targets}).must()
+	c.starve(3)
+	c.signers[3].node.Restart()
+	c.world.Run(time.Second)
+	c.signers[1].mail.Broadcast(&wire.Proposed{Proposal: *again})
+	c.world.Run(health.Round)
+	c.world.Intercept = nil
+	c.settle()
+	c.world.Run(3 * health.Round)
+	c.check(c.gate(targets[0]))
+	c.awaitApprovals(3, 1)
+}
+
+func TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded(t *testing.T) {
+	c := newCluster(t, 4)
+	d := stolen("signer-3", 0)
+	d.Edit.Remove[0].Release = true
+	p := c.propose(0, d).must()
+	c.world.Isolate(c.signers[1].node)
+	c.mustDiscard(0, p)
+	sealed := c.submit(1, c.approve(p, 1))
+	c.world.Heal()
+	sealed.must()
+}
+
+func TestAnImageWithAnApprovalUndoesNoLaterDiscard(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	s, p := c.signers[1], c.propose(0, setBudget(7)).must()
+	c.stopReplicas()
+	c.stop(1)
+	s.node.Restart()
+	p = c.approve(p, 1)
+	c.stored(s)
+	image := s.db.Clone()
+	c.startReplicas()
+	c.rest()
+	c.mustDiscard(1, p)
+	s.restartWith(image)
+	c.world.Run(3 * health.Round)
+	if !trusttest.Must(s.Review(p)).OwnRetracted {
+		t.Error("the approval is back")
+	}
+}
+
+func TestAReleaseThatALaggingSignerCompletesWithADiscardedApprovalWaitsForAnother(t *testing.T) {
+	c := newCluster(t, 4)
+	p := c.propose(0, Draft{Release: "signer-3"}).must()
+	c.world.Isolate(c.signers[1].node)
+	c.mustDiscard(0, p)
+	late := c.submit(1, c.approve(p, 1))
+	c.world.Heal()
+	c.want(late.wait(), trust.ErrTooFewApprovals)
+	if c.world.Run(time.Minute); c.head().Summary.Tickets(3).Halted {
+		t.Fatal("the release is sealed")
+	}
+	c.submit(2, c.approve(p, 2)).must()
+}
+
+func TestADiscardCallsOffACompleteChangeThatIsHeldBack(t *testing.T) {
+	c := newCluster(t, 4)
+	cards := []trust.Signer{c.net.NewSigner(), c.net.NewSigner(), c.net.NewSigner()}
+	p := c.approve(c.propose(0, Draft{Edit: proposal.Edit{AddSigners: cards}}).must(), 1)
+	added := c.submit(1, p)
+	c.wantHeld(cards[0].Name)
+	c.mustDiscard(0, p)
+	c.want(added.wait(), trust.ErrTooFewApprovals)
+	c.addSigner(4, kvtest.NewMemory())
+	if c.world.Run(time.Minute); c.head().Authority().Epoch > 0 {
+		t.Error("it is sealed")
+	}
+}
+
+func TestADiscardThatFindsNoQuorumIsLoggedAfterARestart(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	p := c.approve(c.propose(0, setBudget(7)).must(), 1)
+	c.rest()
+	c.stopReplicas()
+	if c.discard(1, p) {
+		t.Fatal("it is confirmed without a quorum")
+	}
+	c.stopAndStart(1)
+	c.startReplicas()
+	c.world.Run(time.Minute)
+	c.wantCounted(false, "the restart", p)
 }

@@ -16,7 +16,7 @@ import (
 func (c *cluster) stored(s *testSigner) {
 	c.t.Helper()
 	done := false
-	s.disk.Then("", func() { done = true })
+	s.ledger.Disk.Then("", func() { done = true })
 	c.await("the disk", func() bool { return done })
 }
 

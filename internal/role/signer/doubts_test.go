@@ -78,15 +78,21 @@ func TestADraftThatWasNeverApprovedAsksForNoRevocation(t *testing.T) {
 	}
 }
 
-func TestALostVouchIsNotBlamedForAnotherSignersRemoval(t *testing.T) {
-	c := newCluster(t, 5)
-	machine := c.enrol(0, 1)[0]
-	c.enact(stolen("signer-0", 0), 1, 2)
+// The stricter removal has the same cut-off, and is completed by a signer that is cut off until the other is sealed.
+func TestEverySignerNamesAKeptMachineIfTheCutOffsAreEqual(t *testing.T) {
+	c := newCluster(t, 6)
+	c.enrol(0, 1)
+	cutOff := c.head().Height()
+	intruder := c.enrol(0, 1)[0]
 	c.settle()
-	for voucher, want := range map[trust.SignerID]int{0: 1, 3: 0} {
-		c.signers[1].doubts[machine] = doubt{machine: machine, stolen: voucher}
-		if alarms := c.signers[1].Status().Alarms; len(alarms) != want {
-			t.Errorf("a doubt about signer %d raises %q", voucher, alarms)
+	c.world.Isolate(c.signers[4].node)
+	c.submit(4, c.approve(c.propose(3, stolen("signer-0", cutOff)).must(), 4))
+	c.submit(2, c.approve(c.propose(1, stolen("signer-0", cutOff, intruder)).must(), 2)).must()
+	c.world.Heal()
+	c.world.Run(2 * time.Minute)
+	for i, s := range c.signers[1:] {
+		if !strings.Contains(strings.Join(s.Status().Alarms, ""), intruder.Identity.String()) {
+			t.Errorf("signer %d does not name the machine", 1+i)
 		}
 	}
 }

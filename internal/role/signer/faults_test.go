@@ -78,7 +78,8 @@ func (s *storm) work() {
 		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Revoke([]trust.Target{target}, done) })
 	default:
 		k := s.net.Directory.Target(s.nextVictim())
-		p := &proposal.Proposal{Kind: proposal.KindRevoke, Proof: s.net.State.Epochs, Machines: []trust.Credential{*k}}
+		p := proposal.New(&s.net.State.Trail)
+		s.check(p.Revoke([]trust.Credential{*k}, trust.Motive{}))
 		s.check(errors.Join(p.Approve(s.net.Signers[2].Signing), p.Approve(s.net.Signers[3].Signing)))
 		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Submit(p, done) })
 	}
@@ -159,7 +160,7 @@ func (s *storm) verify() {
 		s.t.Errorf("%d machines, not %d; %d of %d joined, with %d uses", head.Summary.Machines, want, joined, len(s.joins), uses)
 	}
 	for id, signer := range s.signers {
-		s.await("nothing to be left over", func() bool { return len(signer.proposals)+signer.Denials().Len()+signer.Status().Applicants == 0 })
+		s.await("nothing to be left over", func() bool { return len(signer.shelf.All())+signer.Denials().Len()+signer.Status().Applicants == 0 })
 		if signer.node.Err != nil {
 			s.t.Errorf("signer %d failed: %v", id, signer.node.Err)
 		}

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
 )
 
@@ -52,27 +50,13 @@ func TestARelayThatWasNamedInLostBlocksTakesApprovals(t *testing.T) {
 	r.want(r.revoke(3, hub).wait(), trust.ErrRelay)
 }
 
-func TestApprovalsAreCountedByAThresholdThatLostBlocksRaised(t *testing.T) {
-	t.Parallel()
-	for name, draft := range map[string]func(trust.Target) Draft{
-		"revocation": func(machine trust.Target) Draft { return Draft{Revoke: []trust.Target{machine}} },
-		"removal":    func(trust.Target) Draft { return stolen("signer-0", 1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRack(t, "oslo", "rome")
-			k := r.signers[0].ledger.Directory().Slot(1)
-			r.enact(needApprovals(3), 0, 1)
-			witness := r.loseBlocks()
-			denied := func(signer int, p *proposal.Proposal) bool { return trusttest.Must(r.signers[signer].Review(p)).Denied }
-			p := r.approve(r.propose(1, draft(k.Target())).must(), 2)
-			if denied(2, p) {
-				t.Fatal("two approvals are called enforced")
-			}
-			r.want(r.submit(2, p).wait(), trust.ErrTooFewApprovals)
-			if !denied(3, r.approve(p, 3)) {
-				t.Error("three approvals are not called enforced")
-			}
-			r.await("the denial", func() bool { return witness.Feed.Denials().Refuses(k) != nil })
-		})
+// Machines take approvals of their newest epoch only, so none that the signers could give would be enforced.
+func TestNothingIsApprovedForAnEpochThatLostBlocksHaveEnded(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	k := r.signers[0].ledger.Directory().Slot(1)
+	r.enact(needApprovals(3), 0, 1)
+	r.loseBlocks()
+	for _, d := range []Draft{{Revoke: []trust.Target{k.Target()}}, stolen("signer-0", 1)} {
+		r.want(r.propose(1, d).wait(), ErrBehind)
 	}
 }

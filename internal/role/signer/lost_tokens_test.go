@@ -29,7 +29,7 @@ func newOldDisk(t *testing.T) *oldDisk {
 // upgrade starts signer 1 on the rows that were written.
 func (d *oldDisk) upgrade() {
 	s := d.signers[1]
-	s.disk.Put(&d.batch)
+	s.ledger.Disk.Put(&d.batch)
 	d.stored(s)
 	s.restartWith(s.db)
 	d.rest()

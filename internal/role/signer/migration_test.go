@@ -75,7 +75,7 @@ func TestTheSwitchKeepsLiveTokensAndRevivesNoDeadOne(t *testing.T) {
 		byID := d.listed("", "", false, 0)
 		dead := []*trust.Token{d.listed("York", "", false, 0), d.listed("", "kiosks", false, 0), d.listed("", "", true, 0), d.listed("hull", "", false, 0), d.unlisted(""), byID}
 		d.closing("hull")
-		s.disk.Put(&d.batch)
+		s.ledger.Disk.Put(&d.batch)
 		c.stored(s)
 		old := s.db.Clone()
 		s.restartWith(s.db)
@@ -106,7 +106,7 @@ func TestTheSwitchKeepsLiveTokensAndRevivesNoDeadOne(t *testing.T) {
 		if listed := c.signers[3].Book().LiveTokens(func(t *admit.TokenInfo) bool { return t.Issuer == 1 }); len(listed) != len(live) || len(c.entries(trust.KindTokens)) != 2 {
 			t.Errorf("another signer lists %+v, from %d records", listed, len(c.entries(trust.KindTokens)))
 		}
-		if rows := trusttest.Must(migrate.ReadIssued(s.disk, nil, s.cfg.Signing)).Closings(); len(rows) > 0 {
+		if rows := trusttest.Must(migrate.ReadIssued(s.ledger.Disk, nil, s.cfg.Signing)).Closings(); len(rows) > 0 {
 			t.Errorf("the closings of %q are still stored", rows)
 		}
 		c.endSoFar(0, admit.Withdrawal{Labels: []string{"tills"}}).must()
@@ -162,7 +162,7 @@ func TestADepotsWithdrawalThatIsSealedAfterTheSwitchEndsEverySignersTokens(t *te
 	mark := oldMark("withdrawn depot", func(c *codec.Coder) { codec.Uint(c, new(uint64)); c.String(new("leeds"), trust.MaxName) })
 	owed.row(trust.Grant{Key: mark}, "", true, 0)
 	startOn := func(s *testSigner, d *oldDisk) {
-		s.disk.Put(&d.batch)
+		s.ledger.Disk.Put(&d.batch)
 		c.stored(s)
 		s.restartWith(s.db)
 		c.rest()

@@ -22,13 +22,13 @@ func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
 		r.restore(r.snapshot)
 		r.world.Run(time.Second)
 		for _, s := range r.signers { // the thief mails the approvals too, so that the next start finds them on the disk
-			s.receiveProposal(old)
+			s.approver.Receive(old, false)
 		}
 		r.world.Run(time.Second)
 		r.restoreBackup(r.signers[0].db)
 		r.world.Run(time.Second)
 		for _, s := range r.signers {
-			m := &wire.GoAhead{Order: *orderOf(&held{Proposal: *old})}
+			m := &wire.GoAhead{Order: old.Updates()[0]}
 			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.sealer.RollNonce()))
 			s.sealer.ReceiveGoAhead(3, m)
 			s.sealer.ReceiveGoAhead(3, m)

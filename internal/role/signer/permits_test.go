@@ -1,7 +1,9 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,7 +58,7 @@ func TestAPermitsRevocationsAreCountedByTheLogAndBeginAgainEachDay(t *testing.T)
 	c.check(c.gate(targets[4]))
 }
 
-func TestARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneNote(t *testing.T) {
+func TestARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneRevocation(t *testing.T) {
 	const moments = 20
 	c := newCluster(t, 4)
 	targets, permit, motive := c.enrol(1, 16), c.mdmPermit(), Motive{Reason: "stolen"}
@@ -80,33 +82,16 @@ func TestARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneNote(t *testing.T) {
 	for moment, target := range targets {
 		c.signers[0].RevokeFor([]trust.Target{target}, motive, func(ledger.Receipt, error) {})
 		crashAfter(moment)
-		c.revokeFor(motive, target).must()
-		noted := expect[bool](c)
-		c.signers[0].NoteGone([]trust.Target{target}, motive, func(err error) { noted.done(true, err) })
-		noted.must()
+		if err := c.revokeFor(motive, target).wait(); errors.Is(err, trust.ErrBudgetSpent) { // a hold that an empty disk had forgotten spent a ticket too
+			c.enact(refill("signer-0"), 1, 2)
+			c.revokeFor(motive, target).must()
+		} else {
+			c.check(err)
+		}
 	}
 	c.rest()
-	if tokens, notes := len(c.entries(trust.KindTokens)), len(c.entries(trust.KindNote)); tokens != moments || notes != len(targets) {
-		t.Errorf("the log has %d tokens and %d notes", tokens, notes)
-	}
-}
-
-// The signer becomes ready with the very blocks that hold its note, and must not number the note again before it has seen that.
-func TestANoteThatWasSealedWhileItsSignerWasDownIsNotSealedAgain(t *testing.T) {
-	c := newCluster(t, 4)
-	targets := c.enrol(1, 16)
-	for i, target := range targets {
-		c.signers[0].RevokeFor([]trust.Target{target}, Motive{Reason: "stolen"}, func(ledger.Receipt, error) {})
-		stored := expect[bool](c)
-		c.signers[0].disk.Then("", func() { stored.done(true, nil) })
-		stored.must()
-		disk := c.signers[0].db.Clone()
-		c.world.Run(time.Second)
-		c.signers[0].restartWith(disk)
-		c.rest()
-		if notes := len(c.entries(trust.KindNote)); notes != i+1 {
-			t.Fatalf("%d revocations have %d notes", i+1, notes)
-		}
+	if tokens := len(c.entries(trust.KindTokens)); tokens != moments || slices.ContainsFunc(targets, c.head().Holds) {
+		t.Errorf("the log has %d tokens, or a machine is in", tokens)
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/health"
+	"meshlock/internal/role/signer/shelf"
 )
 
 func refill(signer string) Draft { return Draft{Edit: proposal.Edit{Refill: []string{signer}}} }
@@ -99,7 +101,7 @@ func TestAForgedApprovalCountsByNoRoute(t *testing.T) {
 			t.Fatalf("a signer holds %+v", list)
 		}
 	}
-	foreign := &proposal.Proposal{Kind: forged.Kind, Change: forged.Change, Proof: trusttest.New(2, 4).State.Epochs}
+	foreign := &proposal.Proposal{Parts: forged.Parts, Proof: trusttest.New(2, 4).State.Epochs}
 	_, err := c.signers[0].Approve(foreign)
 	c.want(err, trust.ErrWrongNetwork)
 }
@@ -107,13 +109,29 @@ func TestAForgedApprovalCountsByNoRoute(t *testing.T) {
 func TestAProposalCannotPassOneMachineOffAsAnother(t *testing.T) {
 	c := newCluster(t, 4)
 	p := trusttest.Must(c.signers[3].Draft(Draft{Revoke: c.enrol(0, 1)}))
-	k := &p.Machines[0]
+	k := &p.Parts[0].Machines[0]
 	k.Name, k.Voucher = "lost-laptop", 3
 	k.Vouch = c.net.Signers[3].Signing.Sign(k.VouchStatement(c.net.ID))
 	c.check(p.Approve(c.net.Signers[3].Signing))
 	c.signers[1].ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
 	if _, err := c.signers[1].Approve(p); err == nil || len(c.signers[1].Proposals()) > 0 {
 		t.Fatal("the false name was shown")
+	}
+}
+
+// A list signs a slot and two bytes of its occupant, so a thief can make up an identity that fits.
+func TestAProposalCannotShowAMadeUpMachineInTheSlotOfARealOne(t *testing.T) {
+	c := newCluster(t, 4)
+	p := trusttest.Must(c.signers[3].Draft(Draft{Revoke: c.enrol(0, 1)}))
+	k, listed := &p.Parts[0].Machines[0], p.Parts[0].Action.(*trust.Revocation).Ref(0)
+	for n := uint32(1); n == 1 || !listed.Names(k.Target()); n++ {
+		k.Identity = trust.PublicKey(trust.HashOf("made up", codec.Func(func(c *codec.Coder) { codec.Uint(c, &n) })))
+	}
+	k.Name, k.Voucher = "lost-laptop", 3
+	k.Vouch = c.net.Signers[3].Signing.Sign(k.VouchStatement(c.net.ID))
+	c.check(p.Verify(c.net.Verifier, c.net.ID))
+	if _, err := c.signers[1].Approve(p); err == nil {
+		t.Fatal("the false machine was shown")
 	}
 }
 
@@ -176,12 +194,12 @@ func TestAFloodOfProposalsCrowdsOutOnlyItsAuthors(t *testing.T) {
 	s := c.signers[0]
 	honest := c.propose(1, refill("signer-1")).must()
 	c.world.Run(time.Second)
-	for i := range uint32(maxCharged + 50) {
+	for i := range uint32(shelf.MaxCharged + 50) {
 		p := trusttest.Must(s.Draft(setSecret(i)))
 		c.check(p.Approve(c.net.Signers[3].Signing))
 		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
 	}
-	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != maxCharged+1 {
+	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != shelf.MaxCharged+1 {
 		t.Fatalf("%d proposals are held: %v", len(s.Proposals()), err)
 	}
 	c.enact(setSecret(1<<20), 0, 1)
@@ -245,25 +263,9 @@ func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
 		},
 	} {
 		p := trusttest.Must(c.signers[0].Draft(setBudget(7)))
-		p.Change.Settings = c.head().Settings().Clone()
-		edit(p.Change)
+		p.Change().Settings = c.head().Settings().Clone()
+		edit(p.Change())
 		_, err := c.signers[0].Approve(p)
 		c.want(err, trust.ErrBadSettings)
 	}
-}
-
-func TestAChangeIsSaidToWaitForTheNextHolderOfASlotThatItHasEmptied(t *testing.T) {
-	c := newCluster(t, 5)
-	first := c.enrol(0, 1)[0]
-	s := c.signers[0]
-	raise := &held{Proposal: *trusttest.Must(s.Draft(Draft{Edit: proposal.Edit{Approvals: new(4)}}))}
-	raise.Machines = trusttest.Must(s.credentials([]trust.Target{first}))
-	c.revoke(0, first).must()
-	next := c.enrol(0, 1)[0]
-	if next.Slot != first.Slot {
-		t.Fatal("the slot was not filled again")
-	}
-	c.stopReplicas()
-	c.approve(c.propose(1, Draft{Revoke: []trust.Target{next}}).must(), 0)
-	c.want(s.heldBack(raise), trust.ErrEndsDenial)
 }

@@ -125,3 +125,21 @@ func TestOnlyAReplicasWordForASignerCountsThatSigner(t *testing.T) {
 		t.Error("signers count that run and cannot vote")
 	}
 }
+
+// Only the command that proposes calls the new replicas.
+func TestReplicasThatHaveStoppedByTheLastApprovalDoNotEndTheSealing(t *testing.T) {
+	c := newCluster(t, 4)
+	var present []string
+	for _, replica := range c.head().Authority().Coordinators {
+		present = append(present, replica.Address)
+	}
+	absent := []trust.Coordinator{{Address: "127.0.9.1:7400", Key: trust.GenerateKey(c.net.Entropy).Public()}}
+	c.submit(1, c.approve(c.propose(0, Draft{Edit: proposal.Edit{SetReplicas: absent, DropReplicas: present}}).must(), 1))
+	c.world.Run(time.Minute)
+	before := c.head().Height()
+	c.admit(0, c.net.NewMachine("york"))
+	c.world.Run(time.Minute)
+	if c.head().Height() == before {
+		t.Error("nothing is sealed")
+	}
+}

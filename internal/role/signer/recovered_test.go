@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/draft"
 )
 
 // recoverLog seals a recovery that loses no block.
@@ -46,10 +47,10 @@ func TestNobodyVouchesForAMachineThatHasAStandIn(t *testing.T) {
 	c, _, _ := recoveredWithout(t)
 	s, standIn := c.signers[1], []trust.Target{c.signers[1].ledger.Directory().Slot(1).Target()}
 	_, err := s.Draft(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: s.state().Authority().Signers[0].Name, Stolen: true, CutOff: new(uint64), Keep: standIn}}}})
-	c.want(err, ErrCredentialUnknown)
+	c.want(err, draft.ErrCredentialUnknown)
 	again := expect[ledger.Receipt](c)
 	s.Revouch(standIn, again.done)
-	if c.want(again.wait(), ErrCredentialUnknown); s.view.IsCutOff(standIn[0]) {
+	if c.want(again.wait(), draft.ErrCredentialUnknown); s.view.IsCutOff(standIn[0]) {
 		t.Error("it is called cut off")
 	}
 }

@@ -39,7 +39,7 @@ func TestARecoveryFromAnEarlierRunEndsNoWait(t *testing.T) {
 	r.restore(r.snapshot)
 	r.stopReplicas()
 	p := r.approveRecovery()
-	replayed := &wire.GoAhead{Order: *r.signers[0].backedOrder()}
+	replayed := &wire.GoAhead{Order: *r.signers[0].approver.Backed()}
 	replayed.Signature = r.net.Signers[0].Sealing.Sign(replayed.Statement(r.net.ID, trust.Hash{1}))
 
 	r.restoreBackup(r.signers[0].db) // every disk now holds the approvals
@@ -181,7 +181,7 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 			r.revoke(2, entries[0])
 			together := r.submit(1, r.approve(r.propose(0, Draft{Revoke: entries[1:]}).must(), 1))
 			r.world.Run(200 * time.Millisecond)
-			if set := witness.Feed.Denials(); set.Refuses(joined[0]) == nil || set.Refuses(joined[1]) == nil || set.Len() != 2 || alone.calls > 0 {
+			if set := witness.Feed.Blocklist(); set.Refuses(joined[0]) == nil || set.Refuses(joined[1]) == nil || set.Len() != 2 || alone.calls > 0 {
 				t.Fatalf("the machine holds %+v, and the revocation was answered %d times", set.All(), alone.calls)
 			}
 
@@ -207,8 +207,8 @@ func TestRevokingAStandInActsBeforeItIsSealed(t *testing.T) {
 	r.settle()
 	r.dropRevocations()
 	sealed := r.revoke(1, r.signers[1].ledger.Directory().Slot(joined[0].Slot).Target())
-	if r.world.Run(200 * time.Millisecond); witness.Feed.Denials().Refuses(joined[0]) == nil || witness.Feed.Denials().Refuses(joined[1]) != nil {
-		t.Fatalf("the machine holds %+v", witness.Feed.Denials().All())
+	if r.world.Run(200 * time.Millisecond); witness.Feed.Blocklist().Refuses(joined[0]) == nil || witness.Feed.Blocklist().Refuses(joined[1]) != nil {
+		t.Fatalf("the machine holds %+v", witness.Feed.Blocklist().All())
 	}
 	r.send(trust.NewRestoration(r.head().Summary.Recovered(), joined[0])).must()
 	r.world.Intercept = nil
@@ -262,7 +262,7 @@ func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed(t *tes
 	r.await("the crossing", func() bool { return r.signers[1].ledger.Directory().AwaitsRecovery() })
 
 	r.approve(r.propose(0, remove(proposal.Removal{Signer: "signer-3", Stolen: true, CutOff: new(r.old.Height())})).must(), 1)
-	r.await("the removal's denial", func() bool { return r.signers[0].Denials().Suspends(3) })
+	r.await("the removal's denial", func() bool { return r.signers[0].Denials().Stolen(3) })
 	r.signers[2].node.Restart()
 	r.await("the removal", func() bool { return r.signers[0].state().Authority().Active(3) == nil })
 }

@@ -143,7 +143,7 @@ func TestARemovalThatIsNotSealedSuspendsTheKeyByDenial(t *testing.T) {
 	c.stopReplicas()
 	p := c.approve(c.propose(1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff})).must(), 2)
 	sealed := c.submit(2, p)
-	c.await("the denial", func() bool { return peer.Feed.Denials().Refuses(intruder) != nil })
+	c.await("the denial", func() bool { return peer.Feed.Blocklist().Refuses(intruder) != nil })
 	c.startReplicas()
 	sealed.must()
 }
@@ -151,7 +151,7 @@ func TestARemovalThatIsNotSealedSuspendsTheKeyByDenial(t *testing.T) {
 func TestNobodyIsAskedToApproveAHandOverThatTheHeirDidNotSign(t *testing.T) {
 	c := newCluster(t, 5)
 	p := trusttest.Must(c.signers[1].Draft(retire("signer-0")))
-	p.Change.Authority.Signers[0].HandOver.Successor = 2
+	p.Change().Authority.Signers[0].HandOver.Successor = 2
 	_, err := c.signers[3].Approve(p)
 	c.want(err, trust.ErrBadSignature)
 }
@@ -182,7 +182,7 @@ func TestARemovalListsTheMachinesThatItRevokesOrReleases(t *testing.T) {
 		removal.Signer = "signer-0"
 		p := trusttest.Must(c.signers[1].Draft(remove(removal)))
 		review := trusttest.Must(c.signers[1].Review(p))
-		revoked, released := len(p.Revoked()), len(review.Released)
+		revoked, released := len(p.Machines(proposal.Revoke)), len(review.Released)
 		if revoked+released != 1 || (released == 1) != removal.Release || len(review.LeftOver) > 0 {
 			t.Errorf("%+v revokes %d, releases %d and leaves %d", removal, revoked, released, len(review.LeftOver))
 		}

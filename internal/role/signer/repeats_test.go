@@ -139,30 +139,10 @@ func TestASealedProposalIsFoundAfterARestart(t *testing.T) {
 	for _, id := range ids {
 		p, err := c.signers[1].FindProposal(id)
 		c.check(err)
-		if review, err := c.signers[1].Endorse(p); err != nil || !review.Done {
+		if review, err := c.signers[1].Approve(p); err != nil || !review.Done {
 			t.Errorf("%s is done: %t, %v", id, review.Done, err)
 		}
 	}
-}
-
-func TestARevocationWhoseNoteACrashLostCountsAgainstThePermit(t *testing.T) {
-	c := newCluster(t, 4)
-	targets, mdm := c.enrol(1, 4), Motive{Permit: c.mdmPermit(), Reason: "INC-1"}
-	c.revokeFor(Motive{}, targets[3]).must()
-	c.rest()
-	c.signers[0].restartWith(c.signers[0].db)
-	c.rest()
-	c.revokeFor(mdm, targets[0]).must()
-	lost := c.revoke(0, targets[1]) // all that is left of a request is its denial
-	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
-	lost.must()
-	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
-	c.rest()
-	c.signers[0].restartWith(c.signers[0].db)
-	c.rest()
-	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
-	c.noteGone(mdm, targets[1]).must()
-	c.wantCause(targets[1], mdm)
 }
 
 func TestAPermitIsNotChargedForRevocationsFromBeforeItsSignersStore(t *testing.T) {

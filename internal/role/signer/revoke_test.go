@@ -76,13 +76,13 @@ func TestOneSignerAloneCutsOffAMachineAndTheLogSettlesItLater(t *testing.T) {
 	c.stored(c.signers[0])
 	c.signers[0].node.Restart() // so it cannot even catch up
 	c.revoke(0, targets[0])
-	c.await("the denial", func() bool { return peer.Feed.Denials().Refuses(stolen) != nil })
+	c.await("the denial", func() bool { return peer.Feed.Blocklist().Refuses(stolen) != nil })
 
 	for _, s := range c.signers {
 		s.node.Restart()
 	}
 	c.startReplicas()
-	c.await("the seal", func() bool { return !peer.Store.Head.Holds(targets[0]) && peer.Feed.Denials().Len() == 0 })
+	c.await("the seal", func() bool { return !peer.Store.Head.Holds(targets[0]) && peer.Feed.Blocklist().Len() == 0 })
 	c.settle()
 	if budget := c.head().Budget(0); budget != 15 {
 		t.Fatalf("the budget is %d", budget)
@@ -125,5 +125,5 @@ func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {
 	c.check(c.signers[0].Disable(c.net.Secret))
 	c.stored(c.signers[0])
 	c.signers[0].node.Restart()
-	c.await("the lock to go off", func() bool { return peer.Feed.Denials().LockOff() })
+	c.await("the lock to go off", func() bool { return peer.Feed.Blocklist().LockOff() })
 }

@@ -33,7 +33,7 @@ func (c *cluster) cutOffAt(theft time.Time) (uint64, error) {
 	if err := p.wait(); err != nil {
 		return 0, err
 	}
-	return handOverIn(p.value, stolen).CutOff.Height, nil
+	return p.value.Change().Authority.HandOver(stolen).CutOff.Height, nil
 }
 
 func (c *cluster) wantCutOff(theft time.Time, want uint64) {
@@ -176,7 +176,7 @@ func TestASignerThatIsCutOffTakesNoTimeForItsOldHead(t *testing.T) {
 	c.settle()
 	d.Edit.Remove[0].Before = c.trueTime()
 	c.world.Run(time.Second)
-	if got := handOverIn(c.propose(0, d).must(), 3).CutOff; got != c.head().Head() {
+	if got := c.propose(0, d).must().Change().Authority.HandOver(3).CutOff; got != c.head().Head() {
 		t.Errorf("the cut-off is at height %d", got.Height)
 	}
 }
@@ -212,7 +212,7 @@ func TestACutOffTimeAmongLostBlocksIsRefused(t *testing.T) {
 	c, _, _ := recoveredAfter(t, 10*time.Minute)
 	s := c.signers[1]
 	gap := s.ledger.Gaps()[0]
-	_, err := s.cutOffBy(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(6*time.Minute), 3)
+	_, err := s.Draft(remove(proposal.Removal{Signer: "signer-3", Stolen: true, Before: time.UnixMilli(int64(gap.Landing.Header.Time)).Add(6 * time.Minute)}))
 	c.want(err, ErrUntimed)
 	c.world.Run(2 * time.Minute)
 	if height, err := c.cutOffAt(s.env.Now()); err != nil || height < gap.End() {

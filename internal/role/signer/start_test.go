@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/role/signer/startup"
 )
 
@@ -259,8 +260,8 @@ func TestOnlyAFreshAndApprovedResumptionEndsAWait(t *testing.T) {
 	r.world.Run(time.Second)
 	r.restoreBackup(r.signers[1].db) // every disk now holds the approvals
 	for _, s := range r.signers {
-		for _, order := range []*held{{Proposal: *half}, {Proposal: *other}} {
-			m := &wire.GoAhead{Order: *orderOf(order)}
+		for _, order := range []*proposal.Proposal{half, other} {
+			m := &wire.GoAhead{Order: order.Updates()[0]}
 			m.Signature = r.net.Signers[0].Sealing.Sign(m.Statement(r.net.ID, s.sealer.RollNonce()))
 			s.sealer.ReceiveGoAhead(0, m)
 		}
@@ -281,7 +282,7 @@ func TestAResumptionIsNoWayPastBlocksThatAreKnownToBeLost(t *testing.T) {
 	r.dialIn(r.run(0, latest))
 	r.survey(0)
 	_, err := r.signers[1].Approve(early)
-	r.want(err, errBlocksLost)
+	r.want(err, approve.ErrBlocksLost)
 	if !r.propose(0, resumption).must().Recovers() {
 		t.Error("tokens are to be kept, though their withdrawals may be lost")
 	}

@@ -42,9 +42,9 @@ func (c *cluster) wantNoSwitch() {
 	c.t.Helper()
 	c.world.Run(time.Minute)
 	for _, s := range c.signers {
-		for _, h := range s.proposals {
-			if h.Change != nil && h.Change.Authority.HasRecords() {
-				c.t.Fatalf("the switch has the approvals of %v", h.approvers())
+		for _, h := range s.shelf.All() {
+			if h.Change() != nil && h.Change().Authority.HasRecords() {
+				c.t.Fatalf("the switch has the approvals of %v", h.Approvers())
 			}
 		}
 	}

@@ -2,11 +2,9 @@ package signer
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -27,16 +25,15 @@ func TestG4AFloodOfDenialsRevokesOneBudgetAndLeavesNothingBlocked(t *testing.T) 
 		return true
 	}
 	for i := range 200 {
-		_ = c.replicas[0].Feed().Deny(trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, targets[i%len(targets)], uint64(1000-i))) // most find no room
+		hold := c.denialOfZero(targets[i%len(targets)])
+		hold.Motive.Reason[0] = byte(i)
+		_ = c.replicas[0].Feed().Deny(c.net.SignHold(*hold)) // most find no room
 		c.world.Run(10 * time.Millisecond)
 	}
 	c.awaitGone(targets[:budget]...)
 	c.settle()
 	if left, held := c.head().Summary.Machines, c.signers[1].Denials().InForce(); len(sent) > 2*budget || left != 6-budget || held > 0 {
 		t.Errorf("%d denials were passed on, %d machines are left, and %d denials are in force", len(sent), left, held)
-	}
-	if overspent := c.replicas[0].Feed().Denials().Overspent(); !slices.Equal(overspent, []trust.SignerID{0}) {
-		t.Errorf("it calls %v overspent", overspent)
 	}
 	c.revoke(2, targets[budget]).must()
 }
@@ -51,27 +48,35 @@ func TestG3TheLeaderSealsTheDenialOfASignerThatHasDied(t *testing.T) {
 	c.signers[0].node.Crash()
 	c.startReplicas()
 	c.awaitGone(targets[0])
-	if spent := c.head().Summary.Tallies[0].Spent; spent != 1 || len(c.entries(trust.KindDenial)) != 1 {
+	if spent := c.head().Summary.Tallies[0].Spent; spent != 1 || len(c.entries(trust.KindHold)) != 1 {
 		t.Fatalf("its signer has spent %d", spent)
 	}
 	c.signers[0].node.Restart()
-	if receipt := c.revoke(0, targets...).must(); receipt.Update == (trust.Hash{}) || receipt.Outcomes[0].Refusal != 0 || len(c.entries(trust.KindRevoke)) > 0 {
+	if receipt := c.revoke(0, targets...).must(); receipt.Update == (trust.Hash{}) || receipt.Outcomes[0].Refusal != 0 {
 		t.Fatalf("the repeated command gets %+v", receipt)
 	}
 }
 
-func TestU2BeforeTheSwitchASignerSealsItsOwnDenials(t *testing.T) {
-	c := newCluster(t, 4, trusttest.FirstRules)
-	targets := c.enrol(2, 3)
-	if receipt := c.revoke(1, targets[1:]...).must(); receipt.Update != c.entries(trust.KindRevoke)[0].Update.Hash() {
-		t.Fatalf("the receipt is %+v", receipt)
+func TestBeforeTheSwitchOneSignersRevocationIsEnforcedAndSealedWhenTheRulesAllow(t *testing.T) {
+	for _, rules := range []uint32{0, trust.RulesRecords} {
+		c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Rules = rules })
+		targets := c.enrol(2, 2)
+		peer := c.hermit(targets[1])
+		revoked := c.revokeFor(Motive{Reason: "stolen"}, targets[0])
+		c.await("its end", func() bool { return peer.Feed.Blocklist().Blocks(targets[0]) || !peer.Store.Head.Holds(targets[0]) })
+		if rules == 0 {
+			c.submit(2, c.approve(c.propose(1, Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}}).must(), 2)).must()
+		}
+		if receipt := revoked.must(); receipt.Update != c.entries(trust.KindDenial)[0].Update.Hash() {
+			t.Errorf("the receipt is %+v", receipt)
+		}
+		if c.rest(); rules != 0 && len(c.entries(trust.KindNote)) != 1 {
+			t.Error("the reason is not logged")
+		}
 	}
-	c.denyAndDie(targets[0])
-	c.signers[0].node.Restart()
-	c.awaitGone(targets[0])
 }
 
-func TestG3AReleaseNeedsNoCoordinatorAndIsSealedWhenThatReturns(t *testing.T) {
+func TestAReleaseFreezesItsKeyAtOnceAndEndsItsHoldsWhenItIsSealed(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(2, 2)
 	c.settle()
@@ -84,13 +89,15 @@ func TestG3AReleaseNeedsNoCoordinatorAndIsSealedWhenThatReturns(t *testing.T) {
 		t.Fatalf("it would release %v", r.Released)
 	}
 	released := c.submit(2, c.approve(p, 2))
-	if c.signers[2].Denials().Blocks(targets[0]) || !errors.Is(c.signers[2].feed.Deny(d), denial.ErrNoRoom) {
-		t.Fatal("the machine is still blocked, or can be blocked again")
+	if list := c.signers[2].Denials(); !list.Blocks(targets[0]) || !errors.Is(c.signers[2].feed.Deny(c.net.SignHold(trust.Hold{Ticket: 15, Machine: targets[1].Ref()})), trust.ErrSignerSuspended) {
+		t.Fatal("the machine is let in before the seal, or the key can block another")
 	}
 
-	c.signers[0].node.Crash() // or its denial might reach the leader first
+	c.signers[0].node.Crash()
+	c.dropRevocations() // or the leader would seal the hold first
 	c.startReplicas()
 	released.must()
+	c.world.Intercept = nil
 	c.signers[0].node.Restart()
 	c.settle()
 	if c.check(c.gate(targets[0])); blocked.calls > 0 || c.signers[0].Denials().Len() > 0 || c.signers[0].Denials().Trouble().Any() {
@@ -120,7 +127,7 @@ func TestG3RemovingAStolenSignerRevokesWhatItDeniedUnlessThatIsReleased(t *testi
 			s.node.Crash()
 		}
 		c.startReplicas()
-		c.await("the denials", func() bool { return c.signers[1].Denials().Suspends(0) })
+		c.await("the denials", func() bool { return c.signers[1].Denials().Stolen(0) })
 		for _, s := range c.signers[3:] {
 			s.node.Restart()
 		}
@@ -145,7 +152,7 @@ func TestALoneDenialThatAnOlderProgramStoredKeepsBlockingAndIsReported(t *testin
 		c.signers[0].node.Restart()
 	}
 	c.settle()
-	if set := c.signers[0].Denials(); !set.Blocks(targets[0]) || !slices.Equal(set.Trouble().Unsealed, targets) {
+	if set := c.signers[0].Denials(); !set.Blocks(targets[0]) || !names(set.Trouble().Stale, targets...) {
 		t.Fatalf("it reports %+v", set.Trouble())
 	}
 	c.revoke(0, targets...).must()

@@ -3,7 +3,6 @@ package signer
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"meshlock/internal/sim/simtest"
 )
 
-// A thief has signer 0's key. It shows any signer denials of any epoch and date, while the others change the authority and restart.
+// A thief has signer 0's key. It shows any signer holds on any ticket, while the others change the authority and restart.
 func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *testing.T) {
 	t.Parallel()
 	const budget = 2
@@ -28,8 +27,8 @@ func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *
 			p := c.propose(1, changes[seed%4]).must()
 			steal := func() {
 				for range random.IntN(5) {
-					epoch, to := c.head().Authority().Epoch+random.Uint32N(2), c.signers[1+random.IntN(5)]
-					_ = to.feed.Deny(trust.NewDenialIn(epoch, c.net.ID, 0, c.net.Signers[0].Signing, targets[1+random.IntN(9)], random.Uint64N(9)))
+					hold := trust.Hold{Ticket: trust.Ticket(random.IntN(2 * budget)), Machine: targets[1+random.IntN(9)].Ref()}
+					_ = c.signers[1+random.IntN(5)].feed.Deny(c.net.SignHold(hold))
 					c.world.Run(time.Duration(random.Int64N(int64(20 * time.Millisecond))))
 				}
 			}
@@ -51,24 +50,11 @@ func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *
 	}
 }
 
-func TestL2OneSignerThatRefusesAChangeHoldsUpNothingElse(t *testing.T) {
-	c := newCluster(t, 5)
-	targets := c.enrol(2, 3)
-	p := c.propose(1, needApprovals(3)).must()
-	c.signers[0].node.Crash()
-	c.holdApproved(c.signers[4:], targets[:2]...)
-	c.approve(p, 2)
-	c.world.Run(time.Second)
-	if c.revoke(1, targets[2]).must(); c.head().Authority().Epoch > 0 {
-		t.Fatal("the change was sealed")
-	}
-}
-
 // spoiltRemoval is the thief's, as the successor of signer 1. Its vouch for the machine that it keeps is forged.
 func (c *cluster) spoiltRemoval() (*proposal.Proposal, trust.Target) {
 	kept := c.enrol(1, 1)[0]
 	p := trusttest.Must(c.signers[0].Draft(stolen("signer-1", 0, kept)))
-	p.Change.Revouches[0].Vouch[0]++
+	p.Change().Revouches[0].Vouch[0]++
 	c.check(p.Approve(c.net.Signers[0].Signing))
 	return p, kept
 }
@@ -80,40 +66,11 @@ func TestNobodyApprovesAForgedVouchAndOneThatWasApprovedHoldsNoRemovalBack(t *te
 	c.want(err, trust.ErrBadSignature)
 
 	c.signers[0].node.Crash()
-	c.check(p.Approve(c.net.Signers[2].Signing)) // as older programs do
+	c.check(p.Approve(c.net.Signers[2].Signing)) // as careless approvers might
 	c.check(p.Approve(c.net.Signers[3].Signing))
-	c.check(c.signers[2].feed.Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)}))
+	c.check(c.signers[2].feed.Deny(p.Denials()[0]))
 	c.approve(c.propose(4, stolen("signer-0", 0)).must(), 5, 6)
-	c.await("both removals", func() bool { return len(c.head().Authority().ActiveIDs()) == 5 })
-}
-
-func TestARemovalThatWaitsForAKeptMachineHoldsNoOtherBackAndStaysInForce(t *testing.T) {
-	r := newRack(t, "oslo")
-	kept := r.admit(3, r.net.NewMachine("oslo")).must().Credential
-	r.enrol(0, 1)
-	p := trusttest.Must(r.signers[0].Draft(stolen("signer-3", r.old.Height(), kept.Target())))
-	r.check(p.Approve(r.net.Signers[0].Signing))
-	r.check(p.Approve(r.net.Signers[1].Signing))
-	r.loseLaterBlocks(&trust.OldDenial{Kind: trust.DenyRemoval, Change: p.Change, Approvals: p.Votes(0)})
-	r.world.Run(20 * time.Second)
-	r.approve(r.propose(0, stolen("signer-1", r.head().Height())).must(), 2)
-	r.await("the approver's removal", func() bool {
-		if slices.ContainsFunc([]*testSigner{r.signers[0], r.signers[2]}, func(s *testSigner) bool { return !s.Denials().Suspends(3) }) {
-			t.Fatal("the first removal has lapsed")
-		}
-		return r.head().Authority().Active(1) == nil
-	})
-}
-
-func TestARemovalThatItsThiefApprovedIsRenewedWithoutIt(t *testing.T) {
-	c := newCluster(t, 5)
-	p := c.propose(1, stolen("signer-0", 0)).must()
-	c.lockSigners(func() { c.approve(c.propose(2, setBudget(20)).must(), 3) })
-	c.approve(p, 0)
-	c.world.Run(time.Second)
-	c.signers[0].node.Crash()
-	c.world.Intercept = nil
-	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
+	c.await("the thief's removal", func() bool { return c.head().Authority().Active(0) == nil })
 }
 
 func TestASignerThatStartsAgainInItsProcessKeepsTheDenialsThatItsDiskLost(t *testing.T) {

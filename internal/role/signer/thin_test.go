@@ -24,9 +24,9 @@ func TestALargeProposalCrossesAThinLineOnceForEachReplica(t *testing.T) {
 			line := &sim.Uplink{BytesPerSecond: 50_000}
 			c.signers[thin].node.Uplink = line
 			c.propose(0, Draft{Revoke: targets}).must()
-			size := len(codec.Encode(mailable(c.signers[0].proposals[0])))
+			size := len(codec.Encode(c.signers[0].shelf.All()[0].Brief()))
 			c.await("every signer has it", func() bool {
-				return !slices.ContainsFunc(c.signers, func(s *testSigner) bool { return len(s.proposals) == 0 })
+				return !slices.ContainsFunc(c.signers, func(s *testSigner) bool { return len(s.shelf.All()) == 0 })
 			})
 			c.world.Run(30 * time.Second)
 			if copies := max(line.In, line.Out) / size; copies > 2*len(c.replicas) {

@@ -29,8 +29,8 @@ func TestALargeDepotOnAThinLineDelaysSealingByAMinuteAtMostAndNoRevocation(t *te
 
 	r.signers[0].Revoke([]trust.Target{stolen}, func(ledger.Receipt, error) {})
 	r.world.Run(time.Second)
-	if waiting := r.signers[0].Status().Waiting; r.ready() > 0 || !strings.Contains(waiting, "a minute at most") || !follower.Feed.Denials().Blocks(stolen) {
-		t.Fatalf("%d signers vote, and the first says %q; the revocation is enforced: %v", r.ready(), waiting, follower.Feed.Denials().Blocks(stolen))
+	if waiting := r.signers[0].Status().Waiting; r.ready() > 0 || !strings.Contains(waiting, "a minute at most") || !follower.Feed.Blocklist().Blocks(stolen) {
+		t.Fatalf("%d signers vote, and the first says %q; the revocation is enforced: %v", r.ready(), waiting, follower.Feed.Blocklist().Blocks(stolen))
 	}
 	const untilR4 = 10 * time.Second // which is a second more than the 20 s that it promises
 	r.world.Run(untilR4)

@@ -27,69 +27,6 @@ func withWrongClocks(t *testing.T, test func(*testing.T, *cluster)) {
 	}
 }
 
-func (c *cluster) releaseAndRefill() {
-	for _, d := range []Draft{{Release: "signer-3"}, refill("signer-3")} {
-		c.submit(1, c.approve(c.propose(0, d).must(), 1)).must()
-		c.world.Run(time.Second)
-	}
-}
-
-func TestARevocationThatAnEarlierReleaseVoidsIsRefusedAndCanBeRepeated(t *testing.T) {
-	withWrongClocks(t, func(_ *testing.T, c *cluster) {
-		target := c.enrol(0, 1)[0]
-		c.stop(3)
-		c.releaseAndRefill()
-		c.world.Isolate(c.signers[3].node)
-		c.signers[3].node.Restart()
-		revoked := c.revoke(3, target)
-		c.world.Run(time.Minute)
-		c.world.Heal()
-		c.want(revoked.wait(), ErrOverruled)
-		c.wantLapsed(true)
-		c.rest()
-		c.revoke(3, target).must()
-		c.wantLapsed(false)
-	})
-}
-
-func TestNoClockMakesAReleasedRevocationSeemLater(t *testing.T) {
-	withWrongClocks(t, func(_ *testing.T, c *cluster) {
-		target := c.enrol(0, 1)[0]
-		c.world.Isolate(c.signers[3].node)
-		revoked := c.revoke(3, target)
-		c.releaseAndRefill()
-		c.world.Run(time.Minute)
-		c.signers[3].node.Skew = 0
-		c.world.Heal()
-		c.want(revoked.wait(), ErrOverruled)
-		c.rest()
-		c.check(c.gate(target))
-	})
-}
-
-func TestARevocationFromBeforeTheRefillStaysReleased(t *testing.T) {
-	for name, given := range map[string][3]bool{"retried": {true, true}, "first given": {false, true}, "retried past the refill": {true, true, true}} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 4)
-			target := c.enrol(0, 1)[0]
-			c.world.Isolate(c.signers[3].node)
-			steps := []Draft{{Release: "signer-3"}, refill("signer-3")}
-			for i := range given {
-				if given[i] {
-					c.revoke(3, target)
-				}
-				if i < len(steps) {
-					c.submit(1, c.approve(c.propose(0, steps[i]).must(), 1)).must()
-				}
-				c.world.Run(10 * time.Second)
-			}
-			c.world.Heal()
-			c.world.Run(time.Minute)
-			c.check(c.gate(target))
-		})
-	}
-}
-
 func TestAnUnfinishedWithdrawalEndsNoLaterTokenAndAlarmsUntilItIsRepeated(t *testing.T) {
 	withWrongClocks(t, func(t *testing.T, c *cluster) {
 		s := c.signers[3]

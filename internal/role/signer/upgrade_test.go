@@ -2,11 +2,13 @@ package signer
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
@@ -44,29 +46,30 @@ func storeOf050(c *cluster, i int) *kvtest.Memory {
 func TestStoredNoticesBlockThroughAnyChangeUntilTheyAreRevokedOrReleased(t *testing.T) {
 	for _, release := range []bool{false, true} {
 		c, targets := upgraded(t, 2)
-		holders := func() []*denial.Set {
-			return []*denial.Set{c.signers[0].Denials(), c.signers[1].Denials(), c.replicas[0].Feed().Denials()}
+		holders := func() []*blocklist.List {
+			return []*blocklist.List{c.signers[0].Denials(), c.signers[1].Denials(), c.replicas[0].Feed().Blocklist()}
 		}
 		c.settle()
 		c.enact(refill("signer-1"), 2, 3)
 		c.signers[0].node.Restart()
 		c.settle()
 		for _, held := range holders() {
-			if !held.Blocks(targets[0]) || held.InForce() != 1 || !slices.Equal(held.Trouble().Unsealed, targets[:1]) {
+			if !held.Blocks(targets[0]) || held.InForce() != 1 || !names(held.Trouble().Stale, targets[0]) {
 				t.Fatalf("it holds %+v", held.All())
 			}
 		}
 		c.check(c.gate(targets[1]))
-		if open := c.signers[1].Proposals(); len(open) != 1 || open[0].Proposal.Targets()[0][0] != targets[2] {
+		if open := c.signers[1].Proposals(); len(open) != 1 || !errors.Is(open[0].Problem, proposal.ErrOutdated) {
 			t.Fatalf("the proposals %+v are left", open)
 		}
+		c.enact(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}}, 2, 3)
 		if release {
 			c.approve(c.propose(2, Draft{Release: "signer-0"}).must(), 3)
 		} else {
 			c.revoke(2, targets[0]).must()
 		}
 		c.await("its end", func() bool {
-			return !slices.ContainsFunc(holders(), func(held *denial.Set) bool { return held.InForce() > 0 })
+			return !slices.ContainsFunc(holders(), func(held *blocklist.List) bool { return held.InForce() > 0 })
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
@@ -106,18 +105,6 @@ func TestASignerVotesOnlyForABlockThatItCanRebuild(t *testing.T) {
 	}
 }
 
-func TestASignerRefusesUpdatesOfASuspendedKey(t *testing.T) {
-	c := newCluster(t, 4)
-	s, removal := c.signers[0], c.net.Remove(1, 2, 0, true)
-	c.check(s.feed.Deny(&trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
-	if reply := s.outcome(prepare(c.blockOf(c.admissionBy(1)))); !strings.Contains(reply.Reason, trust.ErrSignerSuspended.Error()) {
-		t.Errorf("the suspended key's update: %+v", reply)
-	}
-	if reply := s.outcome(prepare(c.blockOf(c.admissionBy(2)))); reply.Outcome != sealing.Signed {
-		t.Errorf("another key's update: %+v", reply)
-	}
-}
-
 func TestC23NoVoteLeavesBeforeItIsOnDisk(t *testing.T) {
 	for _, kind := range []kvtest.Op{kvtest.OpWrite, kvtest.OpSync} {
 		for cut := range 3 { // at the prepare, at the commit, and after both
@@ -182,7 +169,7 @@ func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 		func() { c.propose(0, refill("signer-1")).must() },
 	} {
 		act()
-		s.disk.Then("", func() { t.Error("it was acknowledged") })
+		s.ledger.Disk.Then("", func() { t.Error("it was acknowledged") })
 		c.await("the failure", func() bool { return !s.node.Up() })
 		c.want(s.node.Err, errDisk)
 		c.await("the restart", s.node.Up)

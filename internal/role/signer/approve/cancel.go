@@ -38,7 +38,7 @@ func (a *Approver) Discard(p *proposal.Proposal, done func(error)) {
 	a.logCancel(h, done)
 }
 
-// tooLate reports whether the log would take a proposal despite any cancellation, or machines enforce it already.
+// tooLate reports whether a proposal is out: nodes enforce it, or servers are recovering by it.
 func (a *Approver) tooLate(h *shelf.Held) bool {
 	if h.Recovers() {
 		order := a.cfg.Bridge.Order()
@@ -82,8 +82,9 @@ func (a *Approver) logCancels() {
 
 // cancelled reports whether a signer has taken back its approval of a proposal.
 func (a *Approver) cancelled(h *shelf.Held, id trust.SignerID) bool {
-	return h.Discarded && a.view.IsOwn(id) || a.view.Ledger.Directory().Registry.Cancelled(id, h.Hash) ||
-		!h.Authority().HasTickets() && a.view.Ledger.Directory().Registry.Discards(id, h.Statements()[0]) > 0
+	registry := &a.view.Ledger.Directory().Registry
+	return registry.Cancelled(id, h.Hash) || h.Discarded && a.view.IsOwn(id) && !a.tooLate(h) ||
+		!h.Authority().HasTickets() && registry.Discards(id, h.Statements()[0]) > 0
 }
 
 // retractors lists the signers that have.
@@ -94,7 +95,11 @@ func (a *Approver) retractors(h *shelf.Held) []trust.SignerID {
 // discount takes the cancelled approvals out of a proposal, unless it is too late for that, and reports whether there were any.
 func (a *Approver) discount(h *shelf.Held) bool {
 	void := func(approval proposal.Approval) bool { return a.cancelled(h, approval.Signer) }
-	if !slices.ContainsFunc(h.Approvals, void) || a.tooLate(h) {
+	if !slices.ContainsFunc(h.Approvals, void) {
+		return false
+	}
+	// The log heeds a cancellation of a release even if that is out, so the release then needs another approval.
+	if change := h.Change(); a.tooLate(h) && (change == nil || h.Recovers() || change.RemovesStolen(h.Authority())) {
 		return false
 	}
 	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), void)

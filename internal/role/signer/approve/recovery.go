@@ -13,7 +13,8 @@ import (
 // ErrNothingLost means that a recovery is not called for.
 var ErrNothingLost = errors.New("this signer is voting and knows of no lost block, so there is nothing to recover here; a signer whose status says that it waits can propose it")
 
-var errBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` on this signer")
+// ErrBlocksLost refuses to only end the wait.
+var ErrBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` on this signer")
 
 // verifyRecovery checks a recovery by its own proof, since the signer's log may lack even its epoch.
 func (a *Approver) verifyRecovery(p *proposal.Proposal) error {
@@ -37,7 +38,7 @@ func (a *Approver) recoveryProblem(h *shelf.Held) error {
 	if h.Recovers() {
 		from = h.Change().Recovery.From
 	} else if sealer.LacksBlocks() {
-		return errBlocksLost
+		return ErrBlocksLost
 	}
 	if h.Missing() > 0 && sealer.Sound() && (own > from || own == from && !slices.ContainsFunc(sealer.Startup().Starters(), h.ApprovedBy)) {
 		return ErrNothingLost

@@ -52,6 +52,9 @@ func (a *Approver) Review(p *proposal.Proposal) (Review, error) {
 
 // Proposals lists those that the log has yet to settle, the oldest first.
 func (a *Approver) Proposals() (reviews []Review) {
+	for _, h := range a.shelf.Outdated() {
+		reviews = append(reviews, Review{Proposal: h.Copy(), Missing: h.Missing(), Problem: proposal.ErrOutdated})
+	}
 	for _, h := range a.shelf.Listed() {
 		reviews = append(reviews, a.review(h))
 	}

@@ -151,14 +151,17 @@ func (r *Revoker) check(id trust.SignerID, request Request) error {
 func (r *Revoker) signHolds(id trust.SignerID, machines []trust.Target, request Request) error {
 	head, free := r.view.Head(), r.freeTickets(id)
 	signed, reason := request.Motive.Salted(r.view.Env.Entropy())
-	defer r.sendReasons()
 	defer r.cfg.Reasons.Keep(reason)
 	for _, machine := range machines {
 		// The newest tickets may be unknown to machines that lag. A random one of the others is unlikely to be one that a restored disk has forgotten using.
 		at := r.view.Env.Rand().IntN((len(free) + 1) / 2)
 		hold := &trust.Hold{Signer: id, Ticket: free[at], Machine: machine.Ref(), Suspend: request.Suspend, Motive: signed}
 		hold.Signature, hold.Twin = r.cfg.Key.Sign(hold.Statement(head.Network)), r.twinOf(hold, machine)
+		if reason != nil { // it goes first, since a leader builds a block as soon as it has the hold
+			r.sending = append(r.sending, sending{hold.ID(), r.cfg.Outbox.Submit(hold.Update(reason))})
+		}
 		if err := r.view.Feed.Deny(hold); err != nil {
+			r.sendReasons()
 			return fmt.Errorf("%w: %w", trust.ErrBudgetSpent, err)
 		}
 		free = slices.Delete(free, at, at+1)

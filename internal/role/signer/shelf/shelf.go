@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// Each proposal is charged to a signer that approved it, so a stolen signer can crowd out only its own.
-	maxCharged         = 256
+	// MaxCharged bounds the proposals of one signer. Each is charged to a signer that approved it, so a stolen one can crowd out only its own.
+	MaxCharged         = 256
 	maxChargedMachines = 100_000
 	// The log does not name proposals. So a signer keeps the latest that were settled, and a command can be repeated with their IDs.
 	keptConcluded = 64
@@ -36,9 +36,11 @@ type Shelf struct {
 	view *view.View
 	// Both have the oldest first.
 	open, concluded []*Held
+	// outdated are those of an earlier release that can no longer be approved. They stay until the switch, since a server may go back to that release.
+	outdated []*Held
 }
 
-// Open loads the proposals. It forgets those that an earlier release stored in a form which can no longer be approved.
+// Open loads the proposals.
 func Open(v *view.View) (*Shelf, error) {
 	s := &Shelf{view: v}
 	if err := migrate.DropPardons(v.Disk, rows.Proposals); err != nil {
@@ -52,7 +54,11 @@ func Open(v *view.View) (*Shelf, error) {
 	var batch kv.Batch
 	if err := v.Disk.Scan([]byte(rows.Proposals), kv.PrefixEnd([]byte(rows.Proposals)), func(key, _ []byte) bool {
 		h := open[0]
-		if open = open[1:]; h.Outdated() || h.rebase(v) != nil {
+		if open = open[1:]; h.Outdated() && !v.Head().Authority().HasTickets() {
+			h.Proof, h.Hash = v.Head().Epochs, h.Digest()
+			s.outdated = append(s.outdated, h)
+			return true
+		} else if h.Outdated() || h.rebase(v) != nil {
 			v.Env.Log().Warn("dropped a stored proposal that can no longer be approved; propose it again if it is still wanted")
 			batch.Delete(slices.Clone(key))
 			return true
@@ -79,6 +85,14 @@ func (s *Shelf) Listed() []*Held {
 	return slices.DeleteFunc(s.All(), func(h *Held) bool { return h.Discarded })
 }
 
+// Outdated returns the proposals of an earlier release that must be made again.
+func (s *Shelf) Outdated() []*Held {
+	if s.view.Head().Authority().HasTickets() {
+		return nil
+	}
+	return s.outdated
+}
+
 // Get returns one of All, or nil.
 func (s *Shelf) Get(digest trust.Hash) *Held {
 	if at := slices.IndexFunc(s.open, func(h *Held) bool { return h.Hash == digest }); at >= 0 {
@@ -90,7 +104,7 @@ func (s *Shelf) Get(digest trust.Hash) *Held {
 // Find returns the one proposal, held or lately settled, whose ID starts with a prefix.
 func (s *Shelf) Find(prefix string) (*proposal.Proposal, error) {
 	var found *Held
-	for _, h := range slices.Concat(s.concluded, s.open) {
+	for _, h := range slices.Concat(s.concluded, s.open, s.outdated) {
 		if prefix == "" || !strings.HasPrefix(h.ID(), strings.ToLower(prefix)) {
 			continue
 		}
@@ -127,7 +141,7 @@ func overCharged(held []*Held, fresh *Held, charged trust.SignerID) bool {
 			count, machines = count+1, machines+h.countMachines()
 		}
 	}
-	return count >= maxCharged || count > 0 && machines+fresh.countMachines() > maxChargedMachines
+	return count >= MaxCharged || count > 0 && machines+fresh.countMachines() > maxChargedMachines
 }
 
 // Add puts up a new proposal, and returns those of the same signer that have made way for it. Call Save once it is ready.

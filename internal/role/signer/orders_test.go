@@ -1,0 +1,188 @@
+package signer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func needApprovals(n int) Draft { return Draft{Edit: proposal.Edit{Approvals: &n}} }
+
+func stolen(signer string, cutOff uint64, keep ...trust.Target) Draft {
+	return remove(proposal.Removal{Signer: signer, Stolen: true, CutOff: &cutOff, Keep: keep})
+}
+
+// lockSigners has them commit to the next block, and keeps its seal from being put together.
+func (c *cluster) lockSigners(next func()) {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		reply, is := m.(*wire.SealReply)
+		return !is || reply.Step != sealing.StepCommit
+	}
+	next()
+	c.await("the lock", func() bool { return c.signers[2].sealer.Standing().Lock != nil })
+}
+
+// loseLaterBlocks puts every server back to before some admissions, and leaves a denial with them.
+func (r *rack) loseLaterBlocks(d trust.Denial) {
+	latest := r.head()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	for _, s := range r.signers {
+		r.check(s.feed.Deny(d))
+	}
+	r.signers[3].node.Crash()
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+}
+
+func setBudget(n uint32) Draft { return Draft{Edit: proposal.Edit{Budget: &n}} }
+
+// blockedOrGone reports whether a signer keeps a machine out, by its log or by a denial.
+func (s *testSigner) blockedOrGone(machine trust.Target) bool {
+	k := s.ledger.Directory().Target(machine)
+	return k == nil || s.state().Authority().Honours(k) != nil || s.Denials().Refuses(k) != nil
+}
+
+// The signers have committed to another change when the last approval comes, so the order or removal misses its epoch.
+func TestWhatMissesItsEpochStaysInForceUntilItIsRepeatedOrDismissed(t *testing.T) {
+	t.Parallel()
+	for name, draft := range map[string]func(trust.Target) Draft{
+		"revocation": func(machine trust.Target) Draft { return Draft{Revoke: []trust.Target{machine}} },
+		"suspension": func(machine trust.Target) Draft { return Draft{Suspend: []trust.Target{machine}} },
+		"removal":    func(trust.Target) Draft { return stolen("signer-0", 0) },
+	} {
+		for _, dismiss := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", dismiss), func(t *testing.T) {
+				c := newCluster(t, 5)
+				machine := c.enrol(0, 1)[0]
+				c.lockSigners(func() { c.approve(c.propose(1, setBudget(20)).must(), 2) })
+				late := c.submit(4, c.approve(c.propose(3, draft(machine)).must(), 4))
+				c.world.Run(time.Second)
+				c.world.Intercept = nil
+				c.want(late.wait(), trust.ErrWrongEpoch)
+				c.stopAndStart(2)
+				c.world.Run(time.Minute)
+				for i, s := range c.signers[1:] {
+					if !s.blockedOrGone(machine) || !s.Denials().Trouble().Any() || len(s.Proposals()) > 0 || s.state().Authority().Epoch != 1 {
+						t.Fatalf("signer %d reports %+v, and has %d proposals in epoch %d", 1+i, s.Denials().Trouble(), len(s.Proposals()), s.state().Authority().Epoch)
+					}
+				}
+				next := draft(machine)
+				if dismiss {
+					next = Draft{Edit: proposal.Edit{Dismiss: true}}
+					if plan := trusttest.Must(c.signers[1].Review(trusttest.Must(c.signers[1].Draft(next)))); name != "removal" && len(plan.Released) != 1 {
+						t.Errorf("the plan lets %v back in", plan.Released)
+					}
+				}
+				c.enact(next, 1, 2)
+				if in := c.gate(machine) == nil; in != dismiss || c.signers[3].Denials().Trouble().Any() {
+					t.Errorf("the machine is in: %t, and the trouble is %+v", in, c.signers[3].Denials().Trouble())
+				}
+			})
+		}
+	}
+}
+
+func TestAVoteDependsOnNoDenial(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(2, 1)
+	c.signers[0].node.Crash() // so every other vote is needed
+	c.dropRevocations()
+	for _, s := range c.signers[3:] {
+		c.check(s.feed.Deny(c.complete(Draft{Revoke: targets}, 3, 4).Denials()[0]))
+	}
+	c.enact(needApprovals(3), 1, 2)
+	if list := c.signers[3].Denials(); !list.Blocks(targets[0]) || !names(list.Trouble().Stale, targets...) {
+		t.Errorf("it reports %+v", list.Trouble())
+	}
+}
+
+func TestAnOrderThatIsApprovedInAnOutageIsSealedBeforeAChangeThatWaitedToo(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(0, 2)
+	c.stopReplicas()
+	changed := c.submit(2, c.approve(c.propose(1, setBudget(20)).must(), 2))
+	revoked := c.submit(2, c.approve(c.propose(1, Draft{Revoke: targets}).must(), 2))
+	c.world.Run(time.Minute)
+	c.startReplicas()
+	revoked.must()
+	changed.must()
+}
+
+func TestAHoldOutlastsACutInTheBudget(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(0, 1)
+	c.lockSigners(func() { c.approve(c.propose(1, setBudget(0)).must(), 2) })
+	revoked := c.revoke(0, targets...)
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	revoked.must()
+	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
+}
+
+func TestAStricterRemovalStaysInForceAfterAWeakerOneIsSealed(t *testing.T) {
+	for _, weaker := range []Draft{retire("signer-0"), stolen("signer-0", 1)} {
+		c := newCluster(t, 5)
+		thiefs := c.enrol(0, 1)[0]
+		c.lockSigners(func() { c.approve(c.propose(1, weaker).must(), 2) })
+		c.approve(c.propose(3, stolen("signer-0", 0)).must(), 4)
+		c.world.Run(time.Second)
+		c.world.Intercept = nil
+		if c.world.RunUntil(time.Minute, func() bool { return c.gate(thiefs) == nil }) {
+			t.Fatal("the thief's machine is back in")
+		}
+		c.enact(stolen("signer-0", 0), 3, 4)
+		c.want(c.gate(thiefs), trust.ErrVouchCutOff)
+		c.enact(stolen("signer-0", 1), 1, 2)
+		c.world.Run(time.Minute)
+		c.check(c.gate(thiefs))
+	}
+}
+
+func TestD5ARemovalThatIsOnlyADenialIsSealed(t *testing.T) {
+	c := newCluster(t, 5)
+	c.check(c.replicas[0].Feed().Deny(c.complete(stolen("signer-0", 0), 1, 2).Denials()[0]))
+	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
+}
+
+func TestOneProposalRemovesSeveralSigners(t *testing.T) {
+	c := newCluster(t, 7)
+	d := stolen("signer-0", 0)
+	d.Edit.Remove = append(d.Edit.Remove, stolen("signer-1", 0).Edit.Remove...)
+	if c.enact(d, 2, 3, 4); len(c.head().Authority().ActiveIDs()) != 5 {
+		t.Errorf("the signers are %v", c.head().Authority().ActiveIDs())
+	}
+}
+
+func TestAChangeFromAnotherBranchIsRefused(t *testing.T) {
+	c, other := newCluster(t, 5), newCluster(t, 5)
+	other.enact(setBudget(9), 0, 1)
+	lost := other.complete(setBudget(7), 0, 1)
+	c.replaceSecrets(trust.Secret{1})
+	c.settle()
+	_, err := c.signers[2].Import(lost)
+	c.want(err, trust.ErrWrongEpoch)
+	c.want(c.send(lost.Updates()[0]).wait(), trust.ErrWrongEpoch)
+}
+
+func TestTheSameRequestMakesOneProposalUnlessItGivesAnotherReason(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	targets, why := c.enrol(0, 2), Motive{Reason: "closed", Actor: "erin"}
+	first := c.propose(0, Draft{Suspend: targets, Motive: why}).must()
+	c.enrol(0, 1)
+	if other := c.propose(3, Draft{Suspend: targets, Motive: Motive{Reason: "lost"}}).must(); other.ID() == first.ID() {
+		t.Error("a request is put down to another's reason")
+	}
+	c.propose(1, Draft{Suspend: []trust.Target{targets[1], targets[0]}, Motive: why}).must()
+	c.rest()
+	c.submit(2, c.propose(2, Draft{Suspend: targets}).must()).must()
+	c.wantReason(c.entries(trust.KindOrder)[0].Update, why)
+}
