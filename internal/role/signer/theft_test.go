@@ -58,19 +58,19 @@ func TestG3TheLeaderSealsTheDenialOfASignerThatHasDied(t *testing.T) {
 }
 
 func TestBeforeTheSwitchOneSignersRevocationIsEnforcedAndSealedWhenTheRulesAllow(t *testing.T) {
-	for _, rules := range []uint32{0, trust.RulesRecords} {
+	for _, rules := range []uint32{1, trust.RulesRecords} {
 		c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Rules = rules })
 		targets := c.enrol(2, 2)
 		peer := c.hermit(targets[1])
 		revoked := c.revokeFor(Motive{Reason: "stolen"}, targets[0])
 		c.await("its end", func() bool { return peer.Feed.Blocklist().Blocks(targets[0]) || !peer.Store.Head.Holds(targets[0]) })
-		if rules == 0 {
+		if rules == 1 {
 			c.submit(2, c.approve(c.propose(1, Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}}).must(), 2)).must()
 		}
 		if receipt := revoked.must(); receipt.Update != c.entries(trust.KindDenial)[0].Update.Hash() {
 			t.Errorf("the receipt is %+v", receipt)
 		}
-		if c.rest(); rules != 0 && len(c.entries(trust.KindNote)) != 1 {
+		if c.rest(); rules > 1 && len(c.entries(trust.KindNote)) != 1 {
 			t.Error("the reason is not logged")
 		}
 	}
