@@ -29,8 +29,9 @@ type operation struct {
 }
 
 var (
-	reads   = []string{control.ScopeRead}
-	revokes = []string{control.ScopeRevoke}
+	reads    = []string{control.ScopeRead}
+	revokes  = []string{control.ScopeRevoke}
+	suspends = []string{control.ScopeSuspend}
 
 	operations = []operation{
 		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
@@ -38,8 +39,12 @@ var (
 		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
 		{"GET /v1/machines", reads, []string{"name", "depot", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
-		{"POST /v1/revocations", revokes, []string{"timeout"}, (*call).revoke},
-		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, (*call).showProgress},
+		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
+		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, following(control.Revoke)},
+		{"POST /v1/suspensions", suspends, []string{"timeout"}, acting(control.Suspend)},
+		{"GET /v1/suspensions/{machine}", []string{control.ScopeSuspend, control.ScopeRead}, []string{"timeout"}, following(control.Suspend)},
+		{"POST /v1/resumptions", suspends, []string{"timeout"}, acting(control.Resume)},
+		{"POST /v1/reinstatements", suspends, []string{"timeout"}, acting(control.Reinstate)},
 		{"GET /v1/proposals", reads, []string{"timeout"}, (*call).listProposals},
 		{"GET /v1/events", reads, []string{"after", "follow", "kind", "depot", "machine", "local", "timeout"}, (*call).streamEvents},
 	}
@@ -126,6 +131,7 @@ func (c *call) showMachine() error {
 // A proposal is what a permit may know of one. It lacks the proposal's file, which holds signers' approvals.
 type proposal struct {
 	ID       string        `json:"id"`
+	Summary  string        `json:"summary,omitempty"`
 	Does     []string      `json:"does,omitempty"`
 	Approved []string      `json:"approved_by,omitempty"`
 	Missing  int           `json:"approvals_missing"`
@@ -136,7 +142,7 @@ type proposal struct {
 func proposalsOf(reviews []control.Review) []proposal {
 	proposals := make([]proposal, len(reviews))
 	for i, r := range reviews {
-		proposals[i] = proposal{r.ID, r.Does, r.Approved, r.Missing, r.Note, r.Problem}
+		proposals[i] = proposal{r.ID, r.Summary, r.Does, r.Approved, r.Missing, r.Note, r.Problem}
 	}
 	return proposals
 }
@@ -150,14 +156,22 @@ func (c *call) listProposals() error {
 	return c.answer(http.StatusOK, map[string][]proposal{"proposals": proposalsOf(reviews)}, err)
 }
 
-// revocation is the answer to a request to revoke. Its Proposals hide those of the command's result.
+// revocation is the answer to a request to act on machines. Its Proposals hide those of the command's result.
 type revocation struct {
 	State service.Stage `json:"state"`
 	control.Revocation
 	Proposals []proposal `json:"proposals,omitempty"`
 }
 
-func (c *call) revoke() error {
+func acting(act control.Act) func(*call) error {
+	return func(c *call) error { return c.act(act) }
+}
+
+func following(act control.Act) func(*call) error {
+	return func(c *call) error { return c.showProgress(act) }
+}
+
+func (c *call) act(act control.Act) error {
 	var body struct {
 		Machines []string `json:"machines"`
 		Reason   string   `json:"reason"`
@@ -170,23 +184,23 @@ func (c *call) revoke() error {
 		return invalid("give between 1 and %d machines", trust.MaxItems)
 	}
 	motive := control.Motive{Reason: body.Reason, Actor: body.Actor, Permit: c.permit.Key}
-	result, err := c.service.Revoke(c.r.Context(), service.Order{Machines: selection.Of(body.Machines...), Motive: motive})
+	result, err := c.service.Carry(c.r.Context(), service.Order{Act: act, Machines: selection.Of(body.Machines...), Motive: motive})
 	var pending []control.Review
 	for _, outcome := range result.Proposals {
 		if !outcome.Done {
 			pending = append(pending, outcome.Review)
 		}
 	}
-	c.record("a permit asked for a revocation", err, "machines", body.Machines[:min(len(body.Machines), service.MaxShown)], "count", len(body.Machines),
+	c.record("a permit asked for a "+act.Noun(), err, "machines", body.Machines[:min(len(body.Machines), service.MaxShown)], "count", len(body.Machines),
 		"reason", body.Reason, "actor", body.Actor, "proposals", len(pending))
 	if len(pending) > 0 {
 		return c.answer(http.StatusAccepted, revocation{service.StageProposed, result, proposalsOf(pending)}, err)
 	}
-	return c.answer(http.StatusOK, revocation{State: service.StageRevoked, Revocation: result}, err)
+	return c.answer(http.StatusOK, revocation{State: service.Stage(act.Done()), Revocation: result}, err)
 }
 
-func (c *call) showProgress() error {
-	found, err := c.service.Progress(c.r.Context(), c.r.PathValue("machine"))
+func (c *call) showProgress(act control.Act) error {
+	found, err := c.service.Progress(c.r.Context(), act, c.r.PathValue("machine"))
 	return c.answer(http.StatusOK, struct {
 		service.Progress
 		Proposals []proposal `json:"proposals,omitempty"`

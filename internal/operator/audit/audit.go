@@ -24,7 +24,8 @@ import (
 	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/migrate/notes"
+	"meshlock/internal/operator/query"
 )
 
 // A Point chooses the last head at or below a height.
@@ -64,29 +65,32 @@ type Result struct {
 	Picked map[uint32][]*trust.Credential
 	// Endings are those of the Point's machines up to that head, in the log's order.
 	Endings []Ending
-	// notes has the whole log's notes by machine, and PermitLabels its permits' labels by key, if the Point asks about machines.
-	notes        map[ledger.Subject][]*trust.Logged
-	PermitLabels map[trust.PublicKey]string
-	// discards are kept along with the notes.
-	discards []*trust.Logged
+	// Suspended has the latest suspension of each machine that was suspended at that head, by slot.
+	Suspended map[uint32]Suspension
+	// Interruptions counts the suspensions of the Point's machines up to that head.
+	Interruptions int
+	// These have what explains decisions, from the whole log.
+	reasons      map[trust.Hash]*trust.Reason
+	permitLabels map[trust.PublicKey]string
+	notes        map[notes.Subject][]*trust.Logged
+	discards     []*trust.Logged
 }
 
 // MachineCounts go by machines, of which one update may name many or none.
 type MachineCounts struct {
-	Admitted int `json:"admitted"`
-	Revoked  int `json:"revoked"`
-	Left     int `json:"left"`
+	Admitted   int `json:"admitted"`
+	Revoked    int `json:"revoked"`
+	Left       int `json:"left"`
+	Suspended  int `json:"suspended,omitempty"`
+	Resumed    int `json:"resumed,omitempty"`
+	Reinstated int `json:"reinstated,omitempty"`
 }
 
 func (c *MachineCounts) add(e trust.Effect) {
-	switch {
-	case e.Old == nil && e.New != nil:
-		c.Admitted++
-	case e.Old == nil || e.New != nil:
-	case e.Kind == trust.KindLeave:
-		c.Left++
-	default:
-		c.Revoked++
+	counts := map[trust.Kind]*int{trust.KindAdmit: &c.Admitted, trust.KindRevoke: &c.Revoked, trust.KindLeave: &c.Left,
+		trust.KindSuspend: &c.Suspended, trust.KindResume: &c.Resumed, trust.KindReinstate: &c.Reinstated}
+	if count := counts[e.Kind]; count != nil {
+		*count++
 	}
 }
 
@@ -152,7 +156,8 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
 		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}, runs: []lineage.Run{{}}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
-		Picked: map[uint32][]*trust.Credential{}, notes: map[ledger.Subject][]*trust.Logged{}, PermitLabels: map[trust.PublicKey]string{}}
+		Picked: map[uint32][]*trust.Credential{}, Suspended: map[uint32]Suspension{},
+		reasons: map[trust.Hash]*trust.Reason{}, permitLabels: map[trust.PublicKey]string{}, notes: map[notes.Subject][]*trust.Logged{}}
 	p.stamped.reach(state.Head())
 
 	replays, ctx := errgroup.WithContext(ctx)
@@ -227,7 +232,13 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 	effects, authority := block.Effects, &later.OpeningOf(block.Header.Epoch).Summary.Authority
 	for i := range block.Entries {
 		u := &block.Entries[i].Update
-		p.Updates[u.Kind]++
+		p.Updates[query.KindOf(u)]++
+		p.keepReason(&block.Entries[i])
+		if u.Warrant != nil {
+			if err := p.directory.Registry.CheckCancels(authority, u); err != nil {
+				return err
+			}
+		}
 		p.withdrawals.note(authority, &block.Entries[i])
 		if u.Kind == trust.KindChange {
 			if err := p.checkCutOffs(authority, &u.Change.Authority); err != nil {
@@ -288,6 +299,9 @@ func (p *pass) checkItem(authority *trust.Authority, u *trust.Update, item int) 
 		}
 		return p.directory.Registry.CheckToken(authority, u.Signer, a)
 	}
+	if u.Kind == trust.KindReinstate {
+		return p.directory.CheckReturning(&u.Reinstatement.Machines[item])
+	}
 	if u.Kind == trust.KindRestore {
 		return p.directory.CheckRestoration(u.Credential)
 	}
@@ -311,6 +325,9 @@ func replay(state *trust.State, blocks []trust.SealedBlock) error {
 		}
 		for i := range applied {
 			for _, e := range applied[i].Effects {
+				if k := e.New; e.Kind == trust.KindReinstate && !v.Verify(next.Authority().Signers[k.Voucher].SigningKey, k.VouchStatement(next.Network), k.Vouch) {
+					return fmt.Errorf("block %d: the vouch for %q: %w", applied[i].Header.Height, k.Name, trust.ErrBadSignature)
+				}
 				if e.Kind != trust.KindAdmit && e.Kind != trust.KindRevouch && e.Kind != trust.KindRestore {
 					continue
 				}

@@ -2,8 +2,11 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate/notes"
+	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -21,13 +24,28 @@ type Ending struct {
 	last *trust.Credential
 }
 
-// NotesOn returns the notes about a machine that was revoked, oldest first.
-func (r *Result) NotesOn(e Ending) (notes []*trust.Logged) {
-	for _, subject := range ledger.SubjectsOf(e.last, &e.Cause.Update) {
-		notes = append(notes, r.notes[subject]...)
+// A Suspension is the entry that suspended a machine, and its height. The entry is nil if lost blocks may have it.
+type Suspension struct {
+	Cause  *trust.Entry
+	Height uint64
+}
+
+// Scribe words the log's decisions.
+func (r *Result) Scribe() query.Scribe {
+	return query.Scribe{
+		Authority: r.Head.Authority(),
+		Label:     func(key trust.PublicKey) string { return r.permitLabels[key] },
+		Reason:    func(digest trust.Hash) *trust.Reason { return r.reasons[digest] },
 	}
-	ledger.SortNotes(notes)
-	return ledger.History{Network: r.Head.Network, Records: r.discards}.WithoutOtherRequests(notes, e.Cause, e.Height)
+}
+
+// OldNotes returns the notes about a machine that was revoked.
+func (r *Result) OldNotes(e Ending) notes.OnMachine {
+	on := notes.OnMachine{Network: r.Head.Network, Records: r.discards}
+	for _, subject := range notes.SubjectsOf(e.last, &e.Cause.Update) {
+		on.Notes = append(on.Notes, r.notes[subject]...)
+	}
+	return on
 }
 
 // noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
@@ -41,7 +59,10 @@ func (p *pass) noteCredential(k *trust.Credential) {
 func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Entry) {
 	if p.passed {
 		p.passedOn[k.Slot] = true
-	} else if picked := p.Picked[k.Slot]; picked != nil {
+		return
+	}
+	delete(p.Suspended, k.Slot)
+	if picked := p.Picked[k.Slot]; picked != nil {
 		p.Endings = append(p.Endings, Ending{cmp.Or(p.earlier[k.Slot], k), height, cause, picked, k})
 		delete(p.Picked, k.Slot)
 	}
@@ -49,6 +70,15 @@ func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Entry
 
 // noteEffect follows an effect that may end a machine, or give it a credential.
 func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
+	if ledger.KeepsCredential(e) {
+		p.noteStanding(e, height, cause)
+		return
+	}
+	for i := 0; e.Kind == trust.KindReinstate && !p.passed && i < len(p.Endings); i++ {
+		if p.Endings[i].Machine.Identity == e.New.Identity { // its earlier keys still lead to it
+			p.Picked[e.New.Slot] = slices.Clip(p.Endings[i].Picked)
+		}
+	}
 	if e.New != nil {
 		p.noteCredential(e.New)
 	} else if e.Old != nil {
@@ -59,19 +89,51 @@ func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
 	}
 }
 
-// keepRecord keeps what explains revocations. It goes on past the Point, since a note is sealed after its revocation.
+func (p *pass) noteStanding(e trust.Effect, height uint64, cause *trust.Entry) {
+	switch slot := e.Old.Slot; {
+	case p.passed:
+	case e.Kind == trust.KindResume:
+		delete(p.Suspended, slot)
+	default:
+		if p.Suspended[slot] = (Suspension{cause, height}); p.Picked[slot] != nil {
+			p.Interruptions++
+		}
+	}
+}
+
+// noteLostStandings goes by the roster at the end of a gap.
+func (p *pass) noteLostStandings(landing *trust.State) {
+	if p.passed {
+		return
+	}
+	clear(p.Suspended)
+	for slot := range landing.Roster.Slots() {
+		if landing.Roster.Entry(slot).Standing.Suspended() {
+			p.Suspended[slot] = Suspension{}
+		}
+	}
+}
+
+// keepReason goes on past the Point, since a reason may be sealed after its statement.
+func (p *pass) keepReason(e *trust.Entry) {
+	if reason := ledger.ReasonIn(e); reason != nil {
+		p.reasons[reason.Digest()] = reason
+	}
+}
+
+// keepRecord keeps the records that explain decisions.
 func (p *pass) keepRecord(logged *trust.Logged) {
-	if logged == nil || p.point.Machine == nil {
+	if logged == nil {
 		return
 	}
 	switch record := logged.Record.(type) {
 	case *trust.Permit:
-		p.PermitLabels[record.Key] = record.Label
+		p.permitLabels[record.Key] = record.Label
 	case *trust.Discard:
 		p.discards = append(p.discards, logged)
 	case *trust.Note:
 		for _, m := range record.Machines {
-			subject := ledger.SubjectOf(m.Identity)
+			subject := notes.SubjectOf(m.Identity)
 			p.notes[subject] = append(p.notes[subject], logged)
 		}
 	}

@@ -99,6 +99,7 @@ func (p *pass) cross(x *crossing) error {
 	}
 	p.Gaps, p.Head = append(p.Gaps, gap), landing
 	p.beginAgain(landing)
+	p.noteLostStandings(landing)
 	p.reach(&landing.Header, landing.Authority())
 	return nil
 }

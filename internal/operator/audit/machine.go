@@ -51,6 +51,9 @@ func (r *Result) resolve(text query.Text) control.Resolution {
 		}
 	}
 	for _, e := range slices.Backward(r.Endings) {
+		if slices.ContainsFunc(candidates, func(c query.Candidate) bool { return c.Identity == e.Machine.Identity }) {
+			continue // it was reinstated
+		}
 		m := ledger.Machine{Credential: e.Machine, End: &ledger.End{Height: e.Height}}
 		candidates = append(candidates, query.Candidate{Machine: m, Fit: text.Fit(e.Picked...)})
 	}

@@ -151,6 +151,13 @@ func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 	c.latest[author.Identity] = kept
 }
 
+// HadCloneAlarm reports whether a machine's last report had one, if the census still has that.
+func (c *Census) HadCloneAlarm(identity trust.PublicKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest[identity].conditions&wire.CloneAlarm != 0
+}
+
 func precedence(conditions wire.Condition) int {
 	if displaced := wire.CloneAlarm | wire.NoTraffic; conditions&displaced == displaced {
 		return 0
@@ -250,6 +257,10 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		report := c.describe(k, q, &s, log)
 		if report.Answer == control.Unreached && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
+		}
+		if report.Refused == control.StateSuspended { // no node takes its answer
+			fleet.Suspended++
+			continue
 		}
 		if q.Denials && report.Refused == control.StateBlocked {
 			continue

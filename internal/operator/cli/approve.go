@@ -98,7 +98,7 @@ func (a *app) printOutcome(o control.Outcome) {
 	case o.Receipt != nil:
 		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
 	case o.AlreadyGone > 0:
-		a.say("Proposal %s revoked nothing.", o.ID)
+		a.say("Proposal %s changed nothing.", o.ID)
 	case o.Denied:
 		a.say("Proposal %s is approved and spreading as a denial, but is not sealed yet.", o.ID)
 	case len(o.Approved) == 0 && !o.Done:
@@ -220,6 +220,9 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	review, err := a.review(client, control.ReviewRoute, arg)
 	if err != nil || review.Done {
 		return taken{review, true}, err
+	}
+	if !a.yes { // with nobody to read the count, a denial must not wait for it
+		a.service(client).CountRunning(a.ctx, &review, service.Briefly)
 	}
 	service.DescribeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/audit"
@@ -45,6 +46,9 @@ type auditPoint struct {
 	// Signers were current then, and Trusted counts the machines that passed the gate.
 	Signers []string `json:"signers"`
 	Trusted int      `json:"trusted"`
+	// Suspended counts those that were suspended, and Reinstated those that had yet to come back.
+	Suspended  int `json:"suspended,omitempty"`
+	Reinstated int `json:"reinstated,omitempty"`
 	// Unknown counts those of which the log had only the roster's entry, after a recovery.
 	Unknown  int               `json:"unknown,omitempty"`
 	Machines []control.Machine `json:"machines,omitempty"`
@@ -196,7 +200,7 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 		if err := cmp.Or(lowErr, highErr); err != nil {
 			return nil, err
 		}
-		if reflect.DeepEqual(x.At.Machines, y.At.Machines) && len(x.At.Gone) == len(y.At.Gone) {
+		if reflect.DeepEqual(x.At.Machines, y.At.Machines) && len(x.At.Gone) == len(y.At.Gone) && low.Interruptions == high.Interruptions {
 			a.note("By the signers' stamps, that time lies between heights %d and %d. The machine is the same throughout.", span.Low, span.High)
 			return low, nil
 		}
@@ -243,9 +247,8 @@ func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
 	case e.Cause.Update.Kind == trust.KindLeave:
 		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d%s", e.Height, when)
 	default:
-		note, later := query.Explain(authority, &e.Cause.Update, e.Height, r.NotesOn(e), func(key trust.PublicKey) string { return r.PermitLabels[key] })
-		m.Reason = query.Revokers(authority, &e.Cause.Update, e.Height) + when + later
-		m.Revoked = &control.Revoked{Height: e.Height, By: query.Deciders(authority, &e.Cause.Update), Note: note}
+		who, later, decision := r.Scribe().Revoked(e.Cause, e.Height, r.OldNotes(e))
+		m.Reason, m.Revoked = who+when+later, decision
 	}
 	if known && m.Revoked != nil {
 		m.Revoked.Time = by
@@ -274,11 +277,17 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 		report.At.Signers = append(report.At.Signers, r.Authority.Signers[id].Name)
 	}
 	for _, k := range r.Credentials {
-		cutOff := r.Authority.Honours(k)
-		if cutOff == nil {
-			report.At.Trusted++
-		} else if k.StandsIn() {
+		suspension, suspended := r.Suspended[k.Slot]
+		switch {
+		case suspended:
+			report.At.Suspended++
+		case k.StandsIn():
 			report.At.Unknown++
+		case r.Authority.Honours(k) != nil:
+		case k.AwaitsKey():
+			report.At.Reinstated++
+		default:
+			report.At.Trusted++
 		}
 		if k != meant && (!q.list || q.machine != "") {
 			continue
@@ -287,7 +296,10 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 		if earlier := r.Earlier[k.Slot]; earlier != nil {
 			described.Name, described.Depot = earlier.Name, earlier.Depot
 		}
-		if cutOff == nil && k == meant {
+		if suspended {
+			described.State = control.StateSuspended
+			described.Reason, described.Suspended = r.Scribe().Suspended(roster.Approvers, suspension.Cause, suspension.Height)
+		} else if described.State == control.StateTrusted && k == meant {
 			described.Chain = query.Chain(r.Authority, k)
 		}
 		report.At.Machines = append(report.At.Machines, described)
@@ -300,6 +312,9 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 
 func (a *app) printAudit(r *auditReport) {
 	a.say("The log verifies: %s and %s, up to head %s.", terminal.Count(blocksHeld(r.Height, r.Gaps), "block"), terminal.Count(r.Seals, "seal"), r.Head)
+	if m := r.Machines; m.Suspended+m.Resumed+m.Reinstated > 0 {
+		a.say("Its blocks suspended %s, resumed %d and reinstated %d.", terminal.Count(m.Suspended, "machine"), m.Resumed, m.Reinstated)
+	}
 	a.say("Its blocks admitted %s and revoked %d, and %d left. These are its updates, each of which may name many machines:",
 		terminal.Count(r.Machines.Admitted, "machine"), r.Machines.Revoked, r.Machines.Left)
 	for _, kind := range slices.Sorted(maps.Keys(r.Updates)) {
@@ -313,6 +328,9 @@ func (a *app) printAudit(r *auditReport) {
 	}
 	a.say("At height %d (which the coordinator dated %s), %s and %s were trusted.", r.At.Height, r.At.Time.Format(time.RFC3339),
 		terminal.Count(len(r.At.Signers), "signer"), terminal.Count(r.At.Trusted, "machine"))
+	if r.At.Suspended+r.At.Reinstated > 0 {
+		a.say("Of the others, %d were suspended, and %d had been reinstated and had yet to come back.", r.At.Suspended, r.At.Reinstated)
+	}
 	if r.At.Unknown > 0 {
 		a.say("The roster held %s more, whose credentials the log lacked.", terminal.Count(r.At.Unknown, "machine"))
 	}
@@ -321,9 +339,16 @@ func (a *app) printAudit(r *auditReport) {
 	}
 	if len(r.At.Machines) == 1 {
 		a.printChain(&r.At.Machines[0], false)
+		if suspension := r.At.Machines[0].Suspended; suspension != nil {
+			service.DescribeNote(a.say, suspension.Note)
+		}
 	}
 	for _, m := range r.At.Gone {
-		a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)
+		if len(r.At.Machines) == 1 && r.At.Machines[0].Identity == m.Identity {
+			a.say("Before its reinstatement, %s.", m.Reason)
+		} else {
+			a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)
+		}
 		if m.Revoked != nil {
 			service.DescribeNote(a.say, m.Revoked.Note)
 		}

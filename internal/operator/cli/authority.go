@@ -80,8 +80,8 @@ A retired signer first stops admitting, and all its machines stay in. Those that
 a stolen one vouched for after --cut-off are shut out, unless they are kept;
 ` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
 
-The machines that its unsealed revocations block are revoked first, one budget of
-them at most. If a thief made those revocations, --release lets them back in.
+The machines that its unsealed revocations block are revoked first.
+If a thief made those revocations, --release lets them back in.
 
 ` + identitiesHelp
 
@@ -173,7 +173,7 @@ func (a *app) signerVotes() *cobra.Command {
 func (a *app) signerRefill() *cobra.Command {
 	return a.withDryRun(&cobra.Command{
 		Use:   "refill [SIGNER...]",
-		Short: "Propose to refill signers' budgets for revoking alone (default: all that have spent any)",
+		Short: "Propose to give signers back all their tickets at once (default: all that have spent any)",
 		RunE: a.run(func(names []string) error {
 			var err error
 			if len(names) == 0 {
@@ -218,7 +218,7 @@ func (f *policyFlags) bind(cmd *cobra.Command) {
 	f.cmd = cmd
 	flags.IntVar(&f.tolerance, "tolerance", -1, "the votes that may lie; -1 means just under a third")
 	flags.IntVar(&f.approvals, "approvals", -1, "the signers that must approve a change; -1 means one more than may lie")
-	flags.Uint32Var(&f.budget, "budget", defaults.Budget, "the machines that one signer may revoke alone between refills")
+	flags.Uint32Var(&f.budget, "budget", defaults.Budget, "the machines that one signer may revoke or suspend alone, each on a ticket")
 }
 
 // edit holds only the settings that were given.
@@ -240,12 +240,21 @@ func (a *app) policyCommand() *cobra.Command {
 	var policy policyFlags
 	var upgrade upgradeFlags
 	var ranges rangeFlags
+	var returns string
 	set := &cobra.Command{
 		Use:   "set",
 		Short: "Propose to change the settings that are given",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			edit := policy.edit()
+			if policy.cmd.Flags().Changed("returns-per-day") {
+				perDay, err := strconv.ParseUint(returns, 10, 31)
+				if edit.ReturnsPerDay = new(int(perDay)); returns == "default" {
+					*edit.ReturnsPerDay = -1
+				} else if err != nil {
+					return invalid("--returns-per-day takes a whole number or `default`, not %q", returns)
+				}
+			}
 			if err := a.editRanges(&edit, &ranges); err != nil {
 				return err
 			}
@@ -255,7 +264,8 @@ func (a *app) policyCommand() *cobra.Command {
 	policy.bind(set)
 	upgrade.bind(set)
 	ranges.bind(set)
-	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "reserve", "unreserve", "rules", "end-old-agents")
+	set.Flags().StringVar(&returns, "returns-per-day", "", "the `number` of spent tickets that come back to each signer in a day; 0 means none, and default means its budget")
+	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "returns-per-day", "reserve", "unreserve", "rules", "end-old-agents")
 	cmd := &cobra.Command{
 		Use:   "policy",
 		Short: "Show or change what it takes to seal, approve and revoke",
@@ -270,7 +280,8 @@ func (a *app) policyCommand() *cobra.Command {
 				table.Row("quorum", authority.Quorum, "votes seal a block, of "+strconv.Itoa(authority.Votes))
 				table.Row("tolerance", authority.Tolerance, "votes may lie")
 				table.Row("approvals", authority.Approvals, "signers approve a change")
-				table.Row("budget", authority.Budget, "machines that one signer may revoke alone")
+				table.Row("budget", authority.Budget, "machines that one signer may revoke or suspend alone")
+				table.Row("returns", authority.ReturnsPerDay, "spent tickets come back to each signer in a day")
 				for _, reserved := range authority.Reserved {
 					table.Row("reserved", reserved, "has no address for a new machine")
 				}

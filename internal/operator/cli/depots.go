@@ -87,9 +87,8 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if err == nil {
 		err = a.refuseLateRepeat(client, depots, result.Machines)
 	}
-	var revoked []control.Machine
 	if err == nil {
-		revoked, err = a.revokedSinceClosure(client, depots)
+		err = a.noteUnknownDepots(client, depots)
 	}
 	if err != nil || a.dryRun {
 		return result, err
@@ -97,13 +96,8 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if !a.yes {
 		service.ListSome(a.note, result.Machines)
 	}
-	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
+	if err := a.confirm("Withdraw every token for %s, and revoke %s?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
 		return result, err
-	}
-	if err := a.service(client).NoteRevoked(a.ctx, revoked, motive); err != nil {
-		return result, err
-	} else if len(revoked) > 0 && motive != (control.Motive{}) {
-		a.note("Machines that were revoked earlier keep the reason and actor that were given then. `meshlock revoke` adds any that was left out.")
 	}
 	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
 	if err != nil {
@@ -183,8 +177,9 @@ func (a *app) printDepotClosure(closed depotClosure) {
 	}
 	if len(closed.Machines)+len(closed.AlreadyGone) == 0 {
 		a.say("There is no machine in %s to revoke.", depotNames(closed.Depots))
+	} else {
+		a.printAct(control.Revoke, closed.revocation)
 	}
-	a.printRevocation(closed.revocation)
 	if len(closed.Later) > 0 {
 		a.say("%s joined after the closure, and will stay:", terminal.Count(len(closed.Later), "machine"))
 		a.printMachines(closed.Later)

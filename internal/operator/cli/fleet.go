@@ -38,7 +38,7 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 			if err != nil {
 				return err
 			}
-			if query.Depot != "" && fleet.Machines == 0 {
+			if query.Depot != "" && fleet.Machines+fleet.Suspended == 0 {
 				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
 			}
 			if cached && !fleet.Since.IsZero() {
@@ -67,6 +67,9 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 
 func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
+	if fleet.Suspended > 0 {
+		a.say("                and %d suspended, which cannot be asked", fleet.Suspended)
+	}
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
 	if fleet.Unreached > 0 {
 		a.say("                %d unreached: no answer came, and no direct call got through", fleet.Unreached)

@@ -75,7 +75,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.Depot, "depot", "", "a depot")
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
-	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, unknown, revoked, left or any (default: all that are in the roster)")
+	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left or any (default: all that are in the roster)")
 	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
@@ -218,7 +218,7 @@ func (a *app) showCommand() *cobra.Command {
 					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
 					table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
 				}
-				revokedRows(table, m.Revoked)
+				decisionRows(table, &m)
 				table.Flush()
 				a.printChain(&m, from.LockOff)
 			})

@@ -18,19 +18,42 @@ func motiveFlags(cmd *cobra.Command, motive *control.Motive) {
 	cmd.Flags().StringVar(&motive.Actor, "actor", "", "for whom, such as a user's name; it is signed into the log too")
 }
 
-// revokedRows are the rows that `show` adds for a revoked machine.
-func revokedRows(table terminal.Table, r *control.Revoked) {
-	if r == nil {
-		return
+// decisionRows are those that `show` adds for a machine that is revoked or suspended, or has been reinstated.
+func decisionRows(table terminal.Table, m *control.Machine) {
+	decision := m.Revoked
+	if m.Suspended != nil && m.Suspended.Height > 0 {
+		decision = &m.Suspended.Decision
 	}
-	table.Row("when", r.Time.Format(time.RFC3339)+", by the coordinator's clock")
-	if r.Note != nil {
-		table.Row("why", fmt.Sprintf("%s (noted by %s at height %d)", r.Note, r.Note.Signer, r.Note.Height))
+	if decision != nil {
+		table.Row("when", decision.Time.Format(time.RFC3339)+", by the coordinator's clock")
+		if note := decision.Note; note != nil {
+			table.Row("why", fmt.Sprintf("%s (noted by %s at height %d)", note, note.Signer, note.Height))
+		}
+	}
+	if m.Suspended != nil && m.Suspended.Resumer != "" {
+		table.Row("resume", "on "+m.Suspended.Resumer+" alone, or with approvals")
+	} else if m.Suspended != nil {
+		table.Row("resume", "with approvals")
+	}
+	for _, r := range m.Returns {
+		table.Row("earlier", "revoked "+describeDecision(r.Revoked))
+		table.Row("", "reinstated "+describeDecision(r.Reinstated))
 	}
 }
 
+func describeDecision(d *control.Decision) string {
+	if d == nil {
+		return "in lost blocks"
+	}
+	text := fmt.Sprintf("at height %d (%s) by %s", d.Height, d.Time.Format(time.RFC3339), cmp.Or(strings.Join(d.By, ", "), "a lost branch"))
+	if d.Note != nil {
+		text += ": " + d.Note.String()
+	}
+	return text
+}
+
 // revokedCells are the last six cells of a machine in a CSV file.
-func revokedCells(r *control.Revoked) []string {
+func revokedCells(r *control.Decision) []string {
 	if r == nil {
 		return make([]string, 6)
 	}

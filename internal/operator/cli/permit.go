@@ -33,7 +33,8 @@ func (a *app) permitCommand() *cobra.Command {
 		Use:   "permit",
 		Short: "Let a program fetch tokens, read or revoke, with no login on a signer",
 		Long: `A permit lets its holder use one signer, within limits. By default it only fetches
-join tokens. Over the HTTP API it may also read and revoke. It never approves.
+join tokens. Over the HTTP API it may also read, revoke and suspend.
+It never approves.
 
   on the signer:    meshlock signer run --permit-listen signer1.example.com:7413
                     meshlock permit create imaging --depot leeds --per-day 200 > imaging.permit
@@ -80,10 +81,10 @@ prints the same permit, so a script can ask again for an answer that it lost.`,
 		return a.print(made, func() { a.say("%s", made.Secret) })
 	})
 	flags := cmd.Flags()
-	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read and revoke")
+	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read, revoke and suspend (which also resumes, and proposes reinstatements)")
 	flags.StringArrayVar(&terms.Depots, "depot", nil, "a `depot` to which it is limited (repeatable)")
 	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")
-	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke in one day")
+	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke, suspend or let back in during one day")
 	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
 	flags.Var((*duration)(&terms.Lifetime), "expires", "how long the permit lasts")
 	flags.StringVar(&terms.RequestKey, "request-key", "", "a `text` that marks repeats of this request")
@@ -103,15 +104,15 @@ func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
 		return invalid("--depot is empty")
 	case terms.Label == "" || terms.PerDay == 0 || terms.RevocationsPerDay == 0:
 		return invalid("a permit needs a label, and must allow at least one machine a day")
-	case scopes&trust.ScopeRevoke == 0 && cmd.Flags().Changed("revocations-per-day"):
-		return invalid("--revocations-per-day goes with --may revoke")
+	case scopes&(trust.ScopeRevoke|trust.ScopeSuspend) == 0 && cmd.Flags().Changed("revocations-per-day"):
+		return invalid("--revocations-per-day goes with --may revoke or suspend")
 	case scopes&trust.ScopeTokens == 0 && (cmd.Flags().Changed("token-expires") || cmd.Flags().Changed("address")):
 		return invalid("--token-expires and --address go with --may tokens")
 	case scopes&trust.ScopeTokens == 0 && cmd.Flags().Changed("per-day"):
 		return invalid("--per-day goes with --may tokens").WithHint("--revocations-per-day limits revocations")
 	}
 	terms.Scopes = control.ScopeNames(scopes)
-	if scopes&trust.ScopeRevoke == 0 {
+	if scopes&(trust.ScopeRevoke|trust.ScopeSuspend) == 0 {
 		terms.RevocationsPerDay = 0
 	}
 	if scopes&trust.ScopeTokens == 0 {

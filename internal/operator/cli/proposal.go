@@ -12,7 +12,7 @@ import (
 
 func (a *app) proposalCommand() *cobra.Command {
 	cmd := a.family(&cobra.Command{Use: "proposal", Aliases: []string{"proposals"}, Short: "List, read and carry the proposals that wait for approvals"},
-		(*app).proposalList, (*app).proposalShow, (*app).proposalExport, (*app).proposalImport, (*app).proposalWait, (*app).proposalDiscard)
+		(*app).proposalList, (*app).proposalShow, (*app).proposalExport, (*app).proposalImport, (*app).proposalWait, (*app).proposalDiscard, (*app).proposalDismiss)
 	cmd.RunE = a.proposalList().RunE
 	return cmd
 }
@@ -40,7 +40,9 @@ func (a *app) proposalList() *cobra.Command {
 
 func headline(r control.Review) string {
 	text := r.Does[0]
-	if len(r.Does) > 1 {
+	if len(r.Does) > 1 && r.Summary != "" && !strings.Contains(r.Summary, " 1 machine in ") {
+		text = r.Summary + "."
+	} else if len(r.Does) > 1 {
 		text += fmt.Sprintf(" (%d more)", len(r.Does)-1)
 	}
 	if r.Problem != "" {
@@ -59,6 +61,9 @@ func (a *app) proposalReader(use, help string, route control.Route[string, contr
 			review, err := a.review(a.signer(), route, args[0])
 			if err != nil {
 				return err
+			}
+			if route == control.ReviewRoute {
+				a.service(a.signer()).CountRunning(a.ctx, &review, service.Briefly)
 			}
 			return a.print(review, func() { text(review) })
 		}),
@@ -123,7 +128,8 @@ func (a *app) proposalDiscard() *cobra.Command {
 		Short: "Drop a proposal from this signer, and take back this signer's approval",
 		Long: `Drop a proposal from this signer's list. Any approval that this signer has given is
 withdrawn for good, in the log, even one that its disk has forgotten. So this needs
-a quorum. Approving again makes a new approval.`,
+a quorum. This signer can then never approve that proposal, and the command that
+made it makes a new one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			result, err := a.discard(args[0])
@@ -135,26 +141,32 @@ a quorum. Approving again makes a new approval.`,
 	}
 }
 
-// discard first asks for a plan, which changes nothing and names the very approval to take back. So a
-// paused signer does nothing later for a command that has given up, and a late request spares a later approval.
 func (a *app) discard(arg string) (control.Discarded, error) {
-	client := a.signer()
 	text, err := a.proposalArgument(arg)
 	if err != nil {
 		return control.Discarded{}, err
 	}
-	plan, err := call(a, client, control.PlanDiscardRoute, text)
-	if err == nil && len(plan.Records) > 0 {
-		// An old head may lack a discard, and then the plan would miss the approval that followed it.
-		if behind := a.catchUp(); behind != nil {
-			return control.Discarded{}, fmt.Errorf("nothing was discarded, and the approval still counts: %w", behind)
-		}
-		plan, err = call(a, client, control.PlanDiscardRoute, plan.Proposal)
+	result, err := call(a, a.signer(), control.DiscardRoute, text)
+	if control.Is(err, control.Unavailable) {
+		return result, fmt.Errorf("the log has not taken the approval back, so it may still count: %w", err)
 	}
-	if err != nil {
-		return control.Discarded{}, err
-	}
-	return call(a, client, control.DiscardRoute, plan)
+	return result, err
+}
+
+func (a *app) proposalDismiss() *cobra.Command {
+	return a.withDryRun(&cobra.Command{
+		Use:   "dismiss",
+		Short: "Propose to end the approved revocations and removals that can no longer be sealed",
+		Long: `An approved revocation, suspension or removal is enforced before it is sealed. If
+a change of signers or settings is sealed first, the log can no longer take it. It
+then stays in force on the nodes that it reached, and raises the unsealed alarm.
+
+Repeat the command that made it if it is still wanted. Then this command proposes
+to end all the rest. Its plan lists the machines that this signer would let back in.`,
+		Example: "  meshlock fleet\n  meshlock proposal dismiss --dry-run",
+		Args:    cobra.NoArgs,
+		RunE:    a.run(func([]string) error { return a.propose(control.Draft{Edit: control.Edit{Dismiss: true}}) }),
+	})
 }
 
 func (a *app) printDiscarded(d control.Discarded) {

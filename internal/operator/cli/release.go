@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,13 +15,14 @@ func (a *app) signerRelease() *cobra.Command {
 	return a.withDryRun(&cobra.Command{
 		Use:   "release SIGNER",
 		Short: "Propose to let back in the machines that a signer's unsealed revocations block",
-		Long: `Propose to end all of one signer's revocations that the log does not have. Use it
-when a thief made them, or when they are left over from a signer that was removed.
-Revoke first, on another signer, any of those machines that must stay out.
+		Long: `Propose to burn one signer's tickets, which ends all of its revocations and
+suspensions that the log does not have. Use it when a thief made them, or when they
+are left over from a signer that was removed. Revoke first, on another signer, any
+of those machines that must stay out.
 
-An approved release reaches machines without the coordinator, and is sealed when
-it can be. A current signer can then revoke nothing alone until its budget is
-refilled. To stop a stolen key for good, remove it with --stolen --release.`,
+Once it is approved, nodes take nothing new from that signer. The machines are let
+back in when it is sealed. A current signer can then block nothing alone until
+"meshlock signer refill". To stop a stolen key for good, remove it with --stolen --release.`,
 		Example: "  meshlock fleet\n  meshlock signer release bob --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE:    a.run(func(args []string) error { return a.propose(control.Draft{Release: args[0]}) }),
@@ -38,16 +40,37 @@ func (a *app) printUnsealed(fleet *control.Fleet) {
 	}
 	meanings := map[string]string{
 		control.RevocationPending:  "blocked until it is sealed",
-		control.RevocationUnsealed: "blocked and unsealed: revoke or release",
-		control.RevocationLapsed:   "NOT blocked: its signer's budget was spent first",
+		control.RevocationUnsealed: "blocked, and the log cannot take it",
+		control.RevocationLapsed:   "NOT blocked: its ticket was spent on another machine",
 	}
-	a.say("\nThe log lacks %s:", terminal.Count(len(revocations), "revocation"))
+	what := terminal.Count(len(revocations), "revocation")
+	if slices.ContainsFunc(revocations, func(r control.UnsealedRevocation) bool { return r.Suspends }) {
+		what = fmt.Sprintf("%d of the revocations and suspensions that nodes hold", len(revocations))
+	}
+	a.say("\nThe log lacks %s:", what)
 	for _, r := range revocations[:min(len(revocations), shownMachines)] {
-		a.say("  %s (%.16s), by %s: %s; held by %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State], holdersOf(r))
+		a.say("  %s (%.16s), by %s: %s; held by %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State]+remedyFor(r), holdersOf(r))
 	}
 	if more := len(revocations) - shownMachines; more > 0 {
 		a.say("  and %d more; --json lists them all", more)
 	}
+}
+
+// remedyFor names the commands that end a revocation's trouble.
+func remedyFor(r control.UnsealedRevocation) string {
+	repeat := control.Revoke
+	if r.Suspends {
+		repeat = control.Suspend
+	}
+	switch {
+	case r.State == control.RevocationPending:
+		return ""
+	case r.State == control.RevocationLapsed:
+		return fmt.Sprintf(", so %v it again", repeat)
+	case r.Approved:
+		return fmt.Sprintf(", so %v it again or run `meshlock proposal dismiss`", repeat)
+	}
+	return fmt.Sprintf(", so %v it again or run `meshlock signer release`", repeat)
 }
 
 // holdersOf names the first few nodes that hold a revocation.

@@ -201,6 +201,8 @@ func (a *app) printSigners(signers []control.Signer, releases map[trust.PublicKe
 		state := s.State
 		if s.State != control.SignerCurrent {
 			state = fmt.Sprintf("%s; %s adopted its machines up to height %d", s.State, s.Successor, s.CutOff)
+		} else if s.Halted {
+			state += "; released, so it has no tickets until a refill"
 		}
 		table.Row(s.Name, s.Votes, s.Budget, short(s.SigningKey), state, cmp.Or(releases[s.SealingKey], "-"))
 	}

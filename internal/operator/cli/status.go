@@ -74,6 +74,9 @@ func (a *app) printStatus(s *control.Status) {
 	table.Row("network", s.Network)
 	table.Row("head", fmt.Sprintf("%d (%s) of %s%s", s.Height, short(s.Head), s.HeadTime.Format(time.RFC3339), freshness))
 	table.Row("machines", s.Machines)
+	if s.Suspended > 0 {
+		table.Row("suspended", fmt.Sprintf("%d of those; `meshlock list --state suspended` names them", s.Suspended))
+	}
 	if s.Denials > 0 {
 		table.Row("denials", fmt.Sprintf("%d in force and not sealed", s.Denials))
 	}

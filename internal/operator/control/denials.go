@@ -14,7 +14,7 @@ const (
 	RevocationPending = "pending"
 	// RevocationUnsealed blocks its machine, and cannot be sealed as it is.
 	RevocationUnsealed = "unsealed"
-	// RevocationLapsed blocks nothing, because its signer spent its whole budget on other machines first.
+	// RevocationLapsed blocks nothing, because its signer spent its ticket on another machine.
 	RevocationLapsed = "lapsed"
 )
 
@@ -25,6 +25,9 @@ type UnsealedRevocation struct {
 	// By has its one signer, or its approvers.
 	By    []string `json:"by"`
 	State string   `json:"state"`
+	// Suspends says that it is a suspension, and Approved that it is no single signer's.
+	Suspends bool `json:"suspends,omitempty"`
+	Approved bool `json:"approved,omitempty"`
 	// HeldHere says that the asked server holds it. HeldBy names the machines with a denial alarm that say they do.
 	HeldHere bool     `json:"held_here"`
 	HeldBy   []string `json:"reported_held_by,omitempty"`

@@ -68,6 +68,8 @@ type Fleet struct {
 
 	Height uint64 `json:"verified_height"`
 	Tally
+	// Suspended counts the machines that are. They cannot answer, and no other figure has them.
+	Suspended int `json:"suspended,omitempty"`
 	// Conditions counts the machines that report each.
 	Conditions map[string]int `json:"reported_conditions"`
 	// Releases counts the machines that run each, of those that answered.
@@ -142,7 +144,7 @@ type MachineReport struct {
 	Depot    string          `json:"depot"`
 	Identity trust.PublicKey `json:"identity"`
 	Answer   string          `json:"answer"`
-	// Refused is StateCutOff or StateBlocked, if that is this node's own verdict.
+	// Refused is StateCutOff, StateBlocked or StateReinstated, if that is this node's own verdict.
 	Refused    string   `json:"refused,omitempty"`
 	Height     uint64   `json:"reported_height,omitempty"`
 	Conditions []string `json:"reported_conditions,omitempty"`

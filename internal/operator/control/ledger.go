@@ -63,6 +63,10 @@ const (
 	StateCutOff = "cut-off"
 	// StateBlocked is a machine blocked by a denial that the log has yet to settle.
 	StateBlocked = "blocked"
+	// StateSuspended is a machine that keeps its name and mesh address, and is refused until it is resumed.
+	StateSuspended = "suspended"
+	// StateReinstated is a machine whose revocation was undone, and which has yet to come back with a new node key.
+	StateReinstated = "reinstated"
 	// StateUnknown is a machine of which the log has had only the roster's entry since a recovery.
 	StateUnknown = "unknown"
 	StateRevoked = "revoked"
@@ -90,7 +94,13 @@ type Machine struct {
 	Voucher    string          `json:"voucher"`
 	Vouched    uint64          `json:"vouched"`
 	// Revoked is set for a machine whose revocation the log has.
-	Revoked *Revoked `json:"revoked,omitempty"`
+	Revoked *Decision `json:"revoked,omitempty"`
+	// Suspended is set while the log has it suspended, even if it is blocked too.
+	Suspended *Suspension `json:"suspended,omitempty"`
+	// Suspending says that it is blocked, and only by suspensions.
+	Suspending bool `json:"suspending,omitempty"`
+	// Returns are its earlier revocations. Lists leave them out.
+	Returns []Return `json:"reinstatements,omitempty"`
 	// Chain is the signatures from the node key to a current signer. Lists leave it out.
 	Chain []string `json:"chain,omitempty"`
 }
@@ -110,12 +120,20 @@ func (list *Machines) Code(c *codec.Coder) {
 	for i := range *list {
 		(*list)[i].code(c)
 	}
-	// The revocations come last and only if there are any, so that other lists keep the form that 0.8.0 has.
-	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil }) {
+	// What later releases added comes last, and only if it is needed, so a command and a daemon of different releases can share a list.
+	suspends := func(m Machine) bool { return m.Suspended != nil || m.Suspending }
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || suspends(m) }) {
 		return
 	}
 	for i := range *list {
 		codec.Optional(c, &(*list)[i].Revoked)
+	}
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, suspends) {
+		return
+	}
+	for i := range *list {
+		codec.Optional(c, &(*list)[i].Suspended)
+		c.Bool(&(*list)[i].Suspending)
 	}
 }
 
@@ -169,6 +187,9 @@ func Targets(machines []Machine) []trust.Target {
 
 // Gone reports whether the machine has left the roster.
 func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == StateLeft }
+
+// Revoking reports whether the machine is blocked by anything but a suspension that has yet to be sealed.
+func (m *Machine) Revoking() bool { return m.State == StateBlocked && !m.Suspending }
 
 // A LookUp asks for the machines that some texts name, without their chains of signatures.
 type LookUp struct {

@@ -10,20 +10,15 @@ import (
 	"meshlock/internal/role/signer/motive"
 )
 
-var (
-	// RevokeForRoute is RevokeRoute with a motive, and also waits until the log has that.
-	RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
-	// NoteGoneRoute logs the request to revoke machines that have already gone, where the log lacks it.
-	NoteGoneRoute = Route[Motivated, None]{Path: "/v1/revoke/gone"}
-	// NoteLostRoute logs a motive for those of some revoked machines whose note a crash has lately lost.
-	NoteLostRoute = Route[Motivated, None]{Path: "/v1/revoke/lost"}
-)
+// RevokeForRoute is RevokeRoute with a motive, or for another act that one signer may do. It also waits until the log has the reason.
+var RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.
 type Motive = motive.Motive
 
-// Motivated is some machines, and why they are to be revoked.
+// Motivated is some machines, what is to be done to them, and why.
 type Motivated struct {
+	Act      Act            `json:"act,omitempty"`
 	Machines []trust.Target `json:"machines"`
 	Motive
 }
@@ -33,7 +28,7 @@ type Note struct {
 	Motive
 	PermitLabel string `json:"permit_label,omitempty"`
 	Signer      string `json:"signer"`
-	// Height is that of the note, which is sealed apart from its revocation.
+	// Height is that of the update that signs it, or 0 in a proposal. Signer is the one that made that update, or one of its approvers.
 	Height uint64 `json:"height"`
 }
 
@@ -59,18 +54,18 @@ func (n *Note) Code(c *codec.Coder) {
 	codec.Uint(c, &n.Height)
 }
 
-// Revoked says when a machine was revoked, by whom and why.
-type Revoked struct {
+// A Decision says when something was done to a machine, by whom and why.
+type Decision struct {
 	Height uint64 `json:"height"`
 	// Time is the coordinator's date of that block. In an audit it comes from the signers' stamps, and is zero if those do not tell.
 	Time time.Time `json:"time,omitzero"`
-	// By names the one signer that revoked it, or all who approved.
+	// By names the one signer that decided it, or all who approved. It is empty for what a heal carried over.
 	By   []string `json:"by"`
 	Note *Note    `json:"note,omitempty"`
 }
 
 // Code implements codec.Value.
-func (r *Revoked) Code(c *codec.Coder) {
+func (r *Decision) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Height)
 	codeTime(c, &r.Time)
 	codeNames(c, &r.By)

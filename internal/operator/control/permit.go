@@ -50,10 +50,12 @@ const (
 	ScopeTokens = "tokens"
 	ScopeRead   = "read"
 	ScopeRevoke = "revoke"
+	// ScopeSuspend covers suspending, resuming and proposing a reinstatement.
+	ScopeSuspend = "suspend"
 )
 
 // scopeNames are in the order of the bits of a trust.Scope.
-var scopeNames = []string{ScopeTokens, ScopeRead, ScopeRevoke}
+var scopeNames = []string{ScopeTokens, ScopeRead, ScopeRevoke, ScopeSuspend}
 
 // ScopeNames spells out a set of scopes.
 func ScopeNames(scopes trust.Scope) (names []string) {
@@ -100,7 +102,7 @@ type Permit struct {
 	// Depots are the only depots allowed, unless there are none. Depot repeats the first, for readers that know of only one.
 	Depots []string `json:"depots,omitempty"`
 	Depot  string   `json:"depot,omitempty"`
-	// RevocationsPerDay caps the machines that it may ask to revoke in one UTC day.
+	// RevocationsPerDay caps the machines that it may ask to revoke, suspend or let back in during one UTC day.
 	RevocationsPerDay uint32 `json:"revocations_per_day,omitempty"`
 	// PerDay caps the machines that one UTC day's tokens may admit.
 	PerDay        uint32        `json:"per_day"`

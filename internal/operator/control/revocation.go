@@ -6,29 +6,38 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// RevokeWorkflow has a signer find some machines and revoke them, with no question asked.
+// RevokeWorkflow has a signer find some machines and act on them, with no question asked.
 var RevokeWorkflow = Workflow[RevokeRequest, Revocation]{Path: "/v1/workflows/revoke"}
 
-// ProposedRoute lists the waiting proposals that would revoke the machine with an identity, without saying what else they do.
-var ProposedRoute = Route[trust.PublicKey, []Review]{Path: "/v1/proposals/revoking"}
+// ProposedRoute lists the waiting proposals that would do something to a machine, without saying what else they do.
+var ProposedRoute = Route[Proposed, []Review]{Path: "/v1/proposals/concerning"}
+
+// Proposed is an act on the machine with an identity.
+type Proposed struct {
+	Act      Act             `json:"act"`
+	Identity trust.PublicKey `json:"identity"`
+}
 
 // RevokeRequest gives machines by name, mesh address or key.
 type RevokeRequest struct {
+	Act      Act      `json:"act,omitempty"`
 	Machines []string `json:"machines"`
 	Motive
 	// Timeout bounds each step.
 	Timeout time.Duration `json:"timeout_ns"`
 }
 
-// Revocation is the result of revoking some machines.
+// Revocation is the result of an Act on some machines.
 type Revocation struct {
 	// Machines are those that this run acts on, and AlreadyGone those that it need not.
 	Machines    []Machine `json:"machines"`
 	AlreadyGone []Machine `json:"already_gone,omitempty"`
+	// Unchanged are those that were already suspended, or already let in.
+	Unchanged []Machine `json:"unchanged,omitempty"`
 	// Receipt is of the last update that was sealed, if every one was.
 	Receipt   *Receipt  `json:"receipt,omitempty"`
 	Proposals []Outcome `json:"proposals,omitempty"`
-	// OtherSigners could each revoke the machines alone, by this signer's log. They are named while proposals are pending.
+	// OtherSigners could each do it alone, by this signer's log. They are named while proposals are pending.
 	OtherSigners []string `json:"signers_with_budget,omitempty"`
 }
 

@@ -34,9 +34,8 @@ var (
 	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}
 	// ProposeRoute approves a new proposal and sends it to the other signers.
 	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/propose"}
-	// PlanDiscardRoute takes a proposal's text or the start of its ID, and changes nothing. DiscardRoute carries its plan out.
-	PlanDiscardRoute = Route[string, DiscardPlan]{Path: "/v1/proposals/discard/plan"}
-	DiscardRoute     = Route[DiscardPlan, Discarded]{Path: "/v1/proposals/discard/commit"}
+	// DiscardRoute takes a proposal's text or the start of its ID.
+	DiscardRoute = Route[string, Discarded]{Path: "/v1/proposals/cancel"}
 	// These take a proposal's text, or the start of its ID. The last approval
 	// submits it, and SubmitRoute waits until it is sealed.
 	ImportRoute  = Route[string, Review]{Path: "/v1/proposals/import"}
@@ -83,7 +82,7 @@ func (r *Receipt) Sealed() *Receipt {
 	return &Receipt{Update: r.Update, Height: r.Height, Head: r.Head}
 }
 
-// Draft asks for a proposal: to revoke, to release, or else to change the authority.
+// Draft asks for a proposal: to act on machines, to release, or else to change the authority.
 type Draft struct {
 	Revoke    []trust.Target `json:"revoke,omitempty"`
 	Suspend   []trust.Target `json:"suspend,omitempty"`
@@ -100,12 +99,14 @@ type Draft struct {
 
 // Review is a verified proposal, and what this signer's log adds to it.
 type Review struct {
-	ID       string   `json:"id"`
-	Proposal string   `json:"proposal"`
+	ID       string `json:"id"`
+	Proposal string `json:"proposal"`
+	// Summary counts the machines that it acts on, by depot. It is empty if there are none.
+	Summary  string   `json:"summary,omitempty"`
 	Does     []string `json:"does"`
 	Approved []string `json:"approved_by"`
 	Missing  int      `json:"approvals_missing"`
-	// Note is what an approver has logged about the first machine of a revocation.
+	// Note is the motive that its approvers sign.
 	Note *Note `json:"note,omitempty"`
 	// Retracted are the signers that have discarded it, with any approval that they had given.
 	Retracted []string `json:"retracted_by,omitempty"`
@@ -115,6 +116,8 @@ type Review struct {
 	Done bool `json:"done"`
 	// Denied says that it is in force as a denial until it is sealed.
 	Denied bool `json:"noticed,omitempty"`
+	// Running counts those of its machines that have just answered a poll, if there was one.
+	Running *int `json:"machines_running,omitempty"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
 	CutOff *uint64 `json:"cut_off,omitempty"`
 	// CutOffKept says that a time was given, and that an earlier proposal's cut-off stands.
@@ -135,14 +138,8 @@ type Review struct {
 	StaysIn []Machine `json:"stays_in,omitempty"`
 	// LeftOver are the machines that stay blocked and unsealed after a change.
 	LeftOver []Machine `json:"notices_left_over,omitempty"`
-	// Completes has the IDs of the open proposals that have enough approvals after a change.
-	Completes []string `json:"completes,omitempty"`
-}
-
-// A DiscardPlan is a proposal's text, and the records that take the signer's approval of it back, if it has one.
-type DiscardPlan struct {
-	Proposal string          `json:"proposal"`
-	Records  []trust.Discard `json:"records"`
+	// Voids has the IDs of the other open proposals, which a change ends.
+	Voids []string `json:"voids,omitempty"`
 }
 
 // Discarded says what discarding a proposal did beyond this signer's own list.

@@ -58,6 +58,8 @@ type Status struct {
 	Head     trust.Hash `json:"head,omitzero"`
 	HeadTime time.Time  `json:"head_time,omitzero"`
 	Machines uint32     `json:"machines"`
+	// Suspended counts those of the machines that are. Only a signer or replica gives it.
+	Suspended int `json:"suspended,omitempty"`
 	// StoredHeight is how much of its log a signer or replica has on disk.
 	StoredHeight *uint64 `json:"stored_height,omitempty"`
 	LockOff      bool    `json:"lock_off"`
@@ -144,7 +146,7 @@ type SignerStatus struct {
 type AgentStatus struct {
 	// Machine is nil until it has been admitted.
 	Machine *Machine `json:"machine,omitempty"`
-	// Standing is joining, catching-up, member, displaced (by a clone) or departed.
+	// Standing is joining, catching-up, member, suspended, displaced (by a clone) or departed.
 	Standing string `json:"standing,omitempty"`
 	// Member says that its own credential passes the gate.
 	Member bool `json:"member"`
@@ -224,6 +226,8 @@ type Authority struct {
 	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.9.1 are no longer supported.
 	Rules          uint32 `json:"rules"`
 	OldAgentsEnded bool   `json:"old_agents_ended"`
+	// ReturnsPerDay is how many spent tickets come back to each signer in a day.
+	ReturnsPerDay int `json:"returns_per_day"`
 	// Reserved are the ranges from which no new machine gets its mesh address.
 	Reserved []netip.Prefix `json:"reserved,omitempty"`
 	// Relays carry traffic for machines that cannot reach each other.
@@ -262,7 +266,9 @@ type Signer struct {
 	Votes      uint16          `json:"votes"`
 	SigningKey trust.PublicKey `json:"signing_key"`
 	SealingKey trust.PublicKey `json:"sealing_key"`
-	Budget     int             `json:"budget"`
+	// Budget counts the tickets on which it may still block machines alone. Halted says that a release has burnt them, and none come back.
+	Budget int  `json:"budget"`
+	Halted bool `json:"released,omitempty"`
 	// State is SignerCurrent, or else the signer has a successor and a cut-off.
 	State     string `json:"state"`
 	Successor string `json:"heir,omitempty"`

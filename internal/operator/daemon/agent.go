@@ -247,6 +247,8 @@ func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 	described := query.Credential(a.Head().Authority(), own.Credential)
 	if own.Standing == agent.StandingDeparted {
 		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()
+	} else if own.Standing == agent.StandingSuspended {
+		described.State, described.Reason = control.StateSuspended, trust.ErrSuspended.Error()
 	}
 	return described, nil
 }

@@ -9,7 +9,6 @@ import (
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
-	"meshlock/internal/protocol/feed"
 )
 
 // namedInAlarm is how many machines an alarm lists.
@@ -18,22 +17,16 @@ const namedInAlarm = 16
 // denialAlarms words the trouble with a node's denials.
 func denialAlarms(head *trust.Sight, trouble blocklist.Trouble) (alarms []string) {
 	if len(trouble.Stale) > 0 {
-		alarms = append(alarms, "unsealed: revoke or release these machines, which revocations that the log cannot take block here: "+meshAddresses(head, trouble.Stale))
-	}
-	if len(trouble.Lapsed) > 0 {
-		alarms = append(alarms, "lapsed: these machines are in, because the signer that revoked them spent its whole budget on others first: "+meshAddresses(head, trouble.Lapsed))
+		alarms = append(alarms, "unsealed: these machines are blocked here by revocations or suspensions that the log cannot take: "+meshAddresses(head, trouble.Stale)+
+			". Revoke or suspend again those that must stay out. For the rest, `meshlock fleet` says whether to run `meshlock signer release` or `meshlock proposal dismiss`")
 	}
 	for _, id := range trouble.Unremoved {
-		alarms = append(alarms, fmt.Sprintf("lapsed: signer %s is trusted again, since the approvals of its removal no longer count", query.SignerName(head.Authority(), id)))
+		alarms = append(alarms, fmt.Sprintf("unsealed: the removal or release of signer %s is in force here, but another change was sealed first. "+
+			"Propose it again, or end it with `meshlock proposal dismiss`", query.SignerName(head.Authority(), id)))
 	}
-	return alarms
-}
-
-// overspentAlarms accuses signers, so it is only for a server whose head is confirmed.
-func overspentAlarms(f *feed.Feed) (alarms []string) {
-	for _, id := range f.Denials().Overspent() {
-		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left at height %d, so it is stolen or on an old disk",
-			query.SignerName(f.State().Authority(), id), f.State().Height()))
+	if len(trouble.Lapsed) > 0 {
+		alarms = append(alarms, "lapsed: these machines are in, because the signer that blocked them spent the same tickets on others: "+meshAddresses(head, trouble.Lapsed)+
+			". Revoke or suspend those that must stay out. That signer was restored from an old disk, or is stolen")
 	}
 	return alarms
 }
@@ -44,10 +37,11 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 	type key struct {
 		identity  trust.PublicKey
 		by, state string
+		suspends  bool
 	}
 	rows := map[key]int{}
 	rowOf := func(c blocklist.Case) *control.UnsealedRevocation {
-		r := control.UnsealedRevocation{Name: "a machine that this log lacks", State: states[c.Fate]}
+		r := control.UnsealedRevocation{Name: "a machine that this log lacks", State: states[c.Fate], Suspends: c.Suspend, Approved: !c.Hold}
 		copy(r.Identity[:], c.Machine.Identity[:])
 		if k := view.Ledger.Directory().Ref(c.Machine); k != nil {
 			r.Name, r.Identity = k.Name, k.Identity
@@ -55,7 +49,7 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 		for _, id := range c.Signers {
 			r.By = append(r.By, query.SignerName(view.Ledger.State().Authority(), id))
 		}
-		k := key{r.Identity, strings.Join(r.By, ","), r.State}
+		k := key{r.Identity, strings.Join(r.By, ","), r.State, r.Suspends}
 		if _, listed := rows[k]; !listed {
 			rows[k], revocations = len(revocations), append(revocations, r)
 		}

@@ -14,7 +14,6 @@ import (
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -31,7 +30,8 @@ const (
 
 // fleetRoutes serves the census, which outlives restarts of the role.
 func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
-	reports := s.openCensus()
+	s.census = s.openCensus()
+	reports := s.census
 	polls := &poller[T]{s: s, reports: reports}
 	control.Handle(server, control.PollRoute, polls.poll)
 	control.Handle(server, control.HeldRoute, polls.askHolders)
@@ -65,7 +65,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 
 func refusedIn(view query.View, lockOff bool) func(*trust.Credential) string {
 	return func(k *trust.Credential) string {
-		if m := view.Describe(ledger.Machine{Credential: k}); m.Passage(lockOff) == control.Barred {
+		if m := view.StateOf(k); m.Passage(lockOff) == control.Barred {
 			return m.State
 		}
 		return ""

@@ -54,7 +54,7 @@ func handleStored[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]]
 // report fills in what signers and replicas both say of their log.
 func (k *keeper[T]) report(status *control.Status) {
 	reportHead(status, &k.storage().State().Sight)
-	status.StoredHeight = new(k.storage().Stored())
+	status.StoredHeight, status.Suspended = new(k.storage().Stored()), k.storage().Suspended()
 	if err := k.storage().Hung(); err != nil {
 		status.Alarms = append(status.Alarms, "disk: "+err.Error())
 	}
@@ -146,13 +146,7 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
 	handleQuery(server, s, control.LookUpRoute, query.View.LookUp)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
-		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) {
-			view := k.view()
-			if signing, is := any(k).(signerRole); is { // no other view needs this copy
-				view.Proposals = signing.role.KnownProposals()
-			}
-			return view, nil
-		})
+		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
@@ -14,15 +15,29 @@ import (
 )
 
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
-	handleLater(server, s, control.PreviewRoute, preview)
-	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
+	handleDraft := func(route control.Route[control.Draft, control.Review], serve func(signerRole, control.Draft, func(control.Review, error))) {
+		handleLater(server, s, route, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
+			if err := refuseClones(s.census, k.role, draft.Reinstate); err != nil {
+				done(control.Review{}, err)
+			} else {
+				serve(k, draft, done)
+			}
+		})
+	}
+	handleDraft(control.PreviewRoute, preview)
+	handleDraft(control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
 		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
 	})
 	handle(server, s, control.SharedRoute, func(k signerRole, _ control.None) (bool, error) { return k.role.Feed().Shared(), nil })
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handle(server, s, control.ExportRoute, export)
-	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
+	handleStored(server, s, control.ApproveRoute, reviewing(func(role *signer.Signer, p *proposal.Proposal) (signer.Review, error) {
+		if err := refuseClones(s.census, role, control.Targets(query.Concerned(p, control.Reinstate))); err != nil {
+			return signer.Review{}, err
+		}
+		return role.Approve(p)
+	}))
 	handleStored(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
 	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
 		if p, err := findProposal(k, text); err != nil {
@@ -31,9 +46,8 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.Submit(p, receipting(k, done))
 		}
 	})
-	handle(server, s, control.PlanDiscardRoute, planDiscard)
 	handleLater(server, s, control.DiscardRoute, discard)
-	handle(server, s, control.ProposedRoute, proposedRevocations)
+	handle(server, s, control.ProposedRoute, proposed)
 	handle(server, s, control.ProposalsRoute, func(k signerRole, _ control.None) ([]control.Review, error) {
 		reviews := []control.Review{}
 		for _, review := range k.role.Proposals() {
@@ -41,6 +55,17 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		}
 		return reviews, nil
 	})
+}
+
+// refuseClones keeps a machine from its reinstatement if the signer has heard of a copy of it.
+func refuseClones(reports *census.Census, role *signer.Signer, machines []trust.Target) error {
+	for _, machine := range machines {
+		if reports.HadCloneAlarm(machine.Identity) && role.Ledger().Directory().ByIdentity(machine.Identity) == nil {
+			return control.Errorf(control.Refused, "identity %s has reported a clone alarm, so a copy of its disk could return in its place", machine.Identity).
+				WithHint("leave it out, and let it join again with a token")
+		}
+	}
+	return nil
 }
 
 func preview(k signerRole, draft control.Draft, done func(control.Review, error)) {
@@ -55,9 +80,12 @@ func preview(k signerRole, draft control.Draft, done func(control.Review, error)
 	})
 }
 
-func proposedRevocations(k signerRole, identity trust.PublicKey) (reviews []control.Review, _ error) {
+func proposed(k signerRole, q control.Proposed) (reviews []control.Review, _ error) {
+	if !q.Act.Valid() {
+		return nil, control.Errorf(control.Invalid, "there is no such act")
+	}
 	for _, r := range k.role.Proposals() {
-		if slices.ContainsFunc(r.Proposal.Machines(proposal.Revoke), func(m trust.Credential) bool { return m.Identity == identity }) {
+		if slices.ContainsFunc(r.Proposal.Machines(query.ProposedAs[q.Act]), func(m trust.Credential) bool { return m.Identity == q.Identity }) {
 			whole := describeReview(k, r)
 			reviews = append(reviews, control.Review{ID: whole.ID, Approved: whole.Approved, Missing: whole.Missing, Problem: whole.Problem})
 		}
@@ -65,24 +93,16 @@ func proposedRevocations(k signerRole, identity trust.PublicKey) (reviews []cont
 	return reviews, nil
 }
 
-func planDiscard(k signerRole, text string) (control.DiscardPlan, error) {
+// discard answers once the log has taken the signer's approval back.
+func discard(k signerRole, text string, done func(control.Discarded, error)) {
 	p, err := findProposal(k, text)
-	if err != nil {
-		return control.DiscardPlan{}, err
-	}
-	return control.DiscardPlan{Proposal: p.Text()}, nil
-}
-
-// discard answers once the log has the plan's records.
-func discard(k signerRole, plan control.DiscardPlan, done func(control.Discarded, error)) {
-	p, err := findProposal(k, plan.Proposal)
 	report := func(err error) {
 		if err != nil {
 			done(control.Discarded{}, err)
 			return
 		}
 		review, err := k.role.Review(p)
-		tooLate := err == nil && (review.Done || review.Proposal.Missing() == 0)
+		tooLate := err == nil && (review.Done || review.Denied || review.Proposal.Missing() == 0)
 		stored(k, done)(control.Discarded{Retracted: review.OwnRetracted && !tooLate, TooLate: tooLate}, err)
 	}
 	if err != nil {
@@ -158,7 +178,8 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
-	review.Does = k.view().NameRelays(review.Does)
+	view := k.view()
+	review.Does, review.Note, review.Voids = view.NameRelays(review.Does), view.NoteOnProposal(r.Proposal), r.Voids
 	review.Missing, review.Done, review.Adopted, review.Unknown = r.Missing, r.Done, r.Adopted, r.Unknown
 	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
 		review.MayLack = k.role.MayLack()
@@ -169,7 +190,6 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	if r.Problem != nil {
 		review.Problem = r.Problem.Error()
 	}
-	view := k.view()
 	describe := func(credentials []*trust.Credential) (machines []control.Machine) {
 		for _, credential := range credentials {
 			machines = append(machines, view.Describe(ledger.Machine{Credential: credential}))

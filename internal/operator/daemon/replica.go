@@ -77,9 +77,6 @@ func reportReplica(k replicaRole, status *control.Status) {
 	reportOverride(status, own.Override)
 	reportReleases(status, own.Releases)
 	status.Ready, status.Problem = own.Ready, own.Waiting
-	if own.Ready {
-		status.Alarms = append(status.Alarms, overspentAlarms(k.feed())...)
-	}
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Blocklist().LockOff(), feed.Blocklist().InForce(), feed.Stale(), feed.Skew()
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Storing: own.Storing, Waiting: own.Pending}
 	status.Replica.Signers, status.Replica.Votes = tallySigners(status, own.Signers, own.Starting, own.Unable)

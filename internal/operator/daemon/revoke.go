@@ -5,7 +5,7 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-// revokeRoutes serves the revocations that a signer makes alone.
+// revokeRoutes serves what a signer does to machines alone.
 func revokeRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.RevokeForRoute, revokeFor)
 	handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
@@ -14,9 +14,16 @@ func revokeRoutes(server *control.Server, s *supervisor[signerRole]) {
 }
 
 func revokeFor(k signerRole, request control.Motivated, done func(control.Receipt, error)) {
-	if len(request.Machines) > trust.MaxBudget {
+	switch {
+	case request.Act == control.Resume:
+		k.role.Resume(request.Machines, request.Motive, receipting(k, done))
+	case len(request.Machines) > trust.MaxBudget:
 		done(control.Receipt{}, trust.ErrBudgetSpent)
-		return
+	case request.Act == control.Suspend:
+		k.role.Suspend(request.Machines, request.Motive, receipting(k, done))
+	case request.Act == control.Revoke:
+		k.role.RevokeFor(request.Machines, request.Motive, receipting(k, done))
+	default:
+		done(control.Receipt{}, trust.ErrTooFewApprovals)
 	}
-	k.role.RevokeFor(request.Machines, request.Motive, receipting(k, done))
 }

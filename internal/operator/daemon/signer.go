@@ -128,7 +128,7 @@ func reportSigner(k signerRole, status *control.Status) {
 		status.Problem = own.Waiting
 	default:
 		status.Ready, status.Problem, status.Unsealable = true, own.Problem, own.Unsealable
-		status.Alarms = slices.Concat(status.Alarms, overspentAlarms(k.feed()), own.Alarms)
+		status.Alarms = slices.Concat(status.Alarms, own.Alarms)
 	}
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())

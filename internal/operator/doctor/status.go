@@ -71,7 +71,7 @@ func (e *exam) checkStatus(s *control.Status) {
 		e.checkQuorum(s, r.Signers, r.Votes)
 		e.checkUpgrade(s)
 		if r.Budget == 0 {
-			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
+			e.found(Warning, "budget", "meshlock signer refill", "this signer has no ticket, so it can revoke no machine alone")
 		}
 		if r.Proposals > 0 {
 			e.found(Warning, "proposals", "meshlock proposal list", "%d waiting to be approved or sealed", r.Proposals)
@@ -94,8 +94,10 @@ func (e *exam) isUnlisted(s *control.Status) bool {
 
 func adviceFor(s *control.Status) string {
 	switch {
+	case s.Agent != nil && s.Agent.Standing == control.StateSuspended:
+		return "on a signer, `meshlock show` says who suspended this machine, and `meshlock resume` lets it back in"
 	case s.Agent != nil && (s.Agent.Standing == "" || s.Agent.Standing == control.StandingDeparted):
-		return "meshlock join, with a new token"
+		return "meshlock join, with a new token; or if it was revoked by mistake, `meshlock reinstate` on a signer"
 	case s.Agent != nil && s.Agent.Member:
 		return "see the checks below"
 	case s.Agent != nil && s.Agent.Standing == string(agent.StandingJoining):

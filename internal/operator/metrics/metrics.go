@@ -100,18 +100,22 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	e.node(&s)
+	if s.Agent == nil {
+		e.gauge("machines_suspended", "Machines in the roster that are suspended.", float64(s.Suspended))
+	}
 	if r := s.Replica; r != nil {
 		e.flag("leader", "Whether this replica leads.", r.Leader)
 		e.quorum(&s, r.Votes, r.Waiting)
 	}
 	if signer := s.Signer; signer != nil && signer.Trusted {
-		e.gauge("revocation_budget", "Machines that this signer may still revoke alone.", float64(signer.Budget))
+		e.gauge("revocation_budget", "Machines that this signer may still revoke or suspend alone.", float64(signer.Budget))
 		e.gauge("replicas", "Replicas that the log lists.", float64(len(s.Authority.Replicas)))
 		e.gauge("replicas_connected", "Replicas that this signer reaches.", float64(signer.Replicas))
 		e.gauge("proposals_waiting", "Proposals that wait for approvals.", float64(signer.Proposals))
 		e.quorum(&s, signer.Votes, signer.Waiting)
 	}
 	if agent := s.Agent; agent != nil {
+		e.flag("suspended", "Whether this machine is suspended.", agent.Standing == control.StateSuspended)
 		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
 		e.counter("peers_refused_total", "Peers that the gate turned away.", float64(agent.Refused))
 		e.flag("short_of_relays", "Whether this is a root behind NAT with links to fewer than two relays.", agent.ShortOfRelays)
@@ -136,7 +140,7 @@ func (e emitter) buildInfo(release string) {
 }
 
 func (e emitter) alarms(s *control.Status, departed bool) {
-	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "overspent", "lapsed", "withdrawal", "forward", "certificate"} {
+	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "lapsed", "withdrawal", "forward", "certificate"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised && (!departed || kind == "disk"))
 	}

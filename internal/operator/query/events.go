@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
@@ -16,8 +19,6 @@ const (
 	eventPageBytes = 512 << 10
 	// gapIndex puts a gap after every event of its last block, so a follower that had read part of that block is told too.
 	gapIndex = math.MaxUint32 - 1
-	// identifiedAtOnce keeps one Turn to about a millisecond.
-	identifiedAtOnce = 128
 )
 
 // A Turn runs a function on the ledger's goroutine, and waits for it.
@@ -28,7 +29,7 @@ func (turn Turn) search(wanted func(ledger.Machine) bool) ([]ledger.Machine, map
 	var find func() ([]ledger.Machine, error)
 	var earlier map[uint32]*trust.Credential
 	err := turn(func(l *ledger.Ledger) error {
-		find, earlier = l.Search(ledger.Filter{Former: true, Also: wanted}), l.Earlier()
+		find, earlier = l.Search(ledger.Filter{Former: true, Past: true, Also: wanted}), l.Earlier()
 		return nil
 	})
 	if err != nil {
@@ -42,7 +43,7 @@ func (turn Turn) search(wanted func(ledger.Machine) bool) ([]ledger.Machine, map
 type event struct {
 	control.Event
 	machine *trust.Credential
-	// noted is how a note names its machine.
+	// noted is how an old note names its machine.
 	noted trust.Target
 }
 
@@ -53,13 +54,27 @@ func (e event) about(k *trust.Credential) event {
 
 // EventKinds lists every kind of event.
 func EventKinds() []string {
-	kinds := []string{"gap", kindCutOff, kindReinstate, migrate.KindBookkeeping}
+	kinds := []string{"gap", kindCutOff, migrate.KindBookkeeping}
 	for kind := trust.KindAdmit; !strings.HasPrefix(kind.String(), "kind-"); kind++ {
-		if kind != trust.KindDenial { // to an operator that is a revocation
+		if _, renamed := shownAs[kind]; !renamed {
 			kinds = append(kinds, kind.String())
 		}
 	}
 	return kinds
+}
+
+// shownAs has the kinds of update that mean the same to an operator as another.
+var shownAs = map[trust.Kind]trust.Kind{
+	trust.KindDenial: trust.KindRevoke, trust.KindHold: trust.KindRevoke, trust.KindOrder: trust.KindRevoke,
+	trust.KindResumption: trust.KindResume, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote,
+}
+
+// KindOf returns the kind under which an update is shown.
+func KindOf(u *trust.Update) trust.Kind {
+	if u.Kind == trust.KindHold || u.Kind == trust.KindOrder {
+		return ledger.Did(u, 0)
+	}
+	return cmp.Or(shownAs[u.Kind], u.Kind)
 }
 
 // Events returns a page of the events after the query's place. Any goroutine but the ledger's may call it.
@@ -113,7 +128,7 @@ func (v View) allEvents(after uint64, turn Turn) (events []event, through uint64
 }
 
 // appendBlock numbers a block's events. Followers store those numbers, so appendEntry must never
-// give more or fewer for an old kind of update. The changes of standing therefore come last.
+// give more or fewer for an old kind of update. The changes of standing and the notes therefore come last.
 func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]event, error) {
 	entries, err := block.Entries()
 	if err != nil {
@@ -121,13 +136,23 @@ func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]even
 	}
 	first := len(events)
 	for i := range entries {
-		events = v.appendEntry(events, &block.Header, &entries[i])
+		if events, err = v.appendEntry(events, &block.Header, &entries[i]); err != nil {
+			return nil, err
+		}
 	}
 	for i := range events[first:] {
 		events[first+i].ID.Index = uint32(i)
 	}
-	standing, err := v.standingEvents(&block.Header, entries, uint32(len(events)-first), turn)
-	events = append(events, standing...)
+	numbered := uint32(len(events) - first)
+	standing, standingErr := v.standingEvents(&block.Header, entries, numbered, turn)
+	notes, err := v.noteEvents(block.Header.Height, entries)
+	if slices.ContainsFunc(entries, changesStanding) {
+		numbered += roster.MaxSlots
+	}
+	for i := range notes {
+		notes[i].ID.Index = numbered + uint32(i)
+	}
+	events, err = append(append(events, standing...), notes...), cmp.Or(standingErr, err)
 	height, time := block.Header.Height, HeaderTime(&block.Header)
 	for i := range events[first:] {
 		e := &events[first+i]
@@ -136,34 +161,42 @@ func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]even
 	return events, err
 }
 
-func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) []event {
-	u := &e.Update
-	switch u.Kind {
-	case trust.KindAdmit, trust.KindRotate, trust.KindRevoke, trust.KindDenial, trust.KindLeave, trust.KindRevouch, trust.KindRestore, trust.KindReclaim:
-		for item, outcome := range e.Outcomes {
-			if outcome.Refusal == 0 {
-				events = append(events, v.machineEvent(header.Height, u, item, outcome))
-			}
+func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) ([]event, error) {
+	switch u := &e.Update; {
+	case u.Kind == trust.KindNote:
+		return append(events, v.oldNoteEvents(header.Height, u)...), nil
+	case u.Kind == trust.KindReason, u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0:
+		return events, nil
+	case concernsMachines(u.Kind):
+		machines, err := v.machineEvents(header.Height, e)
+		if u.Kind == trust.KindHeal {
+			machines = append(machines, event{Event: control.Event{Kind: u.Kind.String(), Detail: describeHeal(u.Heal)}})
 		}
-	case trust.KindNote:
-		by := Deciders(v.head.Authority(), u)
-		note := Note(v.head.Authority(), &trust.Logged{Height: header.Height, Signer: u.Signer, Record: u.Record}, v.labels)
-		for _, m := range u.Record.(*trust.Note).Machines {
-			events = append(events, event{Event: control.Event{Kind: u.Kind.String(), By: by, Identity: m.Identity, Note: note}, noted: m})
-		}
-	default:
-		if u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0 {
-			break
-		}
-		entry := v.logEntry(header, e)
-		if u.Kind == trust.KindWithdraw {
-			withdrawals := v.newWithdrawalReader()
-			withdrawals.note(0, &v.head.OpeningOf(header.Epoch).Summary.Authority, e)
-			entry = withdrawals.describe([]control.LogEntry{entry})[0]
-		}
-		events = append(events, otherEvent(entry))
+		return append(events, machines...), err
 	}
-	return events
+	entry := v.logEntry(header, e)
+	if e.Update.Kind == trust.KindWithdraw {
+		withdrawals := v.newWithdrawalReader()
+		withdrawals.note(0, &v.head.OpeningOf(header.Epoch).Summary.Authority, e)
+		entry = withdrawals.describe([]control.LogEntry{entry})[0]
+	}
+	return append(events, otherEvent(entry)), nil
+}
+
+// concernsMachines reports whether each machine of such an update gets an event.
+func concernsMachines(kind trust.Kind) bool {
+	return slices.Contains([]trust.Kind{trust.KindAdmit, trust.KindRotate, trust.KindRevoke, trust.KindLeave, trust.KindRevouch,
+		trust.KindRestore, trust.KindReclaim, trust.KindResume, trust.KindReinstate, trust.KindHeal}, cmp.Or(shownAs[kind], kind))
+}
+
+const carriedOver = "carried over from a lost branch"
+
+func describeHeal(h *trust.Heal) string {
+	text := fmt.Sprintf("the ends of %d machines and %d tokens or permits are %s, whose head was %.16s at height %d", len(h.Ends), len(h.Tokens), carriedOver, h.Rival.Hash, h.Rival.Height)
+	if h.Final != nil {
+		text += "; that branch is superseded"
+	}
+	return text
 }
 
 // otherEvent is the one event of an update that concerns no single machine.
@@ -171,72 +204,35 @@ func otherEvent(entry control.LogEntry) event {
 	return event{Event: control.Event{Height: entry.Height, Time: entry.Time, Kind: entry.Kind, By: entry.By, Detail: strings.Join(entry.Items, "; ")}}
 }
 
-func (v View) machineEvent(height uint64, u *trust.Update, item int, outcome trust.Outcome) event {
-	e, k := event{Event: control.Event{Kind: u.Kind.String()}}, v.named(outcome.Old)
-	switch u.Kind {
-	case trust.KindAdmit:
-		admission := &u.Admissions[item]
-		k = &trust.Credential{Subject: admission.Subject, Slot: outcome.Slot, Fresh: outcome.Fresh, Admitted: height}
-		e.By, e.Token = Deciders(v.head.Authority(), u), admission.Token
-	case trust.KindRevoke, trust.KindDenial:
-		e.Kind, e.By = trust.KindRevoke.String(), Deciders(v.head.Authority(), u)
-	case trust.KindRevouch:
-		e.By = Deciders(v.head.Authority(), u)
-	case trust.KindRestore, trust.KindReclaim:
-		k = u.Credential
-	default:
-		e.By = []string{k.Name}
-	}
-	return e.about(k)
-}
-
-// identifyNoted finds the machines of notes, which name them only by their identities.
-func identifyNoted(events []event, turn Turn) error {
-	var noted []*event
-	for i := range events {
-		if events[i].Kind == trust.KindNote.String() {
-			noted = append(noted, &events[i])
+// machineEvents returns one for each machine that an entry changed.
+func (v View) machineEvents(height uint64, e *trust.Entry) (events []event, _ error) {
+	u := &e.Update
+	by, note := Deciders(v.head.Authority(), u), v.scribe().Note(u, height)
+	for item, outcome := range e.Outcomes {
+		did := ledger.Did(u, item)
+		if outcome.Refusal != 0 || did == trust.KindWithdraw {
+			continue
 		}
-	}
-	for some := range slices.Chunk(noted, identifiedAtOnce) {
-		err := turn(func(l *ledger.Ledger) error {
-			for _, e := range some {
-				m, err := l.Identified(e.Identity)
-				if err == nil && m.Credential != nil {
-					*e = e.about(m.Credential)
-					e.Detail, err = describeIfLater(l, m, e.Note)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		k, err := v.Ledger.Concerned(height, e, item)
 		if err != nil {
-			return err
+			return nil, err
 		}
-	}
-	return identifyBySlot(slices.DeleteFunc(noted, func(e *event) bool { return e.machine != nil || !e.noted.StandsIn() }), turn)
-}
-
-// identifyBySlot is for notes that were made while blocks were missing, whose stand-ins the ledger never held.
-func identifyBySlot(noted []*event, turn Turn) error {
-	if len(noted) == 0 {
-		return nil
-	}
-	bySlot := map[uint32][]*event{}
-	for _, e := range noted {
-		bySlot[e.noted.Slot] = append(bySlot[e.noted.Slot], e)
-	}
-	holders, _, err := turn.search(func(m ledger.Machine) bool { return bySlot[m.Slot] != nil })
-	for _, m := range holders {
-		for _, e := range bySlot[m.Slot] {
-			if e.noted.MayName(m.Target()) {
-				*e = e.about(m.Credential)
-			}
+		one := event{Event: control.Event{Kind: did.String(), By: by, Note: note}}
+		switch k = v.named(k); u.Kind {
+		case trust.KindAdmit:
+			one.Token = u.Admissions[item].Token
+		case trust.KindRestore, trust.KindReclaim:
+			k, one.By = u.Credential, nil
+		case trust.KindRotate, trust.KindLeave:
+			one.By = []string{k.Name}
+		case trust.KindHeal:
+			one.Detail = carriedOver
+		case trust.KindReinstate:
+			one.Detail = "its revocation is undone"
 		}
+		events = append(events, one.about(k))
 	}
-	return err
+	return events, nil
 }
 
 // eventFilter lets a gap through every filter, since any event may be missing there.

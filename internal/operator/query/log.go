@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -24,7 +23,7 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 	if request.Before > 0 {
 		height = min(height, request.Before-1)
 	}
-	log, withdrawals, proposals := []control.LogEntry{}, v.newWithdrawalReader(), sync.OnceValue(v.proposalIDs)
+	log, withdrawals := []control.LogEntry{}, v.newWithdrawalReader()
 	for ; len(log) < min(request.Limit, maxLogEntries); height-- {
 		if height == 0 {
 			log = append(log, genesisEntry(state))
@@ -44,31 +43,10 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 		}
 		for i := len(entries) - 1; i >= 0; i-- {
 			withdrawals.note(len(log), &state.OpeningOf(block.Header.Epoch).Summary.Authority, &entries[i])
-			entry := v.logEntry(&block.Header, &entries[i])
-			if d, is := entries[i].Update.Record.(*trust.Discard); is && proposals()[d.Statement] != "" {
-				entry.Items[0] += ", in proposal " + proposals()[d.Statement]
-			}
-			log = append(log, entry)
+			log = append(log, v.logEntry(&block.Header, &entries[i]))
 		}
 	}
 	return withdrawals.describe(log), nil
-}
-
-// proposalIDs gives the ID of a known proposal by the hash of each of its statements, or "" if several share that.
-func (v View) proposalIDs() map[trust.Hash]string {
-	ids := map[trust.Hash]string{}
-	for i := range v.Proposals {
-		id := v.Proposals[i].ID()
-		for _, statement := range v.Proposals[i].Statements() {
-			hash := statement.Hash()
-			if other, shared := ids[hash]; shared && other != id {
-				ids[hash] = ""
-			} else {
-				ids[hash] = id
-			}
-		}
-	}
-	return ids
 }
 
 func genesisEntry(state *trust.State) control.LogEntry {
@@ -83,7 +61,7 @@ func genesisEntry(state *trust.State) control.LogEntry {
 func (v View) gapEntry(gap *ledger.Gap) control.LogEntry {
 	last := &gap.Landing.Header
 	entry := control.LogEntry{Height: last.Height, Head: last.Hash(), Time: HeaderTime(last), Kind: "gap"}
-	entry.By, _ = v.approvers(&gap.Order)
+	entry.By = Deciders(v.head.Authority(), &gap.Order)
 	entry.Items = []string{fmt.Sprintf("blocks %d to %d are lost", gap.After+1, gap.End())}
 	return entry
 }
@@ -92,65 +70,82 @@ func (v View) gapEntry(gap *ledger.Gap) control.LogEntry {
 func HeaderTime(h *trust.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
 
 func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
-	authority, u := &v.head.OpeningOf(header.Epoch).Summary.Authority, &e.Update
-	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: u.Kind.String()}
-	if len(u.Approvals) > 0 {
-		entry.By, entry.Proposer = v.approvers(u)
-	} else if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == trust.KindDenial {
-		entry.By = []string{SignerName(authority, u.Signer)}
-	} else if u.Kind == trust.KindRestore || u.Kind == trust.KindBind {
-		entry.By = []string{}
-	} else if u.Kind == trust.KindReclaim {
-		entry.By = []string{u.Credential.Name}
-	} else if u.Kind != trust.KindChange && e.Outcomes[0].Old != nil {
-		entry.By = []string{e.Outcomes[0].Old.Name}
-	}
-	if u.Kind == trust.KindChange {
-		entry.Items = v.NameRelays(proposal.DescribeChange(&v.head.OpeningOf(header.Epoch).Summary, u.Change))
-	}
-	if u.Kind == trust.KindNote {
-		entry.Items = v.noteItems(u)
-	} else if u.Kind.IsRecord() {
-		entry.Items = describeRecord(authority, u.Record)
+	before, u := &v.head.OpeningOf(header.Epoch).Summary, &e.Update
+	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: KindOf(u).String()}
+	entry.By, entry.Proposer = v.authors(e)
+	switch {
+	case u.Kind == trust.KindWithdraw: // a withdrawalReader describes that
+	case u.Kind == trust.KindNote:
+		entry.Items = v.oldNoteItems(u)
+	case u.Kind == trust.KindReason:
+		entry.Items = v.reasonItems(header.Height, u.Record.(*trust.Reason))
+	case u.Kind.IsRecord():
+		entry.Items = describeRecord(&before.Authority, u.Record)
 		for i := 0; e.Outcomes[0].Refusal != 0 && i < len(entry.Items); i++ {
 			entry.Items[i] += " (refused: " + e.Outcomes[0].Refusal.Error() + ")"
 		}
+	case u.Kind == trust.KindRelease:
+		entry.Items = []string{proposal.DescribeRelease(&before.Authority, u.Release)}
+	case u.Kind == trust.KindReturn:
+		entry.Items = []string{"one ticket for " + SignerName(&before.Authority, u.Return.Signer)}
+	case u.Kind == trust.KindChange:
+		entry.Items = v.NameRelays(proposal.DescribeChange(before, u.Change))
+		v.listMachines(&entry, e)
+	case u.Kind == trust.KindHeal:
+		entry.Items = []string{describeHeal(u.Heal)}
+		v.listMachines(&entry, e)
+	default:
+		v.listMachines(&entry, e)
 	}
-	if u.Kind.IsRecord() || u.Kind == trust.KindWithdraw { // a withdrawalReader describes that
-		return entry
+	return entry
+}
+
+// authors names the signers or the machine that made an update. It names nobody for what servers do by themselves.
+func (v View) authors(e *trust.Entry) (names []string, proposer string) {
+	u := &e.Update
+	_, sequenced := u.Kind.Sequence()
+	switch {
+	case sequenced || len(u.Approvals) > 0 || u.Kind == trust.KindDenial || u.Kind == trust.KindHold:
+		return v.scribe().deciders(u)
+	case u.Kind == trust.KindReclaim:
+		return []string{u.Credential.Name}, ""
+	case (u.Kind == trust.KindRotate || u.Kind == trust.KindLeave) && e.Outcomes[0].Old != nil:
+		return []string{e.Outcomes[0].Old.Name}, ""
 	}
-	if u.Kind == trust.KindDenial { // to an operator it is the signer's revocation, whoever had it sealed
-		entry.Kind = trust.KindRevoke.String()
-	}
-	if u.Kind == trust.KindRelease {
-		entry.Items = []string{proposal.DescribeRelease(authority, u.Release)}
-		return entry
-	}
+	return []string{}, ""
+}
+
+// listMachines adds an item for each machine of an update.
+func (v View) listMachines(entry *control.LogEntry, e *trust.Entry) {
+	u := &e.Update
 	for i, outcome := range e.Outcomes {
-		if u.Kind == trust.KindAdmit && migrate.IsProviso(&u.Admissions[i]) {
+		if u.Kind == trust.KindAdmit && migrate.IsProviso(&u.Admissions[i]) || ledger.Did(u, i) == trust.KindWithdraw {
 			continue
 		} else if u.Kind == trust.KindRevouch && migrate.IsDrain(&u.Revouches[i]) && outcome.Refusal != 0 {
 			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
 			continue
 		}
-		item := describeItem(u, i, v.named(outcome.Old))
 		if outcome.Refusal != 0 {
-			item += " (refused: " + outcome.Refusal.Error() + ")"
 			entry.Refused = append(entry.Refused, len(entry.Items))
-		} else if u.Revokes() {
-			item += v.why(e, header.Height, outcome.Old)
+			entry.Items = append(entry.Items, describeItem(u, i, v.named(outcome.Old))+" (refused: "+outcome.Refusal.Error()+")")
+			continue
 		}
-		entry.Items = append(entry.Items, item)
+		k, _ := v.Ledger.Concerned(entry.Height, e, i) // or the item only goes without a name
+		entry.Items = append(entry.Items, describeItem(u, i, v.named(k))+v.why(e, entry.Height, k))
 	}
-	return entry
 }
 
-// why is the end of a revocation's item. Its note has an entry of its own too, so a failure to read that is passed over.
-func (v View) why(e *trust.Entry, height uint64, revoked *trust.Credential) string {
-	if note, _ := v.noteOn(e, height, revoked); note != nil {
-		return " (" + note.String() + ")"
+// why is the end of an item that has a motive. An old note has an entry of its own too, so a failure to read that is passed over.
+func (v View) why(e *trust.Entry, height uint64, k *trust.Credential) string {
+	note := v.scribe().Note(&e.Update, height)
+	if e.Update.Revokes() {
+		old, _ := v.Ledger.OldNotes(k, e, v.records)
+		note, _ = v.scribe().explainOld(e, height, old)
 	}
-	return ""
+	if note == nil {
+		return ""
+	}
+	return " (" + note.String() + ")"
 }
 
 // named gives the stand-in with which a machine went the name that the ledger had for it.
@@ -164,19 +159,25 @@ func (v View) named(k *trust.Credential) *trust.Credential {
 }
 
 func describeItem(u *trust.Update, item int, old *trust.Credential) string {
-	switch {
+	switch ref, named := u.Ref(item); {
 	case u.Kind == trust.KindAdmit:
 		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
+	case u.Kind == trust.KindReinstate:
+		return fmt.Sprintf("%s in %s", u.Reinstatement.Machines[item].Name, u.Reinstatement.Machines[item].Depot)
 	case u.Kind == trust.KindBind:
 		return terminal.Count(len(u.Bound), "machine") + " that joined while agents of 0.8.0 were supported"
 	case u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return fmt.Sprintf("%s in %s", u.Credential.Name, u.Credential.Depot)
-	case old == nil && u.Revokes():
-		return fmt.Sprintf("identity %.16s", u.Targets[item].Identity)
+	case old == nil && named && ref.Identity != [8]byte{}:
+		return fmt.Sprintf("identity %x", ref.Identity)
+	case old == nil && named:
+		return fmt.Sprintf("the machine that had slot %d", ref.Slot)
 	case old == nil:
 		return "a machine"
 	case u.Kind == trust.KindRotate:
 		return fmt.Sprintf("%s to generation %d", old.Name, u.Claim.Generation)
+	case u.Kind == trust.KindHeal:
+		return fmt.Sprintf("%s is %s", old.Name, actOf(u, item).Done())
 	case u.Kind == trust.KindChange:
 		return fmt.Sprintf("Keep %q in.", old.Name)
 	}

@@ -26,7 +26,7 @@ func (v View) loss() Answer[loss] {
 	if len(gaps) == 0 {
 		return func() (loss, error) { return loss{}, nil }
 	}
-	find := v.Ledger.Search(ledger.Filter{Former: true})
+	find := v.Ledger.Search(ledger.Filter{Former: true, Past: true})
 	return func() (loss, error) {
 		all, err := find()
 		return loss{gaps, all, ledger.Forgotten(gaps, all)}, err

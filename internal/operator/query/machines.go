@@ -90,10 +90,10 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		filter.Former = filter.Name != "" || q.Key != ""
 	case control.StateAny, control.StateRevoked, control.StateLeft:
 		filter.Former = true
-	case control.StateTrusted, control.StateCutOff, control.StateBlocked, control.StateUnknown:
+	case control.StateTrusted, control.StateCutOff, control.StateBlocked, control.StateSuspended, control.StateReinstated, control.StateUnknown:
 	default:
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
-			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
+			WithHint("the states are trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left and any")
 	}
 	earlier, inDoubt := v.Ledger.Earlier(), v.shortFormInDoubt(q.Depot)
 	filter.Also = func(m ledger.Machine) bool {

@@ -10,25 +10,6 @@ import (
 
 // This file finds the earlier holders of a name that the log alone does not show.
 
-// unloggedPredecessors finds the machines that had left when this signer was asked to revoke them, while the log has no note of that.
-func (v View) unloggedPredecessors(searches []*search) error {
-	if v.Noting == nil || len(searches) == 0 {
-		return nil
-	}
-	noted, err := v.Ledger.Machines(v.Noting())
-	for _, m := range noted {
-		if m.End == nil || m.End.Kind != trust.KindLeave {
-			continue
-		}
-		for _, s := range searches {
-			if s.has(byName) && m.HasName(s.text) || s.host == m.Host() {
-				s.predecessor = &m
-			}
-		}
-	}
-	return err
-}
-
 // lostPredecessors returns a pass for names whose holders joined after the start of a gap. A machine that went
 // in that gap and left no record may have had the name first.
 func (v View) lostPredecessors(searches []*search) (finish func() error) {

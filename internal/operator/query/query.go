@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/blocklist"
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
@@ -23,10 +23,6 @@ type View struct {
 	Ledger *ledger.Ledger
 	// Proposer says who proposed an approved revocation, which the log does not. It may be nil.
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
-	// Noting lists the machines that this signer was asked to revoke, as far as the log may lack a note of that. It may be nil.
-	Noting func() []trust.Target
-	// Proposals are those that a signer knows. The log has only the hash of a statement whose approval is discarded.
-	Proposals []proposal.Proposal
 	// OldTokens are those that an earlier release of this signer kept on its disk. The log has only some.
 	OldTokens []*migrate.Token
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
@@ -37,11 +33,23 @@ type View struct {
 	records []*trust.Logged
 	labels  PermitLabels
 	denials *blocklist.List
+	// brief leaves out who suspended a machine.
+	brief bool
+	// revoking has the slots for which a revocation is in force.
+	revoking func() map[uint32]bool
 }
 
 // NewView returns the view of a ledger as it stands.
 func NewView(l *ledger.Ledger, denials *blocklist.List) View {
-	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), labels: labelsIn(l.Records()), denials: denials.Clone()}
+	v := View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), labels: labelsIn(l.Records()), denials: denials.Clone()}
+	v.revoking = sync.OnceValue(func() map[uint32]bool {
+		slots := map[uint32]bool{}
+		for _, c := range v.denials.Cases() {
+			slots[c.Machine.Slot] = slots[c.Machine.Slot] || !c.Suspend && c.Fate != blocklist.Lapsed
+		}
+		return slots
+	})
+	return v
 }
 
 // Height is that of the view's head.
@@ -59,13 +67,16 @@ func Authority(state *trust.Sight) *control.Authority {
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
 	}
+	if interval, returning := state.Summary.ReturnInterval(); returning {
+		out.ReturnsPerDay = int(24 * time.Hour / interval)
+	}
 	for _, r := range state.Settings().Relays {
 		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses, Slot: r.Machine.Slot, Admitted: r.Machine.Admitted})
 	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)
 		signer := control.Signer{ID: id, Name: s.Name, Votes: uint16(a.Weight(id)), SigningKey: s.SigningKey, SealingKey: s.SealingKey,
-			Budget: state.Budget(id), State: control.SignerCurrent}
+			Budget: state.Budget(id), Halted: state.Summary.Tickets(id).Halted, State: control.SignerCurrent}
 		if h := s.HandOver; h != nil {
 			signer.State, signer.Successor, signer.CutOff = control.SignerRetired, a.Signers[h.Successor].Name, h.CutOff.Height
 			if h.Stolen {
@@ -109,6 +120,8 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 		out.State = control.StateCutOff
 		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
 			out.Voucher, k.Vouched, a.Signers[k.Voucher].HandOver.CutOff.Height)
+	} else if k.AwaitsKey() {
+		out.State, out.Reason = control.StateReinstated, fmt.Sprintf("it was reinstated at height %d, and has yet to come back with a new node key", k.Admitted)
 	}
 	return out
 }
@@ -125,18 +138,39 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil:
 		out.State = control.StateRevoked
 		out.Reason, out.Revoked = v.describeRevoked(m)
-	case out.State == control.StateTrusted, v.denials.Blocks(m.Target()):
-		if err := v.denials.Refuses(m.Credential); err != nil {
+	default:
+		v.describeStanding(m.Credential, &out)
+	}
+	return out
+}
+
+// StateOf is Describe for a machine in the roster, without what takes reading the log.
+func (v View) StateOf(k *trust.Credential) control.Machine {
+	v.brief = true
+	return v.Describe(ledger.Machine{Credential: k})
+}
+
+// describeStanding adds what keeps out a machine that is in the roster.
+func (v View) describeStanding(k *trust.Credential, out *control.Machine) {
+	if entry := v.head.Roster.Entry(k.Slot); entry.Standing.Suspended() && k.Target().Ref().In(entry) {
+		if out.State = control.StateSuspended; !v.brief {
+			out.Reason, out.Suspended = v.describeSuspended(k.Slot)
+		}
+	}
+	switch blocked := v.denials.Blocks(k.Target()); {
+	case blocked && !v.revoking()[k.Slot]:
+		out.State, out.Reason, out.Suspending = control.StateBlocked, "it is blocked by a suspension that is not sealed yet", true
+	case blocked, out.State == control.StateTrusted:
+		if err := v.denials.Refuses(k); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}
 	}
-	return out
 }
 
 // explain is Describe with the gate really run, and its chain spelt out.
 func (v View) explain(m ledger.Machine) control.Machine {
 	out, state := v.Describe(m), v.head
-	if out.State != control.StateTrusted {
+	if out.Returns = v.returnsOf(m.Identity); out.State != control.StateTrusted {
 		return out
 	}
 	if err := state.Gate(new(trust.Verifier), m.Credential); err != nil {
@@ -162,20 +196,6 @@ func Chain(a *trust.Authority, k *trust.Credential) []string {
 		signer = successor
 	}
 	return append(chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
-}
-
-// Summarize describes a verified proposal from its own content.
-func Summarize(p *proposal.Proposal) control.Review {
-	review := control.Review{ID: p.ID(), Proposal: p.Text(), Does: p.Describe(), Approved: []string{}, Missing: p.Missing()}
-	for _, approval := range p.Approvals {
-		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
-	}
-	if p.Change() != nil {
-		for _, id := range p.Authority().NewHandOvers(&p.Change().Authority) {
-			review.CutOff = new(p.Change().Authority.Signers[id].HandOver.CutOff.Height)
-		}
-	}
-	return review
 }
 
 // NewToken describes a token that has just been issued, secret and all.

@@ -40,6 +40,8 @@ func describeRecord(authority *trust.Authority, record trust.Record) (items []st
 		items = append(items, fmt.Sprintf("every token %s that was issued %s", subject, issued))
 	case *trust.Adoption:
 		items = append(items, fmt.Sprintf("the tokens that %s issued up to height %d", SignerName(authority, r.Issuer), r.Through))
+	case *trust.Cancel:
+		items = append(items, fmt.Sprintf("its approval of proposal %.16s", r.Mandate))
 	case *trust.Discard:
 		items = append(items, fmt.Sprintf("its approval of statement %.16s", r.Statement))
 	}

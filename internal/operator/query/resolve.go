@@ -71,9 +71,6 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 			current = append(current, &searches[i])
 		}
 	}
-	if err := v.unloggedPredecessors(current); err != nil {
-		return nil, err
-	}
 	findPredecessors, findLost := v.predecessors(current), v.lostPredecessors(current)
 	finish, findNameless := v.scan(open), func() ([]ledger.Machine, error) { return nil, nil }
 	if slices.ContainsFunc(searches, func(s search) bool { return !s.has(byName | byAddress | byIdentity) }) {
@@ -217,9 +214,9 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
 			if m.End.Kind == trust.KindLeave {
-				if meant, err := v.Ledger.Noted(m, v.records); err != nil {
+				if old, err := v.Ledger.OldNotes(m.Credential, new(trust.Entry), v.records); err != nil {
 					return err
-				} else if !meant {
+				} else if !old.Requested(m.End.Height) {
 					continue
 				}
 			}

@@ -14,7 +14,7 @@ import (
 
 const (
 	kindCutOff = control.StateCutOff
-	// kindReinstate is for a machine that a corrected cut-off lets in again.
+	// kindReinstate is for a machine that a corrected cut-off lets in again, as for one whose revocation is undone.
 	kindReinstate = "reinstate"
 )
 
@@ -43,6 +43,11 @@ func (v View) standingEvents(header *trust.Header, entries []trust.Entry, from u
 	slices.Reverse(events) // so that a machine's last change stays
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.ID.Index, b.ID.Index) })
 	return slices.CompactFunc(events, func(a, b event) bool { return a.ID == b.ID }), nil
+}
+
+// changesStanding reports whether standingEvents may have any for an entry.
+func changesStanding(e trust.Entry) bool {
+	return e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRestore || e.Update.Kind == trust.KindReclaim
 }
 
 func isCutOff(a *trust.Authority, k *trust.Credential) bool {

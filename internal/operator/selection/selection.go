@@ -144,8 +144,8 @@ func (s *Selection) RequireIdentities() error {
 // An Action is how a refusal speaks of a command.
 type Action struct{ Command, Verb, Done string }
 
-// Revoking is the Action of `revoke`.
-var Revoking = Action{"revoke", "revoke", "revoked"}
+// ActionOf returns that of the command for an act.
+func ActionOf(act control.Act) Action { return Action{act.String(), act.String(), act.Done()} }
 
 // Doubts refuses a text that may have been meant for another machine than it led to.
 // If a person attends, replacements give a warning instead.
@@ -177,6 +177,9 @@ func (s *Selection) Doubts(action Action, attended bool) (warning string, _ erro
 	case len(lost) > 0:
 		return "", control.Errorf(control.Refused, "nothing was %s: %s", action.Done, lost).
 			WithHint("give a mesh address from `meshlock list --state unknown`, or the identity of the one that has gone")
+	case len(replaced) > 0 && action == ActionOf(control.Reinstate):
+		return "", control.Errorf(control.Refused, "nothing was reinstated, since other machines have taken these names or addresses:\n  %s", replaced).
+			WithHint("to have an earlier machine back, revoke the present one, and then give the earlier one's identity")
 	case len(replaced) > 0 && !attended:
 		return "", control.Errorf(control.Refused, "this may be a repeat that would %s a replacement; nothing was %s:\n  %s", action.Verb, action.Done, replaced).
 			WithHint("leave those out; if you do mean the present holders, also run `meshlock %s --yes %s`", action.Command, strings.Join(identities, " "))

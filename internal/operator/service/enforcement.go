@@ -11,19 +11,20 @@ import (
 	"meshlock/internal/operator/selection"
 )
 
-// A Stage is how far the revocation of a machine has come on a signer.
+// A Stage is how far the revocation or suspension of a machine has come on a signer.
 type Stage string
 
 // The stages. All but the first two are states of a control.Machine.
 const (
-	StageNone     Stage = "none"
-	StageProposed Stage = "proposed"
-	StageBlocked  Stage = control.StateBlocked
-	StageRevoked  Stage = control.StateRevoked
-	StageLeft     Stage = control.StateLeft
+	StageNone      Stage = "none"
+	StageProposed  Stage = "proposed"
+	StageBlocked   Stage = control.StateBlocked
+	StageSuspended Stage = control.StateSuspended
+	StageRevoked   Stage = control.StateRevoked
+	StageLeft      Stage = control.StateLeft
 )
 
-// Progress is how far the revocation of one machine has come, on the signer and in the fleet.
+// Progress is how far that has come for one machine, on the signer and in the fleet.
 type Progress struct {
 	Stage   Stage           `json:"state"`
 	Machine control.Machine `json:"machine"`
@@ -33,13 +34,13 @@ type Progress struct {
 	Enforcement *control.Enforcement `json:"enforcement,omitempty"`
 }
 
-// Progress follows a machine's revocation to the fleet. It needs a quorum to say that there is none,
+// Progress follows a machine's revocation or suspension to the fleet. It needs a quorum to say that there is none,
 // and to answer for a machine that has gone by anything but its identity: the text may have passed to another.
-func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
+func (s Service) Progress(ctx context.Context, act control.Act, text string) (Progress, error) {
 	chosen := selection.Of(text)
 	found, err := s.Find(ctx, chosen)
 	mayHavePassed := func(m control.Machine) bool { return m.Gone() && !strings.EqualFold(text, m.Identity.String()) }
-	if control.Is(err, control.NotFound) || err == nil && (isLetIn(found[0]) || mayHavePassed(found[0])) {
+	if control.Is(err, control.NotFound) || err == nil && (!isUnderWay(act, &found[0]) || mayHavePassed(found[0])) {
 		if err = s.CatchUp(ctx, s.Timeout); err == nil {
 			found, err = s.Find(ctx, chosen)
 		}
@@ -48,8 +49,8 @@ func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
 		return Progress{}, err
 	}
 	p := Progress{Stage: StageNone, Machine: found[0]}
-	if isLetIn(p.Machine) {
-		p.Proposals, err = call(ctx, s, control.ProposedRoute, p.Machine.Identity)
+	if !isUnderWay(act, &p.Machine) {
+		p.Proposals, err = call(ctx, s, control.ProposedRoute, control.Proposed{Act: act, Identity: p.Machine.Identity})
 		if len(p.Proposals) > 0 {
 			p.Stage = StageProposed
 		}
@@ -60,17 +61,17 @@ func (s Service) Progress(ctx context.Context, text string) (Progress, error) {
 	return p, err
 }
 
-// isLetIn reports whether neither the log nor a denial has ended a machine.
-func isLetIn(m control.Machine) bool { return !m.Gone() && !isBlocked(m) }
+// isLetIn reports whether neither the log nor a denial has ended or suspended a machine.
+func isLetIn(m control.Machine) bool { return !m.Gone() && !isBlocked(m) && m.Suspended == nil }
 
 func isBlocked(m control.Machine) bool { return m.State == control.StateBlocked }
 
-// AwaitRefusal waits until the machines that can be reached refuse some others, which must have gone or be blocked. It needs no quorum.
+// AwaitRefusal waits until the machines that can be reached refuse some others, which must have gone, or be suspended or blocked. It needs no quorum.
 func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*control.Enforcement, error) {
 	var blocked []string
 	for _, m := range refused {
 		if isLetIn(m) {
-			return nil, control.Errorf(control.Unavailable, "%s is not revoked on this signer, and no denial blocks it", m.Name)
+			return nil, control.Errorf(control.Unavailable, "%s is neither revoked nor suspended on this signer, and no denial blocks it", m.Name)
 		} else if isBlocked(m) {
 			blocked = append(blocked, m.Identity.String())
 		}

@@ -2,8 +2,12 @@ package service
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
 )
 
 // Proposals lists those that wait for approvals.
@@ -76,6 +80,36 @@ func (s Service) noteUnsealed(ctx context.Context) {
 }
 
 func unsaved(what string) error {
-	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or the note of its reason", what).
+	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or its reason", what).
 		WithEffect(control.EffectSealed).WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
+}
+
+// CountRunning polls the fleet, for at most patience, and notes in a review how many of the machines that it would
+// block have answered. It only informs, so a poll that cannot be made leaves the review as it is.
+func (s Service) CountRunning(ctx context.Context, review *control.Review, patience time.Duration) {
+	var p proposal.Proposal
+	if review.Done || p.UnmarshalText([]byte(review.Proposal)) != nil {
+		return
+	}
+	q := control.FleetQuery{All: true}
+	for _, m := range slices.Concat(query.Concerned(&p, control.Revoke), query.Concerned(&p, control.Suspend)) {
+		q.Only = append(q.Only, m.Identity)
+	}
+	if q.Limit = len(q.Only); q.Limit == 0 {
+		return
+	}
+	running := func(fleet *control.Fleet) (count int) {
+		for i := range fleet.Listed {
+			if m := &fleet.Listed[i]; m.Reported() || m.Call == control.CallAnswered {
+				count++
+			}
+		}
+		return count
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	fleet, err := s.Node.Survey(ctx, q, patience, func(fleet *control.Fleet) bool { return running(fleet) == len(fleet.Listed) })
+	if err == nil && fleet.Polled && !fleet.Busy {
+		review.Running = new(running(&fleet))
+	}
 }

@@ -5,12 +5,24 @@ import (
 	"strings"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
 )
 
 // DescribeReview gives the lines of a plan, for the commands and the dashboard. It never shortens what an approver signs.
 func DescribeReview(line func(string, ...any), review control.Review) {
+	switch {
+	case review.Summary == "":
+	case review.Running == nil:
+		line("%s.", review.Summary)
+	case *review.Running == 0:
+		line("%s; none answered a poll just now.", review.Summary)
+	case *review.Running == 1:
+		line("%s; 1 is running.", review.Summary)
+	default:
+		line("%s; %d are running.", review.Summary, *review.Running)
+	}
 	line("The proposal would:")
 	for _, does := range review.Does {
 		line("  %s", does)
@@ -29,7 +41,9 @@ func DescribeReview(line func(string, ...any), review control.Review) {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
 		}
 	}
-	DescribeNote(line, review.Note)
+	if note := review.Note; note != nil && note.Permit != (trust.PublicKey{}) {
+		line("It was asked for by permit %q (%.16s).", note.PermitLabel, note.Permit)
+	}
 	describeEnds(line, review.Ends)
 	listDenied(line, review)
 	if review.Problem != "" {
@@ -51,13 +65,13 @@ func listDenied(line func(string, ...any), review control.Review) {
 		}
 	}
 	if count := len(review.RevokedFirst); count > 0 {
-		line("It first REVOKES %s whose unsealed revocations could not be sealed after it.", terminal.Count(count, "machine"))
+		line("It first REVOKES %s that the removed signer has revoked, and the log has yet to.", terminal.Count(count, "machine"))
 		if review.CutOff != nil {
 			line("If a thief made those revocations, propose the removal with --release instead.")
 		}
 	}
 	if count := len(review.Released); count > 0 {
-		line("It LETS BACK IN %s that unsealed revocations block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
+		line("It LETS BACK IN %s that unsealed revocations or suspensions block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
 		commands(review.Released)
 	}
 	if count := len(review.LeftOver); count > 0 {
@@ -68,8 +82,8 @@ func listDenied(line func(string, ...any), review control.Review) {
 		line("It does NOT shut out %s that an earlier removal kept. Revoke any that must go:", terminal.Count(count, "machine"))
 		commands(review.StaysIn)
 	}
-	for _, id := range review.Completes {
-		line("Fewer approvals are needed after it, which would COMPLETE the open proposal %s. First approve that, or have one of its approvers discard it.", id)
+	if len(review.Voids) > 0 {
+		line("It ENDS the other open proposals, which must then be made again: %s.", strings.Join(review.Voids, ", "))
 	}
 }
 

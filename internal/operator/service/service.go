@@ -1,5 +1,5 @@
-// Package service holds the workflows that the commands and the HTTP API share: revoking, following a
-// revocation to the machines, listing and showing machines, and issuing tokens.
+// Package service holds the workflows that the commands and the HTTP API share: revoking, suspending and letting
+// back in, following that to the machines, listing and showing machines, and issuing tokens.
 //
 // A node serves small control routes, each of which is one turn of its role. A workflow is the sequence of those
 // that gives a right answer. For example, a revocation acts at once on whatever head the signer has, and then

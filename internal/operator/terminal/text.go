@@ -100,3 +100,6 @@ func Count[N ~int | ~uint32 | ~uint64](n N, noun string) string {
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
 }
+
+// Capital begins a sentence with a word of the program's own.
+func Capital(word string) string { return strings.ToUpper(word[:1]) + word[1:] }

@@ -54,11 +54,11 @@ func TestAnExcerptRevokesAsTheDirectoryDoesOrReportsDamage(t *testing.T) {
 	n := trusttest.New(1, 4)
 	machines := n.Enrol(0, "north", 3)
 	targets := []trust.Target{n.Credential(machines[0]).Target(), n.Credential(machines[1]).Target(), {Slot: 99}}
-	revocation := n.Approved(trust.NewRevocation(targets))
+	revocation, slots := n.Approved(trust.NewRevocation(targets)), []uint32{0, 1, 99}
 	n.Commit(n.Leave(machines[0]))
 	_, db := filled(t, n, 1)
 	l := trusttest.Must(OpenHead(db, n.Genesis, n.Verifier))
-	builder := trust.NewBuilder(l.State(), trusttest.Must(l.Excerpt(targets)), n.Verifier)
+	builder := trust.NewBuilder(l.State(), trusttest.Must(l.Excerpt(slots)), n.Verifier)
 	trusttest.Must(builder.Add(&revocation))
 	if _, err := trust.CheckProposal(n.State, n.Directory, n.Verifier, &builder.Finish(1).Block); err != nil {
 		t.Fatal(err)
@@ -66,7 +66,7 @@ func TestAnExcerptRevokesAsTheDirectoryDoesOrReportsDamage(t *testing.T) {
 	var w writer
 	w.put(credentialRows.at(1), n.Directory.Slot(2))
 	trusttest.Must(0, db.Write(&w.batch))
-	if _, err := l.Excerpt(targets); !errors.Is(err, ErrDamaged) {
+	if _, err := l.Excerpt(slots); !errors.Is(err, ErrDamaged) {
 		t.Errorf("another machine's credential in the row gave %v", err)
 	}
 }

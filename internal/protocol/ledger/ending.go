@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -129,4 +130,24 @@ func (l *Ledger) Suspension(slot uint32, head uint64) (_ *trust.Entry, height ui
 		}
 	}
 	return nil, 0, damaged("block %d does not suspend slot %d", height, slot)
+}
+
+// Suspended counts the machines that are suspended at the head.
+func (l *Ledger) Suspended() int {
+	if head := l.State(); l.suspended == nil {
+		l.suspended = new(countSuspended(head, func(yield func(uint32) bool) {
+			for slot := uint32(0); slot < head.Roster.Slots() && yield(slot); slot++ {
+			}
+		}))
+	}
+	return *l.suspended
+}
+
+func countSuspended(head *trust.State, slots iter.Seq[uint32]) (count int) {
+	for slot := range slots {
+		if head.Roster.Entry(slot).Standing.Suspended() {
+			count++
+		}
+	}
+	return count
 }

@@ -116,7 +116,7 @@ func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten 
 	}
 	l.gaps.Store(&gaps)
 	l.moveHead(next)
-	l.directory, l.missed = nil, nil
+	l.directory, l.missed, l.suspended = nil, nil, nil
 	l.SetDirectory(loaded)
 	return nil
 }

@@ -34,7 +34,7 @@ func TestG7AStandInsIdentityResolvesAfterASecondGap(t *testing.T) {
 		lose()
 		printed := slices.Collect(l.Credentials())
 
-		n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{printed[0].Target(), printed[2].Target()}}))
+		n.Commit(n.Approved(trust.NewRevocation([]trust.Target{printed[0].Target(), printed[2].Target()})))
 		n.Enrol(0, "oslo", 2)
 		n.Commit(trust.NewRestoration(n.State.Summary.Recovered(), returning))
 		n.Commit(n.Rotate(machines[4]))

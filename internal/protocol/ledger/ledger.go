@@ -17,6 +17,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,12 +48,14 @@ type Ledger struct {
 	fork      *trust.Fork
 	tokens    uint64 // rows
 	vacatedTo uint64 // as in vacatedRow
+	// suspended counts the head's suspended machines. It is nil until that is asked for.
+	suspended *int
 	// records are those of the rows, once the directory is set. RecordRows counts the rows before that too.
 	records    []*trust.Logged
 	recordRows uint64
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
-	// blockNotes has, by height, the notes that ListMachines has read. Each machine of a batch asks for the same ones.
+	// blockNotes has, by height, the notes that listMachines has read. Each machine of a batch asks for the same ones.
 	blockNotes sync.Map
 	// grown is the channel that Grown has given out for this head, if any.
 	grown chan struct{}
@@ -137,6 +140,9 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	w.putHead(next, len(l.State().Epochs))
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store block %d: %w", next.Height(), err)
+	}
+	if l.suspended != nil {
+		*l.suspended += countSuspended(next, maps.Keys(changed.slots)) - countSuspended(l.State(), maps.Keys(changed.slots))
 	}
 	l.moveHead(next)
 	return nil

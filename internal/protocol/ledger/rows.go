@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate/notes"
 )
 
 // A table is the second byte of a key, after 'L'. Numbers in keys are eight
@@ -93,7 +94,7 @@ type writer struct {
 	// reasons holds the digests of the reasons in the batch.
 	reasons map[trust.Hash]bool
 	// noted holds the machines of the notes in the batch.
-	noted map[Subject]bool
+	noted map[notes.Subject]bool
 }
 
 func (w *writer) put(key []byte, value codec.Value) {

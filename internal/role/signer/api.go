@@ -112,9 +112,6 @@ func (s *Signer) Proposals() []Review { return s.approver.Proposals() }
 // FindProposal returns the one proposal, held or lately settled, whose ID starts with a prefix.
 func (s *Signer) FindProposal(prefix string) (*proposal.Proposal, error) { return s.shelf.Find(prefix) }
 
-// KnownProposals returns those that are open, discarded here or lately settled, without their approvals.
-func (s *Signer) KnownProposals() []proposal.Proposal { return s.shelf.Known() }
-
 // Proposer returns who proposed an approved update, if this signer knows. Any goroutine may call it.
 func (s *Signer) Proposer(u *trust.Update) (id trust.SignerID, known bool) {
 	return s.shelf.Proposer(u)

@@ -70,7 +70,7 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 	if s.view.Fatal(err) != nil {
 		return err
 	}
-	if err := permit.MayRevoke(machines); err != nil {
+	if err := permit.May(act, machines); err != nil {
 		return err
 	}
 	now, _ := s.clock.Now()

@@ -123,7 +123,7 @@ func (b *Book) checkNewPermit(p *PermitInfo, lifetime time.Duration) error {
 		return fmt.Errorf("a permit names at most %d depots", trust.MaxPermitDepots)
 	case p.Key.Weak():
 		return errors.New("the permit has no usable key")
-	case p.scopes()&trust.ScopeTokens != 0 && p.PerDay == 0, p.scopes()&trust.ScopeRevoke != 0 && p.RevocationsPerDay == 0, p.TokenLifetime < time.Second || lifetime < time.Second:
+	case p.scopes()&trust.ScopeTokens != 0 && p.PerDay == 0, p.scopes()&(trust.ScopeRevoke|trust.ScopeSuspend) != 0 && p.RevocationsPerDay == 0, p.TokenLifetime < time.Second || lifetime < time.Second:
 		return errors.New("a permit must allow at least one machine a day, and it and its tokens must last a second")
 	case len(labels) >= maxPermits:
 		return fmt.Errorf("a signer holds at most %d permits", maxPermits)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/retry"
@@ -40,10 +41,14 @@ func (b *Book) Permit(holder trust.PublicKey) (PermitInfo, error) {
 	return p, err
 }
 
-// MayRevoke says why the permit's scopes or depots do not let it revoke some machines, if so.
-func (p *PermitInfo) MayRevoke(machines []ledger.Machine) error {
-	if p.scopes()&trust.ScopeRevoke == 0 {
-		return NotPermitted("the permit may not revoke")
+// May says why the permit's scopes or depots do not let it ask for an act on some machines, if so.
+func (p *PermitInfo) May(act proposal.Act, machines []ledger.Machine) error {
+	scope := trust.ScopeSuspend
+	if act == proposal.Revoke {
+		scope = trust.ScopeRevoke
+	}
+	if p.scopes()&scope == 0 {
+		return NotPermitted("the permit may not %v", act)
 	}
 	for _, m := range machines {
 		if len(p.Depots) > 0 && (m.Credential == nil || !slices.ContainsFunc(p.Depots, func(own string) bool { return SameDepot(own, m.Depot) })) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/view"
 )
@@ -34,12 +33,12 @@ func (c *Counter) Within(permit trust.PublicKey, unsealed []trust.Target, limit 
 func (c *Counter) count(permit trust.PublicKey, unsealed []trust.Target) (int, error) {
 	id, _ := c.View.Number()
 	sealed, err := c.View.Ledger.AskedBy(id, permit, c.dayBegan)
-	asked := map[ledger.Subject]bool{}
+	asked := map[[8]byte]bool{} // a stand-in shares that much with its machine
 	for _, identity := range sealed {
-		asked[ledger.SubjectOf(identity)] = true
+		asked[[8]byte(identity[:])] = true
 	}
 	for _, t := range unsealed {
-		asked[ledger.SubjectOf(t.Identity)] = true
+		asked[[8]byte(t.Identity[:])] = true
 	}
 	return len(asked), c.View.Fatal(err)
 }

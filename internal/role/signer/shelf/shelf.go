@@ -119,16 +119,6 @@ func (s *Shelf) Find(prefix string) (*proposal.Proposal, error) {
 	return found.Copy(), nil
 }
 
-// Known returns those that are open, discarded here or lately settled, without their approvals.
-func (s *Shelf) Known() (known []proposal.Proposal) {
-	for _, h := range slices.Concat(s.concluded, s.open) {
-		p := h.Proposal
-		p.Approvals = nil
-		known = append(known, p)
-	}
-	return known
-}
-
 // Full reports whether a new proposal would take a signer's listed ones over a limit.
 func (s *Shelf) Full(fresh *Held, charged trust.SignerID) bool {
 	return overCharged(s.Listed(), fresh, charged)

@@ -1,0 +1,65 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/terminal"
+)
+
+// Pick returns the identities of the machines in some depots, or in all, that an act could concern. For a
+// reinstatement those are the ones that were revoked at or above a height. A list is whole only on a confirmed
+// head, but a suspension waits for no quorum, and goes on with a note.
+func (s Service) Pick(ctx context.Context, act control.Act, depots []string, since uint64) (identities []string, _ error) {
+	patience := s.Timeout
+	if act.Blocks() {
+		patience = Briefly
+	}
+	if behind := s.CatchUp(ctx, patience); behind != nil && act.Blocks() {
+		s.note("Machines that joined lately may be left out, since %v.", behind)
+	} else if behind != nil {
+		return nil, fmt.Errorf("nothing was %s: %w", act.Done(), behind)
+	}
+	if len(depots) == 0 {
+		depots = []string{""}
+	}
+	for _, depot := range depots {
+		list, err := s.List(ctx, control.Query{Depot: depot, State: control.StateAny})
+		switch {
+		case err != nil:
+			return nil, err
+		case len(list.Unsure) > 0:
+			return nil, control.Errorf(control.Refused, "blocks were lost, and the log cannot tell whether depot %q has %s", depot, terminal.Count(len(list.Unsure), "more machine")).
+				WithHint("`meshlock list --depot` shows them; give the machines by name or in a file")
+		case len(list.Machines) == 0 && depot != "":
+			return nil, control.Errorf(control.NotFound, "no machine has ever joined depot %q", depot).WithHint("`meshlock list` shows the depots")
+		}
+		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(act, &m, since) }) {
+			identities = append(identities, m.Identity.String())
+		}
+	}
+	return identities, nil
+}
+
+func concerns(act control.Act, m *control.Machine, since uint64) bool {
+	switch act {
+	case control.Resume:
+		return m.Suspended != nil || m.Suspending
+	case control.Reinstate:
+		return m.Revoked != nil && m.Revoked.Height >= since
+	default:
+		return !m.Gone()
+	}
+}
+
+// Count says how many machines there are, and where.
+func Count(machines []control.Machine) string {
+	depots := make([]string, len(machines))
+	for i := range machines {
+		depots[i] = machines[i].Depot
+	}
+	return query.CountByDepot(depots)
+}
