@@ -162,7 +162,7 @@ func submits(kinds ...trust.Kind) func(passage) bool {
 
 func carriesDenial(p passage) bool {
 	switch p.message.(type) {
-	case *wire.Denial, *wire.Decree, *wire.Released:
+	case *wire.Denial, *wire.Decree:
 		return true
 	}
 	return false

@@ -67,12 +67,12 @@ func (p *impostor) Closed(link node.Link, _ error) { p.feed.Detach(link) }
 // A fixedHead is a feed's store that has no blocks, and takes none.
 type fixedHead struct{ head *trust.State }
 
-func (s fixedHead) State() *trust.State                            { return s.head }
-func (fixedHead) Blocks(uint64, int) ([]trust.SealedBlock, error)  { return nil, nil }
-func (fixedHead) Append(*trust.State, []trust.Applied) error       { return trust.ErrBrokenChain }
-func (fixedHead) Jump(*trust.State) error                          { return trust.ErrBrokenChain }
-func (fixedHead) Denials() []*trust.OldDenial                      { return nil }
-func (fixedHead) KeepDenials(*trust.OldDenial, []trust.Hash) error { return nil }
+func (s fixedHead) State() *trust.State                           { return s.head }
+func (fixedHead) Blocks(uint64, int) ([]trust.SealedBlock, error) { return nil, nil }
+func (fixedHead) Append(*trust.State, []trust.Applied) error      { return trust.ErrBrokenChain }
+func (fixedHead) Jump(*trust.State) error                         { return trust.ErrBrokenChain }
+func (fixedHead) Denials() []trust.Denial                         { return nil }
+func (fixedHead) KeepDenials(trust.Denial, []trust.Hash) error    { return nil }
 
 // stealLog kills a signer, and reads the head and the directory on its disk.
 func stealLog(t *testing.T, signer *localnet.Node) (*trust.State, *trust.Directory) {

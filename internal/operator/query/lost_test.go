@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
@@ -73,7 +73,7 @@ func TestAnUnknownMachineKeepsItsKeys(t *testing.T) {
 			}
 		}
 		if standIn := f.Directory.Slot(0); standIn != nil {
-			f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{standIn.Target()}}))
+			f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{standIn.Target()})))
 		}
 	}
 }
@@ -189,8 +189,8 @@ func TestTheLogNamesAMachineThatWentWhileItWasUnknown(t *testing.T) {
 	f := newFleet()
 	f.Commit(f.Rotate(f.admit(t, "till")))
 	f.recoverWith(t)
-	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(0).Target()}}))
-	view := NewView(f.Ledger, denial.NewSet(&f.State.Sight))
+	f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{f.Directory.Slot(0).Target()})))
+	view := NewView(f.Ledger, blocklist.New(&f.State.Sight))
 	if log := trusttest.Must(view.Log(control.LogRequest{Limit: 1})); !slices.Equal(log[0].Items, []string{"till"}) {
 		t.Errorf("the log has %+v", log)
 	}
@@ -216,8 +216,8 @@ func TestAnUnsealedRemovalMayBlockAnUnknownMachine(t *testing.T) {
 	f.admit(t, "known")
 	f.unseen("nameless")
 	f.recoverWith(t)
-	removal, denials := f.Remove(0, 1, 0, true), denial.NewSet(&f.State.Sight)
-	trusttest.Must(denials.Add(new(trust.Verifier), &trust.OldDenial{Kind: trust.DenyRemoval, Change: removal.Change, Approvals: removal.Approvals}))
+	removal, denials := f.Remove(0, 1, 0, true), blocklist.New(&f.State.Sight)
+	trusttest.Must(denials.Add(new(trust.Verifier), f.Denial(removal)))
 	if unsure := trusttest.Must(trusttest.Must(NewView(f.Ledger, denials).Unsure(control.Query{State: control.StateBlocked}))()); len(unsure) != 2 {
 		t.Errorf("it is unsure of %+v", unsure)
 	}
@@ -229,7 +229,7 @@ func TestTheLogIsReadWithoutTheDirectory(t *testing.T) {
 	f := &fleet{n, trusttest.Must(ledger.Open(db, n.Genesis, new(trust.Verifier)))}
 	f.Commit(f.Rotate(f.admit(t, "till")))
 	f.recoverWith(t)
-	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(0).Target()}}))
+	f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{f.Directory.Slot(0).Target()})))
 	f.Ledger = trusttest.Must(ledger.OpenHead(db, n.Genesis, new(trust.Verifier)))
 	if log := trusttest.Must(f.view().Log(control.LogRequest{Limit: 1})); !f.Ledger.Loading() || !slices.Equal(log[0].Items, []string{"till"}) {
 		t.Errorf("the log has %+v", log)

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/control"
@@ -29,27 +29,13 @@ func TestANameMayHaveHadAHolderThatLostBlocksRevoked(t *testing.T) {
 	}
 }
 
-func TestALeaverIsAPredecessorBeforeItsNoteIsSealed(t *testing.T) {
-	f := newFleet()
-	first := f.admit(t, "laptop")
-	target := f.Credential(first).Target()
-	f.commit(t, f.Leave(first))
-	f.admit(t, "laptop")
-	f.admit(t, "web")
-	view := f.view()
-	view.Noting = func() []trust.Target { return []trust.Target{target} }
-	got := trusttest.Must(trusttest.Must(view.Resolve([]string{"laptop", "web"}))())
-	if got[0].Predecessor == nil || got[0].Predecessor.Identity != target.Identity || got[1].Predecessor != nil {
-		t.Errorf("it gave %+v", got)
-	}
-}
-
 func TestAMachineThatIsCutOffAndDeniedIsBlocked(t *testing.T) {
 	f := newFleet()
-	target := f.Credential(f.admit(t, "till")).Target()
+	till := f.admit(t, "till")
+	target := f.Credential(till).Target()
 	f.commit(t, f.Remove(0, 1, 0, true))
-	denials := denial.NewSet(&f.State.Sight)
-	trusttest.Must(denials.Add(f.Verifier, denials.Issue(1, f.Signers[1].Signing, target, f.State.Authority().Epoch, 1)))
+	denials := blocklist.New(&f.State.Sight)
+	trusttest.Must(denials.Add(f.Verifier, f.Hold(1, 0, till)))
 	if got := NewView(f.Ledger, denials).Describe(f.Ledger.InSlot(target.Slot)); got.State != control.StateBlocked {
 		t.Errorf("it is %s: %s", got.State, got.Reason)
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
@@ -25,7 +25,7 @@ func newFleet(edits ...func(*trust.Authority)) *fleet {
 	return &fleet{n, trusttest.Must(ledger.Open(kvtest.NewMemory(), n.Genesis, new(trust.Verifier)))}
 }
 
-func (f *fleet) view() View { return NewView(f.Ledger, denial.NewSet(&f.Ledger.State().Sight)) }
+func (f *fleet) view() View { return NewView(f.Ledger, blocklist.New(&f.Ledger.State().Sight)) }
 
 func (f *fleet) Resolve(texts []string) ([]control.Resolution, error) {
 	return trusttest.Must(f.view().Resolve(texts))()

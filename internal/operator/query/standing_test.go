@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/control"
@@ -70,10 +70,10 @@ func TestPassageAgreesWithTheGate(t *testing.T) {
 		credentials = append(credentials, f.Credential(f.admit(t, name)))
 	}
 	f.commit(t, f.Remove(0, 1, 3, true))
-	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{credentials[2].Target(), credentials[5].Target()}}))
-	denials := denial.NewSet(&f.State.Sight)
+	f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{credentials[2].Target(), credentials[5].Target()})))
+	denials := blocklist.New(&f.State.Sight)
 	for _, k := range []*trust.Credential{credentials[1], credentials[4]} {
-		trusttest.Must(denials.Add(verifier, trust.NewDenialIn(f.State.Authority().Epoch, f.ID, 1, f.Signers[1].Signing, k.Target(), 1)))
+		trusttest.Must(denials.Add(verifier, f.SignHold(trust.Hold{Signer: 1, Ticket: trust.Ticket(denials.Len()), Machine: k.Target().Ref()})))
 	}
 	for _, lockOff := range []bool{false, true} {
 		peer := gate.View{Verifier: verifier, Head: &f.State.Sight, Denials: denials, LockOff: lockOff}

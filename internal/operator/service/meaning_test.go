@@ -80,7 +80,7 @@ func (h *history) step() {
 	switch held := h.Directory.Slot(l.credential.Slot); {
 	case h.random.IntN(2) == 0:
 		l.gone = true
-		h.log(l, h.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{held.Target()}}))
+		h.log(l, h.Approved(trust.NewRevocation([]trust.Target{held.Target()})))
 	case held.StandsIn():
 		h.log(l, trust.NewRestoration(h.State.Summary.Recovered(), l.credential))
 	default:
@@ -165,7 +165,7 @@ func TestEveryCommandMeansTheSameMachineByATextOrRefuses(t *testing.T) {
 				refused++
 			}
 			order := Order{Machines: selection.Of(text), DryRun: true, Confirm: func([]control.Machine) error { return nil }}
-			if plan, err := h.service.Revoke(t.Context(), order); err == nil {
+			if plan, err := h.service.Carry(t.Context(), order); err == nil {
 				revoked = h.owner(append(plan.Machines, plan.AlreadyGone...)[0].Identity)
 			}
 			if audited := h.audited(whole, text); why != meant || audited != meant && meant != nil || revoked != meant && end.Doubt == "" || end.Ambiguous && audited != nil {
@@ -189,7 +189,7 @@ func TestANameThatHasGoneIsCalledRevokedOnlyAtAConfirmedHead(t *testing.T) {
 	w.commit(w.Revoke(1, m))
 	w.noQuorum = true
 	for text, needsQuorum := range map[string]bool{"laptop": true, "100.64.0.1": true, m.Identity.Public().String(): false} {
-		if _, err := w.service.Progress(t.Context(), text); strings.Contains(fmt.Sprint(err), "no quorum") != needsQuorum {
+		if _, err := w.service.Progress(t.Context(), control.Revoke, text); strings.Contains(fmt.Sprint(err), "no quorum") != needsQuorum {
 			t.Errorf("%s: %v", text, err)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/home"
@@ -55,7 +55,7 @@ func newWorld(t *testing.T, seed uint64, edits ...func(*trust.Authority)) *world
 }
 
 func (w *world) view() query.View {
-	return query.NewView(w.ledger, denial.NewSet(&w.ledger.State().Sight))
+	return query.NewView(w.ledger, blocklist.New(&w.ledger.State().Sight))
 }
 
 // commit is Commit for a block that the server gets.

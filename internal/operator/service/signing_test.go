@@ -22,9 +22,9 @@ func TestEveryBatchIsApprovedThoughTheFirstCannotBeSealed(t *testing.T) {
 	control.Handle(server, control.SubmitRoute, func(context.Context, string) (control.Receipt, error) {
 		return control.Receipt{}, control.Errorf(control.Unavailable, "no quorum")
 	})
-	r := &revocation{service: Service{Node: server.Local(), Timeout: time.Minute}}
-	r.Machines = make([]control.Machine, 2*trust.MaxItems+1)
-	err := r.revokeTogether(t.Context())
+	r := &run{service: Service{Node: server.Local(), Timeout: time.Minute}}
+	r.result.Machines = make([]control.Machine, 2*trust.MaxItems+1)
+	err := r.actTogether(t.Context())
 	if !control.Is(err, control.Unavailable) || proposed.Load() != 3 {
 		t.Errorf("it approved %d of 3 proposals, and ended with %v", proposed.Load(), err)
 	}
