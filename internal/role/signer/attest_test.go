@@ -48,7 +48,7 @@ func TestSignersThatHoldASealedRevocationOnlyAsALockEndNoWaitBelowIt(t *testing.
 	targets := c.enrol(0, 1)
 	c.settle()
 	before := c.head()
-	c.lockOn(c.steal(0, trust.Update{Kind: trust.KindRevoke, Targets: targets}))
+	c.lockOn(c.denialOfZero(targets[0]).Update(nil))
 	endsAt := c.endsWait()
 	if endsAt(before) {
 		t.Error("the answers end a wait below a sealed block")

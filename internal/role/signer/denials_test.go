@@ -224,20 +224,6 @@ func TestG3ADenialThatMissedTheRetirementStaysInForceUntilItIsRevokedOrReleased(
 	}
 }
 
-func TestAnApprovedDenialIsSealedBeforeItsApproverRetires(t *testing.T) {
-	c := newCluster(t, 5)
-	targets := c.enrol(2, 2)
-	c.dropRevocations()
-	c.approve(c.propose(0, Draft{Revoke: targets}).must(), 1)
-	c.await("the denial", func() bool { return c.signers[2].Denials().Len() == 1 })
-	retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
-	c.world.Run(time.Second)
-	c.world.Intercept = nil
-	if retired.must(); slices.ContainsFunc(targets, c.head().Holds) {
-		t.Fatal("the machines are back in")
-	}
-}
-
 func TestG4ARestoredSignerThatOverspendsHasTheFirstDenialToArriveSealedAndTheOtherReported(t *testing.T) {
 	c := newCluster(t, 4, budgetOf(2))
 	targets := c.enrol(2, 3)

@@ -34,6 +34,10 @@ func TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn(t *testing.T) {
 		}
 		names("the command", strict.wait().Error())
 		c.world.Run(time.Minute)
+		if !sameCutOff {
+			names("the correction", c.submit(4, c.approve(c.propose(3, stolen("signer-0", early, agreed)).must(), 4)).wait().Error())
+			c.settle()
+		}
 		names("its repeat", c.propose(3, stolen("signer-0", early, agreed)).wait().Error())
 		c.signers[1].node.Crash()
 		c.signers[1].node.Restart()

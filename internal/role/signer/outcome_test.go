@@ -28,9 +28,8 @@ func TestASignerThatIsAddedLaterCountsNoDiscardedApproval(t *testing.T) {
 	c.check(c.signers[0].Discard(p))
 	added := c.recruit("recruit")
 	c.world.Run(2 * health.Round)
-	if review := trusttest.Must(added.Approve(p)); len(review.Proposal.Approvals) != 1 {
-		t.Fatalf("it counts %d approvals", len(review.Proposal.Approvals))
-	}
+	_, err := added.Approve(p)
+	c.want(err, trust.ErrWrongEpoch)
 }
 
 func TestANameThatASuccessorHasTakenRemovesNeither(t *testing.T) {
@@ -75,7 +74,7 @@ func TestAStolenSignersRemovalLowersAFixedPolicyThatTheRestCannotMeet(t *testing
 	}
 }
 
-func TestAnOpenRevocationOutlastsARecoveryThatLosesItsMachinesCredential(t *testing.T) {
+func TestARevocationThatARecoveryVoidsCanBeMadeAgainWithoutItsMachinesCredential(t *testing.T) {
 	r := newRack(t, "oslo", "rome")
 	target := r.signers[0].ledger.Directory().Slot(1).Target()
 	p := r.propose(0, Draft{Revoke: []trust.Target{target}}).must()
@@ -89,10 +88,10 @@ func TestAnOpenRevocationOutlastsARecoveryThatLosesItsMachinesCredential(t *test
 	r.survey(0)
 	r.approveRecovery()
 	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
-	if r.settle(); len(r.signers[1].Proposals()) != 1 {
-		t.Fatal("it is no longer listed")
-	}
-	if r.submit(1, r.approve(p, 1)).must(); r.head().Holds(target) {
+	r.settle()
+	_, err := r.signers[1].Approve(p)
+	r.want(err, trust.ErrWrongEpoch)
+	if r.enact(Draft{Revoke: []trust.Target{r.signers[0].view.AsLogged(target)}}, 0, 1); r.head().Holds(target) {
 		t.Error("the machine is still in")
 	}
 }

@@ -170,10 +170,9 @@ func TestARemovedSignersApprovalNoLongerCounts(t *testing.T) {
 	target := c.enrol(0, 1)[0]
 	p := c.propose(4, Draft{Revoke: []trust.Target{target}}).must()
 	c.enact(retire("signer-4"), 0, 1)
-	if p = c.approve(p, 2); p.Missing() != 1 {
-		t.Fatalf("%d approvals are missing", p.Missing())
-	}
-	c.submit(3, c.approve(p, 3)).must()
+	_, err := c.signers[2].Approve(p)
+	c.want(err, trust.ErrWrongEpoch)
+	c.check(c.gate(target))
 }
 
 func TestADiscardedProposalStaysOffTheList(t *testing.T) {

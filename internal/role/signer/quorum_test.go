@@ -57,10 +57,12 @@ func sixSignersWithTwoLost(t *testing.T) *cluster {
 
 func TestARetirementThatWouldEndTheQuorumWaitsForALostSignersRemoval(t *testing.T) {
 	c := sixSignersWithTwoLost(t)
-	c.orderRemoval(3, proposal.Removal{})
+	first := c.orderRemoval(3, proposal.Removal{})
 	c.wantHeld(c.head().Authority().Signers[5].Name)
 	c.orderRemoval(5, proposal.Removal{}).must()
-	c.await("the retirement", func() bool { return c.head().Authority().Active(3) == nil })
+	c.want(first.wait(), trust.ErrWrongEpoch)
+	c.settle()
+	c.orderRemoval(3, proposal.Removal{}).must()
 	c.enrol(0, 1)
 }
 
@@ -81,7 +83,10 @@ func TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft(t 
 	}) {
 		t.Error("no status says what the removal waits for")
 	}
-	c.orderRemoval(5, proposal.Removal{})
+	c.orderRemoval(5, proposal.Removal{}).must()
+	c.rest()
+	shutOut()
+	c.orderRemoval(3, proposal.Removal{Stolen: true, CutOff: new(uint64)})
 	c.await("the removal", func() bool {
 		shutOut()
 		return c.head().Authority().Active(3) == nil

@@ -72,7 +72,7 @@ func TestSignersRememberWhoProposedARevocation(t *testing.T) {
 	c.submit(1, c.approve(p, 1)).must()
 	c.signers[0].node.Restart()
 	c.settle()
-	sealed := &c.entries(trust.KindRevoke)[0].Update
+	sealed := &c.entries(trust.KindOrder)[0].Update
 	for i, s := range c.signers {
 		if id, known := s.Proposer(sealed); known != (i != 0) || known && id != 3 {
 			t.Errorf("signer %d names %d, known: %t", i, id, known)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -177,7 +177,7 @@ func TestARemovalListsTheMachinesThatItRevokesOrReleases(t *testing.T) {
 	c.settle()
 	c.stopReplicas()
 	c.check(c.signers[1].feed.Deny(c.denialOfZero(targets[0])))
-	c.want(c.signers[1].feed.Deny(c.denialOfZero(targets[1])), denial.ErrNoRoom)
+	c.want(c.signers[1].feed.Deny(c.denialOfZero(targets[1])), blocklist.ErrNoRoom)
 	for _, removal := range []proposal.Removal{{}, {Release: true}, {Stolen: true, CutOff: new(uint64)}, {Stolen: true, CutOff: new(uint64), Release: true}} {
 		removal.Signer = "signer-0"
 		p := trusttest.Must(c.signers[1].Draft(remove(removal)))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
@@ -32,41 +31,41 @@ func TestAnOldOrEmptyDiskWedgesNeitherSequence(t *testing.T) {
 }
 
 func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
-	c := newCluster(t, 4, trusttest.FirstRules) // under which a signer numbers its own revocations
-	targets := c.enrol(0, 4)
+	c := newCluster(t, 4)
+	withdraw := func(key byte) *result[ledger.Receipt] {
+		return c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{{key}}})
+	}
 	var delayed []trust.Update
 	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
 		if ok = ok && from == c.signers[0].node; ok {
 			delayed = append(delayed, submit.Update)
 		}
-		return !ok && m.Kind() != new(wire.Denial).Kind()
+		return !ok
 	}
 	c.settle()
-	withoutDenial := c.signers[0].db.Clone()
-	c.revoke(0, targets[0])
+	before := c.signers[0].db.Clone()
+	withdraw(1)
 	c.await("the submission", func() bool { return len(delayed) > 0 })
-	c.signers[0].restartWith(withoutDenial)
+	c.signers[0].restartWith(before)
 	c.settle()
-	results := []*result[ledger.Receipt]{c.revoke(0, targets[1]), c.revoke(0, targets[2]), c.revoke(0, targets[3])}
+	results := []*result[ledger.Receipt]{withdraw(2), withdraw(3), withdraw(4)}
 	c.send(delayed[0]).must()
 	c.world.Intercept = nil
 	for i, r := range results {
-		receipt := r.must()
-		if logged, err := c.signers[0].ledger.Receipt(receipt.Update); err != nil || logged.Outcomes[0].Old.Target() != targets[i+1] {
-			t.Errorf("receipt %d is for another update: %v", i, err)
+		if receipt := r.must(); receipt.Update != c.entries(trust.KindWithdraw)[i+1].Update.Hash() {
+			t.Errorf("receipt %d is for another update", i)
 		}
 	}
-	for i, e := range c.entries(trust.KindRevoke) {
-		if e.Update.Targets[0] != targets[i] {
-			t.Errorf("revocation %d is out of order", i)
+	for i, e := range c.entries(trust.KindWithdraw) {
+		if e.Update.Tokens[0][0] != byte(1+i) {
+			t.Errorf("withdrawal %d is out of order", i)
 		}
 	}
 }
 
 func TestAReplicasWordEndsNothing(t *testing.T) {
-	c := newCluster(t, 4, trusttest.FirstRules) // under which a signer numbers its own revocations
-	target := c.enrol(0, 1)[0]
+	c := newCluster(t, 4)
 	s, lies := c.signers[0], 0
 	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
@@ -76,7 +75,7 @@ func TestAReplicasWordEndsNothing(t *testing.T) {
 		}
 		return true
 	}
-	r := c.revoke(0, target)
+	r := c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{{1}}})
 	c.world.Run(5 * time.Second)
 	if r.calls > 0 || lies < 6 || s.Status().Problem == "" {
 		t.Fatalf("ended with %v after %d refusals; status %+v", r.err, lies, s.Status())
