@@ -52,6 +52,7 @@ type status struct {
 	LockOff          bool `json:"lock_off"`
 	Alarms           []string
 	Authority        struct {
+		Rules        uint32
 		Disablements []string
 		Signers      []struct {
 			Name, State string
