@@ -68,7 +68,7 @@ func checkSwitched(authority *control.Authority, listed string) error {
 	if authority.Rules >= trust.RulesRecords {
 		return nil
 	}
-	return control.Errorf(control.Unavailable, "the list has only this signer's %s, since the network has not switched to version %d", listed, trust.RulesRecords).
+	return control.Errorf(control.Unavailable, "the list has only this signer's %s, since the network has not switched to version %d", listed, trust.Rules).
 		WithHint("run the command on each of the other signers too")
 }
 

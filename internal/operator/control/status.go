@@ -133,7 +133,7 @@ type SignerStatus struct {
 	Proposals int  `json:"proposals"`
 	// Leaderless is set while it reaches no replica that has a leader.
 	Leaderless bool `json:"leaderless,omitempty"`
-	// Unswitched says what the switch to the newest rules waits for. It is empty after the switch.
+	// Unswitched says which servers are still old. It is empty after the switch.
 	Unswitched string `json:"unswitched,omitempty"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`

@@ -103,7 +103,7 @@ var classes = []struct {
 	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
-	{signer.ErrNotSwitched, control.Unavailable, "the switch follows by itself; to go on without a server, approve `meshlock policy set --rules 3`"},
+	{signer.ErrTooFewUpgraded, control.Unavailable, "upgrade more of them; a signer hears of the others within 10 s"},
 	{proposal.ErrNeedsSwitch, control.Unavailable, "upgrade the servers, and approve `meshlock policy set --rules 4`"},
 	{signer.ErrUnsealed, control.Unavailable, "repeat the command once that is sealed"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},

@@ -43,12 +43,11 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: recalled, Farewell: takeFarewell(o.Dir), Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
+				Past: recalled, Farewell: takeFarewell(o.Dir), Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits, Release: release(),
 			})
 			if err != nil {
 				return nil, err
 			}
-			r.SayRelease(release())
 			r.Inherit(last)
 			last = r
 			view := func() query.View {

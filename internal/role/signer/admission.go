@@ -121,7 +121,7 @@ func (a admitter) MayIssue() error {
 
 func (a admitter) ID() (trust.SignerID, error)      { return a.s.view.ID() }
 func (a admitter) Ready() bool                      { return a.s.sealer.Ready() }
-func (a admitter) RequireRecords() error            { return a.s.RequireRecords() }
+func (a admitter) RequireRecords() error            { return a.s.rollout.RequireRecords() }
 func (a admitter) MayVouch() error                  { return a.s.approver.MayVouch() }
 func (a admitter) Denies(k *trust.Credential) error { return a.s.Denials().Refuses(k) }
 func (a admitter) Fatal(err error) error            { return a.s.view.Fatal(err) }

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/revoke"
+	"meshlock/internal/role/signer/rollout"
 	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/role/signer/view"
@@ -22,20 +23,21 @@ import (
 
 // The parts' errors that callers tell apart.
 var (
-	ErrBusy        = retry.ErrBusy
-	ErrBehind      = retry.ErrBehind
-	ErrReleased    = revoke.ErrReleased
-	ErrOverruled   = revoke.ErrOverruled
-	ErrSignAgain   = revoke.ErrSignAgain
-	ErrUnsealed    = view.ErrUnsealed
-	ErrNotRevoked  = view.ErrNotRevoked
-	ErrNothingToDo = draft.ErrNothingToDo
-	ErrUntimed     = draft.ErrUntimed
-	ErrNoProposal  = shelf.ErrNoProposal
-	ErrStopped     = approve.ErrStopped
-	ErrNothingLost = approve.ErrNothingLost
-	ErrCancelled   = approve.ErrCancelled
-	ErrOvertaken   = approve.ErrOvertaken
+	ErrBusy           = retry.ErrBusy
+	ErrBehind         = retry.ErrBehind
+	ErrReleased       = revoke.ErrReleased
+	ErrOverruled      = revoke.ErrOverruled
+	ErrSignAgain      = revoke.ErrSignAgain
+	ErrUnsealed       = view.ErrUnsealed
+	ErrNotRevoked     = view.ErrNotRevoked
+	ErrNothingToDo    = draft.ErrNothingToDo
+	ErrUntimed        = draft.ErrUntimed
+	ErrNoProposal     = shelf.ErrNoProposal
+	ErrStopped        = approve.ErrStopped
+	ErrNothingLost    = approve.ErrNothingLost
+	ErrCancelled      = approve.ErrCancelled
+	ErrTooFewUpgraded = rollout.ErrTooFewUpgraded
+	ErrOvertaken      = approve.ErrOvertaken
 )
 
 // A Draft asks for a proposal.

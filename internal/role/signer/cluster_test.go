@@ -107,10 +107,9 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.notePast, Farewell: s.farewell, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.notePast, Farewell: s.farewell, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits, Release: s.release})
 		if err == nil {
 			s.Signer = started
-			started.SayRelease(s.release)
 			if !c.canvassing {
 				started.EndWait()
 			}

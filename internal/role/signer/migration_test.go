@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
@@ -90,8 +91,8 @@ func TestTheSwitchKeepsLiveTokensAndRevivesNoDeadOne(t *testing.T) {
 			}
 		}
 		check()
-		c.want(c.issue(1, TokenSpec{Uses: 1, Lifetime: time.Hour}).wait(), ErrNotSwitched)
-		c.want(c.closeDepot(0, "leeds").wait(), ErrNotSwitched)
+		c.want(c.issue(1, TokenSpec{Uses: 1, Lifetime: time.Hour}).wait(), proposal.ErrNeedsSwitch)
+		c.want(c.closeDepot(0, "leeds").wait(), proposal.ErrNeedsSwitch)
 
 		racing := c.joinNew(live[0], "bath")
 		c.world.Run(time.Duration(seed) * 2 * time.Millisecond)
@@ -124,7 +125,7 @@ func TestTheSwitchKeepsAPermitAndWhatItHasSpent(t *testing.T) {
 	s.oldPermits = []migrate.Permit{live, withdrawn}
 	s.restartWith(s.db)
 	c.rest()
-	c.want(c.fetch(1, live.Key).wait(), ErrNotSwitched)
+	c.want(c.fetch(1, live.Key).wait(), proposal.ErrNeedsSwitch)
 	c.switchRules()
 	c.rest()
 	c.fetch(1, live.Key).must()

@@ -39,11 +39,9 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.answerPresent(via, sender, m.Nonce)
 		s.approver.SendMissing(via, sender, m)
 	case *wire.Running:
-		s.receiveRunning(sender, m)
+		s.rollout.NoteSigner(sender, m, s.health.Nonce())
 	case *wire.Present:
-		if s.health.ReceivePresent(sender, m); s.health.Hears(sender) && !s.toldRelease[sender] {
-			s.rollout.Note(mail.From, wire.Running{})
-		}
+		s.health.ReceivePresent(sender, m)
 	case *wire.Drained:
 		s.approver.ReceiveDrained(sender, m)
 	case *wire.ReturnVote:
@@ -61,7 +59,7 @@ func (s *Signer) answerPresent(via node.Link, sender trust.SignerID, nonce trust
 	if s.ledger.Hung() != nil {
 		return // it cannot vote
 	}
-	s.mailRunning(via, to, nonce)
+	s.mail.Send(via, to, s.rollout.Answer(nonce))
 	s.mail.Send(via, to, s.health.Present(nonce))
 	if !s.health.Hears(sender) {
 		s.mail.Send(via, to, s.holdings())
@@ -75,7 +73,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
 	s.sealer.RepeatAnnex(link)
 	s.health.Opened(link)
-	s.greetReplica(link)
+	s.rollout.Greet(link)
 	s.feed.Attach(link, feed.Upstream)
 	s.approver.NameGuests(link)
 	s.clock.Ask(link)
@@ -102,7 +100,7 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	case *wire.RollCall:
 		s.mail.Repeat(link, wire.Encode(s.sealer.Report(m)))
 	case *wire.Running:
-		s.rollout.Note(link.Peer(), *m)
+		s.rollout.NoteReplica(link, m)
 	case *wire.Health:
 		s.health.NoteHealth(link, m)
 		s.approver.Resubmit()

@@ -79,6 +79,8 @@ type Config struct {
 	Farewell Farewell
 	// LostWrites says that DB lacks writes that it had confirmed.
 	LostWrites bool
+	// Release is what it tells the other servers that it runs.
+	Release wire.Release
 	// OldPermits are those that a release up to 0.8.0 kept in a file. The signer logs them once the network has records.
 	OldPermits []migrate.Permit
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
@@ -119,16 +121,12 @@ type Signer struct {
 	reasons  *motive.Keeper
 	counter  motive.Counter
 	doubts   *doubt.List
-
-	rollout rollout.Tracker
-	release wire.Release
-	// toldRelease holds the signers that have signed their release for the current nonce.
-	toldRelease map[trust.SignerID]bool
+	rollout  *rollout.Tracker
 }
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier), toldRelease: map[trust.SignerID]bool{}}
+	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier)}
 	for _, start := range []func() error{s.startServices, s.startAdmitting, s.startDeciding, s.takeOverOldWork, s.startVoting} {
 		if err := start(); err != nil {
 			return nil, err
@@ -162,7 +160,7 @@ func (s *Signer) startServices() error {
 		Attest:   func(q wire.Question) *wire.Attestation { return s.sealer.Attest(q) },
 		Fork:     s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.view.Fatal(s.ledger.SaveFork(fork)) }, Pilot: feed.ByReplicas,
 	})
-	s.view.Feed, s.mail = s.feed, mail.New(s.view)
+	s.view.Feed, s.mail, s.rollout = s.feed, mail.New(s.view), rollout.New(s.view, cfg.Sealing, cfg.Release)
 	s.feed.Watch(guard.Review)
 	s.bridge = recovery.New(env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.view.Replicas})
 	s.sealer = vote.New(s.view, s.mail, cfg.Sealing, vote.Config{
@@ -192,9 +190,9 @@ func (s *Signer) startDeciding() (err error) {
 	}
 	s.counter = motive.Counter{View: v, Stamps: s.stamps}
 	s.approver = approve.New(v, s.shelf, approve.Config{
-		Key: key, Mail: s.mail, Outbox: s.outbox, Reasons: s.reasons, Doubts: s.doubts, Sealer: s.sealer, Bridge: s.bridge, Health: s.health, Ordered: s.followRecovery,
+		Key: key, Mail: s.mail, Outbox: s.outbox, Reasons: s.reasons, Doubts: s.doubts, Sealer: s.sealer, Bridge: s.bridge, Health: s.health, Rollout: s.rollout, Ordered: s.followRecovery,
 	})
-	s.drafter = &draft.Drafter{View: v, Key: key, Shelf: s.shelf, Doubts: s.doubts, Stamps: s.stamps, Sealer: s.sealer, Bridge: s.bridge, MayVouch: s.approver.MayVouch}
+	s.drafter = &draft.Drafter{View: v, Key: key, Shelf: s.shelf, Doubts: s.doubts, Stamps: s.stamps, Sealer: s.sealer, Bridge: s.bridge, Rollout: s.rollout, MayVouch: s.approver.MayVouch}
 	s.revoker, err = revoke.Open(v, revoke.Config{Key: key, Outbox: s.outbox, Reasons: s.reasons, Releasing: s.approver.Releasing})
 	return err
 }
@@ -208,7 +206,6 @@ func (s *Signer) startVoting() error {
 	s.clock = clock.Start(s.view, s.mail, s.cfg.Sealing)
 	node.Every(s.env, health.Round*3/4, health.Round*5/4, func() {
 		s.health.RenewNonce()
-		clear(s.toldRelease)
 		s.mail.Broadcast(s.holdings())
 	})
 	s.machines = relay.ForSigner(s.env, s.feed)

@@ -60,7 +60,7 @@ type Status struct {
 	Alarms []string
 	// Releases holds those of the servers that it has heard, by link key.
 	Releases map[trust.PublicKey]wire.Release
-	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
+	// Unswitched says which servers are still old. It is empty after the switch.
 	Unswitched string
 }
 
@@ -77,9 +77,7 @@ func (s *Signer) Status() Status {
 	}
 	status.Heard, status.Unable = s.health.Voters()
 	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.revoker.Alarms(), s.book.Alarms())
-	if !state.Authority().HasRecords() {
-		status.Unswitched = s.rollout.Hindrance(state.Authority())
-	}
+	status.Unswitched = s.rollout.Progress()
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.view.Dismissed()
 		if s.startup.Announced() {

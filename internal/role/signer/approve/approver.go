@@ -31,6 +31,7 @@ import (
 	"meshlock/internal/role/signer/mail"
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/outbox"
+	"meshlock/internal/role/signer/rollout"
 	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
@@ -47,6 +48,7 @@ type Config struct {
 	Sealer  *vote.Sealer
 	Bridge  *recovery.Bridge
 	Health  *health.Monitor
+	Rollout *rollout.Tracker
 	// Ordered follows anything that may have completed an order to stop waiting for machines.
 	Ordered func()
 }

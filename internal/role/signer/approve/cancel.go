@@ -51,7 +51,7 @@ func (a *Approver) tooLate(h *shelf.Held) bool {
 func (a *Approver) logCancel(h *shelf.Held, done func(error)) {
 	own, _ := a.view.Number()
 	if !h.Authority().HasTickets() {
-		done(proposal.ErrNeedsSwitch)
+		done(a.cfg.Rollout.Explain(proposal.ErrNeedsSwitch))
 		return
 	}
 	if a.view.Ledger.Directory().Registry.Cancelled(own, h.Hash) {

@@ -1,6 +1,7 @@
 package approve
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -164,7 +165,12 @@ func (a *Approver) heldBack(change *trust.Change) error {
 			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", k.MeshAddress())
 		}
 	}
-	return a.cfg.Health.CheckQuorum(&change.Authority)
+	return a.checkSealers(&change.Authority)
+}
+
+// checkSealers holds back a change after which the servers that run could seal nothing.
+func (a *Approver) checkSealers(next *trust.Authority) error {
+	return cmp.Or(a.cfg.Health.CheckQuorum(next), a.cfg.Rollout.CheckSwitch(next))
 }
 
 // Problem says which complete change is held back, if any.
@@ -173,7 +179,7 @@ func (a *Approver) Problem() string {
 		if !a.effortOf(h).started || h.Change() == nil || h.Recovers() || a.settled(h) {
 			continue
 		}
-		if err := a.cfg.Health.CheckQuorum(&h.Change().Authority); err != nil {
+		if err := a.checkSealers(&h.Change().Authority); err != nil {
 			return fmt.Sprintf("proposal %s is approved, but not sealed: %v", h.ID(), err)
 		}
 	}

@@ -43,7 +43,7 @@ func (dr *Drafter) change(p *proposal.Proposal, edit *proposal.Edit, confirmed b
 	if proposal.ChangesNothing(current, change) {
 		return dr.whyNothing(edit, keep)
 	}
-	if err := current.CheckSuccessor(&change.Authority); err != nil {
+	if err := cmp.Or(current.CheckSuccessor(&change.Authority), dr.Rollout.CheckSwitch(&change.Authority)); err != nil {
 		return err
 	}
 	kept, err := dr.keep(change, keep)

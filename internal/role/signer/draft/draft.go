@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/role/signer/doubt"
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/role/signer/rollout"
 	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
@@ -54,12 +55,13 @@ func (d *Draft) Machines() (proposal.Act, []trust.Target) {
 type Drafter struct {
 	View *view.View
 	// Key is the signing key.
-	Key    trust.PrivateKey
-	Shelf  *shelf.Shelf
-	Doubts *doubt.List
-	Stamps *stampbook.Book
-	Sealer *vote.Sealer
-	Bridge *recovery.Bridge
+	Key     trust.PrivateKey
+	Shelf   *shelf.Shelf
+	Doubts  *doubt.List
+	Stamps  *stampbook.Book
+	Sealer  *vote.Sealer
+	Bridge  *recovery.Bridge
+	Rollout *rollout.Tracker
 	// MayVouch says why the signer vouches for nobody, if that is so.
 	MayVouch func() error
 }
@@ -94,7 +96,7 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 		err = dr.change(p, &d.Edit, confirmed)
 	}
 	if err != nil {
-		return nil, err
+		return nil, dr.Rollout.Explain(err)
 	}
 	for _, open := range dr.Shelf.Listed() {
 		if sameRequest(p, &open.Proposal) && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {

@@ -43,7 +43,7 @@ func (m *Monitor) CheckQuorum(next *trust.Authority) error {
 		next.Quorum(), votes, strings.Join(absent, ", "), advice)
 }
 
-// saidToVote gives one replica's word on a signer. A replica of 0.9.0 has no word on new signers.
+// saidToVote gives one replica's word on a signer.
 func (m *Monitor) saidToVote(replica node.Link, id trust.SignerID, sealingKey trust.PublicKey) bool {
 	health, standby := m.replicasSay[replica], m.standby[replica]
 	return health != nil && slices.Contains(health.Voters, id) || standby != nil && slices.Contains(standby.Keys, sealingKey)

@@ -1,38 +1,65 @@
 // Package rollout follows the upgrade of a network's servers, as one signer sees it.
 //
-// A network that an older release founded goes on under its old rules while its servers are upgraded one at a time.
-// Each upgraded server says which release it runs, and a server of 0.8.0 says nothing. Once every replica and every
-// voting signer knows the newest rules, the signers approve the switch to those rules unasked.
+// A network that an older release founded goes on under its old rules while its servers are upgraded one at a time. Each server
+// says which release it runs. Approvers then switch the rules, once enough servers know the new ones to go on sealing.
 //
-// What servers say decides only when that happens. A server that lies or stays silent can delay the switch, and
-// approvers can then force it. A replica that claims to be upgraded and is not harms only its own service.
+// What servers say decides only whether this signer proposes and submits that switch. A minority that lies or stays silent cannot
+// delay it. A replica that claims to be upgraded and is not can stop the log until it is.
 package rollout
 
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/view"
 )
 
-// ErrNotSwitched refuses what needs the newest rules, before the network has switched to them.
-var ErrNotSwitched = errors.New("the network has not switched to version 3 of the log's rules, which this needs")
+// ErrTooFewUpgraded refuses a switch after which nothing could be sealed and stored.
+var ErrTooFewUpgraded = errors.New("the switch needs a quorum of upgraded signers, and a majority of upgraded replicas")
 
-// A Tracker holds the last word of each server that has been heard. The zero value has heard none.
+// A Tracker holds the last word of each server that has been heard.
 type Tracker struct {
+	view *view.View
+	key  trust.PrivateKey
 	// said is indexed by a signer's sealing key or a replica's key.
 	said map[trust.PublicKey]wire.Running
+	// answered has the last nonce for which each signer has signed its word.
+	answered map[trust.SignerID]trust.Hash
 }
 
-// Note takes a server's word, which the caller has verified. The zero word is for a server that runs and says nothing.
-func (t *Tracker) Note(server trust.PublicKey, word wire.Running) {
-	if t.said == nil {
-		t.said = map[trust.PublicKey]wire.Running{}
+// New returns the tracker of a signer that has a sealing key, and runs a release.
+func New(v *view.View, sealing trust.PrivateKey, release wire.Release) *Tracker {
+	said := map[trust.PublicKey]wire.Running{v.SealingKey: {Release: release, Rules: trust.Rules}}
+	return &Tracker{view: v, key: sealing, said: said, answered: map[trust.SignerID]trust.Hash{}}
+}
+
+// Greet tells a replica this signer's release. The replica counts as unheard until it tells its own on that link.
+func (t *Tracker) Greet(replica node.Link) {
+	delete(t.said, replica.Peer())
+	node.Send(replica, new(t.said[t.view.SealingKey]))
+}
+
+// NoteReplica takes a replica's word.
+func (t *Tracker) NoteReplica(replica node.Link, word *wire.Running) { t.said[replica.Peer()] = *word }
+
+// Answer signs this signer's word for another signer's nonce.
+func (t *Tracker) Answer(nonce trust.Hash) *wire.Running {
+	word := t.said[t.view.SealingKey]
+	word.Signature = t.key.Sign(word.Statement(t.view.Head().Network, nonce))
+	return &word
+}
+
+// NoteSigner takes another signer's word, if it is signed for this signer's current nonce.
+func (t *Tracker) NoteSigner(sender trust.SignerID, word *wire.Running, nonce trust.Hash) {
+	head, vote := t.view.Head(), trust.Vote{Signer: sender, Signature: word.Signature}
+	if t.answered[sender] != nonce && head.Authority().CheckVote(t.view.Verifier, word.Statement(head.Network, nonce), vote) == nil {
+		t.answered[sender], t.said[head.Authority().Signers[sender].SealingKey] = nonce, *word
 	}
-	t.said[server] = word
 }
 
 // Releases returns the release of each server that has been heard.
@@ -44,48 +71,74 @@ func (t *Tracker) Releases() map[trust.PublicKey]wire.Release {
 	return releases
 }
 
-// Awaited names the replicas and voting signers that are not known to be ready for the newest rules.
-func (t *Tracker) Awaited(authority *trust.Authority) (servers []string) {
-	check := func(name string, key trust.PublicKey) {
+// A count is how far the servers of an authority have come.
+type count struct {
+	// votes and replicas count those that know the newest rules, and old names the other replicas and voters.
+	votes, replicas int
+	old             []string
+}
+
+func (t *Tracker) count(authority *trust.Authority) (c count) {
+	upgraded := func(name string, key trust.PublicKey) bool {
 		word, heard := t.said[key]
 		if !heard {
-			servers = append(servers, name+" (not heard)")
+			c.old = append(c.old, name+" (not heard)")
 		} else if word.Rules < trust.Rules {
-			servers = append(servers, fmt.Sprintf("%s (%v)", name, word.Release))
+			c.old = append(c.old, fmt.Sprintf("%s (%v)", name, word.Release))
+		}
+		return word.Rules >= trust.Rules
+	}
+	for _, id := range authority.ActiveIDs() {
+		if signer := &authority.Signers[id]; authority.Weight(id) > 0 && upgraded("signer "+signer.Name, signer.SealingKey) {
+			c.votes += authority.Weight(id)
 		}
 	}
 	for _, replica := range authority.Coordinators {
-		check("replica "+replica.Address, replica.Key)
-	}
-	for _, id := range authority.ActiveIDs() {
-		if authority.Weight(id) > 0 {
-			check("signer "+authority.Signers[id].Name, authority.Signers[id].SealingKey)
+		if upgraded("replica "+replica.Address, replica.Key) {
+			c.replicas++
 		}
 	}
-	return servers
+	return c
 }
 
-// Due reports whether the switch waits for no server's upgrade, and no voting signer was busy when it last spoke.
-// A signer that has just started learns in that way of the changes that only others hold.
-func (t *Tracker) Due(authority *trust.Authority) bool {
-	busy := func(id trust.SignerID) bool {
-		return authority.Weight(id) > 0 && t.said[authority.Signers[id].SealingKey].Busy
+func (c count) String() string {
+	if len(c.old) == 0 {
+		return "every server is upgraded"
 	}
-	return len(t.Awaited(authority)) == 0 && !slices.ContainsFunc(authority.ActiveIDs(), busy)
+	return "these servers are still to be upgraded: " + strings.Join(c.old, ", ")
 }
 
-// Hindrance says what the switch waits for.
-func (t *Tracker) Hindrance(authority *trust.Authority) string {
-	if awaited := t.Awaited(authority); len(awaited) > 0 {
-		return "it waits for the upgrade of " + strings.Join(awaited, ", ")
+// Progress says which servers are still old. It is empty once the network has switched.
+func (t *Tracker) Progress() string {
+	if authority := t.view.Head().Authority(); !authority.HasTickets() {
+		return t.count(authority).String()
 	}
-	return "every server is upgraded, so it follows once no other change is open and no revocation is unsealed"
+	return ""
 }
 
-// Require returns nil under version 3 of the rules, and otherwise ErrNotSwitched with the servers that are still old.
-func (t *Tracker) Require(authority *trust.Authority) error {
-	if authority.HasRecords() {
+// CheckSwitch refuses a change to an authority, if that is the switch and too few of its servers know the new rules.
+func (t *Tracker) CheckSwitch(next *trust.Authority) error {
+	if t.view.Head().Authority().HasTickets() || !next.HasTickets() {
 		return nil
 	}
-	return fmt.Errorf("%w; %s", ErrNotSwitched, t.Hindrance(authority))
+	if c := t.count(next); c.votes < next.Quorum() || 2*c.replicas <= len(next.Coordinators) {
+		return fmt.Errorf("%w; %v", ErrTooFewUpgraded, c)
+	}
+	return nil
+}
+
+// Explain adds the servers that are still old to a refusal for want of the switch. It returns any other error as it is.
+func (t *Tracker) Explain(err error) error {
+	if progress := t.Progress(); errors.Is(err, proposal.ErrNeedsSwitch) && progress != "" {
+		return fmt.Errorf("%w; %s", err, progress)
+	}
+	return err
+}
+
+// RequireRecords refuses what needs the log's records, in a network of 0.8.0 or older that has yet to switch.
+func (t *Tracker) RequireRecords() error {
+	if t.view.Head().Authority().HasRecords() {
+		return nil
+	}
+	return t.Explain(proposal.ErrNeedsSwitch)
 }
