@@ -14,7 +14,7 @@ import (
 
 var (
 	modelSteps = flag.Int("model.steps", 3, "try every run of this many steps; each further step takes about 20 times as long")
-	modelRuns  = flag.Uint64("model.runs", 100, "try this many random runs")
+	modelRuns  = flag.Uint64("model.runs", 300, "try this many random runs")
 )
 
 var settings = map[string]*setting{
@@ -28,6 +28,15 @@ var settings = map[string]*setting{
 func (w *world) admits(n *modelNode, machine int) bool {
 	k := n.Credential(w.machines[machine])
 	return k != nil && n.State.Current(k) == nil && n.list.Refuses(k) == nil
+}
+
+// enforces wants the list itself to have an unsealed statement, since a suspension that hides its loss may end.
+func (w *world) enforces(n *modelNode, i int) bool {
+	machine := w.signed[i].machine
+	if n.acted.has(i) {
+		return !w.admits(n, machine)
+	}
+	return n.list.Blocks(n.Credential(w.machines[machine]).Target())
 }
 
 // broken returns the property that the last step has broken, or "". It brings each node's debts up to date.
@@ -46,8 +55,8 @@ func (w *world) broken() string {
 			if n.owes.has(i) && w.excused(n, i) {
 				n.owes &^= 1 << i
 			}
-			if n.owes.has(i) && w.admits(n, s.machine) && !w.voided(n, i) {
-				return fmt.Sprintf("node %d lets in the machine of %s, and nobody decided that", node, s.name)
+			if n.owes.has(i) && !w.enforces(n, i) && !w.voided(n, i) {
+				return fmt.Sprintf("node %d stops enforcing %s, and nobody decided that", node, s.name)
 			}
 		}
 		whole, newest := n.State.Summary.Tickets(subject), n.newest.State.Summary.Tickets(subject)
