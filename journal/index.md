@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options and what failed
 
 - [What meshlock takes from Tailscale's key authority](tka.md)
 - [Version 3 of the rules](rules-version-3.md)
+- [The blocklist, and the model of version 4](blocklist.md)
 - [Switching to version 3, and knowing each node's release](upgrade-and-switch.md)
 - [The order of an upgrade from 0.6.0](upgrade-order.md). Replaced by [upgrade-and-switch](upgrade-and-switch.md).
 - [Addresses and depots are in the sealed roster](roster-addresses.md)

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	modelSteps = flag.Int("model.steps", 3, "try every run of this many steps; each further step takes about 20 times as long")
+	modelSteps = flag.Int("model.steps", 4, "try every run of this many steps; each further step takes about 12 times as long")
 	modelRuns  = flag.Uint64("model.runs", 300, "try this many random runs")
 )
 

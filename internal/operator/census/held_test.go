@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meshlock/internal/core/denial"
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
@@ -33,7 +33,7 @@ func TestG3OnlyAHoldersOwnAnswerNamesAMachineAndOnlyThatMachine(t *testing.T) {
 			}
 		}
 		denied := b.Credential(b.machines[3]).Target()
-		held := wire.Held{Slot: denied.Slot, Since: denied.Since(), Identity: [8]byte(denied.Identity[:]), Signer: 7, Fate: uint8(denial.Unsealed), Of: 2}
+		held := wire.Held{Slot: denied.Slot, Since: denied.Since(), Identity: [8]byte(denied.Identity[:]), Signer: 7, Fate: uint8(blocklist.Stale), Of: 2}
 		answer(0, 0, held)
 		answer(0, 0, held) // a relay repeats it
 		answer(1, 0, held) // and puts it in another's mouth
@@ -43,7 +43,7 @@ func TestG3OnlyAHoldersOwnAnswerNamesAMachineAndOnlyThatMachine(t *testing.T) {
 		expectUnnamed(since, 1)
 
 		holdings, _ := b.census.Holdings(since)
-		want := []denial.Case{{Machine: denied, Signers: []trust.SignerID{7}, Fate: denial.Unsealed}}
+		want := []blocklist.Case{{Machine: denied.Ref(), Signers: []trust.SignerID{7}, Fate: blocklist.Stale}}
 		if len(holdings) != 1 || !reflect.DeepEqual(holdings[0].Cases(b.Directory), want) {
 			b.Errorf("the holdings are %+v", holdings)
 		}

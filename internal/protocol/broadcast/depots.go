@@ -180,7 +180,7 @@ func (ds *depots) onAnswer(from netip.AddrPort, datagram []byte) {
 	}
 	entry := head.Roster.Entry(answer.Slot)
 	d := ds.byID[entry.Depot]
-	if d == nil || entry.Address != from || slices.Contains(d.answered, answer.Slot) {
+	if d == nil || entry.Address != from || entry.Standing.Suspended() || slices.Contains(d.answered, answer.Slot) {
 		return
 	}
 	d.answered = append(d.answered, answer.Slot)

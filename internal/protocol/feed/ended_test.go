@@ -39,7 +39,6 @@ func TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt(t *testing.T) {
 			for i, l := range []*listener{member, revoked} {
 				w.World.Add(fmt.Sprint("follower-", i), netip.AddrPort{}, w.machines[i].Identity.Public(), func(env node.Env) error {
 					link := env.Dial(source.Address().String(), trust.PublicKey{}, l)
-					node.Send(link, &wire.Upgraded{})
 					node.Send(link, &wire.Have{SyncSummary: mark, Follow: 1})
 					return nil
 				})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/blocklist"
-	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/broadcast"
@@ -111,9 +110,6 @@ func (st *station) SyncSummaryOf(state *trust.Sight, denials [8]byte) wire.SyncS
 
 // Blocklist returns those that the node knows, at its head. The caller only reads them.
 func (st *station) Blocklist() *blocklist.List { return st.denials }
-
-// Denials is empty. It goes with package denial.
-func (st *station) Denials() *denial.Set { return denial.NewSet(st.Sight()) }
 
 func (st *station) isServer() bool { return st.table.Server }
 

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/protocol/relay"
 )
 
-// A denial stops traffic at once, but it may be void: released, or ended by a spent budget, in news that a liar
+// A denial stops traffic at once, but it may be void: its ticket spent or burnt, or its order dismissed, in news that a liar
 // keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
 // for such news starts late and cheaply, and thins out.
 
