@@ -145,47 +145,57 @@ func (w *world) steps() (steps []step) {
 	return steps
 }
 
+// An offer adds the step of signing a statement.
+type offer func(name string, s statement, update func() trust.Update)
+
 // signings lists what signers and approvers may sign at a head.
 func (w *world) signings(v view) (steps []step) {
 	sign := func(name string, s statement, update func() trust.Update) {
 		s.name = fmt.Sprintf("#%d", len(w.signed))
 		steps = append(steps, step{fmt.Sprintf("%s: %s at height %d", s.name, name, v.State.Height()), func(w *world) bool { return w.sign(v, s, update()) }})
 	}
-	m, k := w.machines[0], v.Credential(w.machines[0])
-	suspensionsBy := func(by func(*statement) bool) set {
-		return v.acted & w.those(func(s *statement) bool { return s.suspend && by(s) })
+	if v.State.Authority().Active(subject) != nil {
+		w.bySigner(v, subject, sign)
 	}
-	for _, signer := range []trust.SignerID{subject, other} {
-		if signer == other && !w.secondSigner || v.State.Authority().Active(signer) == nil {
+	if w.secondSigner {
+		w.bySigner(v, other, sign)
+	}
+	w.byApprovers(v, sign)
+	return steps
+}
+
+func (w *world) bySigner(v view, signer trust.SignerID, sign offer) {
+	m, k := w.machines[0], v.Credential(w.machines[0])
+	thief := w.thief && signer == subject
+	for nth, ticket := range v.State.Summary.Tickets(signer).Unspent {
+		if !thief && w.used[signer]>>ticket&1 == 1 {
 			continue
 		}
-		thief := w.thief && signer == subject
-		for nth, ticket := range v.State.Summary.Tickets(signer).Unspent {
-			if !thief && w.used[signer]>>ticket&1 == 1 {
-				continue
-			}
-			by := fmt.Sprintf("signer %d, on ticket %d,", signer, ticket)
-			if k != nil {
-				sign(by+" revokes", statement{target: k.Target(), byThief: thief}, func() trust.Update { return v.Hold(signer, nth, m).Update(nil) })
-				sign(by+" suspends", statement{target: k.Target(), byThief: thief, suspend: true}, func() trust.Update { return v.Suspension(signer, nth, m).Update(nil) })
-			}
-			if second := v.Credential(w.machines[1]); second != nil && w.secondMachine {
-				sign(by+" revokes the second machine", statement{machine: 1, target: second.Target(), byThief: thief}, func() trust.Update { return v.Hold(signer, nth, w.machines[1]).Update(nil) })
-			}
-			if !thief && !w.restores && !w.forks {
-				break // its tickets are all alike
-			}
+		by := fmt.Sprintf("signer %d, on ticket %d,", signer, ticket)
+		if k != nil {
+			sign(by+" revokes", statement{target: k.Target(), byThief: thief}, func() trust.Update { return v.Hold(signer, nth, m).Update(nil) })
+			sign(by+" suspends", statement{target: k.Target(), byThief: thief, suspend: true}, func() trust.Update { return v.Suspension(signer, nth, m).Update(nil) })
 		}
-		if k != nil && v.standing(k).Holder == roster.HeldBy(uint16(signer)) {
-			own := suspensionsBy(func(s *statement) bool { return s.hold() != nil && s.hold().Signer == signer })
-			sign(fmt.Sprintf("signer %d resumes", signer), statement{undoes: own}, func() trust.Update { return v.Resume(signer, m) })
+		if second := v.Credential(w.machines[1]); second != nil && w.secondMachine {
+			sign(by+" revokes the second machine", statement{machine: 1, target: second.Target(), byThief: thief}, func() trust.Update { return v.Hold(signer, nth, w.machines[1]).Update(nil) })
+		}
+		if !thief && !w.restores && !w.forks {
+			break // its tickets are all alike
 		}
 	}
+	if k != nil && v.standing(k).Holder == roster.HeldBy(uint16(signer)) {
+		own := v.acted & w.those(func(s *statement) bool { return s.suspend && s.hold() != nil && s.hold().Signer == signer })
+		sign(fmt.Sprintf("signer %d resumes", signer), statement{undoes: own}, func() trust.Update { return v.Resume(signer, m) })
+	}
+}
+
+func (w *world) byApprovers(v view, sign offer) {
+	m, k := w.machines[0], v.Credential(w.machines[0])
 	if k == nil {
 		all := v.acted & w.those(func(s *statement) bool { return s.machine == 0 })
 		sign("approvers reinstate", statement{undoes: all, target: v.lastCredential(m).Target()}, func() trust.Update { return v.Reinstate(0, v.lastCredential(m)) })
 	} else if v.standing(k).Holder == roster.Approvers {
-		sign("approvers resume", statement{undoes: suspensionsBy(func(*statement) bool { return true })}, func() trust.Update { return v.Approved(v.Resumption(m)) })
+		sign("approvers resume", statement{undoes: v.acted & w.those(func(s *statement) bool { return s.suspend })}, func() trust.Update { return v.Approved(v.Resumption(m)) })
 	}
 	if w.approvers && k != nil {
 		sign("approvers revoke", statement{target: k.Target()}, func() trust.Update { return v.Order(m) })
@@ -202,7 +212,6 @@ func (w *world) signings(v view) (steps []step) {
 			return v.Approved(change)
 		})
 	}
-	return steps
 }
 
 func (l *log) lastCredential(m *trusttest.Machine) (last *trust.Credential) {

@@ -54,7 +54,7 @@ func TestConcurrentWritersKeepEachMachinesOrder(t *testing.T) {
 
 func TestDenialsKeepTheirMachinesAcrossFiles(t *testing.T) {
 	dir := t.TempDir()
-	one, two := []trust.Target{{Identity: trust.PublicKey{1}}}, []trust.Target{{Identity: trust.PublicKey{1}}, {Identity: trust.PublicKey{2}}}
+	one, two := []trust.Ref{{Identity: [8]byte{1}}}, []trust.Ref{{Identity: [8]byte{1}}, {Identity: [8]byte{2}}}
 	a, b := create(t, dir, "a"), create(t, dir, "b")
 	a.Add(Run{})
 	a.Deny(0, 5, a.Denial(one), 0)
@@ -69,7 +69,7 @@ func TestDenialsKeepTheirMachinesAcrossFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	first, second := r.Progress[0].Denied[0], r.Progress[MaxMachineID>>8].Denied[0]
-	if first.Has(Stored) || len(r.Denials[first.Subject]) != 1 || !second.Has(Stored) || second.At != 6 || r.Denials[second.Subject][1] != two[1].Identity {
+	if first.Has(Stored) || len(r.Denials[first.Subject]) != 1 || !second.Has(Stored) || second.At != 6 || r.Denials[second.Subject][1] != (trust.PublicKey{2}) {
 		t.Errorf("read %+v and %+v of %v", first, second, r.Denials)
 	}
 }

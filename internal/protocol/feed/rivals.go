@@ -95,7 +95,6 @@ func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
 // explains a rival block at any of its heights, unless a machine has shown a head that the log has yet to name.
 func (f *Feed) Forked() bool { return f.Witness.Forked() || f.Fork() != nil && len(f.Rivals()) > 0 }
 
-
 // Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
 // signers vouch for that head, so a thief may have made it up, to have machines revoked.
 // It also names the signers that sealed the head, and reports nothing once they have all been removed as stolen.

@@ -211,7 +211,9 @@ func (j *joining) admitted() bool {
 		return false
 	}
 	// A machine that is cut off or suspended is in the roster all the same, and needs its credential to leave or to be vouched for again.
-	if err := a.head.Gate(a.verifier, offered); err != nil && !errors.Is(err, trust.ErrVouchCutOff) && !(errors.Is(err, trust.ErrSuspended) && a.head.Shows(offered)) {
+	err := a.head.Gate(a.verifier, offered)
+	suspended := errors.Is(err, trust.ErrSuspended) && a.head.Shows(offered)
+	if err != nil && !suspended && !errors.Is(err, trust.ErrVouchCutOff) {
 		return false
 	}
 	a.show(offered)

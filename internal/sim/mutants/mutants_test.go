@@ -88,8 +88,8 @@ var mutants = []struct {
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return why == hearsay && r.search.budget.TokensAt"}}},
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return true || r.search.budget.TokensAt"}}},
 	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},
-	{"a node has room for every denial", directed("G4AFlood"), "G4: ", []edit{{"core/denial/take.go", "return held < set.budget()", "return held >= 0"}}},
-	{"a removal lifts its signer's denials", directed("G3ADenialThatWas"), "G3: ", []edit{{"core/denial/follow.go", "return set.stateInForce(e), true", "return set.stateInForce(e), !removed"}}},
+	{"a node has room for every denial", directed("G4AFlood"), "G4: ", []edit{{"core/blocklist/hold.go", "other != nil && other.id != h.ID()", "other != nil && false"}}},
+	{"a removal lifts its signer's denials", directed("G3ADenialThatWas"), "G3: ", []edit{{"core/blocklist/hold.go", "return Stale", "return ended"}}},
 }
 
 func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }
