@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -70,14 +71,14 @@ func (a *app) withdrawNamed(names []string, tokenFile string) error {
 	if plan.unmatched > 0 { // it may be mistyped, so the command must not succeed
 		return fmt.Errorf("%w in the log; it was withdrawn as a label all the same at height %d, with the other arguments, since a token from 0.8.0 or older may not be logged yet; that has also ended any token labelled %s",
 			noSuchToken(plan.unmatched), receipt.Height, trust.LabelLost)
-	} else if err := a.refusePermits(client, names, plan.unlisted); err != nil {
+	} else if err := a.refuseUnlisted(client, names, plan.unlisted); err != nil {
 		return fmt.Errorf("the arguments were withdrawn at height %d, but %w", receipt.Height, err)
 	}
 	return a.print(receipt, func() { a.say("Withdrew %s at height %d.", count, receipt.Height) })
 }
 
-// refusePermits fails if any of some arguments, which have been withdrawn as IDs, is a permit's key.
-func (a *app) refusePermits(client *control.Client, names []string, unlisted []int) error {
+// refuseUnlisted fails if any of some arguments, which have been withdrawn as IDs, is a permit's key or names nothing.
+func (a *app) refuseUnlisted(client *control.Client, names []string, unlisted []int) error {
 	if len(unlisted) == 0 {
 		return nil
 	}
@@ -91,7 +92,19 @@ func (a *app) refusePermits(client *control.Client, names []string, unlisted []i
 				WithHint("to end them, give its label, %q", permits[at].Label)
 		}
 	}
-	a.note("Argument %d is the ID of no token that this signer lists. Check it with `meshlock token list --all`.", unlisted[0]+1)
+	var ids []string
+	for _, i := range unlisted {
+		ids = append(ids, names[i])
+	}
+	found, err := call(a, client, control.TokenFindEachRoute, ids) // the withdrawal has brought the signer up to date
+	unknown := slices.IndexFunc(found, func(tokens []control.Token) bool { return len(tokens) == 0 })
+	if err != nil || unknown < 0 {
+		return err
+	}
+	if may, err := a.mayLabelUnlogged(client, trust.LabelLost); err != nil || !may {
+		return cmp.Or(err, noSuchToken(unlisted[unknown]+1))
+	}
+	a.note("Argument %d is the ID of no logged token. It may be mistyped, or be of a token from 0.8.0 or older that only its issuer knows.", unlisted[unknown]+1)
 	return nil
 }
 

@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 )
@@ -18,6 +20,7 @@ func TestAWholeIDThatNamesNoTokenIsNoSuccess(t *testing.T) {
 		answer(server, control.TokenFindRoute, []control.Token{})
 		answer(server, control.MachinesRoute, control.Machines{})
 		answer(server, control.PermitsWithdrawnRoute, []control.Permit{{Key: permit, Label: "imaging"}})
+		answer(server, control.GenesisRoute, codec.Encode(&trusttest.New(1, 1).Genesis))
 		takeWithdrawals(server)
 	})
 	if code, said := run("token", "withdraw", "-y", permit.String()); code != 4 || !strings.Contains(said, "imaging") {
@@ -26,10 +29,8 @@ func TestAWholeIDThatNamesNoTokenIsNoSuccess(t *testing.T) {
 	if code, said := run("list", "--token", mistyped.String()); code != 4 || !strings.Contains(said, "--token is not") {
 		t.Errorf("a list: exit code %d: %s", code, said)
 	}
-	if code, said := run("token", "withdraw", "-y", mistyped.String()); code == 0 {
-		t.Logf("known issue: a mistyped ID is withdrawn with exit code 0: %s", said)
-	} else {
-		t.Errorf("a mistyped ID now exits with %d: expect that, and drop the known issue: %s", code, said)
+	if code, said := run("token", "withdraw", "-y", mistyped.String()); code != 4 {
+		t.Errorf("a mistyped ID: exit code %d: %s", code, said)
 	}
 }
 

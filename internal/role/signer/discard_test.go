@@ -143,6 +143,22 @@ func TestAProposalThatIsMadeAgainLeavesAtOnce(t *testing.T) {
 	}
 }
 
+func (c *cluster) startStoppedReplicas() {
+	if !c.replicas[0].node.Up() {
+		c.startReplicas()
+	}
+}
+
+// approveUnless returns the proposal with signer 1's approval, or as it was if the signer refuses because it has discarded that.
+func (c *cluster) approveUnless(discarded bool, p *proposal.Proposal) *proposal.Proposal {
+	review, err := c.signers[1].Approve(p)
+	if discarded && errors.Is(err, ErrCancelled) {
+		return p
+	}
+	c.check(err)
+	return review.Proposal
+}
+
 // Discard returns at once, with any error so far.
 func (s *testSigner) Discard(p *proposal.Proposal) (err error) {
 	s.Signer.Discard(p, func(refused error) { err = refused })
@@ -215,16 +231,10 @@ func TestG2AConfirmedDiscardStandsOnAnyOldDisk(t *testing.T) {
 					s.restartWith(backups[random.IntN(len(backups))].Clone())
 					c.world.Run(time.Second)
 				}
-				_, err := s.Review(proposals[which])
 				switch {
-				case err != nil: // an empty disk lacks the proposal's machines
 				case random.IntN(2) == 0:
 					story += fmt.Sprint("approve ", which, ", ")
-					if review, err := s.Approve(proposals[which]); err == nil {
-						files[which], lastWord[which] = append(files[which], review.Proposal), !discarded[which]
-					} else if !discarded[which] || !errors.Is(err, ErrCancelled) {
-						t.Fatalf("after %s: %v", story, err)
-					}
+					files[which], lastWord[which] = append(files[which], c.approveUnless(discarded[which], proposals[which])), !discarded[which]
 				case s.shelf.Get(proposals[which].Digest()) != nil:
 					story += fmt.Sprint("discard ", which, ", ")
 					if confirmed := c.discard(1, proposals[which]); !confirmed && !outage {
@@ -232,9 +242,7 @@ func TestG2AConfirmedDiscardStandsOnAnyOldDisk(t *testing.T) {
 					}
 					discarded[which], lastWord[which] = true, false
 				}
-				if outage {
-					c.startReplicas()
-				}
+				c.startStoppedReplicas()
 				c.settle()
 				c.world.Run(2 * health.Round)
 				for i, approved := range lastWord {

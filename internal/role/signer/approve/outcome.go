@@ -106,7 +106,8 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 
 // checkResult says why a machine is not as an act would leave it, although nothing is left to seal.
 func (a *Approver) checkResult(act proposal.Act, k *trust.Credential) error {
-	machine, what := k.Target(), ""
+	var what string
+	machine := k.Target()
 	switch standing := a.view.Standing(machine); {
 	case act == proposal.Reinstate:
 		m := trust.NewReturning(k, k.Voucher, k.Vouch)

@@ -83,24 +83,25 @@ func (v *View) EndOf(targets []trust.Target, own func(*trust.Update) bool) (rece
 		if v.Fatal(err) != nil {
 			return ledger.Receipt{}, err
 		}
-		for _, e := range block.Entries {
-			if !revokes(&e.Update) || !own(&e.Update) {
-				continue
-			}
-			found := false
-			for item, outcome := range e.Outcomes {
-				if ref, names := e.Update.Ref(item); names && outcome.Refusal == 0 {
-					for _, i := range revoked[height][ref.Slot] {
-						receipt.Outcomes[i].Refusal, found = 0, true
-					}
-				}
-			}
-			if found {
+		for i := range block.Entries {
+			if e := &block.Entries[i]; revokes(&e.Update) && own(&e.Update) && markRevoked(e, revoked[height], receipt.Outcomes) {
 				receipt.Update, receipt.Head = e.Update.Hash(), block.Head()
 			}
 		}
 	}
 	return receipt, nil
+}
+
+// markRevoked clears the outcomes of the wanted machines on which an entry took effect, and reports whether there were any.
+func markRevoked(e *trust.Entry, bySlot map[uint32][]int, outcomes []trust.Outcome) (found bool) {
+	for item, outcome := range e.Outcomes {
+		if ref, names := e.Update.Ref(item); names && outcome.Refusal == 0 {
+			for _, i := range bySlot[ref.Slot] {
+				outcomes[i].Refusal, found = 0, true
+			}
+		}
+	}
+	return found
 }
 
 func revokes(u *trust.Update) bool {
