@@ -2,6 +2,7 @@ package signer
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
 	}
 }
 
-func TestARecoveryThatALaterEpochVoidsIsApprovedAgain(t *testing.T) {
+func TestARecoveryThatALaterEpochVoidsWaitsForApprovers(t *testing.T) {
 	r := newRack(t, "oslo")
 	lower := r.grow()
 	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
@@ -60,6 +61,10 @@ func TestARecoveryThatALaterEpochVoidsIsApprovedAgain(t *testing.T) {
 	}
 	r.signers[2].node.Restart()
 	r.signers[3].node.Restart()
+	if r.world.Run(time.Minute); r.head().Summary.Recovered() > 0 || !strings.Contains(r.signers[0].Status().Problem, "meshlock recover") {
+		t.Fatalf("it is approved unasked, or the status is %+v", r.signers[0].Status())
+	}
+	r.approveRecovery()
 	r.await("a recovery", func() bool { return r.head().Summary.Recovered() == latest.Height()+1 })
 	r.settle()
 	if r.enrol(0, 1); r.signers[0].ledger.RecoveryVoided() {

@@ -15,9 +15,8 @@ import (
 
 // recoverLog seals a recovery that loses no block.
 func (c *cluster) recoverLog() {
-	order := trust.Update{Kind: trust.KindChange, Change: trust.NewRecovery(&c.head().Trail)}
-	order.Approvals = c.net.Approve(order.Change.Statement(c.net.ID))
-	c.send(order).must()
+	c.net.State = c.head()
+	c.send(c.net.Recover()).must()
 	c.rest()
 }
 

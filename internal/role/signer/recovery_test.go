@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/startup"
+	"meshlock/internal/role/signer/view"
 	"meshlock/internal/sim"
 )
 
@@ -186,6 +187,13 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 			}
 
 			end(r, joined, whole)
+			if err := together.wait(); name != "a disk with the blocks" { // a recovery ends the order's epoch
+				if r.want(err, trust.ErrWrongEpoch); r.signers[0].Denials().Refuses(joined[1]) == nil {
+					t.Fatal("the order has lapsed")
+				}
+				r.rest()
+				together = r.submit(1, r.approve(r.propose(0, Draft{Revoke: view.Retargeted(entries[1:], r.signers[0].view.AsLogged)}).must(), 1))
+			}
 			r.awaitGone(joined[0].Target(), joined[1].Target())
 			if receipt := alone.must(); receipt.Outcomes[0].Refusal != 0 || receipt.Head.Height == 0 {
 				t.Errorf("its receipt is %+v", receipt)
@@ -247,7 +255,7 @@ func TestAHijackedReplicasOffersDoNotHoldUpARecovery(t *testing.T) {
 	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > latest.Height() })
 }
 
-func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed(t *testing.T) {
+func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedUntilItIsApprovedAgain(t *testing.T) {
 	r := newRack(t, "oslo")
 	latest := r.growLarge()
 	r.restore(r.snapshot)
@@ -264,7 +272,11 @@ func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed(t *tes
 	r.approve(r.propose(0, remove(proposal.Removal{Signer: "signer-3", Stolen: true, CutOff: new(r.old.Height())})).must(), 1)
 	r.await("the removal's denial", func() bool { return r.signers[0].Denials().Stolen(3) })
 	r.signers[2].node.Restart()
-	r.await("the removal", func() bool { return r.signers[0].state().Authority().Active(3) == nil })
+	r.await("the recovery", func() bool { return r.signers[0].state().Summary.Recovered() > 0 })
+	if r.rest(); !r.signers[0].Denials().Stolen(3) || !r.signers[0].Denials().Trouble().Any() {
+		t.Fatal("the removal has lapsed, or raises no alarm")
+	}
+	r.enact(stolen("signer-3", r.old.Height()), 0, 1)
 }
 
 func TestARetirementWhoseCutOffIsLostWaitsForTheRecovery(t *testing.T) {
