@@ -23,17 +23,17 @@ func TestASlowSignerKeepsTokensToTheNetworksTime(t *testing.T) {
 }
 
 func TestTheBudgetShownIsWhatASignerCanRevokeAlone(t *testing.T) {
-	c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Budget = 2 })
+	c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Budget = 4 })
 	own, targets := c.signers[0], c.enrol(0, 4)
 	for i, target := range targets[:3] {
 		c.world.Isolate(own.node)
 		overtaken := c.revoke(0, target)
 		c.revoke(1+i, target).must()
 		c.world.Heal()
-		_ = overtaken.wait() // either way it has cost nothing
+		_ = overtaken.wait() // its ticket is spent all the same
 		c.settle()
 	}
-	if logged, shown := c.head().Budget(0), own.Status().Budget; logged != 2 || shown != 2 {
+	if logged, shown := c.head().Budget(0), own.Status().Budget; logged != 1 || shown != 1 {
 		t.Errorf("the log has a budget of %d, and status shows %d", logged, shown)
 	}
 	c.revoke(0, targets[3]).must()

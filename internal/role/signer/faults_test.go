@@ -97,6 +97,10 @@ func (s *storm) start(signer int, run func(done func(ledger.Receipt, error))) {
 
 func (s *storm) try(c *command) {
 	c.run(func(receipt ledger.Receipt, err error) {
+		if errors.Is(err, ErrSignAgain) { // a restored signer has used a ticket twice
+			s.try(c)
+			return
+		}
 		if err != nil || c.finished {
 			s.t.Errorf("a command on signer %d: error %v, finished before: %v", c.signer, err, c.finished)
 		}

@@ -3,6 +3,7 @@ package signer
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func TestOneLostBlockThatASignerIsLockedOnIsLostToNone(t *testing.T) {
 	}
 }
 
-func TestARecoveryThatALockedChangeVoidsIsStillSealed(t *testing.T) {
+func TestARecoveryThatALockedChangeVoidsIsStillOwed(t *testing.T) {
 	r := newRack(t, "oslo")
 	r.keepPasts()
 	leaked := r.tokenInBackup(TokenSpec{Depot: "oslo", Uses: 1, Lifetime: time.Hour})
@@ -165,8 +166,7 @@ func TestARecoveryThatALockedChangeVoidsIsStillSealed(t *testing.T) {
 	r.restoreInPlace(0, 1, 2, 3)
 	r.world.Run(2 * time.Second)
 	r.approve(r.propose(0, resumption).must(), 1)
-	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
-	if r.want(r.joinNew(leaked, "oslo").wait(), trust.ErrTokenWithdrawn); r.head().Authority().Epoch != 2 {
+	if r.admitsNobodyUntilRecovered(leaked, "oslo"); r.head().Authority().Epoch != 2 {
 		t.Error("the locked change did not come first")
 	}
 }
@@ -211,7 +211,7 @@ func oweRecovery(t *testing.T) (r *rack, leaked *trust.Token) {
 func TestASignerThatStartsWhileARecoveryIsOwedOwesItToo(t *testing.T) {
 	r, leaked := oweRecovery(t)
 	r.signers[0].node.Restart()
-	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
+	r.admitsNobodyUntilRecovered(leaked, "depot0")
 }
 
 func TestARecoveryIsStillOwedAfterAllSignersRestart(t *testing.T) {
@@ -228,7 +228,7 @@ func TestARecoveryIsStillOwedAfterAllSignersRestart(t *testing.T) {
 	}
 	r.await("their votes", func() bool { return r.signers[1].sealer.Ready() && r.signers[4].sealer.Ready() })
 	r.signers[0].node.Restart()
-	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
+	r.admitsNobodyUntilRecovered(leaked, "depot0")
 }
 
 func TestALastVoteProvesLostBlocksThatThePastHadYetToNote(t *testing.T) {
@@ -239,4 +239,15 @@ func TestALastVoteProvesLostBlocksThatThePastHadYetToNote(t *testing.T) {
 	r.restore(r.snapshot)
 	r.signers[3].restartWith(kept)
 	r.staysStopped("signer signer-3 has held height")
+}
+
+// admitsNobodyUntilRecovered has approvers repeat a recovery that is owed, after a machine has waited a minute with a token that it ends.
+func (r *rack) admitsNobodyUntilRecovered(leaked *trust.Token, depot string) {
+	r.t.Helper()
+	join := r.joinNew(leaked, depot)
+	if r.world.Run(time.Minute); join.calls > 0 || !strings.Contains(r.signers[0].Status().Problem, "meshlock recover") {
+		r.t.Fatalf("the join ends with %v, and the issuer says %q", join.err, r.signers[0].Status().Problem)
+	}
+	r.approve(r.propose(0, Draft{Recover: true}).must(), 1)
+	r.want(join.wait(), trust.ErrTokenWithdrawn)
 }
