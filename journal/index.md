@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [`fleet` names what only machines hold](fleet-names-what-machines-hold.md)
 - [A signer keeps no queue on disk](signer-sequences.md)
 - [Signers store signatures, and never commands](signers-store-signatures.md)
+- [The signer as parts that own their state](signer-in-parts.md)
 - [Stopping a signer before it is retired](retiring-a-signer.md)
 - [A removal that another change voids](voided-removals.md)
 - [Keeping machines by name](keeping-machines.md). Replaced by [commands-that-do-not-guess](commands-that-do-not-guess.md).

@@ -60,7 +60,7 @@ func (k *keeper[T]) report(status *control.Status) {
 	}
 	if k.storage().RecoveryVoided() {
 		status.Alarms = append(status.Alarms, "gap: this server went on without lost blocks, and later ones have voided that recovery, so it has stopped. "+
-			"Unless the same signers approve it again, run `meshlock recover` on a signer that has this alarm")
+			"Run `meshlock recover` on a signer that has this alarm")
 	}
 	status.Alarms = append(status.Alarms, logAlarms(k.feed(), k.storage().Directory(), k.linkKey)...)
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ func (c *cluster) lockOn(u trust.Update) {
 		_, blocks := m.(*wire.Blocks)
 		_, proof := m.(*wire.Front)
 		for _, s := range c.signers {
-			if (blocks || proof) && to == s.node {
+			if (blocks || proof || wire.DenialIn(m) != nil) && to == s.node {
 				return false
 			}
 		}
@@ -42,26 +43,22 @@ func (c *cluster) lockOn(u trust.Update) {
 	}
 }
 
-func TestSignersThatHoldASealedRevocationOnlyAsALockEndNoWaitBelowIt(t *testing.T) {
+func TestSignersThatHoldASealedRevocationOnlyAsALockNameItsMachine(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	targets := c.enrol(0, 1)
+	target := c.enrol(0, 1)[0]
 	c.settle()
-	before := c.head()
-	c.lockOn(c.denialOfZero(targets[0]).Update(nil))
-	endsAt := c.endsWait()
-	if endsAt(before) {
-		t.Error("the answers end a wait below a sealed block")
+	c.lockOn(c.denialOfZero(target).Update(nil))
+	tally := attest.NewTally(c.net.Entropy)
+	for _, s := range c.signers {
+		tally.Add(c.net.Verifier, &c.head().Sight, s.sealer.Attest(tally.NextQuestion()))
 	}
-	for i := range c.signers {
-		c.revoke(i, targets...)
-	}
-	if c.head().Height() != before.Height() || !c.endsWait()(before) {
-		t.Error("answers that carry a denial of that machine do not end the wait")
+	if undecided := tally.Undecided(&c.head().Sight); !slices.Contains(undecided, target.Slot) {
+		t.Errorf("below a sealed revocation, the machine refuses the slots %v", undecided)
 	}
 	c.world.Intercept = nil
-	if c.enrol(0, 1); !endsAt(c.head()) {
-		t.Error("the answers do not count once the machine has that block")
+	if c.enrol(0, 1); len(tally.Undecided(&c.head().Sight)) > 0 {
+		t.Error("the slot is still refused once the machine has that block")
 	}
 }
 

@@ -8,8 +8,7 @@
 //
 // A token ends in these ways only: it expires, its uses are spent, its issuer is removed, the log is recovered, or an
 // update names its key, its label or its depot. A closure of a label or a depot carries the height up to which it
-// applies, so it ends no later token however late or often it is sealed. Signers make such an update unasked in one case:
-// before they supersede a lost branch of the log.
+// applies, so it ends no later token however late or often it is sealed. The heal of a fork ends tokens too.
 //
 // The package holds no private key. It asks a Signer for the two signatures that it needs, and to submit its updates.
 // Like the signer, it is a reactor: every method must be called from the Env's callbacks, and calls done once.
