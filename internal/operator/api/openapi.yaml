@@ -3,7 +3,7 @@ info:
   title: meshlock signer API
   version: "1"
   description: |
-    Lets the holder of a permit issue join tokens, revoke machines, and read the log. No operation approves a proposal.
+    Lets the holder of a permit issue join tokens, revoke, suspend and resume machines, and read the log. No operation approves a proposal.
     Every request is safe to repeat. Within version 1, answers may gain fields and events may gain kinds.
 servers:
   - url: https://{signer}
@@ -73,7 +73,7 @@ paths:
         - name: state
           in: query
           description: By default, machines that have gone are listed only for a whole name.
-          schema: {type: string, enum: [trusted, cut-off, blocked, unknown, revoked, left, any]}
+          schema: {type: string, enum: [trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left, any]}
         - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
         - $ref: "#/components/parameters/local"
@@ -120,23 +120,7 @@ paths:
       security: [{permit: [revoke]}]
       parameters:
         - $ref: "#/components/parameters/timeout"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [machines]
-              properties:
-                machines:
-                  description: Identities, names or mesh addresses. A name or address that an earlier revoked machine had is refused.
-                  type: array
-                  minItems: 1
-                  maxItems: 1000
-                  items: {type: string}
-                reason: {type: string, description: "At most 200 bytes. Every member can read it in the log."}
-                actor: {type: string, description: "For whom, in at most 100 bytes. The signer does not verify it."}
+      requestBody: {$ref: "#/components/requestBodies/Order"}
       responses:
         "200":
           description: Every machine has gone, and the log has saved that.
@@ -157,16 +141,72 @@ paths:
       responses:
         "200":
           description: The progress, whether or not every machine confirmed in time.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [state, machine]
-                properties:
-                  state: {type: string, enum: [none, proposed, blocked, revoked, left], description: "Blocked means enforced and not yet sealed."}
-                  machine: {$ref: "#/components/schemas/Machine"}
-                  proposals: {$ref: "#/components/schemas/Proposals"}
-                  enforcement: {$ref: "#/components/schemas/Enforcement"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Progress"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/suspensions:
+    post:
+      operationId: suspend
+      summary: Block machines until they are resumed. Within the signer's budget the denial leaves at once.
+      security: [{permit: [suspend]}]
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200":
+          description: Every machine is suspended or has gone, and the log has saved that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        "202":
+          description: The signer may not do this alone. The machines are still in until other signers approve the proposals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/suspensions/{machine}:
+    get:
+      operationId: showSuspension
+      summary: Say how far a machine's suspension has come, as for a revocation.
+      security: [{permit: [suspend]}, {permit: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/machine"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The progress, whether or not every machine confirmed in time.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Progress"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/resumptions:
+    post:
+      operationId: resume
+      summary: Let suspended machines back in. This needs a quorum of signers.
+      security: [{permit: [suspend]}]
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200":
+          description: No machine is suspended any more, and the log has saved that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        "202":
+          description: A suspension is not this signer's alone. The machines stay out until other signers approve the proposals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/reinstatements:
+    post:
+      operationId: reinstate
+      summary: Propose to undo the revocation of machines. This needs a quorum of signers.
+      security: [{permit: [suspend]}]
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200":
+          description: Every machine is in the roster again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        "202":
+          description: The machines stay out until other signers approve the proposals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/proposals:
@@ -216,6 +256,25 @@ components:
     local: {name: local, in: query, description: "Answer from the signer's own head, which may be old, without asking a quorum.", schema: {type: boolean}}
     timeout: {name: timeout, in: query, description: "The seconds that each wait may take.", schema: {type: integer, minimum: 1, maximum: 300, default: 10}}
 
+  requestBodies:
+    Order:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [machines]
+            properties:
+              machines:
+                description: Identities, names or mesh addresses. A name or address that an earlier revoked machine had is refused.
+                type: array
+                minItems: 1
+                maxItems: 1000
+                items: {type: string}
+              reason: {type: string, description: "At most 200 bytes. Every member can read it in the log."}
+              actor: {type: string, description: "For whom, in at most 100 bytes. The signer does not verify it."}
+
   responses:
     Failure:
       description: 400 invalid, 401 unauthenticated, 403 forbidden, 404 not_found, 409 refused or needs_approvals, 500 failed, or 503 unavailable. Repeat after a 503.
@@ -240,7 +299,7 @@ components:
             hint: {type: string}
             effect:
               description: |
-                How far a revocation had come, if that is known. None: this request did nothing. Signed: no other node is known to have the denial.
+                How far a revocation or suspension had come, if that is known. None: this request did nothing. Signed: no other node is known to have the denial.
                 Spreading: machines enforce it as they hear it. Sealed: no majority of replicas has confirmed storing it.
               type: string
               enum: [none, signed, spreading, sealed]
@@ -255,10 +314,10 @@ components:
         own: {type: boolean}
         height: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
-        scopes: {type: array, items: {type: string, enum: [tokens, read, revoke]}}
+        scopes: {type: array, items: {type: string, enum: [tokens, read, revoke, suspend]}}
         depots: {$ref: "#/components/schemas/Texts"}
         depot: {type: string, description: "The first of its depots."}
-        revocations_per_day: {type: integer}
+        revocations_per_day: {type: integer, description: "It also counts the machines that are suspended or let back in."}
         per_day: {type: integer, description: "The most machines that one UTC day's tokens may admit."}
         spent: {type: integer, description: "How many those of `day` admit."}
         day: {$ref: "#/components/schemas/Time"}
@@ -291,7 +350,7 @@ components:
       properties:
         name: {type: string}
         depot: {type: string}
-        state: {type: string, enum: [trusted, cut-off, blocked, unknown, revoked, left]}
+        state: {type: string, enum: [trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left]}
         reason: {type: string, description: "A sentence that explains the state. The caller's reason is in `revoked`."}
         mesh_ip: {type: string}
         address: {type: string}
@@ -303,14 +362,29 @@ components:
         voucher: {type: string}
         vouched: {type: integer, description: "A height."}
         chain: {$ref: "#/components/schemas/Texts"}
-        revoked:
-          type: object
-          required: [height, time, by]
+        revoked: {$ref: "#/components/schemas/Decision"}
+        suspended:
+          allOf: [{$ref: "#/components/schemas/Decision"}]
           properties:
-            height: {type: integer}
-            time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
-            by: {$ref: "#/components/schemas/Texts"}
-            note: {$ref: "#/components/schemas/Note"}
+            resumable_by: {type: string, description: "The signer that may resume it alone. Without one, that takes approvals."}
+        suspending: {type: boolean, description: "It is blocked only by a suspension that is not sealed yet."}
+        reinstatements:
+          description: Its earlier revocations, which were undone. Lists leave them out.
+          type: array
+          items:
+            type: object
+            properties:
+              revoked: {$ref: "#/components/schemas/Decision"}
+              reinstated: {$ref: "#/components/schemas/Decision"}
+
+    Decision:
+      type: object
+      required: [height, by]
+      properties:
+        height: {type: integer}
+        time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
+        by: {$ref: "#/components/schemas/Texts"}
+        note: {$ref: "#/components/schemas/Note"}
 
     Note:
       type: object
@@ -327,9 +401,10 @@ components:
       type: object
       required: [state, machines]
       properties:
-        state: {type: string, enum: [revoked, proposed]}
+        state: {type: string, enum: [revoked, suspended, resumed, reinstated, proposed]}
         machines: {$ref: "#/components/schemas/Machines", description: "Those that this request acted on."}
         already_gone: {$ref: "#/components/schemas/Machines"}
+        unchanged: {$ref: "#/components/schemas/Machines", description: "Those that were suspended already, or let in already."}
         receipt:
           type: object
           required: [update, height, head]
@@ -338,7 +413,16 @@ components:
             height: {type: integer}
             head: {$ref: "#/components/schemas/Key"}
         proposals: {$ref: "#/components/schemas/Proposals"}
-        signers_with_budget: {$ref: "#/components/schemas/Texts", description: "Other signers that could revoke the machines at once."}
+        signers_with_budget: {$ref: "#/components/schemas/Texts", description: "Other signers that could do it alone."}
+
+    Progress:
+      type: object
+      required: [state, machine]
+      properties:
+        state: {type: string, enum: [none, proposed, blocked, suspended, revoked, left], description: "Blocked means enforced and not yet sealed."}
+        machine: {$ref: "#/components/schemas/Machine"}
+        proposals: {$ref: "#/components/schemas/Proposals"}
+        enforcement: {$ref: "#/components/schemas/Enforcement"}
 
     Proposals:
       type: array
@@ -347,6 +431,7 @@ components:
         required: [id, approvals_missing]
         properties:
           id: {type: string, description: "What `meshlock approve` takes."}
+          summary: {type: string, description: "Its machines, counted by depot."}
           does: {$ref: "#/components/schemas/Texts"}
           approved_by: {$ref: "#/components/schemas/Texts"}
           approvals_missing: {type: integer}
@@ -377,7 +462,7 @@ components:
           identity: {$ref: "#/components/schemas/Key"}
           answer: {type: string, enum: [behind, silent, unreached, unasked]}
           direct_call: {type: string, enum: [answered, refused, unanswered]}
-          refused: {type: string, enum: [cut-off, blocked]}
+          refused: {type: string, enum: [cut-off, blocked, reinstated]}
           reported_height: {type: integer}
           reported_conditions: {$ref: "#/components/schemas/Texts"}
           reported_release: {type: string}
@@ -391,7 +476,7 @@ components:
         id: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: "The same on every server."}
         height: {type: integer}
         time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
-        kind: {type: string, examples: [admit, rotate, revoke, note, leave, re-vouch, cut-off, reinstate, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
+        kind: {type: string, examples: [admit, rotate, revoke, suspend, resume, note, leave, re-vouch, cut-off, reinstate, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
         by: {$ref: "#/components/schemas/Texts"}
         name: {type: string}
         identity: {$ref: "#/components/schemas/Key"}
@@ -399,4 +484,4 @@ components:
         depot: {type: string}
         token: {$ref: "#/components/schemas/Key", description: "The ID of the token that admitted the machine."}
         note: {$ref: "#/components/schemas/Note"}
-        detail: {type: string, description: "What happened, if it concerns no single machine."}
+        detail: {type: string, description: "What happened, if the kind and the machine do not say it all."}

@@ -36,20 +36,9 @@ func decisionRows(table terminal.Table, m *control.Machine) {
 		table.Row("resume", "with approvals")
 	}
 	for _, r := range m.Returns {
-		table.Row("earlier", "revoked "+describeDecision(r.Revoked))
-		table.Row("", "reinstated "+describeDecision(r.Reinstated))
+		table.Row("earlier", "revoked "+r.Revoked.Describe())
+		table.Row("", "reinstated "+r.Reinstated.Describe())
 	}
-}
-
-func describeDecision(d *control.Decision) string {
-	if d == nil {
-		return "in lost blocks"
-	}
-	text := fmt.Sprintf("at height %d (%s) by %s", d.Height, d.Time.Format(time.RFC3339), cmp.Or(strings.Join(d.By, ", "), "a lost branch"))
-	if d.Note != nil {
-		text += ": " + d.Note.String()
-	}
-	return text
 }
 
 // revokedCells are the last six cells of a machine in a CSV file.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -43,12 +42,11 @@ func (a *app) printUnsealed(fleet *control.Fleet) {
 		control.RevocationUnsealed: "blocked, and the log cannot take it",
 		control.RevocationLapsed:   "NOT blocked: its ticket was spent on another machine",
 	}
-	what := terminal.Count(len(revocations), "revocation")
-	if slices.ContainsFunc(revocations, func(r control.UnsealedRevocation) bool { return r.Suspends }) {
-		what = fmt.Sprintf("%d of the revocations and suspensions that nodes hold", len(revocations))
-	}
-	a.say("\nThe log lacks %s:", what)
+	a.say("\nThe log lacks %s:", terminal.Count(len(revocations), "revocation"))
 	for _, r := range revocations[:min(len(revocations), shownMachines)] {
+		if r.Suspends {
+			r.Name = "the suspension of " + r.Name
+		}
 		a.say("  %s (%.16s), by %s: %s; held by %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State]+remedyFor(r), holdersOf(r))
 	}
 	if more := len(revocations) - shownMachines; more > 0 {
@@ -58,19 +56,15 @@ func (a *app) printUnsealed(fleet *control.Fleet) {
 
 // remedyFor names the commands that end a revocation's trouble.
 func remedyFor(r control.UnsealedRevocation) string {
-	repeat := control.Revoke
-	if r.Suspends {
-		repeat = control.Suspend
-	}
 	switch {
 	case r.State == control.RevocationPending:
 		return ""
 	case r.State == control.RevocationLapsed:
-		return fmt.Sprintf(", so %v it again", repeat)
+		return ", so repeat the command"
 	case r.Approved:
-		return fmt.Sprintf(", so %v it again or run `meshlock proposal dismiss`", repeat)
+		return ", so repeat the command or run `meshlock proposal dismiss`"
 	}
-	return fmt.Sprintf(", so %v it again or run `meshlock signer release`", repeat)
+	return ", so repeat the command or run `meshlock signer release`"
 }
 
 // holdersOf names the first few nodes that hold a revocation.

@@ -25,7 +25,7 @@ type UnsealedRevocation struct {
 	// By has its one signer, or its approvers.
 	By    []string `json:"by"`
 	State string   `json:"state"`
-	// Suspends says that it is a suspension, and Approved that it is no single signer's.
+	// Suspends says that the asked server holds it as a suspension, and Approved that it is no single signer's.
 	Suspends bool `json:"suspends,omitempty"`
 	Approved bool `json:"approved,omitempty"`
 	// HeldHere says that the asked server holds it. HeldBy names the machines with a denial alarm that say they do.

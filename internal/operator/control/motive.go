@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -12,6 +13,9 @@ import (
 
 // RevokeForRoute is RevokeRoute with a motive, or for another act that one signer may do. It also waits until the log has the reason.
 var RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
+
+// NoteLeftRoute logs the request to revoke machines that had left.
+var NoteLeftRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/left"}
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.
 type Motive = motive.Motive
@@ -89,4 +93,16 @@ func codeTime(c *codec.Coder, t *time.Time) {
 	if c.Decoding() {
 		*t = time.UnixMilli(int64(milliseconds)).UTC()
 	}
+}
+
+// Describe says it in a few words. A nil Decision is one that lost blocks have.
+func (d *Decision) Describe() string {
+	if d == nil {
+		return "in lost blocks"
+	}
+	text := fmt.Sprintf("at height %d (%s) by %s", d.Height, d.Time.Format(time.RFC3339), cmp.Or(strings.Join(d.By, ", "), "a lost branch"))
+	if d.Note != nil {
+		text += ": " + d.Note.String()
+	}
+	return text
 }

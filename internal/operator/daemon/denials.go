@@ -37,7 +37,6 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 	type key struct {
 		identity  trust.PublicKey
 		by, state string
-		suspends  bool
 	}
 	rows := map[key]int{}
 	rowOf := func(c blocklist.Case) *control.UnsealedRevocation {
@@ -49,7 +48,7 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 		for _, id := range c.Signers {
 			r.By = append(r.By, query.SignerName(view.Ledger.State().Authority(), id))
 		}
-		k := key{r.Identity, strings.Join(r.By, ","), r.State, r.Suspends}
+		k := key{r.Identity, strings.Join(r.By, ","), r.State}
 		if _, listed := rows[k]; !listed {
 			rows[k], revocations = len(revocations), append(revocations, r)
 		}
@@ -60,6 +59,7 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 	}
 	for _, holding := range holdings {
 		for _, c := range holding.Cases(view.Ledger.Directory()) {
+			c.Hold = len(c.Signers) == 1 // a machine does not say
 			row := rowOf(c)
 			row.HeldBy = append(row.HeldBy, holding.Holder.Name)
 		}

@@ -47,7 +47,7 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 	var err error
 	go func() {
 		defer close(added)
-		terms, err = desk.create(t.Context(), control.NewPermit{Permit: control.Permit{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
+		terms, err = desk.create(t.Context(), control.NewPermit{Permit: control.Permit{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day, RequestKey: "first"})
 	}()
 	for waiting := true; waiting; {
 		select {

@@ -8,6 +8,9 @@ import (
 // revokeRoutes serves what a signer does to machines alone.
 func revokeRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.RevokeForRoute, revokeFor)
+	handleLater(server, s, control.NoteLeftRoute, func(k signerRole, request control.Motivated, done func(control.Receipt, error)) {
+		k.role.NoteLeft(request.Machines, request.Motive, receipting(k, done))
+	})
 	handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 		revokeFor(k, control.Motivated{Machines: targets}, done)
 	})

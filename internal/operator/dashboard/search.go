@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"slices"
@@ -15,16 +16,16 @@ import (
 
 const matchesShown = 200
 
-// A question is typed text, which may mean anything, or a link to one depot or signer.
-type question struct{ text, depot, signer string }
+// A question is typed text, which may mean anything, or a link to one depot, signer or state.
+type question struct{ text, depot, signer, state string }
 
 func questionIn(u *url.URL) question {
 	values := u.Query()
-	return question{norm.NFC.String(strings.TrimSpace(values.Get("q"))), values.Get("depot"), values.Get("signer")}
+	return question{norm.NFC.String(strings.TrimSpace(values.Get("q"))), values.Get("depot"), values.Get("signer"), values.Get("state")}
 }
 
 func (q question) length() int {
-	return max(utf8.RuneCountInString(q.text), utf8.RuneCountInString(q.depot), utf8.RuneCountInString(q.signer))
+	return max(utf8.RuneCountInString(q.text), utf8.RuneCountInString(q.depot), utf8.RuneCountInString(q.signer), utf8.RuneCountInString(q.state))
 }
 
 type search struct {
@@ -42,7 +43,7 @@ type search struct {
 // search tries text as one machine, and then as a depot, a signer, and part of a name. Text also finds machines that have gone.
 func (s *source) search(ctx context.Context, status control.Status, q question) (*search, error) {
 	node := service.Service{Node: s.client, Timeout: callTimeout}
-	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer}, {Depot: q.depot, Signer: q.signer, State: control.StateAny}}
+	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer, State: q.state}, {Depot: q.depot, Signer: q.signer, State: cmp.Or(q.state, control.StateAny)}}
 	if q.text != "" {
 		chosen, err := node.Resolve(ctx, q.text)
 		if err != nil {

@@ -85,6 +85,7 @@ func (d *demo) steps(ctx context.Context) (err error) {
 		{"passing traffic", d.passTraffic},
 		{"turning an intruder away", d.intrude},
 		{"rotating a key", d.rotate},
+		{"suspending and resuming a machine", d.suspend},
 		{"revoking a machine", d.revoke},
 		{"calling through a relay", d.relay},
 	} {

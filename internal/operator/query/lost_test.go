@@ -217,7 +217,7 @@ func TestAnUnsealedRemovalMayBlockAnUnknownMachine(t *testing.T) {
 	f.unseen("nameless")
 	f.recoverWith(t)
 	removal, denials := f.Remove(0, 1, 0, true), blocklist.New(&f.State.Sight)
-	trusttest.Must(denials.Add(new(trust.Verifier), f.Denial(removal)))
+	trusttest.Must(0, denials.Add(new(trust.Verifier), f.Denial(removal))[0].Err)
 	if unsure := trusttest.Must(trusttest.Must(NewView(f.Ledger, denials).Unsure(control.Query{State: control.StateBlocked}))()); len(unsure) != 2 {
 		t.Errorf("it is unsure of %+v", unsure)
 	}

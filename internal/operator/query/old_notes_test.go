@@ -67,4 +67,3 @@ func TestADiscardedRequestGuardsNoName(t *testing.T) {
 		}
 	}
 }
-

@@ -35,7 +35,7 @@ func TestAMachineThatIsCutOffAndDeniedIsBlocked(t *testing.T) {
 	target := f.Credential(till).Target()
 	f.commit(t, f.Remove(0, 1, 0, true))
 	denials := blocklist.New(&f.State.Sight)
-	trusttest.Must(denials.Add(f.Verifier, f.Hold(1, 0, till)))
+	trusttest.Must(0, denials.Add(f.Verifier, f.Hold(1, 0, till))[0].Err)
 	if got := NewView(f.Ledger, denials).Describe(f.Ledger.InSlot(target.Slot)); got.State != control.StateBlocked {
 		t.Errorf("it is %s: %s", got.State, got.Reason)
 	}

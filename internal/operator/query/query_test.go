@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/blocklist"
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"

@@ -214,9 +214,9 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
 			if m.End.Kind == trust.KindLeave {
-				if old, err := v.Ledger.OldNotes(m.Credential, new(trust.Entry), v.records); err != nil {
+				if meant, err := v.Ledger.Requested(m, v.records); err != nil {
 					return err
-				} else if !old.Requested(m.End.Height) {
+				} else if !meant {
 					continue
 				}
 			}

@@ -73,7 +73,7 @@ func TestPassageAgreesWithTheGate(t *testing.T) {
 	f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{credentials[2].Target(), credentials[5].Target()})))
 	denials := blocklist.New(&f.State.Sight)
 	for _, k := range []*trust.Credential{credentials[1], credentials[4]} {
-		trusttest.Must(denials.Add(verifier, f.SignHold(trust.Hold{Signer: 1, Ticket: trust.Ticket(denials.Len()), Machine: k.Target().Ref()})))
+		trusttest.Must(0, denials.Add(verifier, f.SignHold(trust.Hold{Signer: 1, Ticket: trust.Ticket(denials.Len()), Machine: k.Target().Ref()}))[0].Err)
 	}
 	for _, lockOff := range []bool{false, true} {
 		peer := gate.View{Verifier: verifier, Head: &f.State.Sight, Denials: denials, LockOff: lockOff}

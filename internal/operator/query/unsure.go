@@ -102,7 +102,8 @@ func (v View) possibleVouches(m ledger.Machine, earlier *trust.Credential) (poss
 				continue
 			}
 			for _, height := range []uint64{gap.After + 1, gap.End()} {
-				possible = append(possible, &trust.Credential{Slot: m.Slot, Voucher: id, Admitted: height, Vouched: height})
+				claimed := trust.Claim{Signature: trust.Signature{1}} // or it would read as awaiting a key
+				possible = append(possible, &trust.Credential{Claim: claimed, Slot: m.Slot, Voucher: id, Admitted: height, Vouched: height})
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (s Service) Carry(ctx context.Context, order Order) (control.Revocation, er
 		err = s.AwaitSaved(ctx)
 	}
 	if err == nil && r.Act == control.Revoke {
-		err = r.findEarlierReceipt(ctx, gone)
+		err = cmp.Or(r.findEarlierReceipt(ctx, gone), r.noteLeft(ctx))
 	}
 	if err == nil {
 		r.reportOtherMotives()
@@ -238,6 +238,22 @@ func (r *run) findEarlierReceipt(ctx context.Context, gone []control.Machine) er
 	return nil
 }
 
+// noteLeft has the log record the request for those machines that had left.
+func (r *run) noteLeft(ctx context.Context) error {
+	s := r.service
+	if r.pending() {
+		s.Timeout = min(s.Timeout, Briefly)
+	}
+	left := slices.DeleteFunc(slices.Clone(r.result.AlreadyGone), func(m control.Machine) bool { return m.State != control.StateLeft })
+	for some := range slices.Chunk(control.Targets(left), trust.MaxItems) {
+		_, err := call(ctx, s, control.NoteLeftRoute, control.Motivated{Machines: some, Motive: r.Motive})
+		if err != nil && !r.pending() { // proposals are of use without a quorum
+			return fmt.Errorf("the machines have gone, but the log has yet to note this request: %w", err)
+		}
+	}
+	return nil
+}
+
 // reportOtherMotives says if the log gives another cause than this request's for machines that were out already.
 func (r *run) reportOtherMotives() {
 	others := 0
@@ -247,6 +263,9 @@ func (r *run) reportOtherMotives() {
 			decision = &m.Suspended.Decision
 		}
 		note := cmp.Or(cmp.Or(decision, new(control.Decision)).Note, new(control.Note))
+		if m.State == control.StateLeft && r.Act == control.Revoke {
+			continue
+		}
 		if note.Reason != cmp.Or(r.Motive.Reason, note.Reason) || note.Actor != cmp.Or(r.Motive.Actor, note.Actor) {
 			others++
 		}

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/blocklist"
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/home"

@@ -34,7 +34,11 @@ func TestG7AStandInsIdentityResolvesAfterASecondGap(t *testing.T) {
 		lose()
 		printed := slices.Collect(l.Credentials())
 
-		n.Commit(n.Approved(trust.NewRevocation([]trust.Target{printed[0].Target(), printed[2].Target()})))
+		if ended := []trust.Target{printed[0].Target(), printed[2].Target()}; n.State.Authority().HasTickets() {
+			n.Commit(n.Approved(trust.NewRevocation(ended)))
+		} else {
+			n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: ended}))
+		}
 		n.Enrol(0, "oslo", 2)
 		n.Commit(trust.NewRestoration(n.State.Summary.Recovered(), returning))
 		n.Commit(n.Rotate(machines[4]))

@@ -10,7 +10,7 @@ import (
 
 // `revoke` asks whether a name or mesh address had an earlier holder that was revoked. Reading every former machine for that
 // would delay each revocation, so the ledger keeps an empty row for each such name and address.
-// A machine that has left counts as revoked here once an old note says that someone meant to revoke it.
+// A machine that has left counts as revoked here once the log says that someone meant to revoke it.
 //
 // The rows are complete up to the height in vacatedRow. If that is not the head, as after a recovery or
 // after an earlier release has run on the store, the next append writes them all again.

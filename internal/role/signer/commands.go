@@ -51,6 +51,15 @@ func (s *Signer) Resume(machines []trust.Target, why Motive, done func(ledger.Re
 	s.revoker.Resume(machines, why, done)
 }
 
+// NoteLeft logs the request to revoke machines that had left, so that a late repeat spares the next holders of their names.
+func (s *Signer) NoteLeft(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
+	if err := s.checkMotive(proposal.Revoke, machines, why); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	s.revoker.NoteLeft(machines, why, done)
+}
+
 // permitDay is the span of a permit's daily limits.
 const permitDay = 24 * time.Hour
 
