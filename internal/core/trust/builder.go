@@ -151,7 +151,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		}
 	case KindReinstate:
 		o = b.placeReturning(&u.Reinstatement.Machines[item])
-	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason:
+	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason, KindSought:
 		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u))
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)

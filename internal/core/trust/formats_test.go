@@ -147,6 +147,7 @@ func samplesOfVersion4() map[string]codec.Value {
 	}))
 	commit("recovery", n.Recover())
 	all["4 checkpoint"] = &n.State.Checkpoint
+	all["4 update sought"] = new(n.Record(1, &trust.Sought{Machines: []trust.Target{revoked.Target()}, Reason: "stolen", Actor: "desk", Permit: trust.PublicKey{1}}))
 	return all
 }
 

@@ -69,3 +69,23 @@ func (u *Update) Motive() Motive {
 }
 
 func (k Kind) hasMotive() bool { return k >= KindHold && k <= KindReinstate }
+
+// Sought records a request to revoke machines that had already left. It changes nothing. Commands go by it, so that
+// a late repeat of that request spares the next holders of their names and addresses.
+type Sought struct {
+	Machines      []Target
+	Reason, Actor string
+	// Permit is as in a Motive.
+	Permit PublicKey
+}
+
+// Kind implements Record.
+func (*Sought) Kind() Kind { return KindSought }
+
+// Code implements codec.Value.
+func (s *Sought) Code(c *codec.Coder) {
+	codec.List(c, &s.Machines, MaxItems)
+	c.String(&s.Reason, MaxReason)
+	c.String(&s.Actor, MaxActor)
+	s.Permit.Code(c)
+}

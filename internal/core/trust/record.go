@@ -44,6 +44,8 @@ func emptyRecord(k Kind) Record {
 		return new(Cancel)
 	case KindReason:
 		return new(Reason)
+	case KindSought:
+		return new(Sought)
 	case KindReinstate:
 		return new(Reinstated)
 	default:
@@ -53,7 +55,7 @@ func emptyRecord(k Kind) Record {
 
 // IsRecord reports whether updates of the kind hold a Record.
 func (k Kind) IsRecord() bool {
-	return k >= KindTokens && k <= KindNote || k == KindCancel || k == KindReason
+	return k >= KindTokens && k <= KindNote || k == KindCancel || k == KindReason || k == KindSought
 }
 
 func codeRecord(c *codec.Coder, kind Kind, r *Record) {

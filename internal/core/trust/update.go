@@ -53,6 +53,8 @@ const (
 	// KindSuspend is only the kind of an Effect.
 	KindSuspend
 	KindHeal
+	// KindSought holds a Record.
+	KindSought
 )
 
 // newForm is added to an encoded kind that version 3 had, if the update has a Warrant or is Hashed.
@@ -62,7 +64,7 @@ func (k Kind) String() string {
 	names := [...]string{
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
-		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal",
+		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal", "sought",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -85,7 +87,7 @@ func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
 	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason, KindSought:
 		return SequenceControl, true
 	default:
 		return 0, false

@@ -108,6 +108,9 @@ func (a *app) closeAndRevoke(depots []string, motive control.Motive) (depotClosu
 	if err := a.revokePresent(client, &result, motive); err != nil {
 		return result, fmt.Errorf("the tokens for %s were withdrawn at height %d, but the revocation is not finished: %w", depotNames(depots), receipt.Height, err)
 	}
+	if len(result.Machines) == 0 && motive != (control.Motive{}) {
+		a.note("Machines that were revoked earlier keep the reason and actor that were given then.")
+	}
 	result.LiveTokens = a.tokensThatReadmit(result.Machines)
 	return result, nil
 }

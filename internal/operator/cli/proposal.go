@@ -141,12 +141,17 @@ made it makes a new one.`,
 	}
 }
 
+// discard first asks a question that changes nothing, so a paused signer does nothing later for a command that has given up.
 func (a *app) discard(arg string) (control.Discarded, error) {
 	text, err := a.proposalArgument(arg)
 	if err != nil {
 		return control.Discarded{}, err
 	}
-	result, err := call(a, a.signer(), control.DiscardRoute, text)
+	review, err := call(a, a.signer(), control.ReviewRoute, text)
+	if err != nil {
+		return control.Discarded{}, err
+	}
+	result, err := call(a, a.signer(), control.DiscardRoute, review.Proposal)
 	if control.Is(err, control.Unavailable) {
 		return result, fmt.Errorf("the log has not taken the approval back, so it may still count: %w", err)
 	}

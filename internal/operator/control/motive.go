@@ -14,7 +14,7 @@ import (
 // RevokeForRoute is RevokeRoute with a motive, or for another act that one signer may do. It also waits until the log has the reason.
 var RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
 
-// NoteLeftRoute logs the request to revoke machines that had left.
+// NoteLeftRoute logs the request to revoke up to trust.MaxItems machines that had left.
 var NoteLeftRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/left"}
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.

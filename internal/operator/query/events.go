@@ -43,7 +43,7 @@ func (turn Turn) search(wanted func(ledger.Machine) bool) ([]ledger.Machine, map
 type event struct {
 	control.Event
 	machine *trust.Credential
-	// noted is how an old note names its machine.
+	// noted is how a note of a request names its machine.
 	noted trust.Target
 }
 
@@ -66,7 +66,7 @@ func EventKinds() []string {
 // shownAs has the kinds of update that mean the same to an operator as another.
 var shownAs = map[trust.Kind]trust.Kind{
 	trust.KindDenial: trust.KindRevoke, trust.KindHold: trust.KindRevoke, trust.KindOrder: trust.KindRevoke,
-	trust.KindResumption: trust.KindResume, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote,
+	trust.KindResumption: trust.KindResume, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote, trust.KindSought: trust.KindNote,
 }
 
 // KindOf returns the kind under which an update is shown.
@@ -163,8 +163,8 @@ func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]even
 
 func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) ([]event, error) {
 	switch u := &e.Update; {
-	case u.Kind == trust.KindNote:
-		return append(events, v.oldNoteEvents(header.Height, u)...), nil
+	case u.Kind == trust.KindNote, u.Kind == trust.KindSought:
+		return append(events, v.requestEvents(header.Height, u)...), nil
 	case u.Kind == trust.KindReason, u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0:
 		return events, nil
 	case concernsMachines(u.Kind):

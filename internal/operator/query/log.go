@@ -75,8 +75,8 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	entry.By, entry.Proposer = v.authors(e)
 	switch {
 	case u.Kind == trust.KindWithdraw: // a withdrawalReader describes that
-	case u.Kind == trust.KindNote:
-		entry.Items = v.oldNoteItems(u)
+	case u.Kind == trust.KindNote, u.Kind == trust.KindSought:
+		entry.Items = v.requestItems(u)
 	case u.Kind == trust.KindReason:
 		entry.Items = v.reasonItems(header.Height, u.Record.(*trust.Reason))
 	case u.Kind.IsRecord():

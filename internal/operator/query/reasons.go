@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -84,9 +83,6 @@ func actOf(u *trust.Update, item int) control.Act {
 // reasonItems are the items of a reason that was logged by itself.
 func (v View) reasonItems(height uint64, reason *trust.Reason) (items []string) {
 	text := (&control.Note{Motive: control.Motive{Reason: reason.Text, Actor: reason.Actor}}).String()
-	if leaver := v.Ledger.LeaverOf(reason); leaver != nil {
-		return []string{"on revoking " + leaver.Name + ", which had left: " + cmp.Or(text, "no reason was given")}
-	}
 	_ = v.eachUnexplained(reason.Digest(), height, func(at uint64, e *trust.Entry) error { // the reason is shown in any case
 		acts, err := v.machineEvents(at, e)
 		for _, act := range acts {

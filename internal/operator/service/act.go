@@ -262,15 +262,15 @@ func (r *run) reportOtherMotives() {
 		if m.Suspended != nil {
 			decision = &m.Suspended.Decision
 		}
-		note := cmp.Or(cmp.Or(decision, new(control.Decision)).Note, new(control.Note))
-		if m.State == control.StateLeft && r.Act == control.Revoke {
+		if decision == nil {
 			continue
 		}
+		note := cmp.Or(decision.Note, new(control.Note))
 		if note.Reason != cmp.Or(r.Motive.Reason, note.Reason) || note.Actor != cmp.Or(r.Motive.Actor, note.Actor) {
 			others++
 		}
 	}
 	if others > 0 {
-		r.service.note("This request did nothing to %s, so the log does not give its reason or actor there.", terminal.Count(others, "machine"))
+		r.service.note("An earlier request revoked or suspended %s, so the log does not give this reason or actor as the cause.", terminal.Count(others, "machine"))
 	}
 }

@@ -11,14 +11,14 @@ import (
 // only those since the latest recovery, because only they decide anything. The rows keep the earlier ones too, so that
 // an operator can still ask about a token that a recovery ended.
 
-// Records returns the records in the ledger's blocks, in the log's order, without notes and reasons. The list only grows,
+// Records returns the records in the ledger's blocks, in the log's order, without those that only explain. The list only grows,
 // and any goroutine may read it later. It is empty until the directory is set.
 func (l *Ledger) Records() []*trust.Logged { return slices.Clip(l.records) }
 
 // recordsOf returns the records among some effects that the ledger keeps rows for.
 func recordsOf(effects []trust.Effect) (records []*trust.Logged) {
 	for _, e := range effects {
-		if e.Logged != nil && e.Kind != trust.KindNote && e.Kind != trust.KindReason {
+		if e.Logged != nil && e.Kind != trust.KindNote && e.Kind != trust.KindReason && e.Kind != trust.KindSought {
 			records = append(records, e.Logged)
 		}
 	}

@@ -37,7 +37,7 @@ const (
 	reasonRows table = 'y' // by digest: a reason, with the first height that has it
 	motiveRows table = 'Y' // by digest and height: the height of a statement that was sealed before that reason
 
-	requestRows   table = 'Q' // by identity: someone meant to revoke that machine, which had left
+	soughtRows    table = 'Q' // by identity: someone meant to revoke that machine, which had left
 	suspendedRows table = 'z' // by slot and height: the height of a suspension
 	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
 	pastRows      table = 'F' // by identity and the height of its end: a Machine that has since been reinstated

@@ -29,8 +29,8 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 	for _, e := range block.Effects {
 		if e.Kind == trust.KindNote {
 			w.putNote(e.Logged, stored)
-		} else if e.Kind == trust.KindReason {
-			w.putRequest(e.Logged.Record.(*trust.Reason), stored)
+		} else if e.Kind == trust.KindSought {
+			w.putSought(e.Logged.Record.(*trust.Sought), stored)
 		}
 	}
 }

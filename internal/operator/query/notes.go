@@ -10,17 +10,25 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// Under version 3 of the rules, a revocation's reason was a note that was sealed apart from it. This file shows those.
+// This file shows the requests that are logged apart from any revocation. Under version 3 of the rules each reason
+// was such a note. Now only a request for machines that had left is.
+
+func noteIn(r trust.Record) *trust.Note {
+	if sought, is := r.(*trust.Sought); is {
+		return (*trust.Note)(sought)
+	}
+	return r.(*trust.Note)
+}
 
 // identifiedAtOnce keeps one Turn to about a millisecond.
 const identifiedAtOnce = 128
 
-// oldNote describes a logged note. It returns nil if there is none, or if the note says nothing.
-func (s Scribe) oldNote(logged *trust.Logged) *control.Note {
+// requestNote describes a logged note. It returns nil if there is none, or if the note says nothing.
+func (s Scribe) requestNote(logged *trust.Logged) *control.Note {
 	if logged == nil {
 		return nil
 	}
-	n := logged.Record.(*trust.Note)
+	n := noteIn(logged.Record)
 	motive := control.Motive{Reason: n.Reason, Actor: n.Actor, Permit: n.Permit}
 	if motive == (control.Motive{}) {
 		return nil
@@ -32,19 +40,19 @@ func (s Scribe) oldNote(logged *trust.Logged) *control.Note {
 // describe a later request instead, as a clause to follow who revoked the machine.
 func (s Scribe) explainOld(revocation *trust.Entry, height uint64, old notes.OnMachine) (*control.Note, string) {
 	cause, after := old.Explain(revocation, height)
-	if later := s.oldNote(after); cause == nil && later != nil {
+	if later := s.requestNote(after); cause == nil && later != nil {
 		return nil, fmt.Sprintf("; a later request, to %s, gave %s", later.Signer, later)
 	}
-	return s.oldNote(cause), ""
+	return s.requestNote(cause), ""
 }
 
-// oldNoteItems are the items of a note in the log: one for each machine.
-func (v View) oldNoteItems(u *trust.Update) (items []string) {
+// requestItems are the items of a note in the log: one for each machine.
+func (v View) requestItems(u *trust.Update) (items []string) {
 	text := "no reason was given"
-	if note := v.scribe().oldNote(&trust.Logged{Record: u.Record}); note != nil {
+	if note := v.scribe().requestNote(&trust.Logged{Record: u.Record}); note != nil {
 		text = note.String()
 	}
-	machines := u.Record.(*trust.Note).Machines
+	machines := noteIn(u.Record).Machines
 	if len(machines) == 0 {
 		return []string{"on no machine: " + text}
 	}
@@ -54,10 +62,10 @@ func (v View) oldNoteItems(u *trust.Update) (items []string) {
 	return items
 }
 
-// oldNoteEvents has one for each machine of a note. It takes identifyNoted to name them.
-func (v View) oldNoteEvents(height uint64, u *trust.Update) (events []event) {
-	by, note := Deciders(v.head.Authority(), u), v.scribe().oldNote(&trust.Logged{Height: height, Signer: u.Signer, Record: u.Record})
-	for _, m := range u.Record.(*trust.Note).Machines {
+// requestEvents has one for each machine of a note. It takes identifyNoted to name them.
+func (v View) requestEvents(height uint64, u *trust.Update) (events []event) {
+	by, note := Deciders(v.head.Authority(), u), v.scribe().requestNote(&trust.Logged{Height: height, Signer: u.Signer, Record: u.Record})
+	for _, m := range noteIn(u.Record).Machines {
 		events = append(events, event{Event: control.Event{Kind: kindNote, By: by, Identity: m.Identity, Note: note}, noted: m})
 	}
 	return events
