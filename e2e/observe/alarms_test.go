@@ -12,6 +12,8 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 func (p tab) showsIn(selector, text string) {
@@ -105,14 +107,15 @@ func TestALargeFleetsPageShowsWhatMattersAndStaysInPlace(t *testing.T) {
 
 func TestNewBlocksMakeNoMachineLookBehind(t *testing.T) {
 	n := start(t, "till", "server", "a", "b", "c", "d", "e")
+	n.approved("policy", "set", "--budget", "1") // so that the revocation is one update
 	page := n.open(n.dashboard())
-	const noneBehind = `document.querySelector(".figures div:last-child dd").innerText == "0"`
-	page.holds(noneBehind)
+	page.holds(`document.querySelectorAll("#depots .good").length == 2`)
 	must(0, n.machines[0].Freeze())(t) // as a leaf that waits for its wave
-	must(n.signer.Run(n.ctx, "", "revoke", "a", "b", "c", "d", "e", "--yes"))(t)
-	page.showsIn("#revocation", "a, b, c, and 2 more")
+	proposed, _ := localnet.Ask[control.Revocation](n.ctx, n.signer, "revoke", "a", "b", "c", "d", "e", "--yes")
+	must(n.Signers[1].Run(n.ctx, "", "approve", proposed.Proposals[0].ID, "--yes"))(t)
+	page.showsIn("#revocation", ", and 2 more")
 	page.shows("1 of 2 machines enforce it")
-	page.stays(time.Second, noneBehind)
+	page.lacks("#depots", "behind")
 	n.machines[0].Kill()
 }
 

@@ -44,7 +44,12 @@ func (r *revocations) take(page []control.LogEntry) {
 	i := slices.IndexFunc(page, isRevocation)
 	if i >= 0 {
 		newest := page[i]
-		newest.Items = revoked(newest)
+		newest.Items = nil
+		for _, e := range page[i:] { // within its budget, a signer revokes each machine by an update of its own
+			if e.Height == newest.Height && isRevocation(e) && slices.Equal(e.By, newest.By) {
+				newest.Items = append(revoked(e), newest.Items...)
+			}
+		}
 		r.newest = &newest
 	}
 	if r.before = page[len(page)-1].Height; i >= 0 || r.before <= r.read {

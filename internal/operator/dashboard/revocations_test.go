@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meshlock/internal/core/trust"
@@ -48,5 +49,16 @@ func TestTheNewestRevocationIsFoundHoweverFarBackAndNoOlderOneIsShown(t *testing
 		if found := search.newest; found == nil && want != 0 || found != nil && found.Height != want {
 			t.Fatalf("with %d blocks it found %+v, want height %d", len(kinds), found, want)
 		}
+	}
+}
+
+func TestTheNewestRevocationHasAllThatItsAuthorsRevokedInThatBlock(t *testing.T) {
+	entry := func(height uint64, by, machine string) control.LogEntry {
+		return control.LogEntry{Height: height, Kind: trust.KindRevoke.String(), By: []string{by}, Items: []string{machine}}
+	}
+	var search revocations
+	search.take([]control.LogEntry{entry(5, "alice", "c"), entry(5, "bob", "x"), entry(5, "alice", "b"), entry(4, "alice", "a")})
+	if !slices.Equal(search.newest.Items, []string{"b", "c"}) {
+		t.Errorf("it names %v", search.newest.Items)
 	}
 }

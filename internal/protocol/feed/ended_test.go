@@ -37,7 +37,7 @@ func TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt(t *testing.T) {
 			}
 			member, revoked := new(listener), new(listener)
 			for i, l := range []*listener{member, revoked} {
-				w.World.Add(fmt.Sprint("follower-", i), netip.AddrPort{}, w.machines[i].Identity.Public(), func(env node.Env) error {
+				w.Add(fmt.Sprint("follower-", i), netip.AddrPort{}, w.machines[i].Identity.Public(), func(env node.Env) error {
 					link := env.Dial(source.Address().String(), trust.PublicKey{}, l)
 					node.Send(link, &wire.Upgraded{})
 					node.Send(link, &wire.Have{SyncSummary: mark, Follow: 1})
