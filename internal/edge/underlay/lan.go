@@ -23,11 +23,12 @@ func LAN() (name [8]byte, known bool) {
 }
 
 func lanOf(route netlink.Route) (name [8]byte, known bool) {
-	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	if err != nil {
+	assigned, _ := netlink.AddrList(nil, netlink.FAMILY_ALL) // a list that a change has interrupted may still have the address
+	own := slices.IndexFunc(assigned, func(a netlink.Addr) bool { return a.IP.Equal(route.Src) })
+	if own < 0 {
 		return name, false
 	}
-	subnet := sharedSubnet(route, assigned)
+	subnet := sharedSubnet(*assigned[own].IPNet)
 	if route.Gw == nil || subnet == nil {
 		return name, true
 	}
@@ -40,18 +41,13 @@ func lanOf(route netlink.Route) (name [8]byte, known bool) {
 	return [8]byte(sum[:]), true
 }
 
-// sharedSubnet returns the subnet of a route's source, or nil if that has room only for the host and its router.
-func sharedSubnet(route netlink.Route, assigned []netlink.Addr) *net.IPNet {
-	own := slices.IndexFunc(assigned, func(a netlink.Addr) bool { return a.IP.Equal(route.Src) })
-	if own < 0 {
+// sharedSubnet returns the subnet of an address, or nil if that has room only for the host and its router.
+func sharedSubnet(own net.IPNet) *net.IPNet {
+	if own.IP.To4() == nil {
+		own.Mask = net.CIDRMask(64, 128) // DHCPv6 assigns single addresses
+	}
+	if ones, bits := own.Mask.Size(); bits-ones <= 2 {
 		return nil
 	}
-	mask := assigned[own].Mask
-	if route.Src.To4() == nil {
-		mask = net.CIDRMask(64, 128) // DHCPv6 assigns single addresses
-	}
-	if ones, bits := mask.Size(); bits-ones <= 2 {
-		return nil
-	}
-	return &net.IPNet{IP: route.Src.Mask(mask), Mask: mask}
+	return &net.IPNet{IP: own.IP.Mask(own.Mask), Mask: own.Mask}
 }

@@ -139,8 +139,10 @@ func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 		c.noteSite(author.Identity, signedSite{site, poll.Asked})
 		return
 	}
-	c.noteSite(author.Identity, signedSite{}) // which replaces none that it has signed
 	old, release := c.latest[author.Identity], report.TakeRelease()
+	if !release.SignsSites() { // any other sends its site apart, and that may be lost
+		c.noteSite(author.Identity, signedSite{}) // which replaces none that it has signed
+	}
 	kept := old
 	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(precedence(report.Conditions), precedence(old.conditions)), cmp.Compare(report.Height, old.Height)) >= 0 {
 		kept = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}

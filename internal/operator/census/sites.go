@@ -11,7 +11,7 @@ import (
 )
 
 // A siteBook has the last site that each machine has signed, by identity.
-// A machine that has answered without signing any has the zero site, and one that has never answered has no entry.
+// A machine of a release that signs none has the zero site once it has answered. Any other has no entry until its site has come.
 type siteBook struct {
 	sites map[trust.PublicKey]signedSite
 	// save, unless it is nil, stores the book. Unsaved is set while it lacks a change, and saving while a goroutine calls it.
@@ -73,7 +73,7 @@ func (c *Census) saveSites() {
 }
 
 // A site is the machines of one depot that have signed the same LAN, or that have answered and signed none.
-// Those that have never answered may be anywhere in their depot.
+// Those with no entry may be anywhere in their depot.
 type site struct {
 	depot    string
 	lan      [8]byte

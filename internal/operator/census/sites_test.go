@@ -108,3 +108,14 @@ func TestSitesOutliveTheServer(t *testing.T) {
 		b.expectUnheard("after the file was damaged", serverOf(b.Network), 1)
 	})
 }
+
+func TestAMachineWhoseSiteWasLostOnTheWayFormsNoSiteAlone(t *testing.T) {
+	onBench(t, 2, func(b *bench) {
+		r := wire.Report{Slot: 1}
+		r.PutRelease(wire.Release{0, 10, 0})
+		r.Signature = b.machines[1].Identity.Sign(r.Statement(b.ID, [16]byte{}))
+		b.census.Take(census.Poll{Network: b.ID, Asked: b.locate(office)}, []wire.Report{r}, b.Directory)
+		synctest.Wait()
+		b.expectUnheard("after a report with no site", serverOf(b.Network))
+	})
+}

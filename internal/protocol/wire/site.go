@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"meshlock/internal/core/trust"
 )
@@ -36,3 +37,6 @@ func (r *Report) Site() (Site, bool) {
 func (r *Report) SiteStatement(network trust.Hash, nonce [16]byte) trust.Statement {
 	return r.statement("machine site", network, nonce)
 }
+
+// SignsSites reports whether agents of a release sign their sites.
+func (r Release) SignsSites() bool { return slices.Compare(r[:], []byte{0, 10, 0}) >= 0 }
