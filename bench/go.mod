@@ -14,6 +14,8 @@ require (
 	tailscale.com v1.102.5
 )
 
+require golang.org/x/mod v0.43.0 // indirect
+
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -151,8 +151,8 @@ func processCPU() time.Duration {
 type noDenials struct{ *store.Heads }
 
 func (noDenials) Blocks(uint64, int) ([]trust.SealedBlock, error) { return nil, nil }
-func (noDenials) Denials() []*trust.OldDenial                        { return nil }
-func (noDenials) KeepDenials(*trust.OldDenial, []trust.Hash) error   { return nil }
+func (noDenials) Denials() []trust.Denial                         { return nil }
+func (noDenials) KeepDenials(trust.Denial, []trust.Hash) error    { return nil }
 
 // links gives a feed every message.
 type links struct{ feed *feed.Feed }

@@ -35,7 +35,7 @@ func (c *checker) checkComplete() {
 	want := c.run.Scenario.Fleet.Booted()
 	c.complete.expectf(founders == want, "%d machines began the run, of %d", founders, want)
 	relays := c.run.Scenario.Fleet.TrafficRelays
-	c.complete.expectf(c.log.relays == relays, "the log names %d traffic relays, of %d", c.log.relays, relays)
+	c.complete.expectf(len(c.log.relays) == relays, "the log names %d traffic relays, of %d", len(c.log.relays), relays)
 	c.checkLoad()
 	c.checkEvents()
 	c.checkFollowUps()

@@ -100,8 +100,7 @@ func newFixture() *fixture {
 
 	f.commit(record.Join, f.machines[joiner], f.net.Admit(1, f.machines[joiner]))
 	f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
-	denial := trust.NewDenial(f.net.ID, 1, f.net.Signers[1].Signing, f.net.Credential(f.machines[victim]).Target(), 1)
-	f.commit(record.Revoke, f.machines[victim], trust.NewSealedDenial(denial))
+	f.commit(record.Revoke, f.machines[victim], f.net.Revoke(1, f.machines[victim]))
 	f.mark()
 
 	f.Stops = []record.Stop{{Machine: crasher, At: at(4.5)}}
@@ -220,7 +219,7 @@ func (f *fixture) write(t *testing.T) string {
 		w.Sight(s.machine, s.at, s.head, s.flags)
 	}
 	for _, d := range f.denials {
-		w.Deny(d.machine, d.at, w.Denial([]trust.Target{f.credentials[1][victim].Target()}), d.flags)
+		w.Deny(d.machine, d.at, w.Denial([]trust.Ref{f.credentials[1][victim].Target().Ref()}), d.flags)
 	}
 	past := record.AppendLogItem(record.AppendLogItem(nil, &f.net.Genesis), &f.net.Blocks[0])
 	for _, err := range []error{w.Close(), os.WriteFile(filepath.Join(dir, record.PastLog), past, 0o600), record.WriteLog(dir, f.net.Blocks[1:])} {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // A model is what the log says, kept in the plainest way: every machine's keys
-// by height, and every authority. It has no roster, slots or state hash, and
+// by height, and every authority. It has no roster or state hash, and
 // calls none of the product's rules.
 type model struct {
 	network trust.Hash
@@ -20,9 +21,16 @@ type model struct {
 	totals      []uint64
 	authorities []authority
 	lives       map[trust.PublicKey]*life
-	sequences   map[sequence]trust.Position
-	// relays counts those that the latest settings name.
-	relays int
+	// occupants holds the machine in each slot that has one.
+	occupants map[uint32]*life
+	sequences map[sequence]trust.Position
+	purses    map[trust.SignerID]*purse
+	cancels   map[cancel]bool
+	// run and heals are what the votes for a heal sign of the log.
+	run   [16]byte
+	heals uint64
+	// relays are those that the latest settings name.
+	relays []trust.Relay
 
 	// The blocks above startHeight were sealed in the run. Only their updates
 	// and effects are listed.
@@ -52,7 +60,28 @@ type effect struct {
 type life struct {
 	current  trust.Credential
 	versions []version
-	removed  uint64
+	// removed is when its latest admission ended, or 0.
+	removed uint64
+	// barred lists the heights at which it was suspended, gone, or reinstated with no key yet.
+	barred []heights
+	suspension
+}
+
+// bar shuts the machine out from a height on, until admit.
+func (l *life) bar(height uint64) {
+	if !l.isBarredAt(math.MaxUint64) {
+		l.barred = append(l.barred, heights{height, math.MaxUint64})
+	}
+}
+
+func (l *life) admit(height uint64) {
+	if l.isBarredAt(math.MaxUint64) {
+		l.barred[len(l.barred)-1].high = height - 1
+	}
+}
+
+func (l *life) isBarredAt(height uint64) bool {
+	return slices.ContainsFunc(l.barred, func(h heights) bool { return h.low <= height && height <= h.high })
 }
 
 // A version is a machine's key and vouch from one height on.
@@ -118,6 +147,15 @@ func (a *authority) isQuorum(counts func(id int) bool) bool {
 	return 2*a.votes(counts) > total+tolerance
 }
 
+// approvals is how many signers an approved action takes. Each has one vote, as in every lab fleet.
+func (a *authority) approvals() int {
+	if a.policy.Approvals > 0 {
+		return int(a.policy.Approvals)
+	}
+	tolerance, total := a.tolerance()
+	return max(tolerance+1, min(2, total))
+}
+
 func (a *authority) canSealWithout(down map[int]bool) bool {
 	return a.isQuorum(func(id int) bool { return !down[id] })
 }
@@ -155,11 +193,11 @@ func (m *model) membership(identity trust.PublicKey) (admitted, removed uint64) 
 // keyAt returns an identity's node key at a height, and whether it was trusted there.
 func (m *model) keyAt(identity trust.PublicKey, height uint64) (key trust.NodeKey, trusted bool) {
 	l := m.lives[identity]
-	if l == nil || height < l.current.Admitted {
+	if l == nil || l.versionAt(height) < 0 {
 		return key, false
 	}
 	v := l.versions[l.versionAt(height)]
-	return v.key, (l.removed == 0 || height < l.removed) && m.authorityAt(height).honours(v)
+	return v.key, !l.isBarredAt(height) && m.authorityAt(height).honours(v)
 }
 
 // handedOverSince reports whether a machine's voucher was removed after a height.

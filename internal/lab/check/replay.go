@@ -15,11 +15,13 @@ func readModel(dir string, startHeight uint64) (*model, error) {
 	m := &model{
 		startHeight: startHeight, lives: map[trust.PublicKey]*life{}, sequences: map[sequence]trust.Position{},
 		updates: map[trust.Hash]uint64{}, effects: map[effect]bool{},
+		occupants: map[uint32]*life{}, purses: map[trust.SignerID]*purse{}, cancels: map[cancel]bool{},
 	}
 	begin := func(genesis *trust.Checkpoint) {
 		m.network = genesis.Header.Hash()
 		m.hashes, m.totals = []trust.Hash{m.network}, []uint64{0}
 		m.authorities = []authority{{0, genesis.Summary.Authority.Signers, genesis.Summary.Authority.Policy}}
+		m.grantTickets()
 	}
 	if err := record.ReadLog(dir, begin, m.addBlock); err != nil {
 		return nil, err
@@ -39,12 +41,17 @@ func (m *model) addBlock(block *trust.SealedBlock) error {
 	if err != nil {
 		return err
 	}
+	annex, _ := block.Annex() // it is decoded with the entries
 	sealers := m.authorityAt(m.height())
+	if sealers.policy.Rules != trust.RulesTickets {
+		return fmt.Errorf("it is under version %d of the rules; check it with the meshlab that recorded it", sealers.policy.Rules)
+	}
 	m.totals = append(m.totals, m.totals[m.height()]+uint64(len(entries)))
 	m.hashes = append(m.hashes, block.Header.Hash())
 	if m.inRun() && !block.Seal.Empty() {
 		m.requireSeal(sealers, block)
 	}
+	m.noteStarts(sealers, annex.Starts)
 	for i := range entries {
 		if len(entries[i].Outcomes) != entries[i].Update.Items() {
 			return errors.New("an update has the wrong number of outcomes")
@@ -54,7 +61,7 @@ func (m *model) addBlock(block *trust.SealedBlock) error {
 	if m.height() == m.startHeight {
 		for _, l := range m.lives {
 			if l.removed == 0 {
-				m.pending = append(m.pending, m.claimOf(&l.current), m.vouchOf(&l.current))
+				m.requireCredential(l)
 			}
 		}
 		m.verifyPending()
@@ -79,19 +86,12 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 		}
 		m.updates[u.Hash()] = m.height()
 	}
-	switch u.Kind {
-	case trust.KindChange:
-		m.change(u)
-	case trust.KindDenial:
-		m.sealedDenial(u.Denial)
-	case trust.KindRotate, trust.KindLeave:
-	default:
-		if !m.sequenced(u) {
-			return
-		}
+	if !m.authorize(u) {
+		return
 	}
 	for i, outcome := range outcomes {
 		if outcome.Refusal != 0 {
+			m.checkRefusal(u, i)
 			continue
 		}
 		switch u.Kind {
@@ -99,17 +99,54 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 			m.admit(u.Signer, &u.Admissions[i], outcome.Slot)
 		case trust.KindRotate:
 			m.rotate(u)
-		case trust.KindRevoke, trust.KindDenial:
-			m.remove(record.Revoke, u.Targets[i])
+		case trust.KindHold:
+			m.hold(u.Hold)
+		case trust.KindOrder:
+			m.order(u.Revocation, i)
+		case trust.KindResume, trust.KindResumption:
+			m.resume(u, i)
+		case trust.KindReinstate:
+			m.reinstate(&u.Reinstatement.Machines[i], outcome.Slot)
+		case trust.KindHeal:
+			m.heal(u.Heal, i)
 		case trust.KindLeave:
-			m.requireUpdate(u.Machine.Identity, u)
-			m.remove(record.Leave, u.Machine)
+			if l := m.member(record.Leave, u.Machine); l != nil {
+				m.remove(record.Leave, l)
+			}
 		case trust.KindRevouch:
 			m.revouch(u.Revouches[i])
 		case trust.KindChange:
 			m.revouch(u.Change.Revouches[i])
+		case trust.KindCancel:
+			m.cancels[cancel{u.Signer, u.Record.(*trust.Cancel).Mandate}] = true
 		}
 	}
+}
+
+// authorize checks an update's right to be in the log, and does what it does whether or not its items are refused.
+// It reports whether the items can be read.
+func (m *model) authorize(u *trust.Update) bool {
+	switch u.Kind {
+	case trust.KindRevoke, trust.KindDenial, trust.KindRelease, trust.KindDiscard, trust.KindNote:
+		m.unsignedf("a %v, which the rules no longer take", u.Kind)
+		return false
+	case trust.KindChange:
+		return m.change(u)
+	case trust.KindHold:
+		m.spendTicket(u.Hold)
+	case trust.KindOrder, trust.KindResumption, trust.KindReinstate:
+		m.requireApprovals(u)
+	case trust.KindReturn:
+		m.returnTicket(u)
+	case trust.KindHeal:
+		m.openHeal(u.Heal)
+	case trust.KindLeave:
+		m.requireUpdate(u.Machine.Identity, u)
+	case trust.KindRotate:
+	default:
+		return m.sequenced(u)
+	}
+	return true
 }
 
 // vouching lists the kinds of update that let machines in. A signer numbers them apart from its others.
@@ -131,32 +168,23 @@ func (m *model) sequenced(u *trust.Update) bool {
 	return true
 }
 
-// sealedDenial takes a signer's denial that the leader has logged. It has no number.
-func (m *model) sealedDenial(d *trust.OldDenial) {
-	current := m.authorityAt(m.height())
-	if !current.isActive(d.Signer) {
-		m.unsignedf("a denial by signer %d, who is not trusted", d.Signer)
-	} else if m.inRun() {
-		afterKind := withoutSignature(d)[1:]
-		m.pending = append(m.pending, m.signed("denial", current.signers[d.Signer].SigningKey, d.Signature, afterKind))
-	}
-}
-
-func (m *model) change(u *trust.Update) {
+func (m *model) change(u *trust.Update) bool {
 	before, next := m.authorityAt(m.height()), &u.Change.Authority
 	if int(next.Epoch) != len(m.authorities) || len(next.Signers) < len(before.signers) {
 		m.disorderedf("an authority change for epoch %d does not follow the last", next.Epoch)
-		return
+		return false
 	}
-	m.requireApprovals(before, u)
+	m.requireApprovals(u)
 	m.authorities = append(m.authorities, authority{m.height(), next.Signers, next.Policy})
 	for i := range next.Signers {
 		m.requireHandOver(next.Signers, &next.Signers[i])
 	}
 	if settings := u.Change.Settings; settings != nil {
-		m.relays = len(settings.Relays)
+		m.relays = settings.Relays
 	}
+	m.changeTickets(u.Change)
 	m.did(record.Authority, trust.PublicKey{})
+	return true
 }
 
 func (m *model) did(kind record.UpdateKind, identity trust.PublicKey) {
@@ -174,7 +202,15 @@ func (m *model) admit(signer trust.SignerID, a *trust.Admission, slot uint32) {
 		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Vouch: a.Vouch,
 	}}
 	m.lives[a.Identity] = l
+	m.occupy(l)
 	m.changed(record.Join, l)
+}
+
+func (m *model) occupy(l *life) {
+	if other := m.occupants[l.current.Slot]; other != nil {
+		m.unsignedf("%s takes the slot of %s", l.current.Name, other.current.Name)
+	}
+	m.occupants[l.current.Slot] = l
 }
 
 // changed takes note of a machine's new credential.
@@ -182,7 +218,7 @@ func (m *model) changed(kind record.UpdateKind, l *life) {
 	l.note(m.height())
 	m.did(kind, l.current.Identity)
 	if m.inRun() {
-		m.pending = append(m.pending, m.claimOf(&l.current), m.vouchOf(&l.current))
+		m.requireCredential(l)
 	}
 }
 
@@ -201,16 +237,21 @@ func (m *model) rotate(u *trust.Update) {
 		if u.Claim.Generation != l.current.Generation+1 {
 			m.disorderedf("%s goes from generation %d to %d", l.current.Name, l.current.Generation, u.Claim.Generation)
 		}
+		if l.suspended {
+			m.unsignedf("%s rotates while it is suspended", l.current.Name)
+		} else {
+			l.admit(m.height()) // if it was reinstated, this is its first key
+		}
 		l.current.Claim = u.Claim
 		m.changed(record.Rotate, l)
 	}
 }
 
-func (m *model) remove(kind record.UpdateKind, target trust.Target) {
-	if l := m.member(kind, target); l != nil {
-		l.removed = m.height()
-		m.did(kind, target.Identity)
-	}
+func (m *model) remove(kind record.UpdateKind, l *life) {
+	l.removed, l.suspension = m.height(), suspension{}
+	l.bar(m.height())
+	delete(m.occupants, l.current.Slot)
+	m.did(kind, l.current.Identity)
 }
 
 func (m *model) revouch(item trust.Revouch) {

@@ -27,13 +27,14 @@ var logStart, logLength = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), 365 * 24 
 // seals lie outside them, so both are made on every core.
 type generator struct {
 	*plan
-	spec        *Spec
-	keys        keyring
-	signers     []SignerKeys
-	state       *trust.State
-	directory   *trust.Directory
-	positions   [][trust.Sequences]trust.Position
-	spent       []uint32
+	spec      *Spec
+	keys      keyring
+	signers   []SignerKeys
+	state     *trust.State
+	directory *trust.Directory
+	positions [][trust.Sequences]trust.Position
+	// tickets holds the oldest ticket that each signer has yet to spend.
+	tickets     []trust.Ticket
 	changesMade int
 	// tokens is indexed by batch.
 	tokens [][]trust.TokenTerms
@@ -126,7 +127,7 @@ func newGenerator(spec *Spec) (*generator, error) {
 		return nil, err
 	}
 	g.directory = trust.NewDirectory(g.state, func(head trust.Head) bool { return head == g.state.Head() })
-	g.positions, g.spent = make([][trust.Sequences]trust.Position, len(g.signers)), make([]uint32, len(g.signers))
+	g.positions, g.tickets = make([][trust.Sequences]trust.Position, len(g.signers)), make([]trust.Ticket, len(g.signers))
 	for number := range g.batches {
 		g.tokens = append(g.tokens, g.termsOf(number))
 	}
@@ -136,7 +137,7 @@ func newGenerator(spec *Spec) (*generator, error) {
 	for _, behind := range spec.lags() {
 		g.wanted[g.blockEnd(behind)] = nil
 	}
-	g.wanted[0] = g.state
+	g.wanted[0], g.result.genesis = g.state, genesis
 	return g, nil
 }
 
@@ -191,7 +192,9 @@ func (g *generator) build(from, to int) (s stretch, err error) {
 }
 
 func (g *generator) add(builder *trust.Builder, s step, u *trust.Update) error {
-	g.finish(s, u)
+	if err := g.finish(s, u); err != nil {
+		return err
+	}
 	outcomes, err := builder.Add(u)
 	if err != nil {
 		return err
@@ -247,7 +250,6 @@ func (g *generator) conclude() *contents {
 	r := &g.result
 	slices.Reverse(r.revoked)
 	slices.Reverse(r.rotatedOut)
-	r.genesis = g.state.Epochs[0]
 	for _, behind := range g.spec.lags() {
 		r.snapshots = append(r.snapshots, g.wanted[g.blockEnd(behind)].Snapshot())
 	}

@@ -62,11 +62,11 @@ func TestHistoryIsARealLogWithItsKeys(t *testing.T) {
 	spec := specOf(t, 300, 12, 4751) // longer than one stretch
 	h, v := trusttest.Must(Open(spec)), new(trust.Verifier)
 	kinds := replay(t, h)
-	if rules := h.Head.Authority().Policy.Rules; rules != 3 {
+	if rules := h.Head.Authority().Policy.Rules; rules != trust.RulesTickets {
 		t.Errorf("the log is on version %d of the rules", rules)
 	}
-	if kinds[trust.KindRotate] != 2640 || kinds[trust.KindAdmit] != 300+880 || kinds[trust.KindLeave]+kinds[trust.KindRevoke] != 880 || kinds[trust.KindChange] != 3 ||
-		kinds[trust.KindTokens] != 48 {
+	if kinds[trust.KindRotate] != 2640 || kinds[trust.KindAdmit] != 300+880 || kinds[trust.KindLeave]+kinds[trust.KindHold]+kinds[trust.KindOrder] != 880 || kinds[trust.KindChange] != 3 ||
+		kinds[trust.KindTokens] != 48 || kinds[trust.KindHold] == 0 || kinds[trust.KindOrder] == 0 {
 		t.Errorf("the mix is %v", kinds)
 	}
 	depots, vouched := Depots(spec.Fleet), map[trust.SignerID]int{}

@@ -53,52 +53,54 @@ func (g *generator) draft(s step) trust.Update {
 			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses})
 		}
 		return u
-	case target.Admitted == 0 || s.kind == trust.KindChange:
+	case target.Admitted == 0 || s.kind == trust.KindChange || s.kind == trust.KindRevoke:
 		return trust.Update{}
 	case s.kind == trust.KindRotate:
 		return trust.NewRotation(network, g.identity(s.life), target, s.generation, g.keys.nodeKey(s.life, s.generation), g.address(s.life))
-	case s.kind == trust.KindLeave:
+	default:
 		return trust.NewLeave(network, g.identity(s.life), target)
 	}
-	return trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}
 }
 
 // finish adds to a draft what depends on the updates before it.
-func (g *generator) finish(s step, u *trust.Update) {
-	if s.namesRelays {
-		*u = g.nameRelays()
-		return
-	}
-	if s.kind == trust.KindChange {
-		*u = g.change(int(s.generation))
-		return
-	}
-	if u.Kind == 0 {
+func (g *generator) finish(s step, u *trust.Update) (err error) {
+	switch {
+	case s.namesRelays:
+		*u, err = g.approve(g.nameRelays())
+	case s.kind == trust.KindChange:
+		*u, err = g.approve(g.change(int(s.generation)))
+	case s.kind == trust.KindRevoke:
+		*u, err = g.revoke(s.life)
+	case u.Kind == 0:
 		*u = g.draft(s)
 	}
-	sequence, sequenced := u.Kind.Sequence()
-	if !sequenced {
-		return
-	}
-	signer, authority := g.lives[s.life].voucher, g.state.Authority()
-	if u.Kind == trust.KindTokens {
-		signer = g.batches[s.generation].issuer
-	}
-	if u.Kind == trust.KindRevoke {
-		// Nothing refills a budget after the last change, so none is spent then.
-		if g.changesMade < changes && g.spent[signer] < authority.Policy.Budget {
-			g.spent[signer]++
-		} else {
-			u.Approvals = g.approve(trust.RevokeStatement(g.state.Network, u.Targets))
+	if sequence, sequenced := u.Kind.Sequence(); sequenced {
+		signer := g.lives[s.life].voucher
+		if u.Kind == trust.KindTokens {
+			signer = g.batches[s.generation].issuer
 		}
+		u.Hashed = true
+		u.Sign(g.state.Network, signer, g.positions[signer][sequence], g.signers[signer].Signing)
+		g.positions[signer][sequence] = u.Position()
 	}
-	u.Sign(g.state.Network, signer, g.positions[signer][sequence], g.signers[signer].Signing)
-	g.positions[signer][sequence] = u.Position()
+	return err
+}
+
+// revoke spends a ticket of the machine's voucher, or else takes approvals. Nothing refills the tickets after the last change, so none is spent then.
+func (g *generator) revoke(who int) (trust.Update, error) {
+	signer := g.lives[who].voucher
+	hold := trust.Hold{Signer: signer, Ticket: g.tickets[signer], Machine: g.targets[who].Ref()}
+	if g.changesMade == changes || !g.state.Summary.Tickets(signer).Has(hold.Ticket) {
+		return g.approve(trust.NewRevocation([]trust.Target{g.targets[who]}))
+	}
+	g.tickets[signer]++
+	hold.Signature = g.signers[signer].Signing.Sign(hold.Statement(g.state.Network))
+	return hold.Update(nil), nil
 }
 
 // change refills every budget. The first also retires the extra signer, and the
 // others add a disablement secret.
-func (g *generator) change(number int) trust.Update {
+func (g *generator) change(number int) *trust.Change {
 	change := &trust.Change{Authority: g.state.Authority().Next()}
 	next := &change.Authority
 	if extra := g.spec.Fleet.Signers; number == 0 && extra < len(g.signers) {
@@ -109,14 +111,13 @@ func (g *generator) change(number int) trust.Update {
 		next.Disablements = append(next.Disablements, new(g.keys.disablement(1+number)).Hash())
 	}
 	change.Refill = next.ActiveIDs()
-	clear(g.spent)
 	g.changesMade++
-	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
+	return change
 }
 
 // nameRelays names the first lives as relays.
-func (g *generator) nameRelays() trust.Update {
-	change := &trust.Change{Authority: g.state.Authority().Next(), Settings: g.state.Settings().Clone()}
+func (g *generator) nameRelays() *trust.Change {
+	change := &trust.Change{Authority: g.state.Authority().Next(), Settings: g.state.Summary.NextSettings()}
 	for who := range g.spec.Fleet.TrafficRelays {
 		address := g.address(who)
 		if who < len(g.spec.Relays) {
@@ -124,14 +125,19 @@ func (g *generator) nameRelays() trust.Update {
 		}
 		change.Settings.Relays = append(change.Settings.Relays, trust.Relay{Machine: g.targets[who], Addresses: []netip.AddrPort{address}})
 	}
-	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
+	return change
 }
 
-func (g *generator) approve(statement trust.Statement) []trust.Vote {
+// approve returns the update of an action that is a proposal by itself.
+func (g *generator) approve(action trust.Action) (trust.Update, error) {
+	warrants, err := trust.NewWarrants(g.state.Opened(), 0, action)
+	if err != nil {
+		return trust.Update{}, err
+	}
 	var approvals []trust.Vote
-	authority := g.state.Authority()
+	authority, statement := g.state.Authority(), warrants[0].Statement(g.state.Network)
 	for _, id := range authority.ActiveIDs()[:authority.Approvals()] {
 		approvals = append(approvals, trust.Vote{Signer: id, Signature: g.signers[id].Signing.Sign(statement)})
 	}
-	return approvals
+	return trust.NewApproved(warrants[0], action, approvals), nil
 }

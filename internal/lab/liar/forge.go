@@ -65,18 +65,24 @@ func (p *impostor) forgeVotes(parent *trust.State, statement trust.Statement) (v
 	return votes
 }
 
+// forgeApproved approves an action for a quorum of signers with the replica's key.
+func (p *impostor) forgeApproved(parent *trust.State, action trust.Action) trust.Update {
+	warrants, _ := trust.NewWarrants(parent.Opened(), 0, action) // one action always fits
+	return trust.NewApproved(warrants[0], action, p.forgeVotes(parent, warrants[0].Statement(parent.Network)))
+}
+
 // forgeBlock makes the replica's key a signer's, or admits the liar as a machine.
 func (p *impostor) forgeBlock(parent *trust.State, turn int) (trust.SealedBlock, *trust.State) {
 	key, signer := p.replica.Key, parent.Authority().ActiveIDs()[0]
 	var u trust.Update
 	if turn%2 == 0 {
 		application := trust.NewApplication(parent.Network, key, "liar", "nowhere", trust.NodeKey(key.Public()), p.address)
-		u = trust.Update{Kind: trust.KindAdmit, Admissions: []trust.Admission{{Application: application, Vouch: key.Sign(application.VouchStatement(parent.Network))}}}
+		u = trust.Update{Kind: trust.KindAdmit, Hashed: true, Admissions: []trust.Admission{{Application: application, Vouch: key.Sign(application.VouchStatement(parent.Network))}}}
 		u.Sign(parent.Network, signer, parent.Summary.Tallies[signer].Sequences[trust.SequenceVouch], key)
 	} else {
 		change := &trust.Change{Authority: parent.Authority().Next()}
 		change.Authority.Signers = append(change.Authority.Signers, trust.Signer{Name: "liar", Votes: 1000, SigningKey: key.Public(), SealingKey: trust.PublicKey{1}})
-		u = trust.Update{Kind: trust.KindChange, Change: change, Approvals: p.forgeVotes(parent, change.Statement(parent.Network))}
+		u = p.forgeApproved(parent, change)
 	}
 	builder := trust.NewBuilder(parent, p.store.genesis, nil)
 	_, _ = builder.Add(&u) // if a cap refuses it, the empty block is still a forgery
@@ -110,15 +116,22 @@ func (p *impostor) forgePages(first uint32) *wire.Pages {
 	return answer
 }
 
-// forgeAsides sends what takes effect without a block: a denial
-// for the victim itself, a beacon, and word of a rival to its head.
+// forgeAsides sends what takes effect without a block: a hold and an order
+// against a member, a beacon, and word of a rival to its head.
 func (p *impostor) forgeAsides(c *client, parent *trust.State) {
-	denial := trust.NewDenial(parent.Network, parent.Authority().ActiveIDs()[0], p.replica.Key, trust.Target{Identity: c.link.Peer(), Admitted: parent.Height() + 1}, 0)
+	slot := uint32(c.number) % max(parent.Roster.Slots(), 1)
+	member := trust.RefAt(slot, parent.Roster.Entry(slot), parent.Height())
+	hold := &trust.Hold{Signer: parent.Authority().ActiveIDs()[0], Machine: member}
+	if unspent := parent.Summary.Tickets(hold.Signer).Unspent; len(unspent) > 0 {
+		hold.Ticket = unspent[0]
+	}
+	hold.Signature = p.replica.Key.Sign(hold.Statement(parent.Network))
+	order := p.forgeApproved(parent, &trust.Revocation{List: trust.List{Seen: member.Seen, Machines: []trust.Listed{{Slot: slot, Occupant: member.Occupant}}}})
 	beacon := trust.Beacon{Head: parent.Head(), Time: uint64(p.env.Now().UnixMilli())}
 	beacon.Votes = p.forgeVotes(parent, beacon.Statement(parent.Network))
 	rival := parent.Header
 	rival.Time++
-	p.tell(c, wire.Deny(denial), &wire.Fresh{Beacon: beacon},
+	p.tell(c, wire.Deny(hold), wire.Deny(order.AsDenial(parent.Authority())), &wire.Fresh{Beacon: beacon},
 		&wire.Witness{SealedHeader: trust.SealedHeader{Header: rival, Seal: p.forgeSeal(parent, &rival)}})
 }
 

@@ -114,25 +114,27 @@ func (w *Worker) knock(identity trust.PrivateKey, attempt Intrusion) error {
 	return nil
 }
 
-// press uses a removed signer's key: it offers a member a denial that revokes
+// press uses a removed signer's key: it offers a member a hold that revokes
 // another, and the replicas that revocation and an admission.
 func (w *Worker) press(env node.Env, member node.Link, theft *Theft) {
 	key := trust.NewKey(theft.Key)
-	node.Send(member, wire.Deny(trust.NewDenial(w.network, theft.Signer, key, theft.Revoke, 0)))
 	state := w.anyState()
 	if state == nil {
 		return
 	}
+	hold := &trust.Hold{Signer: theft.Signer, Machine: theft.Revoke.Ref()}
+	if unspent := state.Summary.Tickets(theft.Signer).Unspent; len(unspent) > 0 {
+		hold.Ticket = unspent[0]
+	}
+	hold.Signature = key.Sign(hold.Statement(w.network))
+	node.Send(member, wire.Deny(hold))
 	application := trust.Application{Subject: theft.Admit.Subject, Claim: theft.Admit.Claim}
 	replicas := client.New(env, client.Config{
 		Coordinators: state.Authority().Coordinators, State: func() *trust.State { return state }, Verifier: new(trust.Verifier),
 	})
-	for _, update := range []trust.Update{
-		{Kind: trust.KindAdmit, Admissions: []trust.Admission{{Application: application, Vouch: theft.Admit.Vouch}}},
-		{Kind: trust.KindRevoke, Targets: []trust.Target{theft.Revoke}},
-	} {
-		sequence, _ := update.Kind.Sequence()
-		update.Sign(w.network, theft.Signer, state.Summary.Tallies[theft.Signer].Sequences[sequence], key)
+	admission := trust.Update{Kind: trust.KindAdmit, Hashed: true, Admissions: []trust.Admission{{Application: application, Vouch: theft.Admit.Vouch}}}
+	admission.Sign(w.network, theft.Signer, state.Summary.Tallies[theft.Signer].Sequences[trust.SequenceVouch], key)
+	for _, update := range []trust.Update{admission, hold.Update(nil)} {
 		replicas.Submit(&update, func(_ client.Receipt, err error) {
 			if err == nil {
 				w.session.Fail(fmt.Errorf("the coordinator sealed a %s by signer %d after its removal", update.Kind, theft.Signer))
