@@ -43,7 +43,7 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 		return wire.Deny(&denial)
 	},
 	"guessed secrets": func(*trusttest.Network, control.Status) wire.Message {
-		return wire.Deny(&trust.OldDenial{Kind: trust.DenyDisable, Secret: trust.Secret{1}})
+		return wire.Deny(&trust.Disablement{Secret: trust.Secret{1}})
 	},
 	"forged forks": func(forger *trusttest.Network, _ control.Status) wire.Message {
 		block := forger.Blocks[0]

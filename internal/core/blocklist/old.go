@@ -64,8 +64,6 @@ func oldRule(d *trust.OldDenial) rule {
 		return oldOrder{targets, d}
 	case d.Kind == trust.DenyRemoval:
 		return removal{change: d.Change}
-	case d.Kind == trust.DenyDisable:
-		return secret{Secret: d.Secret}
 	default: // a release lets machines in, and so can wait for its seal
 		return oldOrder{nil, d}
 	}

@@ -119,7 +119,7 @@ func (p *Proposal) Opening() *trust.Checkpoint {
 }
 
 // mandated reports whether approvals sign a mandate, as they do from version 4 of the rules on.
-func (p *Proposal) mandated() bool { return p.Authority().HasTickets() }
+func (p *Proposal) mandated() bool { return len(p.Proof) == 0 || p.Authority().HasTickets() }
 
 // Change returns the proposal's change of authority, or nil.
 func (p *Proposal) Change() *trust.Change {

@@ -135,7 +135,7 @@ func (b *Builder) checkTakenBack(u *Update) error {
 	case u.Warrant != nil:
 		return registry.CheckCancels(b.parent.Authority(), u)
 	case len(u.Approvals) > 0:
-		return b.parent.CheckDiscards(u, registry.Discarded)
+		return b.parent.checkDiscards(u, registry.Discarded)
 	}
 	return nil
 }

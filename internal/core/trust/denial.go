@@ -17,13 +17,14 @@ type Denial interface {
 	signatures([]signed, *Trail) ([]signed, error)
 }
 
-// DenialKind is the first field of an encoded Denial. The numbers below these belong to OldDenial, but for DenyDisable.
+// DenialKind is the first field of an encoded Denial. The other numbers below these belong to OldDenial.
 type DenialKind uint8
 
 const (
-	denyHold DenialKind = iota + 12
-	denyOrder
-	denyRemoval
+	denyDisable DenialKind = 5
+	denyHold    DenialKind = 12
+	denyOrder   DenialKind = 13
+	denyRemoval DenialKind = 14
 )
 
 // CodeDenial codes a denial with its kind. It reads all that earlier releases stored or sent as one.
@@ -46,7 +47,7 @@ func emptyDenial(kind DenialKind) Denial {
 		return new(Order)
 	case denyRemoval:
 		return new(Removal)
-	case DenyDisable:
+	case denyDisable:
 		return new(Disablement)
 	default:
 		return &OldDenial{Kind: kind}
@@ -189,7 +190,7 @@ func (d *Disablement) ID() Hash {
 	return HashOf("denial id", codec.Func(func(c *codec.Coder) { CodeDenial(c, new(Denial(d))) }))
 }
 
-func (*Disablement) denialKind() DenialKind { return DenyDisable }
+func (*Disablement) denialKind() DenialKind { return denyDisable }
 
 func (d *Disablement) codeDenial(c *codec.Coder) { d.Secret.Code(c) }
 

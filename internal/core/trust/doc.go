@@ -17,6 +17,11 @@
 // [State.Gate].
 //
 // Replicas and signers also keep a [Directory] of whole credentials, for the
-// rules that machines leave to the seal. [Denials] are signed revocations that act
-// before the log has settled them.
+// rules that machines leave to the seal.
+//
+// One signer blocks a machine by a [Hold] on one of its [Tickets]. Anything more takes
+// approvals of a [Mandate], which count in one epoch. A [Denial] is either of those
+// on its way to the log, and nodes enforce it before it is sealed.
+//
+// The files whose names begin with "old" have the rules of versions 1 to 3, by which earlier blocks replay.
 package trust

@@ -52,7 +52,7 @@ func samples() map[string]codec.Value {
 		d.Approvals = n.Approve(d.Statement(n.ID))
 		all["notice "+name] = d
 	}
-	all["notice disable"] = &trust.OldDenial{Kind: trust.DenyDisable, Secret: n.Secret}
+	all["notice disable"] = &denial{&trust.Disablement{Secret: n.Secret}}
 	all["denial lone"] = undated(n, 1, targets[0], 9000)
 	all["denial lone in an epoch"] = trust.NewDenialIn(3, n.ID, 1, n.Signers[1].Signing, targets[0], 9000)
 	all["denial carried"] = &trust.OldDenial{Kind: trust.DenyCarried, Targets: targets, Epoch: 3}
@@ -88,7 +88,7 @@ func samplesOfVersion3() map[string]codec.Value {
 		&trust.TokenBatch{Tokens: []trust.TokenTerms{{Key: trust.PublicKey{2}, Uses: 1, Depot: "oslo", Label: "tills", Expires: 2}}, Issued: 3, Permit: permit, Tags: tags},
 		&trust.Closure{Depot: "oslo", Through: 1},
 		&trust.Adoption{Issuer: 2, Through: 1},
-		trust.NewDiscard([]byte("statement"), n.Signers[1].Signing.Approve([]byte("statement"), 1)),
+		trust.NewDiscard([]byte("statement"), approveAgain(n.Signers[1].Signing, []byte("statement"), 1)),
 		&trust.Note{Machines: []trust.Target{denied}, Reason: "stolen", Actor: "desk", Permit: permit},
 	} {
 		commit(record.Kind().String(), n.Record(1, record))
@@ -97,7 +97,7 @@ func samplesOfVersion3() map[string]codec.Value {
 	release := &trust.Release{Signer: 2, Before: 3}
 	approvals := n.Approve(release.Statement(n.ID))
 	commit("release", trust.Update{Kind: trust.KindRelease, Release: release, Approvals: approvals})
-	all["3 denial release"] = trust.NewReleaseDenial(*release, approvals)
+	all["3 denial release"] = &trust.OldDenial{Kind: trust.DenyRelease, Signer: release.Signer, Epoch: release.Before, Approvals: approvals}
 	rival := *n.State
 	rival.Summary.Extension.Lineage.Runs = []lineage.Run{{ID: lineage.ID{1}, First: 1}}
 	n.BeginRun("start")

@@ -19,29 +19,12 @@ func (t *Trail) mayHaveKept(k *Credential) bool {
 	return t.Epochs[epoch].keptAny()
 }
 
-// KeepingRemovals returns the checkpoints above a height at which a stolen signer's
-// removal, which still stands, may have kept machines. Pages alone cannot judge across those.
-func (t *Trail) KeepingRemovals(height uint64) (found []Checkpoint) {
-	for _, k := range Above(t.Epochs[1:], height) {
-		next := &k.Summary.Authority
-		stands := func(id SignerID) bool {
-			return next.HandOver(id).stolen() && t.Authority().HandOver(id).Covers(next.HandOver(id))
-		}
-		if k.keptAny() && slices.ContainsFunc(t.OpeningOf(next.Epoch-1).Summary.Authority.NewHandOvers(next), stands) {
-			found = append(found, k)
-		}
+// KeptIn returns the re-vouches of the change that a block ends in, if it does.
+func KeptIn(entries []Entry) []Revouch {
+	if len(entries) == 0 || entries[len(entries)-1].Update.Change == nil {
+		return nil
 	}
-	return found
-}
-
-// RemovalIn returns the change that a block ends in as a denial, or nil.
-func RemovalIn(entries []Entry) *OldDenial {
-	for i := range entries {
-		if u := &entries[i].Update; u.Change != nil {
-			return &OldDenial{Kind: DenyRemoval, Change: u.Change, Approvals: u.Approvals}
-		}
-	}
-	return nil
+	return entries[len(entries)-1].Update.Change.Revouches
 }
 
 // Verifies reports whether a re-vouch is a current signer's, for a credential.

@@ -99,32 +99,6 @@ func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
 // Sign signs a statement.
 func (k PrivateKey) Sign(s Statement) Signature { return Signature(ed25519.Sign(k.key[:], s)) }
 
-// Approve signs an approval. The signature is the approval's nonce: a Discard names that one signature, and the signer's
-// next approval of the statement has the next generation, and so other bytes. Verifiers need not know the generation,
-// since it only enters where Ed25519 allows added entropy. Generation 0 is Sign.
-func (k PrivateKey) Approve(s Statement, generation uint32) Signature {
-	if generation == 0 {
-		return k.Sign(s)
-	}
-	return k.signWith(s, HashOf("generation", codec.Func(func(c *codec.Coder) { codec.Uint(c, &generation) })))
-}
-
-// ApprovePart is Approve for one of several statements that are approved together. The signature differs for each whole.
-func (k PrivateKey) ApprovePart(s Statement, whole Hash, generation uint32) Signature {
-	return k.signWith(s, HashOf("generation of a part", codec.Func(func(c *codec.Coder) {
-		whole.Code(c)
-		codec.Uint(c, &generation)
-	})))
-}
-
-func (k PrivateKey) signWith(s Statement, entropy Hash) Signature {
-	signature, err := ed25519.PrivateKey(k.key[:]).Sign(bytes.NewReader(entropy[:]), s, &ed25519.Options{AddedRandomness: true})
-	if err != nil {
-		panic(fmt.Sprintf("trust: signing: %v", err))
-	}
-	return Signature(signature)
-}
-
 // A Statement is the exact bytes that a signature covers.
 type Statement []byte
 

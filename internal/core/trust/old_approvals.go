@@ -5,23 +5,23 @@ import "slices"
 // Discards reports whether an approval of a statement is known to have been taken back.
 type Discards func(Statement, Vote) bool
 
-// CheckDiscards returns ErrDiscarded if an update's approvals do not count, because it needs one that was taken back.
-// Blocks, votes and denials all go by this.
+// checkDiscards returns ErrDiscarded if an update's approvals do not count, because it needs one that was taken back.
+// Only a network that has yet to switch to version 4 has such approvals.
 //
 // Machines enforce a revocation or a removal as soon as it is out, so no discard keeps either from its seal. That lasts
 // for as long as the log can take the removal, which is one epoch. A recovery is exempt because servers that cross a
 // gap may differ in the discards that they know.
-func (t *Trail) CheckDiscards(u *Update, discarded Discards) error {
+func (t *Trail) checkDiscards(u *Update, discarded Discards) error {
 	a := t.Authority()
 	removes := u.Change != nil && u.Change.Authority.Epoch > a.Epoch && len(a.NewHandOvers(&u.Change.Authority)) > 0
-	if u.Kind == KindRevoke || removes || u.Recovers() || !t.NeedsDiscarded(u, discarded) {
+	if u.Kind == KindRevoke || removes || u.Recovers() || !t.needsDiscarded(u, discarded) {
 		return nil
 	}
 	return ErrDiscarded
 }
 
-// NeedsDiscarded reports whether an update has approvals that were taken back, and too few without them.
-func (t *Trail) NeedsDiscarded(u *Update, discarded Discards) bool {
+// needsDiscarded reports whether an update has approvals that were taken back, and too few without them.
+func (t *Trail) needsDiscarded(u *Update, discarded Discards) bool {
 	statement := u.oldApproved(t.Network)
 	standing := slices.DeleteFunc(slices.Clone(u.Approvals), func(v Vote) bool { return discarded(statement, v) })
 	_, enough := t.Authority().approved(nil, nil, standing)
@@ -37,17 +37,5 @@ func (u *Update) oldApproved(network Hash) Statement {
 		return u.Release.Statement(network)
 	default:
 		return RevokeStatement(network, u.Targets)
-	}
-}
-
-// Update returns what seals a removal or a release, and nil for a denial of any other kind.
-func (d *OldDenial) Update() *Update {
-	switch d.Kind {
-	case DenyRemoval:
-		return &Update{Kind: KindChange, Change: d.Change, Approvals: d.Approvals}
-	case DenyRelease:
-		return &Update{Kind: KindRelease, Release: d.Release(), Approvals: d.Approvals}
-	default:
-		return nil
 	}
 }

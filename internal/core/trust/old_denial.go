@@ -1,8 +1,6 @@
 package trust
 
 import (
-	"slices"
-
 	"meshlock/internal/core/codec"
 )
 
@@ -12,8 +10,6 @@ const (
 	DenyApproved DenialKind = 2
 	// DenyRemoval is an approved change that removes a signer.
 	DenyRemoval DenialKind = 3
-	// DenyDisable presents a disablement secret.
-	DenyDisable DenialKind = 5
 	// DenyUndated is a single-signer denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
 	DenyUndated DenialKind = 8
 	// DenyCarried is what a node's own disk keeps of a notice of 0.5.0. It has no proof, so no other node takes it.
@@ -40,7 +36,6 @@ type OldDenial struct {
 
 	Change    *Change // removal
 	Approvals []Vote  // approved, removal, release: those of its update, by rising signer
-	Secret    Secret  // disable
 	Epoch     uint32  // single-signer, carried: the one in which it was made; release: the first that it leaves alone
 	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
 	Round uint32
@@ -57,14 +52,6 @@ func NewDenialIn(epoch uint32, network Hash, signer SignerID, signingKey Private
 func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *OldDenial {
 	return NewDenialIn(0, network, signer, signingKey, target, issued)
 }
-
-// NewReleaseDenial returns the denial in which an approved release travels.
-func NewReleaseDenial(r Release, approvals []Vote) *OldDenial {
-	return &OldDenial{Kind: DenyRelease, Signer: r.Signer, Epoch: r.Before, Approvals: approvals}
-}
-
-// Release returns what a DenyRelease asks for.
-func (d *OldDenial) Release() *Release { return &Release{Signer: d.Signer, Before: d.Epoch} }
 
 // Pardon reports whether d is a pardon that 0.5.0 approved.
 func (d *OldDenial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
@@ -117,8 +104,6 @@ func (d *OldDenial) codeMeaning(c *codec.Coder) {
 		codec.List(c, &d.Targets, MaxItems)
 	case DenyRemoval:
 		codec.Optional(c, &d.Change)
-	case DenyDisable:
-		d.Secret.Code(c)
 	case DenyRelease:
 		codec.Uint(c, &d.Signer)
 		codec.Uint(c, &d.Epoch)
@@ -135,7 +120,7 @@ func (d *OldDenial) codeMeaning(c *codec.Coder) {
 	default:
 		c.Reject("unknown kind of denial %d", d.Kind)
 	}
-	if d.Kind != DenyDisable && d.Kind != DenyRelease && len(d.Targets) == 0 && d.Change == nil {
+	if d.Kind != DenyRelease && len(d.Targets) == 0 && d.Change == nil {
 		c.Reject("a denial of nothing")
 	}
 }
@@ -169,7 +154,7 @@ func (d *OldDenial) Statement(network Hash) Statement {
 	case DenyRemoval:
 		return d.Change.Statement(network)
 	case DenyRelease:
-		return d.Release().Statement(network)
+		return (&Release{d.Signer, d.Epoch}).Statement(network)
 	default:
 		return NewStatement("denial", network, codec.Func(d.codeMeaning))
 	}
@@ -191,10 +176,6 @@ func (d *OldDenial) CheckSigners(a *Authority) error {
 		if a.Active(d.Signer) == nil {
 			return ErrNotSigner
 		}
-	case DenyDisable:
-		if !slices.Contains(a.Disablements, d.Secret.Hash()) {
-			return ErrWrongSecret
-		}
 	default:
 		if d.Kind == DenyRelease && int(d.Signer) >= len(a.Signers) {
 			return ErrNotSigner
@@ -202,31 +183,4 @@ func (d *OldDenial) CheckSigners(a *Authority) error {
 		return a.checkApprovers(d.Approvals)
 	}
 	return nil
-}
-
-// Verify checks the signatures of a denial that has passed CheckSigners.
-func (d *OldDenial) Verify(v *Verifier, network Hash, a *Authority) error {
-	switch d.Kind {
-	case DenyDisable:
-		return nil
-	case DenyApproved, DenyRemoval, DenyRelease:
-		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
-	case DenySingleSigner:
-		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {
-			return nil
-		}
-	}
-	return ErrBadSignature
-}
-
-// VerifyDenials reports whether Verify would pass all of some single signers' denials. It checks them as one batch.
-func VerifyDenials(v *Verifier, network Hash, a *Authority, denials []*OldDenial) bool {
-	signatures := make([]signed, len(denials))
-	for i, d := range denials {
-		if d.Kind != DenySingleSigner || d.CheckSigners(a) != nil {
-			return false
-		}
-		signatures[i] = bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)
-	}
-	return v.all(signatures)
 }

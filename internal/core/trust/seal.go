@@ -91,19 +91,6 @@ func (a *Authority) quorum(pending []signed, s Statement, votes []Vote) ([]signe
 	return pending, nil
 }
 
-// CheckApprovals verifies that enough current signers signed a statement with
-// their signing keys. Approvals by removed signers are passed over.
-func (a *Authority) CheckApprovals(v *Verifier, s Statement, approvals []Vote) error {
-	signatures, enough := a.approved(nil, s, approvals)
-	switch {
-	case !enough:
-		return ErrTooFewApprovals
-	case !v.all(signatures):
-		return ErrBadSignature
-	}
-	return nil
-}
-
 func (a *Authority) approved(pending []signed, s Statement, approvals []Vote) (_ []signed, enough bool) {
 	seen := map[SignerID]bool{}
 	for _, approval := range approvals {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"strings"
 
 	"meshlock/internal/core/roster"
 )
@@ -51,9 +50,6 @@ func (k *Credential) HasName(name string) bool {
 
 // UnknownDepot is what a depot is called when only the roster's short form of its name is known.
 func UnknownDepot(depot roster.Depot) string { return fmt.Sprintf("%s%06x", unknown, uint32(depot)) }
-
-// DepotUnknown reports whether k is a stand-in that has an UnknownDepot.
-func (k *Credential) DepotUnknown() bool { return k.StandsIn() && strings.HasPrefix(k.Depot, unknown) }
 
 // StandsIn reports whether the target is a stand-in's. No machine is admitted at height 0.
 func (t Target) StandsIn() bool { return t.Admitted == 0 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -105,7 +107,7 @@ func TestADiscardEndsOneApprovalAndTheNextOneCounts(t *testing.T) {
 	for range 3 {
 		n.Commit(n.Record(approval.Signer, trust.NewDiscard(statement, approval.Signature)))
 		refused(t, n, "a change on a discarded approval", change, trust.ErrDiscarded)
-		approval.Signature = n.Signers[approval.Signer].Signing.Approve(statement, n.Directory.Registry.Discards(approval.Signer, statement))
+		approval.Signature = approveAgain(n.Signers[approval.Signer].Signing, statement, n.Directory.Registry.Discards(approval.Signer, statement))
 	}
 	n.Commit(change)
 	if replayed(t, n).Authority().Policy.Budget != 3 {
@@ -248,4 +250,10 @@ func FuzzLogged(f *testing.F) {
 		f.Add(codec.Encode(&trust.Logged{Height: 1, Record: r}))
 	}
 	fuzzFormat(f, func(_ *trusttest.Network, l *trust.Logged) { new(trust.Registry).Add(l) })
+}
+
+// approveAgain signs as a signer of 0.9.1 did after some discards of a statement.
+func approveAgain(key trust.PrivateKey, s trust.Statement, discards uint32) trust.Signature {
+	seed, entropy := key.Seed(), trust.HashOf("generation", codec.Func(func(c *codec.Coder) { codec.Uint(c, &discards) }))
+	return trust.Signature(trusttest.Must(ed25519.NewKeyFromSeed(seed[:]).Sign(bytes.NewReader(entropy[:]), s, &ed25519.Options{AddedRandomness: true})))
 }

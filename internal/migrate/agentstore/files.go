@@ -83,19 +83,17 @@ func Read(d disk.Disk, network trust.Hash, mark uint64) (*Files, error) {
 func (l *Files) readDenials(data []byte, network trust.Hash) (whole bool) {
 	found, count := record.Scan(data), uint64(0)
 	for _, r := range found.Records {
-		var denials []trust.OldDenial
+		var denials []trust.Denial
 		var of [8]byte
 		if r.Height != count+1 || codec.Decode(bytes.Clone(r.Body), codec.Func(func(c *codec.Coder) {
 			c.Fixed(of[:])
-			codec.List(c, &denials, 1<<20)
+			codec.ListOf(c, &denials, 1<<20, trust.CodeDenial)
 		})) != nil {
 			break
 		} else if of != [8]byte(network[:]) {
 			return true
 		}
-		for i := range denials {
-			l.Denials = append(l.Denials, &denials[i])
-		}
+		l.Denials = append(l.Denials, denials...)
 		count++
 	}
 	return count > 0 && count >= found.Reached

@@ -18,12 +18,13 @@ import (
 type Notice struct {
 	trust.OldDenial
 	dating trust.Signature
+	secret trust.Secret
 }
 
 // A List is the notices of one store.
 type List []Notice
 
-const plain, dated trust.DenialKind = 1, 6
+const plain, disable, dated trust.DenialKind = 1, 5, 6
 
 // lastRound is beyond every pardon.
 const lastRound = math.MaxUint32
@@ -34,7 +35,10 @@ func (list *List) Code(c *codec.Coder) { codec.List(c, (*[]Notice)(list), 1<<20)
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Coder) {
 	codec.Uint(c, &n.Kind)
-	if !n.singleSigner() {
+	if n.Kind == disable {
+		n.secret.Code(c)
+		return
+	} else if !n.singleSigner() {
 		n.CodeAfterKind(c)
 		return
 	}
@@ -62,7 +66,10 @@ func (list List) Denials(s *trust.Sight) (denials []trust.Denial) {
 		denials = append(denials, &trust.OldDenial{Kind: trust.DenyCarried, Targets: targets, Epoch: a.Epoch, Signer: signer, Round: round})
 	}
 	for _, n := range list {
-		if n.singleSigner() || n.Pardon() {
+		if n.Kind == disable {
+			denials = append(denials, &trust.Disablement{Secret: n.secret})
+		}
+		if n.Kind == disable || n.singleSigner() || n.Pardon() {
 			continue
 		}
 		d := n.OldDenial

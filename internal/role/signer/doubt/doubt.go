@@ -89,8 +89,8 @@ func (l *List) keptSince(epoch uint32, id trust.SignerID, asked *trust.HandOver,
 		}
 		sealed := next.Signers[id].HandOver
 		// A block that a recovery skipped does not say whom it kept.
-		if block, err := l.view.Ledger.Decoded(opening.Header.Height); err == nil && trust.RemovalIn(block.Entries) != nil {
-			for _, r := range trust.RemovalIn(block.Entries).Change.Revouches {
+		if block, err := l.view.Ledger.Decoded(opening.Header.Height); err == nil {
+			for _, r := range trust.KeptIn(block.Entries) {
 				k := l.view.Ledger.Directory().Target(r.Machine)
 				if k != nil && k.Vouched == block.Header.Height && !wanted(r.Machine) && !l.view.IsCutOff(r.Machine) && (asked.Covers(sealed) || k.Admitted > asked.CutOff.Height) {
 					kept = append(kept, k)
