@@ -68,3 +68,14 @@ func FuzzList(f *testing.F) {
 		blocklist.New(&n.State.Sight).Restore(notices.Sift(list.Denials(&n.State.Sight), &n.State.Sight))
 	})
 }
+
+func TestAStoredSecretStillSwitchesTheLockOff(t *testing.T) {
+	n, _ := oldNetwork(0)
+	var list notices.List
+	if err := codec.Decode(append([]byte{1, 5}, n.Secret[:]...), &list); err != nil {
+		t.Fatal(err)
+	}
+	if denials := list.Denials(&n.State.Sight); len(denials) != 1 || *denials[0].(*trust.Disablement) != (trust.Disablement{Secret: n.Secret}) {
+		t.Errorf("it reads %+v", denials)
+	}
+}

@@ -48,6 +48,8 @@ func scramble(v reflect.Value, random *rand.Rand, depth int) {
 			d := reflect.ValueOf(kinds[random.IntN(len(kinds))])
 			scramble(d.Elem(), random, depth+1)
 			v.Set(d)
+		} else if v.Type() == reflect.TypeFor[trust.Action]() {
+			v.Set(reflect.ValueOf(new(trust.Change)))
 		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
