@@ -85,7 +85,14 @@ func (f *fleet) expectEnforced(denials int, guests []*machine) {
 	ctx, cancel := context.WithTimeout(f.ctx, check.Spread)
 	defer cancel()
 	f.must(localnet.Each(nodesOf(f.running()), func(node *localnet.Node) error {
-		return node.Await(ctx, "rid of the guests", func(s control.Status) bool { return s.Denials == denials && s.Agent.Peers < len(f.running()) })
+		var last control.Status
+		if err := node.Await(ctx, "rid of the guests", func(s control.Status) bool {
+			last = s
+			return s.Denials == denials && s.Agent.Peers < len(f.running())
+		}); err != nil {
+			return fmt.Errorf("%w; it has %d denials of %d", err, last.Denials, denials)
+		}
+		return nil
 	}))
 	f.thaw(guests)
 	f.expectRefused(guests...)

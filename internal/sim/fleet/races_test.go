@@ -111,12 +111,12 @@ func (r *race) play() {
 		return nil
 	})
 	r.watch(10 * time.Second)
-	if !r.failed() { // the end of a run revokes one more
-		r.signers[0].signer.Propose(signer.Draft{Edit: proposal.Edit{Budget: new(uint32(16))}}, func(p *proposal.Proposal, err error) {
+	if !r.failed() { // the end of a run revokes one more, and expects traffic of every machine that the log trusts
+		r.signers[0].signer.Propose(signer.Draft{Edit: proposal.Edit{Budget: new(uint32(16)), Dismiss: true}}, func(p *proposal.Proposal, err error) {
 			r.After(0, func() { r.approve(trusttest.Must(p, err)) })
 		})
 		r.await("progress of a change", func() error {
-			if r.check(); r.newest().authority.Policy.Budget != 16 {
+			if r.newest().authority.Policy.Budget != 16 {
 				return errors.New("it is not sealed")
 			}
 			return nil
@@ -222,6 +222,9 @@ func (r *race) removeSuspect() {
 	removal := proposal.Removal{Signer: r.suspect.Name, Stolen: true, CutOff: new(1 + r.random.Uint64N(3))}
 	if r.suspect.removed = true; r.oneIn(3) {
 		removal.Keep = []trust.Target{r.machines[len(r.machines)-1].tunnel.own.Target()}
+	}
+	if sealed := r.newest().authority.Signers[r.suspect.id].HandOver; sealed != nil { // to ask for less now is to decide that machines come back
+		removal.CutOff, removal.Keep = new(min(*removal.CutOff, sealed.CutOff.Height)), nil
 	}
 	r.change(proposal.Edit{Remove: []proposal.Removal{removal}})
 }
