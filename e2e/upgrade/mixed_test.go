@@ -140,7 +140,7 @@ func TestUP4OldAgentsEnforceAnOrderAndARemovalBeforeTheirSeals(t *testing.T) {
 		replica.Kill()
 	}
 	for _, id := range proposals {
-		t.Log(f.exits(5, f.Signers[1], "approve", "--yes", id, "--timeout", "1s"))
+		f.exits(5, f.Signers[1], "approve", "--yes", id, "--timeout", "1s")
 	}
 	f.expectEnforced(len(proposals), slices.Concat(ordered, cut))
 	f.must(localnet.Each(f.Replicas, func(replica *localnet.Node) error { return replica.Start() }))

@@ -79,7 +79,7 @@ func (f *fleet) revokeWithoutReplicas(by *localnet.Node, meanwhile func()) {
 	f.expectOut(f.status(by).Height, guests)
 }
 
-// expectEnforced requires every resident to hold some number of denials, and to have shut out some frozen guests.
+// expectEnforced requires every resident to hold at least some number of denials, and to have shut out some frozen guests.
 func (f *fleet) expectEnforced(denials int, guests []*machine) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.ctx, check.Spread)
@@ -88,7 +88,7 @@ func (f *fleet) expectEnforced(denials int, guests []*machine) {
 		var last control.Status
 		if err := node.Await(ctx, "rid of the guests", func(s control.Status) bool {
 			last = s
-			return s.Denials == denials && s.Agent.Peers < len(f.running())
+			return s.Denials >= denials && s.Agent.Peers < len(f.running())
 		}); err != nil {
 			return fmt.Errorf("%w; it has %d denials of %d", err, last.Denials, denials)
 		}

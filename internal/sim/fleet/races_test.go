@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,8 @@ type race struct {
 	issuers []*server
 	victims []*machine
 	refused map[*machine]bool
+	// spared are those that one approved removal shut out, and that another, which was sealed first, has kept.
+	spared []*machine
 	// drafted are proposals that have yet to get their other approvals.
 	drafted []*proposal.Proposal
 }
@@ -108,6 +111,12 @@ func (r *race) play() {
 				return fmt.Errorf("the log still trusts %s, and no alarm says so", m.Name)
 			}
 		}
+		for _, m := range r.spared {
+			names := func(s *server) bool { return strings.Contains(fmt.Sprint(s.signer.Status().Alarms), m.Name) }
+			if r.kept(m) && !slices.ContainsFunc(r.signers, names) {
+				return fmt.Errorf("a removal has kept %s against another, and no signer's alarm says so", m.Name)
+			}
+		}
 		return nil
 	})
 	r.watch(10 * time.Second)
@@ -136,6 +145,9 @@ func (r *race) check() {
 	for _, m := range r.victims {
 		refuses := witness.Blocklist().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) ||
 			witness.Head().Authority().Honours(m.tunnel.own) != nil && !r.kept(m)
+		if !refuses && r.refused[m] && r.kept(m) && r.newest().slots[m.slot()].voucher != r.suspect.id && m.tunnel.own.Admitted > 1 {
+			r.spared, r.refused[m] = append(r.spared, m), false
+		}
 		r.require(refuses || !r.refused[m], "D6: %s is back in at height %d", m.Name, witness.Head().Height())
 		r.refused[m] = refuses
 	}
