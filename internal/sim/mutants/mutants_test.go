@@ -60,8 +60,9 @@ var mutants = []struct {
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
 	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/vote/annex.go", "return errNoStart", "_ = errNoStart"}}},
-	{"any higher head will do", branches, "back in|the log is at height", []edit{{"core/trust/descent.go", "return t.Precedes(to) && to.Lineage().Includes(t.Lineage().Point()) || t.SupersededBy(to)", "return true"}}},
-	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/rivals.go", "len(ended) > 0 {", "len(ended) < 0 {"}}},
+	{"any higher head will do", branches, "back in|the log is at height", []edit{{"core/trust/descent.go", "return t.Precedes(to) || t.SupersededBy(to)", "return true"}}},
+	{"lost revocations not repeated", branches, "back in", []edit{{"core/supersede/ends.go", "if d.rival.Holds(target) {", "if true {"}}},
+	{"a jump keeps no anchor", guard{"sim/branches", "TestAMachineThatJumpsOff", nil}, "back in", []edit{{"protocol/feed/anchor.go", "if left.Height() == 0 ||", "if true ||"}}},
 	{"leader leads without a roll call", guard{"role/replica", "TestALeaderProposesNothingUntil", nil}, "before a quorum had answered", []edit{noRollCall}},
 	{"leader ignores a late lock", guard{"role/replica", "TestALockThatNoRollCallShowed", nil}, "the locked block is sealed", []edit{
 		{"role/replica/leader.go", "g.call(g.driver.Resume(m.Standing))", ""},
