@@ -6,7 +6,8 @@ Each entry records one design decision: the problem, the options and what failed
 ## The log and its rules
 
 - [What meshlock takes from Tailscale's key authority](tka.md)
-- [Version 3 of the rules](rules-version-3.md)
+- [Version 4 of the rules](rules-version-4.md)
+- [Version 3 of the rules](rules-version-3.md). Its budgets, releases, discards and notes are replaced by version 4.
 - [The blocklist, and the model of version 4](blocklist.md)
 - [Switching to version 3, and knowing each node's release](upgrade-and-switch.md)
 - [The order of an upgrade from 0.6.0](upgrade-order.md). Replaced by [upgrade-and-switch](upgrade-and-switch.md).
