@@ -199,6 +199,15 @@ func TestRunbooks(t *testing.T) {
 				r.requireWorking()
 			},
 		},
+		"A mistaken revocation": {
+			before: func(r *reader) { r.shell(r.host("carol"), "meshlock revoke web1 laptop1") },
+			after: func(r *reader) {
+				for _, name := range []string{"web1", "laptop1"} {
+					r.check(r.host(name).Await(r.ctx, "back", func(s control.Status) bool { return s.Ready && s.Agent.Machine.Generation > 0 }))
+				}
+				r.requireWorking()
+			},
+		},
 		"A stolen machine": {after: func(r *reader) {
 			if status := r.status("web1"); status.Machines != 1 {
 				r.t.Errorf("web1 still trusts %d machines", status.Machines)

@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Version 4 of the rules](rules-version-4.md)
 - [Version 3 of the rules](rules-version-3.md). Its budgets, releases, discards and notes are replaced by version 4.
 - [The blocklist, and the model of version 4](blocklist.md)
+- [Four commands, one workflow](suspend-and-reinstate-commands.md)
 - [Switching to version 3, and knowing each node's release](upgrade-and-switch.md)
 - [The order of an upgrade from 0.6.0](upgrade-order.md). Replaced by [upgrade-and-switch](upgrade-and-switch.md).
 - [Addresses and depots are in the sealed roster](roster-addresses.md)

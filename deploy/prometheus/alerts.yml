@@ -21,7 +21,7 @@ groups:
       - alert: MeshlockBudgetSpent
         expr: meshlock_revocation_budget == 0
         labels: {severity: warning}
-        annotations: {summary: "This signer can no longer revoke alone. Review its revocations, then refill it."}
+        annotations: {summary: "This signer has no ticket left, so it cannot revoke or suspend alone. Review what it has done, then refill it."}
       - alert: MeshlockFork
         expr: max(meshlock_fork_alarm) > 0
         labels: {severity: critical}
@@ -38,17 +38,12 @@ groups:
       - alert: MeshlockDenialUnsealed
         expr: max(meshlock_unsealed_alarm) > 0
         labels: {severity: critical}
-        annotations: {summary: "A revocation blocks a machine and cannot be sealed: revoke or release the machine. `meshlock fleet` lists it, or the machine that holds it."}
-      - alert: MeshlockSignerOverspent
-        expr: max(meshlock_overspent_alarm) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "A signer has denied more machines than its budget allows, so it is stolen or on an old disk. `meshlock status` names it."}
+        annotations: {summary: "A revocation, suspension or removal is in force on some nodes and cannot be sealed. `meshlock status` there and `meshlock fleet` name the command that ends it."}
       - alert: MeshlockDenialLapsed
         expr: max(meshlock_lapsed_alarm) > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
+        annotations: {summary: "A revocation or suspension was never sealed and no longer holds, so its signer may be stolen or on an old disk. `meshlock status` names the machines."}
       - alert: MeshlockWithdrawalUnfinished
         expr: meshlock_withdrawal_alarm > 0
         for: 1m

@@ -43,7 +43,7 @@ tests:
         alertname: MeshlockBudgetSpent
         exp_alerts:
           - exp_labels: {severity: warning, role: signer}
-            exp_annotations: {summary: "This signer can no longer revoke alone. Review its revocations, then refill it."}
+            exp_annotations: {summary: "This signer has no ticket left, so it cannot revoke or suspend alone. Review what it has done, then refill it."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_fork_alarm{role="agent"}', values: '0 1'}
@@ -83,23 +83,17 @@ tests:
         alertname: MeshlockDenialUnsealed
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A revocation blocks a machine and cannot be sealed: revoke or release the machine. `meshlock fleet` lists it, or the machine that holds it."}
+            exp_annotations: {summary: "A revocation, suspension or removal is in force on some nodes and cannot be sealed. `meshlock status` there and `meshlock fleet` name the command that ends it."}
   - interval: 1m
     input_series:
-      - {series: 'meshlock_overspent_alarm{role="replica"}', values: '0 1 1'}
       - {series: 'meshlock_lapsed_alarm{role="signer"}', values: '0 1 1'}
     alert_rule_test:
-      - {eval_time: 1m, alertname: MeshlockSignerOverspent, exp_alerts: []}
-      - eval_time: 2m
-        alertname: MeshlockSignerOverspent
-        exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A signer has denied more machines than its budget allows, so it is stolen or on an old disk. `meshlock status` names it."}
+      - {eval_time: 1m, alertname: MeshlockDenialLapsed, exp_alerts: []}
       - eval_time: 2m
         alertname: MeshlockDenialLapsed
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
+            exp_annotations: {summary: "A revocation or suspension was never sealed and no longer holds, so its signer may be stolen or on an old disk. `meshlock status` names the machines."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_withdrawal_alarm{role="signer"}', values: '0 1 1'}

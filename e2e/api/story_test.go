@@ -200,7 +200,7 @@ func (c *caller) killDuring(delay time.Duration, path, body string, args ...stri
 
 func TestTheManualsCallsWork(t *testing.T) {
 	f := newFirm(t)
-	f.join("leeds", "laptop-17", "till")
+	f.join("leeds", "laptop-17", "till-3")
 	manual := string(harness.Must(os.ReadFile("../../docs/api.md"))(t))
 	script := fmt.Sprintf("set -e\nmeshlock() { %q \"$@\"; }\n", harness.Binary)
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(manual, -1) {
@@ -210,7 +210,7 @@ func TestTheManualsCallsWork(t *testing.T) {
 	cmd := exec.CommandContext(f.ctx, "sh", "-c", script)
 	cmd.Dir, cmd.Env = f.Dir, append(os.Environ(), "MESHLOCK_DIR="+string(f.signer.Dir), "no_proxy=*")
 	out, err := cmd.CombinedOutput()
-	if want := `(?s)meshlock-token-1-.*"state":"revoked".*"complete":true.*"kind":"note".*INC-42`; err != nil || !regexp.MustCompile(want).Match(out) {
+	if want := `(?s)meshlock-token-1-.*"state":"revoked".*"complete":true.*"state":"suspended".*"state":"resumed".*"kind":"note".*INC-42`; err != nil || !regexp.MustCompile(want).Match(out) {
 		t.Errorf("the manual's calls ended with %v:\n%s", err, out)
 	}
 }

@@ -260,11 +260,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Answer == control.Unreached && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
-		if report.Refused == control.StateSuspended { // no node takes its answer
-			fleet.Suspended++
-			continue
-		}
-		if q.Denials && report.Refused == control.StateBlocked {
+		if leavesOut(&fleet, &report, q) {
 			continue
 		}
 		if _, known := depots[depot]; !known {
@@ -296,6 +292,15 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	}
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet
+}
+
+// leavesOut reports whether no answer is wanted of a machine, and counts it if it is suspended.
+func leavesOut(fleet *control.Fleet, report *control.MachineReport, q control.FleetQuery) bool {
+	if report.Refused == control.StateSuspended {
+		fleet.Suspended++
+		return true
+	}
+	return q.Denials && report.Refused == control.StateBlocked
 }
 
 // withoutDeparted forgets the machines that have gone, once they are the most.

@@ -245,10 +245,12 @@ func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 		return control.Machine{}, cmp.Or(err, own.NoTraffic, agent.ErrNotReady)
 	}
 	described := query.Credential(a.Head().Authority(), own.Credential)
-	if own.Standing == agent.StandingDeparted {
+	switch own.Standing {
+	case agent.StandingDeparted:
 		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()
-	} else if own.Standing == agent.StandingSuspended {
+	case agent.StandingSuspended:
 		described.State, described.Reason = control.StateSuspended, trust.ErrSuspended.Error()
+	default:
 	}
 	return described, nil
 }

@@ -10,9 +10,6 @@ import (
 	"meshlock/internal/protocol/feed"
 )
 
-// maxNamedMachines bounds the machines that one alarm names.
-const maxNamedMachines = 50
-
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
 func logAlarms(f *feed.Feed, directory *trust.Directory, linkKey trust.PublicKey) []string {
 	alarms := denialAlarms(f.Sight(), f.Blocklist().Trouble())

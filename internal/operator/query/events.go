@@ -166,7 +166,7 @@ func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) 
 	case u.Kind == trust.KindNote, u.Kind == trust.KindSought:
 		return append(events, v.requestEvents(header.Height, u)...), nil
 	case u.Kind == trust.KindReason, u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0:
-		return events, nil
+		return events, nil //nolint:nilerr // a refused record is no event
 	case concernsMachines(u.Kind):
 		machines, err := v.machineEvents(header.Height, e)
 		if u.Kind == trust.KindHeal {

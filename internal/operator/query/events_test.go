@@ -28,8 +28,10 @@ func TestEventsResumeAfterAnyEventWithNoGapOrRepeat(t *testing.T) {
 	f.commit(t, f.Admit(0, machines...))
 	stolen := f.Credential(machines[1])
 	targets := []trust.Target{f.Credential(machines[0]).Target(), stolen.Target()}
-	f.commit(t, f.Approved(trust.NewRevocation(targets)))
-	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "stolen"})))
+	order, reason := trust.NewRevocation(targets), &trust.Reason{Text: "stolen"}
+	order.Motive.Reason = reason.Digest()
+	f.commit(t, f.Approved(order))
+	f.commit(t, f.Record(1, reason))
 
 	all := f.events(control.EventQuery{})
 	if len(all) != 7 {
@@ -52,9 +54,9 @@ func TestEventsResumeAfterAnyEventWithNoGapOrRepeat(t *testing.T) {
 }
 
 func TestOnlyTheSignerThatRevokedAMachineSaysWhy(t *testing.T) {
-	f := newFleet()
+	f := newFleet(trusttest.ThirdRules)
 	targets := []trust.Target{f.Credential(f.admit(t, "till")).Target()}
-	f.commit(t, f.Approved(trust.NewRevocation(targets)))
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: targets}))
 	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "true"})))
 	f.commit(t, f.Sign(2, trust.NewRecord(&trust.Note{Machines: targets, Reason: "a thief's"})))
 	if note := trusttest.Must(f.Machines(control.Query{Name: "till"}))[0].Revoked.Note; note.Reason != "true" || note.Signer != "signer-1" {
@@ -78,12 +80,12 @@ func TestAFollowerThatStoppedInsideTheLastLostBlockIsToldOfTheGap(t *testing.T) 
 }
 
 func TestANoteThatWasMadeBeforeARecoveryIsAnEventOfItsMachine(t *testing.T) {
-	f := newFleet()
+	f := newFleet(trusttest.ThirdRules)
 	k := f.Credential(f.unseen("laptop"))
 	targets := []trust.Target{trust.StandIn(k.Slot, f.State.Roster.Entry(k.Slot), f.State.Height()).Target()}
 	f.unseen("later")
 	f.recoverWith(t)
-	f.commit(t, f.Approved(trust.NewRevocation([]trust.Target{f.Directory.Slot(k.Slot).Target()})))
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(k.Slot).Target()}}))
 	f.commit(t, f.Sign(1, trust.NewRecord(&trust.Note{Machines: targets, Reason: "burglary"})))
 	if got := f.events(control.EventQuery{Machine: "100.64.0.1", Depots: []string{"leeds"}}); len(got) != 3 || got[2].Note == nil {
 		t.Errorf("it has %q", told(got))

@@ -27,10 +27,12 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 		}
 	}
 	for _, e := range block.Effects {
-		if e.Kind == trust.KindNote {
+		switch e.Kind {
+		case trust.KindNote:
 			w.putNote(e.Logged, stored)
-		} else if e.Kind == trust.KindSought {
+		case trust.KindSought:
 			w.putSought(e.Logged.Record.(*trust.Sought), stored)
+		default:
 		}
 	}
 }
@@ -44,12 +46,12 @@ func (w *writer) putEffect(e trust.Effect, cause *trust.Update, outcome trust.Ou
 		named, _ := stored.nameStandIn(e.Old)
 		w.put(standInRows.ofSlot(named.Slot, height), named)
 	}
-	if e.Kind == trust.KindSuspend {
+	switch {
+	case e.Kind == trust.KindSuspend:
 		w.put(suspendedRows.ofSlot(e.Old.Slot, height), number(&height))
-	} else if e.Kind == trust.KindReinstate {
+	case e.Kind == trust.KindReinstate:
 		w.putReturn(e.New.Identity, height, stored)
-	}
-	if e.Old != nil && e.Kind != trust.KindRevouch && !KeepsCredential(e) {
+	case e.Old != nil && e.Kind != trust.KindRevouch && e.Kind != trust.KindResume:
 		w.putPast(e, cause, height, stored)
 	}
 }
