@@ -1,6 +1,6 @@
-// Command denier stands in for a stolen signer on a test network. It signs the given single-signer denials and offers them to one node.
+// Command denier stands in for a stolen signer on a test network. It signs the given holds and offers them to one node.
 //
-//	denier SIGNER_DIR ADDRESS EPOCH/ISSUED/IDENTITY/SLOT/ADMITTED ...
+//	denier SIGNER_DIR ADDRESS TICKET/IDENTITY/SLOT/ADMITTED ...
 package main
 
 import (
@@ -13,10 +13,10 @@ import (
 
 func main() {
 	key := stolen.KeyIn(os.Args[1])
-	var denials []*trust.OldDenial
+	var denials []trust.Denial
 	for _, text := range os.Args[3:] {
-		parts := strings.SplitN(text, "/", 3)
-		denials = append(denials, key.Deny(uint32(stolen.Number(parts[0])), stolen.Target(parts[2]), stolen.Number(parts[1])))
+		ticket, machine, _ := strings.Cut(text, "/")
+		denials = append(denials, key.Hold(stolen.Number(ticket), stolen.Target(machine)))
 	}
 	stolen.Offer(os.Args[2], denials...)
 }

@@ -2,11 +2,12 @@
 //
 //	marker SIGNER_DIR ADDRESS DEPOT THOUSANDS OWN [OTHER]
 //
-// It withdraws that many of the depot's closure marks, and revokes the machine OWN. If OTHER is given, the same block
-// gets a revocation of both that only this key approves, and that the log refuses. Machines are IDENTITY/SLOT/ADMITTED.
+// It withdraws that many of the marks by which 0.8.0 closed the depot, and revokes the machine OWN. If OTHER is given, it first submits
+// a revocation of both that only this key approves, and that the log refuses. Machines are IDENTITY/SLOT/ADMITTED.
 package main
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"time"
@@ -23,16 +24,15 @@ func main() {
 	h, after := stolen.Host(), trust.Position{}
 	var link node.Link
 	stolen.Must(0, h.Do(func() { link = h.Dial(os.Args[2], trust.PublicKey{}, new(stolen.Handler)) }))
-	// The last goes first, so that they come to be in one block.
-	submit := func(updates ...trust.Update) {
-		for i := range updates {
-			updates[i].Sign(key.Network, key.ID, after, key.Signing)
-			after = updates[i].Position()
-		}
-		for _, u := range slices.Backward(updates) {
-			stolen.Must(0, h.Do(func() { node.Send(link, &wire.Submit{Tag: u.After.Number + 1, Update: u}) }))
-			time.Sleep(200 * time.Millisecond)
-		}
+	submit := func(u trust.Update) {
+		stolen.Must(0, h.Do(func() { node.Send(link, &wire.Submit{Tag: u.After.Number + 1, Update: u}) }))
+		time.Sleep(200 * time.Millisecond)
+	}
+	withdraw := func(keys ...trust.PublicKey) {
+		u := trust.Update{Kind: trust.KindWithdraw, Tokens: keys, Hashed: true}
+		u.Sign(key.Network, key.ID, after, key.Signing)
+		after = u.Position()
+		submit(u)
 	}
 	for thousand := range stolen.Number(os.Args[4]) {
 		marks := make([]trust.PublicKey, 1000)
@@ -42,17 +42,16 @@ func main() {
 				c.String(&depot, trust.MaxName)
 			})))
 		}
-		submit(trust.Update{Kind: trust.KindWithdraw, Tokens: marks})
+		withdraw(marks...)
 	}
-	last := []trust.Update{{Kind: trust.KindRevoke, Targets: []trust.Target{own}}}
 	if len(os.Args) > 6 {
-		targets := append(slices.Repeat([]trust.Target{own}, trust.MaxItems-1), stolen.Target(os.Args[6]))
-		closes := trust.HashOf("revocation closes depots", codec.Func(func(c *codec.Coder) { codec.List(c, &targets, trust.MaxItems) }))
-		submit(trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{trust.PublicKey(closes)}})
-		approval := trust.Vote{Signer: key.ID, Signature: key.Signing.Sign(trust.RevokeStatement(key.Network, targets))}
-		last = append(last, trust.Update{Kind: trust.KindRevoke, Targets: targets, Approvals: []trust.Vote{approval}})
+		both := []trust.Target{stolen.Target(os.Args[6]), own}
+		slices.SortFunc(both, func(a, b trust.Target) int { return cmp.Compare(a.Slot, b.Slot) })
+		withdraw(trust.PublicKey(trust.HashOf("revocation closes depots", codec.Func(func(c *codec.Coder) { codec.List(c, &both, trust.MaxItems) }))))
+		order := trust.NewRevocation(both)
+		warrant := stolen.Must(trust.NewWarrants(&key.Genesis, 0, order))[0]
+		submit(trust.NewApproved(warrant, order, []trust.Vote{{Signer: key.ID, Signature: key.Signing.Sign(warrant.Statement(key.Network))}}))
 	}
-	time.Sleep(3 * time.Second)
-	submit(last...)
+	submit(key.Hold(0, own).Update(nil))
 	time.Sleep(2 * time.Second)
 }

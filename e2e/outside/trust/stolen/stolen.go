@@ -2,6 +2,7 @@
 package stolen
 
 import (
+	"crypto/rand"
 	"log"
 	"strconv"
 	"strings"
@@ -27,18 +28,22 @@ type Key struct {
 	Network trust.Hash
 	ID      trust.SignerID
 	Signing trust.PrivateKey
+	Genesis trust.Checkpoint
 }
 
 // KeyIn reads one that has no passphrase.
 func KeyIn(dir string) Key {
 	keys, genesis := Must(home.Dir(dir).SignerKeys("")), Must(home.Dir(dir).Genesis())
 	id, _ := genesis.Summary.Authority.Find(keys.Signing.Public())
-	return Key{genesis.Header.Hash(), id, keys.Signing}
+	return Key{genesis.Header.Hash(), id, keys.Signing, genesis}
 }
 
-// Deny signs a single-signer denial.
-func (k Key) Deny(epoch uint32, target trust.Target, issued uint64) *trust.OldDenial {
-	return trust.NewDenialIn(epoch, k.Network, k.ID, k.Signing, target, issued)
+// Hold signs a revocation on a ticket. Its reason is random, so no two are the same.
+func (k Key) Hold(ticket uint64, target trust.Target) *trust.Hold {
+	h := &trust.Hold{Signer: k.ID, Ticket: trust.Ticket(ticket), Machine: target.Ref()}
+	Must(rand.Read(h.Motive.Reason[:]))
+	h.Signature = k.Signing.Sign(h.Statement(k.Network))
+	return h
 }
 
 // Number reads a decimal one.
@@ -68,7 +73,7 @@ func (*Handler) Received(node.Link, wire.Message) {}
 func (h *Handler) Closed(node.Link, error) { h.Ended = true }
 
 // Offer sends denials to one node, and gives them time to arrive.
-func Offer[D trust.Denial](address string, denials ...D) {
+func Offer(address string, denials ...trust.Denial) {
 	h := Host()
 	Must(0, h.Do(func() {
 		link := h.Dial(address, trust.PublicKey{}, new(Handler))

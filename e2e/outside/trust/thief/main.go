@@ -1,5 +1,5 @@
-// Command thief stands in for a stolen signer on a test network. It signs single-signer denials, each dated
-// before the last, and offers them to one node.
+// Command thief stands in for a stolen signer on a test network. It offers one node holds on all its tickets and on one
+// that it lacks, in turn with denials in the form of 0.9.1, each dated before the last.
 //
 //	thief SIGNER_DIR ADDRESS PER_SECOND [IDENTITY/SLOT/ADMITTED ...]
 //
@@ -17,6 +17,13 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
+
+func nth(key stolen.Key, n uint64, target trust.Target) trust.Denial {
+	if n%2 == 1 {
+		return trust.NewDenialIn(0, key.Network, key.ID, key.Signing, target, 1<<40-n)
+	}
+	return key.Hold(n/2%(uint64(key.Genesis.Summary.Authority.Policy.Budget)+1), target)
+}
 
 func main() {
 	key, address, rate := stolen.KeyIn(os.Args[1]), os.Args[2], stolen.Must(strconv.ParseFloat(os.Args[3], 64))
@@ -38,7 +45,7 @@ func main() {
 				link = h.Dial(address, trust.PublicKey{}, events)
 			}
 			for ; float64(sent) < rate*time.Since(began).Seconds() && link.Backlog() < 1<<20; sent++ {
-				node.Send(link, wire.Deny(key.Deny(0, targets[sent%len(targets)], 1<<40-uint64(sent))))
+				node.Send(link, wire.Deny(nth(key, uint64(sent), targets[sent%len(targets)])))
 			}
 		}))
 		if tick%5000 == 0 {
