@@ -28,6 +28,11 @@ def state(c, name, node="s0", *flags):
     return (shown["result"] or {}).get("machine", shown["result"] or {}).get("state", shown["error"])
 
 
+def logged(c, machine, kinds, node="s0"):
+    """Returns the log's entries of some kinds that concern a machine."""
+    return [json.loads(line) for line in c.text("log", "--after", "0", "--machine", machine, "--kind", kinds, "--json", "--dir", node).splitlines()]
+
+
 def until(good, seconds):
     deadline = time.monotonic() + seconds
     while not (answer := good()) and time.monotonic() < deadline:
