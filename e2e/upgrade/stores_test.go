@@ -156,6 +156,7 @@ func (s *site) expectAsBefore(node *localnet.Node, p *past) {
 	s.must(node.AwaitUp(s.ctx))
 	was, is := p.statuses[node], s.status(node)
 	was.Authority.Rules, was.Authority.Moved = is.Authority.Rules, is.Authority.Moved // which older releases do not report
+	was.Authority.OldAgentsEnded = false                                              // 0.9.0 and 0.9.1 mean the agents of 0.8.0
 	if is.Height != was.Height || is.Head != was.Head || is.Machines != was.Machines || is.Denials != was.Denials || !reflect.DeepEqual(is.Authority, was.Authority) {
 		s.t.Fatalf("%s was\n%+v\n%+v\nand is\n%+v\n%+v", node.Name, was, was.Authority, is, is.Authority)
 	}

@@ -11,8 +11,7 @@ import (
 func (p *Proposal) Describe() []string {
 	var d description
 	if p.Outdated() {
-		d.add("Nothing: %v.", ErrOutdated)
-		return d
+		return p.describeOutdated()
 	}
 	if change := p.Change(); change != nil {
 		d = DescribeChange(p.Summary(), change)

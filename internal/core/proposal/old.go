@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -53,15 +54,37 @@ func (p *Proposal) codeOld(c *codec.Coder, kind uint8) {
 	}
 }
 
+// oldDigest gives a proposal the ID that it had in 0.9.1.
 func (p *Proposal) oldDigest() trust.Hash {
 	return trust.HashOf("proposal", codec.Func(func(c *codec.Coder) {
 		if change := p.Change(); change != nil {
 			c.Fixed(change.Statement(p.Network()))
 		}
-		if p.outdated != nil {
-			p.codeOld(c, p.outdated.kind)
+		if p.outdated == nil {
+			return
+		}
+		for targets := range slices.Chunk(targetsOf(p.outdated.revoked), trust.MaxItems) {
+			c.Fixed(trust.RevokeStatement(p.Network(), targets))
+		}
+		if release := p.outdated.release; release != nil {
+			c.Fixed(release.Statement(p.Network()))
 		}
 	}))
+}
+
+// describeOutdated says what there is to propose again.
+func (p *Proposal) describeOutdated() (d description) {
+	d.add("Nothing: %v.", ErrOutdated)
+	if p.Change() != nil {
+		d.add("It asked for a change of authority.")
+	}
+	for _, k := range p.outdated.revoked {
+		d.add("It asked to revoke %s.", describeMachine(&k))
+	}
+	if release := p.outdated.release; release != nil {
+		d.add("It asked to release the revocations of signer number %d.", release.Signer)
+	}
+	return d
 }
 
 // oldForm returns a part as 0.9.1 states it, without approvals, or nil if the network has no need of that.

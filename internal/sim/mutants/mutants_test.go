@@ -76,21 +76,24 @@ var mutants = []struct {
 	{"a restore raises no alarm", chainOfRestores, "0 alarms", []edit{{"role/agent/clones.go", "!a.keys.cloned {", "a.keys.cloned {"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "if old.NodeKey != r.made {", "if old.NodeKey != r.made { a.keys.yielded = true"}}},
 	{"a read-only boot is trusted", directed("G6AReadOnlyBoot"), "G6: ", []edit{{"role/agent/loss.go", "errors.Is(err, syscall.EROFS)", "errors.Is(err, syscall.EDOM)"}}},
-	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false && slices.Contains(a.Disablements, d.Secret.Hash())"}}},
+	{"any secret disables", simulation, "P5: ", []edit{
+		{"core/trust/denial.go", "!slices.Contains(t.Authority().Disablements,", "false && slices.Contains(t.Authority().Disablements,"},
+		{"core/blocklist/secret.go", "if slices.Contains(", "if true || slices.Contains("},
+	}},
 
-	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/gate/view.go", "v.Head.At(slot).Height() >= v.Floor", "v.Head.Known.Knows(slot)"}}},
+	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/gate/view.go", "return at.Height() > v.Floor || at.Height() == v.Floor && !undecided", "_, _ = at, undecided; return v.Head.Known.Knows(slot)"}}},
 	{"an older page replaces a newer", directed("V[245]"), "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contactcheck.go", "err == nil && !a.knowsLately(credential.Slot)", "false"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
-		{"role/agent/self.go", "max(a.keys.floor, a.kept.journal.Owed().Height, joined)", "0 * joined"},
+		{"role/agent/self.go", "max(a.keys.floor, a.kept.journal.Owed().Height, a.loss.confirmed, joined)", "0 * joined"},
 	}},
 	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "After: m.After, Wants: roster.Wants(slots)", "After: m.After, Wants: roster.Wants(append(slots, 0))"}}},
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return why == hearsay && r.search.budget.TokensAt"}}},
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/search.go", "return r.search.budget.TokensAt", "return true || r.search.budget.TokensAt"}}},
 	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},
-	{"a node has room for every denial", directed("G4AFlood"), "G4: ", []edit{{"core/blocklist/hold.go", "other != nil && other.id != h.ID()", "other != nil && false"}}},
-	{"a removal lifts its signer's denials", directed("G3ADenialThatWas"), "G3: ", []edit{{"core/blocklist/hold.go", "return Stale", "return ended"}}},
+	{"a node has room for every denial", directed("VR2AFlood"), "VR2: ", []edit{{"core/blocklist/hold.go", "other != nil && other.id != h.ID()", "other != nil && false"}}},
+	{"a removal lifts its signer's denials", directed("VR2AHoldThatWas"), "VR2: ", []edit{{"core/blocklist/hold.go", "return Stale", "return ended"}}},
 }
 
 func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }
