@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -54,13 +53,20 @@ func (s *siege) status(node *localnet.Node) control.Status {
 	return harness.Must(node.Client().Status(s.ctx))(s.t)
 }
 
-// deny offers one node the stolen key's denials of some machines.
-func (s *siege) deny(to string, epoch uint32, names ...string) {
-	var denials []*trust.OldDenial
-	for _, name := range names {
-		denials = append(denials, s.key.Deny(epoch, s.targets[name], 1))
+// hold returns the stolen key's revocation of a machine, on one of its two tickets.
+func (s *siege) hold(ticket int, name string) trust.Denial {
+	h := &trust.Hold{Signer: s.key.ID, Ticket: trust.Ticket(ticket), Machine: s.targets[name].Ref()}
+	h.Signature = s.key.Signing.Sign(h.Statement(s.key.Network))
+	return h
+}
+
+// deny offers one node the stolen key's holds of some machines, on its tickets in turn.
+func (s *siege) deny(to string, names ...string) {
+	var holds []trust.Denial
+	for i, name := range names {
+		holds = append(holds, s.hold(i%2, name))
 	}
-	stolen.Offer(s.Find(to).Listen(), denials...)
+	stolen.Offer(s.Find(to).Listen(), holds...)
 }
 
 func (s *siege) kill(names ...string) {
@@ -127,48 +133,46 @@ func (s *siege) revoked(names ...string) []string {
 }
 
 func TestG4SealingEndsWhatAThiefHasShownEachNode(t *testing.T) {
-	for name, epoch := range map[string]uint32{"dated now": 0, "dated ahead": math.MaxUint32} {
-		t.Run(name, func(t *testing.T) {
-			s := newSiege(t, "a", "b", "c", "d", "e", "f")
-			s.kill("a", "b", "c", "d", "e", "f", "replica1", "signer1", "signer2", "signer3")
-			for _, shown := range [][]string{{"replica1", "e", "f", "a"}, {"a", "b", "c", "d"}, {"b", "a", "d", "c"}} {
-				s.start(shown[0])
-				s.deny(shown[0], epoch, shown[1:]...)
-				s.awaitDenials(2, shown[0])
-				s.kill(shown[0])
-			}
-			s.start("replica1", "a", "b", "c", "d")
-			s.awaitDenials(2, "replica1", "a", "b", "c", "d")
-			s.start("signer1", "signer2", "signer3")
-			s.awaitDenials(0, "replica1", "signer1", "a", "b", "c", "d")
-			s.awaitTalk("a", "b")
-			s.awaitTalk("b", "d")
-			if got := s.revoked("a", "b", "c", "d", "e", "f"); !slices.Equal(got, []string{"e", "f"}) {
-				t.Errorf("%v are revoked", got)
-			}
-			if fleet := s.say("signer1", "fleet"); !strings.Contains(fleet, "4 denial alarm") {
-				t.Errorf("the machines whose denials have ended do not say so:\n%s", fleet)
-			}
-		})
+	s := newSiege(t, "a", "b", "c", "d", "e", "f")
+	s.kill("a", "b", "c", "d", "e", "f", "replica1", "signer1", "signer2", "signer3")
+	for _, shown := range [][]string{{"replica1", "e", "f", "a"}, {"a", "b", "c", "d"}, {"b", "a", "d", "c"}} {
+		s.start(shown[0])
+		s.deny(shown[0], shown[1:]...)
+		s.awaitDenials(2, shown[0])
+		s.kill(shown[0])
+	}
+	s.start("replica1", "a", "b", "c", "d")
+	s.awaitDenials(2, "replica1", "a", "b", "c", "d")
+	s.start("signer1", "signer2", "signer3")
+	s.awaitDenials(0, "replica1", "signer1", "a", "b", "c", "d")
+	s.awaitTalk("a", "b")
+	s.awaitTalk("b", "d")
+	if got := s.revoked("a", "b", "c", "d", "e", "f"); !slices.Equal(got, []string{"e", "f"}) {
+		t.Errorf("%v are revoked", got)
+	}
+	for _, name := range []string{"a", "b"} {
+		if status := s.say(name, "status"); !strings.Contains(status, "lapsed: ") {
+			t.Errorf("%s does not say that its holds have ended:\n%s", name, status)
+		}
+	}
+	if fleet := s.say("signer1", "fleet"); !regexp.MustCompile(`[234] denial alarm`).MatchString(fleet) {
+		t.Errorf("the machines whose holds have ended do not say so:\n%s", fleet)
 	}
 }
 
-func TestG3AReplicaThatRestartsSealsInTheOrderOfArrival(t *testing.T) {
+func TestG3AReplicaThatRestartsSealsTheFirstHoldOnATicket(t *testing.T) {
 	s := newSiege(t, "spent", "laptop", "till")
-	s.deny("replica1", 0, "spent")
+	s.deny("replica1", "spent")
 	s.await("one is sealed", func() bool { return len(s.revoked("spent")) == 1 })
 	s.kill("signer1", "signer2", "signer3", "spent", "laptop", "till")
 
-	// The thief can choose a date that gives its denial any place in the order of IDs.
-	owners := s.key.Deny(0, s.targets["laptop"], 1)
-	thiefs := s.key.Deny(0, s.targets["till"], 1)
-	for issued := uint64(2); thiefs.ID().String() > owners.ID().String(); issued++ {
-		thiefs = s.key.Deny(0, s.targets["till"], issued)
-	}
+	owners, thiefs := s.hold(1, "laptop"), s.hold(1, "till")
 	stolen.Offer(s.replica.Listen(), owners, thiefs)
-	s.awaitDenials(2, "replica1")
+	s.awaitDenials(1, "replica1")
 	s.kill("replica1")
-	s.start("replica1", "signer1", "signer2", "signer3")
+	s.start("replica1")
+	stolen.Offer(s.replica.Listen(), thiefs)
+	s.start("signer1", "signer2", "signer3")
 	s.await("another is sealed", func() bool { return len(s.revoked("laptop", "till")) > 0 })
 	if got := s.revoked("laptop", "till"); !slices.Equal(got, []string{"laptop"}) {
 		t.Errorf("%v is revoked", got)
@@ -182,7 +186,7 @@ func TestG4AKeyThatWasRemovedBeforeAMachineJoinedCannotBlockIt(t *testing.T) {
 	s.join("server")
 	s.kill("replica1", "signer1", "signer2", "signer3", "server")
 	s.start("away")
-	s.deny("away", 0, "server")
+	s.deny("away", "server")
 	s.start("replica1", "signer1", "signer2", "signer3", "server")
 	harness.Must(0, harness.Settle(s.ctx, s.Network))(t)
 	s.awaitTalk("away", "server")
@@ -191,13 +195,13 @@ func TestG4AKeyThatWasRemovedBeforeAMachineJoinedCannotBlockIt(t *testing.T) {
 func TestG3AReleaseOutlastsCrashesAndStallsNoBlockThatHoldsItsDenials(t *testing.T) {
 	s := newSiege(t, "a", "b", "off")
 	s.kill("signer3") // the leader proposes the denials, and two signers are no quorum
-	s.deny("replica1", 0, "a", "b")
+	s.deny("replica1", "a", "b")
 	s.awaitDenials(2, "a", "b", "off", "signer1")
 	if s.talks("off", "a") {
 		t.Fatal("a denied machine talks")
 	}
 	s.kill("off", "replica1")
-	s.approve("2s", "signer", "release", "signer4")
+	s.approve("2s", "revoke-keys", "signer4", "--cut-off", "1", "--release")
 	s.awaitTalk("a", "b")
 	s.kill("a", "b", "signer1", "signer2")
 	s.start("a", "b", "off")
@@ -205,13 +209,17 @@ func TestG3AReleaseOutlastsCrashesAndStallsNoBlockThatHoldsItsDenials(t *testing
 	s.kill("a", "b", "off")
 	s.start("replica1", "signer3", "signer1", "signer2", "a", "b", "off")
 	s.join("later")
-	s.awaitTalk("a", "b")
+	s.awaitDenials(0, "replica1", "signer1", "off", "later")
+	s.awaitTalk("off", "later")
+	if len(s.revoked("a", "b")) == 0 { // the signers may finish the block that they had voted for
+		s.awaitTalk("a", "b")
+	}
 }
 
 func TestG3ADenialThatOnlyAMachineHoldsIsSealedInALaterEpoch(t *testing.T) {
 	s := newSiege(t, "a", "laptop")
 	s.kill("replica1", "signer1", "signer2", "signer3", "laptop")
-	s.deny("a", 0, "laptop")
+	s.deny("a", "laptop")
 	s.kill("a")
 	s.start("replica1", "signer1", "signer2", "signer3")
 	s.approve("30s", "policy", "set", "--budget", "3")

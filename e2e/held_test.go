@@ -8,8 +8,8 @@ import (
 func TestG3FleetNamesTheRevocationsThatOnlyMachinesHold(t *testing.T) {
 	s := newSiege(t, "a", "b", "laptop", "till")
 	s.kill("replica1", "signer1", "signer2", "signer3", "laptop", "till")
-	s.deny("a", 0, "laptop")
-	s.deny("b", 0, "laptop")
+	s.deny("a", "laptop")
+	s.deny("b", "laptop")
 	s.awaitDenials(1, "a", "b")
 	s.kill("a", "b")
 	s.start("replica1", "signer1", "signer2", "signer3", "till")
@@ -20,7 +20,7 @@ func TestG3FleetNamesTheRevocationsThatOnlyMachinesHold(t *testing.T) {
 		s.await(server+" names it", func() bool {
 			fleet := s.say(server, "fleet")
 			return strings.Contains(fleet, "lacks 1 revocation:\n  laptop (") && !strings.Contains(fleet, "did not name") &&
-				strings.Contains(fleet, "by signer4: blocked and unsealed: revoke or release; held by a, b\n")
+				strings.Contains(fleet, "by signer4: blocked, and the log cannot take it, so repeat the command or run `meshlock signer release`; held by a, b\n")
 		})
 		s.awaitDenials(0, server)
 	}

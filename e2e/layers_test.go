@@ -17,7 +17,7 @@ func TestImportsRunTowardTheCore(t *testing.T) {
 		if !ours {
 			return 0
 		}
-		if rest == "migrate/notices" { // it reads only the core's formats, and the ledger needs it
+		if rest == "migrate/notices" || rest == "migrate/notes" { // they read only the core's formats, and the ledger needs them
 			return levels["core"]
 		}
 		return levels[folder]

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"math"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -15,45 +13,27 @@ import (
 func sealsNoDenial(p passage) bool { return p.inward && carriesDenial(p) }
 
 func TestG4AReleaseEndsAThiefsDenialsThatTheCoordinatorWillNotSeal(t *testing.T) {
-	for name, c := range map[string]struct {
-		epoch   uint32
-		release []string
-	}{
-		"dated now":   {0, []string{"signer", "release", "signer4"}},
-		"dated ahead": {math.MaxUint32, []string{"revoke-keys", "signer4", "--cut-off", "1", "--release"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSiege(t, "a", "b", "c", "laptop")
-			f := s.lie()
-			f.hold(func(p passage) bool { return sealsNoDenial(p) || submits(trust.KindChange)(p) })
-			s.exits(5, "signer3", "revoke", "laptop")
-			s.deny("c", c.epoch, "a", "b", "c")
-			s.must("signer1", "token", "create") // the log goes on
-			s.awaitDenials(3, "a", "b", "c", "signer1")
+	s := newSiege(t, "a", "b", "c", "laptop")
+	f := s.lie()
+	f.hold(func(p passage) bool { return sealsNoDenial(p) || submits(trust.KindChange)(p) })
+	s.exits(5, "signer3", "revoke", "laptop")
+	s.deny("c", "a", "b", "c")
+	s.must("signer1", "token", "create") // the log goes on
+	s.awaitDenials(3, "a", "b", "c", "signer1")
 
-			s.approve("2s", c.release...)
-			s.awaitTalk("a", "b")
-			if s.talks("c", "laptop") {
-				t.Error("another signer's denial has ended")
-			}
+	s.approve("2s", "revoke-keys", "signer4", "--cut-off", "9", "--release")
+	s.awaitTalk("a", "b")
+	if s.talks("c", "laptop") {
+		t.Error("another signer's denial has ended")
+	}
 
-			// The coordinator now proposes the released denials, and ignores the release for as long as it can.
-			f.repeat(func(p passage) bool { _, is := p.message.(*wire.Denial); return is })
-			s.awaitDenials(3, "replica1")
-			if c.epoch == 0 { // the leader goes on without the denials that are refused
-				s.await("the signers refuse them", func() bool {
-					log := string(harness.Must(os.ReadFile(s.Find("replica1").LogPath()))(t))
-					return strings.Contains(log, "signers refuse block") && strings.Contains(log, trust.ErrDenialEnded.Error())
-				})
-			} else {
-				s.exits(5, "signer1", "token", "create")
-			}
-			f.relent()
-			s.awaitDenials(0, "replica1", "a", "b", "c", "signer1")
-			if got := s.revoked("a", "b", "c", "laptop"); !slices.Equal(got, []string{"laptop"}) {
-				t.Errorf("%v are revoked", got)
-			}
-		})
+	// The coordinator now seals the released holds, and ignores the removal for as long as it can. That costs the thief's two tickets.
+	f.repeat(func(p passage) bool { _, is := p.message.(*wire.Denial); return is })
+	s.await("the holds are sealed", func() bool { return len(s.revoked("a", "b", "laptop")) == 3 })
+	f.relent()
+	s.awaitDenials(0, "replica1", "c", "signer1")
+	if len(s.revoked("c")) > 0 || !strings.Contains(s.say("signer1", "signer", "list"), "stolen") {
+		t.Errorf("the thief has a third machine, or is not removed:\n%s", s.say("signer1", "log"))
 	}
 }
 
@@ -118,11 +98,11 @@ func TestG4AThiefCannotFillTheLeaderWithDenialsOfMachinesThatARecoveryLost(t *te
 	s := newSiege(t, "a", "server")
 	s.recoverFromImages([]string{"a", "server"}, []string{"off1", "off2"})
 	s.kill("a")
-	s.deny("replica1", 0, "off1", "off2")
+	s.deny("replica1", "off1", "off2")
 	others := []string{"replica1", "signer1", "signer2", "signer3", "server"}
 	s.kill(others...)
 	s.start("a")
-	s.deny("a", 0, "server")
+	s.deny("a", "server")
 	s.awaitDenials(1, "a")
 	s.start(others...)
 	s.awaitDenials(0, "a", "replica1")
@@ -142,13 +122,13 @@ func TestG4AThiefCannotBlockARelayUnnoticedOnAMachineThatWasAway(t *testing.T) {
 	others := []string{"replica1", "signer1", "signer2", "signer3", "old", "new"}
 	s.kill(others...)
 	s.start("away")
-	s.deny("away", 0, "old", "new")
+	s.deny("away", "old", "new")
 	s.start(others...)
 	harness.Must(0, harness.Settle(s.ctx, s.Network))(t)
 
-	// The machine has taken one denial, which G3 keeps and no leader can seal. The other was still waiting.
-	s.await("fleet asks for a person", func() bool { return strings.Contains(s.say("signer1", "fleet"), "revoke or release") })
-	s.awaitTalk("away", "new")
+	// The machine keeps both holds, which no leader can seal.
+	s.await("fleet asks for a person", func() bool { return strings.Contains(s.say("signer1", "fleet"), "meshlock signer release") })
 	s.approve("30s", "signer", "release", "signer4")
 	s.awaitTalk("away", "old")
+	s.awaitTalk("away", "new")
 }

@@ -102,7 +102,7 @@ func TestG2NoCommandSucceedsOnAReceiptForWhatIsNotSealed(t *testing.T) {
 	} {
 		s.exits(5, "signer1", command...)
 	}
-	if !f.holding(submits(trust.KindDiscard)) || !f.holding(submits(trust.KindClosure)) {
+	if !f.holding(submits(trust.KindCancel)) || !f.holding(submits(trust.KindClosure)) {
 		t.Error("the commands failed before they were lied to")
 	}
 }
