@@ -2,6 +2,7 @@ package blocklist
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/trust"
 )
@@ -72,8 +73,19 @@ func (h hold) fate(l *List) Fate {
 		}
 		return ended
 	}
+	if h.signedAfterRemoval(l.whole) {
+		return ended
+	}
 	err := l.head.Summary.CheckHold(h.Hold)
 	return l.fateOfHold(h.Signer, err == nil || errors.Is(err, trust.ErrTicketSpent), h.done(l.whole, 0))
+}
+
+// signedAfterRemoval reports whether the hold names a height at which its signer had been removed. Only a thief signs
+// that, and only a node that was away takes it.
+func (h hold) signedAfterRemoval(whole *trust.Sight) bool {
+	return whole.Authority().Active(h.Signer) == nil && slices.ContainsFunc(whole.Epochs, func(k trust.Checkpoint) bool {
+		return k.Header.Height <= h.Machine.Seen && k.Summary.Authority.HandOver(h.Signer) != nil
+	})
 }
 
 // fateOfHold is for a hold that the log has not ended.

@@ -364,8 +364,14 @@ components:
         chain: {$ref: "#/components/schemas/Texts"}
         revoked: {$ref: "#/components/schemas/Decision"}
         suspended:
-          allOf: [{$ref: "#/components/schemas/Decision"}]
+          description: A Decision, whose height is 0 if lost blocks have it.
+          type: object
+          required: [height, by]
           properties:
+            height: {type: integer}
+            time: {$ref: "#/components/schemas/Time"}
+            by: {$ref: "#/components/schemas/Texts"}
+            note: {$ref: "#/components/schemas/Note"}
             resumable_by: {type: string, description: "The signer that may resume it alone. Without one, that takes approvals."}
         suspending: {type: boolean, description: "It is blocked only by a suspension that is not sealed yet."}
         reinstatements:
