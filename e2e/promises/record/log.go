@@ -132,18 +132,18 @@ func update(entry *trust.Entry) Update {
 			out.Follows = u.After.Hash.String()
 		}
 	}
-	if u.Kind == trust.KindDenial { // it is that signer's revocation, whoever had it sealed
+	if u.Kind == trust.KindDenial || u.Kind == trust.KindHold { // it is that signer's revocation, whoever had it sealed
 		out.Kind, out.Signer = trust.KindRevoke.String(), int(u.Signer)
 	}
 	for i, outcome := range entry.Outcomes {
-		switch {
+		switch ref, named := u.Ref(i); {
 		case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 		case u.Kind == trust.KindAdmit:
 			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, Slot: outcome.Slot, NodeKey: u.Admissions[i].NodeKey.String()})
 		case u.Kind == trust.KindRotate:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()})
-		case u.Revokes() && (outcome.Old == nil || outcome.Old.StandsIn()):
-			out.Effects = append(out.Effects, Effect{Slot: u.Targets[i].Slot})
+		case named && (outcome.Old == nil || outcome.Old.StandsIn()):
+			out.Effects = append(out.Effects, Effect{Slot: ref.Slot})
 		case outcome.Old != nil:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name})
 		}
