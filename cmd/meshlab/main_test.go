@@ -118,6 +118,16 @@ func TestAReplicaCanBeRolledBackToAWipedDisk(t *testing.T) {
 	expectExit(t, 0, "run", "testdata/wiped-rollback.json", "--out", t.TempDir())
 }
 
+// One event fits a signer's tickets, and the other takes approvals.
+func TestSuspendedMachinesAreShutOutAndComeBack(t *testing.T) {
+	skipIfShort(t)
+	out := t.TempDir()
+	expectExit(t, 0, "run", "testdata/suspensions.json", "--out", out)
+	if r, raw := readReport(t, out); r.Resume.Count != 3+17 || r.Enforced.Count == 0 {
+		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
+	}
+}
+
 func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
 	skipIfShort(t)
 	out := t.TempDir()

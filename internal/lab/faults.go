@@ -54,6 +54,8 @@ func (c *conductor) planEvent(o occasion) error {
 		return c.planRemoval(o)
 	case scenario.RevokeMachines:
 		return c.planMassRevocation(o)
+	case scenario.SuspendMachines:
+		return c.planSuspension(o)
 	case scenario.BurstJoins:
 		return c.planBurst(o)
 	case scenario.Lie:

@@ -20,7 +20,7 @@ const (
 	transferLead = 5100 * time.Millisecond
 )
 
-var errFleetUsedUp = errors.New("the scenario revokes or clones all but two of the machines")
+var errFleetUsedUp = errors.New("the scenario revokes, suspends or clones all but two of the machines")
 
 func (c *conductor) planLoad() error {
 	random := c.random("joiners")
@@ -147,13 +147,13 @@ func (c *conductor) exchangeLoad(ctx context.Context) {
 	}
 }
 
-// A doomed machine is one that a planned submission revokes.
+// A doomed machine is one that a planned submission revokes or suspends.
 type doomed struct {
 	*machine
 	submission uint64
 }
 
-// doom picks a machine to be revoked at the given time, and plans its transfer.
+// doom picks a machine to be revoked or suspended at the given time, and plans its transfer.
 func (c *conductor) doom(at, interval time.Duration) (doomed, error) {
 	victim := doomed{c.fleet.reserve(), c.nextID()}
 	if victim.machine == nil {

@@ -63,7 +63,7 @@ func (c *conductor) submit(ctx context.Context, e errand) error {
 	return nil
 }
 
-// A revocation is one update that revokes some machines.
+// A revocation is one command that revokes, suspends or resumes some machines.
 type revocation struct {
 	due     record.Time
 	signer  *signer
@@ -71,31 +71,51 @@ type revocation struct {
 	mayFail bool
 }
 
-// revoke spends the signer's budget, or gets approvals if that is too small.
+// revoke spends the signer's tickets, or gets approvals if those are too few.
 func (c *conductor) revoke(ctx context.Context, r revocation) error {
-	e := errand{kind: record.Revoke, due: r.due, signer: r.signer, mayFail: r.mayFail}
+	if err := c.actOn(ctx, record.Revoke, r); err != nil {
+		return err
+	}
+	for _, victim := range r.victims {
+		c.spoils.add(revoked, spoil{keysOf(&c.history.Machines[victim.id]), c.transferPeer(victim.machine)})
+	}
+	return c.tell(ctx, worker.Dismiss.Do, r.victims)
+}
+
+// actOn revokes, suspends or resumes, with approvals if the signer may not do so alone.
+func (c *conductor) actOn(ctx context.Context, kind record.UpdateKind, r revocation) error {
+	e := errand{kind: kind, due: r.due, signer: r.signer, mayFail: r.mayFail}
 	var targets []trust.Target
-	var machines []*machine
 	for _, victim := range r.victims {
 		target := c.history.Machines[victim.id].Credential.Target()
-		targets, machines = append(targets, target), append(machines, victim.machine)
-		e.items = append(e.items, item{victim.submission, target.Identity})
+		targets, e.items = append(targets, target), append(e.items, item{victim.submission, target.Identity})
+	}
+	act, draft := control.Revoke, control.Draft{Revoke: targets}
+	switch kind {
+	case record.Suspend:
+		act, draft = control.Suspend, control.Draft{Suspend: targets}
+	case record.Resume:
+		act, draft = control.Resume, control.Draft{Resume: targets}
+	default:
 	}
 	approvals := petition{conductor: c}
 	e.attempt = func(s *signer) (control.Receipt, error) {
-		receipt, err := ask(ctx, c, s.id(), control.RevokeRoute, targets)
+		receipt, err := ask(ctx, c, s.id(), control.RevokeForRoute, control.Motivated{Act: act, Machines: targets})
 		if control.Is(err, control.NeedsApprovals) {
-			return approvals.attempt(ctx, s, control.Draft{Revoke: targets})
+			return approvals.attempt(ctx, s, draft)
 		}
 		return receipt, err
 	}
-	if err := c.submit(ctx, e); err != nil {
-		return err
+	return c.submit(ctx, e)
+}
+
+// tell gives an order about some machines to their workers.
+func (c *conductor) tell(ctx context.Context, order func(context.Context, *remote.Peer, []record.MachineID) error, victims []doomed) error {
+	var machines []*machine
+	for _, victim := range victims {
+		machines = append(machines, victim.machine)
 	}
-	for _, m := range machines {
-		c.spoils.add(revoked, spoil{keysOf(&c.history.Machines[m.id]), c.transferPeer(m)})
-	}
-	return c.byWorker(machines, func(w *remote.Peer, ids []record.MachineID) error { return worker.Dismiss.Do(ctx, w, ids) })
+	return c.byWorker(machines, func(w *remote.Peer, ids []record.MachineID) error { return order(ctx, w, ids) })
 }
 
 // admitAbsent returns the errand of admitting, by hand, a machine that never boots.
@@ -123,23 +143,31 @@ func (c *conductor) submitMarker(ctx context.Context, due record.Time) (submissi
 	return marker.items[0].submission
 }
 
-// planMassRevocation revokes in as few updates as the size limit allows.
-func (c *conductor) planMassRevocation(o occasion) error {
+// doomBatches picks an event's machines, in as few updates as the size limit allows.
+func (c *conductor) doomBatches(o occasion) ([][]doomed, error) {
 	// Thousands of transfers at the usual pace would be a load of their own.
 	interval := max(transferInterval, time.Duration(o.Count)*time.Second/5000)
 	victims := make([]doomed, o.Count)
 	for i := range victims {
 		var err error
 		if victims[i], err = c.doom(o.At.Duration(), interval); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return slices.Collect(slices.Chunk(victims, trust.MaxItems)), nil
+}
+
+// inTurn gives a batch to the signer whose turn its first machine makes it.
+func (c *conductor) inTurn(due record.Time, batch []doomed) revocation {
+	return revocation{due: due, signer: c.signers.inTurn(int(batch[0].id)), victims: batch}
+}
+
+func (c *conductor) planMassRevocation(o occasion) error {
+	batches, err := c.doomBatches(o)
 	c.planOnce(o, func(ctx context.Context, fault *record.Fault) error {
-		return each(slices.Collect(slices.Chunk(victims, trust.MaxItems)), func(batch []doomed) error {
-			return c.revoke(ctx, revocation{due: fault.Start, signer: c.signers.inTurn(int(batch[0].id)), victims: batch})
-		})
+		return each(batches, func(batch []doomed) error { return c.revoke(ctx, c.inTurn(fault.Start, batch)) })
 	})
-	return nil
+	return err
 }
 
 // planConcurrentSigners has signers submit admissions and revocations at one

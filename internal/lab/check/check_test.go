@@ -219,7 +219,7 @@ var breaches = []breach{
 }
 
 func TestEachBreachIsCaught(t *testing.T) {
-	for _, breach := range slices.Concat(breaches, enforcementBreaches, evidenceBreaches) {
+	for _, breach := range slices.Concat(breaches, enforcementBreaches, evidenceBreaches, ruleBreaches, suspensionBreaches) {
 		t.Run(breach.promise+"/"+breach.name, func(t *testing.T) {
 			f := newFixture()
 			breach.apply(f)

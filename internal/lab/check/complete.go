@@ -103,6 +103,9 @@ func (c *checker) checkEvents() {
 		case scenario.CrashMachines:
 			crashed := slices.DeleteFunc(c.affected(f), func(m *machine) bool { return len(m.stops) == 0 })
 			c.complete.expectf(len(crashed) >= e.Count, "%s at %v s crashed %d machines", describe(e), e.At, len(crashed))
+		case scenario.SuspendMachines:
+			back := slices.DeleteFunc(c.affected(f), func(m *machine) bool { return len(m.suspended) == 0 || m.suspended.cover(c.run.End) })
+			c.complete.expectf(len(back) >= e.Count, "%s at %v s suspended and resumed %d machines", describe(e), e.At, len(back))
 		case scenario.CutDepots:
 			c.complete.expectf(len(f.Depots) >= e.Count, "%s at %v s struck only %d", describe(e), e.At, len(f.Depots))
 		case scenario.FreezeMachines, scenario.SlowDisks, scenario.FullDisks:
@@ -137,8 +140,8 @@ func (c *checker) checkCloneAlarms() {
 	}
 }
 
-// checkFollowUps requires a first exchange after each join and rotation, and a
-// transfer under way at each revocation.
+// checkFollowUps requires a first exchange after each join, rotation and resumption, and a
+// transfer under way at each revocation and suspension.
 func (c *checker) checkFollowUps() {
 	followed := map[uint64]bool{}
 	for _, e := range c.Exchanges {
@@ -150,9 +153,9 @@ func (c *checker) checkFollowUps() {
 			continue
 		}
 		switch u.Kind {
-		case record.Join, record.Rotate:
+		case record.Join, record.Rotate, record.Resume:
 			c.complete.expectf(followed[u.ID] || m.dismissed != never, "%s %d has no first exchange", u.Kind, u.ID)
-		case record.Revoke:
+		case record.Revoke, record.Suspend:
 			c.complete.expectf(followed[u.ID], "machine %d had no transfer under way when it was revoked", m.ID)
 		}
 	}
@@ -170,7 +173,7 @@ func (c *checker) checkTransfers() {
 		if c.report.Transfers.Started++; flowing {
 			c.report.Transfers.Flowing++
 		}
-		if c.couldFlow(from, e.Due, from.dismissed) && c.couldFlow(to, e.Due, from.dismissed) {
+		if c.couldFlow(from, e.Due, from.shutOut()) && c.couldFlow(to, e.Due, from.shutOut()) {
 			c.complete.expectf(flowing, "the transfer of machine %d had not carried a byte when it was revoked", e.From)
 		}
 	}
@@ -178,7 +181,7 @@ func (c *checker) checkTransfers() {
 
 // flowed reports whether a transfer carried bytes before its machine's revocation was due.
 func (c *checker) flowed(e record.Exchange) bool {
-	return e.Error == "" && e.Done <= c.machine(e.From).dismissed
+	return e.Error == "" && e.Done <= c.machine(e.From).shutOut()
 }
 
 // couldFlow reports whether one end of a transfer had its chance. Catching up is

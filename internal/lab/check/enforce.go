@@ -8,11 +8,13 @@ import (
 	"meshlock/internal/lab/scenario"
 )
 
-// A revocation is all that shuts one identity out.
+// A revocation is all that shuts one identity out. The lab revokes or suspends a machine, and never both.
 type revocation struct {
 	// due is when it was first submitted, and height is its block.
 	due    record.Time
 	height uint64
+	// resumed is the block that ended it, if it is a suspension, or 0.
+	resumed uint64
 	// denials are those that name the identity. One that came before due was somebody else's.
 	denials []uint32
 	// firstDenied is when any machine first enforced one of them.
@@ -23,13 +25,18 @@ type revocation struct {
 func (c *checker) indexRevocations() {
 	c.revocations = map[trust.PublicKey]*revocation{}
 	for _, u := range c.inOrder() {
-		_, removed := c.log.membership(u.Identity)
-		if u.Kind != record.Revoke || removed == 0 {
+		height := c.log.blockedAt(u.Kind, u.Identity)
+		if height == 0 || c.revocations[u.Identity] != nil {
 			continue
 		}
-		if c.revocations[u.Identity] == nil {
-			c.revocations[u.Identity] = &revocation{due: u.Due, height: removed, firstDenied: never}
+		r := &revocation{due: u.Due, height: height, firstDenied: never}
+		if m := c.byIdentity[u.Identity]; m != nil && u.Kind == record.Suspend {
+			m.suspended = spans{{u.Due, never}}
+			if _, r.resumed = c.log.suspendedAt(u.Identity); r.resumed > 0 {
+				m.suspended[0].to = c.sealedWhen(r.resumed)
+			}
 		}
+		c.revocations[u.Identity] = r
 	}
 	first := slices.Repeat([]record.Time{never}, len(c.Denials))
 	for i := range c.Progress {
@@ -112,7 +119,7 @@ func (c *checker) pathDelay(u *update, m *machine) (delay record.Time) {
 func (c *checker) isLone(u *update) bool {
 	return !slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 		do := c.event(f).Do
-		return f.Start == u.Due && (do == scenario.RevokeMachines || do == scenario.ConcurrentSigners)
+		return f.Start == u.Due && (do == scenario.RevokeMachines || do == scenario.SuspendMachines || do == scenario.ConcurrentSigners)
 	})
 }
 
@@ -141,10 +148,14 @@ func (c *checker) sampleEnforcement(u *update) enforcements {
 }
 
 // checkShutOut reports whether guard could still pass a payload of peer's at a
-// time on its own clock. What it enforced binds it until a power cut, and what it stored for good.
+// time on its own clock. What it enforced binds it until a power cut, and what it stored for good,
+// or until it has verified a resumption.
 func (c *checker) checkShutOut(guard, peer *machine, at record.Time) bool {
 	r := c.revocations[peer.Identity]
 	if r == nil || guard.Role == record.Intruder || c.excusedByLock(guard, at) {
+		return true
+	}
+	if r.resumed > 0 && c.judgedAt(guard, peer, at, at).high >= r.resumed {
 		return true
 	}
 	since := guard.stored.reached(r.height)
@@ -168,7 +179,7 @@ func (c *checker) checkShutOut(guard, peer *machine, at record.Time) bool {
 func (c *checker) sampleLastPayloads() {
 	transfers, last := map[uint64]record.Exchange{}, map[trust.PublicKey]record.Time{}
 	for _, e := range c.Exchanges {
-		if from := c.machine(e.From); e.Purpose == record.Transfer && c.flowed(e) && !c.apart(from, c.machine(e.To)).cover(from.dismissed-1) {
+		if from := c.machine(e.From); e.Purpose == record.Transfer && c.flowed(e) && !c.apart(from, c.machine(e.To)).cover(from.shutOut()-1) {
 			transfers[e.ID] = e
 		}
 	}

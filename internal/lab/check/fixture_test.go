@@ -49,7 +49,7 @@ type enforcement struct {
 	flags record.Flags
 }
 
-// A denial is a machine's step for the victim's unsealed revocation.
+// A denial is a machine's step for the unsealed revocation of the fixture's denied machine.
 type denial struct {
 	machine record.MachineID
 	at      record.Time
@@ -73,11 +73,12 @@ type fixture struct {
 	// enforce gives the steps by which an adopted head is enforced. By default that is one, at the same time.
 	enforce   func(a adoption) []enforcement
 	denials   []denial
+	denied    record.MachineID
 	sightings []sighting
 }
 
 func newFixture() *fixture {
-	f := &fixture{net: trusttest.New(1, 4), enforce: atOnce}
+	f := &fixture{net: trusttest.New(1, 4), enforce: atOnce, denied: victim}
 	f.noteHead()
 	f.machines = f.net.Enrol(0, "depot", int(joiner))
 	f.noteHead()
@@ -219,7 +220,7 @@ func (f *fixture) write(t *testing.T) string {
 		w.Sight(s.machine, s.at, s.head, s.flags)
 	}
 	for _, d := range f.denials {
-		w.Deny(d.machine, d.at, w.Denial([]trust.Ref{f.credentials[1][victim].Target().Ref()}), d.flags)
+		w.Deny(d.machine, d.at, w.Denial([]trust.Ref{f.credentials[1][f.denied].Target().Ref()}), d.flags)
 	}
 	past := record.AppendLogItem(record.AppendLogItem(nil, &f.net.Genesis), &f.net.Blocks[0])
 	for _, err := range []error{w.Close(), os.WriteFile(filepath.Join(dir, record.PastLog), past, 0o600), record.WriteLog(dir, f.net.Blocks[1:])} {

@@ -46,7 +46,12 @@ type machine struct {
 	behind spans
 	// dismissed is when the update that took it out of the fleet was due, or never.
 	dismissed record.Time
+	// suspended lasts from when a suspension was due until its resumption was sealed.
+	suspended spans
 }
+
+// shutOut is when it was first due to be revoked or suspended, or never.
+func (m *machine) shutOut() record.Time { return min(m.dismissed, m.suspended.next(always)) }
 
 // unpowered is when m was between a power cut and a boot.
 func (m *machine) unpowered() (unpowered spans) {
@@ -67,7 +72,7 @@ func (m *machine) lostPowerBetween(from, to record.Time) bool {
 
 // catchingUp reports whether m would have been connected at t, but for being behind.
 func (m *machine) catchingUp(t record.Time) bool {
-	return t < m.dismissed && m.behind.cover(t) && !m.struck.cover(t)
+	return t < m.dismissed && m.behind.cover(t) && !m.struck.cover(t) && !m.suspended.cover(t)
 }
 
 func (m *machine) startAfter(t record.Time) record.Time {
@@ -222,7 +227,7 @@ func (c *checker) noteFault(f record.Fault) {
 }
 
 // findAbsences works out when each member was not connected. Only a stop, a
-// cut or the starting lag excuses it, and then until it holds what had been
+// cut, a suspension or the starting lag excuses it, and then until it holds what had been
 // sealed when that ended.
 func (c *checker) findAbsences() {
 	for _, f := range c.Faults {
@@ -244,11 +249,11 @@ func (c *checker) findAbsences() {
 		case m.Lagging:
 			m.behind = spans{{always, m.holds(c.run.StartHeight)}}
 		}
-		for _, s := range m.struck {
+		for _, s := range slices.Concat(m.struck, m.suspended) {
 			m.behind = append(m.behind, span{s.to, m.holds(c.sealedBy(s.to))})
 		}
 		m.behind = m.behind.merged()
-		m.absent = slices.Concat(m.absent, m.struck, m.behind).merged()
+		m.absent = slices.Concat(m.absent, m.struck, m.suspended, m.behind).merged()
 	}
 }
 

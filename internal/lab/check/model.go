@@ -190,6 +190,25 @@ func (m *model) membership(identity trust.PublicKey) (admitted, removed uint64) 
 	return 0, 0
 }
 
+// suspendedAt returns the heights that first suspended an identity and then resumed it. Either may be 0.
+func (m *model) suspendedAt(identity trust.PublicKey) (from, until uint64) {
+	l := m.lives[identity]
+	if l == nil || len(l.barred) == 0 || !m.effects[effect{l.barred[0].low, record.Suspend, identity}] {
+		return 0, 0
+	}
+	return l.barred[0].low, l.barred[0].high + 1 // which wraps around if it never ended
+}
+
+// blockedAt returns the height that first revoked or suspended an identity, whichever the kind is, or 0.
+func (m *model) blockedAt(kind record.UpdateKind, identity trust.PublicKey) (height uint64) {
+	if kind == record.Suspend {
+		height, _ = m.suspendedAt(identity)
+	} else if kind == record.Revoke {
+		_, height = m.membership(identity)
+	}
+	return height
+}
+
 // keyAt returns an identity's node key at a height, and whether it was trusted there.
 func (m *model) keyAt(identity trust.PublicKey, height uint64) (key trust.NodeKey, trusted bool) {
 	l := m.lives[identity]

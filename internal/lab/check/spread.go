@@ -19,7 +19,7 @@ func (c *checker) checkSpread() {
 	saved := slices.DeleteFunc(c.inOrder(), func(u *update) bool { return !u.isSaved() })
 	c.report.Timeline = make([]report.Point, len(saved))
 	updates, lone, revocations, outsideOutage := newSamples(), newSamples(), newSamples(), newSamples()
-	allEnforced, first := newEnforcements(), slices.IndexFunc(saved, func(u *update) bool { return u.Kind == record.Revoke })
+	allEnforced, first := newEnforcements(), slices.IndexFunc(saved, func(u *update) bool { return u.Kind.Blocks() })
 	var mu sync.Mutex
 	parallel.For(len(saved), func(i int) {
 		u := saved[i]
@@ -27,14 +27,14 @@ func (c *checker) checkSpread() {
 		taken := c.sampleSpread(u, start)
 		c.report.Timeline[i] = report.Point{AtSeconds: c.seconds(u.Due), Kind: u.Kind, Latency: taken.summary()}
 		var enforced enforcements
-		if u.Kind == record.Revoke {
+		if u.Kind.Blocks() {
 			enforced = c.sampleEnforcement(u)
 			c.report.Timeline[i].Enforced = enforced.whole.summary()
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		updates.merge(taken)
-		if u.Kind == record.Revoke {
+		if u.Kind.Blocks() {
 			if allEnforced.merge(enforced); c.isLone(u) {
 				lone.merge(enforced.whole)
 			}

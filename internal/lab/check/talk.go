@@ -14,7 +14,7 @@ func (c *checker) checkExchanges() {
 	for _, d := range c.Deliveries {
 		delivered[d.Exchange]++
 	}
-	all, first := newSamples(), newSamples()
+	all, first, resumed := newSamples(), newSamples(), newSamples()
 	lockedOut := map[record.MachineID]spans{}
 	for _, e := range c.Exchanges {
 		u := c.updates[e.Submission]
@@ -22,6 +22,8 @@ func (c *checker) checkExchanges() {
 			c.complete.expectf(delivered[e.ID] >= 2, "exchange %d worked, but its payload or its reply is not recorded", e.ID)
 			if e.Purpose == record.First && u.isSaved() {
 				first.add(c.submitterStruck(u).excuse(u.Due, e.Done), e.Done)
+			} else if e.Purpose == record.Resumed && u.isSaved() {
+				resumed.add(c.submitterStruck(u).excuse(u.Due, e.Done), e.Done)
 			}
 		}
 		from, to := c.machine(e.From), c.machine(e.To)
@@ -34,7 +36,7 @@ func (c *checker) checkExchanges() {
 		}
 		apart := c.apart(from, to)
 		start := apart.excuseWithin(exchangeLimit, due, e.Done)
-		if e.RefusedAt >= min(from.dismissed, to.dismissed) {
+		if e.RefusedAt >= min(from.dismissed, to.dismissed) || c.metSuspension(e, from, to) || c.metSuspension(e, to, from) {
 			e.RefusedAt = 0 // rightly so
 		}
 		if e.Error == "" && e.Purpose == record.Load {
@@ -47,7 +49,17 @@ func (c *checker) checkExchanges() {
 	for _, lost := range lockedOut {
 		c.report.LockoutMachineSeconds += float64(lost.merged().length()) / 1e6
 	}
-	c.report.Exchange, c.report.FirstExchange = all.summary(), first.summary()
+	c.report.Exchange, c.report.FirstExchange, c.report.Resume = all.summary(), first.summary(), resumed.summary()
+}
+
+// metSuspension reports whether an exchange was refused after m's suspension was due, and began before both ends had
+// verified the resumption. It must still work in time.
+func (c *checker) metSuspension(e record.Exchange, m, peer *machine) bool {
+	if len(m.suspended) == 0 || e.RefusedAt < m.suspended[0].from {
+		return false
+	}
+	resumed := c.revocations[m.Identity].resumed
+	return resumed == 0 || e.Due < max(m.firstEnforced.reached(resumed), peer.firstEnforced.reached(resumed))
 }
 
 // countPaths sorts the exchanges between depots by their first reply. That came directly if its
@@ -99,13 +111,13 @@ func (c *checker) judgeExchange(e record.Exchange, start record.Time, apart span
 // legitimate reports whether m was an admitted machine, and not a cloned one, up to t.
 func (c *checker) legitimate(m *machine, t record.Time) bool {
 	admitted, _ := c.log.membership(m.Identity)
-	return m.Role == record.Member && !c.cloned[m.Identity] && admitted > 0 && m.dismissed > t
+	return m.Role == record.Member && !c.cloned[m.Identity] && admitted > 0 && m.dismissed > t && !m.suspended.cover(t)
 }
 
 // apart is when two machines could not reach each other, or no longer had the
 // right to. A cut does not part two machines of one depot.
 func (c *checker) apart(a, b *machine) spans {
-	apart := slices.Concat(a.stopped(), b.stopped(), spans{{min(a.dismissed, b.dismissed), never}})
+	apart := slices.Concat(a.stopped(), b.stopped(), a.suspended, b.suspended, spans{{min(a.dismissed, b.dismissed), never}})
 	for _, f := range c.Faults {
 		if c.event(f).Do == scenario.CutDepots && a.Depot != b.Depot &&
 			(slices.Contains(f.Depots, a.Depot) || slices.Contains(f.Depots, b.Depot)) {

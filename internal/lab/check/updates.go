@@ -108,8 +108,8 @@ func (c *checker) checkReceipts() {
 			joins.add(due, r.At)
 		default:
 		}
-		if _, removed := c.log.membership(u.Identity); u.Kind == record.Revoke && commands[commandOf(u)] && 0 < removed && removed < r.Height {
-			r = record.Receipt{Height: removed}
+		if blocked := c.log.blockedAt(u.Kind, u.Identity); commands[commandOf(u)] && 0 < blocked && blocked < r.Height {
+			r = record.Receipt{Height: blocked}
 		}
 		problem := c.log.contradicts(u.Submission, r)
 		c.saved.expectf(problem == "", "%s %d was acknowledged at height %d, but %s", u.Kind, u.ID, r.Height, problem)
@@ -132,12 +132,12 @@ func commandOf(u *update) command {
 	return shared
 }
 
-// revokeCommands finds those whose receipt names the revocation of one of their machines. Each machine
+// revokeCommands finds those whose receipt names the revocation or suspension of one of their machines. Each machine
 // is sealed in an update of its own, and the receipt names the last, so the others may be in earlier blocks.
 func (c *checker) revokeCommands() map[command]bool {
 	commands := map[command]bool{}
 	for _, u := range c.updates {
-		if u.Kind == record.Revoke && u.isSaved() && !u.MayFail && c.log.contradicts(u.Submission, *u.receipt) == "" {
+		if u.Kind.Blocks() && u.isSaved() && !u.MayFail && c.log.contradicts(u.Submission, *u.receipt) == "" {
 			commands[commandOf(u)] = true
 		}
 	}

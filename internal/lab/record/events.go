@@ -171,6 +171,9 @@ const (
 	Authority UpdateKind = "authority"
 )
 
+// Blocks reports whether the update shuts its machine out, before it is sealed.
+func (k UpdateKind) Blocks() bool { return k == Revoke || k == Suspend }
+
 // Submission is an update that the lab scheduled. It is written once, however
 // often it is retried.
 type Submission struct {
@@ -209,7 +212,8 @@ type Purpose string
 const (
 	Load     Purpose = "load"
 	First    Purpose = "first"    // by a new key, after a join or a rotation
-	Transfer Purpose = "transfer" // the stream of a machine that is to be revoked
+	Transfer Purpose = "transfer" // the stream of a machine that is to be revoked or suspended
+	Resumed  Purpose = "resumed"  // by a machine whose suspension has just ended
 	Settle   Purpose = "settle"   // after settling, by a machine that a fault touched
 )
 
@@ -228,7 +232,7 @@ type Exchange struct {
 	Error string `json:"error,omitempty"`
 	// RefusedAt is when either gate first turned the other machine away, if one did.
 	RefusedAt Time `json:"refused_at,omitempty"`
-	// Submission is the join or rotation of a First, or the revocation of a Transfer.
+	// Submission is the join or rotation of a First, the revocation or suspension of a Transfer, or the resumption of a Resumed.
 	Submission uint64 `json:"submission,omitempty"`
 }
 

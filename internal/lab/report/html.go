@@ -7,8 +7,6 @@ import (
 	"html/template"
 	"math"
 	"strings"
-
-	"meshlock/internal/lab/record"
 )
 
 //go:embed report.html
@@ -81,7 +79,7 @@ func (r *Report) chart() *chart {
 	c.P99 = c.line(r.Timeline, func(p Point) float64 { return p.P99 })
 	c.Max = c.line(r.Timeline, func(p Point) float64 { return p.Max })
 	for _, p := range r.Timeline {
-		if p.Kind == record.Revoke {
+		if p.Kind.Blocks() {
 			c.Enforced = append(c.Enforced, c.dot(p.AtSeconds, "enforced", p.Enforced))
 			c.Revocations = append(c.Revocations, c.dot(p.AtSeconds, "sealed and stored", p.Latency))
 		}

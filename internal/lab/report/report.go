@@ -45,6 +45,7 @@ type Report struct {
 	Update                  Latency `json:"update_ms"`
 	Ack                     Latency `json:"ack_ms"`
 	FirstExchange           Latency `json:"first_exchange_ms"`
+	Resume                  Latency `json:"resume_ms"`
 	Exchange                Latency `json:"exchange_ms"`
 	Recovery                Latency `json:"recovery_ms"`
 	RosterComplete          Latency `json:"roster_complete_ms"`
@@ -169,7 +170,7 @@ func (r *Report) latencies() []namedLatency {
 		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
 		{"update", r.Update}, {"receipt", r.Ack}, {"receipt of a revocation", r.RevocationAck},
 		{"receipt of a rotation", r.RotationAck}, {"receipt of a join", r.JoinAck}, {"first exchange", r.FirstExchange},
-		{"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
+		{"exchange after a resumption", r.Resume}, {"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
 	}
 }
 
@@ -212,7 +213,7 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
 		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
-	fmt.Fprintf(table, "%d of %d revoked machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
+	fmt.Fprintf(table, "%d of %d revoked or suspended machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
 	fmt.Fprintf(table, "%d exchanges between depots went direct, and %d were relayed\n", r.Paths.Direct, r.Paths.Relayed)
 	fmt.Fprintf(table, "%d samples of enforcement left out for catching up; %.2f%% of updates replayed\n", r.Enforced.Excluded, r.replayedPercent())
 	if r.SharedRotations > 0 {

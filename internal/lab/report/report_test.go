@@ -31,7 +31,7 @@ func TestReportHasItsKeysAndKeepsNamesText(t *testing.T) {
 	}
 	for _, key := range strings.Fields(`promises machines machines_at_head revocation_ms revocation_ms_outside_outage update_ms ack_ms
 		enforced_ms path_ms excess_ms lone_enforced_ms first_enforced_ms paths last_payload_ms roster_complete_ms replayed_share
-		exchange_ms first_exchange_ms recovery_ms lockout_machine_s intruders intruders_at_stale_heads coordinator machine setup`) {
+		exchange_ms first_exchange_ms resume_ms recovery_ms lockout_machine_s intruders intruders_at_stale_heads coordinator machine setup`) {
 		if keys[key] == nil {
 			t.Errorf("report.json lacks %s", key)
 		}

@@ -32,6 +32,7 @@ const (
 	ConcurrentSigners Action = "concurrent_signers"
 	RemoveSigner      Action = "remove_signer"
 	RevokeMachines    Action = "revoke_machines"
+	SuspendMachines   Action = "suspend_machines"
 	BurstJoins        Action = "burst_joins"
 	Lie               Action = "lie"
 	Intruders         Action = "intruders"
@@ -82,6 +83,7 @@ var arguments = map[Action][]string{
 	ConcurrentSigners: {"signers", "updates_each"},
 	RemoveSigner:      {"signer", "mode"},
 	RevokeMachines:    {"count"},
+	SuspendMachines:   {"count", "for_s"},
 	BurstJoins:        {"count"},
 	Lie:               {"mode", "machines", "for_s"},
 	Intruders:         {"count"},

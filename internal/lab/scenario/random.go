@@ -82,7 +82,7 @@ func (d *draft) drawSites(random *rand.Rand) {
 var randomActions = []Action{
 	KillReplica, PauseReplica, IsolateReplica, WipeReplica, RollbackReplica, KillSigners, WipeSigners, RollbackSigners,
 	CutDepots, CrashMachines, CrashMachines, CloneMachines, SkewClocks, ConcurrentSigners, RemoveSigner,
-	RevokeMachines, BurstJoins, Lie, Lie, Lie, Intruders, Disable, FreezeMachines, SlowDisks, SlowDisks, FullDisks,
+	RevokeMachines, SuspendMachines, BurstJoins, Lie, Lie, Lie, Intruders, Disable, FreezeMachines, SlowDisks, SlowDisks, FullDisks,
 }
 
 func (d *draft) drawEvent() Event {
@@ -129,7 +129,7 @@ func (d *draft) drawArguments(e *Event) {
 		e.Count, e.By = d.between(1, machines/3), oneOf[Seconds](d, -1.7e9, -86400, -90, 90, 86400, 3.15e8)
 	case CloneMachines:
 		e.Count = d.between(1, 3)
-	case RevokeMachines, BurstJoins, Intruders:
+	case RevokeMachines, SuspendMachines, BurstJoins, Intruders:
 		e.Count = d.between(3, 15)
 	case ConcurrentSigners:
 		e.Signers, e.UpdatesEach = d.between(2, randomSigners), d.between(1, 2)
@@ -155,7 +155,7 @@ func (d *draft) allows(next Event) bool {
 			doubted++
 		case e.Who == WhoSigners:
 			slowed += e.Count
-		case e.Do == RevokeMachines || e.Do == CloneMachines || e.Do == ConcurrentSigners:
+		case e.Do == RevokeMachines || e.Do == SuspendMachines || e.Do == CloneMachines || e.Do == ConcurrentSigners:
 			used += e.Count + e.Signers
 		}
 	}

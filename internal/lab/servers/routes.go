@@ -12,17 +12,17 @@ type relay func(ctx context.Context, client *control.Client, request []byte) (re
 
 // relays are the only calls that the conductor can make on a server, by their paths.
 var relays = map[string]relay{
-	control.StatusRoute.Path:   relayOf(control.StatusRoute),
-	control.TokensRoute.Path:   relayOf(control.TokensRoute),
-	control.AdmitRoute.Path:    relayOf(control.AdmitRoute),
-	control.RevokeRoute.Path:   relayOf(control.RevokeRoute),
-	control.ProposeRoute.Path:  relayOf(control.ProposeRoute),
-	control.ApproveRoute.Path:  relayOf(control.ApproveRoute),
-	control.ImportRoute.Path:   relayOf(control.ImportRoute),
-	control.SubmitRoute.Path:   relayOf(control.SubmitRoute),
-	control.DisableRoute.Path:  relayOf(control.DisableRoute),
-	control.MachinesRoute.Path: relayOf(control.MachinesRoute),
-	control.BlocksRoute.Path:   relayOf(control.BlocksRoute),
+	control.StatusRoute.Path:    relayOf(control.StatusRoute),
+	control.TokensRoute.Path:    relayOf(control.TokensRoute),
+	control.AdmitRoute.Path:     relayOf(control.AdmitRoute),
+	control.RevokeForRoute.Path: relayOf(control.RevokeForRoute),
+	control.ProposeRoute.Path:   relayOf(control.ProposeRoute),
+	control.ApproveRoute.Path:   relayOf(control.ApproveRoute),
+	control.ImportRoute.Path:    relayOf(control.ImportRoute),
+	control.SubmitRoute.Path:    relayOf(control.SubmitRoute),
+	control.DisableRoute.Path:   relayOf(control.DisableRoute),
+	control.MachinesRoute.Path:  relayOf(control.MachinesRoute),
+	control.BlocksRoute.Path:    relayOf(control.BlocksRoute),
 }
 
 func relayOf[Q, R any](route control.Route[Q, R]) relay {

@@ -47,10 +47,11 @@ type machine struct {
 	life       atomic.Pointer[life]
 	credential atomic.Pointer[trust.Credential] // the last that it showed
 	skew       atomic.Int64
-	dismissed  atomic.Bool
-	rotations  rotations
-	receipted  sync.Once // of its join
-	booted     atomic.Bool
+	// dismissed is set while it is revoked or suspended, and resumed for good once a suspension ends.
+	dismissed, resumed atomic.Bool
+	rotations          rotations
+	receipted          sync.Once // of its join
+	booted             atomic.Bool
 	// storedPages belongs to the callbacks of its lives.
 	storedPages provedPages
 

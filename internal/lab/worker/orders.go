@@ -42,8 +42,10 @@ const (
 	Exchange = remote.Order[Talk, remote.None]("Worker.Exchange")
 	// Transfer streams to a peer for as long as the peer answers.
 	Transfer = remote.Order[Stream, remote.None]("Worker.Transfer")
-	// Dismiss says that the machines' revocation is saved. They keep running.
+	// Dismiss says that the machines' revocation or suspension is saved. They keep running.
 	Dismiss = remote.Order[[]record.MachineID, remote.None]("Worker.Dismiss")
+	// Resume says that their suspension is about to end.
+	Resume = remote.Order[[]record.MachineID, remote.None]("Worker.Resume")
 
 	Crash = remote.Order[PowerCut, remote.None]("Worker.Crash")
 	// Afflict freezes machines or harms their disks, until Cure names the same event.

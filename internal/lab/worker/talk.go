@@ -115,7 +115,7 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		outcome := talk.outcome()
 		replies, done := w.talks.await(talk.ID)
 		defer done()
-		if talk.Purpose == record.First {
+		if talk.Purpose == record.First || talk.Purpose == record.Resumed {
 			m.awaitLife(w.ctx)
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, patience)
@@ -172,14 +172,14 @@ func repeatUntil(ctx context.Context, replies <-chan record.Time, interval time.
 }
 
 // Transfer answers the order of that name. The stream goes on until the
-// machine's revocation is saved and the peer has fallen silent.
+// machine's revocation is saved and the peer has fallen silent, or until the machine is resumed.
 func (w *Worker) Transfer(stream Stream, _ *remote.None) error {
 	return w.recorded(func() error {
 		m := w.machine(stream.From)
 		outcome := stream.outcome()
 		replies, done := w.talks.await(stream.ID)
 		defer done()
-		for lastHope := w.clock.Now(); w.clock.Since(lastHope) < silence && w.ctx.Err() == nil; {
+		for lastHope := w.clock.Now(); w.clock.Since(lastHope) < silence && !m.resumed.Load() && w.ctx.Err() == nil; {
 			m.send(stream.Talk)
 			remote.Sleep(w.ctx, stream.Interval)
 			if !m.dismissed.Load() {

@@ -237,6 +237,15 @@ func (w *Worker) Dismiss(ids []record.MachineID, _ *remote.None) error {
 	return nil
 }
 
+// Resume answers the order of that name.
+func (w *Worker) Resume(ids []record.MachineID, _ *remote.None) error {
+	for _, id := range ids {
+		w.machine(id).resumed.Store(true)
+		w.machine(id).dismissed.Store(false)
+	}
+	return nil
+}
+
 // Survey answers the order of that name.
 func (w *Worker) Survey(height uint64, found *Stragglers) error {
 	for _, m := range w.all() {
