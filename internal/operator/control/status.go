@@ -151,7 +151,7 @@ type AgentStatus struct {
 	KeyMade time.Time `json:"key_made,omitzero"`
 	// Refusals are the latest contacts that either end refused, oldest first.
 	Refusals []Refusal `json:"refusals,omitempty"`
-	// RelayLinks counts a root's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
+	// RelayLinks counts a door's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
 	RelayLinks    int  `json:"relay_links,omitempty"`
 	ShortOfRelays bool `json:"short_of_relays,omitempty"`
 	// Relaying is nil unless the log names this machine as a relay.

@@ -157,7 +157,8 @@ func (s *Ends) recordOf(relay uint32) *record {
 	return s.relays[relay]
 }
 
-// Toward returns the relays through which to call a machine, best first.
+// Toward returns the relays through which to call a machine, best first. The depot's first few
+// come no later than next, even if they have failed lately, since most of its doors link only to those.
 func (s *Ends) Toward(callee uint32) []trust.Relay {
 	head := s.cfg.Head()
 	if s.cfg.Tunnel == nil || len(head.Settings().Relays) == 0 || !head.Entry(callee).Occupied() {
@@ -165,7 +166,13 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 	}
 	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
 	shunned := func(r trust.Relay) time.Duration { return max(now, s.recordOf(r.Machine.Slot).shunnedUntil) }
-	slices.SortStableFunc(relays, func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) })
+	byShun := func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) }
+	first := min(len(relays), PerDepot)
+	slices.SortStableFunc(relays[:first], byShun)
+	slices.SortStableFunc(relays[first:], byShun)
+	if first < len(relays) && byShun(relays[first], relays[0]) < 0 {
+		relays = slices.Concat(relays[first:first+1], relays[:first], relays[first+1:])
+	}
 	for i, relay := range relays {
 		relays[i] = s.fromHere(relay)
 	}

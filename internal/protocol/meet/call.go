@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// resendAfter is the least that a Call or a Confirm waits before it is sent again. Each further wait is twice as long.
+	// resendAfter is the least that a Call or a Confirm waits before it is sent again. After one copy for each of a depot's first relays, the waits double.
 	resendAfter = 200 * time.Millisecond
 	// A Call's deadline lies between these, by how long recent answers took. Silence until then nearly always means a
 	// full line or a slow machine, and a link would cost either several times as much. The rest of 5 s is enough for one.
@@ -63,6 +63,7 @@ type Call struct {
 	// The present datagram was first sent at sentAt. The timer sends it again after wait, until the deadline.
 	began, sentAt, wait, deadline time.Duration
 	timer                         node.Timer
+	sends                         int
 	// heard says that some datagram has come back, and referred that a relay has said to use a link.
 	heard, referred bool
 	// sole says that traffic has no other way than the one that the Call takes.
@@ -168,7 +169,8 @@ func (c *Call) send() {
 	if c.wait = c.pause(); c.sole && c.session == nil { // a copy can only follow its original, and the round trip is yet to be measured
 		c.wait *= 2
 	}
-	c.transmit(false)
+	c.sends = 1
+	c.transmit()
 	c.timer = c.m.After(c.wait, c.resend)
 }
 
@@ -177,9 +179,12 @@ func (c *Call) resend() {
 		return
 	}
 	if c.session != nil || c.callee.Keep || c.m.mayResend() { // a peer without UDP must not use up the copies of other calls
-		c.transmit(true)
+		c.sends++
+		c.transmit()
 	}
-	c.wait *= 2
+	if c.sole || c.m.Uptime()-c.sentAt >= (circuit.PerDepot-1)*c.wait {
+		c.wait *= 2
+	}
 	c.timer = c.m.After(c.wait, c.resend)
 }
 
@@ -194,8 +199,8 @@ func (m *Meetings) mayResend() bool {
 }
 
 // transmit sends a Call to the relays first. Linux's NAT may otherwise give the two destinations different ports.
-// A copy goes through two, so that one round is enough if two relays have failed.
-func (c *Call) transmit(again bool) {
+// Once the depot's first relays have all been asked, a copy goes through two.
+func (c *Call) transmit() {
 	if c.session != nil {
 		c.session.sendEverywhere(c.confirm)
 		return
@@ -205,7 +210,7 @@ func (c *Call) transmit(again bool) {
 		c.untried = m.cfg.Toward(c.callee.Slot)
 	}
 	onlyRelays := len(c.untried) > 0 && (c.callee.Keep || c.record.holds(m.Uptime()))
-	if again && !c.callee.Keep {
+	if c.sends > circuit.PerDepot && !c.callee.Keep {
 		relays = 2
 	} else if !onlyRelays && len(c.asked) == 0 && c.looksDirect() {
 		relays = 0

@@ -77,6 +77,7 @@ func (c *covers) shout() {
 	if len(denials) == 0 || c.stopped {
 		return
 	}
+	c.chart.keepUntil = 0 // nothing else would reach a newcomer
 	depot := c.addresses(c.chart.members())
 	for _, datagram := range c.datagrams(wire.ShoutAtHome, denials...) {
 		c.env.SendProbes(depot, datagram)

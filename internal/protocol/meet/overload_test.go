@@ -1,0 +1,80 @@
+package meet_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet"
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/sim"
+)
+
+// A slowerCallee takes ten milliseconds for each caller: half to answer, and half to let it in.
+type slowerCallee struct{ slowCallee }
+
+func (c *slowerCallee) Judge(k *trust.Credential) func(*meet.Session) error {
+	c.node.Block(4 * time.Millisecond)
+	return c.slowCallee.Judge(k)
+}
+
+func (c *slowerCallee) Expects(greeting.Caller) bool {
+	c.node.Block(5 * time.Millisecond)
+	return true
+}
+
+// The callers repeat their calls, and confirm even when it is too late to be of use, as one with further traffic does.
+func TestUnderLastingOverloadACalleeServesCallersThatStillWait(t *testing.T) {
+	const fit, lasting, patience = 100, 20 * time.Second, 5 * time.Second
+	w, network := sim.NewWorld(1), trusttest.New(1, 4)
+	defer w.Close()
+	w.Network = sim.Network{Delay: 5 * time.Millisecond}
+	machines, idle := network.Enrol(0, "north", 2), func(node.Env) error { return nil }
+	callee := &slowerCallee{slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}}
+	meetings := meet.New(callee.node.Env(), meet.Config{
+		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
+	})
+	meetings.Show(callee.own)
+	meetings.AcceptProbes(nil)
+	callee.node.OpenSocket(2, func(from netip.AddrPort, datagram []byte) {
+		meetings.Take(lane.Origin{From: from}, datagram, func() {})
+	})
+
+	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
+	own, waiting, began := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[greeting.ID]time.Duration{}
+	inTime := 0
+	var socket *sim.Socket
+	socket = w.Add("callers", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, datagram []byte) {
+		id := greeting.IDOf(datagram)
+		call, age := waiting[id], w.Elapsed()-began[id]
+		if call == nil {
+			return
+		}
+		if _, channel := call.ReadAnswer(datagram); channel != nil {
+			delete(waiting, id)
+			socket.Send(netip.MustParseAddrPort("127.0.0.1:2"), channel.Confirm(&greeting.Greeting{Credential: *own}))
+			if age < patience-time.Second && w.Elapsed() >= lasting/2 {
+				inTime++
+			}
+		} else if age < patience {
+			w.After(time.Duration(w.Rand().Int64N(int64(time.Second))), func() {
+				if waiting[id] != nil {
+					socket.Send(callee.node.Address(), call.Call)
+				}
+			})
+		}
+	})
+	for w.Elapsed() < lasting {
+		call := party.Call(greeting.Caller{Slot: own.Slot}, callee.own.Fingerprint())
+		waiting[greeting.IDOf(call.Call)], began[greeting.IDOf(call.Call)] = call, w.Elapsed()
+		socket.Send(callee.node.Address(), call.Call)
+		w.Run(time.Second / (3 * fit))
+	}
+	if rate := inTime / int(lasting.Seconds()/2); rate < fit*9/10 {
+		t.Errorf("it served %d callers a second in time, and %d fit", rate, fit)
+	}
+}
