@@ -27,9 +27,10 @@ type bridge struct {
 	request  *greeting.Request
 	caller   *caller
 	// ends has the caller's and then the callee's, which is unset until the bridge is joined.
-	ends  [2]bridgeEnd
-	until time.Duration
-	timer node.Timer
+	ends [2]bridgeEnd
+	// rungAt is when the callee was last rung.
+	rungAt, until time.Duration
+	timer         node.Timer
 }
 
 type bridgeEnd struct {
@@ -102,7 +103,8 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	own := x.cfg.Own()
 	ring := &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.origin.From, Call: r.Datagram}
 	if x.ring(ring) {
-		b.unlessAnswered(func() { b.insist(ring) })
+		b.rungAt = x.env.Uptime()
+		b.unlessAnswered(x.answerTime(r.Callee, 1), func() { b.overdue(ring) })
 	} else {
 		b.reply(&greeting.Reply{})
 		b.close()
@@ -110,31 +112,31 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	return true
 }
 
-// unlessAnswered takes a step once the callee has had time to answer, unless the bridge is joined or closed by then.
-func (b *bridge) unlessAnswered(step func()) {
-	x := b.exchange
-	x.env.After(x.answerTime(b.request.Callee, 1), func() {
-		if x.bridges[b.ticket] == b && !b.joined() {
+// unlessAnswered takes a step after a time, unless the bridge is joined or closed by then.
+func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
+	b.exchange.env.After(wait, func() {
+		if b.exchange.bridges[b.ticket] == b && !b.joined() {
 			step()
 		}
 	})
 }
 
-// insist follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
-// It is sent to a link only if the callee's depot has links to the relay, and yet has sent it no datagram.
-func (b *bridge) insist(ring wire.Ringer) {
-	x := b.exchange
-	x.ringAtDoors(ring)
+// overdue follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
+func (b *bridge) overdue(ring wire.Ringer) {
 	b.reply(greeting.Ringing())
-	b.unlessAnswered(func() {
-		if x.env.Uptime() >= x.udpUntil[x.depotOf(b.request.Callee)] {
+	b.unlessAnswered(b.exchange.allowance(b.request.Callee), func() { b.insist(ring) })
+}
+
+// insist rings at every door. The caller is then sent to a link only if the callee's depot has links to the relay, and yet has sent it no datagram.
+func (b *bridge) insist(ring wire.Ringer) {
+	x, callee := b.exchange, b.request.Callee
+	x.ringAtDoors(ring)
+	b.rungAt = x.env.Uptime()
+	b.unlessAnswered(x.answerTime(callee, 1), func() {
+		if !x.hasUDP(callee) {
 			b.reply(&greeting.Reply{})
 		}
 	})
-}
-
-func (x *Exchange) noteUDP(slot uint32) {
-	x.udpUntil[x.depotOf(slot)] = x.env.Uptime() + circuit.UDPProofLife
 }
 
 func (b *bridge) joined() bool { return b.ends[1].gate != nil }
@@ -151,6 +153,7 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 		response = nil
 	} else {
 		x.noteUDP(b.request.Callee)
+		x.noteAnswer(b.request.Callee, x.env.Uptime()-b.rungAt)
 	}
 	if lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})

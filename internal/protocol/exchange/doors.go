@@ -9,12 +9,8 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	// indexLife is how long a doorIndex is used, so that no call costs a walk over every standing link.
-	indexLife = 100 * time.Millisecond
-	// The tree has answerSlack more than the round trips that a callee's answer needs, and longestAnswer at most.
-	answerSlack, longestAnswer = 30 * time.Millisecond, 500 * time.Millisecond
-)
+// indexLife is how long a doorIndex is used, so that no call costs a walk over every standing link.
+const indexLife = 100 * time.Millisecond
 
 // A doorIndex holds the standing links that machines keep to the relay, by the depot that the roster gives each.
 // A door claims nothing, so it can neither attract another depot's calls nor keep a call from the other doors.
@@ -48,8 +44,6 @@ func (x *Exchange) index(links []node.Link, root bool) {
 	}
 }
 
-func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Entry(slot).Depot }
-
 // ring tells a callee of a call by way of its depot's roots and tree, which is cheapest. It reports whether there was any way to.
 func (x *Exchange) ring(ring wire.Ringer) (sent bool) {
 	callee := ring.Route().Callee
@@ -82,13 +76,4 @@ func (x *Exchange) send(ring wire.Message, callee uint32, toAll bool) (sent bool
 		}
 	}
 	return sent
-}
-
-// answerTime returns how long a callee needs for an answer that takes some round trips. Any one link may have been opened in a crowd.
-func (x *Exchange) answerTime(callee uint32, trips time.Duration) time.Duration {
-	wait := longestAnswer
-	for _, d := range x.doorsOf(x.depotOf(callee)) {
-		wait = min(wait, trips*d.link.RoundTrip()*5/4+answerSlack)
-	}
-	return wait
 }

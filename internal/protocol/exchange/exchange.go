@@ -9,6 +9,7 @@
 //	bridge.go     a circuit that was set up by datagrams, and has no links
 //	datagrams.go  routes, knocks, and ends without UDP
 //	doors.go      where to ring
+//	depots.go     how long to wait for an answer
 package exchange
 
 import (
@@ -101,11 +102,10 @@ type Exchange struct {
 	calls, callsOverLimit uint64
 
 	// These are for calls in datagrams, and are unset until the machine is a relay.
-	party    *greeting.Party
-	opener   *greeting.Opener
-	requests requests
-	// udpUntil is how long each depot's last datagram shows that it has UDP.
-	udpUntil    map[roster.Depot]time.Duration
+	party       *greeting.Party
+	opener      *greeting.Opener
+	requests    requests
+	depots      map[roster.Depot]depotRecord
 	bridges     map[uint64]*bridge // by ticket
 	bridgeByTag map[lane.Tag]*bridge
 }
@@ -120,7 +120,7 @@ type caller struct {
 // New returns an Exchange. The machine must call Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
-		callers: map[uint32]*caller{}, udpUntil: map[roster.Depot]time.Duration{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
+		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
 }
 
 // Status describes a relay's work.

@@ -175,7 +175,7 @@ func (l *line) ring() {
 		l.decline(wire.NoWayToCallee)
 		return
 	}
-	x.env.After(x.answerTime(ring.Callee, dialTrips), func() {
+	x.env.After(x.answerTime(ring.Callee, dialTrips)+x.allowance(ring.Callee), func() {
 		if l.state == ringing {
 			x.ringAtDoors(ring)
 		}

@@ -176,7 +176,7 @@ func (m *Meetings) called(from netip.AddrPort, call []byte) {
 
 func (m *Meetings) reply(from netip.AddrPort, call []byte, busy bool) {
 	defer m.charge(m.Uptime())
-	response, a := m.respond(call, busy)
+	response, a := m.respond(call, busy, m.soleWay())
 	if a != nil {
 		m.cfg.Tunnel.Listen()
 	}
@@ -192,7 +192,7 @@ func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 	if r.Ticket == 0 || !m.usable(r.From) {
 		return
 	}
-	response, a := m.respond(r.Call, m.busy())
+	response, a := m.respond(r.Call, m.busy(), true)
 	if response == nil || a != nil && len(a.rings) >= maxRings {
 		return
 	}
@@ -204,7 +204,8 @@ func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 }
 
 // respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
-func (m *Meetings) respond(call []byte, busy bool) ([]byte, *answer) {
+// Meant says that the Call is surely for this machine, and not for one with the same address behind another NAT.
+func (m *Meetings) respond(call []byte, busy, meant bool) ([]byte, *answer) {
 	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
 		return nil, nil
 	}
@@ -214,7 +215,7 @@ func (m *Meetings) respond(call []byte, busy bool) ([]byte, *answer) {
 	}
 	in := m.party.ReadCall(call, m.fingerprint)
 	if in == nil {
-		return m.declineOutdated(call), nil
+		return m.declineOutdated(call, meant), nil
 	}
 	if a := m.answers.find(in.ID); a != nil {
 		return a.datagram, a
@@ -252,14 +253,14 @@ func (s *Session) supersedes(a *answer) bool {
 }
 
 // declineOutdated spares a caller its wait, if its roster is from before this machine's last rotation.
-// Where silence would hold links back, a caller that knows neither fingerprint gets what a busy machine tells anybody.
-func (m *Meetings) declineOutdated(call []byte) []byte {
+// Silence would hold links back, so a caller that knows neither fingerprint gets what a busy machine tells anybody.
+func (m *Meetings) declineOutdated(call []byte, meant bool) []byte {
 	if m.previous != [16]byte{} {
 		if in := m.party.ReadCall(call, m.previous); in != nil {
 			return in.Decline(greeting.UseLink)
 		}
 	}
-	if m.soleWay() {
+	if meant {
 		return m.party.Decline(m.fingerprint, greeting.IDOf(call), greeting.Busy)
 	}
 	return nil

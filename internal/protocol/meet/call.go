@@ -242,7 +242,10 @@ func (c *Call) take(from lane.Origin, datagram []byte) {
 		c.takeReply(from, datagram)
 	case c.session != nil:
 	case kind == lane.Decline:
-		c.declined(c.outgoing.ReadDecline(datagram), slices.Contains(c.callee.Addresses, from.From))
+		reason, direct := c.outgoing.ReadDecline(datagram), slices.Contains(c.callee.Addresses, from.From)
+		if reason != 0 || c.sole && direct {
+			c.declined(reason, direct)
+		}
 	case kind == lane.Answer && slices.Contains(c.callee.Addresses, from.From):
 		c.answered(datagram, func(s *Session) {
 			s.Endpoint, s.called = netip.AddrPortFrom(from.From.Addr(), s.Theirs.TunnelPort), from.From
@@ -320,7 +323,7 @@ func (c *Call) declined(reason greeting.Reason, direct bool) {
 		c.sentAt, c.deadline = now+wait, min(now+wait+max(2*c.pause(), shortestLead), until)
 		c.timer.Stop()
 		c.timer = c.m.After(wait, c.send)
-	case reason != 0, c.sole && direct: // a Decline that cannot be read shows that the two disagree on the callee's fingerprint
+	default: // a Decline that cannot be read shows that the two disagree on the callee's fingerprint
 		c.hear()
 		c.Cancel()
 		c.callee.Done(nil) // at once, since a timer would wait behind any blocks that are to be replayed

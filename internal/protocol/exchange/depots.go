@@ -1,0 +1,66 @@
+package exchange
+
+import (
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/circuit"
+)
+
+const (
+	// The tree has answerSlack more than the round trips that a callee's answer needs, and longestAnswer at most.
+	answerSlack, longestAnswer = 30 * time.Millisecond, 500 * time.Millisecond
+	// It has lateFactor times its recent lateness on top, and longestLateness at most. That counts for latenessLife.
+	// A depot that is short of processor time or of uplink would only be slowed by eight more rings for each call.
+	lateFactor, longestLateness, latenessLife = 4, 2 * time.Second, 3 * time.Second
+)
+
+// A depotRecord is what a relay has learnt of a depot from the datagrams of its machines.
+type depotRecord struct {
+	// udpUntil is how long the last one shows that the depot has UDP.
+	udpUntil time.Duration
+	// lateness is how much longer than answerTime its answers have taken, on average, until lateUntil.
+	lateness, lateUntil time.Duration
+}
+
+func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Entry(slot).Depot }
+
+// noteUDP follows a datagram from the machine in a slot.
+func (x *Exchange) noteUDP(slot uint32) {
+	record := x.depots[x.depotOf(slot)]
+	record.udpUntil = x.env.Uptime() + circuit.UDPProofLife
+	x.depots[x.depotOf(slot)] = record
+}
+
+func (x *Exchange) hasUDP(slot uint32) bool {
+	return x.env.Uptime() < x.depots[x.depotOf(slot)].udpUntil
+}
+
+// noteAnswer follows an answer that came some time after the callee's last ring.
+func (x *Exchange) noteAnswer(callee uint32, took time.Duration) {
+	record := x.depots[x.depotOf(callee)]
+	record.lateness = (x.lateness(callee) + max(0, took-x.answerTime(callee, 1))) / 2
+	record.lateUntil = x.env.Uptime() + latenessLife
+	x.depots[x.depotOf(callee)] = record
+}
+
+func (x *Exchange) lateness(callee uint32) time.Duration {
+	if record := x.depots[x.depotOf(callee)]; x.env.Uptime() < record.lateUntil {
+		return record.lateness
+	}
+	return 0
+}
+
+// allowance returns how much longer than answerTime a callee has, because its depot has been slow.
+func (x *Exchange) allowance(callee uint32) time.Duration {
+	return min(lateFactor*x.lateness(callee), longestLateness)
+}
+
+// answerTime returns how long a callee needs for an answer that takes some round trips. Any one link may have been opened in a crowd.
+func (x *Exchange) answerTime(callee uint32, trips time.Duration) time.Duration {
+	wait := longestAnswer
+	for _, d := range x.doorsOf(x.depotOf(callee)) {
+		wait = min(wait, trips*d.link.RoundTrip()*5/4+answerSlack)
+	}
+	return wait
+}
