@@ -108,3 +108,18 @@ func TestTheLatestRevocationNamesOnlyWhatItRevoked(t *testing.T) {
 	page.shows("second, by ")
 	page.lacks("#revocation", "refused")
 }
+
+func TestTheDashboardFollowsASuspension(t *testing.T) {
+	n := start(t, "till", "laptop")
+	url := n.dashboard()
+	must(n.signer.Run(n.ctx, "", "suspend", "laptop", "--reason", "INC-43", "--yes"))(t)
+	page := n.open(url)
+	page.do(chromedp.Click(`a[href="search?state=suspended"]`, chromedp.ByQuery))
+	page.shows("laptop\trome\tsigner1\tsuspended")
+	page.lacks("main", "till")
+	page.do(chromedp.Navigate(url + "search?q=laptop"))
+	page.shows("INC-43")
+	page.shows("on signer1 alone")
+	must(n.signer.Run(n.ctx, "", "resume", "laptop", "--yes"))(t)
+	page.shows("Chain of trust")
+}
