@@ -114,7 +114,7 @@ func TestTheDashboardFollowsASuspension(t *testing.T) {
 	url := n.dashboard()
 	must(n.signer.Run(n.ctx, "", "suspend", "laptop", "--reason", "INC-43", "--yes"))(t)
 	page := n.open(url)
-	page.do(chromedp.Click(`a[href="search?state=suspended"]`, chromedp.ByQuery))
+	page.do(chromedp.Click(`a[href="search?state=suspended"]`))
 	page.shows("laptop\trome\tsigner1\tsuspended")
 	page.lacks("main", "till")
 	page.do(chromedp.Navigate(url + "search?q=laptop"))

@@ -89,7 +89,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	case u.Kind == trust.KindReturn:
 		entry.Items = []string{"one ticket for " + SignerName(&before.Authority, u.Return.Signer)}
 	case u.Kind == trust.KindChange:
-		entry.Items = v.NameRelays(proposal.DescribeChange(before, u.Change))
+		entry.Items = v.NameRelays(proposal.DescribeChange(before, u.Change), before, u.Change)
 		v.listMachines(&entry, e)
 	case u.Kind == trust.KindHeal:
 		entry.Items = []string{describeHeal(u.Heal)}

@@ -36,6 +36,21 @@ func (l *Ledger) FormerMachine(identity trust.PublicKey) (m Machine, _ error) {
 	return m, nil
 }
 
+// StoredMachine returns the last credential that the rows have for an admission or its identity, or nil. Any goroutine may call it.
+func (l *Ledger) StoredMachine(t trust.Target) *trust.Credential {
+	for _, key := range [][]byte{credentialRows.at(uint64(t.Slot)), earlierRows.at(uint64(t.Slot))} {
+		k := new(trust.Credential)
+		if found, err := l.get(key, k); found && err == nil && k.Identity == t.Identity {
+			return k
+		}
+	}
+	if past, _ := l.PastOf(t.Identity); len(past) > 0 {
+		return past[0].Credential
+	}
+	m, _ := l.FormerMachine(t.Identity) // a row that cannot be read is reported by whoever next reads it
+	return m.Credential
+}
+
 // Earlier returns, by slot, the credentials that the ledger last had for machines that now have stand-ins.
 func (l *Ledger) Earlier() map[uint32]*trust.Credential { return maps.Clone(l.earlier.bySlot) }
 
