@@ -72,7 +72,7 @@ func NewRecovery(from *trust.Trail) *Proposal {
 // Code implements codec.Value. A proposal for a network that has yet to switch keeps the format of 0.9.1.
 func (p *Proposal) Code(c *codec.Coder) {
 	first := format
-	if !c.Decoding() && !p.mandated() {
+	if !c.Decoding() && len(p.Proof) > 0 && !p.mandated() {
 		first = p.oldKind()
 	}
 	codec.Uint(c, &first)
