@@ -114,9 +114,9 @@ func (l *List) Add(v *trust.Verifier, denials ...trust.Denial) []Outcome {
 	var batch []trust.Denial
 	wanted := map[trust.Hash]trust.Denial{}
 	for i, d := range denials {
-		e := l.newEntry(d)
+		e := l.newEntry(l.paired(d))
 		if entries[i], outcomes[i] = e, l.weigh(e); outcomes[i].News && wanted[e.id] == nil {
-			wanted[e.id], batch = d, append(batch, Forms(d)...)
+			wanted[e.id], batch = e.denial, append(batch, Forms(e.denial)...)
 		}
 	}
 	verified := len(wanted) > 1 && l.head.VerifyDenials(v, batch...) == nil
@@ -187,7 +187,7 @@ type Change struct {
 // no room and no check, and are in force even if the disk's head is too old to know their signers.
 func (l *List) Restore(stored []trust.Denial) (change Change) {
 	for _, d := range stored {
-		if e := l.newEntry(d); !l.has(e) {
+		if e := l.newEntry(l.paired(d)); !l.has(e) {
 			l.enter(e)
 		}
 	}

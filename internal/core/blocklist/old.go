@@ -37,6 +37,38 @@ func Name(d trust.Denial) trust.Hash {
 	return forms[len(forms)-1].ID()
 }
 
+// WithTwin returns a copy of an order or a removal with another twin, or with none. It returns nil for any other denial.
+func WithTwin(d trust.Denial, twin *trust.OldDenial) trust.Denial {
+	switch d := d.(type) {
+	case *trust.Order:
+		copied := *d
+		copied.Twin = twin
+		return &copied
+	case *trust.Removal:
+		copied := *d
+		copied.Twin = twin
+		return &copied
+	}
+	return nil
+}
+
+// paired joins an order or a removal to its twin, if the list has one and the other has come alone. Large ones travel apart.
+func (l *List) paired(d trust.Denial) trust.Denial {
+	if _, isHold := d.(*trust.Hold); isHold || trust.TwinOf(d) != nil || l.whole.Settings().OldAgentsEnded {
+		return d
+	}
+	for _, e := range l.entries {
+		for _, pair := range [][2]trust.Denial{{d, e.denial}, {e.denial, d}} {
+			if twin, isOld := pair[1].(*trust.OldDenial); isOld && e.id == e.name && e.now == Pending {
+				if both := WithTwin(pair[0], twin); trust.TwinOf(both) != nil {
+					return both
+				}
+			}
+		}
+	}
+	return d
+}
+
 // checkTwin refuses a twin that says something else. No signature covers the pairing, so anyone could have added it.
 func checkTwin(d trust.Denial) error {
 	var twin *trust.OldDenial

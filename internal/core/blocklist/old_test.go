@@ -79,6 +79,23 @@ func TestAHoldAndItsTwinAreOneDenialInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestAnOrderAndItsTwinAreOneDenialThoughTheyComeApart(t *testing.T) {
+	for _, twinFirst := range []bool{true, false} {
+		f := switched(t, 2)
+		order, twin := f.Denial(f.Order(f.machines[0])), f.oldOrder(0)
+		if twinFirst {
+			f.take(twin, order)
+		} else {
+			f.take(order, twin)
+		}
+		f.refuse("the order again", order, nil)
+		f.refuse("the twin again", twin, nil)
+		if f.want("both", 0, 0); f.list.InForce() != 1 || trust.TwinOf(f.list.Open()[0]) == nil {
+			t.Errorf("it passes on %v", f.list.Open())
+		}
+	}
+}
+
 func TestATwinMustSayTheSameAndBeSigned(t *testing.T) {
 	f := switched(t, 2)
 	f.refuse("a twin of another machine", f.withTwin(f.Hold(1, 0, f.machines[0]), 1), trust.ErrMalformed)

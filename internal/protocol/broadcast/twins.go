@@ -12,16 +12,8 @@ import (
 // formsOf returns the forms in which a denial goes on a link. A twin that is too large to flood travels only by itself.
 func formsOf(d trust.Denial) []trust.Denial {
 	forms := blocklist.Forms(d)
-	if len(forms) == 1 || sizeOf(forms[1]) <= datagramRoom {
-		return forms
-	}
-	switch d := d.(type) {
-	case *trust.Order:
-		bare := *d
-		bare.Twin, forms[0] = nil, &bare
-	case *trust.Removal:
-		bare := *d
-		bare.Twin, forms[0] = nil, &bare
+	if len(forms) > 1 && sizeOf(forms[1]) > datagramRoom {
+		forms[0] = blocklist.WithTwin(d, nil)
 	}
 	return forms
 }

@@ -11,7 +11,9 @@ import (
 	"testing"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 const undefinedKind = 255
@@ -81,6 +83,12 @@ func sampleBodies(kind Kind, count int) [][]byte {
 	var bodies [][]byte
 	if !holdsOneDenial(definitions[kind].empty()) {
 		bodies = append(bodies, codec.Encode(definitions[kind].empty()))
+	}
+	if kind == kindProposed { // no random fields make a proposal
+		n := trusttest.New(1, 1)
+		p := proposal.New(&n.State.Trail)
+		p.Parts = []proposal.Part{{Action: n.Burn(0).Change}}
+		bodies = append(bodies, codec.Encode(p))
 	}
 	for range count {
 		m := definitions[kind].empty()
