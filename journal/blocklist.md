@@ -59,6 +59,6 @@ A suspended machine needs nothing of the kind, since it stays in the roster and 
 |---|--:|--:|
 | Decoding and taking a revocation of 1,000 machines | 851 µs, 42 kB | 175 µs, 3.3 kB |
 | Taking a burst of 21 | 527 µs | 468 µs |
-| Exported methods | 48 | 20 |
+| Exported methods of the list | 48 | 20 |
 
 Those are single runs of each package's benchmarks.
