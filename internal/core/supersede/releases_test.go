@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-
 func TestAReleaseOfTheRivalMustBeRepeated(t *testing.T) {
 	for _, refills := range [][2]int{{0, 0}, {0, 1}, {2, 2}} {
 		live, lost := parted()

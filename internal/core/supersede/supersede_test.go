@@ -84,7 +84,9 @@ func TestEachChangeOfTheRivalMustBeRepeated(t *testing.T) {
 
 func TestAChangeBackMustBeRepeatedThoughTheRivalHasDroppedTheSharedEpochs(t *testing.T) {
 	var live, lost branch
-	budget := func(b branch, to uint32) { b.Commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = to })) }
+	budget := func(b branch, to uint32) {
+		b.Commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = to }))
+	}
 	for _, b := range []*branch{&live, &lost} {
 		b.Network = trusttest.New(1, 5)
 		b.BeginRun("founding")

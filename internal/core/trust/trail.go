@@ -44,7 +44,7 @@ func (t Trail) Follow(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
 	for i := range checkpoints {
 		next := &checkpoints[i]
 		opens := next.EpochAfter() > next.Header.Epoch
-		if next.Header.Epoch > t.EpochAfter() && !(opens && t.skipsTo(next)) {
+		if next.Header.Epoch > t.EpochAfter() && (!opens || !t.skipsTo(next)) {
 			return Trail{}, ErrWrongEpoch
 		}
 		if err := next.checkAfter(v, t.Network, &t.Checkpoint); err != nil {

@@ -128,7 +128,7 @@ func (w *world) judge(m *machine, head *trust.Sight) {
 	for _, other := range w.machines {
 		if head.Gone(other.target) {
 			m.ended[other] = true
-		} else if m.ended[other] && !(head.Shows(other.admitted) && errors.Is(m.agent.Judge(other.admitted), trust.ErrNoSuchMachine)) {
+		} else if m.ended[other] && (!head.Shows(other.admitted) || !errors.Is(m.agent.Judge(other.admitted), trust.ErrNoSuchMachine)) {
 			w.t.Errorf("at %v and height %d, %s lets %s back in", w.Elapsed(), head.Height(), m.Name, other.Name)
 		}
 	}

@@ -49,8 +49,7 @@ func (v *View) Denials() *blocklist.List { return v.Feed.Blocklist() }
 // TrailAt returns the log's trail at the opening of an epoch up to the current one, or of an earlier epoch if that one was lost.
 func (v *View) TrailAt(epoch uint32) *trust.Trail {
 	head := v.Head()
-	later := head.OpeningsFrom(epoch)
-	return &trust.Trail{Network: head.Network, Checkpoint: later[0], Epochs: head.Epochs[:len(head.Epochs)-len(later)+1]}
+	return new(head.Back(head.OpeningOf(epoch).Header.Height))
 }
 
 // NoteLaterHead finds out that the signer was removed while it was away. It is not sent the block that says so.
