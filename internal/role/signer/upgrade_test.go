@@ -50,7 +50,7 @@ func TestStoredNoticesBlockThroughAnyChangeUntilTheyAreRevokedOrReleased(t *test
 			return []*blocklist.List{c.signers[0].Denials(), c.signers[1].Denials(), c.replicas[0].Feed().Blocklist()}
 		}
 		c.settle()
-		c.enact(refill("signer-1"), 2, 3)
+		c.send(c.net.Change(func(*trust.Change) {})).must()
 		c.signers[0].node.Restart()
 		c.settle()
 		for _, held := range holders() {

@@ -1,6 +1,7 @@
 package approve
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -62,7 +63,7 @@ func (a *Approver) take(p *proposal.Proposal, approve bool) (*shelf.Held, error)
 		_, err := a.outcome(merged)
 		return merged, err
 	}
-	if err := a.problem(merged); err != nil {
+	if err := cmp.Or(a.problem(merged), a.cfg.Rollout.CheckOldChange(&merged.Proposal)); err != nil {
 		return nil, err
 	}
 	if approve && merged.Missing() > 0 {

@@ -98,6 +98,9 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 	if err != nil {
 		return nil, dr.Rollout.Explain(err)
 	}
+	if err := dr.Rollout.CheckOldChange(p); err != nil {
+		return nil, err
+	}
 	for _, open := range dr.Shelf.Listed() {
 		if sameRequest(p, &open.Proposal) && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {
 			return open.Copy(), nil

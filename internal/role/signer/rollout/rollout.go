@@ -127,6 +127,16 @@ func (t *Tracker) CheckSwitch(next *trust.Authority) error {
 	return nil
 }
 
+// CheckOldChange refuses any change before the switch that can wait for it. Under the old rules an approval is
+// taken back by a discard, which this release does not read. No discard ever held back a recovery or a stolen key's removal.
+func (t *Tracker) CheckOldChange(p *proposal.Proposal) error {
+	change := p.Change()
+	if change == nil || change.Authority.HasTickets() || p.EndsWait() || change.RemovesStolen(p.Authority()) {
+		return nil
+	}
+	return t.Explain(proposal.ErrNeedsSwitch)
+}
+
 // Explain adds the servers that are still old to a refusal for want of the switch. It returns any other error as it is.
 func (t *Tracker) Explain(err error) error {
 	if progress := t.Progress(); errors.Is(err, proposal.ErrNeedsSwitch) && progress != "" {
