@@ -96,6 +96,11 @@ func (s *Sight) Over(whole *State) *Sight {
 	return stack(append(layers, whole.Sight), len(layers))
 }
 
+// Above returns a verified state as evidence over an earlier one, for a node that lacks the blocks between.
+func (s *State) Above(whole *State) *Sight {
+	return &Sight{Trail: s.Trail, Known: s.Known, earlier: &whole.Sight}
+}
+
 // layers returns a copy of each checkpoint with its own pages, the newest first.
 func (s *Sight) layers() (layers []Sight) {
 	for ; s != nil; s = s.earlier {

@@ -77,7 +77,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	f.guess = next.Roster
 	haste := wave.HasteOf(f.denials, applied)
 	f.caughtUp(next)
-	f.board.Advance(f.Sight())
+	f.board.Advance(f.denialsSight())
 	f.dropOvertaken()
 	f.GainOnShown()
 	f.gainOnFurthest()

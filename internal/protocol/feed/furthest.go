@@ -15,9 +15,19 @@ func (f *Feed) Furthest() *trust.State {
 // SetFurthest takes a verified state above Furthest. It is only held in memory.
 func (f *Feed) SetFurthest(state *trust.State) {
 	f.furthest = state
+	f.board.Advance(f.denialsSight())
+	f.board.Settle()
 	for _, changed := range f.watchers {
 		changed()
 	}
+}
+
+// denialsSight has a server in a gap take the denials that machines would. Only its own head ends any.
+func (f *Feed) denialsSight() *trust.Sight {
+	if furthest := f.Furthest(); furthest != f.State() {
+		return furthest.Above(f.State())
+	}
+	return f.Sight()
 }
 
 // forgetDisowned follows the proof that a higher head is on another branch, so that the server no longer waits for its blocks.
@@ -32,5 +42,6 @@ func (f *Feed) forgetDisowned() {
 func (f *Feed) gainOnFurthest() {
 	if f.furthest != nil && (!f.State().Allows(&f.furthest.Trail) || f.disowns(nil, &f.furthest.Trail)) {
 		f.furthest = nil
+		f.board.Advance(f.Sight())
 	}
 }

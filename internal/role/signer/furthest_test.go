@@ -50,13 +50,15 @@ func TestARelayThatWasNamedInLostBlocksTakesApprovals(t *testing.T) {
 	r.want(r.revoke(3, hub).wait(), trust.ErrRelay)
 }
 
-// Machines take approvals of their newest epoch only, so none that the signers could give would be enforced.
-func TestNothingIsApprovedForAnEpochThatLostBlocksHaveEnded(t *testing.T) {
+// Machines take approvals of their newest epoch only.
+func TestOnlyARevocationIsApprovedInAnEpochThatLostBlocksBegan(t *testing.T) {
 	r := newRack(t, "oslo", "rome")
 	k := r.signers[0].ledger.Directory().Slot(1)
 	r.enact(needApprovals(3), 0, 1)
-	r.loseBlocks()
-	for _, d := range []Draft{{Revoke: []trust.Target{k.Target()}}, stolen("signer-0", 1)} {
-		r.want(r.propose(1, d).wait(), ErrBehind)
+	witness := r.loseBlocks()
+	r.want(r.propose(1, stolen("signer-0", 1)).wait(), ErrBehind)
+	for i := range 3 {
+		r.propose(i, Draft{Revoke: []trust.Target{k.Target()}}).must()
 	}
+	r.await("the machine to enforce it", func() bool { return witness.Feed.Blocklist().Blocks(k.Target()) })
 }

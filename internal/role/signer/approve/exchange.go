@@ -79,7 +79,7 @@ func (a *Approver) SendMissing(via node.Link, sender trust.SignerID, m *wire.Hol
 			continue
 		}
 		if m := mailable(h); m != nil {
-			a.cfg.Mail.Send(via, a.view.Head().Authority().Signers[sender].SealingKey, m)
+			a.cfg.Mail.Send(via, a.view.Furthest().Authority().Signers[sender].SealingKey, m)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func (a *Approver) problem(h *shelf.Held) error {
 	if h.EndsWait() {
 		return a.recoveryProblem(h)
 	}
-	if later := a.view.Feed.Furthest(); later.Authority().Epoch > h.Epoch() {
+	if later := a.view.Furthest(); later.Authority().Epoch > h.Epoch() {
 		return fmt.Errorf("%w: machines have seen a later change, at height %d or below, and would refuse these approvals", retry.ErrBehind, later.Height())
 	}
 	for _, part := range h.Parts {

@@ -21,7 +21,7 @@ func (a *Approver) verifyRecovery(p *proposal.Proposal) error {
 	if err := p.Verify(a.view.Verifier, a.view.Head().Network); err != nil {
 		return err
 	}
-	known := a.view.Feed.Furthest()
+	known := a.view.Furthest()
 	for i := range p.Proof[:len(p.Proof)-1] {
 		if k := &p.Proof[i]; known.OpeningOf(min(k.EpochAfter(), known.Authority().Epoch)).EpochAfter() == k.EpochAfter() && !known.Opens(k) {
 			return fmt.Errorf("the proposal's history: %w", trust.ErrBrokenChain)

@@ -87,6 +87,9 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 	switch act, machines := d.Machines(); {
 	case d.Recover:
 		p, err = dr.recovery(d.KeepTokens)
+	case act == proposal.Revoke:
+		p = proposal.New(&dr.View.Furthest().Trail)
+		fallthrough
 	case act != 0:
 		err = dr.act(p, act, machines, d.Motive)
 	default:

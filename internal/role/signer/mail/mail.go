@@ -70,7 +70,7 @@ func (o *Office) Accept(via node.Link, mail *wire.Mail) (sender trust.SignerID, 
 		sender, ok = authority.Find(mail.From)
 		return ok && authority.Active(sender) != nil
 	}
-	if !current(o.view.Head().Authority()) && !current(o.view.Feed.Furthest().Authority()) {
+	if !current(o.view.Head().Authority()) && !current(o.view.Furthest().Authority()) {
 		return 0, false
 	}
 	from := route{via.Peer(), sender}

@@ -12,7 +12,7 @@ import (
 
 // signOldDenials has no ticket to sign on. The motive follows in a note, which a restart may lose.
 func (r *Revoker) signOldDenials(id trust.SignerID, machines []trust.Target, why motive.Motive) error {
-	head, epoch := r.view.Head(), r.view.Feed.Furthest().Authority().Epoch
+	head, epoch := r.view.Head(), r.view.Furthest().Authority().Epoch
 	for _, machine := range machines {
 		if err := r.view.Feed.Deny(trust.NewDenialIn(epoch, head.Network, id, r.cfg.Key, machine, uint64(max(0, r.view.Env.Now().UnixMilli())))); err != nil {
 			return fmt.Errorf("%w: %w", trust.ErrBudgetSpent, err)
@@ -40,11 +40,11 @@ func (r *Revoker) dropOldNotes() {
 
 // twinOf returns nil if no old agent needs one.
 func (r *Revoker) twinOf(hold *trust.Hold, machine trust.Target) *trust.OldDenial {
-	head := r.view.Head()
+	head := r.view.Furthest()
 	if head.Settings().OldAgentsEnded {
 		return nil
 	}
-	twin := hold.NewTwin(r.view.Feed.Furthest().Authority().Epoch, machine)
+	twin := hold.NewTwin(head.Authority().Epoch, machine)
 	twin.Signature = r.cfg.Key.Sign(twin.Statement(head.Network))
 	return twin
 }

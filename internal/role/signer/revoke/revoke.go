@@ -109,7 +109,7 @@ func (r *Revoker) sign(request Request) error {
 	} else if len(fresh) > budget {
 		return fmt.Errorf("%w: it may block %d more, and this would be %d", trust.ErrBudgetSpent, budget, len(fresh))
 	}
-	if r.view.Head().Authority().HasTickets() {
+	if r.view.Furthest().Authority().HasTickets() {
 		err = r.signHolds(id, fresh, request)
 	} else {
 		err = r.signOldDenials(id, fresh, request.Motive)
@@ -130,14 +130,14 @@ func (r *Revoker) check(id trust.SignerID, request Request) error {
 		return errors.New("no machine is named")
 	case r.view.Denials().Stolen(id):
 		return trust.ErrSignerSuspended
-	case request.Suspend && !r.view.Head().Settings().OldAgentsEnded:
+	case request.Suspend && !r.view.Furthest().Settings().OldAgentsEnded:
 		return trust.ErrOldAgents
 	}
 	for _, machine := range request.Machines {
 		switch {
 		case r.view.IsRelay(machine):
 			return trust.ErrRelay
-		case machine.StandsIn() && machine.Since() > r.view.Feed.Furthest().Height():
+		case machine.StandsIn() && machine.Since() > r.view.Furthest().Height():
 			return retry.ErrBehind
 		case !r.view.StillIn(machine) && !r.view.Ledger.Directory().EverAdmitted(machine.Identity):
 			if err := r.view.Unlisted(machine); err != nil {

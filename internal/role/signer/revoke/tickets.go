@@ -47,9 +47,9 @@ func covering(open []openHold, machine trust.Target, suspend bool) *trust.Hold {
 
 // freeTickets returns those that no known hold uses, and that no lost block is known to have spent, the oldest first.
 func (r *Revoker) freeTickets(id trust.SignerID) []trust.Ticket {
-	open, furthest := r.open(), r.view.Feed.FurthestKnown().Summary.Tickets(id)
-	return slices.DeleteFunc(slices.Clone(r.view.Head().Summary.Tickets(id).Unspent), func(ticket trust.Ticket) bool {
-		return furthest.Spent(ticket) || slices.ContainsFunc(open, func(h openHold) bool { return h.ticketed && h.Ticket == ticket })
+	open, shown := r.open(), r.view.Feed.FurthestKnown().Summary.Tickets(id)
+	return slices.DeleteFunc(slices.Clone(r.view.Furthest().Summary.Tickets(id).Unspent), func(ticket trust.Ticket) bool {
+		return shown.Spent(ticket) || slices.ContainsFunc(open, func(h openHold) bool { return h.ticketed && h.Ticket == ticket })
 	})
 }
 
@@ -59,8 +59,9 @@ func (r *Revoker) Budget() int {
 	if err != nil || r.released(id) {
 		return 0
 	}
-	head := r.view.Head()
-	budget := max(0, min(head.Budget(id), r.view.Feed.Furthest().Budget(id))-len(r.open()))
+	head := r.view.Furthest()
+	unpaid := slices.DeleteFunc(r.open(), func(h openHold) bool { return h.ticketed && head.Summary.Tickets(id).Spent(h.Ticket) })
+	budget := max(0, head.Budget(id)-len(unpaid))
 	if head.Authority().HasTickets() {
 		budget = min(budget, len(r.freeTickets(id)))
 	}
@@ -69,7 +70,7 @@ func (r *Revoker) Budget() int {
 
 // released reports whether approvers have ended the signer's holds, and have yet to refill it.
 func (r *Revoker) released(id trust.SignerID) bool {
-	furthest := r.view.Feed.Furthest()
+	furthest := r.view.Furthest()
 	return r.view.Denials().Frozen(id) || furthest.Summary.Tickets(id).Halted || releasedInOldForm(furthest, id)
 }
 

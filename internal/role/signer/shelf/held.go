@@ -34,7 +34,7 @@ func New(p *proposal.Proposal, v *view.View) (*Held, error) {
 func (h *Held) rebase(v *view.View) error {
 	if !h.Recovers() {
 		epoch := h.Epoch()
-		if epoch > v.Head().Authority().Epoch {
+		if epoch > v.Head().Authority().Epoch && (epoch > v.Furthest().Authority().Epoch || !h.onlyRevokes()) {
 			return retry.ErrBehind
 		}
 		then := v.TrailAt(epoch)
@@ -48,6 +48,11 @@ func (h *Held) rebase(v *view.View) error {
 	}
 	h.Hash = h.Digest()
 	return nil
+}
+
+// onlyRevokes reports whether the proposal can be judged without the log's directory, and so in an epoch that lost blocks began.
+func (h *Held) onlyRevokes() bool {
+	return !slices.ContainsFunc(h.Parts, func(part proposal.Part) bool { return part.Act() != proposal.Revoke })
 }
 
 // Epoch returns the one in which the approvals count. The brief form of 0.9.1 tells that only by its change.

@@ -46,9 +46,15 @@ func (v *View) Head() *trust.State { return v.Ledger.State() }
 // Denials returns the denials that the signer holds.
 func (v *View) Denials() *blocklist.List { return v.Feed.Blocklist() }
 
-// TrailAt returns the log's trail at the opening of an epoch up to the current one, or of an earlier epoch if that one was lost.
+// Furthest returns the head by which machines judge a denial. It is above Head only while the blocks between are lost.
+func (v *View) Furthest() *trust.State { return v.Feed.Furthest() }
+
+// TrailAt returns the log's trail at the opening of an epoch up to the furthest one, or of an earlier epoch if that one was lost.
 func (v *View) TrailAt(epoch uint32) *trust.Trail {
 	head := v.Head()
+	if epoch > head.Authority().Epoch {
+		head = v.Furthest()
+	}
 	return new(head.Back(head.OpeningOf(epoch).Header.Height))
 }
 
