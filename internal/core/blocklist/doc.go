@@ -17,7 +17,8 @@
 //
 // Nobody is let back in unasked. No date or change of authority ends a denial. One that the log can no longer seal
 // is [Stale]: the node still enforces it, and reports it until approvers repeat or end it. Only a whole head ends
-// anything, since a checkpoint without its pages does not show what took the denial's place.
+// anything, since a checkpoint without its pages does not show what took the denial's place. The one exception is a hold that
+// names a height after its signer's removal, which only a thief can have signed.
 //
 // A stolen key blocks one machine for each ticket. A thief can show each node another hold on one ticket. The leader
 // seals one of them, which ends the rest. A restored signer can do the same by accident, so such an end is reported as [Lapsed].

@@ -73,18 +73,18 @@ func (h hold) fate(l *List) Fate {
 		}
 		return ended
 	}
-	if h.signedAfterRemoval(l.whole) {
+	if l.signedAfterRemoval(h.Signer, h.Machine.Seen) {
 		return ended
 	}
 	err := l.head.Summary.CheckHold(h.Hold)
 	return l.fateOfHold(h.Signer, err == nil || errors.Is(err, trust.ErrTicketSpent), h.done(l.whole, 0))
 }
 
-// signedAfterRemoval reports whether the hold names a height at which its signer had been removed. Only a thief signs
+// signedAfterRemoval reports whether a hold names a height at which its signer had been removed. Only a thief signs
 // that, and only a node that was away takes it.
-func (h hold) signedAfterRemoval(whole *trust.Sight) bool {
-	return whole.Authority().Active(h.Signer) == nil && slices.ContainsFunc(whole.Epochs, func(k trust.Checkpoint) bool {
-		return k.Header.Height <= h.Machine.Seen && k.Summary.Authority.HandOver(h.Signer) != nil
+func (l *List) signedAfterRemoval(id trust.SignerID, seen uint64) bool {
+	return l.whole.Authority().Active(id) == nil && slices.ContainsFunc(l.whole.Epochs, func(k trust.Checkpoint) bool {
+		return k.Header.Height <= seen && k.Summary.Authority.HandOver(id) != nil
 	})
 }
 

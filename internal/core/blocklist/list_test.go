@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 func encode(d trust.Denial) []byte {
@@ -105,6 +106,57 @@ func TestARemovedSignersHoldsStayUntilItsTicketsAreBurnt(t *testing.T) {
 	f.want("after a dismissal and one revocation", 1, 1)
 	f.commit(f.Burn(1))
 	f.want("after the burn", 0)
+}
+
+func TestAKeyBlocksNoMachineThatJoinedAfterItsRemoval(t *testing.T) {
+	for _, rules := range []func(*trust.Authority){trusttest.ThirdRules, func(*trust.Authority) {}} {
+		f := newFixture(t, 1, rules)
+		ticket := f.State.Summary.Tickets(1).Next - 1
+		f.Commit(f.Remove(1, 0, 0, true))
+		f.machines = f.Enrol(0, "oslo", 1)
+		if f.State.Authority().HasTickets() {
+			f.take(f.SignHold(trust.Hold{Signer: 1, Ticket: ticket, Machine: f.target(0).Ref()}))
+		} else {
+			f.take(f.oldHold(1, 0))
+		}
+		f.advance(&f.State.Sight)
+		f.want("once the node has caught up", 0)
+	}
+}
+
+func TestAHoldOutlastsARotationAndHitsNoLaterOccupant(t *testing.T) {
+	f := newFixture(t, 1)
+	slot := f.target(0).Slot
+	f.take(f.SignHold(trust.Hold{Signer: 1, Machine: trust.RefAt(slot, f.State.Roster.Entry(slot), f.State.Height())}))
+	f.commit(f.Rotate(f.machines[0]))
+	f.want("after a rotation", 0, 0)
+	f.commit(f.Leave(f.machines[0]))
+	if f.machines = f.Enrol(0, "oslo", 1); f.target(0).Slot != slot {
+		t.Fatal("the newcomer has another slot")
+	}
+	f.want("the slot's next machine", 0)
+}
+
+func TestOneHoldCostsTheSameHoweverManyAreOpen(t *testing.T) {
+	const runs = 20
+	allocations := func(open int) float64 {
+		n := trusttest.New(1, 7, func(a *trust.Authority) { a.Policy.Budget = trust.MaxBudget })
+		machines, list := n.Enrol(0, "oslo", open+runs+1), blocklist.New(&n.State.Sight)
+		var holds []trust.Denial
+		for i, m := range machines {
+			holds = append(holds, n.Hold(trust.SignerID(i%7), i/7, m))
+		}
+		list.Add(n.Verifier, holds[:open]...)
+		return testing.AllocsPerRun(runs, func() {
+			if !list.Add(n.Verifier, holds[open])[0].News || list.Refuses(n.Credential(machines[open])) == nil {
+				t.Fatal("the hold is not in force")
+			}
+			open++
+		})
+	}
+	if few, many := allocations(1), allocations(500); many > few+2 {
+		t.Errorf("%v allocations beside one hold, and %v beside 500", few, many)
+	}
 }
 
 func TestAHoldThatLosesItsTicketIsReportedForADay(t *testing.T) {

@@ -152,7 +152,7 @@ func (h oldHold) unaffordable(head *trust.Sight) bool {
 func (h oldHold) fate(l *List) Fate {
 	summary := &l.whole.Summary
 	switch {
-	case allDone(h, l.whole):
+	case allDone(h, l.whole), h.Kind == trust.DenySingleSigner && l.signedAfterRemoval(h.Signer, h.Targets[0].Since()):
 		return ended
 	case !summary.Ends(h.OldDenial):
 	case int(h.Signer) < len(summary.Tallies) && summary.Tallies[h.Signer].Spent >= summary.Authority.Policy.Budget && !summary.Tickets(h.Signer).Halted:
