@@ -185,5 +185,5 @@ func TestASignerThatFollowsItsReleaseRaisesNoAlarm(t *testing.T) {
 	c.submit(1, c.approve(p, 1)).must()
 	c.want(revoked.wait(), ErrOverruled)
 	c.wantLapsed(false)
-	c.want(c.propose(0, Draft{Release: "signer-3"}).wait(), ErrNothingToDo)
+	c.want(c.propose(1, Draft{Release: "signer-3"}).wait(), ErrNothingToDo)
 }

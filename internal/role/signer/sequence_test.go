@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,6 +23,9 @@ func TestAnOldOrEmptyDiskWedgesNeitherSequence(t *testing.T) {
 		c.signers[0].restartWith(db)
 		// Both are asked for before the signer has heard of the numbers it has used.
 		revocation, admission := c.revoke(0, targets[2*i+1]), c.admit(0, c.net.NewMachine("depot"))
+		if errors.Is(revocation.wait(), ErrSignAgain) { // it has drawn a ticket that it had used
+			revocation = c.revoke(0, targets[2*i+1])
+		}
 		revocation.must()
 		c.check(c.gate(admission.must().Credential.Target()))
 	}
