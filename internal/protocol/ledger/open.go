@@ -103,7 +103,7 @@ func (r reader) loadState(network trust.Hash, v *trust.Verifier) (*trust.State, 
 	if err := errors.Join(headErr, epochsErr, pagesErr); err != nil {
 		return nil, err
 	}
-	if !found || len(proof) == 0 || proof[len(proof)-1].EpochAfter() != head.EpochAfter() {
+	if !found || len(proof) == 0 || proof[0].Header.Height > 0 || proof[len(proof)-1].EpochAfter() != head.EpochAfter() {
 		return nil, damaged("the head or one of its epochs is missing")
 	}
 	if stored := proof[0].Header.Hash(); stored != network {
