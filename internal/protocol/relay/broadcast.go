@@ -137,22 +137,25 @@ func (s *broadcasts) hear(datagram []byte) {
 		if heard.Route == wire.ShoutAtHome {
 			delete(s.pending, d.ID())
 		}
-		s.deny(d)
+		s.deny(d, s.refused)
 	}
 	s.hearing = nil
 }
 
-// enter takes the denials that have come on a door's link.
+// enter takes the denials that have come on a door's link. Each link has its own limit, which no forged datagram can use up.
 func (s *broadcasts) enter(from *tie, denials []trust.Denial) {
+	if from.refused == nil {
+		from.refused = rate.NewLimiter(rate.Every(answerGap), answerBurst)
+	}
 	s.bringing = from
 	for _, d := range denials {
-		s.deny(d)
+		s.deny(d, from.refused)
 	}
 	s.bringing = nil
 }
 
-func (s *broadcasts) deny(d trust.Denial) {
-	if s.refused.TokensAt(s.clock()) >= 1 && s.feed.Deny(d) != nil {
-		s.refused.AllowN(s.clock(), 1)
+func (s *broadcasts) deny(d trust.Denial, refused *rate.Limiter) {
+	if refused.TokensAt(s.clock()) >= 1 && s.feed.Deny(d) != nil {
+		refused.AllowN(s.clock(), 1)
 	}
 }

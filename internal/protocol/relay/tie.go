@@ -47,8 +47,8 @@ type tie struct {
 	// late is set while a sign of life is overdue. A node that then speaks was only slow, and is given longer until slowUntil.
 	late      bool
 	slowUntil time.Duration
-	// rings limits those that it brings.
-	rings *rate.Limiter
+	// rings limits those that it brings, and refused the denials that a door cannot take.
+	rings, refused *rate.Limiter
 	// doors is a parent's last word of the depot's. DoorsBelow and reported are what it was last told.
 	doors      *wire.Doors
 	doorsBelow doorReport

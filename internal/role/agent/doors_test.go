@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -339,5 +340,22 @@ func TestACalleeThatIsOnlySlowIsNotDialled(t *testing.T) {
 	york[9].m.node.Block(1100 * time.Millisecond)
 	if w.flows(leeds[2], york[9], 1500*time.Millisecond, "direct"); w.hellos > before {
 		t.Errorf("%d greetings went on links", w.hellos-before)
+	}
+}
+
+func TestForgedShoutsDoNotCloseADoor(t *testing.T) {
+	w := newWAN(t, 10, 1)
+	york := w.hidden("york", 4)
+	w.strike(york[0])
+	w.strike(york[1])
+	forged := w.denialOf(1, york[0].m)
+	datagram := broadcast.Datagrams(w.net.ID, wire.ShoutAtHome, []trust.Denial{forged})[0]
+	datagram[len(datagram)/2] ^= 1
+	node.Every(york[3].m.node.Env(), time.Millisecond, 2*time.Millisecond, func() {
+		york[3].m.node.Env().SendProbe(york[2].m.node.Address(), datagram)
+	})
+	w.world.Run(500 * time.Millisecond)
+	if took := w.timeDenial(w.relays, york[2:3], york[1]); took > oneWay+10*time.Millisecond {
+		t.Errorf("the denial took %v", took)
 	}
 }
