@@ -38,6 +38,19 @@ func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
 	}
 }
 
+// listen has the callee take Calls at port 1, and Confirms at port 2.
+func (c *slowCallee) listen(env node.Env, gate meet.Gate, network *trusttest.Network, keys *trusttest.Machine) *meet.Meetings {
+	meetings := meet.New(env, meet.Config{
+		Identity: keys.Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: gate, Tunnel: c,
+	})
+	meetings.Show(c.own)
+	meetings.AcceptProbes(nil)
+	c.node.OpenSocket(2, func(from netip.AddrPort, datagram []byte) {
+		meetings.Take(lane.Origin{From: from}, datagram, func() {})
+	})
+	return meetings
+}
+
 // A lateEnv runs its timers late, as a host does that has much else to do.
 type lateEnv struct {
 	node.Env
@@ -63,14 +76,7 @@ func rushCallee(t *testing.T, timersLateBy time.Duration, leftOut func(format st
 	machines := network.Enrol(0, "north", 2)
 	idle := func(node.Env) error { return nil }
 	callee := &slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
-	meetings := meet.New(lateEnv{callee.node.Env(), timersLateBy}, meet.Config{
-		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
-	})
-	meetings.Show(callee.own)
-	meetings.AcceptProbes(nil)
-	callee.node.OpenSocket(2, func(from netip.AddrPort, datagram []byte) {
-		meetings.Take(lane.Origin{From: from}, datagram, func() {})
-	})
+	meetings := callee.listen(lateEnv{callee.node.Env(), timersLateBy}, callee, network, machines[0])
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
 	own, outgoing, numbers := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[*greeting.Outgoing]uint16{}

@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
@@ -35,14 +34,7 @@ func TestUnderLastingOverloadACalleeServesCallersThatStillWait(t *testing.T) {
 	w.Network = sim.Network{Delay: 5 * time.Millisecond}
 	machines, idle := network.Enrol(0, "north", 2), func(node.Env) error { return nil }
 	callee := &slowerCallee{slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}}
-	meetings := meet.New(callee.node.Env(), meet.Config{
-		Identity: machines[0].Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: callee, Tunnel: callee,
-	})
-	meetings.Show(callee.own)
-	meetings.AcceptProbes(nil)
-	callee.node.OpenSocket(2, func(from netip.AddrPort, datagram []byte) {
-		meetings.Take(lane.Origin{From: from}, datagram, func() {})
-	})
+	callee.listen(callee.node.Env(), callee, network, machines[0])
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
 	own, waiting, began := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[greeting.ID]time.Duration{}

@@ -129,7 +129,8 @@ func (d *doors) lowest(slots []uint32) []uint32 {
 func (d *doors) gather(relays bool) {
 	list, wanted := wire.Doors{Slots: d.subtree(), ShutIn: true}, false
 	if d.head && !d.config.Direct {
-		wanted = relays || d.reach == DialsOutOnly && len(d.far(true)) > 0
+		// A child that was left with a short list would never hear that it may stop trying.
+		wanted = relays || d.reach == DialsOutOnly && len(d.far(true)) > 0 || len(d.told) > 0
 		list.ShutIn = d.shutIn() && d.count(func(t *tie) bool { return (t.relays || t.replica()) && !t.untouched() }) == 0
 	}
 	for _, t := range d.ties {
