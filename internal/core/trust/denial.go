@@ -112,9 +112,7 @@ func (o *Order) Update(reason *Reason) Update {
 func (*Order) denialKind() DenialKind { return denyOrder }
 
 func (o *Order) codeDenial(c *codec.Coder) {
-	o.Warrant.Code(c)
-	o.Revocation.codeAction(c)
-	CodeVotes(c, &o.Approvals)
+	codeWarranted(c, &o.Warrant, &o.Revocation, &o.Approvals)
 	codec.Optional(c, &o.Twin)
 }
 
@@ -141,9 +139,7 @@ func (r *Removal) Update() Update { return NewApproved(r.Warrant, &r.Change, r.A
 func (*Removal) denialKind() DenialKind { return denyRemoval }
 
 func (r *Removal) codeDenial(c *codec.Coder) {
-	r.Warrant.Code(c)
-	r.Change.codeAction(c)
-	CodeVotes(c, &r.Approvals)
+	codeWarranted(c, &r.Warrant, &r.Change, &r.Approvals)
 	codec.Optional(c, &r.Twin)
 }
 

@@ -186,14 +186,18 @@ func (u *Update) Action() Action {
 }
 
 func (u *Update) codeApproved(c *codec.Coder) {
-	filled(&u.Warrant).Code(c)
-	if c.Decoding() {
+	if filled(&u.Warrant); c.Decoding() {
 		u.setAction(emptyAction(u.Kind))
 	}
 	if action := u.Action(); action != nil {
-		action.codeAction(c)
+		codeWarranted(c, u.Warrant, action, &u.Approvals)
 	}
-	CodeVotes(c, &u.Approvals)
+}
+
+func codeWarranted(c *codec.Coder, w *Warrant, action Action, approvals *[]Vote) {
+	w.Code(c)
+	action.codeAction(c)
+	CodeVotes(c, approvals)
 }
 
 // warranted adds an approved action's signatures to those to be checked, if they count in the epoch that a checkpoint opened.

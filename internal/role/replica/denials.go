@@ -11,7 +11,11 @@ import (
 // for a receipt and to bring the text of a reason, which no denial carries.
 
 // sealable is the updates of the leader's open denials, each in the order in which it is to be sealed.
-type sealable struct{ revocations, removals []trust.Update }
+type sealable struct {
+	revocations, removals []trust.Update
+	// released are the holds that one of the removals would end. They are sealed only if the log refuses that.
+	released []trust.Update
+}
 
 func (s sealable) any() bool { return len(s.revocations)+len(s.removals) > 0 }
 
@@ -45,6 +49,13 @@ func (g *reign) sealable() (s sealable) {
 	slices.SortStableFunc(s.removals, func(a, b trust.Update) int {
 		return cmp.Compare(len(authority.NewHandOvers(&b.Change.Authority)), len(authority.NewHandOvers(&a.Change.Authority)))
 	})
+	s.revocations = slices.DeleteFunc(s.revocations, func(u trust.Update) bool {
+		released := u.Hold != nil && slices.ContainsFunc(s.removals, func(r trust.Update) bool { return slices.Contains(r.Change.Burn, u.Signer) })
+		if released {
+			s.released = append(s.released, u)
+		}
+		return released
+	})
 	return s
 }
 
@@ -74,10 +85,10 @@ func (p *pool) reasons() map[trust.Hash]*trust.Reason {
 
 // enforce has the replica take a submitted hold or order as a denial, so that the blocklist alone decides whether it may be sealed.
 func (r *Replica) enforce(u *trust.Update) error {
-	switch {
-	case u.Kind == trust.KindHold:
+	switch u.Kind {
+	case trust.KindHold:
 		return cmp.Or(r.head().Summary.CheckHold(u.Hold), r.feed.Deny(u.Hold))
-	case u.Kind == trust.KindOrder:
+	case trust.KindOrder:
 		return r.feed.Deny(u.AsDenial(r.head().Authority()))
 	}
 	return nil

@@ -71,3 +71,13 @@ func TestVR6TheLeaderSealsAReasonBesideAHoldThatItHasAlready(t *testing.T) {
 		t.Error("the hold was sealed without its reason")
 	}
 }
+
+func TestALeaderThatHasAHoldAndItsReleaseSealsTheRelease(t *testing.T) {
+	c := newCluster(t, shape{replicas: 3, machines: 2})
+	n := c.network
+	c.deny(n.Hold(1, 0, c.nextMachine()), n.Hold(2, 0, c.nextMachine()), n.Denial(n.Burn(1)))
+	c.await(time.Second, "the release", func() bool { return c.head().Authority().Epoch == 1 })
+	if c.Run(time.Second); c.head().Summary.Machines != 1 || c.leader().Feed().Blocklist().InForce() != 0 {
+		t.Errorf("%d machines are in, and only the released signer's should be", c.head().Summary.Machines)
+	}
+}

@@ -23,7 +23,7 @@ func TestAChangeOfReplicasWaitsUntilMostOfThemRunAndHaveTheLog(t *testing.T) {
 			}
 			change := &trust.Change{Authority: c.head().Authority().Next()}
 			change.Authority.Coordinators = next
-			c.submit(trust.Update{Kind: trust.KindChange, Change: change, Approvals: c.network.Approve(change.Statement(c.network.ID))})
+			c.submit(c.approved(change))
 			c.Run(5 * time.Second)
 			c.save(time.Second, c.rotation())
 			before := c.save(time.Second, c.revocation(0)).receipt.Head.Height

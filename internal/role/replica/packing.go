@@ -52,7 +52,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	// A change would make the orders stale, so it waits until a block has had room for them all.
 	allTaken := k.takeDenials(k.denials.revocations)
 	if k.takeInTurn(control); allTaken {
-		k.takeDenials(k.denials.removals)
+		k.takeDenials(slices.Concat(k.denials.removals, k.denials.released))
 		k.takeInTurn([][]*submission{slices.DeleteFunc(changes, recovers)})
 	}
 	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {

@@ -48,11 +48,6 @@ func (b *Book) oldEnded(grant *trust.Grant) bool {
 	return b.migration.old.Ended(b.oldView(), grant) || b.hasSuperseded() && b.cfg.head().GrantedBeforeRecords(b.cfg.Verifier, grant)
 }
 
-// isOldPermit reports whether an earlier release of this signer gave a permit. Its record, if it has one, came later.
-func (b *Book) isOldPermit(key trust.PublicKey) bool {
-	return slices.ContainsFunc(b.migration.old.Permits(), func(p migrate.Permit) bool { return p.Key == key })
-}
-
 // checkUnrecorded judges a token that the log has no record of.
 func (b *Book) checkUnrecorded(grant *trust.Grant) error {
 	switch {
