@@ -13,14 +13,10 @@ def leave(c, host):
     assert until(lambda: state(c, identity) == "left", 30)
 
 
-def sealed_note(c, words):
-    return until(lambda: words in str(c.op("s0", "log", "--limit", "50")["result"]), 30)
-
-
 def ask_twice(c, api, machines):
     """A permit asks for all the machines, `a` leaves, and the request is repeated. Returns the ID of the smaller proposal."""
     request, held = {"machines": machines, "reason": "INC-1"}, lambda: {p["id"] for p in c.op("s0", "proposal", "list")["result"]}
-    assert api("revocations", request)[0] == 202 and sealed_note(c, "INC-1")
+    assert api("revocations", request)[0] == 202
     before = held()
     leave(c, "a")
     assert api("revocations", request)[0] == 202

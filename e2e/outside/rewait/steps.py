@@ -15,7 +15,7 @@ def lapsed(net, node):
 
 
 def cross_removals(net):
-    """A removal of s4 that keeps `kept` overtakes one that cuts off `first` too. Returns the stricter command."""
+    """A removal of s4 that keeps `kept` overtakes one that cuts off `first` too, which is then approved again. Returns the stricter command."""
     net.found(), net.join("box")
     early = net.height()
     net.join("first", "s4")
@@ -30,5 +30,7 @@ def cross_removals(net):
     net.stop("s3"), net.start(*REPLICAS)
     need(within(40, lambda: net.status("s2").get("notices") == 0), "the laxer removal was not sealed")
     net.start("s3")
-    need(within(40, lambda: state(net, "first", "s2") == "cut-off" and lapsed(net, "s2")), "no alarm names the kept machine")
+    need(within(40, lambda: lapsed(net, "s2")), "no alarm names the kept machine")
+    net.run("s3", "approve", "-y", propose(net, "s2", *command, approver="s3"))
+    need(within(20, lambda: state(net, "first", "s2") == "cut-off"), "the stricter removal was not sealed when it was repeated")
     return command

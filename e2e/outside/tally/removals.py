@@ -19,8 +19,12 @@ def deny_in_an_outage(c):
     assert run(c, "s5", "revoke", "till", timeout=3)["rc"] == 5 and c.wait("s0", lambda s: s["denials"], 20)
 
 
+def stolen(c):
+    return "--stolen", "--cut-off", str(c.status("s0")["height"])
+
+
 def seal_with_a_release(c):
-    assert run(c, "s1", "approve", propose(c, "s1", "--release"), timeout=3)["rc"] == 5
+    assert run(c, "s1", "approve", propose(c, "s1", *stolen(c), "--release"), timeout=3)["rc"] == 5
     assert until(lambda: state(c, "till", "r0", "--local") == "trusted", 20)
     c.each(c.start, c.replicas[1:])
     assert c.wait("s0", lambda s: s["epoch"] == 1, 40) and until(lambda: state(c, "till") == "trusted", 20)

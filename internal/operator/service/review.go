@@ -73,6 +73,7 @@ func listDenied(line func(string, ...any), review control.Review) {
 	if count := len(review.Released); count > 0 {
 		line("It LETS BACK IN %s that unsealed revocations or suspensions block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
 		commands(review.Released)
+		line("A revocation that the log seals before this still stands. `meshlock reinstate` undoes that.")
 	}
 	if count := len(review.LeftOver); count > 0 {
 		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
