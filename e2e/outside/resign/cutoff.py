@@ -8,10 +8,3 @@ from mixed import *
 def export(c, node, proposal, file):
     with open(file, "w") as f:
         subprocess.run([c.binary, "proposal", "export", proposal, "--dir", node], stdout=f, check=True)
-
-
-def variant():
-    """Takes a last argument other than `control`, and keeps it for the script's second start, inside its namespaces."""
-    if sys.argv[2:] not in ([], ["control"]):
-        os.environ["VARIANT"] = sys.argv.pop()
-    return os.environ.get("VARIANT")

@@ -112,6 +112,7 @@ var classes = []struct {
 	{signer.ErrNothingLost, control.Refused, ""},
 	{signer.ErrCancelled, control.Refused, ""},
 	{signer.ErrOvertaken, control.Refused, ""},
+	{signer.ErrIncomplete, control.Refused, ""},
 	{signer.ErrNotRevoked, control.Refused, ""},
 	{proposal.ErrOutdated, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/approve"
+	"meshlock/internal/role/signer/doubt"
 	"meshlock/internal/role/signer/draft"
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/retry"
@@ -38,6 +39,7 @@ var (
 	ErrCancelled      = approve.ErrCancelled
 	ErrTooFewUpgraded = rollout.ErrTooFewUpgraded
 	ErrOvertaken      = approve.ErrOvertaken
+	ErrIncomplete     = doubt.ErrIncomplete
 )
 
 // A Draft asks for a proposal.

@@ -5,6 +5,7 @@
 package doubt
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -142,12 +143,15 @@ func (l *List) StaysIn(change *trust.Change) (kept []*trust.Credential) {
 	return kept
 }
 
+// ErrIncomplete reports a removal that cannot shut out all the machines that it was approved to.
+var ErrIncomplete = errors.New("a signer's removal is not complete")
+
 func errStillIn(kept []*trust.Credential) error {
 	if len(kept) == 0 {
 		return nil
 	}
 	names, identities := view.Spell(kept)
-	return fmt.Errorf("a signer's removal is not complete, because another removal has kept machines that are still in: %s. Finish it with `meshlock revoke %s`", names, identities)
+	return fmt.Errorf("%w, because another removal has kept machines that are still in: %s. Finish it with `meshlock revoke %s`", ErrIncomplete, names, identities)
 }
 
 // NoteLostVouches finds the machines that were cut off before a fork, and have another credential on the rival branch.
