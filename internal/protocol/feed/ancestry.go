@@ -31,10 +31,11 @@ func (st *station) ownHead(height uint64) (_ trust.Head, known bool) {
 	return trust.Head{}, false
 }
 
-// Standing says what this node's own blocks show of a head.
-func (r *rivals) Standing(head trust.Head) supersede.Standing {
+// Standing says what this node's own blocks and checkpoints show of a head.
+func (r *rivals) Standing(trail *trust.Trail) supersede.Standing {
+	head := trail.Head()
 	switch own, known := r.ownHead(head.Height); {
-	case known && own != head, !known && r.ancestryOf(head) != nil:
+	case known && own != head, !known && (r.ancestryOf(head) != nil || !r.State().Precedes(trail) && !trail.Precedes(&r.State().Trail)):
 		return supersede.Disowned
 	case known && r.State().Summary.Recovered() <= head.Height: // nothing joins the blocks before a gap to those after it
 		return supersede.Ancestor
@@ -54,7 +55,7 @@ func (r *rivals) ancestryOf(head trust.Head) []trust.Header {
 
 // disowns asks a peer, unless that is nil, about a head that is not yet known to be on another branch.
 func (r *rivals) disowns(from *neighbour.Peer, trail *trust.Trail) bool {
-	disowned := r.Standing(trail.Head()) == supersede.Disowned && !r.State().SupersededBy(trail)
+	disowned := r.Standing(trail) == supersede.Disowned && !r.State().SupersededBy(trail)
 	if !disowned && from != nil {
 		r.askAncestry(r.byLink[from.Link], trail)
 	}

@@ -53,7 +53,7 @@ func (w *world) requireRival(server *feedtest.Node, head *trust.State) {
 }
 
 func TestAForkWithinOneRunIsTakenUp(t *testing.T) {
-	for _, blocks := range []struct{ live, lost int }{{1, 1}, {9, 2}, {2, 9}, {400, 2}} {
+	for _, blocks := range []struct{ live, lost int }{{1, 1}, {1, 2}, {9, 2}, {2, 9}, {400, 2}} {
 		live, lost := oneRun(t)
 		lost.Commit(lost.Revoke(0, lost.machines[1]))
 		lost.rotate(blocks.lost - 1)
@@ -65,6 +65,17 @@ func TestAForkWithinOneRunIsTakenUp(t *testing.T) {
 		}
 		live.requireRival(server, lost.State)
 	}
+}
+
+func TestAHigherForkWithinOneRunIsTakenUpByItsEpochs(t *testing.T) {
+	live, lost := oneRun(t)
+	lost.reweigh(2)
+	lost.rotate(9)
+	live.rotate(3)
+	server := live.replica()
+	live.add(lost.State).Link(server, feed.Upstream)
+	live.Run(time.Minute)
+	live.requireRival(server, lost.State)
 }
 
 func TestAServerTakesNoHeadOfItsOwnFutureForARival(t *testing.T) {

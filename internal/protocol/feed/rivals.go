@@ -88,7 +88,7 @@ func (r *rivals) Rivals() []*trust.State {
 
 // PartingOf says where one of the Rivals left the log.
 func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
-	return supersede.PartingOf(&r.State().Trail, &rival.Trail, r.Standing(rival.Head()))
+	return supersede.PartingOf(&r.State().Trail, &rival.Trail, r.Standing(&rival.Trail))
 }
 
 // Forked reports whether the node holds evidence of a fork that its head has not superseded. A superseded branch
@@ -146,15 +146,14 @@ func (r *rivals) awaitsHealing(rival *trust.Trail) bool {
 		return true
 	default:
 		unprovable := own.Authority().HasTickets() && rival.Height() < own.Height() && !own.Provable(rival.Height())
-		return unprovable || r.Standing(rival.Head()) == supersede.Disowned
+		return unprovable || r.Standing(rival) == supersede.Disowned
 	}
 }
 
 // apart reports whether a peer's head and this node's are, or may be, on different branches.
 func (r *rivals) apart(p *peer, trail *trust.Trail) bool {
 	own := r.State()
-	return lineage.Parted(own.Lineage(), trail.Lineage()) || r.Standing(trail.Head()) == supersede.Disowned ||
-		trail.Height() > own.Height() && (p.parted || !own.Precedes(trail))
+	return lineage.Parted(own.Lineage(), trail.Lineage()) || r.Standing(trail) == supersede.Disowned || p.parted && trail.Height() > own.Height()
 }
 
 // BranchOf returns the message that shows a head.

@@ -2,12 +2,15 @@ package branches
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
+	"meshlock/internal/sim/simtest"
 )
 
 // Worlds with one seed are the same until they are treated differently. So each stands for the servers as they
@@ -133,5 +136,32 @@ func TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations(t *testing.T) {
 		if w.awaitTogether(); w.head().Holds(victim.target) {
 			t.Errorf("the log lacks the revocation of lost branch %d", i)
 		}
+	}
+}
+
+// The holders of a lost branch come back together or one by one, from its last two heads.
+func TestG5ABranchOfTheSameRunHealsAtAnyHeight(t *testing.T) {
+	t.Parallel()
+	for seed := range simtest.Seeds(*seeds / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			blocks := 2 + random.IntN(8)
+			heads := [][]*machine{loseBranch(t, 0, blocks), loseBranch(t, 0, blocks-1)}
+			w, c := imaged(t)
+			switchOff(c.holders)
+			w.revoke(c.victims[1])
+			for range random.IntN(10) {
+				w.rotate(c.others[0])
+			}
+			for i, m := range c.holders {
+				*m.disk = *heads[random.IntN(2)][i].disk.Clone()
+				m.Restart()
+				w.Run(time.Millisecond + time.Duration(random.IntN(2))*patience)
+			}
+			w.awaitTogether()
+			w.Run(patience)
+			w.requireEnded(c, c.victims[:2])
+		})
 	}
 }

@@ -17,7 +17,7 @@ func (se *Sealer) VoteToHeal() {
 	log := supersede.Log{Head: se.view.Head(), Directory: se.view.Ledger.Directory(), Records: se.view.Ledger.Records()}
 	var heal *trust.Heal
 	for _, rival := range se.view.Feed.Rivals() {
-		if heal = supersede.NextHeal(log, rival, se.view.Feed.Standing(rival.Head())); heal != nil {
+		if heal = supersede.NextHeal(log, rival, se.view.Feed.Standing(&rival.Trail)); heal != nil {
 			heal.Votes = []trust.Vote{{Signer: id, Signature: se.key.Sign(heal.Statement(log.Head.Network, &log.Head.Summary))}}
 			break
 		}
