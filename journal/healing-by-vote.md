@@ -16,6 +16,8 @@ root: runs cannot tell two branches apart if the signers kept their memory. And 
 
 We first meant to end tokens by one height in the state. That touched every reader of a token's state, so the heal lists keys instead, and their effects are ordinary withdrawals.
 
+A permit of 0.8.0 was logged late, and its record looks like a new one's. So a fork from before the records ends every permit. One case is lost since 0.9.1, whose issuer knew its own old permits: the issuer stays off until after the fork, and only the lost branch sees it withdraw such a permit.
+
 A heal does not copy the rival's changes of authority. A rival is credible on fewer votes than a quorum, so copying would let those change the authority.
 It touches no ticket either: raising a counter would make an unsealed hold look spent.
 
@@ -42,6 +44,7 @@ A supersession names one block. We wanted one heal to cover that block's ancesto
 The first version stored the anchor at every jump. That is a second roster, 2 MB at 40,000 machines, where a short jump had cost one small append. It is now stored at once only if it shuts somebody out.
 
 A higher rival of the same run cannot be told from the log's future by its checkpoint: its peaks may all reach above the server's head. The holder's headers tell.
+We first asked for those only if the checkpoint seemed to follow, and so forgot the rival whose checkpoint plainly did not. One of 40 random pairs of heights found that.
 
 ## Proofs that do not grow
 

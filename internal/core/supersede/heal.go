@@ -66,7 +66,7 @@ func NextHeal(log Log, rival *trust.State, standing Standing) *trust.Heal {
 		heal.Final = final
 		return heal
 	}
-	ends, tokens := Ends(log.Head, rival, log.Directory, parting), sharedTokens(log, parting.AtMost, rival.Header.Time)
+	ends, tokens := Ends(log.Head, rival, log.Directory, parting), sharedTokens(log, parting, rival.Header.Time)
 	heal.Ends = ends[:min(len(ends), trust.MaxItems)]
 	heal.Tokens = tokens[:min(len(tokens), trust.MaxItems-len(heal.Ends))]
 	if heal.Items() == len(ends)+len(tokens) && len(Unrepeated(live, &rival.Trail)) == 0 {
@@ -83,7 +83,12 @@ const expiredFor = 30 * 24 * time.Hour
 
 // sharedTokens lists the tokens and permits that the rival may have known, and that the log has yet to end. No head says which
 // of them its branch withdrew or used up. The tokens that such a permit has fetched since the fork go with it.
-func sharedTokens(log Log, parted, rivalMillis uint64) (keys []trust.PublicKey) {
+func sharedTokens(log Log, parting Parting, rivalMillis uint64) (keys []trust.PublicKey) {
+	parted := parting.AtMost
+	// Before version 3 of the rules only its issuer knew a permit. Its record came later, and looks like that of a new one.
+	atFork := log.Head.Back(parted)
+	unrecorded := parting.Fresh && !atFork.Authority().HasRecords()
+	shared := func(permit *trust.Logged) bool { return permit != nil && (permit.Height <= parted || unrecorded) }
 	registry, oldest := &log.Directory.Registry, time.UnixMilli(int64(rivalMillis)).Add(-expiredFor).Unix()
 	stands := func(l *trust.Logged, key trust.PublicKey, expires uint64) bool {
 		return registry.Find(key) == l && !log.Directory.Token(key).Withdrawn && int64(expires) >= oldest
@@ -91,12 +96,11 @@ func sharedTokens(log Log, parted, rivalMillis uint64) (keys []trust.PublicKey) 
 	for _, logged := range log.Records {
 		switch record := logged.Record.(type) {
 		case *trust.Permit:
-			if logged.Height <= parted && stands(logged, record.Key, record.Expires) {
+			if shared(logged) && stands(logged, record.Key, record.Expires) {
 				keys = append(keys, record.Key)
 			}
 		case *trust.TokenBatch:
-			permit := registry.Find(record.Permit)
-			if logged.Height > parted && !record.Migrated && (permit == nil || permit.Height > parted) {
+			if logged.Height > parted && !record.Migrated && !shared(registry.Find(record.Permit)) {
 				continue
 			}
 			for i := range record.Tokens {

@@ -249,3 +249,24 @@ func TestARestoreToBeforeTheFirstRunEndsOnlyWhatTheRivalEnded(t *testing.T) {
 		t.Errorf("%v would be revoked", got)
 	}
 }
+
+func TestAPermitThatWasLoggedAfterTheForkEndsOnlyIfItMayBeOlderThanTheRecords(t *testing.T) {
+	for _, records := range []bool{false, true} {
+		var live, lost branch
+		for name, b := range map[string]*branch{"restored": &live, "upgraded": &lost} {
+			b.Network = trusttest.New(1, 4, trusttest.FirstRules)
+			if !records && b == &live {
+				b.Commit() // so that the two switches differ
+			}
+			if b.Commit(b.Switch()); records {
+				b.BeginRun("shared")
+			}
+			b.BeginRun(name)
+		}
+		permit := &trust.Permit{Key: trust.GenerateKey(live.Entropy).Public(), Label: "ci", Scopes: 1, MachinesPerDay: 1, TokenLifetime: 1, Expires: 1 << 40}
+		live.Commit(live.Record(0, permit))
+		if live.heal(t, lost.State); live.Directory.Token(permit.Key).Withdrawn == records {
+			t.Errorf("the fork had records: %t, and the permit is withdrawn: %t", records, records)
+		}
+	}
+}
