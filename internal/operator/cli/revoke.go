@@ -73,8 +73,9 @@ and mesh address, and a new node key. One that is off comes back when it starts.
 ` + copyWarning + `
 So reinstate no machine that was lost or stolen: wipe it, and let it join again.
 
-It is refused for a machine that left, that has had a clone alarm, or whose name or
-address another has taken. A name stands for the last machine that had it.
+It is refused for a machine that left, that has had a clone alarm, that a stolen
+signer's cut-off leaves out, or whose name or address another has taken. A name stands
+for the last machine that had it.
 
 ` + machinesCSVHelp,
 		Example: "  meshlock reinstate till-7\n  meshlock reinstate --depot hull --since 1200 --dry-run",

@@ -95,6 +95,8 @@ type Machine struct {
 	Vouched    uint64          `json:"vouched"`
 	// Revoked is set for a machine whose revocation the log has.
 	Revoked *Decision `json:"revoked,omitempty"`
+	// CutOff says that it has gone, and that a stolen signer had vouched for it after its cut-off.
+	CutOff bool `json:"cut_off,omitempty"`
 	// Suspended is set while the log has it suspended, even if it is blocked too.
 	Suspended *Suspension `json:"suspended,omitempty"`
 	// Suspending says that it is blocked, and only by suspensions.
@@ -121,19 +123,20 @@ func (list *Machines) Code(c *codec.Coder) {
 		(*list)[i].code(c)
 	}
 	// What later releases added comes last, and only if it is needed, so a command and a daemon of different releases can share a list.
-	suspends := func(m Machine) bool { return m.Suspended != nil || m.Suspending }
-	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || suspends(m) }) {
+	hasMore := func(m Machine) bool { return m.Suspended != nil || m.Suspending || m.CutOff }
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || hasMore(m) }) {
 		return
 	}
 	for i := range *list {
 		codec.Optional(c, &(*list)[i].Revoked)
 	}
-	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, suspends) {
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, hasMore) {
 		return
 	}
 	for i := range *list {
 		codec.Optional(c, &(*list)[i].Suspended)
 		c.Bool(&(*list)[i].Suspending)
+		c.Bool(&(*list)[i].CutOff)
 	}
 }
 

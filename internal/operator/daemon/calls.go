@@ -114,6 +114,7 @@ var classes = []struct {
 	{signer.ErrOvertaken, control.Refused, ""},
 	{signer.ErrIncomplete, control.Refused, ""},
 	{signer.ErrNotRevoked, control.Refused, ""},
+	{signer.ErrThiefsVouch, control.Refused, "if it is yours, let it join again with a token; give an earlier holder of the name by its identity"},
 	{proposal.ErrOutdated, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},

@@ -130,6 +130,7 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 func (v View) Describe(m ledger.Machine) control.Machine {
 	a := v.head.Authority()
 	out := Credential(a, m.Credential)
+	out.CutOff = m.End != nil && out.State == control.StateCutOff
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
 		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)

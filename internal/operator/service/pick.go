@@ -11,8 +11,8 @@ import (
 )
 
 // Pick returns the identities of the machines in some depots, or in all, that an act could concern. For a
-// reinstatement those are the ones that were revoked at or above a height. A list is whole only on a confirmed
-// head, but a suspension waits for no quorum, and goes on with a note.
+// reinstatement those are the ones that were revoked at or above a height, and not cut off.
+// A list is whole only on a confirmed head, but a suspension waits for no quorum, and goes on with a note.
 func (s Service) Pick(ctx context.Context, act control.Act, depots []string, since uint64) (identities []string, _ error) {
 	patience := s.Timeout
 	if act.Blocks() {
@@ -26,6 +26,7 @@ func (s Service) Pick(ctx context.Context, act control.Act, depots []string, sin
 	if len(depots) == 0 {
 		depots = []string{""}
 	}
+	var cutOff []control.Machine
 	for _, depot := range depots {
 		list, err := s.List(ctx, control.Query{Depot: depot, State: control.StateAny})
 		switch {
@@ -38,8 +39,16 @@ func (s Service) Pick(ctx context.Context, act control.Act, depots []string, sin
 			return nil, control.Errorf(control.NotFound, "no machine has ever joined depot %q", depot).WithHint("`meshlock list` shows the depots")
 		}
 		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(act, &m, since) }) {
-			identities = append(identities, m.Identity.String())
+			if m.CutOff {
+				cutOff = append(cutOff, m)
+			} else {
+				identities = append(identities, m.Identity.String())
+			}
 		}
+	}
+	if len(cutOff) > 0 {
+		s.note("This leaves out %s that a stolen signer vouched for after its cut-off:", terminal.Count(len(cutOff), "machine"))
+		ListSome(s.note, cutOff)
 	}
 	return identities, nil
 }

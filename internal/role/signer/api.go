@@ -31,6 +31,7 @@ var (
 	ErrSignAgain      = revoke.ErrSignAgain
 	ErrUnsealed       = view.ErrUnsealed
 	ErrNotRevoked     = view.ErrNotRevoked
+	ErrThiefsVouch    = view.ErrThiefsVouch
 	ErrNothingToDo    = draft.ErrNothingToDo
 	ErrUntimed        = draft.ErrUntimed
 	ErrNoProposal     = shelf.ErrNoProposal

@@ -129,9 +129,15 @@ func (v *View) Revoked(identity trust.PublicKey) (*trust.Credential, error) {
 		return nil, fmt.Errorf("%w: its log has no revocation of %q yet", retry.ErrBehind, m.Name)
 	case m.End.Kind == trust.KindLeave:
 		return nil, fmt.Errorf("%w: %q has left, and must join again", ErrNotRevoked, m.Name)
+	case v.Head().Authority().Honours(m.Credential) != nil, errors.Is(v.Denials().Refuses(m.Credential), trust.ErrSignerSuspended):
+		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, m.Name, identity)
 	}
 	return m.Credential, nil
 }
 
-// ErrNotRevoked refuses to reinstate a machine that went in another way.
-var ErrNotRevoked = errors.New("only a revoked machine can be reinstated")
+var (
+	// ErrNotRevoked refuses to reinstate a machine that went in another way.
+	ErrNotRevoked = errors.New("only a revoked machine can be reinstated")
+	// ErrThiefsVouch refuses a reinstatement that would undo a cut-off too. A thief can admit a machine under any free name, and revoke it.
+	ErrThiefsVouch = errors.New("a machine that a stolen signer vouched for after its cut-off cannot be reinstated")
+)
