@@ -19,6 +19,12 @@ type leaving struct {
 // the replicas have given a receipt or say that it had already been revoked.
 func (a *Agent) Leave(done func(error)) {
 	l := &a.leaving
+	if a.keys.departed && a.self.gone && !a.keys.yielded { // it was revoked, and no reinstatement may bring it back now
+		a.keys.yielded = true
+		a.keys.file.Save()
+		a.comeback.take(nil)
+		a.comeback.stop()
+	}
 	switch {
 	case a.keys.departed && l.saved:
 		a.keys.file.Then(func(err error) { done(unerased("this machine has left", err)) })
