@@ -77,14 +77,20 @@ func (r *Revoker) released(id trust.SignerID) bool {
 // Unsealed counts the signer's holds that await their seal.
 func (r *Revoker) Unsealed() int { return len(r.open()) }
 
-// AskedBy returns the machines that a permit has had blocked, as far as the log does not show that yet.
+// AskedBy returns the machines that a permit has had blocked or resumed, as far as the log does not show that yet.
 func (r *Revoker) AskedBy(permit trust.PublicKey) (machines []trust.Target) {
-	for _, h := range r.open() {
-		if k := r.view.Ledger.Directory().Ref(h.Machine); k != nil && h.Motive.Permit == permit {
+	add := func(machine trust.Ref, why trust.Motive) {
+		if k := r.view.Ledger.Directory().Ref(machine); k != nil && why.Permit == permit {
 			machines = append(machines, k.Target())
 		}
 	}
+	for _, h := range r.open() {
+		add(h.Machine, h.Motive)
+	}
 	for _, u := range r.cfg.Outbox.Unsealed(trust.SequenceControl) {
+		for item := 0; u.Resumption != nil && item < len(u.Resumption.Machines); item++ {
+			add(u.Resumption.Ref(item), u.Motive())
+		}
 		if note, is := u.Record.(*trust.Note); is && note.Permit == permit {
 			machines = append(machines, note.Machines...)
 		}
