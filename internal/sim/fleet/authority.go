@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 )
 
@@ -75,12 +76,14 @@ func (f *fleet) replaceReplica() {
 }
 
 // propose carries a proposal to each running signer, as operators would.
-func (f *fleet) propose(s *server, edit proposal.Edit) {
+func (f *fleet) propose(s *server, edit proposal.Edit) { f.proposeDraft(s, signer.Draft{Edit: edit}) }
+
+func (f *fleet) proposeDraft(s *server, draft signer.Draft) {
 	if !running(s.Node) {
 		return
 	}
-	f.note("propose", "%+v on %s", edit, s.Name)
-	s.signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
+	f.note("propose", "%+v on %s", draft, s.Name)
+	s.signer.Propose(draft, func(p *proposal.Proposal, err error) {
 		if err == nil {
 			f.After(0, func() { f.approve(p) })
 		}
@@ -98,7 +101,12 @@ func (f *fleet) approve(p *proposal.Proposal) {
 			continue
 		}
 		if p = review.Proposal; p.Missing() == 0 {
-			s.signer.Submit(copyOf(p), f.receipts(s))
+			judge := f.receipts(s)
+			s.signer.Submit(copyOf(p), func(receipt ledger.Receipt, err error) {
+				if p.Change() != nil || receipt.Update != (trust.Hash{}) { // another update may have done all that it asks for some machines
+					judge(receipt, err)
+				}
+			})
 			return
 		}
 	}

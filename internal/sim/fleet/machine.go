@@ -231,7 +231,7 @@ func (t *fakeTunnel) head(state *trust.Sight, _ []trust.Applied) {
 	// One that has been shown its end erases its keys, whatever older heads it then stores.
 	_, stays := f.newest().find(m.Key)
 	erased := !stays && m.agent != nil && m.agent.Status().Standing == agent.StandingDeparted
-	if slot, in := truth.find(m.Key); in && t.own != nil && !m.restored && !erased {
+	if slot, in := truth.find(m.Key); in && t.own != nil && truth.slots[slot].key != (trust.NodeKey{}) && !m.restored && !erased {
 		// The key may be ahead of a head that was slow to reach the disk.
 		if want := truth.slots[slot]; t.key != want.key && t.own.Generation <= want.generation {
 			f.fail("P4: at height %d, %s does not use the node key of its generation %d", height, m.Name, want.generation)

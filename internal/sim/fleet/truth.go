@@ -17,7 +17,9 @@ type truth struct {
 	updates   map[trust.Hash]uint64 // the height of each
 	// absent counts the machines that never run, which slots leaves out.
 	absent int
-	purses map[trust.SignerID]purse
+	// revoked has the last admission of each machine that runs, and that has been revoked.
+	revoked map[trust.PublicKey]trust.Target
+	purses  map[trust.SignerID]purse
 }
 
 type occupant struct {
@@ -27,7 +29,7 @@ type occupant struct {
 	voucher    trust.SignerID
 	vouched    uint64
 	admitted   uint64
-	suspended bool
+	suspended  bool
 }
 
 // knowHistory takes the log from before the run.
@@ -35,7 +37,7 @@ func (f *fleet) knowHistory(members []*trusttest.Machine) {
 	genesis := &f.network.Genesis.Summary.Authority
 	f.truths[f.network.ID] = &truth{
 		authority: genesis, signers: genesis.ActiveIDs(), slots: map[uint32]occupant{}, updates: map[trust.Hash]uint64{},
-		purses: map[trust.SignerID]purse{},
+		purses: map[trust.SignerID]purse{}, revoked: map[trust.PublicKey]trust.Target{},
 	}
 	f.truths[f.network.ID].grantTickets()
 	f.notary.sealed = []trust.Hash{f.network.ID}
@@ -79,7 +81,6 @@ func (f *fleet) truthAt(height uint64) *truth {
 	return &t
 }
 
-
 func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	switch u.Kind {
 	case trust.KindAdmit:
@@ -108,6 +109,13 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		t.shutOut(u.Revocation.Machines[item].Slot, u.Revocation.Suspend)
 	case trust.KindResume, trust.KindResumption:
 		t.setSuspended(u.Resumption.Machines[item].Slot, false)
+	case trust.KindReinstate:
+		returning := u.Reinstatement.Machines[item]
+		_, in := t.find(returning.Identity)
+		if _, taken := t.slots[slot]; in || taken || t.revoked[returning.Identity].Admitted != returning.Ended {
+			f.fail("VR1: %s is reinstated in slot %d, though it was not the last to be revoked, or the slot is taken", returning.Name, slot)
+		}
+		t.slots[slot] = occupant{identity: returning.Identity, voucher: returning.Voucher, vouched: t.height, admitted: t.height} // it has no key until it rotates
 	case trust.KindLeave:
 		delete(t.slots, u.Machine.Slot)
 	case trust.KindRevouch:
@@ -123,10 +131,16 @@ func (t *truth) shutOut(slot uint32, suspends bool) {
 	case suspends:
 		t.setSuspended(slot, true)
 	case runs:
+		t.revoked = maps.Clone(t.revoked)
+		t.revoked[t.slots[slot].identity] = t.target(slot)
 		delete(t.slots, slot)
 	default:
 		t.absent--
 	}
+}
+
+func (t *truth) target(slot uint32) trust.Target {
+	return trust.Target{Identity: t.slots[slot].identity, Slot: slot, Admitted: t.slots[slot].admitted}
 }
 
 func (t *truth) setSuspended(slot uint32, suspended bool) {
@@ -157,5 +171,5 @@ func (t *truth) find(identity trust.PublicKey) (uint32, bool) {
 func (t *truth) trusts(slot uint32, key trust.NodeKey) bool {
 	o, occupied := t.slots[slot]
 	handOver := t.authority.Signers[o.voucher].HandOver
-	return occupied && !o.suspended && o.key == key && (handOver == nil || o.vouched <= handOver.CutOff.Height)
+	return occupied && !o.suspended && o.key == key && key != trust.NodeKey{} && (handOver == nil || o.vouched <= handOver.CutOff.Height)
 }
