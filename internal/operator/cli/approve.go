@@ -249,7 +249,7 @@ func (a *app) tookEffect(client *control.Client, text string) bool {
 
 // mayHaveLeft words the failure of a call that approves. An approval leaves at once, and the answer waits for the disk.
 func mayHaveLeft(err error) error {
-	if !control.Is(err, control.Unavailable) || control.IsOtherRelease(err) {
+	if !control.Is(err, control.Unavailable) || control.IsOtherRelease(err) || control.AsError(err).Effect == control.EffectNone {
 		return err
 	}
 	return control.Errorf(control.Unavailable, "%v; the approval may have left this signer, and then it counts", err).

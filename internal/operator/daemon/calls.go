@@ -148,7 +148,11 @@ func classify(err error) error {
 	}
 	for _, class := range classes {
 		if errors.Is(err, class.cause) {
-			return &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
+			failure := &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
+			if errors.Is(err, proposal.ErrNeedsSwitch) { // it is a refusal, although a repeat will work later
+				failure.Effect = control.EffectNone
+			}
+			return failure
 		}
 	}
 	away, turnedAway := errors.AsType[*agent.TurnedAwayError](err)

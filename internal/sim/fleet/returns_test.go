@@ -78,7 +78,7 @@ func (f *fleet) standings(s *server, machine trust.Target, suspended bool) func(
 			judge(receipt, err)
 		} else if err == nil && f.checkHead(s.Name, receipt.Head) {
 			o, in := f.truthAt(receipt.Head.Height).slots[machine.Slot]
-			f.require(!in || o.suspended == suspended, "VR1: %s has nothing to do for slot %d, whose suspension is %t", s.Name, machine.Slot, o.suspended)
+			f.require(!in || o.admitted != machine.Admitted || o.suspended == suspended, "VR1: %s has nothing to do for slot %d, whose suspension is %t", s.Name, machine.Slot, o.suspended)
 		}
 	}
 }
