@@ -201,9 +201,10 @@ func (m *model) suspendedAt(identity trust.PublicKey) (from, until uint64) {
 
 // blockedAt returns the height that first revoked or suspended an identity, whichever the kind is, or 0.
 func (m *model) blockedAt(kind record.UpdateKind, identity trust.PublicKey) (height uint64) {
-	if kind == record.Suspend {
+	switch kind {
+	case record.Suspend:
 		height, _ = m.suspendedAt(identity)
-	} else if kind == record.Revoke {
+	case record.Revoke:
 		_, height = m.membership(identity)
 	}
 	return height
