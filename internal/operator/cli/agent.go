@@ -59,7 +59,7 @@ func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
 	} else if f.given.Userspace {
 		c.TUN = ""
 	}
-	inUserspace := daemon.WantsUserspace(c)
+	inUserspace := daemon.KeepsToUserspace(dir, c)
 	overlay(f, "listen", &c.Listen, f.given.Listen)
 	overlay(f, "advertise", &c.Advertise, f.given.Advertise)
 	overlay(f, "wireguard-port", &c.WireGuardPort, f.given.WireGuardPort)

@@ -34,6 +34,11 @@ func keepingDevice(dir home.Dir, config home.Config) home.Config {
 	return config
 }
 
+// KeepsToUserspace reports whether the agent in dir would start without a TUN device because of these settings.
+func KeepsToUserspace(dir home.Dir, config home.Config) bool {
+	return WantsUserspace(config) && keepingDevice(dir, config).TUN == ""
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -109,7 +114,7 @@ func lastMode(dir home.Dir) string {
 
 // savedMode takes unreadable settings for the defaults, so that damage leaks nothing.
 func savedMode(dir home.Dir) string {
-	if config, err := dir.Config(); err == nil && WantsUserspace(config) && keepingDevice(dir, config).TUN == "" {
+	if config, err := dir.Config(); err == nil && KeepsToUserspace(dir, config) {
 		return modeUserspace
 	}
 	return modeTUN
