@@ -44,6 +44,16 @@ func (r *tokenRow) fits(request control.TokenRequest) bool {
 	return r.Depot == request.Depot && r.Uses == request.Uses
 }
 
+// outlasts reports whether the token ends later than one that was issued now would. The issuer's clock may be a little ahead.
+func (r *tokenRow) outlasts(request control.TokenRequest) bool {
+	return time.Until(time.Unix(int64(r.Expires), 0)) > request.Lifetime+time.Minute
+}
+
+func (f *tokenFile) holdsAnother(request control.TokenRequest, difference string) error {
+	return invalid("%s already holds a token for %q, %s", f.path, request.Label, difference).
+		WithHint("withdraw that token and delete its row, or choose another --out")
+}
+
 // lockTokenFile keeps other runs from a file until unlock is called. It also shows that the folder can be written.
 func (a *app) lockTokenFile(path string) (unlock func(), err error) {
 	name := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock")

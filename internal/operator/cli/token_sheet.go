@@ -109,10 +109,11 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		case t.State != control.TokenValid:
 			missing, replaced = append(missing, request), replaced+1
 			continue
+		case earlier.outlasts(request):
+			return nil, 0, out.holdsAnother(request, "with a later expiry")
 		}
 		if !earlier.fits(request) {
-			return nil, 0, invalid("%s already holds a token for %q, with another depot or number of uses", out.path, request.Label).
-				WithHint("withdraw that token and delete its row, or choose another --out")
+			return nil, 0, out.holdsAnother(request, "with another depot or number of uses")
 		}
 	}
 	if len(doubtful) > 0 {
