@@ -131,7 +131,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 			t.Close()
 			return nil, err
 		}
-		m.visitor = startVisitor(m.device)
+		m.visitor = startVisitor(m.device, d.Dir, log)
 		if m.wgStatus, err = kernel.ServeStatus(p.tun, t); err != nil {
 			m.wgStatus = nil
 			log.Warn("wg show will not work", "error", err)

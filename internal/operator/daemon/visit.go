@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/operator/control"
 )
@@ -44,6 +46,8 @@ type visit struct {
 	meshResolvers []netip.Addr
 	// closed are the web ports at which the gateway has no page.
 	closed []uint16
+	// gatewayIsWebServer says that the gateway's address is among the host's webServers.
+	gatewayIsWebServer bool
 }
 
 func (v *visit) mayBeMachine(ip netip.Addr) bool {
@@ -82,7 +86,7 @@ func (v *visit) services() (services []kernel.Service) {
 		}
 	}
 	switch gateway := v.uplink.Gateway; {
-	case !gateway.IsValid():
+	case !gateway.IsValid(), v.gatewayIsWebServer:
 	case v.mayBeMachine(gateway):
 		spare(gateway, gateway, unix.IPPROTO_TCP, v.gatewayPorts()...)
 	default:
@@ -123,6 +127,7 @@ func (v *visit) troubles() (troubles []control.Trouble) {
 // A visitor keeps a device's spared services up to date.
 type visitor struct {
 	device   *kernel.Device
+	web      *webServers
 	givenOut atomic.Uint32
 	latest   atomic.Pointer[visit]
 	// admitted has a value once givenOut has grown.
@@ -130,9 +135,10 @@ type visitor struct {
 	stop     func()
 }
 
-func startVisitor(device *kernel.Device) *visitor {
+func startVisitor(device *kernel.Device, dir home.Dir, log *slog.Logger) *visitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	v := &visitor{device: device, admitted: make(chan struct{}, 1), stop: cancel}
+	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), admitted: make(chan struct{}, 1), stop: cancel}
+	device.OnAnswer(v.web.answered)
 	v.latest.Store(&visit{givenOut: likelySlots})
 	go v.run(ctx)
 	return v
@@ -162,9 +168,10 @@ func (v *visitor) run(ctx context.Context) {
 		}
 		resolvers.renew()
 		now.read(roster.Host(v.givenOut.Load()))
+		now.gatewayIsWebServer = v.web.has(now.uplink.Gateway)
 		v.device.Spare(now.uplink, now.services())
 		v.latest.Store(new(now))
-		if !tried && now.uplink.Gateway.IsValid() && now.mayBeMachine(now.uplink.Gateway) {
+		if !tried && now.uplink.Gateway.IsValid() && !now.gatewayIsWebServer && now.mayBeMachine(now.uplink.Gateway) {
 			tried = true
 			for _, port := range webPorts {
 				go webPort{now.uplink, port}.try(ctx, closed)

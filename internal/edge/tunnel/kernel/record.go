@@ -15,6 +15,15 @@ type flowRecord struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
+	// answered is set by OnAnswer.
+	answered func(netip.AddrPort)
+}
+
+// OnAnswer has f told of each peer's port that takes a TCP call from this host. Packets wait for f.
+func (d *Device) OnAnswer(f func(netip.AddrPort)) {
+	d.record.mu.Lock()
+	defer d.record.mu.Unlock()
+	d.record.answered = f
 }
 
 // Recall keeps the record of connections in a file, and takes up what an earlier run left there.
@@ -126,10 +135,14 @@ func (h *flowRecord) watch(buffers [][]byte, offset int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
-		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && !tcp.Flags().Contains(header.TCPFlagSyn) {
+		switch tcp, peer, own := tcpOf(buffer[offset:]); {
+		case tcp == nil:
+		case !tcp.Flags().Contains(header.TCPFlagSyn):
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil && e.stage&ended == 0 {
 				h.flows.follow(e, tcp.Flags(), gotFIN)
 			}
+		case h.answered != nil && tcp.Flags().Contains(header.TCPFlagAck) && h.flows.entry(flow{own.Port(), peer}) != nil:
+			h.answered(peer)
 		}
 	}
 }
