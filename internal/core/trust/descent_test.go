@@ -30,7 +30,11 @@ func commitEmpty(n *trusttest.Network, blocks int) {
 }
 
 func TestStartsBeginARunOnlyIfTheyOutweighTheTolerance(t *testing.T) {
-	n := trusttest.New(1, 4, trusttest.ThirdRules)
+	startsBeginARunOnlyIfTheyOutweighTheTolerance(t, trusttest.New(1, 4, trusttest.ThirdRules))
+	startsBeginARunOnlyIfTheyOutweighTheTolerance(t, trusttest.New(1, 4))
+}
+
+func startsBeginARunOnlyIfTheyOutweighTheTolerance(t *testing.T, n *trusttest.Network) {
 	n.CommitWith(trust.Annex{Starts: n.Starts("alone", 2)})
 	replayed := n.Starts("together", 0, 3)
 	if runs := n.State.Lineage().Runs; len(runs) != 0 {
@@ -45,10 +49,14 @@ func TestStartsBeginARunOnlyIfTheyOutweighTheTolerance(t *testing.T) {
 	}
 	short := &trust.Supersession{Stretches: []lineage.Stretch{{Last: 9}}}
 	short.Votes = n.Quorum(short.Statement(n.ID, n.State.Summary.Extension.Lineage.Current()))[:2]
+	unsuperseded := trust.ErrNoQuorum
+	if n.State.Authority().HasTickets() {
+		unsuperseded = trust.ErrOldForm
+	}
 	for want, annex := range map[error]trust.Annex{
 		trust.ErrBadSignature: {Starts: replayed},
 		trust.ErrMalformed:    {Starts: n.Starts("twice", 1, 1)},
-		trust.ErrNoQuorum:     {Supersedes: short},
+		unsuperseded:          {Supersedes: short},
 	} {
 		if _, err := n.ProposeWith(annex); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

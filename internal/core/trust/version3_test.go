@@ -193,7 +193,11 @@ func TestOnlyApproversReleaseDenials(t *testing.T) {
 }
 
 func TestSettingsChangeOnlyAsApproved(t *testing.T) {
-	n := trusttest.New(1, 4, trusttest.ThirdRules)
+	settingsChangeOnlyAsApproved(t, trusttest.New(1, 4, trusttest.ThirdRules))
+	settingsChangeOnlyAsApproved(t, trusttest.New(1, 4))
+}
+
+func settingsChangeOnlyAsApproved(t *testing.T, n *trusttest.Network) {
 	m := n.Enrol(0, "oslo", 1)[0]
 	relay := trust.Relay{Machine: n.Credential(m).Target(), Addresses: []netip.AddrPort{n.Credential(m).Address}}
 	n.Commit(n.Set(func(s *trust.Settings) {
@@ -203,8 +207,12 @@ func TestSettingsChangeOnlyAsApproved(t *testing.T) {
 	if !replayed(t, n).Settings().Equal(n.State.Settings()) {
 		t.Error("a machine has other settings than the servers")
 	}
-	outcome(t, n, "one signer revokes a relay", n.Revoke(1, m), trust.ErrRelay)
-	refused(t, n, "one signer denies a relay", sealedDenial(n, 1, 1, m), trust.ErrRelay)
+	if n.State.Authority().HasTickets() {
+		refused(t, n, "one signer holds a relay", n.Revoke(1, m), trust.ErrRelay)
+	} else {
+		outcome(t, n, "one signer revokes a relay", n.Revoke(1, m), trust.ErrRelay)
+		refused(t, n, "one signer denies a relay", sealedDenial(n, 1, 1, m), trust.ErrRelay)
+	}
 
 	for what, edit := range map[string]func(*trust.Settings){
 		"old agents again":         func(s *trust.Settings) { s.Binds = false },
@@ -216,8 +224,13 @@ func TestSettingsChangeOnlyAsApproved(t *testing.T) {
 		refused(t, n, what, n.Set(edit), trust.ErrBadSettings)
 	}
 	swapped := n.Change(func(*trust.Change) {})
-	swapped.Change.Settings = &trust.Settings{Binds: true, Tags: n.State.Settings().Tags}
-	refused(t, n, "settings added to an approved change", swapped, trust.ErrBadSignature)
+	swapped.Change.Settings = n.State.Summary.NextSettings()
+	swapped.Change.Settings.Relays, swapped.Change.Settings.Reserved = nil, nil
+	unapproved := trust.ErrBadSignature
+	if n.State.Authority().HasTickets() {
+		unapproved = trust.ErrMalformed // the warrant does not lead to it
+	}
+	refused(t, n, "settings added to an approved change", swapped, unapproved)
 }
 
 func TestALargeBodyIsHashedInChunksOnlyAfterTheSwitch(t *testing.T) {

@@ -371,3 +371,32 @@ func TestADiscardThatFindsNoQuorumIsLoggedAfterARestart(t *testing.T) {
 	c.world.Run(time.Minute)
 	c.wantCounted(false, "the restart", p)
 }
+
+func TestADiscardSparesAProposalThatSharesAnAction(t *testing.T) {
+	t.Parallel()
+	releasing := func(cutOff uint64) Draft {
+		d := stolen("signer-3", cutOff)
+		d.Edit.Remove[0].Release = true
+		return d
+	}
+	for name, test := range map[string]struct{ wrong, right Draft }{
+		"a corrected removal": {releasing(1), releasing(0)},
+		"the release alone":   {releasing(0), stolen("signer-3", 0)},
+		"a forgotten release": {stolen("signer-3", 0), releasing(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			c.enrol(3, 1)
+			wrong, right := c.propose(0, test.wrong).must(), c.propose(0, test.right).must()
+			c.mustDiscard(0, wrong)
+			c.world.Run(2 * health.Round)
+			if listed := c.signers[1].Proposals(); len(listed) != 1 || listed[0].Proposal.ID() != right.ID() {
+				t.Fatalf("the open proposals are %+v", listed)
+			}
+			c.submit(1, c.approve(right, 1)).must()
+			if released := c.head().Summary.Tickets(3).BurntIn > 0; released != test.right.Edit.Remove[0].Release {
+				t.Errorf("a release is sealed: %t", released)
+			}
+		})
+	}
+}

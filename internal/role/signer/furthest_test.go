@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
 )
 
@@ -51,14 +53,47 @@ func TestARelayThatWasNamedInLostBlocksTakesApprovals(t *testing.T) {
 }
 
 // Machines take approvals of their newest epoch only.
-func TestOnlyARevocationIsApprovedInAnEpochThatLostBlocksBegan(t *testing.T) {
-	r := newRack(t, "oslo", "rome")
-	k := r.signers[0].ledger.Directory().Slot(1)
-	r.enact(needApprovals(3), 0, 1)
-	witness := r.loseBlocks()
-	r.want(r.propose(1, stolen("signer-0", 1)).wait(), ErrBehind)
-	for i := range 3 {
-		r.propose(i, Draft{Revoke: []trust.Target{k.Target()}}).must()
+func TestApprovalsAreCountedByAThresholdThatLostBlocksRaised(t *testing.T) {
+	t.Parallel()
+	for name, draft := range map[string]func(trust.Target) Draft{
+		"revocation": func(machine trust.Target) Draft { return Draft{Revoke: []trust.Target{machine}} },
+		"removal":    func(trust.Target) Draft { return stolen("signer-0", 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRack(t, "oslo", "rome")
+			k := r.signers[0].ledger.Directory().Slot(1)
+			r.enact(needApprovals(3), 0, 1)
+			witness := r.loseBlocks()
+			denied := func(signer int, p *proposal.Proposal) bool { return trusttest.Must(r.signers[signer].Review(p)).Denied }
+			p := r.approve(r.propose(1, draft(k.Target())).must(), 2)
+			if denied(2, p) {
+				t.Fatal("two approvals are called enforced")
+			}
+			r.want(r.submit(2, p).wait(), trust.ErrTooFewApprovals)
+			if !denied(3, r.approve(p, 3)) {
+				t.Error("three approvals are not called enforced")
+			}
+			r.await("the denial", func() bool { return witness.Feed.Blocklist().Refuses(k) != nil })
+		})
 	}
-	r.await("the machine to enforce it", func() bool { return witness.Feed.Blocklist().Blocks(k.Target()) })
+}
+
+func TestASignerThatLostBlocksAddedIsRemovedAtOnceAndNoOtherChangeIsApproved(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	added := r.net.NewSigner()
+	r.enact(Draft{Edit: proposal.Edit{AddSigners: []trust.Signer{added}}}, 0, 1)
+	witness := r.loseBlocks()
+	for _, d := range []Draft{setBudget(7), retire("signer-0")} {
+		r.want(r.propose(1, d).wait(), ErrBehind)
+	}
+	r.want(r.propose(1, remove(proposal.Removal{Signer: added.Name, Stolen: true, Before: r.trueTime()})).wait(), ErrBehind)
+	r.approve(r.propose(1, stolen(added.Name, 1)).must(), 2)
+	r.await("the removal", func() bool { return witness.Feed.Blocklist().Stolen(4) })
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+	r.rest()
+	if !r.signers[0].Denials().Stolen(4) {
+		t.Fatal("the removal has lapsed")
+	}
+	r.enact(stolen(added.Name, 1), 1, 2)
 }

@@ -1,6 +1,9 @@
 package signer
 
 import (
+	"errors"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
 	"testing"
 	"time"
 )
@@ -186,4 +189,52 @@ func TestASignerThatFollowsItsReleaseRaisesNoAlarm(t *testing.T) {
 	c.want(revoked.wait(), ErrOverruled)
 	c.wantLapsed(false)
 	c.want(c.propose(1, Draft{Release: "signer-3"}).wait(), ErrNothingToDo)
+}
+
+func TestAReleaseIsDoneOnlyIfTheLogHasIt(t *testing.T) {
+	c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.Budget = 2 })
+	targets := c.enrol(0, 3)
+	overtaken := c.propose(0, Draft{Release: "signer-3"}).must()
+	c.revoke(3, targets[:2]...).must()
+	c.revoke(2, targets[2]).must()
+	sealed := c.approve(c.propose(0, Draft{Release: "signer-2"}).must(), 1)
+	c.submit(1, sealed).must()
+	for _, when := range []string{"at once", "after a refill"} {
+		c.settle()
+		c.submit(0, sealed).must()
+		c.want(c.propose(0, Draft{Release: "signer-2"}).wait(), map[string]error{"at once": ErrNothingToDo}[when])
+		if review, err := c.signers[0].Review(overtaken); err != nil || review.Done || review.Problem == nil || c.submit(0, overtaken).wait() == nil {
+			t.Errorf("%s, a release that nobody approved is done: %+v, %v", when, review, err)
+		}
+		if _, err := c.signers[0].Draft(Draft{Release: "signer-3"}); errors.Is(err, ErrNothingToDo) {
+			t.Errorf("%s, its repeat is done", when)
+		}
+		c.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-2", "signer-3"}}}, 0, 1)
+	}
+}
+
+func TestAReleaseThatIsCompletedOutOfReachOutrunsItsDenial(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	c.stop(3)
+	c.world.Isolate(c.signers[3].node)
+	c.signers[3].node.Restart()
+	c.revoke(3, target)
+	c.approve(c.propose(0, Draft{Release: "signer-3"}).must(), 3)
+	c.world.Run(5 * time.Second)
+	c.world.Heal()
+	c.world.Run(time.Minute)
+	c.check(c.gate(target))
+}
+
+func TestAReleaseForAnEarlierEpochThatFreesNobodyIsRefused(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	c.world.Isolate(c.signers[3].node)
+	c.submit(1, c.approve(c.propose(0, setBudget(7)).must(), 1)).must()
+	c.await("the change", func() bool { return c.signers[0].state().Authority().Epoch == 1 })
+	c.stopReplicas()
+	c.revoke(0, target)
+	_, err := c.signers[0].Approve(c.propose(3, Draft{Release: "signer-0"}).must())
+	c.want(err, trust.ErrWrongEpoch)
 }

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
 )
 
@@ -185,4 +186,46 @@ func TestTheSameRequestMakesOneProposalUnlessItGivesAnotherReason(t *testing.T) 
 	c.rest()
 	c.submit(2, c.propose(2, Draft{Suspend: targets}).must()).must()
 	c.wantReason(c.entries(trust.KindOrder)[0].Update, why)
+}
+
+func TestLoweringTheApprovalsCompletesNoOpenRevocation(t *testing.T) {
+	for _, discarded := range []bool{false, true} {
+		c := newCluster(t, 5, threeApprove)
+		targets := c.enrol(0, 2)
+		open := c.approve(c.propose(0, Draft{Revoke: targets}).must(), 1)
+		if c.rest(); discarded {
+			c.mustDiscard(0, open)
+			c.mustDiscard(1, open)
+		}
+		c.enact(needApprovals(2), 0, 1, 2)
+		c.signers[2].ask(c.mailFrom(4, &wire.Proposed{Proposal: *open}))
+		c.send(open.Updates()[0])
+		c.world.Run(3 * health.Round)
+		c.check(c.gate(targets[0]))
+	}
+}
+
+func TestARemovalThatARecoveryVoidsHoldsNoOtherBackAndStaysInForce(t *testing.T) {
+	r := newRack(t, "oslo")
+	kept := r.admit(3, r.net.NewMachine("oslo")).must().Credential
+	r.enrol(0, 1)
+	r.loseLaterBlocks(r.complete(stolen("signer-3", r.old.Height(), kept.Target()), 0, 1).Denials()[0])
+	r.world.Run(20 * time.Second)
+	r.approve(r.propose(0, stolen("signer-1", r.head().Height())).must(), 2)
+	r.await("the approver's removal", func() bool {
+		if !r.signers[0].Denials().Stolen(3) || !r.signers[2].Denials().Stolen(3) {
+			t.Fatal("the first removal has lapsed")
+		}
+		return r.head().Authority().Active(1) == nil
+	})
+}
+
+func TestARemovalIsSealedThoughAKeptMachineHasGone(t *testing.T) {
+	c := newCluster(t, 5)
+	kept := c.enrol(0, 2)
+	p := c.propose(1, stolen("signer-0", 0, kept...)).must()
+	c.revoke(3, kept[1]).must()
+	c.settle()
+	c.submit(2, c.approve(p, 2)).must()
+	c.check(c.gate(kept[0]))
 }

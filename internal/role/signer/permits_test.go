@@ -1,13 +1,13 @@
 package signer
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
@@ -82,16 +82,14 @@ func TestARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneRevocation(t *testing.T)
 	for moment, target := range targets {
 		c.signers[0].RevokeFor([]trust.Target{target}, motive, func(ledger.Receipt, error) {})
 		crashAfter(moment)
-		if err := c.revokeFor(motive, target).wait(); errors.Is(err, trust.ErrBudgetSpent) { // a hold that an empty disk had forgotten spent a ticket too
-			c.enact(refill("signer-0"), 1, 2)
-			c.revokeFor(motive, target).must()
-		} else {
-			c.check(err)
-		}
+		c.revokeFor(motive, target).must()
 	}
 	c.rest()
 	if tokens := len(c.entries(trust.KindTokens)); tokens != moments || slices.ContainsFunc(targets, c.head().Holds) {
 		t.Errorf("the log has %d tokens, or a machine is in", tokens)
+	}
+	if holds := len(c.entries(trust.KindHold)); holds != len(targets) {
+		t.Errorf("%d revocations have spent %d tickets", len(targets), holds)
 	}
 }
 
@@ -101,4 +99,49 @@ func TestAPermitRevokesWhileItsSignerIsABlockBehind(t *testing.T) {
 	targets, mdm := c.enrol(1, 1), Motive{Permit: c.mdmPermit()}
 	c.signers[0].sealer.Outrun(c.head().Height() + 1)
 	c.revokeFor(mdm, targets...).must()
+}
+
+func TestAPermitIsChargedOnTheDayThatItActs(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, mdm := c.enrol(1, 3), Motive{Permit: c.mdmPermit()}
+	c.propose(0, Draft{Revoke: targets[:2], Motive: mdm}).must()
+	c.world.Run(time.Minute)
+	for _, s := range c.signers {
+		s.node.Skew = 24 * time.Hour
+	}
+	for _, r := range c.replicas {
+		r.node.Skew = 24 * time.Hour
+	}
+	c.world.Run(time.Minute)
+	c.revokeFor(mdm, targets[:2]...).must()
+	c.want(c.revokeFor(mdm, targets[2]).wait(), admit.ErrNotPermitted)
+}
+
+func TestARetryOnAnotherSignerIsFree(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, mdm := c.enrol(1, 5), Motive{Permit: c.mdmPermit(), Reason: "INC-1"}
+	c.revoke(1, targets[:3]...).must()
+	c.rest()
+	for range 2 {
+		c.revokeFor(mdm, targets[:3]...).must()
+	}
+	c.revokeFor(mdm, targets[3:]...).must()
+}
+
+func TestAPermitThatHasRevokedIsNotThenRefusedForAMachineThatHadLeft(t *testing.T) {
+	n := trusttest.New(1, 4)
+	leaver := n.Enrol(0, "york", 1)[0]
+	left := []trust.Target{n.Credential(leaver).Target()}
+	n.Commit(n.Leave(leaver))
+	c := startCluster(t, n, 1)
+	targets, mdm := c.enrol(1, 2), Motive{Permit: c.mdmPermit()}
+	c.revokeFor(mdm, targets...).must()
+	for range 2 {
+		noted := expect[ledger.Receipt](c)
+		c.signers[0].NoteLeft(left, mdm, noted.done)
+		noted.must()
+	}
+	if logged := c.entries(trust.KindSought); len(logged) != 1 {
+		t.Errorf("the request is logged %d times", len(logged))
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -266,5 +268,27 @@ func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
 		edit(p.Change())
 		_, err := c.signers[0].Approve(p)
 		c.want(err, trust.ErrBadSettings)
+	}
+}
+
+// Votes wait for the disk too. A stolen signer can make any number of signatures of one approval, and those must cost no write each.
+func TestAFloodOfNewApprovalsCostsFewSyncs(t *testing.T) {
+	c := newCluster(t, 4)
+	s, seed, syncs := c.signers[0], c.net.Signers[3].Signing.Seed(), 0
+	thief, p := ed25519.NewKeyFromSeed(seed[:]), trusttest.Must(s.Draft(setBudget(7)))
+	s.db.SetFault(func(op kvtest.Op) error {
+		if op == kvtest.OpSync {
+			syncs++
+		}
+		return nil
+	})
+	for range 400 {
+		signature := trusttest.Must(thief.Sign(c.net.Entropy, p.Statements()[0], &ed25519.Options{AddedRandomness: true}))
+		p.Approvals = []proposal.Approval{{Signer: 3, Signatures: []trust.Signature{trust.Signature(signature)}}}
+		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
+	}
+	c.world.Run(2 * time.Second)
+	if listed := s.Proposals(); syncs > 5 || len(listed) != 1 || len(listed[0].Proposal.Approvals) != 1 {
+		t.Errorf("%d syncs, and it holds %+v", syncs, listed)
 	}
 }

@@ -40,7 +40,7 @@ type approval struct {
 
 func TestAnswersAreTrueWhileCommandsRaceSignersThatAreCutOffAndRestored(t *testing.T) {
 	t.Parallel()
-	for seed := range simtest.Seeds(30) {
+	for seed := range simtest.Seeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &race{cluster: startCluster(t, trusttest.New(1, 5, budgetOf(3)), seed), random: rand.New(rand.NewPCG(seed, 4)),

@@ -186,3 +186,15 @@ func TestAVoidRemovalThatALaggingSignerCompletesRevokesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestARetirementThatAVouchOvertakesShutsOutNobodyAndCanBeRepeated(t *testing.T) {
+	c := newCluster(t, 5)
+	var late *result[Admitted]
+	c.lockSigners(func() { late = c.admit(0, c.net.NewMachine("depot")) })
+	first := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
+	c.world.Intercept = nil
+	c.want(first.wait(), trust.ErrVouchedAfterCutOff)
+	c.settle()
+	c.enact(retire("signer-0"), 1, 2)
+	c.check(c.gate(late.must().Credential.Target()))
+}

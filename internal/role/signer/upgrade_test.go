@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
@@ -71,5 +72,20 @@ func TestStoredNoticesBlockThroughAnyChangeUntilTheyAreRevokedOrReleased(t *test
 		c.await("its end", func() bool {
 			return !slices.ContainsFunc(holders(), func(held *blocklist.List) bool { return held.InForce() > 0 })
 		})
+	}
+}
+
+func TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned(t *testing.T) {
+	c, targets := upgraded(t, 0)
+	c.enrol(2, 1)
+	for signer, s := range c.signers[:2] {
+		s.restartWith(storeOf050(c, signer))
+		for range 2 {
+			c.world.Run(10 * time.Second)
+			s.node.Restart()
+		}
+	}
+	if c.world.Run(time.Minute); !c.head().Holds(targets[0]) {
+		t.Fatal("it is revoked, and nobody has approved that")
 	}
 }

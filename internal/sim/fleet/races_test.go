@@ -112,9 +112,11 @@ func (r *race) play() {
 			}
 		}
 		for _, m := range r.spared {
-			names := func(s *server) bool { return strings.Contains(fmt.Sprint(s.signer.Status().Alarms), m.Name) }
-			if r.kept(m) && !slices.ContainsFunc(r.signers, names) {
-				return fmt.Errorf("a removal has kept %s against another, and no signer's alarm says so", m.Name)
+			silent := func(s *server) bool {
+				return s != r.suspect && s.Up() && r.newest().authority.Active(s.id) != nil && !strings.Contains(fmt.Sprint(s.signer.Status().Alarms), m.Name)
+			}
+			if r.kept(m) && slices.ContainsFunc(r.signers, silent) {
+				return fmt.Errorf("a removal has kept %s against another, and not every signer's alarm says so", m.Name)
 			}
 		}
 		return nil

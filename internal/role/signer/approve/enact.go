@@ -105,7 +105,8 @@ func (a *Approver) enact(h *shelf.Held) error {
 	last := &updates[len(updates)-1]
 	// The replicas' refusal would prove nothing, so the signer builds a block itself.
 	// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
-	if directory := a.view.Ledger.Directory(); h.Change() != nil && !h.Recovers() && !directory.AwaitsRecovery() {
+	directory := a.view.Ledger.Directory()
+	if afterLost := directory.AwaitsRecovery() || h.Epoch() > a.view.Head().Authority().Epoch; h.Change() != nil && !h.Recovers() && !afterLost {
 		if _, err := trust.NewBuilder(a.view.Head(), directory, a.view.Verifier).Add(last); err != nil {
 			return err
 		}

@@ -10,9 +10,8 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// change adds a change of authority, after what has to be sealed before it.
-func (dr *Drafter) change(p *proposal.Proposal, edit *proposal.Edit, confirmed bool) error {
-	head := dr.View.Head()
+// change adds a change of a head's authority, after what has to be sealed before it.
+func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposal.Edit, confirmed bool) error {
 	current := head.Authority()
 	edit.DropReplicas = slices.DeleteFunc(slices.Clone(edit.DropReplicas), dr.isRemovedReplica)
 	change, err := edit.Apply(current)
@@ -32,7 +31,7 @@ func (dr *Drafter) change(p *proposal.Proposal, edit *proposal.Edit, confirmed b
 	}
 	var keep []trust.Target
 	for i := range edit.Remove {
-		if err := dr.handOver(&change.Authority, &edit.Remove[i], confirmed); err != nil {
+		if err := dr.handOver(head, &change.Authority, &edit.Remove[i], confirmed); err != nil {
 			return err
 		}
 		keep = append(keep, edit.Remove[i].Keep...)
@@ -50,7 +49,7 @@ func (dr *Drafter) change(p *proposal.Proposal, edit *proposal.Edit, confirmed b
 	if err != nil {
 		return err
 	}
-	if err := dr.precedeRemovals(p, change); err != nil {
+	if err := dr.precedeRemovals(p, head, change); err != nil {
 		return err
 	}
 	return p.Add(change, kept...)

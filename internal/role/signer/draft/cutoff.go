@@ -31,11 +31,12 @@ func (dr *Drafter) untimed(r proposal.Removal) bool {
 // cutOffFor picks a retiring signer's last vouch rather than the head, so that
 // the proposal stays the same while the log grows.
 func (dr *Drafter) cutOffFor(id trust.SignerID, r *proposal.Removal, confirmed bool) (trust.Head, error) {
-	height := dr.View.Head().Summary.Tallies[id].LastVouch
+	var height uint64
 	switch given := r.CutOff != nil || !r.Before.IsZero(); {
 	case !r.Stolen && given:
 		return trust.Head{}, errors.New("only a stolen signer takes a cut-off: a retired one hands over all its vouches")
 	case !r.Stolen:
+		height = dr.View.Head().Summary.Tallies[id].LastVouch
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
 	case r.CutOff == nil:

@@ -51,6 +51,10 @@ func (d *Draft) Machines() (proposal.Act, []trust.Target) {
 	return 0, nil
 }
 
+func (d *Draft) removesOnlyStolen() bool {
+	return len(d.Edit.Remove) > 0 && !slices.ContainsFunc(d.Edit.Remove, func(r proposal.Removal) bool { return !r.Stolen })
+}
+
 // A Drafter writes one signer's proposals. It only reads the parts that it is given.
 type Drafter struct {
 	View *view.View
@@ -96,7 +100,11 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 		if d.Release != "" {
 			d.Edit.Release = append(slices.Clip(d.Edit.Release), d.Release)
 		}
-		err = dr.change(p, &d.Edit, confirmed)
+		at := dr.View.Head()
+		if later := dr.View.Furthest(); later.Authority().Epoch > at.Authority().Epoch && d.removesOnlyStolen() {
+			at, p = later, proposal.New(&later.Trail) // machines take approvals of their newest epoch only
+		}
+		err = dr.change(p, at, &d.Edit, confirmed)
 	}
 	if err != nil {
 		return nil, dr.Rollout.Explain(err)

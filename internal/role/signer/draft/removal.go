@@ -13,8 +13,7 @@ import (
 
 // handOver removes a signer from next, with this signer as its successor. For one
 // that is already removed, it corrects the cut-off if that is to differ.
-func (dr *Drafter) handOver(next *trust.Authority, r *proposal.Removal, confirmed bool) error {
-	head := dr.View.Head()
+func (dr *Drafter) handOver(head *trust.State, next *trust.Authority, r *proposal.Removal, confirmed bool) error {
 	successor, err := dr.View.ID()
 	if err != nil {
 		return err
@@ -46,8 +45,7 @@ func (dr *Drafter) handOver(next *trust.Authority, r *proposal.Removal, confirme
 
 // precedeRemovals adds what must be sealed before a change removes some signers. The log takes no hold of a removed key,
 // so approvers repeat those that are open, unless the change releases them. And they suspend again what a thief has resumed, or still could.
-func (dr *Drafter) precedeRemovals(p *proposal.Proposal, change *trust.Change) error {
-	head := dr.View.Head()
+func (dr *Drafter) precedeRemovals(p *proposal.Proposal, head *trust.State, change *trust.Change) error {
 	removed := head.Authority().NewHandOvers(&change.Authority)
 	if len(removed) == 0 || !head.Authority().HasTickets() {
 		return nil

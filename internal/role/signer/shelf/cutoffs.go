@@ -103,7 +103,7 @@ func stolenCutOff(h *Held, id trust.SignerID) uint64 {
 
 // approvedCutOff is that of the strictest removal of a stolen key which is sealed, or out as a denial.
 func (s *Shelf) approvedCutOff(id trust.SignerID) uint64 {
-	key := s.view.Head().Authority().Signers[id]
+	key := s.view.Furthest().Authority().Signers[id]
 	height := sealedCutOff(key)
 	for _, d := range s.view.Denials().All() {
 		if r, is := d.(*trust.Removal); is && int(id) < len(r.Change.Authority.Signers) && r.Change.Authority.Signers[id].SigningKey == key.SigningKey {

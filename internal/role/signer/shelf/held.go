@@ -34,7 +34,7 @@ func New(p *proposal.Proposal, v *view.View) (*Held, error) {
 func (h *Held) rebase(v *view.View) error {
 	if !h.Recovers() {
 		epoch := h.Epoch()
-		if epoch > v.Head().Authority().Epoch && (epoch > v.Furthest().Authority().Epoch || !h.onlyRevokes()) {
+		if epoch > v.Head().Authority().Epoch && (epoch > v.Furthest().Authority().Epoch || !h.onlyShutsOut()) {
 			return retry.ErrBehind
 		}
 		then := v.TrailAt(epoch)
@@ -50,8 +50,12 @@ func (h *Held) rebase(v *view.View) error {
 	return nil
 }
 
-// onlyRevokes reports whether the proposal can be judged without the log's directory, and so in an epoch that lost blocks began.
-func (h *Held) onlyRevokes() bool {
+// onlyShutsOut reports whether the proposal is a revocation or a stolen signer's removal. Machines enforce
+// those unsealed, so they are approved even in an epoch that lost blocks began.
+func (h *Held) onlyShutsOut() bool {
+	if removed := h.Removed(); len(removed) > 0 {
+		return !slices.ContainsFunc(removed, func(id trust.SignerID) bool { return !h.Change().Authority.HandOver(id).Stolen })
+	}
 	return !slices.ContainsFunc(h.Parts, func(part proposal.Part) bool { return part.Act() != proposal.Revoke })
 }
 
