@@ -326,3 +326,41 @@ func BenchmarkTakeABurstOf21(b *testing.B) {
 		blocklist.New(&f.State.Sight).Add(new(trust.Verifier), holds...)
 	}
 }
+
+func TestAnOrderNeedsEnoughApprovalsInOneForm(t *testing.T) {
+	f := newFixture(t, 1)
+	order := *f.Denial(f.Order(f.machines[0])).(*trust.Order)
+	good := order.Approvals
+	last := len(good) - 1
+	for name, approvals := range map[string][]trust.Vote{
+		"too few":      good[:last],
+		"repeated":     slices.Concat(good[:last], good[last-1:last]),
+		"out of order": slices.Concat(good[last:], good[:last]),
+		"padded":       slices.Concat(good, []trust.Vote{{Signer: 99}}),
+	} {
+		bad := order
+		if bad.Approvals = approvals; f.offer(&bad).Err == nil {
+			t.Errorf("it takes approvals that are %s", name)
+		}
+	}
+	f.take(&order)
+}
+
+func TestTheHoldsOfALostSignerTakeNoTicketFromItsReplacement(t *testing.T) {
+	const added = 7
+	f, live := newFixture(t, 2), newFixture(t, 2)
+	live.NewMachine("oslo") // so that the two draw different keys
+	for branch, n := range map[string]*fixture{"lost": f, "live": live} {
+		n.BeginRun("shared")
+		n.BeginRun(branch)
+		n.commit(n.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, n.NewSigner()) }))
+	}
+	f.take(f.Hold(added, 0, f.machines[0]))
+	live.Supersede(f.State)
+	f.Network = live.Network
+	f.advance(&f.State.Sight)
+	f.take(f.Hold(added, 0, f.machines[1]))
+	if f.want("with a hold by the replacement", 1, 0, 1); len(f.list.Open()) != 1 {
+		t.Errorf("it passes on %v", f.list.Open())
+	}
+}

@@ -1,6 +1,7 @@
 package revoke
 
 import (
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/motive"
@@ -26,8 +27,10 @@ func (r *Revoker) NoteLeft(machines []trust.Target, why motive.Motive, done func
 	if !authority.HasTickets() {
 		record = (*trust.Note)(sought)
 	}
-	if len(sought.Machines) == 0 || !authority.HasRecords() {
+	if len(sought.Machines) == 0 {
 		done(ledger.Receipt{Head: r.view.Head().Head()}, nil)
+	} else if !authority.HasRecords() {
+		done(ledger.Receipt{}, proposal.ErrNeedsSwitch)
 	} else if err := r.cfg.Outbox.Enqueue(trust.NewRecord(record), done); err != nil {
 		done(ledger.Receipt{}, err)
 	}
