@@ -29,6 +29,8 @@ import (
 // largeRoster is more slots than a machine fetches whole.
 const largeRoster = 2100
 
+const budget = 64
+
 // patience only turns a hang into a failure. The longest test takes about two minutes.
 const patience = 6 * time.Minute
 
@@ -60,7 +62,7 @@ type site struct {
 }
 
 func found(t *testing.T, binary, version string) *site {
-	flags := []string{"--budget", "64"}
+	flags := []string{"--budget", fmt.Sprint(budget)}
 	if version < "0.9.0" {
 		flags = append(flags, "--rest", "100000")
 	}
@@ -159,12 +161,12 @@ func (s *site) awaitProposals(on *localnet.Node, ids ...string) {
 	}
 }
 
-// proposeRevocationOf returns the ID of the proposal for more machines than the first signer may revoke alone.
-func (s *site) proposeRevocationOf(names ...string) string {
+// proposeFor returns the ID of the proposal for an act on machines that the first signer may not do alone.
+func (s *site) proposeFor(act string, names ...string) string {
 	s.t.Helper()
-	made, err := localnet.Ask[struct{ Proposals []struct{ ID string } }](s.ctx, s.Signers[0], append([]string{"revoke", "--yes"}, names...)...)
+	made, err := localnet.Ask[struct{ Proposals []struct{ ID string } }](s.ctx, s.Signers[0], append([]string{act, "--yes"}, names...)...)
 	if len(made.Proposals) != 1 {
-		s.t.Fatalf("revoking %d machines made no proposal: %v", len(names), err)
+		s.t.Fatalf("%s of %d machines made no proposal: %v", act, len(names), err)
 	}
 	return made.Proposals[0].ID
 }

@@ -124,15 +124,12 @@ func TestUP4OldAgentsEnforceAnOrderAndARemovalBeforeTheirSeals(t *testing.T) {
 	ordered, cut := f.invite(f.Signers[1]), f.invite(stolen)
 	f.expectHead(f.status(cut[3].Node).Height, f.Signers...)
 	f.freeze(slices.Concat(ordered, cut))
-	names := []string{}
-	for _, m := range harness.Must(localnet.Ask[[]control.Machine](f.ctx, f.Signers[0], "list", "--depot", "absent"))(t)[:100] {
-		names = append(names, m.Name)
-	}
+	names := f.absentNames(100)
 	for _, m := range ordered {
 		names = append(names, m.Name)
 	}
 	proposals := []string{
-		f.proposeRevocationOf(names...),
+		f.proposeFor("revoke", names...),
 		f.propose(f.Signers[0], "signer", "remove", stolen.Name, "--stolen", "--cut-off", fmt.Sprint(cutOff)),
 	}
 	f.awaitProposals(f.Signers[1], proposals...)

@@ -118,8 +118,10 @@ func (f *fleet) freeze(guests []*machine) {
 	f.must(localnet.Each(nodesOf(guests), (*localnet.Node).Freeze))
 }
 
-func (f *fleet) thaw(guests []*machine) {
-	f.must(localnet.Each(nodesOf(guests), func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))
+func (f *fleet) thaw(guests []*machine) { f.thawNodes(nodesOf(guests)) }
+
+func (f *fleet) thawNodes(nodes []*localnet.Node) {
+	f.must(localnet.Each(nodes, func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))
 }
 
 // expectOut gives a sealed head as long to shut machines out as a denial has. They are frozen

@@ -132,13 +132,8 @@ func (s *site) makePast(large bool) *past {
 // proposeRevocation names more machines than one signer may revoke. Unlike a change, it outlasts the end of a wait.
 func (s *site) proposeRevocation(p *past) {
 	const count = 100
-	var names []string
-	for _, m := range p.machines {
-		if m.Depot == "absent" && len(names) < count {
-			names = append(names, m.Name)
-		}
-	}
-	p.propose = func() string { return s.proposeRevocationOf(names...) }
+	names := s.absentNames(count)
+	p.propose = func() string { return s.proposeFor("revoke", names...) }
 	p.enacted = func(status control.Status) bool { return status.Machines < largeRoster-count/2 }
 }
 

@@ -1,0 +1,92 @@
+package upgrade
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshlock/e2e/harness"
+	"meshlock/e2e/promises/check"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+	"meshlock/internal/role/agent/store"
+)
+
+// While nothing is sealed, an old agent's update comes to share a block with a hold, which that agent cannot read.
+func TestUP4AnOldAgentHearsThatItHasRotatedOrLeftInABlockThatItCannotRead(t *testing.T) {
+	f := newFleet(t).mix()
+	leaver, thief := f.guest(f.Signers[0], "york", false), f.guest(f.Signers[0], "york", true)
+	f.must(localnet.Each(f.Signers[1:], (*localnet.Node).Freeze))
+	var commands errgroup.Group
+	for node, command := range map[*localnet.Node][]string{
+		leaver.Node: {"leave"}, f.Find("york0"): {"rotate"}, f.Find("leeds2"): {"rotate"}, f.Signers[0]: {"revoke", thief.Name},
+	} {
+		commands.Go(func() error {
+			_, err := node.Run(f.ctx, "", append(command, "--yes", "--timeout", check.Reach.String())...)
+			return err
+		})
+	}
+	f.must(f.Find("york1").Await(f.ctx, "told of the hold", func(s control.Status) bool { return s.Denials > 0 }))
+	for _, replica := range f.Replicas { // so that the next leader builds one block of all four
+		replica.Kill()
+		f.must(replica.Start())
+	}
+	f.thawNodes(f.Signers[1:])
+	f.must(commands.Wait())
+	f.expectHead(f.status(f.Signers[0]).Height)
+	f.expectRefused(leaver, thief)
+	f.expectTalk()
+}
+
+func TestUP4OldAgentsTakeASignersHoldsAgainOnceItsSpentBudgetIsRefilled(t *testing.T) {
+	f := newFleet(t).mix()
+	by := f.Signers[2]
+	f.run(by, append([]string{"revoke", "--yes"}, f.absentNames(budget)...)...)
+	f.approve(f.Signers[1], f.propose(f.Signers[0], "signer", "refill", by.Name))
+	f.revokeWithoutReplicas(by, func() {})
+	f.expectNoAlarm()
+}
+
+func TestUP4AnOldAgentThatHasLostStateHearsFromTheSigners(t *testing.T) {
+	f := newFleet(t).mix()
+	old, thief := f.named("leeds2")[0], f.guest(f.Signers[0], "leeds", true)
+	f.stop(old)
+	for _, replica := range f.Replicas {
+		replica.Kill()
+	}
+	f.exits(5, f.Signers[0], "revoke", thief.Name, "--yes", "--timeout", "1s")
+	f.must(os.Remove(old.Dir.Path("data/" + store.JournalFile)))
+	f.must(harness.Reboot(old.Node))
+	f.must(old.Start())
+	ctx, cancel := context.WithTimeout(f.ctx, check.Reach)
+	defer cancel()
+	f.must(old.Await(ctx, "done waiting", func(s control.Status) bool { return s.Ready && s.Denials == 1 }))
+	f.must(f.refuses(old.Node, thief.address))
+	f.run(old.Node, "ping", f.named("york2")[0].address.String())
+}
+
+func TestUP4AReinstatedMachineTalksToOldAgents(t *testing.T) {
+	f := newFleet(t).mix()
+	guest := f.guest(f.Signers[0], "york", true)
+	revoked := harness.Must(localnet.Ask[struct{ Receipt control.Receipt }](f.ctx, f.Signers[0], "revoke", guest.Name, "--yes"))(t)
+	f.expectHead(revoked.Receipt.Height)
+	f.expectRefused(guest)
+	f.approve(f.Signers[1], f.proposeFor("reinstate", guest.Name))
+	f.must(guest.Await(f.ctx, "back", func(s control.Status) bool { return s.Ready && s.Agent.Machine.Admitted > revoked.Receipt.Height }))
+	f.expectHead(f.status(guest.Node).Height)
+	f.must(localnet.Each(nodesOf(f.running()), func(peer *localnet.Node) error {
+		_, err := peer.Run(f.ctx, "", "ping", guest.address.String())
+		return err
+	}))
+	f.expectNoAlarm()
+}
+
+// absentNames returns those of some machines that are only in the log.
+func (s *site) absentNames(count int) (names []string) {
+	for _, m := range harness.Must(localnet.Ask[[]control.Machine](s.ctx, s.Signers[0], "list", "--depot", "absent"))(s.t)[:count] {
+		names = append(names, m.Name)
+	}
+	return names
+}
