@@ -67,19 +67,28 @@ func TestUP4AnOldAgentThatHasLostStateHearsFromTheSigners(t *testing.T) {
 	f.run(old.Node, "ping", f.named("york2")[0].address.String())
 }
 
-func TestUP4AReinstatedMachineTalksToOldAgents(t *testing.T) {
+// One of the two ran 0.9.1 when it was revoked, and is upgraded after its reinstatement.
+func TestUP4ReinstatedMachinesTalkToOldAgents(t *testing.T) {
 	f := newFleet(t).mix()
-	guest := f.guest(f.Signers[0], "york", true)
-	revoked := harness.Must(localnet.Ask[struct{ Receipt control.Receipt }](f.ctx, f.Signers[0], "revoke", guest.Name, "--yes"))(t)
+	guests := []*machine{f.guest(f.Signers[0], "york", true), f.guest(f.Signers[0], "leeds", false)}
+	revoked := harness.Must(localnet.Ask[struct{ Receipt control.Receipt }](f.ctx, f.Signers[0], "revoke", guests[0].Name, guests[1].Name, "--yes"))(t)
 	f.expectHead(revoked.Receipt.Height)
-	f.expectRefused(guest)
-	f.approve(f.Signers[1], f.proposeFor("reinstate", guest.Name))
-	f.must(guest.Await(f.ctx, "back", func(s control.Status) bool { return s.Ready && s.Agent.Machine.Admitted > revoked.Receipt.Height }))
-	f.expectHead(f.status(guest.Node).Height)
-	f.must(localnet.Each(nodesOf(f.running()), func(peer *localnet.Node) error {
-		_, err := peer.Run(f.ctx, "", "ping", guest.address.String())
-		return err
-	}))
+	f.expectRefused(guests...)
+	ctx, cancel := context.WithTimeout(f.ctx, check.Reach)
+	defer cancel()
+	f.must(guests[1].Await(ctx, "told of its end", func(s control.Status) bool { return s.Agent.Standing != "member" }))
+	f.approve(f.Signers[1], f.proposeFor("reinstate", guests[0].Name, guests[1].Name))
+	guests[1].Kill()
+	f.markUpgraded(guests[1].Node)
+	f.must(guests[1].Start())
+	for _, guest := range guests {
+		f.must(guest.Await(ctx, "back", func(s control.Status) bool { return s.Ready && s.Agent.Machine.Admitted > revoked.Receipt.Height }))
+		f.expectHead(f.status(guest.Node).Height)
+		f.must(localnet.Each(nodesOf(f.running()), func(peer *localnet.Node) error {
+			_, err := peer.Run(f.ctx, "", "ping", guest.address.String())
+			return err
+		}))
+	}
 	f.expectNoAlarm()
 }
 
