@@ -13,18 +13,22 @@ import (
 // get a copy after doorsAfter. By then the tree has usually brought it, and a burst has gathered into a few datagrams.
 const doorsAfter = 40 * time.Millisecond
 
-// FitsDatagram reports whether a denial is one that machines pass on in datagrams.
-func FitsDatagram(d trust.Denial) bool { return fitsDatagram(d) }
+// ForDoors reports whether a denial is small enough to be sent to every door, and shouted by any.
+func ForDoors(d trust.Denial) bool { return fitsDatagram(d) && !IsBulk(d) }
 
 // followUp comes after the first copies of a signer's denials. It does nothing on any other node.
 func (ds *depots) followUp(denials []trust.Denial) {
-	if ds == nil || len(denials) == 0 || len(ds.head().Settings().Relays) > 0 {
+	if ds == nil || len(ds.head().Settings().Relays) > 0 {
 		return
 	}
-	if len(ds.owed) == 0 {
-		ds.env.After(doorsAfter, ds.sendToDoors)
+	for _, d := range denials {
+		if !ForDoors(d) {
+			continue
+		}
+		if ds.owed = append(ds.owed, d); len(ds.owed) == 1 {
+			ds.env.After(doorsAfter, ds.sendToDoors)
+		}
 	}
-	ds.owed = append(ds.owed, denials...)
 }
 
 func (ds *depots) sendToDoors() {

@@ -15,6 +15,15 @@ import (
 // Nothing is acknowledged or sent again, so a slow host is sent no more than a quick one.
 const repairAfter = 250 * time.Millisecond
 
+// An order of more than bulkMachines is usually one of many. Flooded, each would cross a depot's uplink dozens of times.
+const bulkMachines = 64
+
+// IsBulk reports whether a denial is only announced on links, although it may fit a datagram.
+func IsBulk(d trust.Denial) bool {
+	order, is := d.(*trust.Order)
+	return is && len(order.Revocation.Machines) > bulkMachines
+}
+
 // SetDepot tells a machine's Board where it is.
 func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 

@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -21,9 +22,9 @@ type announced struct {
 	expiry node.Timer
 }
 
-// announce returns what is flooded in place of a denial's frame, or nil if the frame is small.
+// announce returns what is flooded in place of a denial's frame, or nil if the denial is small.
 func (sv *server) announce(d trust.Denial, whole wire.Frame) wire.Frame {
-	if len(whole) <= bulkBytes {
+	if len(whole) <= bulkBytes && !broadcast.IsBulk(d) {
 		return nil
 	}
 	id := d.ID()

@@ -39,7 +39,7 @@ func (r *Relay) serveDoor(link node.Link) bool {
 
 // denyAtDoors follows the feed's own copies. A door has no use for a denial that it cannot shout.
 func (r *Relay) denyAtDoors(d trust.Denial) {
-	if len(r.served) == 0 || !broadcast.FitsDatagram(d) {
+	if len(r.served) == 0 || !broadcast.ForDoors(d) {
 		return
 	}
 	frame := wire.Encode(&wire.Door{Denials: []trust.Denial{d}})

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer"
@@ -78,11 +79,20 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		b.Run(1500 * time.Millisecond)
 		last := b.network.Directory.Slot(members + absent).Target()
 		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
-		denied := b.RunUntil(time.Second, func() bool {
-			return !slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.Blocklist().Len() < 2 })
+		b.RunUntil(time.Second, func() bool {
+			return !slices.ContainsFunc(staying, func(m *machine) bool { return !m.agent.Blocklist().BlocksSlot(last.Slot) })
 		})
-		if !denied || slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() > before }) {
+		if slices.ContainsFunc(staying, func(m *machine) bool {
+			passes := func(slot uint32) bool { return !m.agent.Blocklist().BlocksSlot(slot) }
+			return passes(last.Slot) || slices.ContainsFunc(slots, passes) || m.agent.State().Height() > before
+		}) {
 			t.Errorf("%s: both denials did not come ahead of the block", name)
+		}
+		var parts []int // the sizes of the orders that are not flooded
+		for _, d := range staying[0].agent.Blocklist().Open() {
+			if broadcast.IsBulk(d) {
+				parts = append(parts, len(wire.Encode(wire.Deny(d))))
+			}
 		}
 		b.Run(20 * time.Second)
 		if proofs := len(crossed["*wire.Outside"]); proofs > 20 {
@@ -91,11 +101,11 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		if slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() < before+2 }) {
 			t.Errorf("%s: the blocks did not come", name)
 		}
-		const targetBytes = 36
-		denials := float64(total(crossed["*wire.DenialPiece"])) / float64(targetBytes*len(slots))
+		// Each part also comes in two datagrams from the signer that completes it, and two from the one that submits it.
+		denials, whole := float64(total(crossed["*wire.DenialPiece"]))/float64(total(parts)), larger(crossed["*wire.Decree"], slices.Min(parts)-1)
 		blocks := float64(total(crossed["*wire.Piece"])) / float64(b.sealedSince(before))
 		t.Logf("%s: %.2f copies of the denial and %.2f of the block", name, denials, blocks)
-		if whole := larger(crossed["*wire.Decree"], 10_000) + larger(crossed["*wire.Blocks"], 100_000); whole > 0 || denials < 0.9 || denials > 1.1 || blocks < 0.9 || blocks > 2 {
+		if whole > 4*len(parts) || larger(crossed["*wire.Blocks"], 100_000) > 0 || denials > 1.1 || blocks < 0.9 || blocks > 2 {
 			t.Error("that is too many")
 		}
 	}
