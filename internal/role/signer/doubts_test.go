@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/rows"
 )
 
 func TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn(t *testing.T) {
@@ -97,6 +99,23 @@ func TestEverySignerNamesAKeptMachineIfTheCutOffsAreEqual(t *testing.T) {
 	for i, s := range c.signers[1:] {
 		if !strings.Contains(strings.Join(s.Status().Alarms, ""), intruder.Identity.String()) {
 			t.Errorf("signer %d does not name the machine", 1+i)
+		}
+	}
+}
+
+func TestALostVouchIsNotBlamedForAnotherSignersRemoval(t *testing.T) {
+	c := newCluster(t, 5)
+	s, machine := c.signers[1], c.enrol(0, 1)[0]
+	c.enact(stolen("signer-0", 0), 1, 2)
+	for voucher, want := range map[trust.SignerID]int{0: 1, 3: 0} {
+		rows.Put(s.ledger.Disk, rows.Key(rows.Doubts, machine.Identity), codec.Func(func(c *codec.Coder) {
+			machine.Code(c)
+			codec.Uint(c, &voucher)
+			c.Bool(new(false))
+		}))
+		c.stopAndStart(1)
+		if c.rest(); len(s.Status().Alarms) != want {
+			t.Errorf("a doubt about signer %d raises %q", voucher, s.Status().Alarms)
 		}
 	}
 }

@@ -1,0 +1,67 @@
+# A second reading of the tests that 0.10.0 changed
+
+Version 4 of the rules withdrew several promises, and about 200 Go tests were deleted or renamed with them. A fault test may not be loosened.
+So a reader who had changed none of them compared the tests, the simulation's judges, the lab's checker and the outside cases with those of 0.9.1.
+Where a check had gone although its property stands, it was ported and run. **The verdicts are model-labelled.** Names leave out `Test`.
+
+## Weaker, and restored
+
+Two of these had hidden a regression, and one a known issue.
+
+| Test | What was lost | On being put back |
+|---|---|---|
+| signer `ApprovalsAreCountedByAThresholdThatLostBlocksRaised`, case tools-10 | A stolen signer's removal acts at once while lost blocks hold a later epoch (VR4). Both had been changed to expect a refusal. | **Failed.** The removal is now drafted at the furthest head, like a revocation. |
+| Case tools-11 | A repeated `revoke` spares the next holder of a leaver's name, also in a network of 0.8.0 before its switch | **Failed:** the first command exited with 0, and kept nothing. It now exits with 5. |
+| Case upkeep-3, `answers-leave-out-old-tokens` | An expected failure, deleted as gone by construction | **It still shows.** It is a known issue again. Its variants before the switch stay out, since those commands now refuse or wait. |
+| traffic `ALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt`, `NobodyFetchesALargeDenialThatItHasSeenSealed` | Their orders now fit a datagram, so neither ever saw the message that it watched for | Passed. The first now fails if nothing was withheld. |
+| signer `ARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneRevocation` | It accepted a second ticket for one machine, and counted no revocations | Passed |
+| fleet `D6NoChangeUndoesWhatMachinesEnforce` | One signer's alarm was enough for a spared machine, where every signer's is promised | Passed |
+| signer `AnswersAreTrueWhileCommandsRace…` | It had half the seeds of the race that it replaces, and no change of the threshold | Passed with 60. The threshold is in `LoweringTheApprovalsCompletesNoOpenRevocation`. |
+| trust `StartsBeginARunOnlyIf…`, `SettingsChangeOnlyAsApproved` | They had been pinned to version 3, although version 4 has the same rules | Passed under both |
+| signer, on releases: `AReleaseIsDoneOnlyIfTheLogHasIt`, `…CompletedOutOfReachOutrunsItsDenial`, `…ForAnEarlierEpoch…` | Deleted | Passed unchanged |
+| signer, on permits: `APermitIsChargedOnTheDayThatItActs`, `ARetryOnAnotherSignerIsFree`, `APermitThatHasRevokedIsNotThenRefused…` | Deleted with the notes | Passed |
+| signer, on removals: one that a vouch overtakes, one whose kept machine has gone, one that a recovery voids | Deleted with the unasked renewal, although only their last step needed it | Passed |
+| signer `ADiscardSparesAProposalThatSharesAnAction`, `AFloodOfNewApprovalsCostsFewSyncs`, `OldBackupsRevokeNothingForANotice…`, `ALostVouchIsNotBlamed…`; case newuser-7 | Deleted | Passed |
+| blocklist: approvals that are too few, repeated, unordered or padded; a lost signer's holds beside its replacement's | Not carried over from the package `denial` | Passed |
+
+## Weaker, and not restored
+
+| Test | Why |
+|---|---|
+| query `ALeaverIsAPredecessorBeforeItsNoteIsSealed` | A signer stores no command (VR5). So a `revoke` of a leaver that exited with 5 guards its name only once it is sealed or repeated. |
+
+## Doubted, and found right
+
+| Test | Verdict |
+|---|---|
+| feed `SyncCostDoesNotGrowWithTheLog`, limit up by 1,000 bytes | The cost is 62,316 bytes, which is 620 over the old limit. It has three checkpoints, which now carry tickets and the history's peaks (VR2, VR8). The other three limits are unchanged. |
+| replica `OneReplicaGrowsToThree`, a new wait of up to 10 s | New replicas catch up before the change is sealed, so there must be a wait. It takes 5.8 s. |
+| replica `AChangeThatOneNeededSignerRefusesHoldsUpNothingElse`, signer `L2…` | It fails if put back: the leader never gets past such a signer. But a vote now depends only on sealed state and the signer's own start (VR4), and no way was found for two honest signers to differ on a change. A signer of 0.9.1 can, before the switch, when sealing may wait (UP3). A liar whose vote is needed could always stop the log. |
+| Cases census-8, behind-5 and waited-2, and the judges of `--wait` | [A wait states only what it observed](sites-and-waits.md). The cases still require that no machine which counts as confirmed talks to the thief. The price: a wait can exit with 0 while running machines that it lists as not reached still do. |
+| e2e `G4SealingEndsWhatAThiefHasShownEachNode`, two to four alarms for four | The `overspent` alarm went with the rooms (VR2). The two machines that were shown rival holds must each say `lapsed`. |
+| e2e `G4AReleaseEnds…`, `G3AReleaseOutlastsCrashes…` | Voters no longer look at denials (VR4), so a hijacked leader can seal a released hold. A thief gets one machine for each ticket (VR2), and the first test requires that. |
+| e2e `G4AThiefCannotBlockARelayUnnoticed…` | A hold stays until its ticket ends (VR2), so the second relay too waits for the release. |
+
+## Rightly gone or rewritten
+
+| Tests | Withdrawn by |
+|---|---|
+| Rooms, spent budgets, postdated denials and unsealed releases: the package `denial`, feed's `noroom`, agent's `crowded`, the floods of the simulation | VR2. The model of the blocklist and the count of tickets in each simulated run replace them, and are as strict. |
+| Renewal, take-backs, disputes, approvals that outlast an epoch, votes that look at denials | VR4. What was sealed unasked must now stay in force with an alarm, and be sealed when repeated. A retirement that another change overtakes has no alarm: only `approve` says so. |
+| Dating of kept commands, and pauses | VR5 |
+| Notes, and reasons that a repeat fills in | VR6 |
+| Sealed removals that travel as denials | The roster's bindings tell whom a removal kept, and the simulation's judge no longer excuses a doubt. |
+| Epochs opened unasked, undecided rivals, a jump judged by its head alone | VR8 |
+| Running programs of 0.8.0 and 0.9.0, the unasked switch, proposals that outlast it | UP2 and UP3. The messages of 0.8.0 went with their liars, whose twins in chunks stay. |
+| Machines that seem off; sites from addresses; a permit's repeat guessed from its terms; a signer's own clock ending a token | The new answers to those known issues |
+| Deputies | The doors, whose limits are tighter (DL1) |
+
+## As strict, or stricter
+
+The other changes rename, or build the same fault from holds and orders. Many expected failures must now pass.
+The lab's checker also replays tickets, warrants, cancels and suspensions, and excuses a suspended machine only while it is suspended.
+
+## What to take from it
+
+A test that is deleted with a mechanism often holds a second property in its first steps. A test that passes untouched can lose its fault when a message shrinks.
+Both regressions were in a window, a gap or the time before a switch, that the new design's own tests did not visit.
