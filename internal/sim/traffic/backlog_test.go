@@ -147,7 +147,7 @@ func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
 	sentBack := 0
 	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.DenialPiece:
+		case *wire.DenialPiece, *wire.Decree:
 			if from.Uplink != nil && to.Uplink == nil {
 				sentBack++
 			}

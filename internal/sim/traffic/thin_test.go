@@ -139,13 +139,17 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 	t.Parallel()
 	simtest.Sample{Holding: []uint64{1}, Missing: []uint64{}}.Run(t, func(t *simtest.Trial) {
 		const members, absent = 70, 200
-		b := newSeededBurst(t.Seed, 0, 1, members, absent, thin)
+		b, asked := newSeededBurst(t.Seed, 0, 1, members, absent, thin), false
 		b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 			switch m.(type) {
 			case *wire.Announcement: // a signer's link to the first root would leave the others nothing to do
 				return !b.signers[from] || to != b.members[0].Node
+			case *wire.Decree: // or a datagram would leave the depot nothing to fetch
+				return from.Uplink != nil || to.Uplink == nil
 			case *wire.DenialPiece:
-				return from.Uplink != nil || b.signers[from]
+				withheld := from.Uplink == nil && !b.signers[from]
+				asked = asked || withheld
+				return !withheld
 			case *wire.Blocks:
 				return to.Uplink == nil
 			}
@@ -160,6 +164,9 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 			return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Blocklist().Len() == 0 })
 		}) {
 			t.Miss("it has not reached every machine")
+		}
+		if !asked {
+			t.Error("no replica had anything to withhold")
 		}
 	})
 }
