@@ -186,3 +186,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [The clone alarm without a clone](false-clone-alarm.md)
 - [A wait states only what it observed, and machines sign their sites](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
+- [Eight doors for each depot, and a call with one deadline](doors.md)
