@@ -29,6 +29,8 @@ const (
 	Signers
 	// Release is news that would end a denial which holds up the machine's traffic.
 	Release
+	// Verdict is a server's word on a machine that a peer with a newer head will not serve. Only a server can prove its end, or knows its new admission.
+	Verdict
 	needs
 )
 
@@ -48,6 +50,7 @@ var pursuits = [needs]pursuit{
 	OwnBlockInCrowd: {patience: crowdedHedge * 3 / 2, anywhere: 2, replicas: true},
 	Signers:         {anywhere: 2, replicas: true},
 	Release:         {patience: DoubtAfter, anywhere: 1},
+	Verdict:         {patience: moment, replicas: true},
 }
 
 // An urge is the state of one need.

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -73,13 +74,17 @@ func (a *Agent) stayOut() {
 }
 
 // shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
+// A peer sends no page, and nor would the rest of the depot, so the machine then turns to the replicas.
 func (a *Agent) shownOutside(head *trust.Trail, page *roster.Proof) {
 	a.learnReplicas(head)
-	if page == nil || a.self.credential == nil {
-		return
-	}
-	if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
-		a.provedOut(head)
+	switch {
+	case a.self.credential == nil:
+	case page != nil:
+		if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
+			a.provedOut(head)
+		}
+	case a.relay != nil:
+		a.relay.Urge(relay.Verdict)
 	}
 }
 
