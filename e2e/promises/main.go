@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -48,6 +49,7 @@ func runCommand() *cobra.Command {
 	cmd.Flags().IntVar(&config.Residents, "residents", 4, "machines that stay")
 	cmd.Flags().IntVar(&config.Guests, "guests", 3, "machines at a time that come to be revoked")
 	cmd.Flags().BoolVar(&config.Upgrade, "upgrade", false, "first upgrade node by node; --binary is then the script upgrading")
+	cmd.Flags().BoolVar(&config.Cuts, "cuts", false, "also partition the network, in a namespace of its own; needs unshare, ip and nft")
 	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
 	return cmd
 }
@@ -68,6 +70,9 @@ func runMany(ctx context.Context, config drive.Config, networks int) error {
 			return fmt.Errorf("building meshlock: %w: %s", err, out)
 		}
 	}
+	if config.Cuts && os.Getenv(isolated) == "" {
+		return rerunIsolated(ctx, config)
+	}
 	fmt.Printf("seeds %d to %d\n", config.Seed, config.Seed+uint64(networks)-1)
 	reports, errs := make([]check.Report, networks), make([]error, networks)
 	var group sync.WaitGroup
@@ -84,6 +89,21 @@ func runMany(ctx context.Context, config drive.Config, networks int) error {
 		}
 	}
 	return errors.Join(sum.Print(os.Stdout), errors.Join(errs...))
+}
+
+// isolated is set in the environment of a run that has its own network namespace.
+const isolated = "PROMISES_ISOLATED"
+
+func rerunIsolated(ctx context.Context, config drive.Config) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	args := slices.Concat([]string{"--map-root-user", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", self}, os.Args[1:],
+		[]string{"--binary", config.Binary, "--seed", fmt.Sprint(config.Seed)})
+	cmd := exec.CommandContext(ctx, "unshare", args...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolated+"=1"), os.Stdout, os.Stderr
+	return cmd.Run()
 }
 
 func runOne(ctx context.Context, config drive.Config) (report check.Report, err error) {

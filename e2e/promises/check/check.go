@@ -23,6 +23,8 @@ const (
 	Spread = 5 * time.Second
 	// Alarm is how long a write may hang unreported: the manual's 5 s, and 2 s for the update to get there.
 	Alarm = 7 * time.Second
+	// Quiet is how long a network is left idle: the manual's 30 s after which a head is stale, and a few statuses.
+	Quiet = 35 * time.Second
 )
 
 // A Result is what one check found.
@@ -47,12 +49,16 @@ var checks = []struct {
 }{
 	{"P1 gate", "lines that crossed the mesh, between machines that both ends trusted", (*history).gate},
 	{"P1 shut-out", "attempts by an untrusted machine on one that knew it, none answered", (*history).shutOut},
+	{"P1 cut off", "those of them by a machine from after a stolen signer's cut-off", (*history).shutOutCutOff},
+	{"P1 suspended", "those of them by a suspended machine", (*history).shutOutSuspended},
+	{"P1 old key", "those of them with a key that a rotation has replaced", (*history).shutOutOldKey},
 	{"P2 kept", "acknowledgements found in every final log", (*history).kept},
 	{"P2 once", "updates that took effect once, in their author's order", (*history).once},
 	{"P2 order", "acknowledgements linearized by height", (*history).order},
 	{"P2 lifecycle", "joins, rotations and departures linearized by machine", (*history).lifecycle},
 	{"P2 reach", "acknowledgements that reached a machine in 60 s", (*history).reach},
 	{"P2 majority", "commands begun while most replicas could not sync, none acknowledged meanwhile", (*history).majority},
+	{"P2 stored", "acknowledgements that most replicas then showed as stored, and restarts that lost none", (*history).stored},
 	{"P2 votes", "the same, while no quorum of signers could sync", (*history).votes},
 	{"P2 resume", "waits for the next acknowledgement, under 60 s with every server up", (*history).resume},
 	{"P3 forward", "statuses of a machine no lower than its last", (*history).forward},
@@ -64,17 +70,37 @@ var checks = []struct {
 	{"P5 secrets", "secrets presented, of which only listed ones were taken", (*history).secrets},
 	{"P6 talk", "echoes between healthy residents, under 5 s apart", (*history).talk},
 	{"P6 alone", "those of them with every replica down", (*history).talkAlone},
+	{"P6 streams", "echoes on a connection that stays open, within 5 s", (*history).streams},
+	{"P6 undone", "residents that answered within 5 s a machine that was resumed, reinstated or released", (*history).comesBack},
 	{"P6 back", "residents that ended as members, and servers at the head", (*history).back},
 	{"revoke true", "results of revoke that say what the log says", (*history).revokeTrue},
-	{"revoke cuts", "attempts by a revoked or denied machine from 5 s on, none answered", (*history).cuts},
+	{"revoke cuts", "attempts by a revoked, suspended or denied machine from 5 s on, none answered", (*history).cuts},
 	{"denial alone", "those of them with every replica down and the machine not yet out of the log", (*history).cutsAlone},
 	{"denial sealed", "denied machines that the final log has out", (*history).denialsSealed},
 	{"show current", "answers for the network that hold all that was acknowledged before", (*history).current},
-	{"tokens ended", "joins with a closed depot's token or one from before a recovery, none admitted", (*history).tokensEnded},
+	{"tokens ended", "joins with a token that is used up, a closed depot's or from before a recovery, none admitted", (*history).tokensEnded},
 	{"disk held", "answers from a hung disk that claim nothing from after it hung", (*history).held},
 	{"disk alarm", "statuses 7 s into a hung write, with the alarm", (*history).diskAlarm},
 	{"members only", "links of a key that no log lists, on which nothing private came", (*history).membersOnly},
 	{"recovery", "gaps that no server could fill, announced, and continued from the highest head", (*history).recoveries},
+	{"asked", "ends, suspensions and returns of machines that a client had asked for", (*history).asked},
+	{"addresses", "admissions and statuses with the machine's own mesh address", (*history).addresses},
+	{"standing", "statuses of a machine that its own head shuts out, none of a member", (*history).standing},
+	{"approvals", "approved updates with enough approvers, and approvers that were asked", (*history).approvals},
+	{"discards", "approvals that were taken back, none counted", (*history).discards},
+	{"tickets", "holds on a ticket of their own, and statuses with the log's budgets", (*history).tickets},
+	{"returns", "tickets that came back, none early, and budgets that ended full", (*history).returns},
+	{"reasons", "reasons shown that the revoking request gave", (*history).reasons},
+	{"lists", "answers of list and log that hold all that was acknowledged before", (*history).lists},
+	{"events", "reads of events that resumed with no gap or repeat", (*history).events},
+	{"reports", "machines that fleet or revoke --wait counted, which ran and had that head", (*history).reports},
+	{"doctor", "runs with most signers down that said so", (*history).doctors},
+	{"permits", "requests to the API that got what their permit allows", (*history).permits},
+	{"exit codes", "answers with a code that the manual allows for them", (*history).exitCodes},
+	{"alarms", "alarms with a cause", (*history).alarms},
+	{"idle", "statuses and streams of an idle network that were well", (*history).idle},
+	{"ready", "starts of a signer that was ready only once it had caught up", (*history).ready},
+	{"processes", "statuses of a process of modest size; none ended by itself", (*history).processes},
 }
 
 // A Report has a Result for each check.

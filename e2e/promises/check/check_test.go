@@ -34,13 +34,15 @@ func (s *story) command(name string, began, at float64, answer Event) {
 }
 
 func (s *story) status(name string, at, started float64, node string, height uint64, generation uint32) {
-	trusted := "five"
-	if height >= 7 {
-		trusted = "four"
+	var trusted string
+	for _, block := range s.log[:height+1] {
+		if block.Authority != nil {
+			trusted = block.Authority.Trusted
+		}
 	}
 	s.add(name, at, at+0.1, Event{
 		Kind: Status, Node: node, Started: second(started), Height: height, Head: s.log[height].Head, Trusted: trusted,
-		Stored: height, Member: true, Generation: generation, NodeKey: fmt.Sprint(node, generation),
+		Stored: height, Member: true, MeshIP: node, Generation: generation, NodeKey: fmt.Sprint(node, generation),
 	})
 }
 
@@ -51,23 +53,28 @@ func (s *story) headless(at float64, role string) *Event {
 	return s.events["headless"]
 }
 
-func (s *story) block(authority *Authority, updates ...Update) {
+func (s *story) block(at float64, authority *Authority, updates ...Update) {
+	for _, u := range updates {
+		for i := range u.Effects {
+			u.Effects[i].MeshIP = u.Effects[i].Machine
+		}
+	}
 	height := len(s.log)
-	s.log = append(s.log, Block{Head: fmt.Sprint("h", height), Parent: fmt.Sprint("h", height-1), Updates: updates, Authority: authority})
+	s.log = append(s.log, Block{Head: fmt.Sprint("h", height), Parent: fmt.Sprint("h", height-1), Time: second(at), Updates: updates, Authority: authority})
 }
 
 // newStory has the residents a and b. The guest g is revoked, and g2 is cut off with its signer.
 func newStory() *story {
 	s := &story{events: map[string]*Event{}}
 	signers := []string{"s", "s2", "s3", "s4", "s5"}
-	s.block(&Authority{Trusted: "five", Signers: signers, Secrets: []string{"old"}})
-	s.block(nil, Update{Hash: "u1", Kind: "admit", Sequence: "0/0", Effects: []Effect{{Machine: "a", NodeKey: "a0"}}})
-	s.block(nil, Update{Hash: "u2", Kind: "admit", Sequence: "0/0", Follows: "u1", Effects: []Effect{{Machine: "b", NodeKey: "b0"}, {Machine: "g", NodeKey: "g0"}}})
-	s.block(nil, Update{Hash: "u3", Kind: "admit", Signer: 4, Sequence: "4/0", Effects: []Effect{{Machine: "g2", NodeKey: "g20"}}})
-	s.block(nil, Update{Hash: "u4", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 1, NodeKey: "a1"}}})
-	s.block(nil, Update{Hash: "u5", Kind: "revoke", Sequence: "0/1", Effects: []Effect{{Machine: "g"}}})
-	s.block(nil, Update{Hash: "u6", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 2, NodeKey: "a2"}}})
-	s.block(&Authority{Trusted: "four", Signers: signers, CutOffs: map[int]uint64{4: 2}, Secrets: []string{"new"}}, Update{Hash: "u7", Kind: "authority-change"})
+	s.block(0, &Authority{Trusted: "five", Signers: signers, Secrets: []string{"old"}})
+	s.block(0.5, nil, Update{Hash: "u1", Kind: "admit", Sequence: "0/0", Effects: []Effect{{Machine: "a", NodeKey: "a0"}}})
+	s.block(1.5, nil, Update{Hash: "u2", Kind: "admit", Sequence: "0/0", Follows: "u1", Effects: []Effect{{Machine: "b", NodeKey: "b0"}, {Machine: "g", NodeKey: "g0"}}})
+	s.block(2, nil, Update{Hash: "u3", Kind: "admit", Signer: 4, Sequence: "4/0", Effects: []Effect{{Machine: "g2", NodeKey: "g20"}}})
+	s.block(5.5, nil, Update{Hash: "u4", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 1, NodeKey: "a1"}}})
+	s.block(7.5, nil, Update{Hash: "u5", Kind: "revoke", Sequence: "0/1", Effects: []Effect{{Machine: "g"}}})
+	s.block(11.2, nil, Update{Hash: "u6", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 2, NodeKey: "a2"}}})
+	s.block(19.5, &Authority{Trusted: "four", Signers: signers, CutOffs: map[int]uint64{4: 2}, Secrets: []string{"new"}}, Update{Hash: "u7", Kind: "authority-change"})
 
 	s.command("join", 0, 1, Event{Node: "a", Op: Join, Subject: "a", Height: 1, NodeKey: "a0"})
 	s.command("", 1, 2, Event{Node: "g", Op: Join, Subject: "g", Exit: 5})
@@ -90,6 +97,7 @@ func newStory() *story {
 	s.command("approve", 19, 20, Event{Node: "s", Op: Approve, Subject: "p", Height: 7, Head: "h7", Update: "u7"})
 	s.status("", 21, 12, "a", 7, 2)
 	s.status("b locks", 21, 0, "b", 7, 0)
+	s.add("", 22, 22, Event{Kind: Sent, Node: "g2", Subject: "a"})
 	s.command("spent", 22, 23, Event{Node: "b", Op: Disable, Subject: "old", Exit: 3})
 	s.add("", 30, 30, Event{Kind: Down, Node: "r", Op: Kill})
 	s.add("", 80, 80, Event{Kind: Up, Node: "r"})
@@ -107,10 +115,10 @@ func newStory() *story {
 
 // goOn has the guest g3 denied on hung disks and sealed later, g4 leave, and a depot closed.
 func (s *story) goOn() {
-	s.log[1].Updates[0].Effects = append(s.log[1].Updates[0].Effects, Effect{Machine: "g3", Slot: 8, NodeKey: "g30"}, Effect{Machine: "g4", NodeKey: "g40"})
-	s.block(nil, Update{Hash: "u8", Kind: "leave", Effects: []Effect{{Machine: "g4"}}})
-	s.block(nil, Update{Hash: "u9", Kind: "revoke", Sequence: "0/1", Follows: "u5", Effects: []Effect{{Slot: 8}}})
-	s.block(nil, Update{Hash: "u10", Kind: "withdraw-token", Sequence: "0/1", Follows: "u9"})
+	s.log[1].Updates[0].Effects = append(s.log[1].Updates[0].Effects, Effect{Machine: "g3", Slot: 8, NodeKey: "g30", MeshIP: "g3"}, Effect{Machine: "g4", NodeKey: "g40", MeshIP: "g4"})
+	s.block(24.5, nil, Update{Hash: "u8", Kind: "leave", Effects: []Effect{{Machine: "g4"}}})
+	s.block(80.5, nil, Update{Hash: "u9", Kind: "revoke", Sequence: "0/1", Follows: "u5", Effects: []Effect{{Slot: 8}}})
+	s.block(81.5, nil, Update{Hash: "u10", Kind: "withdraw-token", Sequence: "0/1", Follows: "u9"})
 
 	s.command("show", 9, 10, Event{Node: "r", Op: Show, Subject: "a", State: "trusted", Generation: 1, NodeKey: "a1"})
 	s.command("show revoked", 9, 10, Event{Node: "r", Op: Show, Subject: "g", State: "revoked", Reason: "s revoked it at height 5"})
@@ -130,7 +138,7 @@ func (s *story) goOn() {
 	s.add("", 34.5, 34.6, Event{Kind: Delivered, Node: "a", Subject: "g3"})
 	s.add("", 40, 40, Event{Kind: Sent, Node: "g3", Subject: "a"})
 	s.status("hung", 45, 12, "a", 8, 2)
-	s.events["hung"].Alarms = "disk: a write has not finished"
+	s.events["hung"].Alarms = []string{"disk: a write has not finished"}
 
 	s.command("withdraw", 81, 82, Event{Node: "s", Op: Withdraw, Subject: "york", Depot: "york", Height: 10, Head: "h10", Update: "u10"})
 	s.command("overtaken", 83, 84, Event{Node: "s", Op: Revoke, Subject: "g4", State: "left", Reason: "it left at height 8"})
@@ -145,7 +153,7 @@ func (s *story) loseEveryDisk() {
 		s.add("", 29, 29, Event{Kind: Up, Node: node})
 	}
 	s.status("gap alarm", 29.5, 29, "s", 4, 0)
-	s.events["gap alarm"].Member, s.events["gap alarm"].Alarms = false, "gap: blocks 5 to 8 are sealed"
+	s.events["gap alarm"].Member, s.events["gap alarm"].Alarms = false, []string{"gap: blocks 5 to 8 are sealed"}
 	log := slices.Concat(s.log[:5], slices.Repeat([]Block{{Lost: true}}, 4), s.log[9:])
 	s.events["export"].Log, s.events["signer's export"].Log = log, log
 }
@@ -166,10 +174,13 @@ func (s *story) check(t *testing.T) check.Report {
 	return report
 }
 
-var spoilers = []struct {
+type spoiler struct {
 	check, how string
 	spoil      func(*story)
-}{
+}
+
+var spoilers = []spoiler{
+	{"P1 cut off", "it is answered", func(s *story) { s.add("", 22.1, 22.2, Event{Kind: Echoed, Node: "g2", Subject: "a"}) }},
 	{"P1 gate", "a revoked machine's line arrives", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "a", Subject: "g"}) }},
 	{"P1 gate", "a line is sent to a revoked machine", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "g", Subject: "a"}) }},
 	{"P1 gate", "a machine from after a cut-off", func(s *story) { s.add("", 25, 26, Event{Kind: Delivered, Node: "a", Subject: "g2"}) }},
@@ -203,7 +214,7 @@ var spoilers = []struct {
 	{"P3 agree", "a server has no head", func(s *story) { s.headless(0, Replica).Node = "new" }},
 	{"P3 agree", "a member has no head", func(s *story) { s.headless(0, Resident).Member = true }},
 	{"P3 agree", "keys are trusted without a head", func(s *story) { s.headless(0, Resident).Trusted = "five" }},
-	{"P3 agree", "a fork alarm", func(s *story) { s.events["b ends"].Alarms = "fork" }},
+	{"P3 agree", "a fork alarm", func(s *story) { s.events["b ends"].Alarms = []string{"fork"} }},
 	{"P3 agree", "a replica has another log", func(s *story) { s.events["export"].Log[7].Head = "rival" }},
 	{"P4 key", "a key that was never sealed", func(s *story) { s.events["before crash"].NodeKey = "unsigned" }},
 	{"P4 key", "a key that its own head has replaced", func(s *story) { s.status("before crash", 9, 0, "a", 5, 0) }},
@@ -244,12 +255,12 @@ var spoilers = []struct {
 	{"tokens ended", "the depot was not closed", func(s *story) { s.events["withdraw"].Depot = "" }},
 	{"disk held", "a head is claimed", func(s *story) { s.events["hung"].Stored = 10 }},
 	{"disk held", "a token is issued", func(s *story) { s.events["issue"].Exit = 0 }},
-	{"disk alarm", "there is none", func(s *story) { s.events["hung"].Alarms = "" }},
-	{"disk alarm", "there is only an earlier one", func(s *story) { s.events["hung"].Alarms = "disk: the file of heads is missing" }},
+	{"disk alarm", "there is none", func(s *story) { s.events["hung"].Alarms = nil }},
+	{"disk alarm", "there is only an earlier one", func(s *story) { s.events["hung"].Alarms = []string{"disk: the file of heads is missing"} }},
 	{"members only", "a stranger reads the log", func(s *story) { s.events["overheard"].Problem = "blocks" }},
 	{"recovery", "it goes on from a lower head", func(s *story) { s.loseEveryDisk(); s.events["archive"].Log = s.log[:10] }},
 	{"recovery", "a signer had the blocks", func(s *story) { s.loseEveryDisk(); s.events["loss of s2"].Op = Kill }},
-	{"recovery", "no alarm names the gap", func(s *story) { s.loseEveryDisk(); s.events["gap alarm"].Alarms = "" }},
+	{"recovery", "no alarm names the gap", func(s *story) { s.loseEveryDisk(); s.events["gap alarm"].Alarms = nil }},
 	{"P3 agree", "restored servers seal a rival chain", func(s *story) { s.loseEveryDisk(); s.events["archive"].Log[3].Head = "rival" }},
 	{"P3 agree", "a recovery leaves the chain", func(s *story) { s.loseEveryDisk(); s.events["export"].Log[9].Parent = "rival" }},
 }
@@ -273,12 +284,12 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 	s := newStory()
 	plain := s.check(t)
 	s.loseEveryDisk()
-	report := plain.Add(s.check(t))
+	report := plain.Add(s.check(t)).Add(newSequel().check(t))
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
 	spoiled := map[string]bool{}
-	for _, spoiler := range spoilers {
+	for _, spoiler := range slices.Concat(spoilers, sequelSpoilers) {
 		spoiled[spoiler.check] = true
 	}
 	for _, result := range report {
@@ -289,9 +300,14 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 }
 
 func TestEachCheckFailsOnARecordThatBreaksItsPromise(t *testing.T) {
+	expectEachCaught(t, newStory, spoilers)
+	expectEachCaught(t, newSequel, sequelSpoilers)
+}
+
+func expectEachCaught(t *testing.T, good func() *story, spoilers []spoiler) {
 	for _, spoiler := range spoilers {
 		t.Run(spoiler.check+" "+spoiler.how, func(t *testing.T) {
-			s := newStory()
+			s := good()
 			spoiler.spoil(s)
 			report := s.check(t)
 			if !slices.ContainsFunc(report, func(r check.Result) bool { return r.Name == spoiler.check && len(r.Broken) > 0 }) {
@@ -339,7 +355,7 @@ func TestOnlyABlockThatIsSealedDuringTheExportsMayBeInNone(t *testing.T) {
 	}{{"s", 100.9, false}, {"r2", 100.9, false}, {"r2", 102.5, true}, {"r", 100.9, false}, {"r", 102.5, false}, {"r", 102.8, true}} {
 		s := newStory()
 		s.events["export"].Began = second(102.7)
-		s.add("", c.at, c.at, Event{Kind: Status, Node: c.node, Height: 11, Head: "h11"})
+		s.add("", c.at, c.at, Event{Kind: Status, Node: c.node, Height: 11, Stored: 11, Head: "h11"})
 		if err := s.check(t).Err(); (err == nil) != c.passes {
 			t.Errorf("%s showed a height that no export has at %v s: %v", c.node, c.at, err)
 		}

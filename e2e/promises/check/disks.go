@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 
 	"meshlock/e2e/promises/record"
 )
@@ -10,6 +9,11 @@ import (
 // synced reports whether the node may have synced anything within a span.
 func (n *node) synced(from, to record.Time) bool {
 	return covered(from, to, n.unsynced) < to.Since(from)
+}
+
+// hung reports whether the node's disk hung at any time in a span.
+func (n *node) hung(from, to record.Time) bool {
+	return slices.ContainsFunc(n.unsynced, func(f fault) bool { return f.how == record.Hang && f.from < to && from < f.to })
 }
 
 // majority is P2: nothing is acknowledged that most replicas cannot have stored.
@@ -38,7 +42,7 @@ func (h *history) votes(r *Result) {
 // needs checks that enough nodes could sync between each update's first call and its acknowledgement.
 // It counts the calls that were made when too few could, which shows that the rule was put to the test.
 func (h *history) needs(r *Result, whom string, enough func(from, to record.Time, parent uint64) bool) {
-	for _, ack := range h.acknowledgements() {
+	for _, ack := range h.acks {
 		if !enough(ack.first.Add(-h.skew), ack.At.Add(h.skew), max(ack.height, 1)-1) {
 			r.expect(false, "%s acknowledged the %s of %s at %s, though %s had synced nothing since it was asked for", ack.Node, ack.Op, ack.Subject, ack.At, whom)
 		}
@@ -65,9 +69,8 @@ func (h *history) onHungDisks(visit func(n *node, hang fault, status *record.Eve
 
 // held is the rule that a node says that it holds a head, or has issued a token, only once its disk agrees.
 func (h *history) held(r *Result) {
-	acks := h.acknowledgements()
 	h.onHungDisks(func(n *node, hang fault, e *record.Event) {
-		r.expect(!slices.ContainsFunc(acks, func(ack acknowledgement) bool {
+		r.expect(!slices.ContainsFunc(h.acks, func(ack acknowledgement) bool {
 			return ack.first > hang.from && 0 < ack.height && ack.height <= e.Stored
 		}),
 			"%s claimed to have stored height %d at %s, though its disk had hung since %s", n.name, e.Stored, e.At, hang.from)
@@ -81,12 +84,12 @@ func (h *history) held(r *Result) {
 
 // diskAlarm is the rule that a hung disk is reported, once the node has had a block or a denial to write.
 func (h *history) diskAlarm(r *Result) {
-	writes := slices.Concat(h.acknowledgements(), h.denials())
+	writes := slices.Concat(h.acks, h.denials())
 	h.onHungDisks(func(n *node, hang fault, e *record.Event) {
 		if slices.ContainsFunc(writes, func(w acknowledgement) bool {
 			return w.first > max(hang.from, e.Started) && e.Began.Since(w.At)-ailing(w.At, e.Began, "", n) > Alarm
 		}) {
-			r.expect(strings.Contains(e.Alarms, "has not finished"), "%s showed no alarm at %s, though its disk had hung since %s", n.name, e.At, hang.from)
+			r.expect(hasAlarm(e, "has not finished"), "%s showed no alarm at %s, though its disk had hung since %s", n.name, e.At, hang.from)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"meshlock/e2e/promises/record"
 )
@@ -34,7 +33,7 @@ func (h *history) agree(r *Result) {
 		at, hasJoined := joined[e.Node]
 		joining := (e.Role == record.Resident || e.Role == record.Guest) && !hadHead[e.Node] && (!hasJoined || e.Began < at)
 		if e.Head == "" && joining {
-			r.expect(!e.Member && e.Height == 0 && e.Trusted == record.Keys(nil) && e.Alarms == "",
+			r.expect(!e.Member && e.Height == 0 && e.Trusted == record.Keys(nil) && e.Alarms == nil,
 				"before its first head, %s showed membership, a height, keys or an alarm at %s", e.Node, e.At)
 			continue
 		}
@@ -46,7 +45,7 @@ func (h *history) agree(r *Result) {
 			r.expect(e.At.Add(h.skew) > firstExport.Began && !exportedSince, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
 			continue
 		}
-		r.expect(e.Head == h.log[e.Height].Head && e.Trusted == h.authority[e.Height].Trusted && !strings.Contains(e.Alarms, "fork"),
+		r.expect(e.Head == h.log[e.Height].Head && e.Trusted == h.authority[e.Height].Trusted && !hasAlarm(e, "fork"),
 			"at height %d %s showed the head %.16s, the keys %s and the alarms %q; the log has %.16s and %s",
 			e.Height, e.Node, e.Head, e.Trusted, e.Alarms, h.log[e.Height].Head, h.authority[e.Height].Trusted)
 	}
@@ -61,12 +60,12 @@ func (h *history) agree(r *Result) {
 
 // holdsKey reports whether a status shows a key that the log gave the machine, and had not replaced by its head.
 func (h *history) holdsKey(e *record.Event) bool {
-	m := h.machines[e.Node]
+	m := h.machines[e.Node].lifeAt(e.Admitted)
 	if m == nil || int(e.Generation) >= len(m.keys) {
 		return e.Height >= uint64(len(h.log))
 	}
 	replaced := int(e.Generation)+1 < len(m.keys) && m.keys[e.Generation+1].height <= e.Height
-	return m.keys[e.Generation].key == e.NodeKey && !replaced
+	return e.NodeKey != "" && m.keys[e.Generation].key == e.NodeKey && !replaced
 }
 
 // key is P4: whatever has happened to it, a member's key has a signature in the log.

@@ -24,6 +24,8 @@ type history struct {
 	authority []*record.Authority
 	// gapEnds has the head from which each recovery went on. The log above has the lost blocks from the archives.
 	gapEnds []uint64
+	// acks are in the order of their answers.
+	acks []acknowledgement
 }
 
 // A node is what the record says of one.
@@ -33,6 +35,8 @@ type node struct {
 	faults   []fault
 	stalls   []fault
 	unsynced []fault
+	// cuts overlap the other faults, and join them once the record is indexed.
+	cuts []fault
 	// last is its last event.
 	last record.Time
 }
@@ -40,21 +44,6 @@ type node struct {
 type fault struct {
 	how      string
 	from, to record.Time
-}
-
-// A machine is what the log says of one.
-type machine struct {
-	voucher int
-	// keys is indexed by generation. Heights of 0 mean never.
-	keys []key
-	gone uint64
-	// end is the update by which it went.
-	end record.Update
-}
-
-type key struct {
-	key    string
-	height uint64
 }
 
 func newHistory(events []record.Event, skew time.Duration) (*history, error) {
@@ -84,7 +73,7 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 		h.authority = append(h.authority, authority)
 		for _, u := range block.Updates {
 			for i, effect := range u.Effects {
-				if u.Kind == "admit" {
+				if u.Kind == "admit" || u.Kind == record.Reinstate {
 					holders[effect.Slot] = effect.Machine
 				} else if effect.Machine == "" {
 					u.Effects[i].Machine = holders[effect.Slot]
@@ -93,6 +82,11 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 			h.apply(u, uint64(height))
 		}
 	}
+	for _, n := range h.nodes {
+		n.faults = append(n.faults, n.cuts...)
+		sort.SliceStable(n.faults, func(i, j int) bool { return n.faults[i].from < n.faults[j].from })
+	}
+	h.acks = h.acknowledgements()
 	return h, nil
 }
 
@@ -119,6 +113,8 @@ func (n *node) add(e *record.Event) {
 		n.stalls = append(n.stalls, fault{string(e.Kind), e.Began, e.At})
 	case e.Kind == record.Unsynced:
 		n.unsynced = append(n.unsynced, fault{e.Op, e.Began, e.At})
+	case e.Kind == record.Parted && e.Op == record.Cut:
+		n.cuts = append(n.cuts, fault{e.Op, e.Began, e.At})
 	case e.Kind == record.Down:
 		n.faults = append(n.faults, fault{e.Op, e.At, never})
 	case e.Kind == record.Up && open:
@@ -129,34 +125,31 @@ func (n *node) add(e *record.Event) {
 	n.last = e.At
 }
 
-func (h *history) apply(u record.Update, height uint64) {
-	for _, effect := range u.Effects {
-		m := h.machines[effect.Machine]
-		switch {
-		case m == nil && u.Kind == "admit":
-			h.machines[effect.Machine] = &machine{voucher: u.Signer, keys: []key{{effect.NodeKey, height}}}
-		case m == nil || m.gone != 0: // once reports it
-		case u.Kind == "rotate":
-			m.keys = append(m.keys, key{effect.NodeKey, height})
-		case u.Kind == "revoke" || u.Kind == "leave":
-			m.gone, m.end = height, u
-		}
-	}
-}
-
-// trusted reports whether a machine passes the gate at any height from this one on.
-// No workload re-vouches, so a machine that has stopped passing never passes again.
-func (h *history) trusted(name string, from uint64) bool {
-	m := h.machines[name]
-	if m == nil || m.gone != 0 && m.gone <= from {
-		return false
-	}
-	cutOff, removed := h.authorityAt(from).CutOffs[m.voucher]
-	return !removed || m.keys[0].height <= cutOff
-}
-
 func (h *history) authorityAt(height uint64) *record.Authority {
 	return h.authority[min(height, uint64(len(h.authority)-1))]
+}
+
+// builtBy is a time by which a block had been built. Its own is cut to milliseconds.
+func (h *history) builtBy(height uint64) record.Time {
+	return h.log[height].Time.Add(time.Millisecond + h.skew)
+}
+
+// acknowledgedBy returns the highest height that any client had been told of before a time.
+func (h *history) acknowledgedBy(t record.Time) (height uint64) {
+	for _, ack := range h.acks {
+		if ack.At.Add(h.skew) < t {
+			height = max(height, ack.height)
+		}
+	}
+	return height
+}
+
+// statusAfter returns the first status that was asked for after a time, or nil.
+func (n *node) statusAfter(t record.Time) *record.Event {
+	if i := sort.Search(len(n.statuses), func(i int) bool { return n.statuses[i].Began >= t }); i < len(n.statuses) {
+		return n.statuses[i]
+	}
+	return nil
 }
 
 // unlocked reports whether a secret that is listed at a height had been presented by a time.

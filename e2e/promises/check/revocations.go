@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshlock/e2e/promises/record"
 )
@@ -30,18 +31,22 @@ func (h *history) revokeTrue(r *Result) {
 			r.expect(e.Height == 0 && h.wentAsSaid(m, e), "%s said at %s that %s had gone (%s: %s; receipt %d), but the log has a %q at height %d",
 				e.Node, e.At, e.Subject, e.State, e.Reason, e.Height, m.end.Kind, m.gone)
 		} else {
-			r.expect(m.end.Kind == "revoke" && m.end.Hash == e.Update && m.gone == e.Height && h.author(m) == e.Node,
-				"%s claimed at %s to have revoked %s at height %d, but the log has a %q by %q at height %d", e.Node, e.At, e.Subject, e.Height, m.end.Kind, h.author(m), m.gone)
+			r.expect(m.end.Kind == "revoke" && m.end.Hash == e.Update && m.gone == e.Height && slices.Contains(h.authors(m), e.Node),
+				"%s claimed at %s to have revoked %s at height %d, but the log has a %q by %q at height %d", e.Node, e.At, e.Subject, e.Height, m.end.Kind, h.authors(m), m.gone)
 		}
 	}
 }
 
-// author is the signer that revoked a machine.
-func (h *history) author(m *machine) string {
-	if m.end.Kind != "revoke" {
-		return ""
+// authors are the signer that revoked a machine, or those that approved that.
+func (h *history) authors(m *machine) (names []string) {
+	ids := m.end.Approvers
+	if ids == nil && m.end.Kind == record.Revoke {
+		ids = []int{m.end.Signer}
 	}
-	return h.authorityAt(m.gone).Signers[m.end.Signer]
+	for _, id := range ids {
+		names = append(names, h.authorityAt(m.gone).Signers[id])
+	}
+	return names
 }
 
 // wentAsSaid compares an answer about a machine that has gone with the log.
@@ -53,36 +58,48 @@ func (h *history) wentAsSaid(m *machine, e *record.Event) bool {
 	if m.end.Kind == "leave" {
 		return e.State == "left" && e.Reason == fmt.Sprint("it left at height ", m.gone)
 	}
-	return m.gone != 0 && e.State == "revoked" && e.Reason == fmt.Sprint(h.author(m), " revoked it at height ", m.gone)
+	return m.gone != 0 && e.State == "revoked" && strings.HasPrefix(e.Reason+",", fmt.Sprint(strings.Join(h.authors(m), ", "), " revoked it at height ", m.gone, ","))
 }
 
 // cuts is the rule that a revocation waits for nothing. Spread after a signer has answered, sealed or not, no
-// healthy resident exchanges a line with the machine, nor ever again. No disk and no server is an excuse.
+// healthy resident exchanges a line with the machine, nor again before somebody asks to undo that. No disk and no server is an excuse.
+// A resumption undoes only a suspension.
 func (h *history) cuts(r *Result) { h.cutsAt(r, func(*record.Event) bool { return true }) }
 
 func (h *history) cutsAlone(r *Result) {
 	h.cutsAt(r, func(e *record.Event) bool {
 		return h.alone(e.Began) && !slices.ContainsFunc([]string{e.Node, e.Subject}, func(name string) bool {
-			return h.nodes[name] != nil && !h.trusted(e.Node, h.nodes[name].known(e.Began, e.Began))
+			return h.nodes[name] != nil && !h.trusted(e.Node, h.nodes[name].known(e.Began, e.Began), e.At)
 		})
 	})
 }
 
-func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
-	revoked := map[string]record.Time{}
-	for _, said := range slices.Concat(h.acknowledgements(), h.denials()) {
-		if said.Op == record.Revoke || said.Op == record.ShowOwn {
-			revoked[said.Subject] = min(said.At, cmp.Or(revoked[said.Subject], never))
+// bans returns, for each machine, the times from when a signer had called it blocked until the first request to undo that.
+func (h *history) bans() map[string][]fault {
+	bans, firsts := map[string][]fault{}, h.firstCalls()
+	for _, said := range slices.Concat(h.acks, h.denials()) {
+		if undo, blocks := map[string]string{record.Revoke: record.Reinstate, record.ShowOwn: record.Reinstate, record.Suspend: record.Resume}[said.Op]; blocks {
+			bans[said.Subject] = append(bans[said.Subject], fault{said.Op, said.At, cmp.Or(firsts[[2]string{undo, said.Subject}], never)})
 		}
 	}
+	return bans
+}
+
+func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
+	bans := h.bans()
 	for _, e := range slices.Concat(h.of[record.Sent], h.of[record.Delivered], h.of[record.Echoed]) {
 		line := *e // from the revoked machine's side
 		if e.Role == record.Resident {
 			line.Node, line.Subject = e.Subject, e.Node
 		}
-		since, found := revoked[line.Node]
+		since := never
+		for _, ban := range bans[line.Node] {
+			if e.At.Add(h.skew) < ban.to {
+				since = min(since, ban.from)
+			}
+		}
 		resident := h.nodes[line.Subject]
-		if !found || resident == nil || e.Began < since || !counts(&line) || h.unlocked(resident.known(e.Began, e.At), e.At) {
+		if resident == nil || e.Began < since || !counts(&line) || h.unlocked(resident.known(e.Began, e.At), e.At) {
 			continue
 		}
 		took := e.Began.Since(since) - h.skew - ailing(since, e.Began, record.Full, resident)
@@ -90,24 +107,23 @@ func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 			r.Slowest = max(r.Slowest, took)
 		}
 		if took > Spread {
-			r.expect(e.Kind == record.Sent, "a line of %s passed between %s and %s, which was revoked by %s", e.Began, line.Subject, line.Node, since)
+			r.expect(e.Kind == record.Sent, "a line of %s passed between %s and %s, which was blocked by %s", e.Began, line.Subject, line.Node, since)
 		}
 	}
 }
 
 // denialsSealed is D5: a denial is sealed with no second command, whatever becomes of its issuer's disk.
 func (h *history) denialsSealed(r *Result) {
-	acks := h.acknowledgements()
 	for _, denial := range h.denials() {
 		// The load may end with a denial on its way.
-		if slices.ContainsFunc(acks, func(ack acknowledgement) bool { return ack.first > denial.At.Add(Spread) }) {
+		if slices.ContainsFunc(h.acks, func(ack acknowledgement) bool { return ack.first > denial.At.Add(Spread) }) {
 			m := h.machines[denial.Subject]
 			r.expect(m != nil && m.gone != 0, "%s had denied %s by %s, but no revocation was ever sealed", denial.Node, denial.Subject, denial.At)
 		}
 	}
 }
 
-// tokensEnded is the rule that a closed depot's tokens, and all from before a recovery, admit nobody.
+// tokensEnded is the rule that a token that is used up, a closed depot's, and all from before a recovery admit nobody.
 func (h *history) tokensEnded(r *Result) {
 	for _, try := range h.of[record.Call] {
 		if try.Op != record.Gatecrash {
@@ -117,8 +133,8 @@ func (h *history) tokensEnded(r *Result) {
 			return e.Exit == 0 && e.Depot == try.Depot && try.Issued < e.Began && e.At < try.At
 		})
 		recovered := slices.ContainsFunc(h.gapEnds, func(end uint64) bool { at := h.lostAt(end); return try.Issued < at && at < try.At })
-		admitted := h.machines[try.Subject] != nil
-		r.expect((closed || recovered) && !admitted, "%s tried a token for %s at %s; it was said to have ended: %t; the machine is in the log: %t",
-			try.Subject, try.Depot, try.At, closed || recovered, admitted)
+		ended, admitted := closed || recovered || try.Reason == record.UsedUp, h.machines[try.Subject] != nil
+		r.expect(ended && !admitted, "%s tried a token for %s at %s; it was said to have ended: %t; the machine is in the log: %t",
+			try.Subject, try.Depot, try.At, ended, admitted)
 	}
 }

@@ -3,21 +3,18 @@ package check
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"meshlock/e2e/promises/record"
 )
 
-const notFound = 4
-
 // current is the rule that no server answers for the network from an old head, or from one that is not the log's.
 func (h *history) current(r *Result) {
 	about := map[string][]acknowledgement{}
-	for _, ack := range h.acknowledgements() {
+	for _, ack := range h.acks {
 		about[ack.Subject] = append(about[ack.Subject], ack)
 	}
 	for _, e := range h.of[record.Answer] {
-		if e.Op != record.Show || e.Exit != 0 && e.Exit != notFound {
+		if e.Op != record.Show || e.Exit != 0 && e.Exit != record.NotFound {
 			continue
 		}
 		var height uint64
@@ -33,9 +30,9 @@ func (h *history) current(r *Result) {
 
 // fits reports whether an answer of `show` is true of the log at a height or a later one.
 func (h *history) fits(e *record.Event, height uint64) bool {
-	m := h.machines[e.Subject]
+	m := h.machines[e.Subject].lifeAt(max(height, e.Admitted))
 	switch {
-	case e.Exit == notFound:
+	case e.Exit == record.NotFound:
 		return height == 0 || h.lostBefore(e.At) // names are lost with the blocks
 	case m == nil:
 		return false
@@ -43,16 +40,22 @@ func (h *history) fits(e *record.Event, height uint64) bool {
 		return h.wentAsSaid(m, e)
 	case m.gone != 0 && m.gone <= height:
 		return false
+	case e.State == "suspended":
+		return slices.ContainsFunc(m.suspensions, func(s heights) bool { return height < s.to })
+	case e.State == "trusted" && !h.trusted(e.Subject, height, e.At):
+		return false
+	case e.State == "reinstated":
+		return m.keys[0].key == "" && (len(m.keys) == 1 || m.keys[1].height > height)
 	case e.State == "unknown" || e.State == "blocked" && h.lostBefore(e.At):
 		return h.lostBefore(e.At)
 	}
-	return h.holdsKey(&record.Event{Node: e.Subject, Height: min(height, uint64(len(h.log)-1)), Generation: e.Generation, NodeKey: e.NodeKey})
+	return h.holdsKey(&record.Event{Node: e.Subject, Height: min(height, uint64(len(h.log)-1)), Admitted: e.Admitted, Generation: e.Generation, NodeKey: e.NodeKey})
 }
 
 // resume is the rule that service comes back after every fault: it is never over Reach to the next acknowledgement, with every server up.
 func (h *history) resume(r *Result) {
 	var times []record.Time
-	for _, ack := range h.acknowledgements() {
+	for _, ack := range h.acks {
 		times = append(times, ack.At)
 	}
 	for _, e := range slices.Backward(h.of[record.Call]) {
@@ -62,8 +65,12 @@ func (h *history) resume(r *Result) {
 		}
 	}
 	slices.Sort(times)
+	var idle []fault
+	for _, e := range h.of[record.Idle] {
+		idle = append(idle, fault{from: e.Began, to: e.At})
+	}
 	for i := 1; i < len(times); i++ {
-		waited := times[i].Since(times[i-1]) - ailing(times[i-1], times[i], "", h.servers()...)
+		waited := times[i].Since(times[i-1]) - ailing(times[i-1], times[i], "", h.servers()...) - covered(times[i-1], times[i], idle)
 		r.Slowest = max(r.Slowest, waited)
 		r.expect(waited <= Reach, "nothing was acknowledged between %s and %s", times[i-1], times[i])
 	}
@@ -93,7 +100,7 @@ func (h *history) recoveries(r *Result) {
 			return i < 0 || n.faults[i].how != record.Forget
 		})
 		announced := slices.ContainsFunc(h.of[record.Status], func(e *record.Event) bool {
-			return strings.Contains(e.Alarms, fmt.Sprintf("gap: blocks %d to %d ", e.Height+1, end))
+			return hasAlarm(e, fmt.Sprintf("gap: blocks %d to %d ", e.Height+1, end))
 		})
 		r.expect(at != never && !kept && announced, "the log was recovered from height %d; that was the highest head: %t; a server kept its disk: %t; an alarm named the gap: %t",
 			end, at != never, kept, announced)

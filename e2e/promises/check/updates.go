@@ -43,11 +43,16 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 				ack.height = m.keys[e.Generation].height
 			}
 		case e.Op == record.Leave || e.Op == record.Revoke:
+			if e.Op == record.Leave {
+				m = m.lifeAt(forever)
+			}
 			// Either command may be answered with what the other did, which was then asked for by that one.
 			if m != nil {
 				cause := cmp.Or(firsts[[2]string{m.end.Kind, e.Subject}], never)
 				ack.first, ack.height = min(ack.first, cause), cmp.Or(e.Height, m.gone)
 			}
+		case e.Op == record.Latest || e.Op == record.Fleet: // their heights are no receipts
+			continue
 		case e.Height == 0: // it had nothing to do, or needs more approvals
 			continue
 		}
@@ -80,7 +85,7 @@ func (h *history) firstTry(answer *record.Event) record.Time {
 
 // kept is P2: what was acknowledged is in the log, where the receipt said. That every final log agrees is checked with P3 and P6.
 func (h *history) kept(r *Result) {
-	for _, ack := range h.acknowledgements() {
+	for _, ack := range h.acks {
 		r.expect(h.logged(ack), "the log lacks the %s of %s that %s acknowledged at %s (height %d, generation %d)",
 			ack.Op, ack.Subject, ack.Node, ack.At, ack.Height, ack.Generation)
 	}
@@ -101,8 +106,12 @@ func (h *history) logged(ack acknowledgement) bool {
 		return m != nil && m.gone != 0 && m.gone <= ack.height && (receipted && ack.Height != 0 || h.goneByThen(m, ack))
 	case record.Withdraw:
 		return receipted
+	case record.Suspend, record.Resume, record.Reinstate:
+		return receipted && slices.ContainsFunc(block.Updates, func(u record.Update) bool { return u.Hash == ack.Update && u.Kind == ack.Op })
 	case record.Approve:
-		return receipted && block.Authority != nil
+		return receipted && slices.ContainsFunc(block.Updates, func(u record.Update) bool {
+			return u.Proposal == ack.Subject || u.Proposal == "" && block.Authority != nil
+		})
 	}
 	return true
 }
@@ -113,12 +122,10 @@ func (h *history) goneByThen(m *machine, ack acknowledgement) bool {
 	if ack.Height != 0 || !h.wentAsSaid(m, ack.Event) {
 		return false
 	}
-	statuses := h.nodes[ack.Node].statuses
-	i := slices.IndexFunc(statuses, func(e *record.Event) bool { return e.Began >= ack.At })
-	if i < 0 || statuses[i].Started > ack.Began {
+	next := h.nodes[ack.Node].statusAfter(ack.At)
+	if next == nil || next.Started > ack.Began {
 		return true // it was killed first, and may have come back on another disk
 	}
-	next := statuses[i]
 	return next.Height >= m.gone && next.Height < uint64(len(h.log)) && h.log[next.Height].Head == next.Head
 }
 
@@ -141,6 +148,10 @@ func (h *history) once(r *Result) {
 					inOrder, next[effect.Machine] = inOrder && int(effect.Generation) == due, due+1
 				case "revoke", "leave":
 					inOrder, next[effect.Machine] = inOrder && due > 0, gone
+				case record.Suspend, record.Resume:
+					inOrder = inOrder && due > 0
+				case record.Reinstate:
+					inOrder, next[effect.Machine] = inOrder && due == gone, 1
 				}
 			}
 			r.expect(inOrder, "the %s %.16s at height %d is repeated or out of order", u.Kind, u.Hash, height)
@@ -151,7 +162,7 @@ func (h *history) once(r *Result) {
 // order is P2: an update that is asked for after another was acknowledged is in a later block, or the same.
 func (h *history) order(r *Result) {
 	var operations []porcupine.Operation
-	for _, ack := range h.acknowledgements() {
+	for _, ack := range h.acks {
 		operations = append(operations, h.operation(ack))
 	}
 	linearize(r, "the receipts", operations, porcupine.Model{
@@ -172,8 +183,8 @@ type life struct {
 // joins, rotates to ever newer keys, and goes for good.
 func (h *history) lifecycle(r *Result) {
 	lives, answered := map[string][]porcupine.Operation{}, map[string]bool{}
-	for _, ack := range h.acknowledgements() {
-		if ack.Op != record.Approve && ack.Op != record.Withdraw {
+	for _, ack := range h.acks {
+		if slices.Contains([]string{record.Join, record.Rotate, record.Leave, record.Revoke}, ack.Op) {
 			lives[ack.Subject] = append(lives[ack.Subject], h.operation(ack))
 			answered[ack.Subject] = answered[ack.Subject] || ack.Op == record.Join
 		}
@@ -215,10 +226,9 @@ func linearize(r *Result, what string, operations []porcupine.Operation, model p
 
 // reach is P2: each resident shows each acknowledged height within Reach, not counting its own faults.
 func (h *history) reach(r *Result) {
-	acks := h.acknowledgements()
 	for _, n := range h.byRole[record.Resident] {
 		joined := h.joined(n)
-		for _, ack := range acks {
+		for _, ack := range h.acks {
 			from := max(ack.At, joined)
 			later := n.statuses[sort.Search(len(n.statuses), func(i int) bool { return n.statuses[i].At >= from }):]
 			i := slices.IndexFunc(later, func(e *record.Event) bool { return e.Height >= ack.height })

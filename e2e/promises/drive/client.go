@@ -10,11 +10,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meshlock/e2e/promises/record"
@@ -31,13 +33,16 @@ const (
 // A client runs and watches one node.
 type client struct {
 	*localnet.Node
-	role  string
-	flags []string
-	out   *record.Writer
-	last  atomic.Pointer[status]
+	role    string
+	flags   []string
+	out     *record.Writer
+	last    atomic.Pointer[status]
+	running atomic.Bool
 	// disk is set on this host only, and revoked is the machine that a signer's operator last went for.
 	disk    *brake.Brake
 	revoked atomic.Pointer[string]
+	// revoking is held for reading by each revocation of a guest, so that a signer can be released with none under way.
+	revoking sync.RWMutex
 }
 
 // status is the documented JSON of `meshlock status`, as far as it is used.
@@ -45,6 +50,9 @@ type status struct {
 	asked record.Time
 
 	Started          time.Time
+	PID              int
+	Ready, Stale     bool
+	Denials          int `json:"notices"`
 	Network, Problem string
 	Height           uint64
 	Stored           *uint64 `json:"stored_height"`
@@ -52,10 +60,13 @@ type status struct {
 	LockOff          bool `json:"lock_off"`
 	Alarms           []string
 	Authority        struct {
-		Rules        uint32
-		Disablements []string
-		Signers      []struct {
+		Rules         uint32
+		ReturnsPerDay int `json:"returns_per_day"`
+		Disablements  []string
+		Signers       []struct {
 			Name, State string
+			Budget      int
+			Released    bool
 			SigningKey  string `json:"signing_key"`
 			SealingKey  string `json:"sealing_key"`
 		}
@@ -72,6 +83,8 @@ type machineJSON struct {
 	Admitted            uint64
 	Generation          uint32
 	NodeKey             string `json:"node_key"`
+	MeshIP              string `json:"mesh_ip"`
+	Revoked             struct{ Note struct{ Reason string } }
 }
 
 type receiptJSON struct {
@@ -100,7 +113,13 @@ func (c *client) up()               { c.add(record.Event{Kind: record.Up}) }
 // start runs the node, whose fault is then over.
 func (c *client) start() error {
 	defer c.up()
-	return c.Start(c.flags...)
+	return c.launch()
+}
+
+func (c *client) launch() error {
+	err := c.Start(c.flags...)
+	c.running.Store(err == nil)
+	return err
 }
 
 // watch records the node's status until the context ends.
@@ -112,20 +131,39 @@ func (c *client) watch(ctx context.Context) {
 			continue
 		}
 		var keys []string
+		var budgets []int
 		for _, signer := range s.Authority.Signers {
-			if signer.State == "current" {
+			if budgets = append(budgets, signer.Budget); signer.State == "current" {
 				keys = append(keys, signer.SigningKey, signer.SealingKey)
 			}
 		}
 		c.add(record.Event{
 			Kind: record.Status, Began: began, Started: record.Time(s.Started.UnixNano()),
 			Stored: *cmp.Or(s.Stored, &s.Height),
-			Height: s.Height, Head: s.Head, Trusted: record.Keys(keys), LockOff: s.LockOff, Alarms: strings.Join(s.Alarms, "; "),
+			Height: s.Height, Head: s.Head, Trusted: record.Keys(keys), LockOff: s.LockOff, Alarms: s.Alarms,
+			Ready: s.Ready, Stale: s.Stale, Denials: s.Denials, Budgets: budgets, MemoryMB: residentMB(s.PID),
+			Admitted: s.Agent.Machine.Admitted, MeshIP: s.Agent.Machine.MeshIP,
 			Member: s.Agent.Standing == "member", Generation: s.Agent.Machine.Generation, NodeKey: s.Agent.Machine.NodeKey,
 		})
 		s.asked = began
 		c.last.Store(&s)
 	}
+}
+
+// residentMB is 0 for a process that has ended.
+func residentMB(pid int) int {
+	var size, resident int
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(statm), &size, &resident)
+	return resident * os.Getpagesize() >> 20
+}
+
+// kill records a process that was not there to be killed.
+func (c *client) kill() {
+	if c.running.Swap(false) && c.Signal(syscall.Signal(0)) != nil {
+		c.add(record.Event{Kind: record.Died})
+	}
+	c.Kill()
 }
 
 // await waits for a status, asked for from now on, that meets a condition.
@@ -137,23 +175,34 @@ func (c *client) await(ctx context.Context, within time.Duration, met func(*stat
 	})
 }
 
-// command records a command before it runs, and then what describe makes of its result.
+// command records a command before it runs, and then what describe makes of its result, which a failure may have too.
 func command[R any](ctx context.Context, c *client, op, subject string, describe func(R) record.Event, args ...string) error {
-	began := record.Now()
-	c.add(record.Event{Kind: record.Call, Op: op, Subject: subject})
+	call := record.Event{Op: op, Subject: subject}
+	if i := slices.Index(args, "--reason"); i >= 0 {
+		call.Why = args[i+1]
+	}
 	if !slices.Contains(args, "--timeout") {
 		args = append(args, "--timeout", answerWithin)
 	}
-	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--yes")...)
-	var answer record.Event
+	return request(ctx, c, call, describe, func() (R, error) { return localnet.Ask[R](ctx, c.Node, append(args, "--yes")...) })
+}
+
+// request is command for any way of asking.
+func request[R any](ctx context.Context, c *client, call record.Event, describe func(R) record.Event, ask func() (R, error)) error {
+	began := record.Now()
+	call.Kind = record.Call
+	c.add(call)
+	result, err := ask()
+	answer := describe(result)
 	if failure, exited := errors.AsType[*localnet.Failure](err); exited {
-		answer = record.Event{Exit: failure.Code, Problem: failure.Stderr}
+		answer.Exit, answer.Problem = failure.Code, failure.Stderr
 	} else if err != nil {
-		answer = record.Event{Exit: -1, Problem: err.Error()}
-	} else {
-		answer = describe(result)
+		answer.Exit, answer.Problem = record.Garbled, err.Error()
 	}
-	answer.Kind, answer.Began, answer.Op, answer.Subject = record.Answer, began, op, subject
+	if err != nil && ctx.Err() != nil {
+		answer.Exit = record.Abandoned
+	}
+	answer.Kind, answer.Began, answer.Op, answer.Subject, answer.Key = record.Answer, began, call.Op, call.Subject, call.Key
 	c.add(answer)
 	return err
 }

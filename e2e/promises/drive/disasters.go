@@ -61,6 +61,7 @@ func (w *world) denyAlone(ctx context.Context, r *rand.Rand, victim *machine) er
 	_ = command(ctx, issuer, record.Issue, "", noResult, "token", "create") // recorded
 	pause(ctx, time.Until(denied.Add(check.Alarm+time.Second)))
 	release()
+	issuer.doctor(ctx)
 	reviveIssuer := killAll(record.Forget, issuer)
 	err := errors.Join(os.RemoveAll(issuer.Dir.Data()), w.killRotating(ctx, r))
 	w.awaitTalk(ctx)

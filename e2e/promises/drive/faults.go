@@ -20,7 +20,7 @@ func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
 func hold(r *rand.Rand) time.Duration { return 200*time.Millisecond + upTo(r, 1500*time.Millisecond) }
 
-// decks returns the faults of replicas, signers, machines and servers' disks. The decks are played at the same time.
+// decks returns the faults of replicas, signers, machines and servers' disks, and the operators' stories. The decks are played at the same time.
 func (w *world) decks() [][]fault {
 	leader := func(*rand.Rand) []*client {
 		return []*client{w.replicas[max(0, slices.IndexFunc(w.replicas, func(c *client) bool { return c.last.Load().Replica.Leader }))]}
@@ -29,12 +29,19 @@ func (w *world) decks() [][]fault {
 	all := func(of ...*client) victims { return func(*rand.Rand) []*client { return of } }
 	forgetful := one(w.forgetful)
 	resident := func(r *rand.Rand) []*client { return []*client{pick(r, w.residents).client} }
-	return [][]fault{
+	decks := [][]fault{
 		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...))},
 		{kill(one(w.signers...)), freeze(one(w.signers...)), freeze(one(w.signers...)), kill(all(w.signers[:2]...)), wipe(forgetful), rollBack(forgetful)},
 		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine, slow(resident), slow(resident), hang(resident)},
 		{slow(leader), slow(one(w.signers...)), slow(all(w.replicas...)), hang(leader), hang(one(w.signers...)), hang(all(w.replicas[1:]...)), hang(all(w.signers[2:]...))},
 	}
+	if !w.Upgrade { // machines of 0.9.1 know no suspension
+		decks = append(decks, []fault{w.suspendAndResume, w.revokeSuspended}, []fault{w.resumeOnApprovals, w.discardApproval}, []fault{w.revokeAndReinstate, w.usePermit})
+	}
+	if w.Cuts {
+		decks = append(decks, w.cuts(leader), []fault{w.cutDepotFromServers})
+	}
+	return decks
 }
 
 type victims func(*rand.Rand) []*client
@@ -52,7 +59,7 @@ func restart(ctx context.Context, nodes []*client, how string, away time.Duratio
 func killAll(how string, nodes ...*client) (revive func() error) {
 	for _, c := range nodes {
 		c.down(how)
-		c.Kill()
+		c.kill()
 	}
 	dead := record.Now()
 	return func() (err error) {
@@ -136,9 +143,9 @@ func (w *world) rollBackMachine(ctx context.Context, r *rand.Rand) error {
 // forget damages a machine's disk. The fault lasts until the machine is a member at a later head than any before it.
 func (w *world) forget(ctx context.Context, m *machine, damage func(data string) error) error {
 	m.down(record.Forget)
-	m.Kill()
+	m.kill()
 	top := w.top()
-	if err := errors.Join(damage(m.Dir.Data()), m.Start(m.flags...)); err != nil {
+	if err := errors.Join(damage(m.Dir.Data()), m.launch()); err != nil {
 		return err
 	}
 	if m.await(ctx, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" && s.Height > top }) {
@@ -147,13 +154,20 @@ func (w *world) forget(ctx context.Context, m *machine, damage func(data string)
 	return nil
 }
 
-// blackOut kills every replica and signer, and restarts a machine that is rotating. The
+// blackOut kills every replica and signer, and restarts a machine that is rotating. Another runs on a replaced key. The
 // servers stay down until all residents have talked, or for so long that P6 is broken.
 // It leaves a snapshot of each server's disk.
 func (w *world) blackOut(ctx context.Context, r *rand.Rand) (err error) {
+	old, err := w.copyAndRotate(ctx, r)
+	if err != nil {
+		return err
+	}
 	revive := killAll(record.Kill, w.servers()...)
-	err = w.killRotating(ctx, r)
+	stopOld, err := old.run(ctx)
+	err = errors.Join(err, w.killRotating(ctx, r))
 	w.awaitTalk(ctx)
+	pause(ctx, 3*redialAfter) // for the copy to end its wait for news, and to try that machine
+	stopOld()
 	for _, c := range w.servers() {
 		err = errors.Join(err, takeSnapshot(c.Dir.Data()))
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -63,12 +64,19 @@ func (m *machine) serve(ctx context.Context, group *sync.WaitGroup) error {
 	group.Go(func() { m.serveEchoes(ctx, listener) })
 	group.Go(func() { m.watch(ctx) })
 	group.Go(func() { m.noteStalls(ctx) })
+	m.talkToAll(ctx, group)
+	if i := slices.Index(m.peers, m.Name); i >= 0 {
+		group.Go(func() { m.stream(ctx, m.peers[(i+1)%len(m.peers)]) })
+	}
+	return nil
+}
+
+func (m *machine) talkToAll(ctx context.Context, group *sync.WaitGroup) {
 	for _, peer := range m.peers {
 		if peer != m.Name {
 			group.Go(func() { m.talk(ctx, peer) })
 		}
 	}
-	return nil
 }
 
 // join repeats the command until it succeeds.
@@ -140,7 +148,7 @@ func (m *machine) visit(ctx context.Context, r *rand.Rand, tokenFile string) err
 	if err := m.start(); err != nil {
 		return err
 	}
-	defer m.Kill()
+	defer m.kill()
 	if m.join(ctx, tokenFile) != nil {
 		return nil // the run is over
 	}

@@ -39,7 +39,7 @@ func (w *world) cutPowerAtNight(ctx context.Context, r *rand.Rand) error {
 		if err != nil {
 			return err
 		}
-		m.Kill()
+		m.kill()
 		last = m
 	}
 	if err := errors.Join(killAll(record.Kill, w.servers()...)(), w.awaitBlock(ctx, w.top())); err != nil {
@@ -49,6 +49,6 @@ func (w *world) cutPowerAtNight(ctx context.Context, r *rand.Rand) error {
 	if err != nil {
 		return fmt.Errorf("a token from before the power cut: %w", err)
 	}
-	m.Kill()
+	m.kill()
 	return nil
 }

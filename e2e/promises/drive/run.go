@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,10 +31,15 @@ type Config struct {
 	Residents, Guests int
 	// Upgrade says that Binary is the script `upgrading`. The faults then follow an upgrade under load.
 	Upgrade bool
+	// Cuts adds partitions. The run must have a network namespace of its own, whose firewall it sets.
+	Cuts bool
 }
 
 // patience only turns a hang into a failure.
-const patience = 5 * time.Minute
+const patience = 10 * time.Minute
+
+// returnsPerDay brings a signer's ticket back each second.
+const returnsPerDay = 86400
 
 // RecordFile is the name of a run's record in its directory.
 const RecordFile = "record.jsonl"
@@ -59,6 +65,8 @@ type world struct {
 	planted *machine
 	// visiting is held for reading by each guest, so that a fault can wait until there are none.
 	visiting sync.RWMutex
+	// lodgers counts the machines of the stories.
+	lodgers atomic.Int32
 	// watchers last until the end of the run.
 	watchers sync.WaitGroup
 }
@@ -84,13 +92,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := w.populate(ctx); err != nil {
 		return err
 	}
-	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.settle(ctx))
+	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.idle(ctx), w.settle(ctx))
 }
 
 func (w *world) populate(ctx context.Context) error {
 	watch := func(nodes []*localnet.Node, role string) (clients []*client) {
 		for _, node := range nodes {
 			c := newClient(node, role, w.out)
+			c.running.Store(true)
 			w.adopt(c)
 			w.watchers.Go(func() { c.watch(ctx) })
 			clients = append(clients, c)
@@ -99,6 +108,9 @@ func (w *world) populate(ctx context.Context) error {
 	}
 	w.replicas, w.signers = watch(w.network.Replicas, record.Replica), watch(w.network.Signers, record.Signer)
 	w.signers, w.stolen = w.signers[:4], w.signers[4]
+	if err := w.openAPI(ctx); err != nil {
+		return err
+	}
 	for i := range w.Residents {
 		w.names = append(w.names, fmt.Sprint("resident", i+1))
 	}
@@ -237,8 +249,17 @@ func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *re
 	return nil
 }
 
-// playFaults plays rounds: the shuffled decks at once, a black-out, and a restore from which one server is spared.
+// playFaults plays rounds: the shuffled decks at once, a release, a black-out, and a restore from which one server is spared.
 func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
+	if !w.Upgrade {
+		w.signers[0].insist(ctx, func(s *status) bool { return s.Authority.ReturnsPerDay == returnsPerDay }, func(int) []string {
+			return []string{"policy", "set", "--returns-per-day", fmt.Sprint(returnsPerDay)}
+		})
+	}
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	readers := fork(r)
+	w.watchers.Go(func() { readEvents(reading, readers, slices.Concat(w.replicas, w.signers)) })
 	decks := w.decks()
 	for end := time.Now().Add(w.For); ; {
 		var round errgroup.Group
@@ -246,7 +267,7 @@ func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
 			r := fork(r)
 			round.Go(func() error { return play(ctx, r, deck) })
 		}
-		err := errors.Join(round.Wait(), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
+		err := errors.Join(round.Wait(), w.releaseSigner(ctx, r), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
 		if err != nil || time.Now().After(end) {
 			return err
 		}
@@ -305,6 +326,29 @@ func (w *world) everyone() []*client {
 		all = append(all, m.client)
 	}
 	return all
+}
+
+// idle leaves the network with nothing to seal for longer than a head stays fresh. A server follows the log meanwhile.
+func (w *world) idle(ctx context.Context) error {
+	var following sync.WaitGroup
+	defer following.Wait()
+	quiet, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, c := range w.replicas {
+		following.Go(func() { _ = command(quiet, c, record.Follow, "", noResult, "log", "--follow") }) // recorded
+	}
+	top, since := w.top(), record.Now()
+	if !await(ctx, check.Reach+check.Quiet, func() bool {
+		if now := w.top(); now != top {
+			top, since = now, record.Now()
+		}
+		return record.Now().Since(since) > check.Quiet+2*time.Second
+	}) {
+		return errors.New("blocks were still being sealed a minute after the load had ended")
+	}
+	w.replicas[0].add(record.Event{Kind: record.Idle, Began: since})
+	stop()
+	return w.residents[0].rotate(ctx)
 }
 
 // settle gives everyone the time that the promises allow, and then exports every log.

@@ -17,6 +17,8 @@ type token struct {
 	issuer      *client
 	path, depot string
 	issued      record.Time
+	// once limits it to one use.
+	once bool
 }
 
 func (w *world) newToken(issuer *client, label, depot string) token {
@@ -26,8 +28,12 @@ func (w *world) newToken(issuer *client, label, depot string) token {
 // issue replaces the file, repeating the command for as long as the servers may take to resume.
 func (t *token) issue(ctx context.Context) (err error) {
 	var text []byte
+	uses := "10000"
+	if t.once {
+		uses = "1"
+	}
 	await(ctx, check.Reach, func() bool {
-		text, err = t.issuer.Run(ctx, "", "token", "create", "--uses", "10000", "--depot", t.depot)
+		text, err = t.issuer.Run(ctx, "", "token", "create", "--uses", uses, "--depot", t.depot)
 		return err == nil
 	})
 	t.issued = record.Now()
@@ -41,7 +47,7 @@ func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	defer m.Kill()
+	defer m.kill()
 	closer := pick(r, w.signers)
 	if r.IntN(2) == 0 || closer.revokeBy(ctx, name, "depot", "close", name) != nil {
 		await(ctx, check.Reach, func() bool { return closer.withdraw(ctx, name) == nil })
@@ -65,9 +71,13 @@ func (w *world) gatecrash(ctx context.Context) error {
 		return err
 	}
 	for _, t := range w.ended {
-		m.add(record.Event{Kind: record.Call, Op: record.Gatecrash, Subject: m.Name, Depot: t.depot, Issued: t.issued})
+		try := record.Event{Kind: record.Call, Op: record.Gatecrash, Subject: m.Name, Depot: t.depot, Issued: t.issued}
+		if t.once {
+			try.Reason = record.UsedUp
+		}
+		m.add(try)
 		_, _ = m.Run(ctx, "", "join", "--name", m.Name, "--token-file", t.path, "--timeout", answerWithin) // the log tells
 	}
-	m.Kill()
+	m.kill()
 	return os.RemoveAll(m.Dir.Data())
 }

@@ -20,6 +20,8 @@ const (
 	connectionLife = 4 * time.Second
 	// After redialAfter without an echo another is tried beside it, so that the client adds little to a silence.
 	redialAfter = time.Second
+	// A stream outlasts the retransmissions after a short fault.
+	streamEvery, streamPatience = 500 * time.Millisecond, 15 * time.Second
 )
 
 // serveEchoes records and returns each line that a peer sends. A line is the
@@ -59,15 +61,43 @@ func (m *machine) talk(ctx context.Context, peer string) {
 	}
 }
 
+func (m *machine) dial(ctx context.Context, peer string) (net.Conn, error) {
+	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
+}
+
+// stream keeps one connection to a peer for as long as it lasts, and then opens another.
+func (m *machine) stream(ctx context.Context, peer string) {
+	for ; ctx.Err() == nil; pause(ctx, redialAfter) {
+		conn, err := m.dial(ctx, peer)
+		if err != nil {
+			continue
+		}
+		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		for echoes := bufio.NewReader(conn); err == nil; pause(ctx, streamEvery) {
+			e := record.Event{Kind: record.Streamed, Subject: peer, Began: record.Now()}
+			writeLine(conn, m.Name, e.Began)
+			_ = conn.SetReadDeadline(time.Now().Add(streamPatience)) // a closed connection fails the read too
+			if _, err = echoes.ReadString('\n'); err != nil {
+				e.Problem = err.Error()
+			}
+			if ctx.Err() == nil {
+				m.add(e)
+			}
+		}
+		stop()
+		conn.Close()
+	}
+}
+
 func (m *machine) converse(ctx context.Context, peer string) {
 	ctx, cancel := context.WithTimeout(ctx, connectionLife)
 	defer cancel()
 	m.add(record.Event{Kind: record.Sent, Subject: peer})
-	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
-	if err != nil {
-		return
-	}
-	conn, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
+	conn, err := m.dial(ctx, peer)
 	if err != nil {
 		return
 	}

@@ -2,23 +2,28 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
 // A Block is one height of an exported log. The first is the genesis.
 type Block struct {
 	// Lost marks a height in a gap, of which the export has nothing.
-	Lost    bool     `json:"lost,omitempty"`
-	Head    string   `json:"head"`
-	Parent  string   `json:"parent"`
+	Lost   bool   `json:"lost,omitempty"`
+	Head   string `json:"head"`
+	Parent string `json:"parent"`
+	// Time is the leader's, when it built the block.
+	Time    Time     `json:"time,omitempty"`
 	Updates []Update `json:"updates,omitempty"`
 	// Authority is set where it changes.
 	Authority *Authority `json:"authority,omitempty"`
@@ -32,6 +37,7 @@ func (b Block) Recovers() bool {
 // An Update has an Effect for each item that was not refused.
 type Update struct {
 	Hash string `json:"hash"`
+	// Kind is the product's name for it, but all that revokes, suspends or resumes has the name of that command.
 	Kind string `json:"kind"`
 	// Signer made it, as the next after Follows in the Sequence. Machines' updates and changes have none.
 	Signer   int      `json:"signer,omitempty"`
@@ -40,6 +46,17 @@ type Update struct {
 	Effects  []Effect `json:"effects,omitempty"`
 	// Recovers marks a recovery, which every signer's next admission follows.
 	Recovers bool `json:"recovers,omitempty"`
+	// Alone marks a revocation or suspension on its Signer's budget. Under version 4 of the rules it has a Ticket.
+	Alone  bool    `json:"alone,omitempty"`
+	Ticket *uint64 `json:"ticket,omitempty"`
+	// Approvers approved it, under version 4 as part of the Proposal with that ID.
+	Approvers []int  `json:"approvers,omitempty"`
+	Proposal  string `json:"proposal,omitempty"`
+	// Burn and Refill are the signers of a change. A ticket's return is to its Signer.
+	Burn   []int `json:"burn,omitempty"`
+	Refill []int `json:"refill,omitempty"`
+	// ReturnsPerDay is set by a change whose settings fix the rate.
+	ReturnsPerDay int `json:"returns_per_day,omitempty"`
 }
 
 // An Effect is on one machine. An admission and a rotation give it a key.
@@ -49,6 +66,8 @@ type Effect struct {
 	Slot       uint32 `json:"slot,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
+	// MeshIP is set by an admission and by a reinstatement.
+	MeshIP string `json:"mesh_ip,omitempty"`
 }
 
 // An Authority is what the promises need to know of one.
@@ -59,6 +78,7 @@ type Authority struct {
 	// CutOffs has the height of each removed signer's cut-off.
 	CutOffs map[int]uint64 `json:"cut_offs,omitempty"`
 	Secrets []string       `json:"secrets"`
+	Budget  int            `json:"budget"`
 }
 
 // Keys gives a set of keys one short form.
@@ -113,7 +133,7 @@ func appendBlock(log []Block, data []byte) ([]Block, error) {
 		log = append(log, Block{Lost: true})
 	}
 	entries, err := sealed.Entries()
-	block := Block{Head: sealed.Header.Hash().String(), Parent: sealed.Header.Parent.String()}
+	block := Block{Head: sealed.Header.Hash().String(), Parent: sealed.Header.Parent.String(), Time: Time(time.Duration(sealed.Header.Time) * time.Millisecond)}
 	for _, entry := range entries {
 		block.Updates = append(block.Updates, update(&entry))
 		if change := entry.Update.Change; change != nil {
@@ -125,34 +145,80 @@ func appendBlock(log []Block, data []byte) ([]Block, error) {
 
 func update(entry *trust.Entry) Update {
 	u := &entry.Update
-	out := Update{Hash: u.Hash().String(), Kind: u.Kind.String(), Recovers: u.Recovers()}
+	out := Update{Hash: u.Hash().String(), Kind: kindOf(u), Signer: int(u.Signer), Recovers: u.Recovers()}
 	if sequence, numbered := u.Kind.Sequence(); numbered {
-		out.Signer, out.Sequence = int(u.Signer), fmt.Sprint(u.Signer, "/", sequence)
-		if u.After.Number > 0 {
+		if out.Sequence = fmt.Sprint(u.Signer, "/", sequence); u.After.Number > 0 {
 			out.Follows = u.After.Hash.String()
 		}
 	}
-	if u.Kind == trust.KindDenial || u.Kind == trust.KindHold { // it is that signer's revocation, whoever had it sealed
-		out.Kind, out.Signer = trust.KindRevoke.String(), int(u.Signer)
+	for _, approval := range u.Approvals {
+		out.Approvers = append(out.Approvers, int(approval.Signer))
 	}
-	for i, outcome := range entry.Outcomes {
-		switch ref, named := u.Ref(i); {
-		case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
-		case u.Kind == trust.KindAdmit:
-			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, Slot: outcome.Slot, NodeKey: u.Admissions[i].NodeKey.String()})
-		case u.Kind == trust.KindRotate:
-			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()})
-		case named && (outcome.Old == nil || outcome.Old.StandsIn()):
-			out.Effects = append(out.Effects, Effect{Slot: ref.Slot})
-		case outcome.Old != nil:
-			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name})
+	if u.Warrant != nil {
+		out.Proposal = u.Warrant.Hash().String()[:16]
+	}
+	switch u.Kind {
+	case trust.KindDenial:
+		out.Alone = true
+	case trust.KindHold:
+		out.Alone, out.Ticket = true, new(uint64(u.Hold.Ticket))
+	case trust.KindReturn:
+		out.Signer = int(u.Return.Signer)
+	case trust.KindChange:
+		out.Burn, out.Refill = numbers(u.Change.Burn), numbers(u.Change.Refill)
+		if settings := u.Change.Settings; settings != nil && settings.FixedReturns {
+			out.ReturnsPerDay = int(settings.ReturnsPerDay)
+		}
+	}
+	for i := range entry.Outcomes {
+		if e, acted := effect(u, i, &entry.Outcomes[i]); acted {
+			out.Effects = append(out.Effects, e)
 		}
 	}
 	return out
 }
 
+func kindOf(u *trust.Update) string {
+	switch u.Kind {
+	case trust.KindDenial, trust.KindHold, trust.KindOrder:
+		if u.Ends(0) {
+			return Revoke
+		}
+		return Suspend
+	case trust.KindResumption:
+		return Resume
+	}
+	return u.Kind.String()
+}
+
+func effect(u *trust.Update, item int, outcome *trust.Outcome) (_ Effect, acted bool) {
+	switch ref, named := u.Ref(item); {
+	case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
+	case u.Kind == trust.KindAdmit:
+		a, address := &u.Admissions[item], trust.HostAddress(cmp.Or(outcome.Fresh, roster.SlotHost(outcome.Slot)))
+		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String()}, true
+	case u.Kind == trust.KindReinstate:
+		m := &u.Reinstatement.Machines[item]
+		return Effect{Machine: m.Name, Slot: outcome.Slot, MeshIP: trust.HostAddress(m.Host).String()}, true
+	case u.Kind == trust.KindRotate:
+		return Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()}, true
+	case named && (outcome.Old == nil || outcome.Old.StandsIn()):
+		return Effect{Slot: ref.Slot}, true
+	case outcome.Old != nil:
+		return Effect{Machine: outcome.Old.Name}, true
+	}
+	return Effect{}, false
+}
+
+func numbers(ids []trust.SignerID) (out []int) {
+	for _, id := range ids {
+		out = append(out, int(id))
+	}
+	return out
+}
+
 func authority(a *trust.Authority) *Authority {
-	out := &Authority{CutOffs: map[int]uint64{}}
+	out := &Authority{CutOffs: map[int]uint64{}, Budget: int(a.Policy.Budget)}
 	var keys []string
 	for id, signer := range a.Signers {
 		if out.Signers = append(out.Signers, signer.Name); signer.HandOver != nil {

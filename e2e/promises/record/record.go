@@ -43,6 +43,14 @@ const (
 	Unsynced Kind = "unsynced"
 	// Slowed is a time in which Node's syncs were slow. It excuses nothing.
 	Slowed Kind = "slowed"
+	// Parted is a time in which a firewall cut Node off. That is a fault of a machine only if the Op is Cut.
+	Parted Kind = "parted"
+	// Died says that a process had ended by itself.
+	Died Kind = "died"
+	// Streamed is one line and its echo on a connection that Node keeps open to Subject. Problem says that it broke.
+	Streamed Kind = "streamed"
+	// Idle is a time in which no client asked for a change.
+	Idle Kind = "idle"
 	// Exported is a node's whole log at the end, and Archived the same just before the servers lose their disks.
 	Exported Kind = "exported"
 	Archived Kind = "archived"
@@ -52,15 +60,37 @@ const (
 
 // The commands in a Call or an Answer.
 const (
-	Join    = "join"
-	Rotate  = "rotate"
-	Leave   = "leave"
-	Revoke  = "revoke"
+	Join      = "join"
+	Rotate    = "rotate"
+	Leave     = "leave"
+	Revoke    = "revoke"
+	Suspend   = "suspend"
+	Resume    = "resume"
+	Reinstate = "reinstate"
+	// Mistake is a revocation by a signer that has yet to hear of its release.
+	Mistake = "mistake"
 	Propose = "propose"
+	// Approve and Discard have the proposal's ID as their Subject.
 	Approve = "approve"
+	Discard = "discard"
 	// Show is answered for the network, and ShowOwn from the node's own view.
 	Show    = "show"
 	ShowOwn = "show-own"
+	// List names the members, Latest gives the log's last update, Events those after an ID, and Follow waits for them.
+	List   = "list"
+	Latest = "latest"
+	Events = "events"
+	Follow = "follow"
+	// Fleet names the machines that have confirmed a head, and Wait those that have not confirmed a revocation.
+	Fleet = "fleet"
+	Wait  = "wait"
+	// Doctor has the level of its check of the quorum as its State.
+	Doctor = "doctor"
+	Backup = "backup"
+	// These have a permit's label as their Subject. Fetch asks the API for a token, and Trespass for what the permit does not allow.
+	Fetch     = "fetch"
+	Trespass  = "trespass"
+	EndPermit = "end-permit"
 	// Issue makes a token, and Withdraw ends those of a depot.
 	Issue    = "issue"
 	Withdraw = "withdraw"
@@ -69,6 +99,33 @@ const (
 	// Disable has the hash of the secret as its Subject.
 	Disable = "disable"
 )
+
+// Exit codes. An answer of the API has the code of the command that would do the same.
+const (
+	Refused        = 3
+	NotFound       = 4
+	Unavailable    = 5
+	Forbidden      = 6
+	NeedsApprovals = 7
+	// Abandoned means that the client gave up, and Garbled that it could not read the answer.
+	Abandoned = -1
+	Garbled   = -2
+)
+
+// PermitUses is how many machines a permit's tokens may admit, each of which has one use.
+const PermitUses = 2
+
+// UsedUp is the Reason of a Gatecrash whose token has had its one use.
+const UsedUp = "used up"
+
+// The States of a Discard that says that the approval no longer counts, and of a Wait that has a report.
+const (
+	Retracted = "retracted"
+	Reported  = "reported"
+)
+
+// OldCopy ends the name of a copy of a machine's disk from before its first rotation, which runs while nothing can be sealed.
+const OldCopy = "-copy"
 
 // The faults in a Down.
 const (
@@ -126,6 +183,18 @@ type Event struct {
 	Update     string `json:"update,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
+	// Admitted tells a reinstated machine from its earlier life, and MeshIP is its address.
+	Admitted uint64 `json:"admitted,omitempty"`
+	MeshIP   string `json:"mesh_ip,omitempty"`
+	// Proposal is the ID of one that the command made.
+	Proposal string `json:"proposal,omitempty"`
+	// Why is the reason that a command gave, or that an answer has for the Subject's revocation.
+	Why string `json:"why,omitempty"`
+	// Names are the machines in an answer. Those of Events are each a height, a kind and a name.
+	Names []string `json:"names,omitempty"`
+	// Key is a Fetch's idempotency key, and Token the ID that it got.
+	Key   string `json:"key,omitempty"`
+	Token string `json:"token,omitempty"`
 
 	// State and Reason are what an answer says of the Subject. That of a Revoke has them if it had already gone.
 	State  string `json:"state,omitempty"`
@@ -139,10 +208,17 @@ type Event struct {
 	// Started tells one run of a node from the next.
 	Started Time `json:"started,omitempty"`
 	// Trusted is the current signers' keys, as Keys writes them.
-	Trusted string `json:"trusted,omitempty"`
-	Member  bool   `json:"member,omitempty"`
-	LockOff bool   `json:"lock_off,omitempty"`
-	Alarms  string `json:"alarms,omitempty"`
+	Trusted string   `json:"trusted,omitempty"`
+	Member  bool     `json:"member,omitempty"`
+	LockOff bool     `json:"lock_off,omitempty"`
+	Alarms  []string `json:"alarms,omitempty"`
+	Ready   bool     `json:"ready,omitempty"`
+	Stale   bool     `json:"stale,omitempty"`
+	Denials int      `json:"denials,omitempty"`
+	// Budgets has what each signer may still revoke alone.
+	Budgets []int `json:"budgets,omitempty"`
+	// MemoryMB is the process's resident size.
+	MemoryMB int `json:"memory_mb,omitempty"`
 
 	Log []Block `json:"log,omitempty"`
 }
