@@ -2,7 +2,6 @@
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "upkeep"))
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "whole"))
 from old import *
 from skew import set_clock
 

@@ -1,10 +1,10 @@
-"""What the scripts here share: the outside driver's network of real processes, without its load. Needs root."""
+"""What the scripts here share: the network of real processes in world.py, with clients. Needs root."""
 import fcntl, json, os, queue, socket, struct, subprocess, sys, tempfile, time, traceback
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(HERE, "../blackbox"))
-import load, world
+import world
+from clients import Clients
 from world import GUESTS, MACHINES, NODES, REPLICAS, SERVERS, SIGNERS, address
 
 
@@ -24,7 +24,7 @@ class Network(world.World):
 
     def populate(self, depots):
         """Joins machines, given as {host: depot}."""
-        self.clients = load.Load(self, 0)
+        self.clients = Clients(self)
         for n, depot in depots.items():
             self.spawn(self.clients.serve, n, socket.create_server((address(n, 1), 9000)))
             self.new_agent(n)
