@@ -34,8 +34,10 @@ func (h *history) mayEndSo(e *record.Event) bool {
 		return refused || e.Exit == record.NeedsApprovals
 	case record.Propose:
 		return refused || e.Exit == record.NeedsApprovals
-	case record.Approve, record.Discard: // a rival change may have voided it
-		return refused || notFound
+	case record.Approve, record.Discard: // a rival change may have voided it, or its proposer discarded it
+		return refused || notFound || e.Exit == record.NeedsApprovals
+	case record.Backup:
+		return e.Exit == 1 && h.nodes[e.Node].lacksLog(e.Began, e.At)
 	case record.Show, record.ShowOwn, record.Withdraw: // current judges the first, and most depots that are closed never had a token
 		return notFound || refused && h.lostBefore(e.At)
 	case record.Resume, record.Reinstate:
@@ -47,6 +49,17 @@ func (h *history) mayEndSo(e *record.Event) bool {
 			e.Exit == record.NeedsApprovals && h.wasReleased(e.Node, e.At)
 	}
 	return false
+}
+
+// lacksLog reports whether a server had lost its disk by the end of a span, and had not been ready since when that began.
+func (n *node) lacksLog(from, to record.Time) bool {
+	var ready record.Time
+	for _, e := range n.statuses {
+		if e.Ready && e.At < from && e.Stored == e.Height {
+			ready = e.Started
+		}
+	}
+	return n.forgot(ready, to)
 }
 
 // wasEnded reports whether a machine's revocation or departure had been asked for by a time.
