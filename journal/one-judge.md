@@ -5,7 +5,7 @@ Version 4 of the rules had to be taught to each, and each had gaps that another 
 
 | | `promises` | `whole` | `blackbox` |
 |---|---|---|---|
-| Checks | 30 | about 60 | 18 |
+| Checks | 30 | 66 | 19 |
 | The truth comes from | the exported log, decoded | the product's own `log` and `list` | the same |
 | Runs in CI | yes | no: its last records had 24 breaches, and one was a bug | no |
 | Needs root | no | yes | no |

@@ -137,7 +137,14 @@ func (h *history) tickets(r *Result) {
 	})
 	for _, e := range h.of[record.Status] {
 		if e.Budgets != nil && e.Height < uint64(len(budgets)) {
-			r.expect(slices.Equal(e.Budgets, budgets[e.Height]), "%s showed the budgets %v at height %d, and the log gives %v", e.Node, e.Budgets, e.Height, budgets[e.Height])
+			want := slices.Clone(budgets[e.Height])
+			for id := range min(len(want), len(e.Budgets)) {
+				// A removal or a release freezes the key before it is sealed.
+				if e.Budgets[id] == 0 && e.Denials > 0 && slices.ContainsFunc(budgets[e.Height:], func(later []int) bool { return later[id] == 0 }) {
+					want[id] = 0
+				}
+			}
+			r.expect(slices.Equal(e.Budgets, want), "%s showed the budgets %v at height %d, and the log gives %v", e.Node, e.Budgets, e.Height, want)
 		}
 	}
 }
