@@ -3,7 +3,9 @@ package upgrade
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +33,15 @@ func TestUP4AnOldAgentHearsThatItHasRotatedOrLeftInABlockThatItCannotRead(t *tes
 	f.must(f.Find("york1").Await(f.ctx, "told of the hold", func(s control.Status) bool { return s.Denials > 0 }))
 	for _, replica := range f.Replicas { // so that the next leader builds one block of all four
 		replica.Kill()
-		f.must(replica.Start())
+	}
+	f.must(localnet.Each(f.Replicas, func(replica *localnet.Node) error { return replica.Start() }))
+	gathered := func(replica *localnet.Node) bool {
+		s, err := replica.Client().Status(f.ctx)
+		return err == nil && s.Replica != nil && s.Replica.Leader && s.Replica.Waiting >= 3
+	}
+	for !slices.ContainsFunc(f.Replicas, gathered) {
+		f.must(f.ctx.Err())
+		time.Sleep(50 * time.Millisecond)
 	}
 	f.thawNodes(f.Signers[1:])
 	f.must(commands.Wait())
