@@ -178,6 +178,8 @@ func (a *app) printDiscarded(d control.Discarded) {
 	switch {
 	case d.TooLate:
 		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
+	case d.Void:
+		a.say("Discarded. Another change had already made it void.")
 	case d.Retracted:
 		a.say("Discarded, in the log. Each signer stops counting any approval of this signer's, in files too, as soon as it has that block.")
 	default:

@@ -148,6 +148,8 @@ type Discarded struct {
 	Retracted bool `json:"approval_retracted"`
 	// TooLate says that the proposal has all its approvals, and keeps them.
 	TooLate bool `json:"too_late"`
+	// Void says that another change has ended the proposal.
+	Void bool `json:"void,omitempty"`
 }
 
 // The parts of a Draft.

@@ -102,8 +102,9 @@ func discard(k signerRole, text string, done func(control.Discarded, error)) {
 			return
 		}
 		review, err := k.role.Review(p)
-		tooLate := err == nil && (review.Done || review.Denied || review.Proposal.Missing() == 0)
-		stored(k, done)(control.Discarded{Retracted: review.OwnRetracted && !tooLate, TooLate: tooLate}, err)
+		void := errors.Is(review.Problem, trust.ErrWrongEpoch)
+		tooLate := err == nil && (review.Done || review.Denied || review.Proposal.Missing() == 0 && !void)
+		stored(k, done)(control.Discarded{Retracted: review.OwnRetracted && !tooLate, TooLate: tooLate, Void: void}, err)
 	}
 	if err != nil {
 		report(err)

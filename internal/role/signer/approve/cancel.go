@@ -14,8 +14,13 @@ import (
 // It calls done once the log has that. It comes too late for a proposal that is settled, or that nodes enforce already.
 func (a *Approver) Discard(p *proposal.Proposal, done func(error)) {
 	merged, h, err := a.verify(p)
-	if err != nil || a.settled(merged) {
+	if err != nil {
 		done(err)
+		return
+	}
+	if a.settled(merged) {
+		a.shelf.DiscardConcluded(merged.Hash)
+		done(nil)
 		return
 	}
 	own, err := a.view.ID()

@@ -2,6 +2,7 @@ package approve
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/blocklist"
@@ -50,15 +51,27 @@ func (a *Approver) Review(p *proposal.Proposal) (Review, error) {
 	return a.review(h), nil
 }
 
-// Proposals lists those that the log has yet to settle, the oldest first.
+// Proposals lists those that must be made again, and then those that the log has yet to settle, the oldest first.
 func (a *Approver) Proposals() (reviews []Review) {
 	for _, h := range a.shelf.Outdated() {
 		reviews = append(reviews, Review{Proposal: h.Copy(), Missing: h.Missing(), Problem: proposal.ErrOutdated})
 	}
-	for _, h := range a.shelf.Listed() {
+	for _, h := range slices.Concat(a.overtaken(), a.shelf.Listed()) {
 		reviews = append(reviews, a.review(h))
 	}
 	return reviews
+}
+
+// overtaken returns the changes that had all their approvals, and that the latest change has voided.
+// It leaves out denials and recoveries, which raise alarms of their own.
+func (a *Approver) overtaken() []*shelf.Held {
+	return slices.DeleteFunc(a.shelf.Concluded(), func(h *shelf.Held) bool {
+		if h.Change() == nil || h.Missing() > 0 || h.Epoch()+1 != a.view.Head().Authority().Epoch || h.EndsWait() || h.Change().Denies(h.Authority()) {
+			return true
+		}
+		_, err := a.outcome(h)
+		return !errors.Is(err, trust.ErrWrongEpoch)
+	})
 }
 
 func (a *Approver) review(h *shelf.Held) Review {

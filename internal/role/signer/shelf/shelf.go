@@ -167,7 +167,7 @@ func (s *Shelf) Remove(h *Held) {
 func (s *Shelf) Conclude(h *Held) {
 	s.open = slices.DeleteFunc(s.open, func(other *Held) bool { return other == h })
 	s.keepCutOffs(h)
-	kept := &Held{Proposal: *h.Copy(), Hash: h.Hash}
+	kept := &Held{Proposal: *h.Copy(), Hash: h.Hash, Discarded: h.Discarded}
 	if n := len(s.concluded); n > 0 {
 		kept.order = s.concluded[n-1].order + 1
 	}
@@ -180,6 +180,21 @@ func (s *Shelf) Conclude(h *Held) {
 	batch.Delete(h.row())
 	s.view.Disk.Put(&batch)
 	s.concluded = append(s.concluded, kept)
+}
+
+// Concluded returns the proposals that were lately settled, and not discarded, the oldest first.
+func (s *Shelf) Concluded() []*Held {
+	return slices.DeleteFunc(slices.Clone(s.concluded), func(h *Held) bool { return h.Discarded })
+}
+
+// DiscardConcluded takes a proposal out of Concluded. Find still has it.
+func (s *Shelf) DiscardConcluded(digest trust.Hash) {
+	for _, h := range s.concluded {
+		if h.Hash == digest {
+			h.Discarded = true
+			rows.Put(s.view.Disk, h.concludedRow(), h)
+		}
+	}
 }
 
 func (h *Held) row() []byte { return rows.Key(rows.Proposals, h.Hash) }
