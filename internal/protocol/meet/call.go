@@ -64,8 +64,8 @@ type Call struct {
 	began, sentAt, wait, deadline time.Duration
 	timer                         node.Timer
 	sends                         int
-	// heard says that some datagram has come back, and referred that a relay has said to use a link.
-	heard, referred bool
+	// heard says that the callee or a relay has answered. Ringing and referred say that a relay has got no answer yet, and has said to use a link.
+	heard, ringing, referred bool
 	// sole says that traffic has no other way than the one that the Call takes.
 	sole bool
 }
@@ -125,7 +125,7 @@ func (m *Meetings) heardWithin(d time.Duration) bool {
 // hear follows a datagram that answers one of this machine's.
 func (m *Meetings) hear() { m.heardAt, m.mute = max(1, m.Uptime()), false }
 
-// Unheard reports whether the Call was made, and not one datagram has come back.
+// Unheard reports whether the Call was made, and has had no answer. Word that a relay is ringing is none.
 func (c *Call) Unheard() bool { return c != nil && !c.heard }
 
 // Overtaken says that a link has made the contact. If no Call has been heard lately, this machine may have no UDP, and its next Call has no lead.
@@ -273,9 +273,12 @@ func (c *Call) takeReply(from lane.Origin, datagram []byte) {
 func (c *Call) replied(path relayPath, reply *greeting.Reply) {
 	switch s := c.session; {
 	case s == nil && reply.IsRinging():
+		c.ringing = true
 		c.m.hear()
 	case s == nil && len(reply.Datagram) == 0:
-		c.hear()
+		if !c.ringing { // otherwise the callee seems to have no UDP, and a direct link would be of no use
+			c.hear()
+		}
 		if c.referred = true; c.callee.Hurry != nil {
 			c.callee.Hurry()
 		}
