@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -79,11 +80,27 @@ func Deciders(u *trust.Update) (ids []trust.SignerID) {
 	return ids
 }
 
+// An Asked is a machine on which a signer has acted for a permit.
+type Asked struct {
+	Identity trust.PublicKey
+	// Ticketed says that the signer spent a ticket to suspend it.
+	Ticketed bool
+}
+
+// Code implements codec.Value. Without a ticket it is the bare identity, as earlier releases stored it.
+func (a *Asked) Code(c *codec.Coder) {
+	a.Identity.Code(c)
+	if a.Ticketed || c.Decoding() && !c.AtEnd() {
+		c.Bool(&a.Ticketed)
+	}
+}
+
 // putAsked counts a machine against the permit of the update that acted on it.
 func (w *writer) putAsked(u *trust.Update, identity trust.PublicKey, height uint64) {
 	if permit := u.Motive().Permit; permit != (trust.PublicKey{}) {
 		for _, signer := range Deciders(u) {
-			w.put(append(askedFrom(signer, permit, height), identity[:]...), &identity)
+			asked := &Asked{identity, u.Hold != nil && u.Hold.Suspend}
+			w.put(append(askedFrom(signer, permit, height), codec.Encode(asked)...), asked)
 		}
 	}
 }
@@ -97,11 +114,11 @@ func askedFrom(signer trust.SignerID, permit trust.PublicKey, height uint64) []b
 }
 
 // AskedBy returns the machines on which a signer's statements and approvals have acted for a permit, from a height upward.
-// A machine is listed once for each block.
-func (l *Ledger) AskedBy(signer trust.SignerID, permit trust.PublicKey, from uint64) (identities []trust.PublicKey, _ error) {
+// A machine is listed for each block that acts on it.
+func (l *Ledger) AskedBy(signer trust.SignerID, permit trust.PublicKey, from uint64) (asked []Asked, _ error) {
 	err := l.scanTo(askedFrom(signer, permit, from), kv.PrefixEnd(askedBy(signer, permit)), func(key, row []byte) error {
-		identities = append(identities, trust.PublicKey{})
-		return decode(key, row, &identities[len(identities)-1])
+		asked = append(asked, Asked{})
+		return decode(key, row, &asked[len(asked)-1])
 	})
-	return identities, err
+	return asked, err
 }

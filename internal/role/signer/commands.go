@@ -83,8 +83,12 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 		return err
 	}
 	now, _ := s.clock.Now()
-	unsealed := slices.Concat(targets, s.revoker.AskedBy(why.Permit), s.approver.AskedBy(why.Permit))
-	if within, err := s.counter.Within(why.Permit, unsealed, int(permit.RevocationsPerDay), now.Truncate(permitDay)); err != nil || within {
+	open, suspending := s.revoker.AskedBy(why.Permit)
+	if act == proposal.Suspend {
+		suspending = append(suspending, s.revoker.Fresh(revoke.Request{Machines: targets, Suspend: true})...)
+	}
+	unsealed := slices.Concat(targets, open, s.approver.AskedBy(why.Permit))
+	if within, err := s.counter.Within(why.Permit, unsealed, suspending, int(permit.RevocationsPerDay), now.Truncate(permitDay)); err != nil || within {
 		return err
 	}
 	return admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)

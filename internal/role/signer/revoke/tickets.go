@@ -78,22 +78,25 @@ func (r *Revoker) released(id trust.SignerID) bool {
 func (r *Revoker) Unsealed() int { return len(r.open()) }
 
 // AskedBy returns the machines that a permit has had blocked or resumed, as far as the log does not show that yet.
-func (r *Revoker) AskedBy(permit trust.PublicKey) (machines []trust.Target) {
-	add := func(machine trust.Ref, why trust.Motive) {
+// Suspending are those of them that an open hold suspends.
+func (r *Revoker) AskedBy(permit trust.PublicKey) (machines, suspending []trust.Target) {
+	add := func(to *[]trust.Target, machine trust.Ref, why trust.Motive) {
 		if k := r.view.Ledger.Directory().Ref(machine); k != nil && why.Permit == permit {
-			machines = append(machines, k.Target())
+			*to = append(*to, k.Target())
 		}
 	}
 	for _, h := range r.open() {
-		add(h.Machine, h.Motive)
+		if add(&machines, h.Machine, h.Motive); h.Suspend {
+			add(&suspending, h.Machine, h.Motive)
+		}
 	}
 	for _, u := range r.cfg.Outbox.Unsealed(trust.SequenceControl) {
 		for item := 0; u.Resumption != nil && item < len(u.Resumption.Machines); item++ {
-			add(u.Resumption.Ref(item), u.Motive())
+			add(&machines, u.Resumption.Ref(item), u.Motive())
 		}
 		if note, is := u.Record.(*trust.Note); is && note.Permit == permit {
 			machines = append(machines, note.Machines...)
 		}
 	}
-	return machines
+	return machines, suspending
 }
