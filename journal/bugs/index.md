@@ -723,6 +723,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A restore on the day of the upgrade refilled a permit](bug-upkeep-4-restore-refills-permit.md)
 - [A userspace sender gave up a connection within a second](bug-userspace-sender-gives-up-after-quick-losses.md)
 - [vouch-1: no alarm asked for a lost `sign --again`](bug-vouch-1-lost-vouch-raises-no-alarm.md)
+- [undo-1 to undo-6: faults in undoing a suspension or a revocation](bug-undo-1-to-6-undoing-a-block.md)
 - [`revoke --wait` excused a depot or site that was cut off](bug-whole-1-wait-excuses-a-silent-site.md)
 - [A batch's effect was that of its first machine](bug-whole-2-batch-judged-by-first-machine.md)
 - [A restart reordered unsealed notes](bug-whole-3-restart-reorders-reasons.md)

@@ -118,6 +118,8 @@ type Review struct {
 	Denied bool `json:"noticed,omitempty"`
 	// Running counts those of its machines that have just answered a poll, if there was one.
 	Running *int `json:"machines_running,omitempty"`
+	// Unsuspends has a sentence for each suspension that a reinstatement ends.
+	Unsuspends []string `json:"unsuspends,omitempty"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
 	CutOff *uint64 `json:"cut_off,omitempty"`
 	// CutOffKept says that a time was given, and that an earlier proposal's cut-off stands.

@@ -181,6 +181,7 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	view := k.view()
 	review.Does, review.Note, review.Voids = view.NameRelays(review.Does, r.Proposal.Summary(), r.Proposal.Change()), view.NoteOnProposal(r.Proposal), r.Voids
+	review.Unsuspends = view.SuspensionsEnded(r.Proposal)
 	review.Missing, review.Done, review.Adopted, review.Unknown = r.Missing, r.Done, r.Adopted, r.Unknown
 	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
 		review.MayLack = k.role.MayLack()

@@ -96,3 +96,17 @@ func (v View) NoteOnProposal(p *proposal.Proposal) *control.Note {
 	}
 	return v.scribe().labelled(&control.Note{Motive: motive, Signer: SignerName(p.Authority(), p.Approvals[0].Signer)})
 }
+
+// SuspensionsEnded has a sentence for each machine that a proposal would reinstate, and that was suspended when it was revoked.
+func (v View) SuspensionsEnded(p *proposal.Proposal) (lines []string) {
+	for _, k := range p.Machines(proposal.Reinstate) {
+		m, err := v.Ledger.Machine(k.Identity)
+		if err != nil || m.End == nil { // the review reports a row that cannot be read
+			continue
+		}
+		if e, height, _ := v.Ledger.Suspension(m.Slot, m.End.Height); e != nil && height >= m.Admitted {
+			lines = append(lines, fmt.Sprintf("This ENDS the suspension that %q had when it was revoked: %s.", m.Name, v.scribe().Who(control.Suspend, &e.Update, height)))
+		}
+	}
+	return lines
+}

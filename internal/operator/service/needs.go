@@ -93,12 +93,14 @@ func statesOf(machines []control.Machine) string {
 	return strings.Join(lines, "\n  ")
 }
 
-// refuseReturns finds what would stop a reinstatement, before anyone is asked to confirm it.
+// refuseReturns finds what would stop a reinstatement, and names the suspensions that it ends, before anyone is asked to confirm it.
 func (r *run) refuseReturns(ctx context.Context) error {
 	for some := range slices.Chunk(control.Targets(r.result.Machines), trust.MaxItems) {
-		if _, err := call(ctx, r.service, control.PreviewRoute, r.Act.Draft(some, control.Motive{})); err != nil {
+		review, err := call(ctx, r.service, control.PreviewRoute, r.Act.Draft(some, control.Motive{}))
+		if err != nil {
 			return err
 		}
+		listUnsuspended(r.service.note, review)
 	}
 	return nil
 }

@@ -46,6 +46,7 @@ func DescribeReview(line func(string, ...any), review control.Review) {
 	}
 	describeEnds(line, review.Ends)
 	listDenied(line, review)
+	listUnsuspended(line, review)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
 	}
@@ -54,6 +55,12 @@ func DescribeReview(line func(string, ...any), review control.Review) {
 	}
 	if len(review.Retracted) > 0 {
 		line("DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
+	}
+}
+
+func listUnsuspended(line func(string, ...any), review control.Review) {
+	for _, sentence := range review.Unsuspends {
+		line("%s", sentence)
 	}
 }
 

@@ -108,8 +108,8 @@ func (l *Ledger) Ending(m Machine) (*trust.Entry, error) {
 	return l.Effecting(m.End.Height, m.End.Kind, m.Credential)
 }
 
-// Suspension returns the latest entry that suspended a slot's machine, up to a head at which that is suspended.
-// The entry is nil if lost blocks may have it. Any goroutine may call it.
+// Suspension returns the latest entry that suspended a slot's machine, up to a head.
+// The entry is nil if a resumption followed it, or lost blocks may have it. Any goroutine may call it.
 func (l *Ledger) Suspension(slot uint32, head uint64) (_ *trust.Entry, height uint64, _ error) {
 	err := l.scanTo(suspendedRows.ofSlot(slot, 0), suspendedRows.ofSlot(slot, head+1), func(key, row []byte) error {
 		return decode(key, row, number(&height))

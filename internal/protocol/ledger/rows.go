@@ -33,12 +33,12 @@ const (
 	recordRows     table = 'r' // by number: a record, with its place in the log
 
 	noteRows   table = 'w' // by identity, height and signer: a note of version 3 of the rules, without its machines
-	askedRows  table = 'W' // by permit, signer, height and identity: the identity of a machine that the permit asked for
+	askedRows  table = 'W' // by permit, signer, height and the row: an Asked
 	reasonRows table = 'y' // by digest: a reason, with the first height that has it
 	motiveRows table = 'Y' // by digest and height: the height of a statement that was sealed before that reason
 
 	soughtRows    table = 'Q' // by identity: someone meant to revoke that machine, which had left
-	suspendedRows table = 'z' // by slot and height: the height of a suspension
+	suspendedRows table = 'z' // by slot and height: the height of a suspension, or 0 for a resumption
 	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
 	pastRows      table = 'F' // by identity and the height of its end: a Machine that has since been reinstated
 

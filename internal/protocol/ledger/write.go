@@ -49,9 +49,11 @@ func (w *writer) putEffect(e trust.Effect, cause *trust.Update, outcome trust.Ou
 	switch {
 	case e.Kind == trust.KindSuspend:
 		w.put(suspendedRows.ofSlot(e.Old.Slot, height), number(&height))
+	case e.Kind == trust.KindResume:
+		w.put(suspendedRows.ofSlot(e.Old.Slot, height), number(new(uint64)))
 	case e.Kind == trust.KindReinstate:
 		w.putReturn(e.New.Identity, height, stored)
-	case e.Old != nil && e.Kind != trust.KindRevouch && e.Kind != trust.KindResume:
+	case e.Old != nil && e.Kind != trust.KindRevouch:
 		w.putPast(e, cause, height, stored)
 	}
 }
