@@ -15,13 +15,12 @@ Version 4 of the rules had to be taught to each, and each had gaps that another 
 `whole` also counted cases that could not fail: 241 of 26,391 statuses could break its 60 s check. Its P1 ignored cut-off machines and replaced keys, and its load never idled.
 
 **The choice** is `promises`, since a judge that CI does not run decays, and a judge that asks the product what is true cannot catch it lying.
-It times every acknowledgement to every resident, so each case of its 60 s check can fail. It now has 54 checks, with an idle spell and optional partitions.
+It times every acknowledgement to every resident, so each case of its 60 s check can fail. It now has 57 checks, with an idle spell and optional partitions.
 
 **What did not move.** These had cases only under `whole`'s faults or clients, and are left to the directed cases, the lab and the simulation:
 
 - NAT and relays, wrong clocks, power cuts that lose writes, and a fork under load
-- `ping`, `why`, `token list`, the expiry of tokens, and `restore`
-- the API's revocations, pages and heartbeats
+- the API's pages and heartbeats, and the sums in a report of enforcement
 
 **Wrong guesses.**
 

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meshlock/e2e/promises/record"
@@ -11,70 +12,6 @@ import (
 // answersTo lists the answers of one command that succeeded.
 func (h *history) answersTo(op string) []*record.Event {
 	return slices.DeleteFunc(slices.Clone(h.of[record.Answer]), func(e *record.Event) bool { return e.Op != op || e.Exit != 0 })
-}
-
-// exitCodes is the rule that a command fails only in a way that the manual gives, and for a true reason.
-func (h *history) exitCodes(r *Result) {
-	for _, e := range h.of[record.Answer] {
-		r.expect(h.mayEndSo(e), "%s on %s (%s) ended at %s with %d: %s", e.Op, e.Node, e.Subject, e.At, e.Exit, e.Problem)
-	}
-}
-
-func (h *history) mayEndSo(e *record.Event) bool {
-	if e.Exit == 0 || e.Exit == record.Unavailable || e.Exit == record.Abandoned {
-		return true
-	}
-	refused, notFound := e.Exit == record.Refused, e.Exit == record.NotFound
-	switch e.Op {
-	case record.Trespass, record.Fetch: // permits judges them
-		return refused || notFound || e.Exit == record.Forbidden
-	case record.Doctor:
-		return e.Exit == 1
-	case record.Disable, record.Mistake:
-		return refused || e.Exit == record.NeedsApprovals
-	case record.Propose:
-		return refused || e.Exit == record.NeedsApprovals
-	case record.Approve, record.Discard: // a rival change may have voided it, or its proposer discarded it
-		return refused || notFound || e.Exit == record.NeedsApprovals
-	case record.Backup:
-		return e.Exit == 1 && h.nodes[e.Node].lacksLog(e.Began, e.At)
-	case record.Show, record.ShowOwn, record.Withdraw: // current judges the first, and most depots that are closed never had a token
-		return notFound || refused && h.lostBefore(e.At)
-	case record.Resume, record.Reinstate:
-		return e.Exit == record.NeedsApprovals || refused && e.Op == record.Resume && h.wasEnded(e.Subject, e.At)
-	case record.Join, record.Rotate, record.Leave:
-		return refused && (h.wasEnded(e.Subject, e.At) || e.Op == record.Join && h.lostBefore(e.At)) || e.Exit == 1 && h.nodes[e.Node].hung(e.Began, e.At)
-	case record.Revoke:
-		return (refused || notFound) && h.lostBefore(e.At) || notFound && h.nodes[e.Node].forgot(e.Began.Add(-Silence), e.At) ||
-			e.Exit == record.NeedsApprovals && h.wasReleased(e.Node, e.At)
-	}
-	return false
-}
-
-// lacksLog reports whether a server had lost its disk by the end of a span, and had not been ready since when that began.
-func (n *node) lacksLog(from, to record.Time) bool {
-	var ready record.Time
-	for _, e := range n.statuses {
-		if e.Ready && e.At < from && e.Stored == e.Height {
-			ready = e.Started
-		}
-	}
-	return n.forgot(ready, to)
-}
-
-// wasEnded reports whether a machine's revocation or departure had been asked for by a time.
-func (h *history) wasEnded(name string, by record.Time) bool {
-	return slices.ContainsFunc(h.of[record.Call], func(e *record.Event) bool {
-		return (e.Op == record.Revoke || e.Op == record.Leave) && e.Subject == name && e.At < by
-	})
-}
-
-// wasReleased reports whether a signer's tickets had been burnt by a time. It may be at that height again after a restore.
-func (h *history) wasReleased(name string, by record.Time) (released bool) {
-	h.eachUpdate(func(height uint64, u record.Update) {
-		released = released || h.log[height].Time < by && slices.Contains(u.Burn, slices.Index(h.authorityAt(height).Signers, name))
-	})
-	return released
 }
 
 // lists is the rule that `list` and `log` hold all that was acknowledged before they began, and nothing that the log lacks.
@@ -96,6 +33,44 @@ func (h *history) lists(r *Result) {
 			}
 		}
 		r.expect(wrong == nil, "`list` on %s was wrong about %v at %s, though height %d was acknowledged before", e.Node, wrong, e.At, floor)
+	}
+}
+
+// whys is the rule that `why` says that two machines may talk only if the log lets both in, and otherwise has a cause.
+func (h *history) whys(r *Result) {
+	for _, e := range h.of[record.Answer] {
+		floor := h.acknowledgedBy(e.Began)
+		switch {
+		case e.Op != record.Why:
+		case e.Exit == 0:
+			r.expect(h.trusted(e.Subject, floor, e.At) || h.unlocked(floor, e.At), "%s said at %s that %s may talk, though height %d was acknowledged before", e.Node, e.At, e.Subject, floor)
+		case e.Exit == record.Refused || e.Exit == record.NotFound:
+			r.expect(e.Exit == record.Refused && h.wasEnded(e.Subject, e.At) || h.lostBefore(e.At), "%s said at %s that %s may not talk: %s", e.Node, e.At, e.Subject, e.Problem)
+		}
+	}
+}
+
+// pings is P6 by the command.
+func (h *history) pings(r *Result) {
+	for _, e := range h.of[record.Answer] {
+		if e.Op == record.Ping && e.Exit == 0 {
+			r.expect(slices.Equal(e.Names, []string{e.Subject}), "%s pinged %s at %s, and %v answered", e.Node, e.Subject, e.At, e.Names)
+		} else if e.Op == record.Ping && e.Exit != record.Abandoned && ailing(e.Began.Add(-Silence), e.At, record.Full, h.nodes[e.Node], h.nodes[e.Subject]) == 0 {
+			r.expect(false, "%s could not ping %s at %s: %s", e.Node, e.Subject, e.At, e.Problem)
+		}
+	}
+}
+
+// tokenLists is the rule that `token list` calls no token of a closed depot valid, and none expired but the one that was made to.
+func (h *history) tokenLists(r *Result) {
+	for _, e := range h.answersTo(record.Tokens) {
+		for _, token := range e.Names {
+			depot, state, _ := strings.Cut(token, " ")
+			closed := slices.ContainsFunc(h.acks, func(ack acknowledgement) bool {
+				return ack.Depot == depot && depot != "" && ack.At.Add(h.skew) < e.Began
+			})
+			r.expect((state != "valid" || !closed) && (state != "expired" || depot == record.Expired), "%s called a token for %q %s at %s", e.Node, depot, state, e.At)
+		}
 	}
 }
 
@@ -176,39 +151,6 @@ func (h *history) doctors(r *Result) {
 		running := slices.DeleteFunc(slices.Clone(signers), func(n *node) bool { return n.stopped(e.Began, e.At) })
 		if e.Op == record.Doctor && 2*len(running) <= len(signers) {
 			r.expect(e.Exit != 0 && e.State != "ok", "`doctor` on %s found no fault with the quorum at %s, with %d signers running", e.Node, e.At, len(running))
-		}
-	}
-}
-
-// permits is the rule that a permit works until it is withdrawn, gives one token for one key, and allows no more than it says.
-func (h *history) permits(r *Result) {
-	byKey, issued, ended := map[string]string{}, map[string]int{}, map[string]record.Time{}
-	firsts := h.firstCalls()
-	for _, e := range h.of[record.Answer] {
-		switch e.Op {
-		case record.EndPermit:
-			if e.Exit == 0 {
-				ended[e.Subject] = e.At
-			}
-		case record.Trespass:
-			r.expect(e.Exit != 0 && e.Exit != record.NeedsApprovals, "%s let %s go beyond its depot or scopes at %s", e.Node, e.Subject, e.At)
-		case record.Fetch:
-			_, ending := firsts[[2]string{record.EndPermit, e.Subject}]
-			earlier, repeated := byKey[e.Key]
-			var right bool
-			switch e.Exit {
-			case 0:
-				right = ended[e.Subject] == 0 && (repeated && earlier == e.Token || !repeated && issued[e.Subject] < record.PermitUses)
-				if byKey[e.Key] = e.Token; !repeated {
-					issued[e.Subject]++
-				}
-			case record.Unavailable, record.Abandoned:
-				continue
-			default:
-				right = ending && firsts[[2]string{record.EndPermit, e.Subject}] < e.At || !repeated && issued[e.Subject] == record.PermitUses
-			}
-			r.expect(right, "%s answered the key %s with %d and the token %.16s at %s; that key had %.16q, and the permit %d tokens: %s",
-				e.Node, e.Key, e.Exit, e.Token, e.At, earlier, issued[e.Subject], e.Problem)
 		}
 	}
 }

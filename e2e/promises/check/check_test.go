@@ -141,6 +141,7 @@ func (s *story) goOn() {
 	s.events["hung"].Alarms = []string{"disk: a write has not finished"}
 
 	s.command("withdraw", 81, 82, Event{Node: "s", Op: Withdraw, Subject: "york", Depot: "york", Height: 10, Head: "h10", Update: "u10"})
+	s.command("tokens", 83, 84, Event{Node: "s", Op: Tokens, Names: []string{"york withdrawn"}})
 	s.command("overtaken", 83, 84, Event{Node: "s", Op: Revoke, Subject: "g4", State: "left", Reason: "it left at height 8"})
 	s.add("gatecrash", 85, 85, Event{Kind: Call, Node: "g5", Op: Gatecrash, Subject: "g5", Depot: "york", Issued: second(1)})
 }
@@ -236,6 +237,7 @@ var spoilers = []spoiler{
 	{"P2 resume", "nothing is sealed any more", func(s *story) { s.add("", 150, 150, Event{Kind: Call, Node: "g", Op: Rotate, Subject: "g"}) }},
 	{"revoke true", "it claims a machine that left", claimTheLeave},
 	{"revoke true", "it claims another signer's revocation", func(s *story) { s.events["revoke"].Node = "s2" }},
+	{"revoke true", "it has a receipt for a machine that it calls gone", func(s *story) { s.events["overtaken"].Height, s.events["overtaken"].Update = 8, "u8" }},
 	{"revoke true", "it calls a leave a revocation", func(s *story) { s.events["overtaken"].State = "revoked" }},
 	{"revoke true", "it calls a member gone", func(s *story) { s.events["overtaken"].Subject = "b" }},
 	{"revoke cuts", "a resident lags behind a receipt", func(s *story) {
@@ -253,6 +255,8 @@ var spoilers = []spoiler{
 		s.log[3].Updates[0].Effects = append(s.log[3].Updates[0].Effects, Effect{Machine: "g5"})
 	}},
 	{"tokens ended", "the depot was not closed", func(s *story) { s.events["withdraw"].Depot = "" }},
+	{"token list", "a closed depot's is valid", func(s *story) { s.events["tokens"].Names[0] = "york valid" }},
+	{"token list", "a live one has expired", func(s *story) { s.events["tokens"].Names[0] = "hull expired" }},
 	{"disk held", "a head is claimed", func(s *story) { s.events["hung"].Stored = 10 }},
 	{"disk held", "a token is issued", func(s *story) { s.events["issue"].Exit = 0 }},
 	{"disk alarm", "there is none", func(s *story) { s.events["hung"].Alarms = nil }},

@@ -27,11 +27,12 @@ func (h *history) revokeTrue(r *Result) {
 			continue
 		}
 		m := cmp.Or(h.machines[e.Subject], new(machine))
-		if e.State != "" {
-			r.expect(e.Height == 0 && h.wentAsSaid(m, e), "%s said at %s that %s had gone (%s: %s; receipt %d), but the log has a %q at height %d",
+		own := m.end.Kind == record.Revoke && m.end.Hash == e.Update && m.gone == e.Height && slices.Contains(h.authors(m), e.Node)
+		if e.State != "" { // a repeat may have the first request's receipt
+			r.expect((e.Height == 0 || own) && h.wentAsSaid(m, e), "%s said at %s that %s had gone (%s: %s; receipt %d), but the log has a %q at height %d",
 				e.Node, e.At, e.Subject, e.State, e.Reason, e.Height, m.end.Kind, m.gone)
 		} else {
-			r.expect(m.end.Kind == "revoke" && m.end.Hash == e.Update && m.gone == e.Height && slices.Contains(h.authors(m), e.Node),
+			r.expect(own,
 				"%s claimed at %s to have revoked %s at height %d, but the log has a %q by %q at height %d", e.Node, e.At, e.Subject, e.Height, m.end.Kind, h.authors(m), m.gone)
 		}
 	}
@@ -123,7 +124,7 @@ func (h *history) denialsSealed(r *Result) {
 	}
 }
 
-// tokensEnded is the rule that a token that is used up, a closed depot's, and all from before a recovery admit nobody.
+// tokensEnded is the rule that a token that is used up or expired, a closed depot's, and all from before a recovery admit nobody.
 func (h *history) tokensEnded(r *Result) {
 	for _, try := range h.of[record.Call] {
 		if try.Op != record.Gatecrash {
@@ -133,7 +134,8 @@ func (h *history) tokensEnded(r *Result) {
 			return e.Exit == 0 && e.Depot == try.Depot && try.Issued < e.Began && e.At < try.At
 		})
 		recovered := slices.ContainsFunc(h.gapEnds, func(end uint64) bool { at := h.lostAt(end); return try.Issued < at && at < try.At })
-		ended, admitted := closed || recovered || try.Reason == record.UsedUp, h.machines[try.Subject] != nil
+		expired := try.Reason == record.Expired && try.At.Since(try.Issued) > record.ShortLife
+		ended, admitted := closed || recovered || expired || try.Reason == record.UsedUp, h.machines[try.Subject] != nil
 		r.expect(ended && !admitted, "%s tried a token for %s at %s; it was said to have ended: %t; the machine is in the log: %t",
 			try.Subject, try.Depot, try.At, ended, admitted)
 	}

@@ -113,6 +113,8 @@ func (s *story) undo() {
 
 func (s *story) inquire() {
 	s.command("list", 20, 21, Event{Node: "r", Op: List, Names: []string{"a", "b", "g", "g3"}})
+	s.command("why", 20, 21, Event{Node: "r", Op: Why, Subject: "g2", Exit: Refused})
+	s.command("ping", 20, 21, Event{Node: "a", Op: Ping, Subject: "b", Names: []string{"b"}})
 	s.command("latest", 20, 21, Event{Node: "r", Op: Latest, Height: revoked, Head: "h6"})
 	s.command("fleet", 20, 21, Event{Node: "r", Op: Fleet, Height: revoked, Names: []string{"a"}})
 	s.command("", 2, 3, Event{Node: "r", Op: Events, Names: []string{"1 admit a", "1 admit b", "1 admit g", "1 admit g2", "1 admit g3"}})
@@ -185,6 +187,10 @@ var sequelSpoilers = []spoiler{
 	{"lists", "a member is missing", func(s *story) { s.events["list"].Names = []string{"a", "b", "g"} }},
 	{"lists", "a revoked machine is listed", func(s *story) { s.events["list"].Names = []string{"a", "b", "g", "g2", "g3"} }},
 	{"lists", "the log is old", func(s *story) { s.events["latest"].Height, s.events["latest"].Head = resumed, "h5" }},
+	{"why", "a revoked machine may talk", func(s *story) { s.events["why"].Exit = 0 }},
+	{"why", "a resident may not", func(s *story) { s.events["why"].Subject = "b" }},
+	{"ping", "another machine answers", func(s *story) { s.events["ping"].Names[0] = "g" }},
+	{"ping", "none does", func(s *story) { s.events["ping"].Exit = Unavailable }},
 	{"events", "one is skipped", func(s *story) { s.events["events"].Names = s.events["events"].Names[1:] }},
 	{"events", "the last is missing", func(s *story) { s.events["events"].Names = s.events["events"].Names[:2] }},
 	{"reports", "fleet goes by an old head", func(s *story) { s.events["fleet"].Height = resumed }},

@@ -30,13 +30,13 @@ func (w *world) decks() [][]fault {
 	forgetful := one(w.forgetful)
 	resident := func(r *rand.Rand) []*client { return []*client{pick(r, w.residents).client} }
 	decks := [][]fault{
-		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...))},
+		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...)), restoreBackup(leader)},
 		{kill(one(w.signers...)), freeze(one(w.signers...)), freeze(one(w.signers...)), kill(all(w.signers[:2]...)), wipe(forgetful), rollBack(forgetful)},
 		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine, slow(resident), slow(resident), hang(resident)},
 		{slow(leader), slow(one(w.signers...)), slow(all(w.replicas...)), hang(leader), hang(one(w.signers...)), hang(all(w.replicas[1:]...)), hang(all(w.signers[2:]...))},
 	}
 	if !w.Upgrade { // machines of 0.9.1 know no suspension
-		decks = append(decks, []fault{w.suspendAndResume, w.revokeSuspended}, []fault{w.resumeOnApprovals, w.discardApproval}, []fault{w.revokeAndReinstate, w.usePermit})
+		decks = append(decks, []fault{w.suspendAndResume, w.revokeSuspended}, []fault{w.resumeOnApprovals, w.discardApproval, w.revokeByAPI}, []fault{w.revokeAndReinstate, w.usePermit})
 	}
 	if w.Cuts {
 		decks = append(decks, w.cuts(leader), []fault{w.cutDepotFromServers})
@@ -107,6 +107,26 @@ func rollBack(of victims) fault {
 		copied := nodes[0].last.Load().Height
 		nodes[0].await(ctx, 3*time.Second, func(s *status) bool { return s.Height > copied+1 })
 		return restart(ctx, nodes, record.Forget, 0, restoreCopy)
+	}
+}
+
+// restoreBackup is rollBack by the manual's commands.
+func restoreBackup(of victims) fault {
+	return func(ctx context.Context, r *rand.Rand) error {
+		c := of(r)[0]
+		path := string(c.Dir) + ".restored"
+		defer os.Remove(path)
+		if err := persist(ctx, "a backup", func() bool { return c.backUpTo(ctx, path) == nil }); err != nil {
+			return err
+		}
+		pause(ctx, hold(r))
+		return restart(ctx, []*client{c}, record.Forget, 0, func(data string) error {
+			if err := os.RemoveAll(data); err != nil {
+				return err
+			}
+			_, err := c.Run(ctx, "", "restore", path, "--yes")
+			return err
+		})
 	}
 }
 

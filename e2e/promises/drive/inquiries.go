@@ -21,8 +21,11 @@ func (c *client) inquire(ctx context.Context, r *rand.Rand, residents []string, 
 			name = *revoked
 		}
 		_ = command(ctx, c, record.Show, name, machineJSON.shown, "show", name) // recorded
-		if r.IntN(6) == 0 {
-			pick(r, []func(context.Context){c.list, c.list, c.latest, c.latest, c.fleet, c.doctor, c.backUp})(ctx)
+		if r.IntN(4) == 0 {
+			why := func(ctx context.Context) {
+				_ = command(ctx, c, record.Why, name, noResult, "why", name, residents[0], "--poll=false") // recorded
+			}
+			pick(r, []func(context.Context){c.list, c.latest, c.tokens, why, c.fleet, c.doctor, c.backUp})(ctx)
 		}
 	}
 }
@@ -89,7 +92,32 @@ func (c *client) doctor(ctx context.Context) {
 func (c *client) backUp(ctx context.Context) {
 	path := string(c.Dir) + ".backup"
 	defer os.Remove(path)
-	_ = command(ctx, c, record.Backup, "", noResult, "backup", path) // recorded
+	_ = c.backUpTo(ctx, path) // recorded
+}
+
+func (c *client) backUpTo(ctx context.Context, path string) error {
+	return command(ctx, c, record.Backup, "", noResult, "backup", path)
+}
+
+func (c *client) tokens(ctx context.Context) {
+	if c.role != record.Signer {
+		return
+	}
+	_ = command(ctx, c, record.Tokens, "", func(tokens []struct{ Depot, State string }) (e record.Event) {
+		for _, t := range tokens {
+			e.Names = append(e.Names, t.Depot+" "+t.State)
+		}
+		return e
+	}, "token", "list", "--all") // recorded
+}
+
+func (m *machine) ping(ctx context.Context, peer string) {
+	_ = command(ctx, m.client, record.Ping, peer, func(answers []struct{ Peer machineJSON }) (e record.Event) {
+		for _, answer := range answers {
+			e.Names = []string{answer.Peer.Name}
+		}
+		return e
+	}, "ping", peer) // recorded
 }
 
 // readEvents reads the changes to machines from one server after another, and resumes each time after the last that it has.

@@ -26,9 +26,9 @@ type lodger struct {
 }
 
 func (w *world) admitLodger(ctx context.Context, r *rand.Rand) (*machine, error) {
-	name := fmt.Sprint("lodger", w.lodgers.Add(1))
+	name := fmt.Sprint("lodger", w.serial.Add(1))
 	token := w.newToken(pick(r, w.signers), name, fmt.Sprint("depot", r.IntN(2)))
-	token.once = true
+	token.ends = record.UsedUp
 	if err := token.issue(ctx); err != nil {
 		return nil, err
 	}
@@ -129,6 +129,24 @@ func (w *world) revokeSuspended(ctx context.Context, r *rand.Rand) error {
 		pause(ctx, upTo(r, 50*time.Millisecond))
 		_ = l.act(ctx, suspender, record.Resume) // recorded
 		err := race.Wait()
+		l.show(ctx)
+		l.stayOut(ctx)
+		return err
+	})
+}
+
+// revokeByAPI repeats its request once more after the answer.
+func (w *world) revokeByAPI(ctx context.Context, r *rand.Rand) error {
+	k, err := w.newCaller(ctx, "--may", "revoke")
+	if err != nil {
+		return err
+	}
+	return w.lodge(ctx, r, func(l lodger) error {
+		asked := record.Event{Op: record.Revoke, Subject: l.Name, Why: k.label}
+		revoke := func() error {
+			return call(ctx, k, asked, revocationJSON.event, "revocations", fmt.Sprintf(`{"machines": [%q], "reason": %q}`, l.Name, asked.Why))
+		}
+		err := errors.Join(persist(ctx, "a revocation by the API", func() bool { return revoke() == nil }), answered(ctx, "its repeat", revoke))
 		l.show(ctx)
 		l.stayOut(ctx)
 		return err

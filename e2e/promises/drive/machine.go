@@ -100,7 +100,7 @@ func (m *machine) rotate(ctx context.Context) error {
 	}, "rotate")
 }
 
-// reside rotates every few seconds, and tries secrets that were never listed.
+// reside rotates every few seconds, tries secrets that were never listed, and pings.
 func (m *machine) reside(ctx context.Context, r *rand.Rand) {
 	for {
 		select {
@@ -113,6 +113,9 @@ func (m *machine) reside(ctx context.Context, r *rand.Rand) {
 		var guess [32]byte
 		crypto.Read(guess[:])
 		_ = m.disable(ctx, secretPrefix+hex.EncodeToString(guess[:])) // recorded
+		if peer := pick(r, m.peers); peer != m.Name && r.IntN(4) == 0 {
+			m.ping(ctx, peer)
+		}
 	}
 }
 

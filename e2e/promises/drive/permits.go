@@ -37,8 +37,8 @@ type caller struct {
 
 // exits gives an answer of the API the exit code of the command that would do the same.
 var exits = map[int]int{
-	http.StatusUnauthorized: record.Forbidden, http.StatusForbidden: record.Refused, http.StatusNotFound: record.NotFound,
-	http.StatusServiceUnavailable: record.Unavailable, http.StatusAccepted: record.NeedsApprovals,
+	http.StatusUnauthorized: record.Forbidden, http.StatusForbidden: record.Refused, http.StatusConflict: record.Refused,
+	http.StatusNotFound: record.NotFound, http.StatusServiceUnavailable: record.Unavailable, http.StatusAccepted: record.NeedsApprovals,
 }
 
 // call records one request. It is a POST if it has a body.
@@ -87,15 +87,20 @@ func (k *caller) fetch(ctx context.Context, key int) error {
 	})
 }
 
-// usePermit has a caller repeat its requests, and go beyond its limit, its depot, its scopes and its withdrawal.
-func (w *world) usePermit(ctx context.Context, r *rand.Rand) error {
-	k := &caller{signer: w.signers[0], label: fmt.Sprint("permit", w.lodgers.Add(1))}
-	if err := persist(ctx, "a permit", func() bool {
-		made, err := localnet.Ask[caller](ctx, k.signer.Node, "permit", "create", k.label, "--request-key", k.label, "--may", "tokens,read",
-			"--depot", "depot0", "--per-day", fmt.Sprint(record.PermitUses), "--timeout", answerWithin)
+func (w *world) newCaller(ctx context.Context, terms ...string) (*caller, error) {
+	k := &caller{signer: w.signers[0], label: fmt.Sprint("permit", w.serial.Add(1))}
+	return k, persist(ctx, "a permit", func() bool {
+		args := append([]string{"permit", "create", k.label, "--request-key", k.label, "--timeout", answerWithin}, terms...)
+		made, err := localnet.Ask[caller](ctx, k.signer.Node, args...)
 		k.Bearer, k.API = made.Bearer, made.API
 		return err == nil
-	}); err != nil {
+	})
+}
+
+// usePermit has a caller repeat its requests, and go beyond its limit, its depot, its scopes and its withdrawal.
+func (w *world) usePermit(ctx context.Context, r *rand.Rand) error {
+	k, err := w.newCaller(ctx, "--may", "tokens,read", "--depot", "depot0", "--per-day", fmt.Sprint(record.PermitUses))
+	if err != nil {
 		return err
 	}
 	inside, outside := w.names[0], w.names[1]

@@ -65,8 +65,8 @@ type world struct {
 	planted *machine
 	// visiting is held for reading by each guest, so that a fault can wait until there are none.
 	visiting sync.RWMutex
-	// lodgers counts the machines of the stories.
-	lodgers atomic.Int32
+	// serial numbers the machines and permits of the stories.
+	serial atomic.Int32
 	// watchers last until the end of the run.
 	watchers sync.WaitGroup
 }
@@ -209,6 +209,12 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 			return hostGuests(ctx, r, place, w.out, w.names, token.path, w.Upgrade, w.visiting.RLocker())
 		})
 	}
+	brief := w.newToken(w.signers[0], "brief", record.Expired)
+	brief.ends = record.Expired
+	if err := brief.issue(ctx); err != nil {
+		return err
+	}
+	w.ended = append(w.ended, brief)
 	for _, m := range w.residents {
 		r := fork(r)
 		clients.Go(func() error { m.reside(ctx, r); return nil })

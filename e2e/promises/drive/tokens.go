@@ -17,8 +17,8 @@ type token struct {
 	issuer      *client
 	path, depot string
 	issued      record.Time
-	// once limits it to one use.
-	once bool
+	// ends is record.UsedUp or record.Expired for a token that ends by itself.
+	ends string
 }
 
 func (w *world) newToken(issuer *client, label, depot string) token {
@@ -28,12 +28,11 @@ func (w *world) newToken(issuer *client, label, depot string) token {
 // issue replaces the file, repeating the command for as long as the servers may take to resume.
 func (t *token) issue(ctx context.Context) (err error) {
 	var text []byte
-	uses := "10000"
-	if t.once {
-		uses = "1"
-	}
+	terms := map[string][]string{
+		"": {"--uses", "10000"}, record.UsedUp: {"--uses", "1"}, record.Expired: {"--expires", record.ShortLife.String()},
+	}[t.ends]
 	await(ctx, check.Reach, func() bool {
-		text, err = t.issuer.Run(ctx, "", "token", "create", "--uses", uses, "--depot", t.depot)
+		text, err = t.issuer.Run(ctx, "", append([]string{"token", "create", "--depot", t.depot}, terms...)...)
 		return err == nil
 	})
 	t.issued = record.Now()
@@ -71,11 +70,7 @@ func (w *world) gatecrash(ctx context.Context) error {
 		return err
 	}
 	for _, t := range w.ended {
-		try := record.Event{Kind: record.Call, Op: record.Gatecrash, Subject: m.Name, Depot: t.depot, Issued: t.issued}
-		if t.once {
-			try.Reason = record.UsedUp
-		}
-		m.add(try)
+		m.add(record.Event{Kind: record.Call, Op: record.Gatecrash, Subject: m.Name, Depot: t.depot, Issued: t.issued, Reason: t.ends})
 		_, _ = m.Run(ctx, "", "join", "--name", m.Name, "--token-file", t.path, "--timeout", answerWithin) // the log tells
 	}
 	m.kill()

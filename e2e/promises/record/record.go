@@ -87,6 +87,11 @@ const (
 	// Doctor has the level of its check of the quorum as its State.
 	Doctor = "doctor"
 	Backup = "backup"
+	// Why asks whether its Subject may talk to a resident, and Ping has the machine that answered as its one name.
+	Why  = "why"
+	Ping = "ping"
+	// Tokens names each token by its depot and its state.
+	Tokens = "tokens"
 	// These have a permit's label as their Subject. Fetch asks the API for a token, and Trespass for what the permit does not allow.
 	Fetch     = "fetch"
 	Trespass  = "trespass"
@@ -115,8 +120,12 @@ const (
 // PermitUses is how many machines a permit's tokens may admit, each of which has one use.
 const PermitUses = 2
 
-// UsedUp is the Reason of a Gatecrash whose token has had its one use.
-const UsedUp = "used up"
+// The Reasons of a Gatecrash whose token has had its one use, or was made to last for ShortLife.
+const (
+	UsedUp    = "used up"
+	Expired   = "expired"
+	ShortLife = 5 * time.Second
+)
 
 // The States of a Discard that says that the approval no longer counts, and of a Wait that has a report.
 const (
