@@ -25,6 +25,8 @@ func (h *history) mayEndSo(e *record.Event) bool {
 		return refused || notFound
 	case record.Ping: // pings judges it
 		return true
+	case record.List, record.Tokens:
+		return refused && h.lostBefore(e.At)
 	case record.Doctor:
 		return e.Exit == 1
 	case record.Disable, record.Mistake:

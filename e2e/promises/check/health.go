@@ -33,11 +33,17 @@ func (h *history) explains(e *record.Event, alarm string) bool {
 	}
 	switch kind, _, _ := strings.Cut(alarm, ":"); kind {
 	case "disk":
-		return n.hung(e.Began.Add(-Alarm), e.At) || n.forgot(0, e.At) && !strings.Contains(alarm, "has not finished")
+		slowed := slices.ContainsFunc(h.of[record.Slowed], func(slow *record.Event) bool {
+			return slow.Node == e.Node && slow.Began < e.At && e.Began < slow.At.Add(Alarm)
+		})
+		return slowed || n.hung(e.Began.Add(-Alarm), e.At) || n.forgot(0, e.At) && !strings.Contains(alarm, "has not finished")
 	case "clone":
 		return n.forgot(0, e.At)
 	case "gap":
-		return n.forgot(0, e.At) && e.Role != record.Resident && !h.isIdle(e)
+		lost := n.forgot(0, e.At) || ailing(e.Began.Add(-Silence), e.At, "", h.servers()...) > 0
+		return lost && e.Role != record.Resident && !h.isIdle(e)
+	case "unsealed": // the operators' changes race, and they repeat one that loses
+		return strings.Contains(alarm, "another change was sealed first") && !h.isIdle(e)
 	case "stopped":
 		_, removed := h.authorityAt(forever).CutOffs[slices.Index(h.authorityAt(forever).Signers, e.Node)]
 		return removed

@@ -196,18 +196,16 @@ func (w *world) releaseSigner(ctx context.Context, r *rand.Rand) error {
 		defer w.visiting.Unlock()
 		revive := killAll(record.Kill, released)
 		proposer.insist(ctx, is(true), func(int) []string { return []string{"signer", "release", released.Name} })
-		machines := append([]*machine{l.machine}, w.residents...)
-		for _, m := range machines {
+		machines := []*client{w.planted.client}
+		for _, m := range append([]*machine{l.machine}, w.residents...) {
 			m.await(ctx, check.Reach, is(true))
+			machines = append(machines, m.client)
 		}
 		reviveReplicas := killAll(record.Kill, w.replicas...)
-		var frozen errgroup.Group
-		for _, m := range append(machines, w.planted) {
-			frozen.Go(func() error { return m.freeze(ctx, 2*time.Second) })
-		}
-		err := errors.Join(revive(), released.AwaitUp(ctx))
+		thaw, err := freezeAll(machines...)
+		err = errors.Join(err, revive(), released.AwaitUp(ctx))
 		_ = command(ctx, released, record.Mistake, l.Name, revocationJSON.event, "revoke", l.Name, "--timeout", "1s") // recorded
-		if err = errors.Join(err, frozen.Wait(), reviveReplicas()); err != nil {
+		if err = errors.Join(err, thaw(), reviveReplicas()); err != nil {
 			return err
 		}
 		proposer.insist(ctx, is(false), func(int) []string { return []string{"signer", "refill", released.Name} })

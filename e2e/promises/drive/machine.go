@@ -183,11 +183,21 @@ func (m *machine) visit(ctx context.Context, r *rand.Rand, tokenFile string) err
 }
 
 func (c *client) freeze(ctx context.Context, d time.Duration) error {
-	c.down(record.Freeze)
-	defer c.up()
-	if err := c.Signal(syscall.SIGSTOP); err != nil {
-		return err
-	}
+	thaw, err := freezeAll(c)
 	pause(ctx, d)
-	return c.Signal(syscall.SIGCONT)
+	return errors.Join(err, thaw())
+}
+
+func freezeAll(nodes ...*client) (thaw func() error, err error) {
+	for _, c := range nodes {
+		c.down(record.Freeze)
+		err = errors.Join(err, c.Signal(syscall.SIGSTOP))
+	}
+	return func() (err error) {
+		for _, c := range nodes {
+			err = errors.Join(err, c.Signal(syscall.SIGCONT))
+			c.up()
+		}
+		return err
+	}, err
 }
