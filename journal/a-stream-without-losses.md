@@ -11,7 +11,7 @@ A profile showed a separate limit on speed. The receiver's one goroutine for a p
 | Segments joined by their headers, and written with `writev` | 4,575 (3,032 to 5,043) | 32,498 to 94,652 | 8.5 |
 | And the device pauses while a stream's share is nearly full | 4,711 (4,088 to 5,730) | 0 | 8.4 |
 
-These are medians and ranges of five alternating runs of `e2e/outside/machines/time-a-stream`, on 8 cores of a host at a load of 19 to 37. The last build beat the first in four of the five rounds.
+These are medians and ranges of five alternating runs of `e2e/outside/calls/time-a-stream`, on 8 cores of a host at a load of 19 to 37. The last build beat the first in four of the five rounds.
 Three rounds at a load of 160 showed no gain in speed (medians 2,368, 2,296 and 2,091), and again no retransmission with the pause. The pause was not measured without the joining.
 
 ## What it costs

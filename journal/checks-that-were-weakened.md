@@ -29,7 +29,7 @@ The judge also accepted that a signer whose own clock is fast refuses its tokens
 Two kinds of breach appeared.
 
 - Seed 303, seven cases: `fleet` did not hear from running machines. Six were traced to a depot that was cut off from the servers, but not from other depots. Polls go only through the replicas.
-  `whole/fleet-misses-a-depot-that-only-machines-reach` shows it (2 of 2, and 0 of 1 without the cut). It is open, and no fix was tried.
+  `monitoring/fleet-misses-a-depot-that-only-machines-reach` shows it (2 of 2, and 0 of 1 without the cut). It is open, and no fix was tried.
 - Seed 302: a relayed call took 6.6 s, of which the load stood still for 1.2 s. No core was idle. It was not traced.
 
 ## The others

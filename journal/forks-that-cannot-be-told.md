@@ -53,7 +53,7 @@ A second such run had no wrong state either. The first sighting is still not tra
 
 ## K28: restarted signers answer no machine while no replica runs
 
-`forks/restarted-signers-answer-no-machine` shows it. [A clean, quick restart is fixed](bugs/bug-K28-restarted-signers-answer-no-machine.md). After a reboot, every running node sees the same in these runs:
+`servers/restarted-signers-answer-no-machine` shows it. [A clean, quick restart is fixed](bugs/bug-K28-restarted-signers-answer-no-machine.md). After a reboot, every running node sees the same in these runs:
 
 1. The signers lost power, and the machine lost nothing that matters.
 2. The signers went back to images from before a revocation. Only the replicas, which are off, and the waiting machine knew of it.
@@ -72,7 +72,7 @@ Following it would undo [an earlier fix](check-branches-and-restarts.md). The se
 
 ## K49: `recover` refuses without the highest roster
 
-`forks/recover-waits-for-the-highest-roster` shows the refusal, and that the head's revocation is kept once its holder is back.
+`recovery/recover-waits-for-the-highest-roster` shows the refusal, and that the head's revocation is kept once its holder is back.
 A holder that withholds its roster looks like that one, which was only switched off. Going on would lose a revocation that the servers know to be sealed, so the refusal is right. The manual has the way round a liar.
 
 ## K52 to K56: tests that were weakened
@@ -81,5 +81,5 @@ A holder that withholds its roster looks like that one, which was only switched 
 |---|---|
 | K52, K56: restored servers stop until `recover` | Withdrawn by the design, whose note on G5 lets this need the operator's `recover`. CO16, CO17 and R4 now promise the stop. Going on unasked would end every token, though the operator may only have restored the wrong backup. |
 | K53: a large depot on a thin line delays sealing by a minute | **A miss** of R4's 20 s. The next machine to be dialled may hold the only later head, so the wait stays. Its test now reports an expected failure at 20 s, and keeps its other checks. |
-| K54: signers give up silent depots after 20 s | R4 promises this, and K3's two runs show that no rule keeps both R4 and the lost head. `machines/images-of-all-servers-lose-revocation` is the expected failure. The test's old form, with a silence of a minute, is back for the networks that still wait without a limit. |
+| K54: signers give up silent depots after 20 s | R4 promises this, and K3's two runs show that no rule keeps both R4 and the lost head. `forks/images-of-all-servers-lose-revocation` is the expected failure. The test's old form, with a silence of a minute, is back for the networks that still wait without a limit. |
 | K55: no traffic after a read-only boot or a lost journal | Withdrawn by the design, whose P6 names G6 as an exception. The further exception for restarted signers is not in the design. That is K28. |

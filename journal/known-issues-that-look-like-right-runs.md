@@ -5,15 +5,15 @@ A refusal would be safe in A, so the last column says what it would cost in B.
 
 | Script | A | B | Why it is not refused |
 |---|---|---|---|
-| `restores/late-repeat-revokes-the-replacement` (KE2) | A job repeats `revoke till7` after a replacement has joined | The revoked host has joined again as `till7` on a leaked token, and the operator revokes it again | B is an emergency, and a refusal leaves the thief in. A is mended by joining again. An identity in the job is safe in both. |
-| `restores/persons-name-revokes-a-machine` (KE2) | Under `Name,Host`, the row `anna,till7` is a person and a machine that never joined | It is a machine and its rack | The manual of 0.7.0 accepts B. A needs every name in the file to be a machine's, and no host to be one. Going by letter case would mend only the script. |
-| `restores/keep-by-a-free-name-keeps-thiefs-machine` (KS13) | The thief admits `till7` after the cut-off | The operator does | Every machine that `--keep` is for looks like this, so no name could be given at all. The manual says when to give identities. |
-| `restores/denied-machine-is-called-trusted` (KW6) | A denial is held only by nodes that the quorum cannot reach | Those nodes are off, and there is no denial | A lone denial needs no quorum, so queries would have to wait for every signer and machine. |
-| `restores/old-disk-revives-a-permit` (KS17) | A copy of the signer's directory is put back, from before an unsealed withdrawal and the day's fetches | The directory is moved to a new disk | A copy can be told, but not from a move, and a snapshot not at all. Ending permits at a move stops unattended enrolment. The withdrawal had exited with 5. |
-| `restores/nameless-machines-name-is-given-again` (KS11) | The machine that only lost blocks knew is called `till7` | It has another name | No machine could join until every such machine had been on, or was revoked. |
-| `daily/two-signers-cut-off-by-the-thiefs-clock` | Every clock that the signer can read is 10 s slow, and the machine joins after the cut-off | They are right, and it joins before | The script steps a running clock, which a signer could notice, but a clock that is slow from the start does the same. Networks of two signers would lose cut-offs by time. A height is safe. |
-| `daily/slow-replicas-backdate-an-audit` | The replicas date a join 10 s early | It was 10 s earlier | An export has no other time, so `--at TIME` could never answer. Signers could refuse wrong dates, but then wrong clocks would hold up revocations. |
-| `restores/away-machine-follows-stolen-quorum` (KS15) | Retired signers' keys are stolen, and seal another history | The signers were never replaced | P6 forbids a machine to wait for a second opinion. |
+| `revocations/late-repeat-revokes-the-replacement` (KE2) | A job repeats `revoke till7` after a replacement has joined | The revoked host has joined again as `till7` on a leaked token, and the operator revokes it again | B is an emergency, and a refusal leaves the thief in. A is mended by joining again. An identity in the job is safe in both. |
+| `commands/persons-name-revokes-a-machine` (KE2) | Under `Name,Host`, the row `anna,till7` is a person and a machine that never joined | It is a machine and its rack | The manual of 0.7.0 accepts B. A needs every name in the file to be a machine's, and no host to be one. Going by letter case would mend only the script. |
+| `signers/keep-by-a-free-name-keeps-thiefs-machine` (KS13) | The thief admits `till7` after the cut-off | The operator does | Every machine that `--keep` is for looks like this, so no name could be given at all. The manual says when to give identities. |
+| `monitoring/denied-machine-is-called-trusted` (KW6) | A denial is held only by nodes that the quorum cannot reach | Those nodes are off, and there is no denial | A lone denial needs no quorum, so queries would have to wait for every signer and machine. |
+| `tokens/old-disk-revives-a-permit` (KS17) | A copy of the signer's directory is put back, from before an unsealed withdrawal and the day's fetches | The directory is moved to a new disk | A copy can be told, but not from a move, and a snapshot not at all. Ending permits at a move stops unattended enrolment. The withdrawal had exited with 5. |
+| `recovery/nameless-machines-name-is-given-again` (KS11) | The machine that only lost blocks knew is called `till7` | It has another name | No machine could join until every such machine had been on, or was revoked. |
+| `signers/two-signers-cut-off-by-the-thiefs-clock` | Every clock that the signer can read is 10 s slow, and the machine joins after the cut-off | They are right, and it joins before | The script steps a running clock, which a signer could notice, but a clock that is slow from the start does the same. Networks of two signers would lose cut-offs by time. A height is safe. |
+| `audit/slow-replicas-backdate-an-audit` | The replicas date a join 10 s early | It was 10 s earlier | An export has no other time, so `--at TIME` could never answer. Signers could refuse wrong dates, but then wrong clocks would hold up revocations. |
+| `trust/away-machine-follows-stolen-quorum` (KS15) | Retired signers' keys are stolen, and seal another history | The signers were never replaced | P6 forbids a machine to wait for a second opinion. |
 
 ## What 0.9.0 leaves
 

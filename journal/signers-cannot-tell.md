@@ -11,7 +11,7 @@ Signers that hold the removal when the change is sealed approve it again unasked
 
 A denial has no date that can be checked. Enforcing it would let the second run shut depots out, so it lapses, with an alarm, and its approvers propose it again.
 On real processes, two signers that were cut off while the others raised the approvals to three showed this. The machine talked again, `lapsed` was raised, and the new proposal lacked one approval.
-`servers/removal-lapses-with-its-approvals` is the expected failure.
+`signers/removal-lapses-with-its-approvals` is the expected failure.
 
 ## K12: a machine that is a refill behind
 
@@ -21,7 +21,7 @@ It holds one budget of a signer's denials, and is shown another that names a lat
 2. A thief has dated a second budget ahead.
 
 Taking it breaks the bound of one budget in the second run. A checkpoint tells the two apart if the whole budget was spent, and [that case is fixed](bugs/bug-K12-replayed-denials-fill-a-machine.md).
-It did not occur on real processes (`servers/machine-a-refill-behind-refuses-a-denial`), since the node that brings the new denial also brings its head. It takes a node that withholds the head.
+It did not occur on real processes (`revocations/machine-a-refill-behind-refuses-a-denial`), since the node that brings the new denial also brings its head. It takes a node that withholds the head.
 
 ## K13: two budgets after a restart
 
@@ -52,7 +52,7 @@ A machine holds two denials by one signer. The log then shows a budget of one, s
 1. The signer was cut off, and had missed the change.
 2. A thief signed both after the budget was cut to limit him.
 
-Enforcing the second breaks the bound of one budget in the second run. So it ends with an alarm, as S10 says. `servers/budget-cut-ends-a-denial` shows that on real processes, and requires the alarm.
+Enforcing the second breaks the bound of one budget in the second run. So it ends with an alarm, as S10 says. `revocations/budget-cut-ends-a-denial` shows that on real processes, and requires the alarm.
 
 ## K9: an old denial of an `unknown` machine's slot
 
@@ -82,7 +82,7 @@ A signer of 0.8.0 has lost its data. That release logged no tokens.
 2. It had not.
 
 Every server's disk is the same in both, so no list can differ. Refusing all such tokens would end good ones at the upgrade, and `token withdraw '(lost)'` does that on request.
-`upkeep/label-withdrawal-misses-unlogged-token lost` has such a token on real processes.
+`upgrades/label-withdrawal-misses-unlogged-token lost` has such a token on real processes.
 
 ## A mistyped label ends the tokens labelled `(lost)`
 

@@ -1,7 +1,7 @@
 # Sites that let little out
 
 Field trials of 0.8.0 found three kinds of site that could not use it: one with only a proxy, a van on a carrier's NAT, and a host with only IPv6.
-Only the chosen designs were built. `e2e/hosts/sites_test.go` and `machines/ipv6-host-cannot-call-dual-host` run them on real namespaces.
+Only the chosen designs were built. `e2e/hosts/sites_test.go` and `calls/ipv6-host-cannot-call-dual-host` run them on real namespaces.
 
 ## A proxy
 

@@ -11,6 +11,6 @@ by a height does not bring it back, and the copies of older hand-overs in its au
 Whom it keeps counts too: no block may keep a machine that an open removal shuts out, and a renewal drops those.
 Cost: of two approved removals of one key the stricter wins in either order. To move a cut-off later, or keep a forgotten machine, the operator acts after the seal.
 
-**Tests.** `TestARemovalIsSettledOnlyByOneAsStrictAndStaysSettledWhenThatIsCorrected`, `TestAStricterRemovalIsSealedAfterAWeakerOne`, `TestARemovalWaitsRatherThanKeepAMachineThatAnotherShutsOut`. From outside: `authority/weaker-removal-ends-stolen-removal`.
+**Tests.** `TestARemovalIsSettledOnlyByOneAsStrictAndStaysSettledWhenThatIsCorrected`, `TestAStricterRemovalIsSealedAfterAWeakerOne`, `TestARemovalWaitsRatherThanKeepAMachineThatAnotherShutsOut`. From outside: `signers/weaker-removal-ends-stolen-removal`.
 
 **What failed.** The first version compared only cut-offs at renewal, and let one of two removals that held each other back go first. In 200 seeds of the simulation that let a kept machine back in 5 times, and left 4 removals unsealed.

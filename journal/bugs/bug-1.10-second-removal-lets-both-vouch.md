@@ -9,4 +9,4 @@
 **Fix.** It stops the first that it named. A thief could name each signer first to that signer, so they compare the order of their holdings, which they already exchange, and only the lowest stays stopped.
 Cost: as before, such a thief stops them until the next exchange, about 10 s.
 
-**Tests.** `TestASignerStaysStoppedWhenAnothersRemovalIsProposedToo`, `TestAThiefWhoNamesEachSignerFirstStopsOnlyOne`. From outside: `authority/second-removal-lets-both-vouch`.
+**Tests.** `TestASignerStaysStoppedWhenAnothersRemovalIsProposedToo`, `TestAThiefWhoNamesEachSignerFirstStopsOnlyOne`. From outside: `signers/second-removal-lets-both-vouch`.

@@ -21,7 +21,7 @@ The first version brought five bugs of its own, 1.15 to 1.19.
 
 **Tests.** `TestD6NoChangeUndoesWhatMachinesEnforce` races denials against changes and recoveries in the simulation: 0.7.0 fails 9 of its 40 seeds.
 `TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn`, `TestS4AThiefHoldsBackNeitherItsRemovalNorItsRetirementBeyondItsBudget`, `TestSignersVoteForNoChangeThatEndsADenialWhichTheCoordinatorIgnores`,
-`TestWhatIsDeniedAfterTheVoteOnAChangeThatEndsItIsApprovedAgain`. From outside: `authority/added-signer-ends-approved-revocation`.
+`TestWhatIsDeniedAfterTheVoteOnAChangeThatEndsItIsApprovedAgain`. From outside: `signers/added-signer-ends-approved-revocation`.
 
 **What failed.** Letting a denial outlive its authority was rejected on paper: two signers of a network's first days could then revoke anyone for ever, and keeping only what a node had verified in time breaks D3.
 Approving a retiring key's denials without a count would have let a thief revoke a budget a round. The leader at first withdrew its block only for a removal, and 2 of 900 seeds sealed a change on votes that were older than the denial.

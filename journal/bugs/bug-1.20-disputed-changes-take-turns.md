@@ -17,6 +17,6 @@ The machine that the thief denied beyond its budget is let in, and raises `lapse
 If its vote is needed, the retirement waits until more signers are up or the command is repeated. Other updates go on. That was read from the code, and not run.
 
 **Tests.** `TestL2HoweverManyChangesAreDisputedAllElseIsSealed` has one to eight disputed changes, and without the fix fails on every seed with three or more.
-`TestNodesThatSawARetiringSignerOverspendAgreeInWhateverOrderItsDenialsCame`. From outside: `authority/three-disputed-changes-take-turns`.
+`TestNodesThatSawARetiringSignerOverspendAgreeInWhateverOrderItsDenialsCame`. From outside: `trust/three-disputed-changes-take-turns`.
 
 **Rejected on paper.** Counting a key's settled denials against its budget would need no memory. But it takes an honest signer whose earlier denials others have sealed for a thief, and lets its last machine in.

@@ -11,4 +11,4 @@
 
 Where signers hold the denial before they vote, [the change waits](bug-1.2-change-ends-approved-denial.md). `revoke` exits with 5 in A, and never reports success.
 
-**Test.** `machines/denial-made-during-retirement-lapses` is an expected failure.
+**Test.** `signers/denial-made-during-retirement-lapses` is an expected failure.

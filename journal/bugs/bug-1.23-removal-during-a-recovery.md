@@ -10,4 +10,4 @@
 
 **Wrong guesses.** Approvals of revocations and changes in a gap with no recovery approved, and of files from the lost blocks, all exit with 5.
 
-**Tests.** `TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed`; `restores/removal-during-a-recovery-is-dropped`.
+**Tests.** `TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed`; `recovery/removal-during-a-recovery-is-dropped`.

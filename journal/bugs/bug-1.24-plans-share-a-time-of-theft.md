@@ -10,4 +10,4 @@
 
 **Cost.** A removal by a time needs a command of the signer's version.
 
-**Tests.** `TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt`, which now makes other plans in between; `restores/another-plan-drops-time-of-theft`, `restores/dry-run-lends-its-time-of-theft`.
+**Tests.** `TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt`, which now makes other plans in between; `signers/another-plan-drops-time-of-theft`, `restores/dry-run-lends-its-time-of-theft`.

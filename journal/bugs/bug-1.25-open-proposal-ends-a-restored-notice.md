@@ -13,4 +13,4 @@ Refusing alone was not enough: a signer without the notice could complete the ho
 
 **Left.** Signers that hold no notice can still end it by themselves, and so does a stolen signer's removal. Both raise the `lapsed` alarm.
 
-**Tests.** `TestASignerApprovesNoChangeThatEndsANoticeWhichItEnforces`, `TestASignerTakesBackAnEarlierApprovalThatWouldEndItsNotice`; `restores/restored-notice-ends-with-an-open-proposal`.
+**Tests.** `TestASignerApprovesNoChangeThatEndsANoticeWhichItEnforces`, `TestASignerTakesBackAnEarlierApprovalThatWouldEndItsNotice`; `upgrades/restored-notice-ends-with-an-open-proposal`.

@@ -16,5 +16,5 @@ Comparing the discard's time with the denial's would have rested on a date that 
 **Left.** Any discard still stops the unasked approval of a change, of a notice of 0.5.0, and of an approved denial that a recovery has made unsealable. Those stay in force meanwhile,
 and a notice may have been discarded because it was pardoned.
 
-**Tests.** `TestAnEarlierDiscardStopsNobodyFromStandingIn`, `TestADiscardTakesBackWhatTheHeirApprovedUnasked` (a guard); `record/old-discard-undoes-a-later-revocation`.
+**Tests.** `TestAnEarlierDiscardStopsNobodyFromStandingIn`, `TestADiscardTakesBackWhatTheHeirApprovedUnasked` (a guard); `approvals/old-discard-undoes-a-later-revocation`.
 `TestD7ADenialThatMissedTheRetirement…` had required "sealed" of a denial that lapses, and now requires "ended".

@@ -8,4 +8,4 @@
 
 **Fix.** The same test of strictness decides whether a removal is open, whom it refuses, and whether it has lapsed. It costs nothing.
 
-**Tests.** `TestARemovalIsSettledOnlyByOneAsStrictAndStaysSettledWhenThatIsCorrected`, `TestAnotherSignersRemovalDoesNotHoldOnToACorrectedCutOff`. From outside: `authority/corrected-cut-off-waits-for-seal`.
+**Tests.** `TestARemovalIsSettledOnlyByOneAsStrictAndStaysSettledWhenThatIsCorrected`, `TestAnotherSignersRemovalDoesNotHoldOnToACorrectedCutOff`. From outside: `signers/corrected-cut-off-waits-for-seal`.

@@ -8,4 +8,4 @@
 
 **Fix.** All of a signer's denials are at stake if not all would fit, since any may be sealed first. The proposal revokes them first, and the guard holds the change until they are. See [the rule for all of these](bug-1.2-change-ends-approved-denial.md).
 
-**Tests.** `TestSignersVoteForNoChangeThatEndsADenialWhichTheCoordinatorIgnores`, `TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn`. From outside: `authority/lowered-budget-ends-revocation`.
+**Tests.** `TestSignersVoteForNoChangeThatEndsADenialWhichTheCoordinatorIgnores`, `TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn`. From outside: `revocations/lowered-budget-ends-revocation`.

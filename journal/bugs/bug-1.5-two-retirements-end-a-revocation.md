@@ -8,4 +8,4 @@
 
 **Fix.** A change revokes first every machine whose denial it ends, whatever else blocks it, and a renewed retirement passes the same guard. See [the rule for all of these](bug-1.2-change-ends-approved-denial.md).
 
-**Tests.** `TestARetirementThatWasDraftedBeforeADenialStillRevokesFirst`, `TestD6NoChangeUndoesWhatMachinesEnforce`. From outside: `authority/two-retirements-end-a-revocation`.
+**Tests.** `TestARetirementThatWasDraftedBeforeADenialStillRevokesFirst`, `TestD6NoChangeUndoesWhatMachinesEnforce`. From outside: `signers/two-retirements-end-a-revocation`.

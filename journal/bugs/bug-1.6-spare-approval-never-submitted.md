@@ -8,4 +8,4 @@
 
 **Fix.** Each new epoch sends it again with the approvals that count, and whether it is enforced is read from the denials. The guard also makes the retirement wait. Cost: one more refused update in the log, at worst.
 
-**Tests.** `TestARevocationIsSubmittedAgainWithTheApprovalsThatStillCount`. From outside: `authority/spare-approval-is-never-submitted`.
+**Tests.** `TestARevocationIsSubmittedAgainWithTheApprovalsThatStillCount`. From outside: `approvals/spare-approval-is-never-submitted`.

@@ -11,4 +11,4 @@ a denial by mesh address whose machine has rotated, and `list`. Cost: the occupa
 
 An open proposal to revoke such a machine had passed for done at the recovery, and now stays listed.
 
-**Tests.** `TestARetirementAfterARecoveryRevokesAMachineThatJoinedInTheLostBlocks`, `TestAnOpenRevocationOutlastsARecoveryThatLosesItsMachinesCredential`. From outside: `restores/retirement-after-recovery-lets-revoked-machine-in`.
+**Tests.** `TestARetirementAfterARecoveryRevokesAMachineThatJoinedInTheLostBlocks`, `TestAnOpenRevocationOutlastsARecoveryThatLosesItsMachinesCredential`. From outside: `recovery/retirement-after-recovery-lets-revoked-machine-in`.

@@ -8,4 +8,4 @@
 
 **Fix.** Ending a wait now revokes first, like any change. A recovery of lost blocks cannot carry revocations, so notices outlast it. Cost: a node that missed a pardon blocks its machine across a recovery too.
 
-**Tests.** `TestEndingAWaitFirstRevokesWhatAStoredNoticeBlocks`, `TestACarriedNoticeOutlastsARecovery`. From outside: `restores/ending-a-wait-frees-blocked-machine`.
+**Tests.** `TestEndingAWaitFirstRevokesWhatAStoredNoticeBlocks`, `TestACarriedNoticeOutlastsARecovery`. From outside: `recovery/ending-a-wait-frees-blocked-machine`.

@@ -11,4 +11,4 @@ The heir, or else the first approver, writes a new hand-over where the log canno
 Cost: the key stays suspended and not removed until the kept machine is on, or the command is repeated without it.
 
 **Tests.** `TestARemovalIsRenewedAfterARecoveryAndWaitsForTheMachineThatItKeeps`, `TestARetirementThatAVouchOvertookAfterItsDenialIsWrittenAgain`, `TestARemovalGetsAnotherHeirIfItsOwnHasGone`,
-`TestD5AnySignerSealsARemovalThatIsOnlyADenial`. From outside: `restores/recovery-strands-approved-removal`.
+`TestD5AnySignerSealsARemovalThatIsOnlyADenial`. From outside: `recovery/recovery-strands-approved-removal`.

@@ -7,7 +7,7 @@ Two of the failures were the product's, and have [their own entry](bug-10-overla
 |---|---|---|---|
 | `TestRevocationsGetThroughFloodsFromManyAddresses` | every time on one core, and twice on three or four busy ones | The test's own calls waited 13 to 18 s behind its thousand flooding goroutines, so even an idle signer hung up. | The flood has its own process. On one core a join then takes 0.3 to 2.4 s, and not 11 to 21. |
 | `TestAHandshakeThatComesDuringATeardownIsAnsweredAfterIt` | once; every time with a pause of 0.7 s in its set-up | A probe waited in the jam, and not the keep-alive, so the teardown ended at once. | That jam holds only keep-alives. |
-| `hosts/large-udp-with-loss`, its set-up | 4 flows of 5 on busy cores | Agents that wait for a processor drop datagrams. | It runs at a higher priority: 0 of 5. |
+| `calls/large-udp-with-loss`, its set-up | 4 flows of 5 on busy cores | Agents that wait for a processor drop datagrams. | It runs at a higher priority: 0 of 5. |
 | `TestAVoidDenialRefusesNobody` | 4 of 32 | A routine look brought the removal before the denial. | The machine is cut off until then. |
 | `TestARealDenialPassesNothingWhileItIsDoubted` | 2 of 40 | A want with time left made a third contact. | It wants one refusal for each contact. |
 | `TestCallsEndOnceTheTreeHasFollowedTheRanks` | 2 of 4 | Stale leaves now ping replicas, and get 120 probes where the limit of 150 assumed 60. | No sender may give a leaf over 30, where calls are 170, and the mean is 130 at most. |

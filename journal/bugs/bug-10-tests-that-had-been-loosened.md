@@ -35,7 +35,7 @@ It takes frames dropped on a link that lasts, so in life a lying replica. It has
 | `TestARealDenialPassesNothingWhileItIsDoubted` | Any bound on redials | Allows three contacts at most |
 | The promises' check of P3 | A height in no final log was excused from the first export on | A node's export must hold all that it showed before that began |
 | `TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce` | Pulls that get no answer | Runs those, and empty answers |
-| `restores/old-backups-revoke-pardoned-machine`, `restores/ending-a-wait-frees-blocked-machine` | A store that shows as copied | Take the argument `copied` |
+| `upgrades/old-backups-revoke-pardoned-machine`, `recovery/ending-a-wait-frees-blocked-machine` | A store that shows as copied | Take the argument `copied` |
 
 The reading also found that `TestAPeerOnASlowPath…` sent a stream in place of one packet, which hid a dead peer that was never called silent, and that
 the judge of outside records excused too many answers of "no other node has confirmed". The first is [8.37](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md), and the judge now holds that answer to account.
@@ -50,4 +50,4 @@ the judge of outside records excused too many answers of "no other node has conf
 | Four mutants: no lock in the fleet, no roll call, an older page, no count proves a theft | Directed tests catch them, not random seeds | Each is still caught, but nothing shows any more that the storms would find such a fault. The searches were not put back. |
 | `TestD7ADenialThatMissedTheRetirement…` | Seven signers, not five | With five the retirement rightly waits, which is the test above. |
 | `stale_signer_tokens.txtar` | Wants no depot's token in an outage | The recorded cost of bug 6.6. |
-| `strangers_test.go`, `observe_test.go`, `hosts/large-udp-with-loss` | Waits 5 s for a line of the log; takes height 3 or 4; runs at nice -15 | The reading judged these slight, and their reasons sound. |
+| `strangers_test.go`, `observe_test.go`, `calls/large-udp-with-loss` | Waits 5 s for a line of the log; takes height 3 or 4; runs at nice -15 | The reading judged these slight, and their reasons sound. |

@@ -15,7 +15,7 @@ The same rule covers two suspicions of that report. A query could confirm an old
 **Cost.** One checkpoint for each higher claim. A server that is behind now knows it, so it refuses tokens and confirmations until it has the blocks, and shows the gap alarm if a batch takes over 5 s.
 
 **Tests.** `TestRestoredServersWaitForTheBlocksThatASurvivorIsSlowlySending`: a signer, a replica or all replicas survive, at two rates. All six cases fail without the question.
-`TestAStolenMachineStallsNothingWithAClaim` keeps its limit. Script: `servers/restore-beside-a-slow-survivor`.
+`TestAStolenMachineStallsNothingWithAClaim` keeps its limit. Script: `restores/restore-beside-a-slow-survivor`.
 
 **What went wrong.**
 - `TestAHeadIsNotConfirmedWhileALaterOneIsWithheld` withheld only blocks. The signer now got the seal, joined it with its lock and confirmed the right head. The test now withholds the proof too.

@@ -10,4 +10,4 @@
 
 **Cost.** For each cold approver, `recover` may have to be run on one more signer. Its status says so, and it needs no new approvals.
 
-**Tests.** `TestAColdApproverLetsNoOneSignerEndAWait`. Script: `restores/one-signer-replays-an-end-of-wait`.
+**Tests.** `TestAColdApproverLetsNoOneSignerEndAWait`. Script: `trust/one-signer-replays-an-end-of-wait`.

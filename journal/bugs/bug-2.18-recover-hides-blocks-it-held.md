@@ -10,4 +10,4 @@
 
 **Left.** `approve` on another signer does not repeat that, though its `status` has the height.
 
-**Tests.** `TestRestoredSignersHearOneThatHasHeldMore`. Script: `restores/recover-hides-blocks-it-held`.
+**Tests.** `TestRestoredSignersHearOneThatHasHeldMore`. Script: `recovery/recover-hides-blocks-it-held`.

@@ -13,4 +13,4 @@ The word counts for nothing if most signers have kept running, or for one block 
 
 **Left.** A signer that is off until the others have gone on [follows them](bug-7.21-late-signer-after-an-ended-wait.md).
 
-**Tests.** `TestRestoredSignersHearOneThatHasHeldMore`, `TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart`. Script: `restores/recover-passes-over-signers-that-know`, also with `two` and `all-on`.
+**Tests.** `TestRestoredSignersHearOneThatHasHeldMore`, `TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart`. Script: `recovery/recover-passes-over-signers-that-know`, also with `two` and `all-on`.

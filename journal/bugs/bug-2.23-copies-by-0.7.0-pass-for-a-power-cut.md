@@ -22,4 +22,4 @@ The dates of `held-a-log` would not do: 0.7.0 writes it once, so a directory tha
 
 **Left.** A copy with new dates that is written over the store's files, or that has never noted a vouch, shows neither sign.
 
-**Tests.** `TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan`. Script: `restores/copies-from-0.7.0-pass-for-a-power-cut`. The scripts that unpack a network of 0.5.0 stand for an upgrade in place, and now leave both signs out.
+**Tests.** `TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan`. Script: `upgrades/copies-from-0.7.0-pass-for-a-power-cut`. The scripts that unpack a network of 0.5.0 stand for an upgrade in place, and now leave both signs out.

@@ -8,4 +8,4 @@
 
 **Fix.** Once a server has the roster of a higher head, that head's signers may read from it too, a replica carries their mail, and a signer takes their proposals. They learn the head as any server does, and approve by ID.
 
-**Tests.** `TestSignersThatLostBlocksAddedCanRecoverThem`. Script: `restores/no-recovery-after-signers-replaced`.
+**Tests.** `TestSignersThatLostBlocksAddedCanRecoverThem`. Script: `recovery/no-recovery-after-signers-replaced`.

@@ -15,4 +15,4 @@ The repair compared only rules, so it would have left a chain at a wrong priorit
 and policy. That also mends a dormant table (KE5) and a policy of `drop` (6.9).
 
 **Tests.** `TestEveryRuleForWhatArrivesActsBeforeFragmentsAreJoined`. As root, in `e2e/hosts`: `TestAStrangersFragmentIsDroppedBeforeTheKernelCanJoinIt`,
-`TestTheAgentRepairsEveryPropertyOfTheFence` and `TestAFirewallThatAnOlderAgentSavedStillLoads`. From outside: `connectors/fragment-passes-fence`.
+`TestTheAgentRepairsEveryPropertyOfTheFence` and `TestAFirewallThatAnOlderAgentSavedStillLoads`. From outside: `hosts/fragment-passes-fence`.

@@ -17,4 +17,4 @@ That covers a kill and a deleted interface, and never reads the kernel's whole t
 
 **Wrong guess.** The kernel marks its one answer as one of several, and the first try waited for ever for the rest.
 
-**Tests.** `TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface` in `e2e/hosts`. From outside, `machines/restart-breaks-container-connection`.
+**Tests.** `TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface` in `e2e/hosts`. From outside, `connections/restart-breaks-container-connection`.

@@ -12,4 +12,4 @@ Refusing connections until the binding is stored would have broken P6.
 
 **Left.** A binding is lost at a reboot if the disk took no write at all, or was full at this release's first start, or 64 others wait. The alarm says so beforehand. That start looks the same as the forward's first.
 
-**Tests.** `TestABindingThatGetsNoFileOutlastsARestartUntilItIsRebound`, and `e2e/outside/machines/full-disk-loses-forwards-binding`, also with `reboot`.
+**Tests.** `TestABindingThatGetsNoFileOutlastsARestartUntilItIsRebound`, and `e2e/outside/connections/full-disk-loses-forwards-binding`, also with `reboot`.

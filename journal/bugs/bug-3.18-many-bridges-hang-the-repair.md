@@ -10,4 +10,4 @@
 
 **Cost.** Containers beyond 128 unbroken ranges of addresses cannot use their host's mesh address.
 
-**Tests.** `TestAFenceForAnyNumberOfContainersIsWrittenAndAFailedWriteSpoilsNoLaterOne`, as root. From outside, `machines/many-bridges-hang-the-repair`.
+**Tests.** `TestAFenceForAnyNumberOfContainersIsWrittenAndAFailedWriteSpoilsNoLaterOne`, as root. From outside, `hosts/many-bridges-hang-the-repair`.

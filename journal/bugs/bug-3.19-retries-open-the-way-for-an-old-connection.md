@@ -12,4 +12,4 @@
 
 **Not chosen.** We looked for a rule that needs no record of flows. The kernel's tracker forgets at each restart and takes connections up in the middle, and the new holder's word cannot be taken.
 
-**Tests.** `TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts`. From outside, `machines/retries-let-old-connection-reach-successor`.
+**Tests.** `TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts`. From outside, `connections/retries-let-old-connection-reach-successor`.

@@ -25,4 +25,4 @@ With a TUN device, a connection no longer outlasts a denial that later proves vo
 
 **Tests.** `TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen`, `TestNothingForAMachineThatHasGoneReachesTheNextAtItsAddress`,
 and as root `TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer`.
-From outside: `connectors/revoked-during-sleep-no-reset` and `connectors/forward-sends-to-successor`.
+From outside: `connections/revoked-during-sleep-no-reset` and `connections/forward-sends-to-successor`.

@@ -14,4 +14,4 @@ The packet that prompts the contact has been held by then, so held packets are j
 **Left.** A handover that was complete under 0.7.0, before the upgrade.
 
 **Tests.** `TestJustThePeersAdmittedSinceTheRecordBeganAreDoubtedWhateverRestarts`, `TestADoubtStopsWhatWasHeldForConnectionsThatAreNotOnRecord` and `TestAHeldPacketThatTheDeviceDisownsIsNotSent`.
-From outside, `machines/upgrade-spares-container-connection` and `upgrade-spares-connected-udp`, which failed before.
+From outside, `upgrades/upgrade-spares-container-connection` and `upgrade-spares-connected-udp`, which failed before.

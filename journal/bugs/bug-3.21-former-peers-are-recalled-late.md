@@ -10,4 +10,4 @@
 
 **Wrong guess.** Taking them up at the first contact alone ended the leak, and then reset the very connection that made the contact.
 
-**Tests.** `TestAnEarlierRunsPeerIsPartedFromBeforeItsHeirIsLetInAndNotLater`. From outside, `machines/rejoin-resets-a-sound-connection`, also with `leak`.
+**Tests.** `TestAnEarlierRunsPeerIsPartedFromBeforeItsHeirIsLetInAndNotLater`. From outside, `connections/rejoin-resets-a-sound-connection`, also with `leak`.

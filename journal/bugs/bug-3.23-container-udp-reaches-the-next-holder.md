@@ -31,4 +31,4 @@ Now only a SYN frees a TCP socket's ends, and the datagrams of a socket that has
 **Cost.** The agent's service sees other users' processes, as an ordinary user does. Other traffic pays one look-up in an empty map.
 A virtual machine's sockets still cannot be listed, so for those the argument above stands.
 
-**Tests.** From outside, `machines/container-udp-reaches-next-holder`, `container-tcp-reaches-next-holder` and `container-socket-takes-a-parted-port`, which failed before.
+**Tests.** From outside, `connections/container-udp-reaches-next-holder`, `container-tcp-reaches-next-holder` and `container-socket-takes-a-parted-port`, which failed before.

@@ -15,5 +15,5 @@ A bridge with one container that has another way out is shut out whole, as all w
 
 **Left.** If a container gets a new way out and at once masquerades it, or a host there takes a container's address, that passes until the next look. A program in a container that relays for others is the container's own.
 
-**Tests.** `TestTheFenceLetsInJustTheAddressesOfContainersToWhichNoOutsiderHasAWay`. From outside, `machines/lan-behind-a-container-passes-fence`, which failed before.
+**Tests.** `TestTheFenceLetsInJustTheAddressesOfContainersToWhichNoOutsiderHasAWay`. From outside, `hosts/lan-behind-a-container-passes-fence`, which failed before.
 `TestALANBehindTwoBridgesIsNotTakenForContainers` now gives its container an address, since the fence names no bridge without one.

@@ -9,4 +9,4 @@ record whom the kernel's connections are with, or keep there what a failing disk
 
 **Fix.** It takes over those files too. Their name follows from that directory, so another agent's are left alone.
 
-**Tests.** `TestThePackagedServiceTakesOverItsAgentsRunFiles`; `restores/service-cannot-use-roots-run-files`.
+**Tests.** `TestThePackagedServiceTakesOverItsAgentsRunFiles`; `servers/service-cannot-use-roots-run-files`.

@@ -13,4 +13,4 @@ A departed agent gives the device its last address if the machine has had a peer
 **Cost.** `leave` and a stop take as long as the resets do. Until the host restarts, a departed machine's programs time out on mesh addresses, as they did before the agent's restart, and do not get "No route to host".
 
 **Tests.** `TestCloseAndAwaitPartsWaitForTheResets` and `TestACutNeedsNoAddressAndSparesWhatIsExcluded`, and as root `TestADepartedAgentResetsAContainersConnectionAfterARestart`.
-From outside, `machines/leave-then-stop-resets-nothing`, also with `stop`, and `departed-agent-leaves-container-hanging`, which failed before.
+From outside, `connections/leave-then-stop-resets-nothing`, also with `stop`, and `departed-agent-leaves-container-hanging`, which failed before.

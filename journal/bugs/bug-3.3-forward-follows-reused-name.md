@@ -13,4 +13,4 @@ machine held its slot. Every successor is admitted above that, so the test is ex
 
 **Cost.** `forward-*.json` has a new field, `height`, which 0.7.0 ignores. A note that 0.7.0 left for a machine which has never answered still rests on the mark.
 
-**Tests.** `TestAForwardBindsToARememberedNameWhileItsMachineIsOff` and `TestASuccessorWithTheSameMarkIsNotTakenForTheMachine`. From outside: `connectors/forward-follows-reused-name`.
+**Tests.** `TestAForwardBindsToARememberedNameWhileItsMachineIsOff` and `TestASuccessorWithTheSameMarkIsNotTakenForTheMachine`. From outside: `connections/forward-follows-reused-name`.

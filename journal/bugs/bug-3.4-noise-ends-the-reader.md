@@ -18,4 +18,4 @@ TUN 573 to 807 before and 673 to 730 after; userspace 111 to 178 before and 231 
 so a process that began without `::1` had no IPv6. The test of narrow paths caught it.
 
 **Tests.** `TestNoTrainOfNoiseEndsTheReader`, `TestNoErrorButClosingEndsTheDevicesReader`, `TestDatagramsOfEverySizeKeepTheirBoundsInTrains`.
-From outside: `connectors/burst-deafens-wireguard`.
+From outside: `calls/burst-deafens-wireguard`.

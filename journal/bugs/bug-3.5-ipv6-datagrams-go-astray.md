@@ -8,4 +8,4 @@
 
 **Fix.** The tunnel's own bind ([3.4](bug-3.4-noise-ends-the-reader.md)) passes each destination by value. No cost.
 
-**Tests.** `TestPeersOfBothIPVersionsEachGetTheirOwnDatagrams`, which needs root for several IPv6 addresses. From outside: `connectors/ipv4-traffic-cuts-ipv6-peers`.
+**Tests.** `TestPeersOfBothIPVersionsEachGetTheirOwnDatagrams`, which needs root for several IPv6 addresses. From outside: `calls/ipv4-traffic-cuts-ipv6-peers`.

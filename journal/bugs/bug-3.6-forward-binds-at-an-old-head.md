@@ -10,4 +10,4 @@ forward bound itself to the revoked holder, and refused the right machine until 
 **Fix.** It waits until the machine is level with its source, and that is a replica or the signers have been heard from since (`InTouchWithin`). After a minute without
 that it goes by the head that it has, since waiting for ever could bind it to a later successor. The first connection still binds it at once.
 
-**Tests.** `TestAStoredHeadDoesNotCountAsBeingInTouch`. From outside: `machines/forward-binds-at-an-old-head`.
+**Tests.** `TestAStoredHeadDoesNotCountAsBeingInTouch`. From outside: `connections/forward-binds-at-an-old-head`.

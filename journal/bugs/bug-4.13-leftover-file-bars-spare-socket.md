@@ -11,4 +11,4 @@
 I looked for a simpler mechanism. Going by the server's user alone would send commands to root in a container that shares the folder.
 If both ends show a handle on the lock, the one that goes first gives an impostor what it lacks. An abstract socket does not cross network namespaces.
 
-**Tests.** `TestNothingThatLiesInSharedMemoryBarsTheSpareSocket`; `daily/leftover-file-bars-spare-socket`, also with `BY=user`.
+**Tests.** `TestNothingThatLiesInSharedMemoryBarsTheSpareSocket`; `hosts/leftover-file-bars-spare-socket`, also with `BY=user`.

@@ -9,4 +9,4 @@
 **Fix.** A lock with the right inode number on another device counts if its process has this very file open. Subvolumes repeat inode numbers, so the number alone would not do.
 A caller that may not look at that process's files believes it only if it runs as root or as the lock's owner.
 
-**Tests.** `TestTheHolderIsFoundThoughTheKernelListsAnotherDevice`; `daily/read-only-btrfs-signer-cannot-revoke`. The case of a caller that may not look has no test.
+**Tests.** `TestTheHolderIsFoundThoughTheKernelListsAnotherDevice`; `revocations/read-only-btrfs-signer-cannot-revoke`. The case of a caller that may not look has no test.

@@ -8,4 +8,4 @@
 
 **Fix.** What one signer can put in the log costs the others work once, in proportion to its size. A depot's count is remembered, and only items that took effect are followed.
 
-**Tests.** `TestADepotsMarksAreCountedOnce`, `TestS4NoSignerTakesOnWhatTheLogHasRefused`; `restores/thiefs-marks-freeze-a-signer`, `restores/one-signer-freezes-all-others`.
+**Tests.** `TestADepotsMarksAreCountedOnce`, `TestS4NoSignerTakesOnWhatTheLogHasRefused`; `trust/thiefs-marks-freeze-a-signer`, `trust/one-signer-freezes-all-others`.

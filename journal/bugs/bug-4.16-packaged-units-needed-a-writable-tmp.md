@@ -8,4 +8,4 @@
 
 **Fix.** `DevicePolicy=closed`, which refuses the same devices and needs no file.
 
-**Tests.** `restores/packaged-signer-on-a-bad-disk` and `restores/fence-fails-at-boot`, which boot the package in a container.
+**Tests.** `servers/packaged-signer-on-a-bad-disk` and `hosts/fence-fails-at-boot`, which boot the package in a container.

@@ -8,4 +8,4 @@
 
 **Fix.** A command ends the pause, and is served by the life that then starts. `status` and the metrics only look.
 
-**Tests.** `TestACommandDoesNotWaitOutThePauseBetweenTwoLives`; `record/flapping-disk-delays-revocation`.
+**Tests.** `TestACommandDoesNotWaitOutThePauseBetweenTwoLives`; `revocations/flapping-disk-delays-revocation`.

@@ -17,4 +17,4 @@ Waiting for a server would lock out every machine that has only its keys, which 
 
 It takes a reboot, since the shadow has the denials, and it ends at the first contact with anyone who knows. A machine that A knows to be denied does not count.
 
-**Test.** `e2e/outside/machines/two-revoked-vouch-for-each-other` is an expected failure.
+**Test.** `e2e/outside/trust/two-revoked-vouch-for-each-other` is an expected failure.

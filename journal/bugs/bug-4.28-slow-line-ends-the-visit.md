@@ -15,4 +15,4 @@ By reading, a visit that became a standing link also kept one of its depot's thr
 
 **Left,** until [4.29](bug-4.29-hail-needs-datagrams.md). At a round trip of 3 s or more the dial was closed before TCP had connected.
 
-**Tests.** `TestAHailEvensOutTwoPeersOnASlowLine` (round trips of 1.2 to 2.8 s) and `TestAVisitThatHasBecomeAStandingLinkHoldsNoPlace`. From outside, `machines/slow-line-ends-the-visit`. All failed before.
+**Tests.** `TestAHailEvensOutTwoPeersOnASlowLine` (round trips of 1.2 to 2.8 s) and `TestAVisitThatHasBecomeAStandingLinkHoldsNoPlace`. From outside, `depots/slow-line-ends-the-visit`. All failed before.

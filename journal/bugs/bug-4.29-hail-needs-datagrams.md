@@ -20,4 +20,4 @@ The word is an echo of the usual size, with another ICMP identifier. So a tunnel
 **Wrong guess.** Giving every visit 5 s. One that had done its work kept its place for that long, and a depot's peers waited.
 
 **Tests.** `TestAHailEvensOutTwoPeersWithoutDatagramsAndDialsNoneThatIsEven`, `TestAHailEvensOutTwoPeersAtAnyRoundTripThatALinkBears`, `TestAWordReachesItsPeerAndAFloodOfThemDoesNot`.
-From outside, `machines/slow-line-ends-the-visit` with `no-datagrams` (5 s) and `slower` (24 s, at a round trip of 3.4 s). Both went past 60 s before.
+From outside, `depots/slow-line-ends-the-visit` with `no-datagrams` (5 s) and `slower` (24 s, at a round trip of 3.4 s). Both went past 60 s before.

@@ -10,4 +10,4 @@
 By itself that would give a late depot hundreds of downloads, so it landed with [9.1](bug-9.1-late-depot-never-catches-up.md).
 Cost: a late depot's contacts hold their sockets, for a minute at most. In a large depot that claims to be downloading, a contact waits longer.
 
-**Tests.** `TestAContactBringsEveryRevocationThatTheOtherKnowsOf`. From outside: `machines/contact-brings-no-blocks`, `review/contact-leaves-sealed-revocation`.
+**Tests.** `TestAContactBringsEveryRevocationThatTheOtherKnowsOf`. From outside: `depots/contact-brings-no-blocks`, `depots/contact-leaves-sealed-revocation`.

@@ -14,4 +14,4 @@ If `height` is lost too, or an earlier lost head is still kept, the machine pass
 **Cost.** A machine that loses both files no longer mends itself alone. If the servers were restored too, it waits until their log passes that height, or its host restarts.
 
 **Tests.** `TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward`. The case without both files in `TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk` demanded this bug, and now demands the wait.
-Script: `machines/restored-fleet-with-damaged-heads-stops`, also with `lost`, `late`, `late revoke` and `late past lost`.
+Script: `recovery/restored-fleet-with-damaged-heads-stops`, also with `lost`, `late`, `late revoke` and `late past lost`.

@@ -24,4 +24,4 @@ It keeps it, so it holds a sealed head that the servers lack, as in [KS2](../res
 | Refuse every proved rival | A machine that was off during a restore would stay on the dead branch for good. |
 
 **Tests.** `TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation`, `TestAMachineJumpsAlongItsOwnChainWhateverTheDates`.
-`machines/restored-fleet-with-read-only-disk-stops` passes with `late revoke neighbour`, and is otherwise an expected failure.
+`recovery/restored-fleet-with-read-only-disk-stops` passes with `late revoke neighbour`, and is otherwise an expected failure.

@@ -15,4 +15,4 @@ Its own clock could tell a lost block that is dated ahead, though not a live log
 **Noticed.** That attempt's unit test at first failed with and without it, since its live log had admitted nobody: no machine jumps to a roster with fewer slots than its own. So a machine on a dead branch that admitted more also stays there, until the live roster is as large.
 That is older than this rule and is not mended; pages still bring it revocations and newcomers.
 
-**Tests.** `machines/later-dated-dead-head-strands-a-machine` is an expected failure. The attempt's own unit test went with it, and so did a variant of the script that lost a revocation too. `TestAMachineJumpsToNoOlderBranchThatLacksItsNewcomer` and `machines/dead-branch-takes-back-the-live-log` fail with the attempt.
+**Tests.** `forks/later-dated-dead-head-strands-a-machine` is an expected failure. The attempt's own unit test went with it, and so did a variant of the script that lost a revocation too. `TestAMachineJumpsToNoOlderBranchThatLacksItsNewcomer` and `forks/dead-branch-takes-back-the-live-log` fail with the attempt.

@@ -9,4 +9,4 @@ Where two sites used the same addresses, a parent and a spare were one link, whi
 
 **Fix.** A machine takes its place from the roster soon after it has one, follows no higher slot meanwhile, and counts each link once. Cost: each newcomer reads the roster once, 1 ms at 40,000.
 
-**Tests.** `TestADepotWhoseFirstMachinesJoinAgainKeepsItsRoots`, `TestTwoSitesOfOneDepotWithTheSameAddressesEachHaveATree`. From outside: `machines/rejoins-leave-depot-rootless`, `hosts/two-sites-in-one-depot`.
+**Tests.** `TestADepotWhoseFirstMachinesJoinAgainKeepsItsRoots`, `TestTwoSitesOfOneDepotWithTheSameAddressesEachHaveATree`. From outside: `depots/rejoins-leave-depot-rootless`, `depots/two-sites-in-one-depot`.

@@ -9,7 +9,7 @@
 **Fix.** Replicas answer pings. Every machine whose head is 15 s overdue pings one, as does one that no machine answers while its head is old, which gets round a parent that drips old heads (KL14).
 Where datagrams do not pass, a depot's first four machines dial, and later ones less often. Cost: about 5,000 datagrams a second at the replicas while a fleet of 40,000 is stale.
 
-**Tests.** `TestADepotGetsEachHeadWithinAMinuteThroughAnyMachineThatReachesAReplica`, `TestSourcesThatDripOldHeadsDoNotKeepAMachineFromTheReplicas`. From outside: `machines/roots-without-uplink`.
+**Tests.** `TestADepotGetsEachHeadWithinAMinuteThroughAnyMachineThatReachesAReplica`, `TestSourcesThatDripOldHeadsDoNotKeepAMachineFromTheReplicas`. From outside: `depots/roots-without-uplink`.
 
 **What remains.** Machines in late slots that cannot ping a replica were [4.9](bug-4.9-late-ranks-never-try-a-replica.md).
 False word of a download no longer holds a free line by the block's size, but see the limits in `docs/uplinks.md`.

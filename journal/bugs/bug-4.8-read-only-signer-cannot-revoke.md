@@ -13,4 +13,4 @@ Users' rights are then as on the usual socket.
 It had two faults: [4.13](bug-4.13-leftover-file-bars-spare-socket.md) and [4.14](bug-4.14-spare-socket-unused-on-btrfs.md).
 I tried an abstract socket first, and commands in another network namespace could not reach it. A role that is run by hand may have no folder under `/run`.
 
-**Tests.** `TestCommandsReachAProcessThatCannotMakeItsSocket`, `TestNoCommandGoesToASpareSocketWhoseProcessLacksTheLock`, `TestTheSpareSocketAnswersOnlyACallerThatCanEnterTheDirectory`; `trust/read-only-signer-cannot-revoke`, `hosts/read-only-disk`.
+**Tests.** `TestCommandsReachAProcessThatCannotMakeItsSocket`, `TestNoCommandGoesToASpareSocketWhoseProcessLacksTheLock`, `TestTheSpareSocketAnswersOnlyACallerThatCanEnterTheDirectory`; `revocations/read-only-signer-cannot-revoke`, `machines/read-only-disk`.

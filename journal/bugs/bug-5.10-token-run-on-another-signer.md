@@ -8,4 +8,4 @@
 
 **Fix.** A token pins the height of its issue. Any signer compares that with the heights of the last recovery and the depot's last closure. Cost: for a depot that was ever closed it reads the log since the token, off its event loop.
 
-**Tests.** `TestAnySignerJudgesATokenByWhenItWasIssued`. From outside: `daily/token-run-repeated-on-another-signer`.
+**Tests.** `TestAnySignerJudgesATokenByWhenItWasIssued`. From outside: `tokens/token-run-repeated-on-another-signer`.

@@ -8,4 +8,4 @@
 
 **Fix.** A run holds a lock beside the file, which also shows that the folder can be written. Added columns are written back as they were read. Lives are checked with the rows. Tokens that still cannot be saved are withdrawn, and the code is then 1. Cost: runs with one file take turns.
 
-**Tests.** `TestScripts/token_runs_lose_nothing`. From outside: `daily/two-token-runs-one-file`, `daily/token-run-drops-added-column` and `daily/token-run-fails-after-issuing`.
+**Tests.** `TestScripts/token_runs_lose_nothing`. From outside: `tokens/two-token-runs-one-file`, `tokens/token-run-drops-added-column` and `tokens/token-run-fails-after-issuing`.

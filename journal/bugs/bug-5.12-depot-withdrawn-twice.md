@@ -9,4 +9,4 @@
 **Fix.** Only while the command waits is the mark numbered from a confirmed head. Afterwards all that goes on is the mark that was next when it began, which a repeat has already used.
 Cost: if that signer had missed an earlier closure, a command that exited with 5 has no effect until it is repeated.
 
-**Tests.** `TestAWithdrawalThatTimedOutTakesEffectOnlyIfNoOtherDid`, `TestTheClosingsThatAnOlderProgramStoredAreFinished`. From outside: `servers/depot-withdrawn-twice` and `record/failed-depot-withdrawal-strikes-again`.
+**Tests.** `TestAWithdrawalThatTimedOutTakesEffectOnlyIfNoOtherDid`, `TestTheClosingsThatAnOlderProgramStoredAreFinished`. From outside: `tokens/depot-withdrawn-twice` and `tokens/failed-depot-withdrawal-strikes-again`.

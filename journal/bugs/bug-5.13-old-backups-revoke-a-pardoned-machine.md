@@ -8,4 +8,4 @@
 
 **Fix.** A signer notes the height at which it first held notices, and approves them unasked only while the log is still there, and never after `restore`. Cost: a signer that is behind at the upgrade gives no such approval. The notice still blocks there, raises `lapsed`, and is revoked by its next change.
 
-**Tests.** `TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned`. From outside: `restores/old-backups-revoke-pardoned-machine`.
+**Tests.** `TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned`. From outside: `upgrades/old-backups-revoke-pardoned-machine`.

@@ -8,4 +8,4 @@
 
 **Fix.** An `--out` that is not UTF-8 is refused, with exit 2, and left alone. Guessing its encoding could damage it too. Cost: it must be saved again.
 
-**Tests.** `TestATokenFileThatIsNotUTF8IsRefusedForThat`. From outside: `restores/added-column-loses-its-accents`.
+**Tests.** `TestATokenFileThatIsNotUTF8IsRefusedForThat`. From outside: `tokens/added-column-loses-its-accents`.

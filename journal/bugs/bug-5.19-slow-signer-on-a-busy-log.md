@@ -15,4 +15,4 @@ Blocks' dates or a replica's word would have been less code, but then the coordi
 
 Left: a token outlives its time if its issuer's clock is slow and so are those of half the votes that it has heard, or if it is slow and the coordinator holds the answers up for as long.
 
-**Tests.** `TestASignerThatStartsWithASlowClockAdmitsOnNoExpiredToken`, `TestASignerAdmitsOnNoTokenBeforeItKnowsAQuorumsClocks`, `TestOneFastClockEndsNoOtherSignersToken` (a guard); `daily/slow-signer-on-a-busy-log`.
+**Tests.** `TestASignerThatStartsWithASlowClockAdmitsOnNoExpiredToken`, `TestASignerAdmitsOnNoTokenBeforeItKnowsAQuorumsClocks`, `TestOneFastClockEndsNoOtherSignersToken` (a guard); `tokens/slow-signer-on-a-busy-log`.

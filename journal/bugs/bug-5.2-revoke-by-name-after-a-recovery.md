@@ -9,4 +9,4 @@
 **Fix.** A look-up that ends at a machine which went by the end of the gap, or at none, carries a doubt while any machine is nameless. `revoke` refuses and lists those; `show` and `why` say so.
 Cost: such names must be given as identities until every nameless machine has been on or is revoked.
 
-**Tests.** `TestANameThatHasGoneIsInDoubtWhileAMachineHasNone`, `TestScripts/recover`. From outside: `commands/revoke-name-after-recover`.
+**Tests.** `TestANameThatHasGoneIsInDoubtWhileAMachineHasNone`, `TestScripts/recover`. From outside: `recovery/revoke-name-after-recover`.

@@ -11,4 +11,4 @@ A signer whose clock alone was slow gave a working token for an expired permit (
 
 **Cost.** `token fetch` is told to try again until its signer has heard a quorum's clocks. A permit's date is still set by the clock of the host that makes it.
 
-**Tests.** `TestTokensKeepToClocksThatRanAheadAndWerePutRight`; `daily/corrected-clocks-leave-tokens-in-the-future`, `daily/slow-signer-honours-an-expired-permit`.
+**Tests.** `TestTokensKeepToClocksThatRanAheadAndWerePutRight`; `tokens/corrected-clocks-leave-tokens-in-the-future`, `tokens/slow-signer-honours-an-expired-permit`.

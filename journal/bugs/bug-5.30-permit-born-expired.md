@@ -10,4 +10,4 @@
 
 **Cost.** `permit create` waits until the signer has heard a quorum's clocks, and needs the signer to have been restarted after an upgrade.
 
-**Tests.** `TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock`, and `daily/slow-host-makes-a-dead-permit`. That allows 11 s for a quorum after its leap of the clocks, which took 8.1 to 8.4 s in three runs.
+**Tests.** `TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock`, and `tokens/slow-host-makes-a-dead-permit`. That allows 11 s for a quorum after its leap of the clocks, which took 8.1 to 8.4 s in three runs.

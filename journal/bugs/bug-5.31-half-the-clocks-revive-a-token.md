@@ -13,4 +13,4 @@ Waiting in a split was the first idea. With two signers, one fast clock would th
 
 **Left.** If the leader is as slow as half the signers, most clocks are wrong, and that run is the same as one in which the others are fast.
 
-**Tests.** `TestTheLeadersClockSettlesAnEvenSplitOverATokensExpiry`; `daily/half-the-clocks-revive-a-token`.
+**Tests.** `TestTheLeadersClockSettlesAnEvenSplitOverATokensExpiry`; `tokens/half-the-clocks-revive-a-token`.

@@ -9,8 +9,8 @@
 **Fix.** A signer that goes on by a recovery owes one until one is sealed. Meanwhile it admits nobody, issues no token, keeps the height that it has held, and approves the recovery again if it had before.
 
 Independent testing of this fix, by a model, found that a signer which started meanwhile knew nothing of it. Those that owe a recovery now say so ahead of their answer to a roll call, and more words than the tolerance make the caller owe it too
-(`TestASignerThatStartsWhileARecoveryIsOwedOwesItToo`, `restores/late-signer-admits-after-voided-recovery`).
+(`TestASignerThatStartsWhileARecoveryIsOwedOwesItToo`, `recovery/late-signer-admits-after-voided-recovery`).
 
 **Cost.** If those approvers are too few, as with a cold one, joins wait for `recover`. `status` says so.
 
-**Tests.** `TestARecoveryThatALockedChangeVoidsIsStillSealed`. Script: `restores/voided-recovery-ends-wait-and-keeps-tokens`.
+**Tests.** `TestARecoveryThatALockedChangeVoidsIsStillSealed`. Script: `recovery/voided-recovery-ends-wait-and-keeps-tokens`.

@@ -8,4 +8,4 @@
 
 **Fix.** Nobody can vouch for a stand-in, so the signer refuses and says to switch the machine on. Every other index by a voucher was read, and is behind a check. No cost.
 
-**Tests.** `TestNobodyVouchesForAMachineThatHasAStandIn`. From outside: `restores/keep-unknown-machine-kills-signer`.
+**Tests.** `TestNobodyVouchesForAMachineThatHasAStandIn`. From outside: `recovery/keep-unknown-machine-kills-signer`.

@@ -13,4 +13,4 @@ It drops the debt if most signers have kept running and none of them owes one: t
 
 **Left.** While a recovery is owed, each block makes its approvers open another proposal for it.
 
-**Tests.** `TestARecoveryIsStillOwedAfterAllSignersRestart`; `restores/restart-forgets-an-owed-recovery`.
+**Tests.** `TestARecoveryIsStillOwedAfterAllSignersRestart`; `recovery/restart-forgets-an-owed-recovery`.

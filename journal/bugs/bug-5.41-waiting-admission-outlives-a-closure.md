@@ -19,4 +19,4 @@ A leader of 0.7.0 that holds a lapsed update offers it until its pool forgets it
 
 **Not taken.** Dropping the update in the issuer or the replicas alone: the issuer sends it again before it reads the closure, and replicas are not trusted. A mark that clears each token after a closure: an issuer of 0.7.0 would never log it.
 
-**Tests.** `lapse_test.go` in `role/signer`; `restores/waiting-join-outlives-depots-closure`, `record/queued-admission-outlives-closure`. The judge has lost its excuse.
+**Tests.** `lapse_test.go` in `role/signer`; `tokens/waiting-join-outlives-depots-closure`, `tokens/queued-admission-outlives-closure`. The judge has lost its excuse.

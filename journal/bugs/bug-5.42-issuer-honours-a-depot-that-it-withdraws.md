@@ -8,4 +8,4 @@
 
 **Fix.** A depot's next mark on its disk ends its tokens for that depot at once. What it had signed before lapses, as in 5.41.
 
-**Tests.** `TestAnIssuerHonoursItsOwnClosureBeforeTheSeal`; `restores/issuer-honours-a-depot-that-it-withdraws`.
+**Tests.** `TestAnIssuerHonoursItsOwnClosureBeforeTheSeal`; `tokens/issuer-honours-a-depot-that-it-withdraws`.

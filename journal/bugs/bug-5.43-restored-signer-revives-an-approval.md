@@ -15,4 +15,4 @@ Stamping each entry with the time would have lost a discard that is made on a sl
 
 **Left.** A discard that was made under 0.7.0 is only in the list. A signer that runs 0.7.0 counts the approval until the restored one has mended its list.
 
-**Tests.** `TestARestoredSignerRevivesNoApprovalThatItTookBack`, `TestOnlyItsSignerMakesOrUndoesADiscard` (a guard); `record/restored-signer-revives-discarded-approval`.
+**Tests.** `TestARestoredSignerRevivesNoApprovalThatItTookBack`, `TestOnlyItsSignerMakesOrUndoesADiscard` (a guard); `approvals/restored-signer-revives-discarded-approval`.

@@ -15,4 +15,4 @@ A clock that has leapt forward also ends trust in the leader's, so an even split
 
 **Left.** A lone signer has nobody to ask. For up to 10 s after such a wake a new token is shorter by the pause, and a sighting of a lone denial is dated early by it. A sighting cannot wait for the time, as it matters most when the coordinator is down.
 
-**Tests.** `TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken`, `TestJoinsShareTheirCallsForTheTime` (a guard); `machines/paused-issuer-admits-an-expired-token`.
+**Tests.** `TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken`, `TestJoinsShareTheirCallsForTheTime` (a guard); `tokens/paused-issuer-admits-an-expired-token`.

@@ -12,4 +12,4 @@
 
 **Left.** For up to 10 s after most signers' clocks have been set back together, a new token is dated by what they said before.
 
-**Tests.** `TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor`, `TestAFastClockNeitherEarnsNorSpendsAnotherDay`; `daily/fast-issuer-makes-a-lasting-token`.
+**Tests.** `TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor`, `TestAFastClockNeitherEarnsNorSpendsAnotherDay`; `tokens/fast-issuer-makes-a-lasting-token`.

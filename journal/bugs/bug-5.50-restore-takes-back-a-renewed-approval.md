@@ -13,4 +13,4 @@ Without `mendList`, signers of 0.7.0 would have 5.43 again. Letting undone disca
 
 **Left.** A restored signer that makes or undoes a discard before it has heard from the others may have to approve once more, as before. That is [5.67](bug-5.67-discard-after-restore-takes-back-another.md). A restart before it heard left the list unmended, which was [5.65](bug-5.65-restarted-signer-leaves-its-list-short.md).
 
-**Tests.** `TestARestoreAloneTakesNoApprovalBack`; `record/restore-takes-back-a-renewed-approval`.
+**Tests.** `TestARestoreAloneTakesNoApprovalBack`; `approvals/restore-takes-back-a-renewed-approval`.

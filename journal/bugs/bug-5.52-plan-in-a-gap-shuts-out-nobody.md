@@ -11,4 +11,4 @@ Cost: under the gap alarm the operator must recover first, or choose the height.
 
 **The first fix** acted only once a later seal had been shown. Independent testing of it, by a model, gave the command before any machine had answered.
 
-**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `restores/plan-in-a-gap-shuts-out-nobody`, `restores/plan-before-machines-answer-shuts-out-nobody`.
+**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `recovery/plan-in-a-gap-shuts-out-nobody`, `recovery/plan-before-machines-answer-shuts-out-nobody`.

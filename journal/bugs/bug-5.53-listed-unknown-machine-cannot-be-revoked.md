@@ -9,4 +9,4 @@
 **Fix.** The ledger keeps such a row, in the table that already led the other way. Machines that returned before the upgrade have none. Independent testing of this fix, by a model, found that a second recovery voided the identity again, and that `audit` did not know it. A later stand-in for the same entry now gets a row too, and `audit` follows a restored credential, but not a second recovery.
 Matching by the roster entry's occupant was rejected: without the slot, its 16 bits fit several machines of a large fleet.
 
-**Tests.** `TestTheIdentityThatAnUnknownMachineWasListedByStaysItsOwn`, `restores/listed-unknown-machine-cannot-be-revoked`.
+**Tests.** `TestTheIdentityThatAnUnknownMachineWasListedByStaysItsOwn`, `recovery/listed-unknown-machine-cannot-be-revoked`.

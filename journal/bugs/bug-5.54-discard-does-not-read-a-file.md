@@ -8,4 +8,4 @@
 
 **Fix.** It reads its argument as they do.
 
-**Tests.** `discard_takes_approval_back.txtar`, `record/discard-does-not-read-a-file`.
+**Tests.** `discard_takes_approval_back.txtar`, `approvals/discard-does-not-read-a-file`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes a name, a mesh address or a key, and lists each machine that the text can mean. The empty flags exit with 2.
 
-**Tests.** `recover.txtar`, `restores/audit-denies-a-machine-given-by-identity`.
+**Tests.** `recover.txtar`, `recovery/audit-denies-a-machine-given-by-identity`.

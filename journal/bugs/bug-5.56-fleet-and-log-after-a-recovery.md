@@ -8,4 +8,4 @@
 
 **Fix.** Both go through the ledger.
 
-**Tests.** `TestADepotHasItsMachinesThoughItsNameIsLost`, `TestTheLogNamesAMachineThatWentWhileItWasUnknown`, `restores/fleet-calls-an-unknown-depot-empty`.
+**Tests.** `TestADepotHasItsMachinesThoughItsNameIsLost`, `TestTheLogNamesAMachineThatWentWhileItWasUnknown`, `recovery/fleet-calls-an-unknown-depot-empty`.

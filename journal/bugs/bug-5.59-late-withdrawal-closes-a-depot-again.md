@@ -14,4 +14,4 @@ A deadline would not cover an interrupt, and watching the connection would race 
 
 **Left.** Other commands whose first call is the change, such as `proposal discard`, still take effect when a paused signer reads them.
 
-**Tests.** `TestALateWithdrawalClosesNoDepotASecondTime`; `record/paused-signer-closes-a-depot-again`, `record/interrupted-withdrawal-closes-a-depot-again`.
+**Tests.** `TestALateWithdrawalClosesNoDepotASecondTime`; `tokens/paused-signer-closes-a-depot-again`, `tokens/interrupted-withdrawal-closes-a-depot-again`.

@@ -9,6 +9,6 @@
 **Fix.** Look-ups by key use that credential too. A new row leads from the identity to the stand-in that it went with, so the signer also refuses that identity a second admission. The row decides nothing in a block, since servers know different things.
 `why` exits with 5 when it cannot tell. `audit` carries names across a gap, and says when a name has gone or may be a nameless machine's (KE3). Cost: two small rows for each stand-in that goes.
 
-**Tests.** `TestAnUnknownMachineKeepsItsKeys`, `TestAuditKnowsWhoAStandInIsAndWhoHasGone`, `TestScripts/recover`. From outside: `restores/unknown-machine-called-absent` and `restores/unknown-machine-loses-its-identity`.
+**Tests.** `TestAnUnknownMachineKeepsItsKeys`, `TestAuditKnowsWhoAStandInIsAndWhoHasGone`, `TestScripts/recover`. From outside: `recovery/unknown-machine-called-absent` and `recovery/unknown-machine-loses-its-identity`.
 
 Filing the former machine under its real identity was the first idea. The directory counts those rows and judges blocks by them, so servers would have disagreed.

@@ -9,4 +9,4 @@
 **Not fixed.** Two ways were weighed, and neither was built. Taking the entry off the list when the news comes is too late, since the others have dropped the approval and the signer would have to sign it again unasked.
 Letting an undone discard outrank the list would count an approval that was taken back on 0.7.0. A revocation that nobody wants is worse than one that waits: running `approve` again mends this.
 
-**Test.** `record/discard-after-restore-takes-back-another` is an expected failure.
+**Test.** `approvals/discard-after-restore-takes-back-another` is an expected failure.

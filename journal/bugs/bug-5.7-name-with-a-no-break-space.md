@@ -9,6 +9,6 @@
 **Fix.** The writer marks any cell that the reader would tidy, and a marked cell is read exactly. An unmarked one is looked up both ways, and refused if it could mean two machines. A row that holds a key is never taken for a heading.
 Signers admit no new name with an outer space of any kind; the log's rule is unchanged, so stored names stay valid. Terminals get such spaces as escapes. No cost.
 
-**Tests.** `TestAnyWrittenNameAndDepotReadBackExactly` (a property), `TestNewNamesAreNotPaddedAndStoredOnesStayValid`. From outside: `daily/name-with-a-no-break-space`. Of 167 rewritings of three files none was misread.
+**Tests.** `TestAnyWrittenNameAndDepotReadBackExactly` (a property), `TestNewNamesAreNotPaddedAndStoredOnesStayValid`. From outside: `commands/name-with-a-no-break-space`. Of 167 rewritings of three files none was misread.
 
 Refusing outer zero-width marks too broke an existing test of names that 0.7.0 allows. They are shown as escapes and read back exactly, so they stay allowed.

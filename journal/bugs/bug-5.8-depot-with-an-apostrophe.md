@@ -8,4 +8,4 @@
 
 **Fix.** It is a mark only where something calls for one: a formula, number, date, address, key, heading or second apostrophe. Otherwise the row is refused, with the way to write either meaning. Cost: a needless mark, as in `'web1`, is now refused.
 
-**Tests.** `TestAnApostropheThatMayBelongToTheNameIsNotDropped`, `TestScripts/token_runs_lose_nothing`. From outside: `daily/depot-that-begins-with-an-apostrophe`.
+**Tests.** `TestAnApostropheThatMayBelongToTheNameIsNotDropped`, `TestScripts/token_runs_lose_nothing`. From outside: `commands/depot-that-begins-with-an-apostrophe`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both compare it with the node's, and exit with 2. No cost.
 
-**Tests.** `TestScripts/token_runs_lose_nothing`. From outside: `daily/withdraw-another-networks-token`.
+**Tests.** `TestScripts/token_runs_lose_nothing`. From outside: `tokens/withdraw-another-networks-token`.

@@ -13,4 +13,4 @@ A fresh beacon would not have done: a source hands on one that is up to 15 s old
 
 **Cost.** A repeated `join` dials each replica, and exits with 5 while most are down. It used to exit with 0.
 
-**Tests.** `TestAMachineConfirmsItsPlaceOnlyIfItPassesTheGateNow`; in `e2e/outside`, `commands/join-after-offline-revoke` and `daily/join-while-cut-off`.
+**Tests.** `TestAMachineConfirmsItsPlaceOnlyIfItPassesTheGateNow`; in `e2e/outside`, `joins/join-after-offline-revoke` and `joins/join-while-cut-off`.

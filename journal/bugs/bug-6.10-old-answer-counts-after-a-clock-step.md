@@ -8,4 +8,4 @@
 
 **Fix.** The census gives each poll a stamp above the last. It is still a time, so older commands work. It costs nothing.
 
-**Tests.** `TestAnOldAnswerNeverCountsWhateverTheClockDoes`; `daily/fleet-after-a-clock-correction`.
+**Tests.** `TestAnOldAnswerNeverCountsWhateverTheClockDoes`; `monitoring/fleet-after-a-clock-correction`.

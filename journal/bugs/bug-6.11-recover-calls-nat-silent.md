@@ -10,4 +10,4 @@
 
 **Left.** A machine behind NAT whose identity only lost blocks had cannot be told from a replica's forgery, so its depot is still listed if it has no other. That errs towards a warning.
 
-**Tests.** `TestASurveyHearsMachinesThatCanOnlyDialOut`. Script: `commands/recover-calls-nat-silent`.
+**Tests.** `TestASurveyHearsMachinesThatCanOnlyDialOut`. Script: `recovery/recover-calls-nat-silent`.

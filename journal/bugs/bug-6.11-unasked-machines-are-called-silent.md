@@ -10,4 +10,4 @@
 
 A replica that lies can still drop polls. No fix is possible: that is the same to the asker as a machine that is off.
 
-**Tests.** `TestOnlyAMachineThatWasAskedIsSilent`, `TestTheDashboardAsksAgainAfterItsSignerRestarts`; `daily/fleet-calls-newcomers-silent`, `daily/dashboard-after-a-signer-restart`.
+**Tests.** `TestOnlyAMachineThatWasAskedIsSilent`, `TestTheDashboardAsksAgainAfterItsSignerRestarts`; `monitoring/fleet-calls-newcomers-silent`, `monitoring/dashboard-after-a-signer-restart`.

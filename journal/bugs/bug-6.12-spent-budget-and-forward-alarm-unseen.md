@@ -10,4 +10,4 @@
 
 The suspicion that revoked agents hold alerts up was true: they went on serving `stale`, `lock_off` and their key's age. One that has departed now serves none of those.
 
-**Tests.** `TestTheBudgetShownIsWhatASignerCanRevokeAlone`, `TestOnlyAMachineThatBelongsHoldsAlertsUp`, `TestARevokedMachineHoldsNoAlertUp`; `daily/budget-shown-but-unusable`, `daily/forward-alarm-has-no-metric`.
+**Tests.** `TestTheBudgetShownIsWhatASignerCanRevokeAlone`, `TestOnlyAMachineThatBelongsHoldsAlertsUp`, `TestARevokedMachineHoldsNoAlertUp`; `revocations/budget-shown-but-unusable`, `monitoring/forward-alarm-has-no-metric`.

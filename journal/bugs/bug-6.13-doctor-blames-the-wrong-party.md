@@ -8,4 +8,4 @@
 
 **Fix.** The disk, the process and the replicas each get a third of `--timeout`. The first replicas are not taken for the current ones when the process cannot say. A command that finds no socket looks for the directory's lock in the kernel's list; trying the lock itself could turn away a process that is starting. Since 4.8, commands also reach such a process.
 
-**Tests.** `TestDoctorBlamesOnlyWhatIsAtFault`, `TestAProcessWithoutASocketIsNotSaidToBeAbsent`; `daily/doctor-blames-replicas-for-a-hung-node`, `hosts/read-only-disk`.
+**Tests.** `TestDoctorBlamesOnlyWhatIsAtFault`, `TestAProcessWithoutASocketIsNotSaidToBeAbsent`; `monitoring/doctor-blames-replicas-for-a-hung-node`, `machines/read-only-disk`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a denial raises no alarm until the node reaches its epoch. It is still not enforced beyond the budget that the node knows, or a thief could exceed its own by dating denials ahead.
 
-**Tests.** `TestANodeThatHasMissedARefillAccusesNobody`. From outside: `record/one-way-machine-accuses-honest-signer`.
+**Tests.** `TestANodeThatHasMissedARefillAccusesNobody`. From outside: `revocations/one-way-machine-accuses-honest-signer`.

@@ -8,4 +8,4 @@
 
 **Fix.** The change that removes a signer counts as its own, and it asks for the receipt of that. It learns nothing by it but the block that ends it.
 
-**Tests.** `TestARetiredSignerGetsTheReceiptOfItsRetirement`. From outside: `authority/retiring-approver-is-told-of-no-majority`.
+**Tests.** `TestARetiredSignerGetsTheReceiptOfItsRetirement`. From outside: `signers/retiring-approver-is-told-of-no-majority`.

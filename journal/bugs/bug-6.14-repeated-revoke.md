@@ -8,4 +8,4 @@
 
 **Fix.** A vacant address means its last holder, as a name does. The check covers those machines, and a repeat asks the signer for the first receipt. Cost: a pass over former machines for a vacant address.
 
-**Tests.** `TestAVacantAddressMeansItsLastHolder`, `TestScripts/revoke_repeated`. From outside: `daily/repeat-by-address-after-timeout`, `record/repeated-revoke-by-address`, `daily/two-operators-revoke-one-address` and `authority/repeated-revoke-gives-no-receipt`.
+**Tests.** `TestAVacantAddressMeansItsLastHolder`, `TestScripts/revoke_repeated`. From outside: `revocations/repeat-by-address-after-timeout`, `revocations/repeated-revoke-by-address`, `revocations/two-operators-revoke-one-address` and `revocations/repeated-revoke-gives-no-receipt`.

@@ -9,4 +9,4 @@
 **Fix.** Each has its class, `--json` is looked for when parsing fails, and `disable --wait` refuses on a machine before it acts. A sweep of 31 file arguments with five bad files each, and some 80 bad command lines,
 found more: `audit` and `fork check` gave 3 for a file of another kind, and a zero `--timeout`, an unknown shell and a family of commands with `--json` were not refused. No cost.
 
-**Tests.** `TestEveryCommandReportsABadFlagAsJSON` walks the whole tree of commands. `TestABadFileExitsWith2`, `TestScripts/disable_wait_on_a_machine`. From outside: `daily/json-is-empty-after-a-bad-flag`, `daily/bad-input-exits-1`, `daily/disable-wait-on-a-machine-exits-2` and `record/ping-by-name-in-outage-exits-1`.
+**Tests.** `TestEveryCommandReportsABadFlagAsJSON` walks the whole tree of commands. `TestABadFileExitsWith2`, `TestScripts/disable_wait_on_a_machine`. From outside: `commands/json-is-empty-after-a-bad-flag`, `commands/bad-input-exits-1`, `commands/disable-wait-on-a-machine-exits-2` and `commands/ping-by-name-in-outage-exits-1`.

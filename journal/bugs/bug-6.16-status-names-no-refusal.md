@@ -11,4 +11,4 @@
 A third cause turned up when an unrelated change shifted the simulation's random numbers: a dialler that held a denial often made no refusal at all. Its patience ended just after a tick,
 and its 5 s ran out at the next. `TestARealDenialPassesNothingWhileItIsDoubted` had passed by its seed, and failed for 10 of 12 fleet sizes. A contact now ticks when its patience ends.
 
-**Tests.** `TestBothEndsOfARefusedContactNameTheReason`; in `e2e/outside`, `machines/status-names-no-refusal` and `review/refusal-missing-from-status`.
+**Tests.** `TestBothEndsOfARefusedContactNameTheReason`; in `e2e/outside`, `monitoring/status-names-no-refusal` and `monitoring/refusal-missing-from-status`.

@@ -8,4 +8,4 @@
 
 **Fix.** Anything that may be a number, amount, date or time is marked, but for plain whole numbers and addresses. A formula after a semicolon gets a mark of its own, since quotes protect only a row's first cell there. No spreadsheet was run.
 
-**Tests.** `TestWhatASpreadsheetWouldConvertIsMarked`, `TestAnyWrittenNameAndDepotReadBackExactly`. From outside: `daily/written-cells-that-become-dates`.
+**Tests.** `TestWhatASpreadsheetWouldConvertIsMarked`, `TestAnyWrittenNameAndDepotReadBackExactly`. From outside: `commands/written-cells-that-become-dates`.

@@ -8,4 +8,4 @@
 
 **Fix.** It reads the name with or without one. Other names are refused as before.
 
-**Tests.** `TestTheDashboardIsOnlyForWhoeverStartedIt`; `daily/dashboard-on-port-80`.
+**Tests.** `TestTheDashboardIsOnlyForWhoeverStartedIt`; `monitoring/dashboard-on-port-80`.

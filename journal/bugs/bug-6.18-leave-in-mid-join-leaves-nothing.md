@@ -8,4 +8,4 @@
 
 **Fix.** `leave` goes by the credential in use. `rotate` fails, and it and `status` give the disk's error.
 
-**Tests.** `TestNoCommandPretendsWhileAnAdmissionIsNotStored`; `e2e/outside/machines/leave-in-mid-join-leaves-nothing`.
+**Tests.** `TestNoCommandPretendsWhileAnAdmissionIsNotStored`; `e2e/outside/joins/leave-in-mid-join-leaves-nothing`.

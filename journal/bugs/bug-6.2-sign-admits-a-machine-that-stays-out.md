@@ -8,4 +8,4 @@
 
 **Fix.** `sign` succeeds only if the credential has the application's name and depot, is honoured and is not denied; otherwise it names the way out. The agent finds its admission by identity. No cost.
 
-**Tests.** `TestSigningSucceedsOnlyIfThatMachineThenPassesUnderThatName`. From outside: `daily/sign-after-a-corrected-application`, `daily/sign-while-cut-off` and `authority/sign-leaves-machine-cut-off`.
+**Tests.** `TestSigningSucceedsOnlyIfThatMachineThenPassesUnderThatName`. From outside: `joins/sign-after-a-corrected-application`, `joins/sign-while-cut-off` and `signers/sign-leaves-machine-cut-off`.

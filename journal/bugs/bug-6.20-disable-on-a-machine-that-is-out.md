@@ -8,4 +8,4 @@
 
 **Fix.** It refuses, and leaves the secret unspent. Such a machine is no node of the network, and nobody serves it.
 
-**Tests.** `e2e/testdata/machines_that_are_out.txtar`; `e2e/outside/restores/disable-on-a-node-that-is-out`.
+**Tests.** `e2e/testdata/machines_that_are_out.txtar`; `e2e/outside/machines/disable-on-a-node-that-is-out`.

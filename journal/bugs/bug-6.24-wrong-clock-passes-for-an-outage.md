@@ -11,4 +11,4 @@ If those split evenly, the time in the leader's last request settles it.
 
 Nodes still call themselves stale meanwhile, which is true: nothing proves their head to be the newest.
 
-**Tests.** `TestClocksThatHoldUpBeaconsAreNamedAndPassForNoOutage`; `daily/wrong-clock-passes-for-an-outage`.
+**Tests.** `TestClocksThatHoldUpBeaconsAreNamedAndPassForNoOutage`; `monitoring/wrong-clock-passes-for-an-outage`.

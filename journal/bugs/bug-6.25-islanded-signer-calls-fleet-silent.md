@@ -8,4 +8,4 @@
 
 **Fix.** A replica tells its signers whether it has a leader, so both roles go by one rule. A replica of 0.7.0 does not, and counts as before.
 
-**Tests.** `TestASignerKnowsWhenItsReplicasHaveNoLeader`; `daily/islanded-signer-calls-fleet-silent`.
+**Tests.** `TestASignerKnowsWhenItsReplicasHaveNoLeader`; `monitoring/islanded-signer-calls-fleet-silent`.

@@ -19,4 +19,4 @@ One signer's denials then also decide whether another's is in force, so a thief 
 
 **Not built.** The signer could charge such a denial to the next epoch, where it waits with no alarm. A thief could then displace it with no `lapsed`.
 
-**Test.** `record/overtaken-denial-accuses-honest-signer` is an expected failure.
+**Test.** `revocations/overtaken-denial-accuses-honest-signer` is an expected failure.

@@ -8,4 +8,4 @@
 
 **Fix.** Each role's status has `coordinators`, the replicas that it uses in place of the log's. `doctor` goes by the settings only if the process does not say.
 
-**Tests.** `TestTheReplicasCheckedAreThoseThatTheProcessUses`; `restores/doctor-ignores-coordinator-flag`.
+**Tests.** `TestTheReplicasCheckedAreThoseThatTheProcessUses`; `monitoring/doctor-ignores-coordinator-flag`.

@@ -12,4 +12,4 @@ Calling machines `unasked` while any replica is out of reach was the first idea.
 
 **Cost.** Each signer sends each poll to the other replicas. A replica answers whoever asked first, so its reports may come by way of a signer.
 
-**Tests.** `TestAPollReachesTheMachinesOfEveryServerToWhichAnyPathLeads`, for all 512 ways to cut five servers; `daily/replica-apart-hides-its-machines`.
+**Tests.** `TestAPollReachesTheMachinesOfEveryServerToWhichAnyPathLeads`, for all 512 ways to cut five servers; `monitoring/replica-apart-hides-its-machines`.

@@ -8,6 +8,6 @@
 
 **Fix.** An open link proves nothing, so a node that takes a denial from a signer says so, in a frame that older programs pass over. A mark with the signer's own digest will do too. Until either comes, `revoke` and `approve` say that nobody has confirmed it. Cost: about 40 bytes for each denial on a signer's links.
 
-**Tests.** `TestASignerKnowsWhetherItsDenialHasReachedAnyone`. From outside: `commands/isolated-signer`.
+**Tests.** `TestASignerKnowsWhetherItsDenialHasReachedAnyone`. From outside: `revocations/isolated-signer`.
 
 **What failed.** The first version went by digests alone. A machine that was a block behind had another, so `revoke_in_gap` was told in 6 runs of 8 that nobody had a denial which had arrived.

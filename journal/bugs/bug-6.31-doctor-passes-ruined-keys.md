@@ -8,4 +8,4 @@
 
 **Fix.** It makes the check that `backup` does.
 
-**Tests.** `TestARuinedKeyFileOrCardIsAFailure`; `restores/doctor-passes-ruined-keys`.
+**Tests.** `TestARuinedKeyFileOrCardIsAFailure`; `monitoring/doctor-passes-ruined-keys`.

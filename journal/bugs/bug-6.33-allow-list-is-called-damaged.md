@@ -14,4 +14,4 @@ Any acknowledgement of new bytes is such a sign. A closed port's refusal was one
 **Later.** A host with a list was still called not ready if the only TCP since was from peers that are not on it. The fix of [6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) replaced these signs with the kernel's own count.
 
 **Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing`. `TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot` now tries a connection before it expects "not ready".
-From outside, `machines/allow-list-is-called-damaged`, also with `udp` and `idle`, which failed before. `hosts/own-firewall-drops-mesh` only pings, and passes by the warning.
+From outside, `connections/allow-list-is-called-damaged`, also with `udp` and `idle`, which failed before. `hosts/own-firewall-drops-mesh` only pings, and passes by the warning.

@@ -10,5 +10,5 @@
 
 **Cost.** If no machine gives the roster, such a `revoke` takes all of its timeout to exit with 5.
 
-**Tests.** `TestAnAddressIsNotCalledFreeWhileALaterRosterIsMissing`, `TestRevokingAnAddressWaitsForTheRosterThatHasIt`; `restores/address-is-called-free-after-a-gap-alarm`.
+**Tests.** `TestAnAddressIsNotCalledFreeWhileALaterRosterIsMissing`, `TestRevokingAnAddressWaitsForTheRosterThatHasIt`; `recovery/address-is-called-free-after-a-gap-alarm`.
 With no machine paused the script did not show it: on one host the fetch takes milliseconds.

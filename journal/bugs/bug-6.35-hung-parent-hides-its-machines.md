@@ -13,4 +13,4 @@ Waiting out the 10.5 s would have made each `fleet` that slow, since a large fle
 
 **Left.** A machine whose parent and twin have both hung, or that runs 0.7.0, is silent until it has found another parent. To the asker that is the same as being off. The dashboard asks once in each round.
 
-**Tests.** `TestAMachineWhoseParentHangsAnswersOnceByItsTwin`, `TestAMachineThatMissedOnePollIsNotCalledSilent`; `daily/hung-parent-hides-its-machines`.
+**Tests.** `TestAMachineWhoseParentHangsAnswersOnceByItsTwin`, `TestAMachineThatMissedOnePollIsNotCalledSilent`; `monitoring/hung-parent-hides-its-machines`.

@@ -8,4 +8,4 @@
 
 **Fix.** It also looks under the stand-in. That has no cost.
 
-**Tests.** `TestARevocationThatWaitsAcrossARecoveryGetsItsReceipt`. Script: `machines/revoke-across-a-recovery-lists-it-twice`.
+**Tests.** `TestARevocationThatWaitsAcrossARecoveryGetsItsReceipt`. Script: `recovery/revoke-across-a-recovery-lists-it-twice`.

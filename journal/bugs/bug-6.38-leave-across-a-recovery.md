@@ -9,4 +9,4 @@ And `status` took any refusal for the gate's, though this one was a replica's wo
 
 **Fix.** Only the door's test calls a machine gone, at the head of the moment. `member` and `ready` go by the machine's own head. Neither has a cost.
 
-**Tests.** `TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone`; `machines/leave-across-a-recovery-is-told-it-is-gone`, which alone covers `status`.
+**Tests.** `TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone`; `recovery/leave-across-a-recovery-is-told-it-is-gone`, which alone covers `status`.

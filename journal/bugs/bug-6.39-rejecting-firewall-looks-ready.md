@@ -10,4 +10,4 @@
 
 **Wrong guess.** The first fix had a refused call count neither way. A host that made no calls then still said ready, since its segments are those of a host with a list, whose listed peer calls a closed port.
 
-**Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing`. From outside, `machines/rejecting-firewall-looks-ready`, also with `inbound`. Both failed before.
+**Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing`. From outside, `hosts/rejecting-firewall-looks-ready`, also with `inbound`. Both failed before.

@@ -10,4 +10,4 @@
 
 Comparing the report's digest with the server's would need no new bit. I did not, because the two differ for as long as revocations keep coming.
 
-**Tests.** `TestAReportSaysWhetherTheLockWouldStayOff`, `TestTheLockIsConfirmedOffOnlyOnceThatIsStored`; `record/disable-wait-counts-unstored`.
+**Tests.** `TestAReportSaysWhetherTheLockWouldStayOff`, `TestTheLockIsConfirmedOffOnlyOnceThatIsStored`; `monitoring/disable-wait-counts-unstored`.

@@ -19,4 +19,4 @@ Packets that IPVS takes are meant to count in postrouting; that was not run.
 **Rejected.** A test packet in the name of each machine would tell a list from a wall, and fill the firewall's log with calls that nobody made.
 
 **Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing` has nine real firewalls, and `TestAHostIsDeafOnlyWhilePeersKeepCalling` the rounds. They replace the two tests of the guesses.
-`TestAFirewallThatIsSavedWhilePassesAreCountedLoads`. From outside, `machines/one-refused-caller-makes-allow-list-damaged`, which failed before.
+`TestAFirewallThatIsSavedWhilePassesAreCountedLoads`. From outside, `connections/one-refused-caller-makes-allow-list-damaged`, which failed before.

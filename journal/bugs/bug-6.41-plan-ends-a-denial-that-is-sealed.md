@@ -10,4 +10,4 @@
 
 **Left.** Sealing still needs enough signers that hold the denial. The plan says so, and gives the command that makes sure.
 
-**Tests.** `TestARemovalsPlanSaysWhatBecomesOfEachDenial`; `restores/plan-ends-a-denial-that-is-sealed`.
+**Tests.** `TestARemovalsPlanSaysWhatBecomesOfEachDenial`; `signers/plan-ends-a-denial-that-is-sealed`.

@@ -10,4 +10,4 @@
 
 **Wrong guess.** A revocation within the budget does not show it, since that is sealed without the signer's disk.
 
-**Tests.** `TestACommandThatWaitsForADiskOutlastsItsMending`; `restores/mended-signer-is-called-down`.
+**Tests.** `TestACommandThatWaitsForADiskOutlastsItsMending`; `servers/mended-signer-is-called-down`.

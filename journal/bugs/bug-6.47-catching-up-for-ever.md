@@ -9,4 +9,4 @@
 **Fix.** While it asks for its own credential, status says so, and what to do if the servers have lost it. It cannot know that: a replica that lies gives the same answer.
 The machine must still join again, which is [KL18](bug-KL18-KL21-KL31-shown-and-open.md).
 
-**Tests.** `TestAMachineThatCannotGetItsOwnCredentialSaysSo`. `restores/restored-machine-is-lost-in-a-recovery` prints the message.
+**Tests.** `TestAMachineThatCannotGetItsOwnCredentialSaysSo`. `recovery/restored-machine-is-lost-in-a-recovery` prints the message.

@@ -11,4 +11,4 @@
 **Cost.** A root that can be dialled reports no reach until it first asks a replica, as other machines do: 20 s after its start, and up to 0.1 s later for each machine of the fleet.
 A root behind a shared NAT reports none from a spare's success until a replica next tries.
 
-**Tests.** `TestAMachineThatOnlyAnotherDepotCanDialNeverSaysThatItIsReachable`. From outside, `machines/shared-nat-looks-reachable`. Both failed before.
+**Tests.** `TestAMachineThatOnlyAnotherDepotCanDialNeverSaysThatItIsReachable`. From outside, `field/shared-nat-looks-reachable`. Both failed before.

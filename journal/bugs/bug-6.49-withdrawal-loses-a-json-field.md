@@ -6,4 +6,4 @@
 
 **Fix.** The command prints the depots beside the receipt again.
 
-**Tests.** `TestAWithdrawalsResultNamesItsDepots`, and from outside `daily/depot-withdrawal-loses-a-json-field`. Both failed before.
+**Tests.** `TestAWithdrawalsResultNamesItsDepots`, and from outside `tokens/depot-withdrawal-loses-a-json-field`. Both failed before.

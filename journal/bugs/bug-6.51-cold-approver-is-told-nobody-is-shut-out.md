@@ -8,4 +8,4 @@
 
 **Fix.** It says that it cannot tell, and which command does.
 
-**Tests.** `TestScripts/offline_removal`; `restores/cold-approver-is-told-nobody-is-shut-out`.
+**Tests.** `TestScripts/offline_removal`; `approvals/cold-approver-is-told-nobody-is-shut-out`.

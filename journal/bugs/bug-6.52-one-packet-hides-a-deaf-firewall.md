@@ -12,4 +12,4 @@ That alone would bring 6.40 back on a host whose listed peers are quiet, since T
 **Cost.** A host with a list is called not ready while a peer that is not on it keeps calling and the listed ones have sent nothing for about 30 s. Before, one packet of theirs ruled that out for good.
 
 **Tests.** `TestAHostIsDeafOnlyWhilePeersKeepCallingAndNothingPasses` needs no root, and replaces `TestAHostIsDeafOnlyWhilePeersKeepCalling`. `TestAHostIsDeafOnlyIfTheKernelLetsInNothing` has a firewall that lets in only ICMP.
-From outside, `machines/one-packet-hides-a-deaf-firewall`, also with `tightened`. Both failed before.
+From outside, `hosts/one-packet-hides-a-deaf-firewall`, also with `tightened`. Both failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** That update stays, and is numbered again after the recovery.
 
-**Tests.** `TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt`; `restores/label-withdrawal-fails-across-a-recovery`.
+**Tests.** `TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt`; `recovery/label-withdrawal-fails-across-a-recovery`.

@@ -13,4 +13,4 @@ The scripts of 6.9, 6.39 and 6.52 went on passing only because their networks ha
 
 **Rejected.** Remembering who has passed would mend the script, but not a list whose peers have been quiet since the agent started. And a remembered pass cannot show that the list still has that peer.
 
-**Test.** `machines/quiet-list-of-peers-says-not-ready` is an expected failure.
+**Test.** `connections/quiet-list-of-peers-says-not-ready` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** A root whose ports have since been opened says that it can only dial out until it next asks a replica, within about an hour, or restarts. Other machines always did.
 
-**Tests.** `TestNoDepotsWordTakesBackAReplicasThatItCannotDialAMachine`. From outside, `machines/neighbour-depot-hides-dials-out-only`. Both failed before.
+**Tests.** `TestNoDepotsWordTakesBackAReplicasThatItCannotDialAMachine`. From outside, `depots/neighbour-depot-hides-dials-out-only`. Both failed before.

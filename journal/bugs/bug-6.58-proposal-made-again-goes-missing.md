@@ -12,4 +12,4 @@
 
 **Left.** A signer of 0.7.0 writes no edition, so an upgraded replica still holds its repeat back until the next comparison.
 
-**Tests.** `TestAProposalThatIsMadeAgainLeavesAtOnce`; `daily/proposal-made-again-goes-missing`.
+**Tests.** `TestAProposalThatIsMadeAgainLeavesAtOnce`; `approvals/proposal-made-again-goes-missing`.

@@ -8,7 +8,7 @@
 
 **Fix.** A quorum confirms the head before a depot's token is issued, by command or by permit. Cost: in an outage that exits with 5, where 0.7.0 issued it. No machine could have joined with it until the outage ended. Tokens without a depot need no quorum.
 
-**Tests.** `TestScripts/stale_signer_tokens`, whose last part required the old behaviour, and now requires it only without a depot. From outside: `record/token-born-dead-on-lagging-signer`.
+**Tests.** `TestScripts/stale_signer_tokens`, whose last part required the old behaviour, and now requires it only without a depot. From outside: `tokens/token-born-dead-on-lagging-signer`.
 
 **Not chosen.** Making the token work. To a signer that is cut off, a closure just before the issue looks like one just after, which must end the token. Only the coordinator's date would tell, and a hijacked one sets that.
 

@@ -10,4 +10,4 @@
 
 **The first fix** asked only whether some replica had the new address, so a move with its addresses swapped exited with 0. Independent testing of that fix, by a model, found it.
 
-**Tests.** `TestAddingASignerAgainOnOtherTermsIsRefused`, `upkeep.txtar`, `restores/added-votes-are-called-so-already`.
+**Tests.** `TestAddingASignerAgainOnOtherTermsIsRefused`, `upkeep.txtar`, `approvals/added-votes-are-called-so-already`.

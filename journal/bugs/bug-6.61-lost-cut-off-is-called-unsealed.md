@@ -8,4 +8,4 @@
 
 **Fix.** See [5.52](bug-5.52-plan-in-a-gap-shuts-out-nobody.md).
 
-**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `restores/lost-cut-off-is-called-unsealed`.
+**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `recovery/lost-cut-off-is-called-unsealed`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such cut-offs are compared by height, and the plan prints no empty hash.
 
-**Tests.** `TestARemovalFromBeforeARecoveryIsNotCorrectedByItsRepeat`, `restores/repeated-removal-is-sealed-again-after-a-recovery`.
+**Tests.** `TestARemovalFromBeforeARecoveryIsNotCorrectedByItsRepeat`, `recovery/repeated-removal-is-sealed-again-after-a-recovery`.

@@ -12,4 +12,4 @@
 
 **Left.** Whether a port is free, or an address is this host's, shows only at a start. `doctor` opens no store, so on a stopped node it is the start that names another network's genesis.
 
-**Tests.** `TestAFileThatStopsTheNextStartIsAFailure`, `TestSettingsThatCannotStartAreNamedAndStillBackedUp`. From outside: `restores/doctor-passes-files-that-stop-the-next-start`.
+**Tests.** `TestAFileThatStopsTheNextStartIsAFailure`, `TestSettingsThatCannotStartAreNamedAndStillBackedUp`. From outside: `monitoring/doctor-passes-files-that-stop-the-next-start`.

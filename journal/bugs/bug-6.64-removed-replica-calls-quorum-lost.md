@@ -8,6 +8,6 @@
 
 **Fix.** A replica that is not listed does not judge the quorum, and `doctor` says to stop it or to add it. One that hears no signer and has no leader says that it does not know which signers are up. Both still fail the check of the process, so the exit code is 1 as before.
 
-**Tests.** `TestOnlyAReplicaThatSignersWouldReachCallsTheQuorumLost`. From outside: `restores/removed-replica-says-nothing-can-be-sealed`, also with `away`.
+**Tests.** `TestOnlyAReplicaThatSignersWouldReachCallsTheQuorumLost`. From outside: `servers/removed-replica-says-nothing-can-be-sealed`, also with `away`.
 
 **What failed.** The first version went by the replica's own list alone. One that was off when it was removed still lists itself.

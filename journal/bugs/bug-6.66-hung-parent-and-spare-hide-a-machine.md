@@ -6,4 +6,4 @@
 
 **Cause.** A poll reaches a machine by way of its parent and its spare. `fleet` asks twice, 3 s apart, and a machine takes about 10 s to give up both links and find another source.
 
-**Test.** From outside, as an expected failure: `daily/hung-parent-and-spare-hide-a-machine`.
+**Test.** From outside, as an expected failure: `monitoring/hung-parent-and-spare-hide-a-machine`.

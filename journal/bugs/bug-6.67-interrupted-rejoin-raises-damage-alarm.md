@@ -8,4 +8,4 @@
 
 **Fix.** A machine that has departed reports no damage at its start. It passes no traffic, and its next join removes those files anyway.
 
-**Tests.** `TestAMachineThatHasLeftReportsNoLossOfTheFilesThatAJoinRemoves`. Script: `machines/interrupted-rejoin-raises-damage-alarm`.
+**Tests.** `TestAMachineThatHasLeftReportsNoLossOfTheFilesThatAJoinRemoves`. Script: `joins/interrupted-rejoin-raises-damage-alarm`.

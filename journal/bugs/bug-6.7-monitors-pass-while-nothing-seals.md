@@ -10,4 +10,4 @@
 
 The cost: every server's `/readyz` now fails when the quorum is lost, so it must not restart processes.
 
-**Tests.** `TestNoMonitorReportsHealthOnceNothingCanBeSealed` (eight faults, real processes, all four monitors on every server), `TestASignerThatIsKnownToVoteIsNotTakenToBeStarting`, `TestAReplicaThatWaitsForASealIsNotSaidToBeAway`; `daily/hung-signers-count-as-quorum`, `daily/hung-replicas-look-well`, `daily/doctor-passes-without-a-leader`, `record/doctor-counts-hung-signers`.
+**Tests.** `TestNoMonitorReportsHealthOnceNothingCanBeSealed` (eight faults, real processes, all four monitors on every server), `TestASignerThatIsKnownToVoteIsNotTakenToBeStarting`, `TestAReplicaThatWaitsForASealIsNotSaidToBeAway`; `monitoring/hung-signers-count-as-quorum`, `monitoring/hung-replicas-look-well`, `monitoring/doctor-passes-without-a-leader`, `monitoring/doctor-counts-hung-signers`.

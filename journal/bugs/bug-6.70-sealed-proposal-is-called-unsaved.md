@@ -10,4 +10,4 @@
 
 **Left.** While one is owed and signers are away, the hint still names only replicas.
 
-**Tests.** `TestAFinishedRevocationIsReportedWithoutAQuorum`; `record/sealed-proposal-is-called-unsaved`.
+**Tests.** `TestAFinishedRevocationIsReportedWithoutAQuorum`; `approvals/sealed-proposal-is-called-unsaved`.

@@ -10,4 +10,4 @@
 
 That left a signer only its own clock until its first beacon: see [5.19](bug-5.19-slow-signer-on-a-busy-log.md).
 
-**Tests.** `TestASlowSignerKeepsTokensToTheNetworksTime`; `daily/signer-clock-never-checked`.
+**Tests.** `TestASlowSignerKeepsTokensToTheNetworksTime`; `monitoring/signer-clock-never-checked`.

@@ -16,4 +16,4 @@ The last is a warning and not "not ready", and the agent does not mend it: the r
 **Cost.** One local datagram every 10 s. A first exchange with a machine whose port is not reached takes 1.5 s more, and still fails if the caller is behind NAT too.
 
 **Tests.** `TestAMachineWhoseCallersAreNeverHeardOpensTheTunnelItselfAndSaysSo`, and as root `TestTheAgentRepairsOrReportsWhatTakesOnePeer` and
-`TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot`. From outside: `connectors/unrepaired-changes-look-ready`, `hosts/ports-published-elsewhere` and `hosts/own-firewall-drops-mesh`.
+`TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot`. From outside: `hosts/unrepaired-changes-look-ready`, `field/ports-published-elsewhere` and `hosts/own-firewall-drops-mesh`.

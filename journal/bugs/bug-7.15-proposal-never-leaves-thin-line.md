@@ -12,4 +12,4 @@
 
 **Result.** The script's proposer sent 0.7 MB, and a lone revocation then took 0.9 s.
 
-**Tests.** `TestALargeProposalCrossesAThinLineOnceForEachReplica`; `e2e/outside/servers/proposal-never-leaves-thin-line`.
+**Tests.** `TestALargeProposalCrossesAThinLineOnceForEachReplica`; `e2e/outside/approvals/proposal-never-leaves-thin-line`.

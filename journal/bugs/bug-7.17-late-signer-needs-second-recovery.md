@@ -8,4 +8,4 @@
 
 **Fix.** That file also lists the sealed recoveries that the signer has stored. One that is not in the list came after all that it held, and ends the wait. Epochs cannot show this, since the lost blocks may have had later ones than the recovery.
 
-**Tests.** `TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt`. Script: `restores/late-signer-needs-second-recovery`.
+**Tests.** `TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt`. Script: `recovery/late-signer-needs-second-recovery`.

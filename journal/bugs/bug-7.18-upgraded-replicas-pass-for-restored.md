@@ -8,4 +8,4 @@
 
 **Fix.** A follower also sets it when its leader says that it can seal, and has no more blocks. Replicas that still run 0.7.0 give no such word, so beside them restored signers wait for every machine.
 
-**Tests.** `TestReplicasThatFollowAHealthyLeaderCountAsKeptWithoutABlock`. Script: `restores/upgraded-replicas-pass-for-restored`.
+**Tests.** `TestReplicasThatFollowAHealthyLeaderCountAsKeptWithoutABlock`. Script: `upgrades/upgraded-replicas-pass-for-restored`.

@@ -9,4 +9,4 @@
 **Fix.** The signer remembers the first block of every epoch that it has stored, and not only recoveries. A head that is lower than it has held, in an epoch that it never stored,
 shows that approvers have gone on without those blocks. It then stops waiting for them, and still needs a quorum and the machines' word.
 
-**Tests.** `TestALateSignerVotesAfterTheOthersHaveEndedTheirWait`. Script: `restores/late-signer-after-an-ended-wait`.
+**Tests.** `TestALateSignerVotesAfterTheOthersHaveEndedTheirWait`. Script: `recovery/late-signer-after-an-ended-wait`.

@@ -11,4 +11,4 @@ have sealed, in its epoch or a later one. So a seal that a recovery has given up
 
 **Cost.** About 1 KB more in each vote's second copy. A signer whose two files have no seal holds up only itself.
 
-**Tests.** `TestAStolenSignersClaimOfLostBlocksHoldsUpNoStart`, `TestLostBlocksAreProvedThoughTheyChangedTheSigners`, `TestALastVoteProvesLostBlocksThatThePastHadYetToNote`. Script: `restores/thief-claims-lost-blocks`.
+**Tests.** `TestAStolenSignersClaimOfLostBlocksHoldsUpNoStart`, `TestLostBlocksAreProvedThoughTheyChangedTheSigners`, `TestALastVoteProvesLostBlocksThatThePastHadYetToNote`. Script: `trust/thief-claims-lost-blocks`.

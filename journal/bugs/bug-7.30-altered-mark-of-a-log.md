@@ -10,4 +10,4 @@
 
 **Cost.** A damaged file no longer tells of an old store, even if its height is intact. `last-vote` still does.
 
-**Tests.** `TestAnAlteredPastClaimsNoHeightAndOneWithoutAChecksumIsRead`. Script: `restores/altered-mark-of-a-log`. `restores/thief-claims-lost-blocks` now clears the checksum, so that its false height is still believed.
+**Tests.** `TestAnAlteredPastClaimsNoHeightAndOneWithoutAChecksumIsRead`. Script: `audit/altered-mark-of-a-log`. `trust/thief-claims-lost-blocks` now clears the checksum, so that its false height is still believed.

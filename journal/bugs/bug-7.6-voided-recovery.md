@@ -11,4 +11,4 @@ which matters if the later epoch removed an approver.
 
 Setting the store aside and fetching the log would keep tokens alive. But a server cannot know beforehand that anyone has the gap's blocks, and would give up its own.
 
-**Tests.** `TestARecoveryThatALaterEpochVoidsIsApprovedAgain`. Script: `restores/voided-recovery-stalls-log-unnoticed`.
+**Tests.** `TestARecoveryThatALaterEpochVoidsIsApprovedAgain`. Script: `recovery/voided-recovery-stalls-log-unnoticed`.

@@ -10,7 +10,7 @@
 
 **Left.** A new host with a backup from before the replacements has no such file. Unless a machine of its roster shows it a later head it needs `--coordinator`, and its status says so.
 
-**Tests.** `TestASignerWithAnOldOrEmptyStoreFindsTodaysReplicas`. Scripts: `restores/emptied-signer-dials-first-replicas`, `servers/empty-signer-after-new-replicas`, `record/emptied-signer-after-replicas-replaced`.
+**Tests.** `TestASignerWithAnOldOrEmptyStoreFindsTodaysReplicas`. Scripts: `restores/emptied-signer-dials-first-replicas`, `restores/empty-signer-after-new-replicas`, `restores/emptied-signer-after-replicas-replaced`.
 
 **Later.** `emptied-signer-after-replicas-replaced` failed once in CI. The signer wrote what it remembers at most once a second, and the script had replaced all three replicas within that: its whole set-up took 3 s,
 and the signer then knew of just the first three. With that pause stretched to 10 s, the old code fails with the same words and the new passes. A new epoch is now written at once, which `TestEachNewEpochIsRememberedAtOnce` checks.

@@ -14,4 +14,4 @@ Two more in the same place: a machine that was cut off with a stolen signer in m
 
 **Cost.** One new kind of frame, which 0.7.0 skips. While the issuer or the replica runs 0.7.0, the way out is `leave`, which the refusal names.
 
-**Tests.** `rejoin_test.go` in `role/agent`; in `e2e/outside`, `machines/revoked-in-mid-join`, `machines/wrong-token-bars-right-one` and `authority/revoked-in-mid-join-never-joins`.
+**Tests.** `rejoin_test.go` in `role/agent`; in `e2e/outside`, `joins/revoked-in-mid-join`, `joins/wrong-token-bars-right-one` and `joins/revoked-in-mid-join-never-joins`.

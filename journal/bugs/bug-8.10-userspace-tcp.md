@@ -15,4 +15,4 @@ that does not read. Loopback sockets now retry at least every 2 s (`TCP_RTO_MAX_
 **Cost.** A send buffer no longer grows beyond 1 MiB, nor does a receive buffer. Between two stacks with a round trip of 100 ms and no loss, one stream gets 4.3 MB/s, where 0.7.0 got 18.4 (three runs each). With buffers of 4 MiB it gets 18.8, so the limit is the whole cause. While hundreds of readers are stalled, a new connection may get only 32 KiB.
 
 **Tests.** `TestACallerThatHasRestartedCanUseItsOldPorts`, `TestAStreamOfSmallWritesGoesOnWhenItsReaderDoes` and `TestReadersThatTakeNothingHoldBoundedMemory`. From outside:
-`connectors/connections-hang-after-caller-restarts`, `connectors/paused-reader-stalls-after-resume` and `connectors/slow-readers-fill-memory`.
+`connections/connections-hang-after-caller-restarts`, `connections/paused-reader-stalls-after-resume` and `connections/slow-readers-fill-memory`.

@@ -16,5 +16,5 @@ A lead from the same testing is mended too: an IPv6 address that a renumbering h
 **Left (KL29).** The fence still drops a DHCP server in the mesh's range, since N6 allows no exception. The host is warned of such a network, and `--exclude` mends it.
 
 **Tests.** `TestOnlyAResolverThatTheMeshWouldCutOffIsAClash`, `TestAMachineComesBackFromAStandbyLinkAndIgnoresANewOne`, `TestADeprecatedAddressIsGivenUpOnlyForAnotherOfItsKind`, and as root
-`TestOnlyTheHostsOwnContainersReachItsMeshAddress` and `TestAPeerIsReachedThoughAGatewayHasItsAddress`. From outside: `connectors/join-cuts-off-resolver`,
-`hosts/containers-on-host`, `connectors/gateway-hides-peer` and `hosts/standby-link-is-kept`.
+`TestOnlyTheHostsOwnContainersReachItsMeshAddress` and `TestAPeerIsReachedThoughAGatewayHasItsAddress`. From outside: `hosts/join-cuts-off-resolver`,
+`hosts/containers-on-host`, `calls/gateway-hides-peer` and `hosts/standby-link-is-kept`.

@@ -9,7 +9,7 @@
 **Fix.** After a recovery, a grant's signature also covers the epoch that the recovery opened. Its bytes are otherwise the same, and of older programs only the issuer checks it. Cost: one more check of a signature for each recovery, for an old or forged grant.
 A signer that goes back to 0.7.0 refuses such tokens, and one that 0.7.0 issued after a recovery still dies with its record.
 
-**Tests.** `TestOnlyTokensFromSinceTheLastRecoveryOutliveTheirRecords`, `TestAGrantNamesTheLatestRecovery`. From outside: `restores/tokens-die-with-data-after-a-recovery`.
+**Tests.** `TestOnlyTokensFromSinceTheLastRecoveryOutliveTheirRecords`, `TestAGrantNamesTheLatestRecovery`. From outside: `recovery/tokens-die-with-data-after-a-recovery`.
 
 The first build signed the recovery's height. A joining machine also has to recognise its issuer, and its token pins an epoch but not that height.
 

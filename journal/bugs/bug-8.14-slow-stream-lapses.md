@@ -8,4 +8,4 @@
 
 **Fix.** Once it is a stream, every packet renews it. No cost.
 
-**Tests.** `TestAStreamThatHasSlowedStillCountsAsAConnection`. From outside: `machines/slow-stream-lapses-behind-nat`.
+**Tests.** `TestAStreamThatHasSlowedStillCountsAsAConnection`. From outside: `depots/slow-stream-lapses-behind-nat`.

@@ -14,4 +14,4 @@
 The datagram was a handshake response: only packets were checked on their way out, and since floods no longer block, the test reached its removal while two handshakes were still crossing.
 Handshakes now pass the same check, by their endpoint. The test is unchanged.
 
-**Tests.** `TestTheSendBufferFollowsTheLine`. From outside: `machines/upload-cuts-off-other-peers`.
+**Tests.** `TestTheSendBufferFollowsTheLine`. From outside: `calls/upload-cuts-off-other-peers`.

@@ -16,4 +16,4 @@ One signer's word, as in [8.1](bug-8.1-unfinished-join-is-a-trap.md), would let 
 and independent testing showed a revoked machine reading a different page from each replica, and again after each restart. That breaks S12, which is worse than the lock-out of a machine that was revoked.
 
 **Tests.** `TestOnlyAQuorumsWordOnItsOwnAdmissionEndsAMachine`, `TestASignerGivesItsWordOnlyOnAnAdmissionThatEndedAndIsOlderThanARecovery`; `unknown_machine_learns_its_end.txtar` and `unrecorded_machine_learns_its_end.txtar` in `e2e/testdata`.
-Scripts: `restores/revoked-unknown-machine-never-joins`, `restores/machine-of-stolen-signer-never-joins`.
+Scripts: `recovery/revoked-unknown-machine-never-joins`, `signers/machine-of-stolen-signer-never-joins`.

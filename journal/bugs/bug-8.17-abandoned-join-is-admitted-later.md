@@ -15,4 +15,4 @@ admitted then leaves in the usual way, and with no answer the command exits with
 
 **Rejected.** Leaving later in the background would exit with 0 on a machine that may be wiped the next minute.
 
-**Tests.** `TestAJoinIsAbandonedOnlyIfNothingCanComeOfIt`. Script: `restores/abandoned-join-is-admitted-later`.
+**Tests.** `TestAJoinIsAbandonedOnlyIfNothingCanComeOfIt`. Script: `joins/abandoned-join-is-admitted-later`.

@@ -13,4 +13,4 @@
 **Left.** If both agents have restarted since the connection last sent, there are no numbers, and only the older prod remains. A server that never comes back is waited for, as TCP does without keep-alives.
 
 **Tests.** `TestAKeepAliveHasTheNumbersThatItsResetNeeds`, `TestConnectionsAreProddedAgainAfterANewSessionButNotForEver`, and in `e2e/hosts` `TestAKilledUserspaceMachineResetsAContainersConnectionThroughAStrictFirewall`.
-From outside, `machines/lost-prod-leaves-connection-hanging`, also with `many`.
+From outside, `connections/lost-prod-leaves-connection-hanging`, also with `many`.

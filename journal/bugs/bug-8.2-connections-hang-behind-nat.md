@@ -22,4 +22,4 @@ A dead machine with which a connection stays open is dialled for some seconds ea
 
 **Tests.** `TestAnEndThatOnlyWaitsAsksForItsPeer`, `TestAPeerIsIdleOnlyOnceItsConnectionsHaveEnded`, `TestAOneWayStreamCountsAsAConnection`,
 `TestARevouchEndsNoSessionAndACutOffEndsConnections`, and as root `TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer`.
-From outside: `hosts/rotation-behind-nat`, `hosts/idle-behind-nat` and `authority/kept-machines-are-interrupted`.
+From outside: `field/rotation-behind-nat`, `field/idle-behind-nat` and `signers/kept-machines-are-interrupted`.

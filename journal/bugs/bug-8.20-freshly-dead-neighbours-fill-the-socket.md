@@ -10,7 +10,7 @@
 
 **Cost.** A live peer that answers nothing for 1.5 s behind a full socket loses its large datagrams until it does.
 
-**Tests.** `TestAPeerThatDoesNotAnswerStopsFillingAFullSocketBeforeItIsCalledSilent`. From outside, `machines/freshly-dead-neighbours-fill-the-socket`.
+**Tests.** `TestAPeerThatDoesNotAnswerStopsFillingAFullSocketBeforeItIsCalledSilent`. From outside, `calls/freshly-dead-neighbours-fill-the-socket`.
 
 ## The fix had a hole
 

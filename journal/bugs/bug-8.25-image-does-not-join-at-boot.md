@@ -6,4 +6,4 @@
 
 **Fix.** The steps have it, and `prepare-image` says so. The command does not enable the service itself, since it also prepares directories that no unit runs.
 
-**Tests.** `restores/image-does-not-join-at-boot` runs the manual's steps, and boots the host.
+**Tests.** `joins/image-does-not-join-at-boot` runs the manual's steps, and boots the host.

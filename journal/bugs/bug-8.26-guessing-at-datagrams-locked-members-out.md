@@ -13,4 +13,4 @@
 **Cost.** 3.23 is open again. Each TCP connection that the host begins costs the reading of a counter, and one question to the kernel if that tracks any connections.
 
 **Tests.** `TestNoDatagramIsRefusedWhateverCutsAndRestarts` and `TestARenewalIsTheHostsByItsLeaseWhateverItsHops`.
-From outside, `machines/new-container-sockets-are-refused`, `container-server-deaf-to-successor` and `host-with-another-ttl-loses-datagrams`, which failed before.
+From outside, `connections/new-container-sockets-are-refused`, `container-server-deaf-to-successor` and `host-with-another-ttl-loses-datagrams`, which failed before.

@@ -11,4 +11,4 @@ Linux forgets them in the background, so if it still has one, the agent looks ag
 
 **Cost.** One more reading of the routes for each look at the host, and those 0.2 s in a start or repair that finds a translated connection still there.
 
-**Tests.** As root, `TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface` has this event too. From outside, `machines/interface-down-breaks-container-connection`, which failed before.
+**Tests.** As root, `TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface` has this event too. From outside, `connections/interface-down-breaks-container-connection`, which failed before.

@@ -1,6 +1,6 @@
 # 8.29 again: a busy kernel forgot a container's connection after the repair
 
-**Found by** CI, in which `machines/interface-down-breaks-container-connection` failed once. It then passed 200 times in a row.
+**Found by** CI, in which `connections/interface-down-breaks-container-connection` failed once. It then passed 200 times in a row.
 
 **How it showed.** After the mesh interface was set down and repaired, the host reset what a peer sent on a container's idle connection.
 It shows every time if a real-time process holds the processor that set the interface down for 0.35 s.

@@ -11,4 +11,4 @@ it sends from the address in `--listen`, if that names one. If the kernel refuse
 
 **Cost.** A machine whose route changes while its old address stays goes on sending from that address. If that no longer works, the silence brings a new contact after 1.5 s.
 
-**Tests.** `TestAnswersComeFromTheAddressThatWasCalled`. From outside: `connectors/answers-from-wrong-address`.
+**Tests.** `TestAnswersComeFromTheAddressThatWasCalled`. From outside: `calls/answers-from-wrong-address`.

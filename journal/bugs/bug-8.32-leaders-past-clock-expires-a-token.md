@@ -10,4 +10,4 @@
 
 **Cost.** In an even split, a signer that lags takes the leader's time to be earlier by that lag.
 
-**Tests.** `TestALeadersClockThatIsSetRightCountsOnABusyLog`; `daily/leaders-past-clock-expires-a-token`.
+**Tests.** `TestALeadersClockThatIsSetRightCountsOnABusyLog`; `tokens/leaders-past-clock-expires-a-token`.

@@ -10,7 +10,7 @@
 
 **Left.** After a reboot the note has only 4 KiB of copies. With more than that, and a new denial, the machine still needs a replica, a new head or a beacon.
 
-**Tests.** `TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome`. Script: `record/lost-journal-and-new-denial-lock-out`.
+**Tests.** `TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome`. Script: `machines/lost-journal-and-new-denial-lock-out`.
 
 **Found again** by independent testing of this fix, by a model: after a spell on a read-only disk the shadow has more denials than the note, so all the copies together never had the noted digest. The note's own copies are now tried too.
 Test: `TestALostJournalIsRegainedThoughTheShadowHasMoreThanTheNote`. Script: `machines/lost-journal-with-newer-shadow-locks-out`.

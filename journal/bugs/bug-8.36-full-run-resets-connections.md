@@ -14,4 +14,4 @@ Records that spill to the agent's disk cannot be erased once that turns read-onl
 
 That the same machine still holds the address cannot excuse a missing record: an idle connection with an earlier holder looks the same ([8.30](bug-8.30-second-upgrade-resets-a-connection.md)).
 
-**Test.** `machines/full-run-resets-connections` is an expected failure.
+**Test.** `connections/full-run-resets-connections` is an expected failure.

@@ -17,4 +17,4 @@ A signer that is cut off may still issue a token for no depot. After 3 s without
 
 **Not taken.** Refusing whenever no quorum answers. Issuing while cut off is documented, and `TestScripts/stale_signer_tokens` relies on it.
 
-**Tests.** `TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll`, `TestASignerThatWasAlwaysALittleFastIssuesWhileItIsCutOff`; `machines/woken-signer-issues-a-short-token`, `machines/cut-off-signer-two-seconds-fast-issues-nothing`.
+**Tests.** `TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll`, `TestASignerThatWasAlwaysALittleFastIssuesWhileItIsCutOff`; `tokens/woken-signer-issues-a-short-token`, `machines/cut-off-signer-two-seconds-fast-issues-nothing`.

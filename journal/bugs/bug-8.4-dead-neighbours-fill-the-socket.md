@@ -19,4 +19,4 @@ A second socket for silent peers was the other way, but it needs `SO_REUSEPORT`,
 burst begins can still fill the socket once, for the 3 s that Linux asks for them.
 
 **Tests.** `TestAFloodForOnePeerHoldsUpNoOther`, `TestAPeerWhoseFloodWasDroppedGetsPacketsAgain`, and as root `TestDatagramsForDeadNeighboursLeaveRoomInTheSocket`.
-From outside: `hosts/dead-neighbours`. The tests' `Backlogged` now asks whether a peer has its whole share, since a flood no longer backs up into the outbox.
+From outside: `calls/dead-neighbours`. The tests' `Backlogged` now asks whether a peer has its whole share, since a flood no longer backs up into the outbox.

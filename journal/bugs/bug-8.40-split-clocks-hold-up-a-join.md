@@ -13,4 +13,4 @@
 **Not taken.** Going on when both sides of the split give the same verdict: `token fetch` also dates a token, which needs one time.
 The leader's clock in its reports of health: those queue up during a pause, and would then pass for fresh.
 
-**Tests.** `TestAnEvenSplitOfTheClocksWaitsForNoBeacon`; `daily/split-clocks-hold-up-a-join`.
+**Tests.** `TestAnEvenSplitOfTheClocksWaitsForNoBeacon`; `tokens/split-clocks-hold-up-a-join`.

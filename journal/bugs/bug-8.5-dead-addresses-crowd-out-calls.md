@@ -19,4 +19,4 @@ machines, one that had moved was not found.
 
 **Tests.** `TestAddressesThatDoNotAnswerGiveWayToANewOne`, `TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes` and
 `TestSearchesForMachinesThatAreOffLeaveDialsForOneThatHasMoved`. The last passed on the old code until its searches began one after another.
-From outside: `machines/off-machines-crowd-out-calls`, `connectors/sweep-blocks-first-contact`, `review/many-dead-addresses-block-new-peers` and `review/moved-peer-lost-among-dead-ones`.
+From outside: `calls/off-machines-crowd-out-calls`, `calls/sweep-blocks-first-contact`, `calls/many-dead-addresses-block-new-peers` and `calls/moved-peer-lost-among-dead-ones`.

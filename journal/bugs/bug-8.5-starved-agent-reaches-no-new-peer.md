@@ -1,6 +1,6 @@
 # 8.5, again: an agent that was short of processor time reached no new peer
 
-**Found by** CI, where `machines/off-machines-crowd-out-calls` failed once on a busy host.
+**Found by** CI, where `calls/off-machines-crowd-out-calls` failed once on a busy host.
 
 **Showed as** four healthy machines of four that were not reached, while the agent polled 5,000 machines that were off and shared a core with 14 or 24 busy loops.
 Sometimes an open tunnel stalled too.

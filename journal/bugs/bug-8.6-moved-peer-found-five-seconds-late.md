@@ -1,6 +1,6 @@
 # 8.6: a moved peer was now and then found 5 s late
 
-- **Found by:** `e2e/outside/review/moved-peer-lost-among-dead-ones`, once, while ten cases shared four cores.
+- **Found by:** `e2e/outside/calls/moved-peer-lost-among-dead-ones`, once, while ten cases shared four cores.
 - **Showed as:** a first reply after 6,936 ms, where about 1,900 was usual. The case then passed 52 times on free cores.
 - **Cause:** two faults each cost 5 s. The run left no trace that tells them apart. The first is likelier, because it needs only a busy host.
   1. A contact took its dial for answered if the link's silence was over 1 ms shorter than the contact's age. The two were counted from different readings of the clock,

@@ -10,5 +10,5 @@
 
 **Cost.** In a fleet of one depot each search walks the roster, as it already did for a depot of under four.
 
-**Tests.** `TestAMovedMachineIsFoundWhileAnyOneOfItsSixKeepersRuns`; `e2e/outside/machines/moved-without-outside-keepers`.
+**Tests.** `TestAMovedMachineIsFoundWhileAnyOneOfItsSixKeepersRuns`; `e2e/outside/calls/moved-without-outside-keepers`.
 The other half of 8.6, a caller whose dials are spent on dead peers, has another cause.

@@ -8,4 +8,4 @@
 
 **Fix.** TLS has proved the answerer's identity before the greeting. If that is a live peer's in another slot, the dialler hangs up. No cost.
 
-**Tests.** `TestADialThatReachesAnotherPeerLeavesItsSessionAlone`. From outside: `hosts/same-lan-addresses`.
+**Tests.** `TestADialThatReachesAnotherPeerLeavesItsSessionAlone`. From outside: `field/same-lan-addresses`.

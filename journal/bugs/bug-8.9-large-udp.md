@@ -11,4 +11,4 @@ were split before they were counted as held.
 at 2% allow. Packets are held whole, and split when they are sent. Nothing changes on the wire. The cost is two copies of each split packet.
 
 **Tests.** `TestAPacketArrivesWholeIfAllItsPiecesDoWhateverWasLostBefore` and `TestSixteenPacketsAreHeldHoweverManyPiecesTheyMake`.
-From outside: `hosts/large-udp-with-loss` and `connectors/held-packets-count-halves`.
+From outside: `calls/large-udp-with-loss` and `calls/held-packets-count-halves`.

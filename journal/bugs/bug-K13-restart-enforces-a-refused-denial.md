@@ -12,4 +12,4 @@
 
 **Cost.** One rewrite of the journal for each head that crowds denials out, which takes a signer that has overspent.
 
-**Test.** `TestADenialThatFoundNoRoomDoesNotComeIntoForceAtARestart`, `servers/restart-doubles-a-budget`.
+**Test.** `TestADenialThatFoundNoRoomDoesNotComeIntoForceAtARestart`, `revocations/restart-doubles-a-budget`.

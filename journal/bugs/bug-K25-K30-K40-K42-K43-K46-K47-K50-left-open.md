@@ -7,7 +7,7 @@
 **K50: starting signers wait for machines that are off.** With 32,000 off in 300 depots, the first seal took 26 s in one run, and under 5 s with none off.
 In run A the signers were only restarted, and the machines are off. In run B all servers came back from images, and a machine behind NAT that holds a later
 revocation has yet to dial in. The signers see the same silence, and sealing at once in B forks the log. So the wait stays.
-The script is `branchsite/signers-start-among-absent-machines`. [One way to lose a poll's answer](bug-K50-report-is-lost-with-a-trial-link.md) is fixed.
+The script is `servers/signers-start-among-absent-machines`. [One way to lose a poll's answer](bug-K50-report-is-lost-with-a-trial-link.md) is fixed.
 
 **K25 and K58: a virtual machine's old socket reaches the next holder of an address.** [The entry for 3.23](bug-3.23-container-udp-reaches-the-next-holder.md) has the two runs, which look the same to the host.
 K58 is the same bug: a container without a process cannot be listed either. The case `container-udp-reaches-next-holder unlisted` keeps it in view.
@@ -27,7 +27,7 @@ The test is `TestADepotWhoseRootsBothFreezeIsCalledAndHearsDenials`.
 
 **K46: a machine moves while the replicas and its six keepers are off.** A network with a relay finds it, since a ring goes by slot: `TestAMachineThatMovesBehindAnotherNATIsCalledAtOnce` does so with the replica dead.
 Without one, the mover and the caller must pick the same running third machine from the roster alone. Any fixed number of keepers can be off, so both would have to walk
-the roster until some answer, and every call to a machine that is only off would pay for that walk. The script is `machines/moved-while-all-keepers-are-off`.
+the roster until some answer, and every call to a machine that is only off would pay for that walk. The script is `calls/moved-while-all-keepers-are-off`.
 
 **K47: at a round trip of 5 s, peers pass on no revocation.** [A dial after a hail now waits longer](bug-K47-no-revocation-at-a-long-round-trip.md).
 
@@ -39,4 +39,4 @@ Fewer would take a contact's datagrams carried on links, which a2454cdd estimate
 
 **retrial-3: a pair stays on TLS after a short loss of only WireGuard's packets.** Knocks and probes pass such a filter, so they cannot show that it has gone. Trying UDP with real traffic
 would cost a pair behind a lasting filter 3 to 6 s of silence each time, where today it loses nothing. A fix needs a probe that a filter takes for WireGuard, which relays and peers must learn to echo.
-The script is `retrial/pair-stays-on-tls`.
+The script is `calls/pair-stays-on-tls`.

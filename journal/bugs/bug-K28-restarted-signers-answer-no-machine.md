@@ -18,4 +18,4 @@ A quorum proves something only of signers that remember their votes.
 **What remains.** After a kill, a reboot, or a stop or pause of 10 s, [the signer still cannot tell](../forks-that-cannot-be-told.md#k28-restarted-signers-answer-no-machine-while-no-replica-runs).
 The script's first form stays open, because the machine's reboot there empties `/run` for the signers too.
 
-**Tests.** `TestWithoutAReplicaARestartedSignerAnswersOnlyIfItHasLostNothing`, `TestAFarewellServesOneStart`, and `forks/restarted-signers-answer-no-machine same-boot`.
+**Tests.** `TestWithoutAReplicaARestartedSignerAnswersOnlyIfItHasLostNothing`, `TestAFarewellServesOneStart`, and `servers/restarted-signers-answer-no-machine same-boot`.

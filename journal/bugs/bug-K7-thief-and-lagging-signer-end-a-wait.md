@@ -21,4 +21,4 @@ A locked signer names the locked block, [if that shuts a machine out](bug-rewait
 
 **What remains.** An unsealed denial that none of the answering honest signers holds is not regained from them. An agent of 0.9.0 counts as before, and a signer of 0.9.0 does not name its lock.
 
-**Tests.** `TestItTakesAnHonestSignerOfEveryQuorumAndTwoIfThereAreTwo`, `TestSignersThatHoldASealedRevocationOnlyAsALockEndNoWaitBelowIt` and `machines/thief-and-lagging-signer-end-a-wait`.
+**Tests.** `TestItTakesAnHonestSignerOfEveryQuorumAndTwoIfThereAreTwo`, `TestSignersThatHoldASealedRevocationOnlyAsALockEndNoWaitBelowIt` and `trust/thief-and-lagging-signer-end-a-wait`.

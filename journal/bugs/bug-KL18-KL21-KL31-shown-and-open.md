@@ -10,7 +10,7 @@ A signer's disk may have the earlier credential, but a block's validity rests on
 - **A.** The machine rotated in the lost blocks.
 - **B.** It was revoked in them, and its slot went to a machine with the same two bytes, which a thief can arrange.
 
-A quorum could vouch for the old identity by a new kind of update. It could not tell A from B either. The machine joins again. Script: `restores/restored-machine-is-lost-in-a-recovery`.
+A quorum could vouch for the old identity by a new kind of update. It could not tell A from B either. The machine joins again. Script: `recovery/restored-machine-is-lost-in-a-recovery`.
 
 ## KL21: a signer that is restored again and again looks stolen
 
@@ -20,7 +20,7 @@ It shows only if each of five restores reaches none but nodes that lack its earl
 - **B.** A thief signs the same denials, and must be stopped (R13, S5).
 
 With the machines in reach it did not show: five restores, each with a `revoke` as soon as the signer answered, proved no theft.
-Script: `machines/restored-signer-looks-stolen`, and with `linked` the case that passes.
+Script: `restores/restored-signer-looks-stolen`, and with `linked` the case that passes.
 
 ## KL31: a machine that missed a pardon of 0.5.0 blocks its peer
 

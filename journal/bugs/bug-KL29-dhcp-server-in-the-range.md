@@ -14,4 +14,4 @@
 
 **Left.** The fence still drops renewals until the server is excluded. Another client that binds to its interface is not noticed. No real client was run.
 
-**Tests.** `TestOnlyADHCPServerThatTheMeshWouldCutOffIsAClash`. From outside, `machines/fence-drops-dhcp-renewal`.
+**Tests.** `TestOnlyADHCPServerThatTheMeshWouldCutOffIsAClash`. From outside, `hosts/fence-drops-dhcp-renewal`.

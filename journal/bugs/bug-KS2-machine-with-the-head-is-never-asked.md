@@ -18,6 +18,6 @@ Signers that are all moved by copying their files wait for every machine, or for
 Two dials at a time into a depot would have taken two minutes for 1,000 machines that are off. A dial now counts against its depot's line by the share of earlier ones that found an agent.
 
 **Tests.** `TestSignersThatStartTogetherFindTheOneRunningMachineWithALaterHead`, `TestADepotThatIsOffIsAskedInSeconds`, `TestAMachineThatReportsLessThanItKnowsIsStillDialled`, `TestADirectoryThatWasCopiedCountsAsRestored`, `TestAStoreIsToldFromItsCopy`.
-Scripts: `machines/snapshots-of-all-servers-lose-revocation`, and `machines/images-of-all-servers-lose-revocation running`.
+Scripts: `forks/snapshots-of-all-servers-lose-revocation`, and `forks/images-of-all-servers-lose-revocation running`.
 
 **Left.** An image of the disk, while every holder of the later head is off or out of reach: the last script without `running` is an expected failure.

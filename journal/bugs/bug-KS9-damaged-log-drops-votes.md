@@ -14,7 +14,7 @@
 **Cost.** A third and a fourth sync on each signer for each block. If `last-vote` cannot be written, the signer warns and votes on the store alone.
 
 **Tests.** `TestASignerWhoseStoreLostItsLastWritesVotesForNoRival`, `TestSignersThatAllLostTheirLastBlocksKnowItByTheirVotes`, `TestEveryLossOfASyncedWriteIsNoticed`, `TestNoLogThatIsWholeIsTakenForDamaged`,
-`TestARowApartOutlastsTheStoreAndIsNeverAheadOfIt`, `TestAReplicaThatLostItsLastWritesSaysSoAndIsNotKept`. Script: `restores/start-on-damaged-write-ahead-log`.
+`TestARowApartOutlastsTheStoreAndIsNeverAheadOfIt`, `TestAReplicaThatLostItsLastWritesSaysSoAndIsNotKept`. Script: `servers/start-on-damaged-write-ahead-log`.
 
 **Rejected.** Setting the store aside loses what can still be read, on every server if their disks all lied about a sync. Abstaining at the next height stops a network that needs this signer.
 

@@ -10,4 +10,4 @@
 
 **Left.** An approval that is not the last, and was not stored, still gives exit code 5 and "may have left". Nothing proves that another signer has stored it. A hung or read-only disk also costs the command its `--timeout` first.
 
-**Tests.** `TestAnApprovalThatWasNotStoredSucceedsOnlyIfItsProposalIsSealed`; `restores/approve-fails-though-it-counts`.
+**Tests.** `TestAnApprovalThatWasNotStoredSucceedsOnlyIfItsProposalIsSealed`; `approvals/approve-fails-though-it-counts`.

@@ -17,4 +17,4 @@
 
 **Not shown.** `large-depots` itself was not run. A version with 300 machines shut nobody out in two runs. On three busy cores it broke P6 5 and 11 times, and twice in one run of 0.9.0. Those breaches were not traced.
 
-**Tests.** `TestAMachineCutOffInMidJoinCanLeaveAndFreeItsName`; `joins/join-under-way-at-a-removal`.
+**Tests.** `TestAMachineCutOffInMidJoinCanLeaveAndFreeItsName`; `signers/join-under-way-at-a-removal`.

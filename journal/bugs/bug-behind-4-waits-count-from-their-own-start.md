@@ -16,4 +16,4 @@
 A root that is revoked during a wait is missed (waited-2). Departures in one depot hold up waits about any other (waited-1), which this fix caused. It is kept, because ignoring them would call running machines off again, and a wait is better than a wrong answer.
 The fix to try for both is to judge each departure in the tree of its own moment, and to read the events at each look.
 
-**Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff`, `behind/api-wait-never-completes` and `behind/batch-wait-calls-a-running-machine-off`.
+**Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff`, `api/api-wait-never-completes` and `monitoring/batch-wait-calls-a-running-machine-off`.

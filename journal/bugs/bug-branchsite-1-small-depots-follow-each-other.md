@@ -10,4 +10,4 @@
 
 **Cost.** Small depots that share a site or a private WAN each keep a link to a replica, as public ones do.
 
-**Test.** `TestSmallDepotsThatCanDialOnlyEachOtherKeepAReplica`, and `branchsite/small-depots-follow-each-other`.
+**Test.** `TestSmallDepotsThatCanDialOnlyEachOtherKeepAReplica`, and `depots/small-depots-follow-each-other`.

@@ -10,4 +10,4 @@
 
 **Cost.** While too few signers run, every small depot keeps a link to a replica. The first revocation after such a cut may still take about 40 s.
 
-**Test.** `TestASmallDepotWhoseSourceIsCutOffGoesBackToAReplica`, `TestASmallDepotWhoseReplicaIsCutOffTriesAnother`, and `branchsite/small-depot-never-tries-a-replica`.
+**Test.** `TestASmallDepotWhoseSourceIsCutOffGoesBackToAReplica`, `TestASmallDepotWhoseReplicaIsCutOffTriesAnother`, and `depots/small-depot-never-tries-a-replica`.

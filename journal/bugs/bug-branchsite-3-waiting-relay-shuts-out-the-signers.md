@@ -10,4 +10,4 @@
 
 **Cost.** Until the signers answer, a relay may pass on the call of a machine whose denial it has forgotten. The callee's gate refuses that. For a relay that has lost every head, see [repath-3](bug-repath-3-relay-without-heads-stays-shut.md).
 
-**Test.** `TestARelayThatWaitsForTheSignersCarriesCallsButNoTrafficOfItsOwn`, and `branchsite/waiting-relay-shuts-out-the-signers`.
+**Test.** `TestARelayThatWaitsForTheSignersCarriesCallsButNoTrafficOfItsOwn`, and `relays/waiting-relay-shuts-out-the-signers`.

@@ -10,4 +10,4 @@
 
 **Cost.** By arithmetic, about 15 MB a day for each hidden depot, and 100 small requests a second at the relays for 300 depots. A small depot that follows another does not pay this, since there may be thousands, and still waits up to 30 s.
 
-**Test.** `TestADepotIsCallableSoonAfterTheRelaysHaveLostPower`, and `branchsite/rebooted-relay-carries-no-call`.
+**Test.** `TestADepotIsCallableSoonAfterTheRelaysHaveLostPower`, and `relays/rebooted-relay-carries-no-call`.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to three circuits for each name that the replicas do not supply, such as a mistyped one.
 
-**Test.** `TestANameIsFoundThroughARelayWithoutTheCoordinator`, and `branchsite/name-is-not-found-behind-nat`.
+**Test.** `TestANameIsFoundThroughARelayWithoutTheCoordinator`, and `calls/name-is-not-found-behind-nat`.

@@ -20,4 +20,4 @@ A withdrawal just after a sleep misses the tokens of that sleep if the signer th
 
 **Cost.** The lapse above.
 
-**Tests.** `TestAPauseDoesNotPostdateABoundedMoment`, `census/paused-signer-renews-a-released-revocation`, and the scripts of `paused`.
+**Tests.** `TestAPauseDoesNotPostdateABoundedMoment`, `revocations/paused-signer-renews-a-released-revocation`, and the scripts of `paused`.

@@ -10,4 +10,4 @@
 
 **A fix left to try.** The other signers can tell, since they held the approval before the fork in the first run only. Each would have to store a height and a start nonce for every approval that it holds, and stop counting and mailing the early ones at a supersession. They cannot sign the discard, so a copy from a file would still count. This was not tried.
 
-**Test.** `census/late-restored-signer-keeps-a-discarded-approval` is the expected failure.
+**Test.** `approvals/late-restored-signer-keeps-a-discarded-approval` is the expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** The command does not wait for the renewal. A renewal that keeps fewer machines, or that has a stricter cut-off, counts as a rival, and the proposal is then still called refused.
 
-**Tests.** `TestARemovalThatOutlastsAnotherChangeIsNotCalledRefused`, `TestTheRestOfAnOvertakenRemovalsChangeIsRefused`, `census/renewed-removal-is-called-refused`.
+**Tests.** `TestARemovalThatOutlastsAnotherChangeIsNotCalledRefused`, `TestTheRestOfAnOvertakenRemovalsChangeIsRefused`, `approvals/renewed-removal-is-called-refused`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAReturningSignerDoesNotRenewADenialThatWasReleased` and `TestNoClockMakesAReleasedRevocationSeemLater` now want that error. `census/waiting-commands-revoke-a-released-machine`.
+**Tests.** `TestAReturningSignerDoesNotRenewADenialThatWasReleased` and `TestNoClockMakesAReleasedRevocationSeemLater` now want that error. `revocations/waiting-commands-revoke-a-released-machine`.

@@ -10,4 +10,4 @@
 
 **Cost.** A caller that sends a wrong `Content-Length` and then waits gets 503 too.
 
-**Tests.** `TestAStalledBodyIsNotCalledInvalid`, `census/stalled-request-is-called-invalid`.
+**Tests.** `TestAStalledBodyIsNotCalledInvalid`, `api/stalled-request-is-called-invalid`.

@@ -14,4 +14,4 @@
 
 **Later.** This fix counted from the wait's start and knew only the wait's own machines. [behind-4 and behind-5](bug-behind-4-waits-count-from-their-own-start.md) changed both.
 
-**Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff` and `census/wait-calls-a-running-machine-off`.
+**Tests.** `TestAMachineWhoseFormerParentsHaveJustDepartedOrAreMuteDoesNotSeemOff` and `monitoring/wait-calls-a-running-machine-off`.

@@ -12,4 +12,4 @@
 
 A repeat is also noted twice after a rollback of all servers, since the signer no longer holds its proposal (judged-1). No fix was tried for that.
 
-**Tests.** `census/retry-notes-a-shrunken-request-twice` is an expected failure. Both scripts of `renewed` guard against the undone fix.
+**Tests.** `api/retry-notes-a-shrunken-request-twice` is an expected failure. Both scripts of `renewed` guard against the undone fix.

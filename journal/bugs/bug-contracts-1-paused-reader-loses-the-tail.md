@@ -14,4 +14,4 @@ The mesh side is kept open too, because the agent keeps contact only with the pe
 
 **Cost.** A reader that never reads holds one of its port's 4,096 places, as it does in mid-transfer. If the agent stops meanwhile, that reader gets a reset.
 
-**Tests.** `TestWhatWasSentWholeReachesAPausedReader`, `TestWhatWasSentWholeOutlivesItsSendersHost`; `contracts/paused-reader-loses-the-tail`. `TestAWriterThatNeverReadsLearnsThatTheOtherEndHasClosed` guards against a hang that the wait could cause.
+**Tests.** `TestWhatWasSentWholeReachesAPausedReader`, `TestWhatWasSentWholeOutlivesItsSendersHost`; `connections/paused-reader-loses-the-tail`. `TestAWriterThatNeverReadsLearnsThatTheOtherEndHasClosed` guards against a hang that the wait could cause.

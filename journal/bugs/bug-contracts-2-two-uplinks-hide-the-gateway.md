@@ -10,4 +10,4 @@
 
 **Cost.** One more netlink request for a route that names only a next hop object. With `nexthop_compat_mode=0`, a change inside such an object is seen only at the next change of a route or an address.
 
-**Tests.** `TestEveryFormOfDefaultRouteNamesItsCarriersGateways`; `contracts/two-uplinks-hide-the-carriers-gateway`.
+**Tests.** `TestEveryFormOfDefaultRouteNamesItsCarriersGateways`; `field/two-uplinks-hide-the-carriers-gateway`.

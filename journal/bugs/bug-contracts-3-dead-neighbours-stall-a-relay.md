@@ -10,4 +10,4 @@
 
 **Cost.** One look-up for each run of datagrams. A live receiver that is silent for that long loses datagrams while the socket is over an eighth full.
 
-**Tests.** `TestDeadNeighboursDoNotStallARelaysSocket`; `contracts/dead-neighbours-stall-a-relay`.
+**Tests.** `TestDeadNeighboursDoNotStallARelaysSocket`; `depots/dead-neighbours-stall-a-relay`.

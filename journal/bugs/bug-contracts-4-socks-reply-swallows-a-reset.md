@@ -11,4 +11,4 @@ a dial to an exposed service that a revocation cancels, and an accepted connecti
 
 **Cost.** None.
 
-**Tests.** `TestASOCKSClientThatIsResetDuringTheDialIsNoEnd`; `contracts/socks-reply-swallows-a-reset`.
+**Tests.** `TestASOCKSClientThatIsResetDuringTheDialIsNoEnd`; `connections/socks-reply-swallows-a-reset`.

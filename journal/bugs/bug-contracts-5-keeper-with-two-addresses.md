@@ -10,4 +10,4 @@
 
 **Cost.** A node remembers up to 8,192 callers.
 
-**Tests.** `TestAProbeIsAnsweredFromTheAddressThatItCalled`; `contracts/keeper-with-two-addresses-is-not-heard`.
+**Tests.** `TestAProbeIsAnsweredFromTheAddressThatItCalled`; `calls/keeper-with-two-addresses-is-not-heard`.

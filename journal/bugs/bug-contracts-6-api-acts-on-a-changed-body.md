@@ -10,4 +10,4 @@
 
 **Wrong guess** (recheck-5): that the decoder differs only in being strict. It also zeroed a field at `null`, and ignored `-` and `_` in keys. Two options put both back.
 
-**Test.** `TestARequestThatCannotBeReadExactlyIsRefused`, and `contracts/api-acts-on-a-body-that-it-has-changed`.
+**Test.** `TestARequestThatCannotBeReadExactlyIsRefused`, and `api/api-acts-on-a-body-that-it-has-changed`.

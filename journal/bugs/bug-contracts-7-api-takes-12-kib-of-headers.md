@@ -8,4 +8,4 @@
 
 **Fix.** The handler measures the headers. Subtracting 4 KiB was the first idea, but a connection that is used again may have buffered another 4 KiB before the limit applies.
 
-**Test.** `TestHeadersAreLimitedTo8KiB`, and `contracts/api-takes-12-kib-of-headers`.
+**Test.** `TestHeadersAreLimitedTo8KiB`, and `api/api-takes-12-kib-of-headers`.

@@ -10,4 +10,4 @@
 
 **Cost.** On a host that forwards nothing, a look for containers reads one setting for each interface.
 
-**Tests.** `TestAGuestsConnectionCountsHoweverTheHostForwardsAndWhenHalfClosed`; `contracts/forwarding-by-interface-hides-containers`.
+**Tests.** `TestAGuestsConnectionCountsHoweverTheHostForwardsAndWhenHalfClosed`; `hosts/forwarding-by-interface-hides-containers`.

@@ -11,4 +11,4 @@ A mount that is read-only on purpose, or that is no copy of the host's, never en
 
 **Cost.** One restart, with the unit's pause of 2 s. A role that runs in such a sandbox with nothing to restart it stays stopped.
 
-**Tests.** `TestASandboxsCopyOfAMountIsStaleOnceItsDiskIsMended`; `contracts/sandboxed-service-stays-read-only`.
+**Tests.** `TestASandboxsCopyOfAMountIsStaleOnceItsDiskIsMended`; `hosts/sandboxed-service-stays-read-only`.

@@ -12,4 +12,4 @@
 
 **Cost.** This also dropped a `revoke` that came after the release, which was [recheck-4](bug-recheck-4-earlier-release-drops-a-revocation.md).
 
-**Test.** `TestAReturningSignerDoesNotRenewADenialThatWasReleased`, `core/returning-signer-revokes-released-machine`.
+**Test.** `TestAReturningSignerDoesNotRenewADenialThatWasReleased`, `revocations/returning-signer-revokes-released-machine`.

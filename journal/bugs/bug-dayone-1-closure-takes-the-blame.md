@@ -12,4 +12,4 @@
 
 **Cost.** A repeated `depot close` no longer adds a reason that the first run left out. It says so, and `revoke` does add it. A signer that did not make the revocation still logs a later request, which is never shown as the cause.
 
-**Tests.** `TestAClosureMakesUpOnlyForNotesThatWereLost`, `close_again_with_a_reason.txtar` and `dayone/depot-close-takes-the-blame-for-a-revocation`.
+**Tests.** `TestAClosureMakesUpOnlyForNotesThatWereLost`, `close_again_with_a_reason.txtar` and `reasons/depot-close-takes-the-blame-for-a-revocation`.

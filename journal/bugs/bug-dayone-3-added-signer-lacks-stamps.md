@@ -12,4 +12,4 @@
 
 **Cost.** A replica of 0.9.0 still drops the request, so the stamps come when the link next opens.
 
-**Tests.** `TestAnAddedSignerFetchesTheStampsFromBeforeItsTime` and `dayone/added-signer-never-gets-old-stamps`.
+**Tests.** `TestAnAddedSignerFetchesTheStampsFromBeforeItsTime` and `audit/added-signer-never-gets-old-stamps`.

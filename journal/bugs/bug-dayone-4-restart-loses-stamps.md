@@ -12,4 +12,4 @@
 
 **Cost.** A store from 0.9.0 fetches all stamps once. One peer's last page counts as the end, so a hole remains if that peer lacks the stamps too and the links to the others close before they have answered.
 
-**Tests.** `TestASignerThatRestartsBetweenBlocksAndStampsStillFetchesThem` and `dayone/restart-while-catching-up-loses-stamps`.
+**Tests.** `TestASignerThatRestartsBetweenBlocksAndStampsStillFetchesThem` and `audit/restart-while-catching-up-loses-stamps`.

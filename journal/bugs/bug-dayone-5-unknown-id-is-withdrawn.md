@@ -12,4 +12,4 @@
 
 **Cost.** One more call for an unlisted ID.
 
-**Tests.** `TestAWholeIDThatNamesNoTokenIsNoSuccess`, which logs the open case, and `dayone/unknown-token-id-is-called-withdrawn`.
+**Tests.** `TestAWholeIDThatNamesNoTokenIsNoSuccess`, which logs the open case, and `tokens/unknown-token-id-is-called-withdrawn`.

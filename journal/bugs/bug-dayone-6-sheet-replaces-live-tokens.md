@@ -12,4 +12,4 @@
 
 **Cost.** If such a token really was ended that way, the run must be repeated on its issuer until the token expires.
 
-**Tests.** `TestASignerDoesNotGuessThatAnothersOldTokenHasEnded` and `dayone/sheet-replaces-live-tokens-of-an-old-signer`.
+**Tests.** `TestASignerDoesNotGuessThatAnothersOldTokenHasEnded` and `upgrades/sheet-replaces-live-tokens-of-an-old-signer`.

@@ -12,4 +12,4 @@
 
 **Cost.** `0x10` and `1_000` now exit with 2.
 
-**Tests.** `TestNumbersAreDecimal` and `dayone/padded-number-is-read-as-octal`.
+**Tests.** `TestNumbersAreDecimal` and `commands/padded-number-is-read-as-octal`.

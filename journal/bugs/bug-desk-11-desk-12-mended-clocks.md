@@ -12,4 +12,4 @@
 
 **Cost.** Times within the stretch over which more clocks than the tolerance have slipped are refused.
 
-**Test.** `TestClocksThatSlipInTurnMoveNoBound`, `desk/mended-clocks-move-a-cut-off-past-the-theft`, `desk/mended-clocks-backdate-a-revocation`.
+**Test.** `TestClocksThatSlipInTurnMoveNoBound`, `signers/mended-clocks-move-a-cut-off-past-the-theft`, `audit/mended-clocks-backdate-a-revocation`.

@@ -10,4 +10,4 @@
 
 **Left.** Such a signer has no alert until the quorum is at risk. A signer may be kept off on purpose, and nothing tells that from a dead one.
 
-**Test.** `alerts_test.yml`, and `desk/dead-replica-raises-no-alert`.
+**Test.** `alerts_test.yml`, and `monitoring/dead-replica-raises-no-alert`.

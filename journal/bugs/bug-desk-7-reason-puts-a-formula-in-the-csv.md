@@ -8,4 +8,4 @@
 
 **Fix.** A reason, an actor and a permit's label are spelt out as on the terminal. Refusing such reasons was rejected: sealed notes have them already, and a revocation must not fail for its reason. `--json` has the exact text.
 
-**Test.** `TestACallersWordsReachACellWithNoControlCharacter`, and `desk/reason-puts-a-formula-in-the-csv`.
+**Test.** `TestACallersWordsReachACellWithNoControlCharacter`, and `commands/reason-puts-a-formula-in-the-csv`.

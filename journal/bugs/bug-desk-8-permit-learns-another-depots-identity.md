@@ -8,4 +8,4 @@
 
 **Fix.** It keeps nothing, and the message says "a machine in another depot".
 
-**Test.** `TestAPermitLearnsNoIdentityOfAnEarlierHolderInAnotherDepot`, and `desk/depot-permit-learns-another-depots-identity`.
+**Test.** `TestAPermitLearnsNoIdentityOfAnEarlierHolderInAnotherDepot`, and `api/depot-permit-learns-another-depots-identity`.

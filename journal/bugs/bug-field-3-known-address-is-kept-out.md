@@ -11,5 +11,5 @@
 **Cost.** An address that once showed a permit can make the signer do TLS handshakes as fast as it can ask, until the signer restarts.
 A flood from that very address that opens 128 connections within one handshake's time still displaces a good caller; nothing tells them apart before TLS.
 
-**Test.** `TestAFloodFromAKnownAddressKeepsNoCallerThereOut`, and `field/api-known-address-is-kept-out`.
+**Test.** `TestAFloodFromAKnownAddressKeepsNoCallerThereOut`, and `api/api-known-address-is-kept-out`.
 `TestBadRequestsAreRefusedAndChangeNothing` required the bug. Its stranger now has an address of its own, and the same counts.

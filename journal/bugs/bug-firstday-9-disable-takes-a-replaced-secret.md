@@ -12,4 +12,4 @@
 
 **Cost.** None. A node that is cut off and knows of no later head still takes a secret that its own head lists, since `disable` must work without a quorum.
 
-**Test.** `TestARetiredSignerSpendsNoSecret`, `TestARestoredSignerRefusesASecretThatLostBlocksHaveReplaced`, `TestARetiredSignerCallsNoSecretWrong`, `firstday/disable-accepts-a-replaced-secret`, also with `gap`.
+**Test.** `TestARetiredSignerSpendsNoSecret`, `TestARestoredSignerRefusesASecretThatLostBlocksHaveReplaced`, `TestARetiredSignerCallsNoSecretWrong`, `machines/disable-accepts-a-replaced-secret`, also with `gap`.

@@ -11,4 +11,4 @@ The same mistake was in the replay of large blocks: one that followed unknown ru
 
 **Cost.** Such a machine jumps where it replayed up to eight blocks, as it does in any longer log.
 
-**Tests.** `TestAnEmptyMachineReachesItsPinInAYoungLog`, `joins/young-log-with-two-changes-stops-join` and `paths/join-after-relay-add-refuses-head`.
+**Tests.** `TestAnEmptyMachineReachesItsPinInAYoungLog`, `joins/young-log-with-two-changes-stops-join` and `joins/join-after-relay-add-refuses-head`.

@@ -20,4 +20,4 @@ A peer also sends its checkpoints to an unrecognised machine whose replicas are 
 **Left.** A machine waits for a server if `sign --again` re-vouched it among over 256, and every peer that it reaches joined later, passed those blocks under 0.9.0, or lost its source just after its jump.
 Giving each new machine all earlier vouches would add up to 1.6 MB to every join, for good.
 
-**Tests.** Those of `vouches_test.go` in the agent; `joins/kept-machine-is-locked-out`, also with `replaced`.
+**Tests.** Those of `vouches_test.go` in the agent; `signers/kept-machine-is-locked-out`, also with `replaced`.

@@ -12,4 +12,4 @@
 
 **Left.** While the network supports agents of 0.8.0, the question names no address, so a parent does not pass it up. Only machines with a source outside the depot then gain.
 
-**Tests.** `TestACallToANewMachineWaitsForNoDownload` and `joins/call-to-newcomer-waits-for-download`.
+**Tests.** `TestACallToANewMachineWaitsForNoDownload` and `calls/call-to-newcomer-waits-for-download`.

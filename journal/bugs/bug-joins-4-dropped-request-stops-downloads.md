@@ -11,4 +11,4 @@ Giving the offer up after a minute kept the requests, so each new offer was give
 
 **Cost.** None. If an older source drops the last requests of a download, that source is still waited for a minute.
 
-**Tests.** `TestARequestOnAFullLinkIsRefusedAndNotDropped`, `TestADownloadSurvivesRequestsThatItsSourceDrops`, `TestALinkIsAskedForAProofAgainAfterItHasDroppedAQuestion`, and `joins/dropped-get-stops-downloads`.
+**Tests.** `TestARequestOnAFullLinkIsRefusedAndNotDropped`, `TestADownloadSurvivesRequestsThatItsSourceDrops`, `TestALinkIsAskedForAProofAgainAfterItHasDroppedAQuestion`, and `depots/dropped-get-stops-downloads`.

@@ -8,4 +8,4 @@
 
 **Fix.** None was aimed at it. The script passes since the changes for upkeep-2 and suspects-5, probably because servers now note a stranded head. That was not traced.
 
-**Test.** `ledger/retirement-after-a-restore-strands-a-branch`. It has no test in Go.
+**Test.** `forks/retirement-after-a-restore-strands-a-branch`. It has no test in Go.

@@ -12,4 +12,4 @@
 
 **Cost.** None. A signer that has heard no quorum since it started still has only its own clock.
 
-**Test.** `TestAFastClockHidesNoOtherSignersToken`, `ledger/fast-signer-hides-live-tokens`.
+**Test.** `TestAFastClockHidesNoOtherSignersToken`, `tokens/fast-signer-hides-live-tokens`.

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `ledger/power-cut-loses-an-export`. No test in Go can see the sync of a real directory.
+**Test:** `audit/power-cut-loses-an-export`. No test in Go can see the sync of a real directory.

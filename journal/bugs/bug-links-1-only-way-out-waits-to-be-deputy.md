@@ -15,4 +15,4 @@ A root that reaches nothing outside doubles its draw, up to 16, until each child
 
 **Left.** The first search is not quick: 310 s in that run. The memory is lost when both parents restart. Roots that have a replica but no relay still draw two at a time, which can take hours to find one machine on the third level.
 
-**Tests.** `TestADepotsOnlyWayOutIsFoundAndRemembered`, and `links/only-way-out-waits-to-be-deputy`. `TestFewMachinesDialRelaysThatAreDown` bounds the cost.
+**Tests.** `TestADepotsOnlyWayOutIsFoundAndRemembered`, and `depots/only-way-out-waits-to-be-deputy`. `TestFewMachinesDialRelaysThatAreDown` bounds the cost.

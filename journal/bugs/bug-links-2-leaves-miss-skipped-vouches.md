@@ -14,4 +14,4 @@
 
 **Left.** What a machine lacks is not stored. One that restarts or loses its source before the vouches arrive does not ask again.
 
-**Tests.** `TestMachinesThatJumpBehindTheirRootGetTheVouchesThatItFetchesLater`, and `links/leaves-miss-skipped-vouches`.
+**Tests.** `TestMachinesThatJumpBehindTheirRootGetTheVouchesThatItFetchesLater`, and `depots/leaves-miss-skipped-vouches`.

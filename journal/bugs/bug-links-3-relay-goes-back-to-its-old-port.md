@@ -10,4 +10,4 @@
 
 **Cost.** After a move to a shorter branch, the lost branch's ports stay open until the log reaches the height that gave them.
 
-**Tests.** `TestARelayThatHasLostItsLastHeadsListensAtItsNewPort`, and `links/relay-goes-back-to-its-old-port`.
+**Tests.** `TestARelayThatHasLostItsLastHeadsListensAtItsNewPort`, and `relays/relay-goes-back-to-its-old-port`.

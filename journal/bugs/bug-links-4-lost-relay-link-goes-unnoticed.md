@@ -11,4 +11,4 @@
 **Cost.** A deputy with no link to a replica asks after 1.5 s of quiet, which is about 30 MB a day by arithmetic.
 A root of high rank asks only after 6 s, since a whole depot may be such roots on one line. So its callers can wait that long.
 
-**Tests.** `TestWhoeverKeepsADepotCallableNoticesThatTheRelayHasLostPower`, and `links/lost-relay-link-goes-unnoticed`.
+**Tests.** `TestWhoeverKeepsADepotCallableNoticesThatTheRelayHasLostPower`, and `relays/lost-relay-link-goes-unnoticed`.

@@ -12,4 +12,4 @@
 
 **Cost.** A release that a change has overtaken must be proposed again if only machines hold the denials. If every approver has missed the change, none can tell.
 
-**Test.** `TestAReleaseForAnEarlierEpochThatFreesNobodyIsRefused`, `newuser/release-from-a-lagging-signer-frees-nobody`.
+**Test.** `TestAReleaseForAnEarlierEpochThatFreesNobodyIsRefused`, `revocations/release-from-a-lagging-signer-frees-nobody`.

@@ -12,4 +12,4 @@
 
 **Cost.** A script that overrides a command's own flag by repeating it now exits with 2.
 
-**Test.** `TestNoCommandsFlagDropsAnEarlierValue`, which visits every flag, `TestAFlagThatWouldBeIgnoredIsRefused`, `newuser/second-file-hides-the-first`.
+**Test.** `TestNoCommandsFlagDropsAnEarlierValue`, which visits every flag, `TestAFlagThatWouldBeIgnoredIsRefused`, `commands/second-file-hides-the-first`.

@@ -13,6 +13,6 @@
 **Cost:** The report's own case stays open. There the second depot exists only in lost blocks, so no server can tell it from the first. That takes about one chance in 56,000 for each depot opened in a gap, among 300. Doubting every such machine would instead leave machines in after each closure.
 
 **Why it stays open:** In one run a machine joins `depot-1690` in the lost blocks, and in another `depot-3071`. It is off in both. The servers then hold the same short form and know only the first name,
-but `list --depot depot-1690` must have the machine in one run and lack it in the other. `list --depot depot-3071` can tell, and exits with 3. `newuser/list-takes-a-lost-depot-for-another` shows the fault.
+but `list --depot depot-1690` must have the machine in one run and lack it in the other. `list --depot depot-3071` can tell, and exits with 3. `recovery/list-takes-a-lost-depot-for-another` shows the fault.
 
 **Test:** `TestAMachineIsInDoubtIfTwoDepotsHaveItsShortForm`.

@@ -12,4 +12,4 @@
 
 **Cost.** A name with a comma or a quote needs its token given by hand.
 
-**Test.** `TestDailyOperation`, which now revokes `laptop1` first and compares the address, and `newuser/runbook-misses-a-machines-token`.
+**Test.** `TestDailyOperation`, which now revokes `laptop1` first and compares the address, and `tokens/runbook-misses-a-machines-token`.

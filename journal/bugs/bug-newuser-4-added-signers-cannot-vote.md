@@ -12,4 +12,4 @@
 
 **Cost.** While every replica is of 0.9.0, an upgraded signer does not submit an addition whose quorum needs a new signer.
 
-**Test.** `TestAnAdditionDoesNotCountSignersOfAnotherNetwork`, `TestOnlyAReplicasWordForASignerCountsThatSigner`, `newuser/added-signers-that-cannot-vote-stop-the-log`, also with `upgrade`.
+**Test.** `TestAnAdditionDoesNotCountSignersOfAnotherNetwork`, `TestOnlyAReplicasWordForASignerCountsThatSigner`, `signers/added-signers-that-cannot-vote-stop-the-log`, also with `upgrade`.

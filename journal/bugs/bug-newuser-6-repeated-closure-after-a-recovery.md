@@ -12,4 +12,4 @@
 
 **Cost.** After a recovery with lost blocks, a first `depot close --yes` also exits with 3 if the depot has a live token, an `unknown` machine, or one that joined after the gap began. Scripts then use `token withdraw --depot` and `revoke`.
 
-**Test.** `TestADepotMayHaveBeenClosedInLostBlocks`, `newuser/repeated-closure-after-a-recovery-revokes-a-later-machine`.
+**Test.** `TestADepotMayHaveBeenClosedInLostBlocks`, `recovery/repeated-closure-after-a-recovery-revokes-a-later-machine`.

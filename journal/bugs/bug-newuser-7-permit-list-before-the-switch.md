@@ -12,4 +12,4 @@
 
 **Cost.** Before the switch, the tokens and permits that a removal's plan or `revoke` lists are still only the local signer's.
 
-**Test.** `TestAListOfPermitsBeforeTheSwitchIsNotCalledWhole`, `newuser/lists-before-the-switch-hide-other-signers-tokens`.
+**Test.** `TestAListOfPermitsBeforeTheSwitchIsNotCalledWhole`, `upgrades/lists-before-the-switch-hide-other-signers-tokens`.

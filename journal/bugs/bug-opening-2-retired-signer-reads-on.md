@@ -14,4 +14,4 @@
 
 **Cost.** A server whose end comes in a wave of several blocks learns of it with its next mark.
 
-**Tests.** `TestARetiredSignerGetsNoBlockAfterTheOneThatEndsIt`, `opening/retired-signer-reads-on` and `paused/revoked-leaf-hears-late`. `TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt` is an expected failure.
+**Tests.** `TestARetiredSignerGetsNoBlockAfterTheOneThatEndsIt`, `signers/retired-signer-reads-on` and `depots/revoked-leaf-hears-late`. `TestARevokedMachineGetsNoBlockAfterTheOneThatEndsIt` is an expected failure.

@@ -12,4 +12,4 @@
 
 **Cost.** Until the seal, the stolen key keeps its vote and its approval, though it can admit nobody. Its signer must keep running, since the quorum needs it.
 
-**Tests.** `TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft`, which replaces a test that required the fatal seal, and `storm/stolen-signers-removal-ends-the-quorum`.
+**Tests.** `TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft`, which replaces a test that required the fatal seal, and `signers/stolen-signers-removal-ends-the-quorum`.

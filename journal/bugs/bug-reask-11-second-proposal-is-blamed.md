@@ -14,4 +14,4 @@ No format changed. A batch that no note fits, as in some older logs, is read as 
 **Cost:** For a machine with several notes, a server reads their blocks once and keeps their lists in memory. Servers of 0.9.0 still show the last note.
 If the other proposal's note is sealed after the revocation, has the same permit and contradicts nothing, it reads as a repeat that fills in a missing reason or actor.
 
-**Tests:** `TestEachOfTwoOpenProposalsKeepsItsOwnMotive`, `TestAProposalKeepsItsMotiveOnceItHasShrunkToAnother`, and `reask/discarded-second-proposal-is-blamed`.
+**Tests:** `TestEachOfTwoOpenProposalsKeepsItsOwnMotive`, `TestAProposalKeepsItsMotiveOnceItHasShrunkToAnother`, and `reasons/discarded-second-proposal-is-blamed`.

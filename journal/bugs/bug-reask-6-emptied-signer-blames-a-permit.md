@@ -13,4 +13,4 @@
 **Cost:** If a permit's note is lost together with the disk, the retry no longer logs it. The two runs look the same to the signer, so the cause is shown as not known.
 An operator's repeat still fills in a missing reason or actor.
 
-**Tests:** `TestASignerThatLostItsDiskBlamesNoLaterRequestOfTheSameDay`, and `reask/emptied-signer-charges-and-blames-a-permit`.
+**Tests:** `TestASignerThatLostItsDiskBlamesNoLaterRequestOfTheSameDay`, and `reasons/emptied-signer-charges-and-blames-a-permit`.

@@ -12,4 +12,4 @@
 
 **Cost.** A returning signer decides only once it has a quorum. If the stamps are lost, or the release was sealed in the last 5 s before the command on a busy log, the signer raises `lapsed`. A restart dropped the command, which was [tally-3](bug-tally-3-restart-drops-a-revocation.md).
 
-**Test.** `TestAnEarlierReleaseDropsNoLaterRevocation`, `TestNoClockMakesAReleasedRevocationSeemLater`, `recheck/earlier-release-drops-a-later-revocation`.
+**Test.** `TestAnEarlierReleaseDropsNoLaterRevocation`, `TestNoClockMakesAReleasedRevocationSeemLater`, `revocations/earlier-release-drops-a-later-revocation`.

@@ -12,4 +12,4 @@
 
 **Cost.** With the replicas down, a time after the last stamps needs a quorum of signers that have not restarted since, and an upgraded machine between them. Otherwise the command exits with 3 and offers a height.
 
-**Test.** `TestASignerThatIsCutOffWithEveryDepotTakesNoTimeForItsOldHead`, `TestInAnOutageAQuorumConfirmsTheHeadOfACutOffThroughMachines`, `recheck/heir-cut-off-with-its-office-dates-too-early`.
+**Test.** `TestASignerThatIsCutOffWithEveryDepotTakesNoTimeForItsOldHead`, `TestInAnOutageAQuorumConfirmsTheHeadOfACutOffThroughMachines`, `signers/heir-cut-off-with-its-office-dates-too-early`.

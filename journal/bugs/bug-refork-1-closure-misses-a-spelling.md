@@ -8,4 +8,4 @@
 
 **Fix.** Both spellings are closed.
 
-**Test.** `TestADepotIsClosedInTheSpellingThatTheLogHas`, and `refork/withdrawal-misses-a-token-of-the-same-spelling`.
+**Test.** `TestADepotIsClosedInTheSpellingThatTheLogHas`, and `tokens/withdrawal-misses-a-token-of-the-same-spelling`.

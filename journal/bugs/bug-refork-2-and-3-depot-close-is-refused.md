@@ -14,4 +14,4 @@
 
 **Left.** refork-3. A person can leave out `--yes`, and a script can use `token withdraw --depot` and `revoke`.
 
-**Test.** `TestADepotIsClosedOnASignerThatIsYetToBeRestarted`, `refork/depot-close-fails-before-the-signer-restarts`. `refork/first-closure-is-taken-for-a-repeat` is the expected failure.
+**Test.** `TestADepotIsClosedOnASignerThatIsYetToBeRestarted`, `refork/depot-close-fails-before-the-signer-restarts`. `tokens/first-closure-is-taken-for-a-repeat` is the expected failure.

@@ -11,4 +11,4 @@ The first condition alone would not do: a download fills a thin line by itself, 
 
 **Cost.** Pages cross a full line again, 1 to 2 s later than in 0.9.0. The effect on `backlog-then-burst` was not measured.
 
-**Tests.** `TestAMachineOnAFullLineGivesItsDepotsDownloadOnlyAHeadStart` and `TestAMachineOnAFullLineIsHandedItsPageOnlyIfNoBlocksCome` replace two that demanded the wait. Also `relink/distant-call-waits-for-a-download`.
+**Tests.** `TestAMachineOnAFullLineGivesItsDepotsDownloadOnlyAHeadStart` and `TestAMachineOnAFullLineIsHandedItsPageOnlyIfNoBlocksCome` replace two that demanded the wait. Also `calls/distant-call-waits-for-a-download`.

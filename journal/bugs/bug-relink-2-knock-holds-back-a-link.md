@@ -8,9 +8,9 @@
 
 **Fix.** The knock and the longer wait are deleted, so silence holds links back for 2 s at most again. The exchange took 3.3 s in three runs.
 
-**Wrong guess.** That the knock explained a failure of `machines/off-machines-crowd-out-calls`, in which the agent used 0.19 of a core.
+**Wrong guess.** That the knock explained a failure of `calls/off-machines-crowd-out-calls`, in which the agent used 0.19 of a core.
 With that agent on one core beside two busy loops, the case passed before the knock, with it and after it. Beside eight, all three builds reached no healthy machine, and two of them also lost their open tunnel. That is not fixed.
 
 **Cost.** On a full line, lost Calls turn into links after 1.5 s again. The effect on `backlog-then-burst` was not measured.
 
-**Tests.** `TestAnUnansweredCallOpensNoConnectionAndHoldsLinksForTwoSecondsAtMost` replaces the test of the longer wait. Also `relink/knock-holds-back-a-needed-link`.
+**Tests.** `TestAnUnansweredCallOpensNoConnectionAndHoldsLinksForTwoSecondsAtMost` replaces the test of the longer wait. Also `depots/knock-holds-back-a-needed-link`.

@@ -15,4 +15,4 @@ The peer has no answer for 1.5 s and makes a new contact, which resets the sessi
 **Left to try.** The hold should end when the agent has handled all that was in its sockets at the thaw. A revocation can come by datagram or on any link, and the host cannot yet tell
 an idle reader from one that has read and is waiting for a processor. A test of the sockets alone would release packets too early on just the hosts that are starved.
 
-**Test.** `relink/starved-agent-sends-nothing`, an expected failure.
+**Test.** `calls/starved-agent-sends-nothing`, an expected failure.

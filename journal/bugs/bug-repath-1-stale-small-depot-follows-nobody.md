@@ -10,4 +10,4 @@
 
 **Cost.** While no replica answers, small depots that can dial each other may follow each other. Each keeps dialling the replicas, so such a ring ends when one answers.
 
-**Test.** `TestAStaleSmallDepotFollowsAnotherWhileNoReplicaAnswers`, `repath/stale-small-depot-answers-no-poll` and `repath/small-depot-never-follows-again`.
+**Test.** `TestAStaleSmallDepotFollowsAnotherWhileNoReplicaAnswers`, `monitoring/stale-small-depot-answers-no-poll` and `depots/small-depot-never-follows-again`.

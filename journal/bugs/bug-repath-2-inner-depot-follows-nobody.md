@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of repath-1.
 
-**Test.** `TestASmallDepotThatItsNeighbourCanDialFollowsItWhileNoReplicaAnswers`, and `repath/inner-depot-follows-nobody`.
+**Test.** `TestASmallDepotThatItsNeighbourCanDialFollowsItWhileNoReplicaAnswers`, and `depots/inner-depot-follows-nobody`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more small file on relays. A relay that loses that file too must get a head at its own port or from a replica.
 
-**Test.** `TestARelayThatHasLostItsHeadsListensAtItsPorts`, and `repath/relay-without-heads-stays-shut`.
+**Test.** `TestARelayThatHasLostItsHeadsListensAtItsPorts`, and `relays/relay-without-heads-stays-shut`.

@@ -14,4 +14,4 @@
 
 **Cost.** After such a step and a restart, a command that did follow the refill lapses too, and must be repeated.
 
-**Test.** `TestCorrectedClocksRenewNoReleasedRevocation`, `repeal/corrected-clocks-renew-a-released-revocation`.
+**Test.** `TestCorrectedClocksRenewNoReleasedRevocation`, `revocations/corrected-clocks-renew-a-released-revocation`.

@@ -12,4 +12,4 @@
 
 **Cost.** tally-4 is open again. It takes two rival removals and a signer that is cut off, where this took one outage.
 
-**Test.** `TestARetirementThatIsApprovedInAnOutageOutlastsALaterChange`, `repeal/approved-retirement-is-dropped`.
+**Test.** `TestARetirementThatIsApprovedInAnOutageOutlastsALaterChange`, `approvals/approved-retirement-is-dropped`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more proposal.
 
-**Test.** `TestAReleaseOfTheRivalMustBeRepeated`, `repeal/healed-fork-leaves-a-signer-unable-to-revoke`.
+**Test.** `TestAReleaseOfTheRivalMustBeRepeated`, `forks/healed-fork-leaves-a-signer-unable-to-revoke`.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** The alarm gave only the name. It now gives the key too.
 
-**Test.** `repeal/branch-alarm-names-two-signers-at-once`, which failed before.
+**Test.** `forks/branch-alarm-names-two-signers-at-once`, which failed before.

@@ -14,4 +14,4 @@
 
 **Left.** If one signer returns with the denial just as another returns with the release, the first to arrive wins, as before the hold. The script with `outage` lost that race in 1 run of 5, and in 2 of 4 before the hold.
 
-**Test.** `TestAReleaseThatIsCompletedOutOfReachOutrunsItsDenial`, `resign/held-release-loses-to-its-denial`.
+**Test.** `TestAReleaseThatIsCompletedOutOfReachOutrunsItsDenial`, `revocations/held-release-loses-to-its-denial`.

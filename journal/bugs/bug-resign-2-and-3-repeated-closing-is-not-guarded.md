@@ -12,4 +12,4 @@
 
 **Cost.** refork-3 is open again: `--yes` is refused if the depot was used after `token withdraw --depot`. A depot's second closing also takes a person to finish it.
 
-**Test.** `TestEverySignerGoesByTheFirstClosureOfADepot`, `TestAClosureThatIsSealedLateCountsFromTheFirstTokenThatItSpares`, `resign/late-closing-disarms-the-guard`, `resign/closure-of-the-last-release-is-not-guarded`.
+**Test.** `TestEverySignerGoesByTheFirstClosureOfADepot`, `TestAClosureThatIsSealedLateCountsFromTheFirstTokenThatItSpares`, `tokens/late-closing-disarms-the-guard`, `resign/closure-of-the-last-release-is-not-guarded`.

@@ -14,4 +14,4 @@
 
 **Left.** A signer that has heard no quorum since its start has only its own clock. If it restarts again with that set back, by less than the time since the command, it can end tokens from that much later.
 
-**Test.** `TestAClockThatIsSetBackOverARestartEndsNoLaterToken`, `resign/late-withdrawal-ends-a-later-token`.
+**Test.** `TestAClockThatIsSetBackOverARestartEndsNoLaterToken`, `tokens/late-withdrawal-ends-a-later-token`.

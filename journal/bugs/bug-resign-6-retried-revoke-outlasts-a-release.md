@@ -12,4 +12,4 @@
 
 **Cost.** Such a revocation raises `lapsed`, and must be repeated.
 
-**Test.** `TestARevocationFromBeforeTheRefillStaysReleased`, `resign/second-release-does-not-stop-a-revocation`.
+**Test.** `TestARevocationFromBeforeTheRefillStaysReleased`, `revocations/second-release-does-not-stop-a-revocation`.

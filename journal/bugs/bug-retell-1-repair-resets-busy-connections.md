@@ -10,4 +10,4 @@
 
 **Cost.** One read lock for each batch of arriving packets.
 
-**Tests.** `retell/repair-breaks-container-download`, also with `bounce`. Both failed before.
+**Tests.** `connections/repair-breaks-container-download`, also with `bounce`. Both failed before.

@@ -13,4 +13,4 @@
 **Cost:** A reader goes through the records between the note and the revocation.
 If 0.9.0 repeated a proposal that was still open, with the motive of another, the log has no trace of the repeat. That log is reask-11's, and gives the proposal's first motive.
 
-**Tests:** `TestADiscardedProposalsNoteHidesNoLaterOne` and `retell/upgrade-blames-a-discarded-proposal`. `TestAProposalThatIsMadeAgainKeepsItsMotive` guards against a side effect.
+**Tests:** `TestADiscardedProposalsNoteHidesNoLaterOne` and `upgrades/upgrade-blames-a-discarded-proposal`. `TestAProposalThatIsMadeAgainKeepsItsMotive` guards against a side effect.

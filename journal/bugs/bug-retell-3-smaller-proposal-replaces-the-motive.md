@@ -12,4 +12,4 @@
 
 **Cost:** A blank note about part of a batch is filled in only after the seal. Two notes with the same partial list and different motives still read as a correction.
 
-**Tests:** `TestASmallerProposalLeavesTheMotiveOfOneThatHasShrunk` and `retell/smaller-proposal-replaces-the-motive`.
+**Tests:** `TestASmallerProposalLeavesTheMotiveOfOneThatHasShrunk` and `reasons/smaller-proposal-replaces-the-motive`.

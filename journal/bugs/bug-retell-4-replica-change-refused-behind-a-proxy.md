@@ -12,4 +12,4 @@
 
 **Cost:** The calls now count against `--timeout`. Beside a running signer of an older release the command still calls them itself, and says that it needs the variable.
 
-**Test:** `retell/replica-change-is-refused-behind-a-proxy`.
+**Test:** `servers/replica-change-is-refused-behind-a-proxy`.

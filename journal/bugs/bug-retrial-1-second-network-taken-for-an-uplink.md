@@ -10,4 +10,4 @@
 
 **Cost.** As in 0.9.0, a spare uplink on a carrier's NAT that has only its own table, beside a default route in the main one, needs `--exclude`. Its routes look like a second network's.
 
-**Tests.** `TestASecondNetworkWithItsOwnTableIsNoUplink`; `retrial/join-cuts-off-a-second-network`.
+**Tests.** `TestASecondNetworkWithItsOwnTableIsNoUplink`; `hosts/join-cuts-off-a-second-network`.

@@ -12,4 +12,4 @@
 
 **Left.** The first handle keeps the old volume busy, so it takes `umount -l` while the agent runs.
 
-**Tests.** `TestRootWritesToADataFolderThatHasReplacedTheFirst`; `retrial/replaced-data-disk-is-not-used`.
+**Tests.** `TestRootWritesToADataFolderThatHasReplacedTheFirst`; `machines/replaced-data-disk-is-not-used`.

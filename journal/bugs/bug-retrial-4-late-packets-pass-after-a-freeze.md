@@ -14,4 +14,4 @@
 
 **Left.** A freeze under 0.75 s may go unnoticed. Packets that come by TLS, or to a socket that is bound to one address, are not held.
 
-**Tests.** `TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence`; `retrial/late-packets-pass-after-a-freeze`.
+**Tests.** `TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence`; `connections/late-packets-pass-after-a-freeze`.

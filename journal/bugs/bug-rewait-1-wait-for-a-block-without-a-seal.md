@@ -11,4 +11,4 @@
 **What remains.** The wait still lasts until a replica returns if the block is of that kind. No signer can tell whether its seal exists.
 A machine may go on without a last block of admissions or rotations that only it and the dead replicas had.
 
-**Tests.** `TestALockThatShutsNobodyOutEndsAWaitAndConfirmsNoHead` and `rewait/replicas-die-in-mid-block-and-a-machine-waits`, which failed before.
+**Tests.** `TestALockThatShutsNobodyOutEndsAWaitAndConfirmsNoHead` and `machines/replicas-die-in-mid-block-and-a-machine-waits`, which failed before.

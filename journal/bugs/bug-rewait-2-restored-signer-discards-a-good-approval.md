@@ -12,4 +12,4 @@
 
 **Cost.** One row for each open revocation. A good approval is still discarded if it cannot be dated, as when the signer restarts again before any block is sealed. That can also happen if the signers restart together again below the lost branch's height. Such a discard is logged, and raises no alarm of its own.
 
-**Tests.** `TestAnApprovalFromAfterTheForkOutlastsAReplayOfTheSupersession`, `TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession`, `rewait/long-replay-discards-a-good-approval`, `rewait/absent-signer-reopens-a-revocation` and `rewait/restored-signer-discards-a-good-approval`.
+**Tests.** `TestAnApprovalFromAfterTheForkOutlastsAReplayOfTheSupersession`, `TestAnApprovalThatReturnsDuringAReplayOutlastsAnOldSupersession`, `approvals/long-replay-discards-a-good-approval`, `approvals/absent-signer-reopens-a-revocation` and `approvals/restored-signer-discards-a-good-approval`.

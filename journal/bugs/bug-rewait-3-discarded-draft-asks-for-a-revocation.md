@@ -12,4 +12,4 @@
 
 **Cost.** If two removals have the same cut-off, a signer that never heard the stricter one's last approval answers its repeat with 0. The signer that holds all the approvals still refuses, and raises the alarm.
 
-**Tests.** `TestADraftThatWasNeverApprovedAsksForNoRevocation` and `rewait/discarded-draft-asks-for-a-revocation`.
+**Tests.** `TestADraftThatWasNeverApprovedAsksForNoRevocation` and `approvals/discarded-draft-asks-for-a-revocation`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of rewait-3.
 
-**Tests.** `TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn` and `rewait/accepted-machine-is-still-to-be-revoked`.
+**Tests.** `TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn` and `signers/accepted-machine-is-still-to-be-revoked`.

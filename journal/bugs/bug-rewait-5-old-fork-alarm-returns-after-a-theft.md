@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestALostVouchIsNotBlamedForAnotherSignersRemoval` and `rewait/old-fork-alarm-returns-after-a-theft`.
+**Tests.** `TestALostVouchIsNotBlamedForAnotherSignersRemoval` and `forks/old-fork-alarm-returns-after-a-theft`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `rewait/alarm-outlasts-a-mixed-sign-again`.
+**Tests.** `signers/alarm-outlasts-a-mixed-sign-again`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft` and `rewait/doctor-misses-a-removal-that-waits`.
+**Tests.** `TestAStolenSignersRemovalIsEnforcedAtOnceAndSealedWhenAQuorumWouldBeLeft` and `monitoring/doctor-misses-a-removal-that-waits`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a connection may wait for one more retransmission, and the pool may be overdrawn by what it had taken back.
 
-**Tests.** `TestADownloadOutlivesALostSegmentWhileBuffersAreShort`; `roaming/lost-packet-hangs-a-download`.
+**Tests.** `TestADownloadOutlivesALostSegmentWhileBuffersAreShort`; `connections/lost-packet-hangs-a-download`.

@@ -6,4 +6,4 @@
 
 **Fix.** It is made again before each new file, at the cost of one system call.
 
-**Tests.** `TestAVolatileFolderThatWasRemovedIsMadeAgain`; `roaming/logout-ends-the-tmpfs-copy`.
+**Tests.** `TestAVolatileFolderThatWasRemovedIsMadeAgain`; `machines/logout-ends-the-tmpfs-copy`.

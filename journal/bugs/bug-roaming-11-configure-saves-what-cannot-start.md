@@ -6,4 +6,4 @@
 
 **Fix.** Each is refused before it is saved. It costs nothing.
 
-**Tests.** `TestSettingsWithWhichNoAgentCanStartAreRefused`; `roaming/configure-saves-what-cannot-start`.
+**Tests.** `TestSettingsWithWhichNoAgentCanStartAreRefused`; `commands/configure-saves-what-cannot-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** Traffic pauses until the peers have passed the gate again.
 
-**Test.** `TestAUserspaceAgentKeepsItsNetworkStackWhenItsPredecessorEnds`, and `roaming/thaw-resets-userspace-connections`.
+**Test.** `TestAUserspaceAgentKeepsItsNetworkStackWhenItsPredecessorEnds`, and `connections/thaw-resets-userspace-connections`.

@@ -6,4 +6,4 @@
 
 **Fix.** An enrolment takes the saved settings if they have changed since. It costs nothing.
 
-**Tests.** `TestAJoinGoesBySettingsThatWereSavedSinceTheAgentStarted`; `roaming/join-ignores-saved-flags`.
+**Tests.** `TestAJoinGoesBySettingsThatWereSavedSinceTheAgentStarted`; `joins/join-ignores-saved-flags`.

@@ -6,4 +6,4 @@
 
 **Fix.** It saves the settings first, and puts the old ones back if the enrolment is refused. A join that a crash interrupts may now leave its settings and no token.
 
-**Tests.** `TestAJoinThatCannotSaveItsSettingsStoresNoToken`; `roaming/interrupted-join-loses-its-flags`.
+**Tests.** `TestAJoinThatCannotSaveItsSettingsStoresNoToken`; `joins/interrupted-join-loses-its-flags`.

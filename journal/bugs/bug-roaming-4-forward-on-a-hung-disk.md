@@ -8,4 +8,4 @@
 
 **Left.** The writes of a join, and of an image's first identity, are not detached.
 
-**Test.** `roaming/forward-on-a-hung-disk`. There is no test in Go.
+**Test.** `connections/forward-on-a-hung-disk`. There is no test in Go.

@@ -8,4 +8,4 @@
 
 **Cost.** The host's packets for mesh addresses then take its default route, as on any userspace host.
 
-**Tests.** `TestALiftedFenceLeavesNoTableOrRoute`; `roaming/userspace-keeps-the-fence`.
+**Tests.** `TestALiftedFenceLeavesNoTableOrRoute`; `hosts/userspace-keeps-the-fence`.

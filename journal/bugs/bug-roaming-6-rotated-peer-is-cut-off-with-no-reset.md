@@ -8,4 +8,4 @@
 
 **Left.** While agents of 0.8.0 are supported there are no bindings, and the roster cannot tell that rotation from a re-vouch.
 
-**Tests.** `TestACutOffEndsConnectionsWithAPeerThatHasRotatedSince`; `roaming/rotated-peer-is-cut-off-with-no-reset`.
+**Tests.** `TestACutOffEndsConnectionsWithAPeerThatHasRotatedSince`; `connections/rotated-peer-is-cut-off-with-no-reset`.

@@ -10,4 +10,4 @@
 
 **Cost.** A host with two addresses that loses the listed one redials links that may have been sound. From the fifth machine of a depot on, a mover still waits 3 s before it links to the relays.
 
-**Test.** `TestAMachineThatMovesBehindAnotherNATIsCalledAtOnce`, and `roaming/moved-laptop-cannot-be-called`.
+**Test.** `TestAMachineThatMovesBehindAnotherNATIsCalledAtOnce`, and `calls/moved-laptop-cannot-be-called`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestARememberedNameIsLookedUpAgainOnceAHeadShowsItsMachineGone`, and `roaming/woken-laptop-misses-a-rebuilt-name`.
+**Test.** `TestARememberedNameIsLookedUpAgainOnceAHeadShowsItsMachineGone`, and `calls/woken-laptop-misses-a-rebuilt-name`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestACopyThatWasMadeInMidJoinRaisesTheAlarm`, and `roaming/copy-made-in-mid-join-raises-no-alarm`.
+**Test.** `TestACopyThatWasMadeInMidJoinRaisesTheAlarm`, and `machines/copy-made-in-mid-join-raises-no-alarm`.

@@ -12,4 +12,4 @@
 
 **Cost.** A kernel that does not answer holds that write for 10 s.
 
-**Test.** `routes/pause-in-a-start-ends-the-agent`. No test in Go pauses a process.
+**Test.** `machines/pause-in-a-start-ends-the-agent`. No test in Go pauses a process.

@@ -14,4 +14,4 @@
 
 **Cost.** With a limit of 1,024 files an agent carries 768 connections.
 
-**Tests.** `TestAllPortsShareOneLimitAndTheGreediestCallerGivesWay` and `routes/full-port-keeps-a-revocation-out`.
+**Tests.** `TestAllPortsShareOneLimitAndTheGreediestCallerGivesWay` and `depots/full-port-keeps-a-revocation-out`.

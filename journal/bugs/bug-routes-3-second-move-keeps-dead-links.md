@@ -13,4 +13,4 @@ A simulated test that timed a denial after each move passed without the fix too,
 
 **Cost.** If an interface is down at a check, its links are dialled again, even if they would have survived.
 
-**Tests.** `routes/second-move-keeps-dead-links`, and `TestOnlyTheLossOfItsOwnAddressClosesALink`.
+**Tests.** `calls/second-move-keeps-dead-links`, and `TestOnlyTheLossOfItsOwnAddressClosesALink`.

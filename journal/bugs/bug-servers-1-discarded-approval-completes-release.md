@@ -15,4 +15,4 @@ Holding a release back from every peer that is ahead would stop releases while b
 **Cost.** One new message, which 0.9.0 skips. A machine that has restarted since the discard, or has jumped over its block, takes the void release until a neighbour answers. It cannot tell that release from a good one.
 Nodes of 0.9.0 keep it until they are upgraded, which caused [recheck-2 and recheck-3](bug-recheck-2-and-3-old-nodes-keep-a-void-release.md).
 
-**Test.** `TestTheLogTakesNoReleaseThatNeedsADiscardedApproval`, `TestADiscardedApprovalCompletesNoRelease`, `TestSignersThatKeepAReleaseWhichTheLeaderLacksStallNothing`, and `servers/discarded-approval-completes-release`, which now also watches the outage.
+**Test.** `TestTheLogTakesNoReleaseThatNeedsADiscardedApproval`, `TestADiscardedApprovalCompletesNoRelease`, `TestSignersThatKeepAReleaseWhichTheLeaderLacksStallNothing`, and `revocations/discarded-approval-completes-release`, which now also watches the outage.

@@ -12,4 +12,4 @@
 
 **Cost.** If the epoch went on for over 4,096 blocks and ended with a refill, an old release's outcome is refused, with a pointer to `log`.
 
-**Test.** `TestAReleaseIsDoneOnlyIfTheLogHasIt`, `servers/unapproved-release-is-called-done`.
+**Test.** `TestAReleaseIsDoneOnlyIfTheLogHasIt`, `revocations/unapproved-release-is-called-done`.

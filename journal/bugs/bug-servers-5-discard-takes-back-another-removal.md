@@ -12,4 +12,4 @@
 
 **Cost.** A discard of several statements logs up to twice as many records, since it also names the signatures that 0.9.0 would have given. The first fix left those out if the signer had forgotten them (recheck-1).
 
-**Test.** `TestADiscardSparesAProposalThatSharesAStatement`, `TestADiscardEndsAForgottenApprovalThatTheLastReleaseGave`, `servers/discard-takes-back-another-removal`.
+**Test.** `TestADiscardSparesAProposalThatSharesAStatement`, `TestADiscardEndsAForgottenApprovalThatTheLastReleaseGave`, `approvals/discard-takes-back-another-removal`.

@@ -13,4 +13,4 @@
 **Cost.** Such a time takes 2 s in an outage, and is refused if too few signers answer. A height waits for nothing.
 The first fix took the machines' word in an outage, which left [recheck-6](bug-recheck-6-machines-vouch-for-an-old-head.md).
 
-**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `servers/lagging-heir-dates-cut-off-too-early`.
+**Test.** `TestASignerThatIsCutOffTakesNoTimeForItsOldHead`, `signers/lagging-heir-dates-cut-off-too-early`.

@@ -12,4 +12,4 @@
 
 **Cost.** Two approvals that meet only on a signer that is behind wait for the next exchange of proposals, at most 12 s after it has caught up.
 
-**Test.** `TestAReturningSignerRevivesNoDiscardedApprovalsThatWouldNowBeEnough`, `TestAReturningSignerCompletesNothingUnaskedWithAnApprovalThatWasDiscarded`, `servers/returning-signer-revives-discarded-revocation`.
+**Test.** `TestAReturningSignerRevivesNoDiscardedApprovalsThatWouldNowBeEnough`, `TestAReturningSignerCompletesNothingUnaskedWithAnApprovalThatWasDiscarded`, `approvals/returning-signer-revives-discarded-revocation`.

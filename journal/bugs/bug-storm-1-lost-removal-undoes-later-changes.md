@@ -14,4 +14,4 @@
 
 **Left.** The log's rules still take the lost change in that one epoch, so a hijacked coordinator could submit it. Binding approvals to the earlier authority's hash would change signed statements.
 
-**Test.** `TestALostBranchsRemovalChangesNothingButItsSigner`, `storm/lost-removal-undoes-later-changes`.
+**Test.** `TestALostBranchsRemovalChangesNothingButItsSigner`, `forks/lost-removal-undoes-later-changes`.

@@ -12,4 +12,4 @@
 
 **Cost.** The open proposal must first be approved or discarded. An approval that none of the change's approvers has seen still counts afterwards.
 
-**Test.** `TestLoweringTheApprovalsCompletesNoOpenRevocation`, `storm/lower-threshold-revokes-unasked`.
+**Test.** `TestLoweringTheApprovalsCompletesNoOpenRevocation`, `approvals/lower-threshold-revokes-unasked`.

@@ -14,4 +14,4 @@ The plan of a later correction lists the kept machines that stay in.
 **Cost.** The machine talks until an operator acts. `sign --again` accepts it, on one signer at a time. If both cut-offs are equal and the second removal turns up late, only a signer that holds all its approvals raises the alarm.
 A first form refused every repeat that left out a kept machine, and failed the script `stolen`. The alarm goes with a signer's disk, and a removal whose block a recovery skipped raises none.
 
-**Tests.** `TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn`, `TestThePlanOfACorrectionNamesTheMachinesThatStayIn` and `storm/late-stricter-removal-spares-a-kept-machine`.
+**Tests.** `TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn`, `TestThePlanOfACorrectionNamesTheMachinesThatStayIn` and `signers/late-stricter-removal-spares-a-kept-machine`.

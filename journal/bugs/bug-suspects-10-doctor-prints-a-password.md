@@ -6,4 +6,4 @@
 
 **Fix.** Such a setting is not used. A dial goes directly, and if that fails, the error says how to escape a password and quotes nothing. It costs nothing.
 
-**Tests.** `TestADialTakesTheProxyOrTheDirectWayAndNamesWhatFailed`; `suspects/doctor-prints-part-of-a-proxys-password`.
+**Tests.** `TestADialTakesTheProxyOrTheDirectWayAndNamesWhatFailed`; `monitoring/doctor-prints-part-of-a-proxys-password`.

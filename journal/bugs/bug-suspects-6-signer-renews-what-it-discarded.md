@@ -12,4 +12,4 @@
 
 **Cost.** The signer that sent the void removal raises `lapsed` for a day. A retirement that is out on a discarded approval lapses if another change is sealed first.
 
-**Test.** `TestARemovalThatWasDiscardedAndVoidedIsNeitherEnforcedNorRenewed`, `TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded`, `suspects/signer-approves-again-what-it-discarded`.
+**Test.** `TestARemovalThatWasDiscardedAndVoidedIsNeitherEnforcedNorRenewed`, `TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded`, `approvals/signer-approves-again-what-it-discarded`.

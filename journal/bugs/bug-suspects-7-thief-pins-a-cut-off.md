@@ -12,4 +12,4 @@
 
 **Cost.** A second heir may have to give a height. So may any heir with a cut-off that 0.9.0 stored, since that has no author.
 
-**Test.** `TestAThiefsProposalPinsNoCutOff`, `suspects/thief-pins-another-signers-cut-off`.
+**Test.** `TestAThiefsProposalPinsNoCutOff`, `trust/thief-pins-another-signers-cut-off`.

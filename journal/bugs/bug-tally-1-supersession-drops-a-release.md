@@ -14,4 +14,4 @@
 
 **What remains.** A denial that reaches the leader before the lost branch is sealed: the restored servers see the same as if there had been no release. The repeated release ends at the live epoch, so it misses a denial from a higher epoch of the lost branch.
 
-**Test.** `TestAReleaseOfTheRivalMustBeRepeated`, `TestASpentBudgetIsNoRelease`, `TestADenialThatALostBranchReleasedIsNotSealed`, `tally/supersession-drops-a-release`.
+**Test.** `TestAReleaseOfTheRivalMustBeRepeated`, `TestASpentBudgetIsNoRelease`, `TestADenialThatALostBranchReleasedIsNotSealed`, `forks/supersession-drops-a-release`.

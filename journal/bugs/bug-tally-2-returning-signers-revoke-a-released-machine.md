@@ -12,4 +12,4 @@
 
 **Cost.** An operator who still wants the revocation runs `revoke` again, in place of `approve`.
 
-**Test.** `TestAReturningSignerApprovesNoRevocationThatWasReleased`, `tally/two-returning-signers-revoke-a-released-machine`.
+**Test.** `TestAReturningSignerApprovesNoRevocationThatWasReleased`, `revocations/two-returning-signers-revoke-a-released-machine`.

@@ -14,4 +14,4 @@
 
 **Cost.** One more row is written and deleted for each `revoke`, after its denials have left. A `revoke` that is waiting when an unsealed release arrives is answered only once the signer has a quorum. A command that 0.9.0 took has no row, and does not outlast the upgrade.
 
-**Test.** `TestARevocationThatFollowedAReleaseGoesOn`, `TestNoRestartRenewsAReleasedRevocation`, `tally/restart-drops-a-revocation-that-followed-a-release`.
+**Test.** `TestARevocationThatFollowedAReleaseGoesOn`, `TestNoRestartRenewsAReleasedRevocation`, `revocations/restart-drops-a-revocation-that-followed-a-release`.

@@ -21,4 +21,4 @@ The last could perhaps be mended: keep the proposal stored until it has gone out
 
 The fix at the right depth is a revocation that names its change, so that its receivers can judge it. Nodes of 0.9.0 would refuse that, so it needs a new version of the rules.
 
-**Tests:** `tally/voided-removal-still-revokes` and both `TestAVoid…ThatALaggingSignerApprovesRevokesNothing` are expected failures. `TestARemovalAndItsRevocationsLeaveTogether` and the scripts of `sounded` and `together` guard against the attempts' faults.
+**Tests:** `signers/voided-removal-still-revokes` and both `TestAVoid…ThatALaggingSignerApprovesRevokesNothing` are expected failures. `TestARemovalAndItsRevocationsLeaveTogether` and the scripts of `sounded` and `together` guard against the attempts' faults.

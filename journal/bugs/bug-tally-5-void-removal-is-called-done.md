@@ -10,4 +10,4 @@
 
 **Cost:** None. As before, a removal's release counts once it is out as a denial.
 
-**Tests:** `TestARemovalIsNotDoneBecauseARivalWithTheSameChangeIs`, and `tally/voided-removal-is-called-done`.
+**Tests:** `TestARemovalIsNotDoneBecauseARivalWithTheSameChangeIs`, and `signers/voided-removal-is-called-done`.

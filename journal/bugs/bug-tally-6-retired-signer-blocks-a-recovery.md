@@ -12,4 +12,4 @@
 
 **Left:** The refusal of `recover` does not name who showed the head. Each server's log does.
 
-**Tests:** `TestAHeadThatOnlyARetiredSignerWasShownStopsNoRestoredServer`, and `tally/retired-signer-blocks-a-recovery`.
+**Tests:** `TestAHeadThatOnlyARetiredSignerWasShownStopsNoRestoredServer`, and `recovery/retired-signer-blocks-a-recovery`.

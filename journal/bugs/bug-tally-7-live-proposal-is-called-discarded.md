@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `TestADiscardThatIsTooLateLeavesAnApproverWaitingForTheSeal`, and `tally/approve-calls-a-live-proposal-discarded`.
+**Tests:** `TestADiscardThatIsTooLateLeavesAnApproverWaitingForTheSeal`, and `approvals/approve-calls-a-live-proposal-discarded`.

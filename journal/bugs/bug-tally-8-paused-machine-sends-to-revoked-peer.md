@@ -14,4 +14,4 @@
 
 **Left.** As for packets that arrive: a freeze under 0.75 s may go unnoticed, an agent that needs over 0.25 s to act loses the race, and an agent that listens only on loopback holds nothing.
 
-**Tests.** `TestPacketsThatProgramsSentDuringAFreezeGiveWayToNews`; `tally/paused-machine-sends-to-revoked-peer`.
+**Tests.** `TestPacketsThatProgramsSentDuringAFreezeGiveWayToNews`; `connections/paused-machine-sends-to-revoked-peer`.

@@ -13,4 +13,4 @@ Doubting each signer that has not been heard was not tried. It would fail the li
 
 **Cost:** None.
 
-**Test:** `upkeep/answers-leave-out-old-tokens`, with `plan` and with `revoke`. Without an argument it shows the open case.
+**Test:** `upgrades/answers-leave-out-old-tokens`, with `plan` and with `revoke`. Without an argument it shows the open case.

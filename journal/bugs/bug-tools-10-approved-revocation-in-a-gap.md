@@ -12,4 +12,4 @@
 
 **Cost.** While blocks are lost, the higher of the two thresholds applies.
 
-**Test.** `TestApprovalsAreCountedByAThresholdThatLostBlocksRaised`, `tools/approved-revocation-in-a-gap-is-not-enforced`.
+**Test.** `TestApprovalsAreCountedByAThresholdThatLostBlocksRaised`, `recovery/approved-revocation-in-a-gap-is-not-enforced`.

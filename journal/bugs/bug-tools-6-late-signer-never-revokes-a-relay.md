@@ -12,4 +12,4 @@
 
 **Cost.** A command that has already exited with 5 must be repeated. The `unsealed` alarm says so.
 
-**Test.** `TestASignerThatDeniedARelayUnawaresAsksForApprovals`, `TestARelayThatWasNamedInLostBlocksTakesApprovals`, `tools/late-signer-never-revokes-a-relay`.
+**Test.** `TestASignerThatDeniedARelayUnawaresAsksForApprovals`, `TestARelayThatWasNamedInLostBlocksTakesApprovals`, `recovery/late-signer-never-revokes-a-relay`.

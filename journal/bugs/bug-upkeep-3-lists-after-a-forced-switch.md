@@ -11,4 +11,4 @@ A cold signer leaves no such trace, nor does one that goes off just after an ord
 
 **Wrong guesses.** What the local signer has heard is not enough either. It forgets that at a restart.
 
-**Tests.** `upkeep/answers-leave-out-old-tokens` is an expected failure. `behind/cold-signer-fails-every-list` and `behind/quiet-switch-fails-a-whole-list` guard against the undone fix.
+**Tests.** `upgrades/answers-leave-out-old-tokens` is an expected failure. `monitoring/cold-signer-fails-every-list` and `upgrades/quiet-switch-fails-a-whole-list` guard against the undone fix.

@@ -8,4 +8,4 @@
 
 **Fix.** Every reading and every refusal checks the permit again after it has been worked out, in `call.answer`. A change that was made is still reported. It costs one more call inside the process.
 
-**Test.** `TestAPermitThatEndsDuringACallIsToldOnlyWhatItChanged`, and `whole/withdrawn-permit-reads-later-roster`.
+**Test.** `TestAPermitThatEndsDuringACallIsToldOnlyWhatItChanged`, and `api/withdrawn-permit-reads-later-roster`.

@@ -13,4 +13,4 @@ Polls are not signed, so two limits keep a lying machine from flooding the fleet
 
 **Cost:** One small frame on each spare for each poll. A depot whose roots' spares are all cut off from the servers too is polled only within 15 s of a block. Both depots must run this release.
 
-**Tests:** `TestARootAnswersByItsFarSpareOnlyWhileItHearsNoSource`, and `whole/fleet-misses-a-depot-that-only-machines-reach`.
+**Tests:** `TestARootAnswersByItsFarSpareOnlyWhileItHearsNoSource`, and `monitoring/fleet-misses-a-depot-that-only-machines-reach`.

@@ -12,4 +12,4 @@
 
 **Left.** A revocation that has not arrived by then is enforced when it does, as after any delay on the network. What programs sent during the freeze [is now held too](bug-tally-8-paused-machine-sends-to-revoked-peer.md). An agent that listens only on loopback has no stamps.
 
-**Tests.** `TestPacketsThatWaitedOutAFreezeGiveWayToNews`; `whole/paused-machine-answers-revoked-peer`.
+**Tests.** `TestPacketsThatWaitedOutAFreezeGiveWayToNews`; `connections/paused-machine-answers-revoked-peer`.

@@ -1,7 +1,6 @@
-"""What the scripts here share, on the network of ../storm/outage.py."""
+"""What the scripts here share, on the network of ../lib/outage.py."""
 import os, sys
-sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "storm"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../lib"))
 from outage import *
 
 
