@@ -22,6 +22,10 @@ It times every acknowledgement to every resident, so each case of its 60 s check
 - NAT and relays, wrong clocks, power cuts that lose writes, and a fork under load
 - the API's pages and heartbeats, and the sums in a report of enforcement
 
+**What it found.** Seed 4110, during an upgrade: a machine jumped, and the servers lost their log and recovered before it asked about its anchor. No server could prove that block any more,
+so the machine showed its own ancestor as a rival. Every server raised a false `branch` alarm, and the signers sealed a needless heal. A jump across a recovery already kept no anchor
+that shuts nobody out, and now a later recovery ends one too (`TestARecoveryEndsAnAnchorThatShutsNobodyOut`).
+
 **Wrong guesses.**
 
 - *A machine that passes at any later height may pass now.* That was P1's test while nothing came back. With resumptions it excuses every suspension. A later block now counts only if it had been built by then.

@@ -27,13 +27,18 @@ type anchoring struct {
 // Anchor returns the machine's anchor, or nil.
 func (st *station) Anchor() *Anchor { return st.anchor }
 
-// anchorFor returns nil if no server could say more of a head than the next one does.
+// idleAt reports whether no server could say more of the anchor than a later head does.
+func (a *Anchor) idleAt(head *trust.State) bool {
+	return head.Settles(a.Head(), nil) || !a.Suspect && !head.Provable(a.Height())
+}
+
+// anchorFor returns nil for one that would be idle.
 func anchorFor(left, next *trust.State) *Anchor {
 	if left.Height() == 0 || !next.Authority().HasTickets() || next.Settles(left.Head(), nil) {
 		return nil
 	}
 	anchor := &Anchor{left, !left.Precedes(&next.Trail) || supersede.Revives(left, next)}
-	if !anchor.Suspect && !next.Provable(left.Height()) {
+	if anchor.idleAt(next) {
 		return nil
 	}
 	return anchor
@@ -42,7 +47,7 @@ func anchorFor(left, next *trust.State) *Anchor {
 // moveAnchor follows each new head. Of two heads that it has left, a machine keeps the older, unless only the other is suspect.
 func (st *station) moveAnchor(left, next *trust.State, replayed bool) {
 	anchor := st.anchor
-	if anchor != nil && next.Settles(anchor.Head(), nil) {
+	if anchor != nil && anchor.idleAt(next) {
 		anchor = nil
 	}
 	if !replayed && !st.isServer() && (anchor == nil || !anchor.Suspect) {

@@ -106,6 +106,26 @@ func TestAMachineKeepsTheHeadThatItJumpedFromUntilAServerProvesIt(t *testing.T) 
 	}
 }
 
+// No server can prove a block from before a recovery, so the machine would show its own ancestor as a rival.
+func TestARecoveryEndsAnAnchorThatShutsNobodyOut(t *testing.T) {
+	for _, suspect := range []bool{false, true} {
+		live, left := oneRun(t)
+		if suspect {
+			left.Commit(left.Revoke(0, left.machines[1]))
+		}
+		live.rotate(400)
+		machine := live.add(left.State)
+		machine.Link(live.add(live.State), feed.Visit)
+		if live.awaitHead(machine, time.Second); machine.Feed.Anchor() == nil {
+			t.Fatal("the jump left no anchor")
+		}
+		live.Commit(live.Recover())
+		if live.offer(machine); (machine.Feed.Anchor() != nil) != suspect {
+			t.Errorf("an anchor that shuts a machine out: %t; kept: %t", suspect, !suspect)
+		}
+	}
+}
+
 func TestAMachineThatJumpedOffALostBranchRefusesItsEndsUntilThatIsHealed(t *testing.T) {
 	live, lost := oneRun(t)
 	lost.Commit(lost.Revoke(0, lost.machines[1]), lost.Suspension(1, 0, lost.machines[2]).Update(nil))
