@@ -14,6 +14,7 @@ Two of these had hidden a regression, and one a known issue.
 | Case tools-11 | A repeated `revoke` spares the next holder of a leaver's name, also in a network of 0.8.0 before its switch | **Failed:** the first command exited with 0, and kept nothing. It now exits with 5. |
 | Case upkeep-3, `answers-leave-out-old-tokens` | An expected failure, deleted as gone by construction | **It still shows.** It is a known issue again. Its variants before the switch stay out, since those commands now refuse or wait. |
 | traffic `ALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt`, `NobodyFetchesALargeDenialThatItHasSeenSealed` | Their orders now fit a datagram, so neither ever saw the message that it watched for | Passed. The first now fails if nothing was withheld. |
+| The judge of the simulated branches | A head could bring a machine back if the gate still refused it. That is right only after a jump that the runs cannot judge (VR8), and it applied to every test. | Passed, with three such tests excused. The mutant `any higher head will do` had survived, and is caught again. |
 | signer `ARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneRevocation` | It accepted a second ticket for one machine, and counted no revocations | Passed |
 | fleet `D6NoChangeUndoesWhatMachinesEnforce` | One signer's alarm was enough for a spared machine, where every signer's is promised | Passed |
 | signer `AnswersAreTrueWhileCommandsRace…` | It had half the seeds of the race that it replaces, and no change of the threshold | Passed with 60. The threshold is in `LoweringTheApprovalsCompletesNoOpenRevocation`. |
@@ -28,6 +29,8 @@ Two of these had hidden a regression, and one a known issue.
 
 | Test | Why |
 |---|---|
+| The judges `whole` and `blackbox` | [One judge](one-judge.md) replaces them, and no existing check of that one is weaker. But random faults on real processes no longer include NAT, wrong clocks, lost writes or a fork under load. Neither ran in CI. |
+| traffic `ALargeRevocationCrossesAThinUplinkOnce…` | It allowed 1.1 copies of a denial. It now also allows four datagrams of each part, from two signers. That is fewer bytes than before (VR7), and more than "about once" (DL3). |
 | query `ALeaverIsAPredecessorBeforeItsNoteIsSealed` | A signer stores no command (VR5). So a `revoke` of a leaver that exited with 5 guards its name only once it is sealed or repeated. |
 
 ## Doubted, and found right
@@ -47,11 +50,11 @@ Two of these had hidden a regression, and one a known issue.
 | Tests | Withdrawn by |
 |---|---|
 | Rooms, spent budgets, postdated denials and unsealed releases: the package `denial`, feed's `noroom`, agent's `crowded`, the floods of the simulation | VR2. The model of the blocklist and the count of tickets in each simulated run replace them, and are as strict. |
-| Renewal, take-backs, disputes, approvals that outlast an epoch, votes that look at denials | VR4. What was sealed unasked must now stay in force with an alarm, and be sealed when repeated. A retirement that another change overtakes has no alarm: only `approve` says so. |
+| Renewal, take-backs, disputes, approvals that outlast an epoch, votes that look at denials | VR4. What was sealed unasked must now stay in force with an alarm, and be sealed when repeated. A retirement that another change overtakes has no alarm: `approve` and `proposal list` say so. |
 | Dating of kept commands, and pauses | VR5 |
 | Notes, and reasons that a repeat fills in | VR6 |
 | Sealed removals that travel as denials | The roster's bindings tell whom a removal kept, and the simulation's judge no longer excuses a doubt. |
-| Epochs opened unasked, undecided rivals, a jump judged by its head alone | VR8 |
+| Epochs opened unasked, and undecided rivals | VR8 |
 | Running programs of 0.8.0 and 0.9.0, the unasked switch, proposals that outlast it | UP2 and UP3. The messages of 0.8.0 went with their liars, whose twins in chunks stay. |
 | Machines that seem off; sites from addresses; a permit's repeat guessed from its terms; a signer's own clock ending a token | The new answers to those known issues |
 | Deputies | The doors, whose limits are tighter (DL1) |

@@ -70,6 +70,7 @@ func TestAMachineThatJumpsOffABranchOfTheSameRunKeepsItsRevocations(t *testing.T
 	t.Parallel()
 	lost := loseBranch(t, 0, 3)
 	w, c := imaged(t)
+	w.blindJumps = true
 	holder, victim := c.holders[0], c.victims[0]
 	switchOff(c.holders)
 	w.net.NewMachine("north") // the branches now draw different keys
@@ -123,6 +124,7 @@ func TestAMachineThatJoinedBeforeRestoredSignersClocksLeaptStays(t *testing.T) {
 func TestTwoBranchesThatWereLostWithinOneRunKeepTheirRevocations(t *testing.T) {
 	t.Parallel()
 	w, c := imaged(t)
+	w.blindJumps = true
 	switchOff(c.holders)
 	for range 6 {
 		w.rotate(c.others[0])

@@ -30,6 +30,7 @@ func (w *world) outlastTheList() {
 func TestG5ABranchThatIsOlderThanTheListedRunsKeepsItsRevocations(t *testing.T) {
 	eachSeed(t, 1, func(w *world) {
 		c := w.cast()
+		w.blindJumps = true
 		w.fork(c, func() { w.revoke(c.victims[0]) }, w.outlastTheList)
 		w.Run(patience)
 		w.awaitTogether()

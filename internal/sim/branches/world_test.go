@@ -36,6 +36,8 @@ type world struct {
 	servers  []*server
 	signers  []*server
 	machines []*machine
+	// blindJumps says that the runs in a head do not show a machine that its own is on another branch.
+	blindJumps bool
 }
 
 type server struct {
@@ -119,7 +121,7 @@ func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credenti
 }
 
 // judge holds each head that a machine enforces to G5: it is no lower than the last, and the machine lets nobody back in.
-// A head that it has jumped to may have such a machine, whom its gate must then refuse all the same.
+// After a blind jump its head may have such a machine, whom its gate must then refuse all the same.
 func (w *world) judge(m *machine, head *trust.Sight) {
 	if head.Height() < m.height {
 		w.t.Errorf("%s went back from height %d to %d", m.Name, m.height, head.Height())
@@ -128,7 +130,7 @@ func (w *world) judge(m *machine, head *trust.Sight) {
 	for _, other := range w.machines {
 		if head.Gone(other.target) {
 			m.ended[other] = true
-		} else if m.ended[other] && (!head.Shows(other.admitted) || !errors.Is(m.agent.Judge(other.admitted), trust.ErrNoSuchMachine)) {
+		} else if m.ended[other] && (!w.blindJumps || !head.Shows(other.admitted) || !errors.Is(m.agent.Judge(other.admitted), trust.ErrNoSuchMachine)) {
 			w.t.Errorf("at %v and height %d, %s lets %s back in", w.Elapsed(), head.Height(), m.Name, other.Name)
 		}
 	}
