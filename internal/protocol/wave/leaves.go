@@ -149,12 +149,17 @@ func (w *Pacer) tellLeaves(inTurns bool) {
 	}
 }
 
-// heldUp reports whether blocks have already spent half a Round on their way, as behind a full uplink, and so are to wait for no turn.
+// heldUp returns how much longer than a wave blocks have spent on their way, as behind a full uplink. The leaves' turns make that up.
 // Blocks are late too on a host that is short of processor time, but that needs the turns most.
-func (w *Pacer) heldUp(applied []trust.Applied) bool {
+func (w *Pacer) heldUp(applied []trust.Applied) time.Duration {
+	if len(applied) == 0 || w.table.Env.Uptime() < w.table.CrowdedUntil {
+		return 0
+	}
 	// The date is only a replica's word, so one that is far off says nothing.
-	age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time)))
-	return age > Round/2 && age < time.Minute && w.table.Env.Uptime() >= w.table.CrowdedUntil
+	if age := w.table.Env.Now().Sub(time.UnixMilli(int64(applied[0].Header.Time))); age < time.Minute {
+		return max(0, age-Every)
+	}
+	return 0
 }
 
 // gaugeHost finds out whether work has to wait for the processor.
@@ -202,7 +207,7 @@ func (w *Pacer) serve(chosen func(*leaf) bool) {
 func (w *Pacer) planTurn() {
 	for _, l := range w.leaves {
 		if l.owed && w.nextTurn == nil {
-			w.nextTurn = w.table.Env.After(Round/turnsPerRound, w.takeTurn)
+			w.nextTurn = w.table.Env.After((Round-min(w.late, Every))/turnsPerRound, w.takeTurn)
 		}
 	}
 }

@@ -49,6 +49,8 @@ type Pacer struct {
 	next node.Timer
 	// urgent says that the next wave waits for no leaf's turn.
 	urgent bool
+	// late is by how much the latest blocks shorten the leaves' Round.
+	late time.Duration
 
 	// leaves are the peers that take turns, and enrolled counts all that ever have.
 	leaves   map[*neighbour.Peer]*leaf
@@ -103,7 +105,8 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 	if twin := w.table.TwinOf(from); twin != nil && from.Follow != 0 {
 		twin.Height = max(twin.Height, w.table.State().Height())
 	}
-	w.urgent = w.urgent || haste >= Every || len(applied) == 0 || w.heldUp(applied)
+	w.late = w.heldUp(applied)
+	w.urgent = w.urgent || haste >= Every || len(applied) == 0 || w.late > Every
 	machine, wait := !w.table.Server, w.quietUntil-w.table.Env.Uptime()-haste
 	if machine {
 		wait = TreeFirst

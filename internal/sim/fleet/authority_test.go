@@ -41,8 +41,12 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 		f.mustRefuse("V6", m, out)
 		f.reboot(m)
 		f.mustRefuse("V6", m, out)
-		if change == "budget spent" || change == "budget cut" { // the end of a run revokes one more
-			f.extendAtRest(func() { f.commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{signer.id} })) })
+		if change == "budget spent" || change == "budget cut" { // the first hold has yet to spend its ticket, and the end of a run revokes one more
+			f.extendAtRest(func() {
+				f.commit(n.Change(func(c *trust.Change) {
+					c.Refill, c.Authority.Policy.Budget = []trust.SignerID{signer.id}, max(2, c.Authority.Policy.Budget)
+				}))
+			})
 		}
 	})
 }

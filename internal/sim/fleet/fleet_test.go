@@ -82,7 +82,7 @@ var mustOccur = []string{
 	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
 	"old rack", "servers alone", "confirmed head",
 	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "denial", "lock off",
-	"join", "update: rotate", "update: sealed-denial", "update: leave", "update: authority-change", "traffic amid faults",
+	"join", "update: rotate", "update: hold", "update: leave", "update: authority-change", "traffic amid faults",
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
