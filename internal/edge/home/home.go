@@ -11,7 +11,6 @@
 //	last-vote     a copy of a signer's last vote
 //	held-a-log    how far a signer's store has come, and whether it was restored
 //	permits.json  a signer's permits, if 0.8.0 or older made them
-//	sites.json    on a server, the last site that each machine has signed
 //	lock          held by the one process that runs here
 //	control.sock  see package control
 //
@@ -40,7 +39,6 @@ const (
 	cardFile    = "card.json"
 	genesisFile = "genesis"
 	permitsFile = "permits.json"
-	sitesFile   = "sites.json"
 	dataFolder  = "data"
 	lockFile    = "lock"
 
@@ -188,6 +186,3 @@ func (d Dir) writeJSON(name string, value any) error {
 	}
 	return disk.Replace(disk.Dir(d), name, data, []byte("\n"))
 }
-
-// Sites is the path of the file in which a server keeps the machines' sites.
-func (d Dir) Sites() string { return filepath.Join(string(d), sitesFile) }

@@ -35,7 +35,6 @@ type Census struct {
 	// settled is the stamp of the newest poll whose direct calls have ended. It outdates all earlier answers.
 	settled time.Time
 	held    holdings
-	book    siteBook
 }
 
 type answer struct {
@@ -49,8 +48,7 @@ type answer struct {
 
 // New returns an empty census.
 func New() *Census {
-	return &Census{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), latest: map[trust.PublicKey]answer{},
-		book: siteBook{sites: map[trust.PublicKey]signedSite{}}}
+	return &Census{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), latest: map[trust.PublicKey]answer{}}
 }
 
 // A Poll is what reports are checked against.
@@ -84,14 +82,7 @@ func (c *Census) Sent(poll Poll) {
 // Take looks up who should have signed each report, and verifies them in the
 // background, so that a signer's votes never wait for a census.
 func (c *Census) Take(poll Poll, reports []wire.Report, directory *trust.Directory) {
-	c.take(poll, reports, directory, reportOrSite, c.keep)
-}
-
-func reportOrSite(report *wire.Report, network trust.Hash, nonce [16]byte) trust.Statement {
-	if _, isSite := report.Site(); isSite {
-		return report.SiteStatement(network, nonce)
-	}
-	return report.Statement(network, nonce)
+	c.take(poll, reports, directory, (*wire.Report).Statement, c.keep)
 }
 
 type (
@@ -135,14 +126,7 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 
 // keep takes the latest report. Two copies of a machine may answer one poll: the one that passes traffic then counts, with the other's alarm.
 func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
-	if site, isSite := report.Site(); isSite {
-		c.noteSite(author.Identity, signedSite{site, poll.Asked})
-		return
-	}
 	old, release := c.latest[author.Identity], report.TakeRelease()
-	if !release.SignsSites() { // any other sends its site apart, and that may be lost
-		c.noteSite(author.Identity, signedSite{}) // which replaces none that it has signed
-	}
 	kept := old
 	if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(precedence(report.Conditions), precedence(old.conditions)), cmp.Compare(report.Height, old.Height)) >= 0 {
 		kept = answer{poll.Asked, report.Slot, report.SyncSummary, report.Conditions, release, old.call}
@@ -151,13 +135,6 @@ func (c *Census) keep(poll Poll, author *trust.Credential, report wire.Report) {
 		kept.conditions |= (old.conditions | report.Conditions) & wire.CloneAlarm
 	}
 	c.latest[author.Identity] = kept
-}
-
-// HadCloneAlarm reports whether a machine's last report had one, if the census still has that.
-func (c *Census) HadCloneAlarm(identity trust.PublicKey) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.latest[identity].conditions&wire.CloneAlarm != 0
 }
 
 func precedence(conditions wire.Condition) int {
@@ -216,6 +193,9 @@ type Server struct {
 	Denials [8]byte
 	// ReachesFleet says that answers can come back.
 	ReachesFleet bool
+	// Sites has the last that each machine has signed. LacksSites says that the server is still fetching those.
+	Sites      map[trust.PublicKey]wire.Site
+	LacksSites bool
 }
 
 // countIn adds a machine's report to the figures of the fleet, and of its depot.
@@ -239,9 +219,6 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = withoutDeparted(c.latest, s.Machines)
-	if s.ReachesFleet { // an empty server that is catching up has few machines
-		c.book.sites = withoutDeparted(c.book.sites, s.Machines)
-	}
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	if q.Since.IsZero() {
@@ -250,7 +227,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
-	confirmed := confirmedSites{}
+	confirmed := map[site]bool{}
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
@@ -271,7 +248,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 			fleet.UnnamedHolders++
 		}
 		if q.Limit > 0 && report.Answer == control.Confirmed && report.FormsSite() { // a command that only counts asks many times a second
-			confirmed.add(c.book.siteOf(&report))
+			confirmed[s.siteOf(&report)] = !s.LacksSites
 		}
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
@@ -288,7 +265,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	}
 	for i := range fleet.Listed {
 		m := &fleet.Listed[i]
-		m.SiteConfirmed = !m.Reported() && m.FormsSite() && confirmed[c.book.siteOf(m)]
+		m.SiteConfirmed = !m.Reported() && m.FormsSite() && confirmed[s.siteOf(m)]
 	}
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet
@@ -304,11 +281,11 @@ func leavesOut(fleet *control.Fleet, report *control.MachineReport, q control.Fl
 }
 
 // withoutDeparted forgets the machines that have gone, once they are the most.
-func withoutDeparted[T any](all map[trust.PublicKey]T, machines []*trust.Credential) map[trust.PublicKey]T {
+func withoutDeparted(all map[trust.PublicKey]answer, machines []*trust.Credential) map[trust.PublicKey]answer {
 	if len(all) <= 2*len(machines) {
 		return all
 	}
-	kept := make(map[trust.PublicKey]T, len(machines))
+	kept := make(map[trust.PublicKey]answer, len(machines))
 	for _, k := range machines {
 		if value, known := all[k.Identity]; known {
 			kept[k.Identity] = value
@@ -319,7 +296,7 @@ func withoutDeparted[T any](all map[trust.PublicKey]T, machines []*trust.Credent
 
 func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain) control.MachineReport {
 	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Unreached, Refused: s.Refused(k),
-		Mobile: c.book.sites[k.Identity].Mobile}
+		Mobile: s.Sites[k.Identity].Mobile}
 	latest := c.latest[k.Identity]
 	if latest.asked.IsZero() || latest.asked.Before(q.Since) {
 		if !latest.call.ended.Before(q.Since) {

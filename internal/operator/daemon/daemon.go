@@ -22,7 +22,6 @@ import (
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
-	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 )
 
@@ -53,9 +52,7 @@ type life[T any] struct {
 // A supervisor keeps one role running.
 type supervisor[T any] struct {
 	Options
-	// census is set on a server, once it has its routes.
-	census *census.Census
-	start  func() (*life[T], error)
+	start func() (*life[T], error)
 	// report fills in the role's part of a status.
 	report func(role T, status *control.Status)
 	// height gives the head of a role that holds the log.

@@ -29,9 +29,8 @@ const (
 )
 
 // fleetRoutes serves the census, which outlives restarts of the role.
-func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
-	s.census = s.openCensus()
-	reports := s.census
+func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]) {
+	reports := census.New()
 	polls := &poller[T]{s: s, reports: reports}
 	control.Handle(server, control.PollRoute, polls.poll)
 	control.Handle(server, control.HeldRoute, polls.askHolders)
@@ -47,6 +46,9 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 			view, denials := k.view(), k.feed().Blocklist()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet()}
+			if bulletins := k.role.Bulletins(); q.Limit > 0 {
+				own.Sites, own.LacksSites = bulletins.Sites(), bulletins.Fetching()
+			}
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/bulletin"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -122,6 +123,7 @@ type logServer interface {
 	// ConfirmHead has a quorum show that the server's head is the latest.
 	ConfirmHead(patience time.Duration, done func(error))
 	Stamps() *stampbook.Book
+	Bulletins() *bulletin.Exchange
 }
 
 // ledgerRoutes serves the questions that any holder of the log can answer.

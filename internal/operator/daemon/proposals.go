@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
@@ -17,7 +16,7 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleDraft := func(route control.Route[control.Draft, control.Review], serve func(signerRole, control.Draft, func(control.Review, error))) {
 		handleLater(server, s, route, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-			if err := refuseClones(s.census, k.role, draft.Reinstate); err != nil {
+			if err := refuseClones(k.role, draft.Reinstate); err != nil {
 				done(control.Review{}, err)
 			} else {
 				serve(k, draft, done)
@@ -33,7 +32,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handle(server, s, control.ExportRoute, export)
 	handleStored(server, s, control.ApproveRoute, reviewing(func(role *signer.Signer, p *proposal.Proposal) (signer.Review, error) {
-		if err := refuseClones(s.census, role, control.Targets(query.Concerned(p, control.Reinstate))); err != nil {
+		if err := refuseClones(role, control.Targets(query.Concerned(p, control.Reinstate))); err != nil {
 			return signer.Review{}, err
 		}
 		return role.Approve(p)
@@ -58,9 +57,12 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 }
 
 // refuseClones keeps a machine from its reinstatement if the signer has heard of a copy of it.
-func refuseClones(reports *census.Census, role *signer.Signer, machines []trust.Target) error {
+func refuseClones(role *signer.Signer, machines []trust.Target) error {
+	if len(machines) > 0 && role.Bulletins().Fetching() {
+		return control.Errorf(control.Unavailable, "this signer is still fetching the machines' clone alarms").WithHint("try again shortly")
+	}
 	for _, machine := range machines {
-		if reports.HadCloneAlarm(machine.Identity) && role.Ledger().Directory().ByIdentity(machine.Identity) == nil {
+		if role.Bulletins().CloneAlarm(machine.Identity) && role.Ledger().Directory().ByIdentity(machine.Identity) == nil {
 			return control.Errorf(control.Refused, "identity %s has reported a clone alarm, so a copy of its disk could return in its place", machine.Identity).
 				WithHint("leave it out, and let it join again with a token")
 		}

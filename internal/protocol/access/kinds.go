@@ -28,7 +28,7 @@ var audiences = func() (table [256]audience) {
 			// Only a reader is told the name by which this is asked for.
 			&wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
-			&wire.JoinReply{}, &wire.Reinstated{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
+			&wire.JoinReply{}, &wire.Reinstated{}, &wire.BulletinKept{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
 		},
 	} {
 		for _, m := range kinds {

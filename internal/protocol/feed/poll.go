@@ -41,7 +41,6 @@ type census struct {
 	open      []*poll
 	identity  trust.PrivateKey
 	describe  func() (wire.Report, bool)
-	locate    func(found func(wire.Site))
 	release   wire.Release
 	freshness *monitor.Freshness
 
@@ -209,9 +208,6 @@ func (c *census) report(to *poll, regardless bool) {
 	report, ok := c.describe()
 	to.finished = ok && report.Height >= to.Height && report.Denials == c.SyncSummary().Denials
 	if to.finished || ok && regardless {
-		if !to.reported {
-			c.reportSite(to, report.Slot)
-		}
 		if to.AsksReleases() {
 			report.PutRelease(c.release)
 		}

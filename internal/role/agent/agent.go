@@ -65,6 +65,7 @@ type Agent struct {
 	comeback     comeback
 	moving       moving
 	offer        offer
+	bulletins    bulletins
 	branchReport branchReport
 	anchor       anchorKeeper
 	await        await
@@ -177,7 +178,6 @@ func (a *Agent) open() error {
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)
-	a.feed.ReportSite(a.cfg.Locate)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)

@@ -23,5 +23,6 @@ func (r *rotation) raiseClone(advice string) {
 	if a := r.agent; !a.keys.cloned {
 		a.keys.cloned = true
 		a.raise(AlarmClone, advice)
+		a.bulletins.review()
 	}
 }

@@ -28,7 +28,7 @@ type Config struct {
 	HostHas func(netip.Addr) bool
 	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
 	Conditions func() wire.Condition
-	// Locate, if set, finds the site that the machine signs with that answer: see feed.Feed.ReportSite.
+	// Locate, if set, finds the site that the machine tells the servers. It calls back on the agent's loop, or not at all if the site cannot be known just now.
 	Locate func(found func(wire.Site))
 	// Coordinators, if set, replace those that the log names.
 	Coordinators []trust.Coordinator

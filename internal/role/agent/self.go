@@ -126,6 +126,7 @@ func (a *Agent) show(credential *trust.Credential) {
 	for _, c := range a.contacts.list() {
 		c.startOver()
 	}
+	a.bulletins.review()
 }
 
 // locate finds the machine in a new head. The roster alone says which of its

@@ -82,6 +82,7 @@ func (a *Agent) load() error {
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.anchor.load(a)
+	a.bulletins.load(a)
 	a.revouches.inherit(a.places.known)
 	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {
 		if held = held[:min(len(held), maxRevouches)]; len(held) > 0 && !slices.Equal(held, a.revouches.held) {

@@ -120,7 +120,9 @@ func (l *links) follow(others []trust.Coordinator) {
 	for _, c := range l.inOrder() {
 		was := c.role
 		l.name(c)
-		if c.role != was && c.role != roleStranger {
+		if c.role != was && c.role == roleStranger {
+			l.r.bulletins.Forget(c.link)
+		} else if c.role != was {
 			promoted = append(promoted, c)
 		}
 	}
@@ -222,6 +224,7 @@ func (l *links) Opened(link node.Link) {
 func (l *links) welcome(c *conn) {
 	l.closeSurplus(c)
 	l.r.beginStamps(c)
+	l.r.bulletins.Greet(c.link)
 	if c.role == roleReplica {
 		l.r.tellHead(c)
 		c.send(l.r.group.Presence())
@@ -270,6 +273,7 @@ func (l *links) Closed(link node.Link, _ error) {
 	delete(l.conns, link)
 	l.r.feed.Detach(link)
 	if c.role != roleStranger {
+		l.r.bulletins.Forget(link)
 		l.named = slices.DeleteFunc(l.named, func(other *conn) bool { return other == c })
 	}
 	if c.role != roleReplica {

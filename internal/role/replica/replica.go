@@ -28,6 +28,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/bulletin"
 	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
@@ -87,6 +88,8 @@ type Replica struct {
 	heals    healVotes
 	stamps   *stampbook.Book
 
+	bulletins *bulletin.Exchange
+
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
 	proposed  *trust.Block // the last proposal that Raft committed
@@ -124,6 +127,9 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	})
 	env, r.env = r.guard, r.guard
 	r.links, r.roll, r.stamps = newLinks(r), r.newRoll(), stampbook.Open(r.ledger, r.verifier)
+	if r.bulletins, err = bulletin.Open(env, r.ledger, r.verifier, true); err != nil {
+		return nil, fmt.Errorf("read the machines' bulletins: %w", err)
+	}
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:    r.advanced,
 		Denied:      r.denied,
@@ -152,6 +158,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 func (r *Replica) Loaded(directory *ledger.Loaded) {
 	r.ledger.SetDirectory(directory)
 	r.guard.Review()
+	r.bulletins.Advanced()
 	if len(r.door.queue) > 0 {
 		r.env.Post(r.admitSlice)
 	}
@@ -190,6 +197,7 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	}
 	r.roll.Advanced()
 	r.stamps.Advanced()
+	r.bulletins.Advanced()
 	r.ledger.StoreHead(r.stored)
 }
 
@@ -256,7 +264,7 @@ func (r *Replica) received(from *conn, message wire.Message) {
 	r.noteForCanvass(from, message)
 	from.noteFollower(message)
 	handled := r.bridge.Handle(from.link, message) || r.feed.Handle(from.link, message) ||
-		from.role != roleStranger && r.handleStamps(from, message) ||
+		from.role != roleStranger && (r.handleStamps(from, message) || r.bulletins.Handle(from.link, message)) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
 	if handled {
@@ -271,6 +279,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		r.lookUp(waiter{from, m.Tag}, m)
 	case *wire.AskReinstated:
 		r.tellOwn(waiter{from, m.Tag})
+	case *wire.PostBulletin:
+		r.postBulletin(waiter{from, m.Tag}, m.Bulletin)
 	case *wire.Crowd:
 		from.send(&wire.Crowd{Size: r.crowd.add(r.env.Uptime())})
 	case *wire.GetGenesis:

@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/bulletin"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/stampbook"
@@ -87,6 +88,9 @@ func (s *Signer) Storage() *ledger.Live { return s.ledger }
 
 // Feed returns the signer's feed, for its alarms and freshness.
 func (s *Signer) Feed() *feed.Feed { return s.feed }
+
+// Bulletins returns what the machines have said of themselves, to read.
+func (s *Signer) Bulletins() *bulletin.Exchange { return s.bulletins }
 
 // Stamps returns the signer's store of stamps, to read.
 func (s *Signer) Stamps() *stampbook.Book { return s.stamps }

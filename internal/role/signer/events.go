@@ -26,6 +26,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.approver.Settle()
 	s.returns.Review()
 	s.book.Advanced(applied)
+	s.bulletins.Advanced()
 	s.desk.FlushSoon()
 	s.sealer.AnswerConfirmed() // last, since its callers go on to read the other parts
 	s.env.Post(s.followRecovery)

@@ -86,6 +86,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 
 func (h *replicaLinks) Closed(link node.Link, _ error) {
 	h.health.Closed(link)
+	h.bulletins.Forget(link)
 	h.feed.Detach(link)
 }
 
@@ -121,6 +122,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.stamps.Receive(link, m)
 	case *wire.GetStamps:
 		s.stamps.Answer(link, m)
+	case *wire.BulletinSums, *wire.Bulletins:
+		s.bulletins.Handle(link, m)
 	case *wire.Join:
 		s.receiveJoin(link, m)
 	case *wire.AskEnd:

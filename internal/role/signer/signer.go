@@ -38,6 +38,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/bulletin"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
@@ -102,6 +103,8 @@ type Signer struct {
 	stamps   *stampbook.Book
 	bridge   *recovery.Bridge
 
+	bulletins *bulletin.Exchange
+
 	view   *view.View
 	mail   *mail.Office
 	clock  *clock.Clock
@@ -144,6 +147,9 @@ func (s *Signer) startServices() error {
 		return err
 	}
 	s.stamps = stampbook.Open(s.ledger, s.verifier)
+	if s.bulletins, err = bulletin.Open(env, s.ledger, s.verifier, false); err != nil {
+		return err
+	}
 	s.view = &view.View{
 		Verifier: s.verifier, Ledger: s.ledger, Disk: s.ledger.Disk, SigningKey: cfg.Signing.Public(), SealingKey: cfg.Sealing.Public(),
 		Replicas: func() []node.Link { return s.client.Links() }, Ready: func() bool { return s.sealer.Ready() },

@@ -79,6 +79,7 @@ type fleet struct {
 	nat         *sim.NAT
 	slow        bool // some machines get slow disks
 	thefts      int  // how many signers are to be removed as stolen
+	locates     bool // machines know their sites
 	secretShown bool
 	withholding bool
 	rackHeight  uint64 // the head at the last restore of a whole rack

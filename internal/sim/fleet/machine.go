@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
@@ -26,6 +27,7 @@ type machine struct {
 	hidden  bool    // behind the NAT
 	issuer  *server // of its token, if it joined during the run
 	expires time.Time
+	site    wire.Site
 	agent   *agent.Agent
 	tunnel  *fakeTunnel // of the current run
 
@@ -105,7 +107,11 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
 		Enforced: func(e agent.Enforcement) { t.enforced(e.Head) }, Evidence: t.evidence, Denied: t.denied,
 	}
-	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Volatile: m.volatile, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
+	cfg := agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Volatile: m.volatile, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer}
+	if f.locates {
+		cfg.Locate = func(found func(wire.Site)) { env.Post(func() { found(m.site) }) }
+	}
+	m.agent, err = agent.Start(env, cfg)
 	t.agent = m.agent
 	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
