@@ -185,6 +185,6 @@ Each entry records one design decision: the problem, the options and what failed
 - [Signers that restart](signers-that-restart.md)
 - [A visited network in the mesh's range](visited-networks.md)
 - [The clone alarm without a clone](false-clone-alarm.md)
-- [A wait states only what it observed, and machines sign their sites](sites-and-waits.md)
+- [A wait states only what it observed, and machines tell the servers their sites and clone alarms](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)

@@ -39,8 +39,8 @@ type peer struct {
 	queued map[subject]bool
 	// awaited is the height at which this server can judge the bulletins of that peer which it has skipped, or 0.
 	awaited uint64
-	// heard is set by its first page, and level by the first that leaves nothing more to come.
-	heard, level bool
+	// heard is set by its first sums, compared once those have been answered, and level by its first page that leaves nothing more to come.
+	heard, compared, level bool
 }
 
 // Open reads the book that is beside a ledger.
@@ -97,7 +97,7 @@ func (x *Exchange) Handle(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.BulletinSums:
 		p := x.peer(link)
-		p.asked, p.wantsSums = m, p.wantsSums || m.AskBack
+		p.asked, p.heard, p.wantsSums = m, true, p.wantsSums || m.AskBack
 		x.sendSoon()
 	case *wire.Bulletins:
 		x.onPage(x.peer(link), m)
@@ -113,7 +113,7 @@ func (x *Exchange) onPage(from *peer, page *wire.Bulletins) {
 			from.awaited = max(from.awaited, page.Height)
 		}
 	}
-	from.heard, from.level = true, from.level || !page.More && from.awaited == 0 && !from.wantsSums
+	from.level = from.level || !page.More && from.awaited == 0 && !from.wantsSums
 }
 
 func (x *Exchange) hasReached(height uint64) bool {
@@ -186,11 +186,12 @@ func (x *Exchange) oweDifference(p *peer, own [wire.BulletinGroups]uint64) {
 	for _, s := range x.subjects(func(s subject) bool { return own[s.group()] != p.asked.Sums[s.group()] }) {
 		p.owe(s)
 	}
+	p.compared = true
 }
 
 func (x *Exchange) sendPage(p *peer) {
 	n := min(len(p.owed), wire.MaxBulletins)
-	page := &wire.Bulletins{Height: x.ledger.State().Height(), More: n < len(p.owed)}
+	page := &wire.Bulletins{Height: x.ledger.State().Height(), More: n < len(p.owed) || !p.compared}
 	for _, s := range p.owed[:n] {
 		delete(p.queued, s)
 		if row, has := x.rows[s]; has {
