@@ -100,6 +100,8 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 			c.falseRefusals, found = c.falseRefusals-1, nil
 		}
 		node.Send(link, &wire.Found{Tag: m.Tag, Credential: c.handOut(found)})
+	case *wire.PostBulletin:
+		node.Send(link, &wire.BulletinKept{Tag: m.Tag})
 	case *wire.AskReinstated:
 		node.Send(link, &wire.Reinstated{Found: wire.Found{Tag: m.Tag, Credential: c.handOut(c.net.Directory.ByIdentity(link.Peer()))}})
 	case *wire.AskSigners:
