@@ -16,7 +16,7 @@ import (
 
 // FuzzSmallFiles gives a file right checksums and any body. The machine must start and find its peer.
 func FuzzSmallFiles(f *testing.F) {
-	files := []string{"revouches", "name-index", "notices", "neighbours", "denials", "relay-ports", "vouches", "earlier"}
+	files := []string{"revouches", "name-index", "notices", "neighbours", "denials", "relay-ports", "vouches", "earlier", "bulletins"}
 	one := func(v codec.Value) []byte { return append([]byte{1}, codec.Encode(v)...) }
 	f.Add(uint8(0), one(&trust.Credential{Slot: 1, Vouched: 9}))
 	f.Add(uint8(1), []byte{1, 7, 1})
