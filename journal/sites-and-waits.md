@@ -31,6 +31,7 @@ We had rejected telling unasked as a message from each machine to each of 15 ser
 | Which is newer? | Clocks are wrong. A counter alone goes back with a restored disk. | A counter. The replica shows a later bulletin to its author, which checks its own signature and signs past it. |
 | One bulletin for both facts? | A copy that has no alarm would clear the other's whenever its site changed. | One counter for each topic. An alarm wins a tie, and no machine signs past an alarm to clear it. |
 | How does a server catch up? | Sending all on each new link is 4.4 MB for 40,000 machines. Comparing on a timer costs idle links. | 256 sums when a link opens, about 2 kB, and again once a log that was behind has caught up. |
+| How are the sums made? | Reading all rows for each link held the event loop for 33 ms with 40,000 machines, on a busy host. | Each group keeps its sum, and a page reads only the groups that it needs. An empty server gets 40,000 in 16 s of simulated time. |
 | What if all servers lose one? | A refresh on a timer costs idle machines. | Each rotation repeats it, on the link that the rotation has opened. |
 
 ## What it costs

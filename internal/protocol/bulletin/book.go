@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -32,10 +33,24 @@ func (s subject) key() []byte {
 	return slices.Concat([]byte(rowPrefix), s.identity[:], []byte{byte(s.topic)})
 }
 
-func (s subject) group() byte { return s.identity[0] }
-
 func (s subject) compare(other subject) int {
 	return cmp.Or(bytes.Compare(s.identity[:], other.identity[:]), cmp.Compare(s.topic, other.topic))
+}
+
+// A group is the rows of the identities that share a first byte. No step of the exchange reads more than a few, so none holds up a vote.
+type group struct {
+	rows map[subject]wire.Bulletin
+	// sum digests the rows, and swept is how many the last sweep left.
+	sum   uint64
+	swept int
+}
+
+// digestOf takes a signature for its bulletin's hash. It is 0 for no bulletin.
+func digestOf(row wire.Bulletin) uint64 { return binary.BigEndian.Uint64(row.Signature[:]) }
+
+func (g *group) set(row wire.Bulletin) {
+	g.sum += digestOf(row) - digestOf(g.rows[subjectOf(&row)])
+	g.rows[subjectOf(&row)] = row
 }
 
 // A Book is one server's store of bulletins. It has the sites of members, and the clone alarms of all that ever were members.
@@ -43,31 +58,40 @@ func (s subject) compare(other subject) int {
 type Book struct {
 	ledger   *ledger.Live
 	verifier *trust.Verifier
-	rows     map[subject]wire.Bulletin
-	// swept is how many rows the last sweep left.
-	swept int
+	groups   [wire.BulletinGroups]group
 }
 
 // openBook leaves out a row that cannot be decoded. Another server has it.
 func openBook(l *ledger.Live, v *trust.Verifier) (*Book, error) {
-	b := &Book{ledger: l, verifier: v, rows: map[subject]wire.Bulletin{}}
+	b := &Book{ledger: l, verifier: v}
+	for i := range b.groups {
+		b.groups[i].rows = map[subject]wire.Bulletin{}
+	}
 	err := l.Disk.Scan([]byte(rowPrefix), kv.PrefixEnd([]byte(rowPrefix)), func(key, value []byte) bool {
 		var row wire.Bulletin
 		if codec.Decode(value, &row) == nil && bytes.Equal(key, subjectOf(&row).key()) {
-			b.rows[subjectOf(&row)] = row
+			b.groupOf(subjectOf(&row)).set(row)
 		}
 		return true
 	})
-	b.swept = len(b.rows)
 	return b, err
+}
+
+func (b *Book) groupOf(s subject) *group { return &b.groups[s.identity[0]] }
+
+func (b *Book) row(s subject) (row wire.Bulletin, has bool) {
+	row, has = b.groupOf(s).rows[s]
+	return row, has
 }
 
 // Sites returns a copy of the machines' sites, by identity.
 func (b *Book) Sites() map[trust.PublicKey]wire.Site {
-	sites := make(map[trust.PublicKey]wire.Site, len(b.rows))
-	for s, row := range b.rows {
-		if s.topic == wire.TopicSite {
-			sites[s.identity] = row.Site
+	sites := make(map[trust.PublicKey]wire.Site, b.ledger.State().Roster.Slots())
+	for i := range b.groups {
+		for s, row := range b.groups[i].rows {
+			if s.topic == wire.TopicSite {
+				sites[s.identity] = row.Site
+			}
 		}
 	}
 	return sites
@@ -75,7 +99,8 @@ func (b *Book) Sites() map[trust.PublicKey]wire.Site {
 
 // CloneAlarm reports whether a machine has raised one that it has not cleared.
 func (b *Book) CloneAlarm(identity trust.PublicKey) bool {
-	return b.rows[subject{identity, wire.TopicClone}].Alarm
+	row, _ := b.row(subject{identity, wire.TopicClone})
+	return row.Alarm
 }
 
 func (b *Book) isMember(identity trust.PublicKey) bool {
@@ -105,7 +130,7 @@ const (
 
 func (b *Book) add(news wire.Bulletin) verdict {
 	about := subjectOf(&news)
-	switch old, has := b.rows[about]; {
+	switch old, has := b.row(about); {
 	case has && !news.Replaces(&old):
 		return outdated
 	case !b.isMember(news.Identity) && (news.Topic == wire.TopicSite || !b.isFormer(news.Identity)):
@@ -113,44 +138,38 @@ func (b *Book) add(news wire.Bulletin) verdict {
 	case !news.Genuine(b.verifier, b.ledger.State().Network):
 		return forged
 	}
-	b.rows[about] = news
+	g := b.groupOf(about)
+	g.set(news)
 	var batch kv.Batch
 	batch.Set(about.key(), codec.Encode(&news))
 	b.ledger.Disk.Put(&batch)
-	if len(b.rows) > 2*b.swept {
-		b.sweep()
+	if len(g.rows) > 2*g.swept {
+		b.sweep(g)
 	}
 	return added
 }
 
-// sweep drops the sites of machines that have gone.
-func (b *Book) sweep() {
+// sweep drops a group's sites of machines that have gone, and returns the subjects that are left, in order.
+func (b *Book) sweep(g *group) (left []subject) {
 	var batch kv.Batch
-	for _, s := range b.subjects(func(s subject) bool { return s.topic == wire.TopicSite && b.isFormer(s.identity) }) {
-		delete(b.rows, s)
-		batch.Delete(s.key())
-	}
-	if b.swept = len(b.rows); batch.Len() > 0 {
-		b.ledger.Disk.Put(&batch)
-	}
-}
-
-// subjects returns those of the chosen rows, in order.
-func (b *Book) subjects(chosen func(subject) bool) (found []subject) {
-	for s := range b.rows {
-		if chosen(s) {
-			found = append(found, s)
+	for _, s := range slices.SortedFunc(maps.Keys(g.rows), subject.compare) {
+		if s.topic == wire.TopicSite && b.isFormer(s.identity) {
+			g.sum -= digestOf(g.rows[s])
+			delete(g.rows, s)
+			batch.Delete(s.key())
+		} else {
+			left = append(left, s)
 		}
 	}
-	slices.SortFunc(found, subject.compare)
-	return found
+	if g.swept = len(left); batch.Len() > 0 {
+		b.ledger.Disk.Put(&batch)
+	}
+	return left
 }
 
-// sums digests each group. A signature serves as its bulletin's hash. It sweeps first, or servers would differ by the machines that have gone.
 func (b *Book) sums() (sums [wire.BulletinGroups]uint64) {
-	b.sweep()
-	for s, row := range b.rows {
-		sums[s.group()] += binary.BigEndian.Uint64(row.Signature[:])
+	for i := range sums {
+		sums[i] = b.groups[i].sum
 	}
 	return sums
 }

@@ -146,6 +146,7 @@ func TestOnlyAMachinesOwnLatestWordCounts(t *testing.T) {
 	machines := b.enrol(2)
 	m, other, s, liar := machines[0], machines[1], b.catchUp(b.server()), b.catchUp(b.server())
 	liar.link(s)
+	b.world.Run(time.Second)
 	b.post(s, m, office, 1)
 	b.post(s, m, yard, 2)
 	b.post(s, m, office, 1)
@@ -162,7 +163,7 @@ func TestOnlyAMachinesOwnLatestWordCounts(t *testing.T) {
 	b.world.Run(time.Second)
 	s.Restart()
 	b.world.Run(time.Second)
-	if sites := s.Sites(); s.passed != 4 || len(s.rows) != 1 || sites[m.Identity.Public()] != yard.Site {
+	if sites := s.Sites(); s.passed != 4 || len(sites) != 1 || s.CloneAlarm(stranger.Identity.Public()) || sites[m.Identity.Public()] != yard.Site {
 		t.Errorf("after %d false bulletins and a restart it has %v", s.passed, sites)
 	}
 }
@@ -180,7 +181,7 @@ func TestARevokedMachineLosesItsSiteAndCannotClearItsAlarm(t *testing.T) {
 	b.world.Run(time.Second)
 	for _, each := range []*server{s, empty} {
 		if len(each.Sites()) > 0 || !each.CloneAlarm(m.Identity.Public()) {
-			t.Errorf("%s has %v", each.Name, each.rows)
+			t.Errorf("%s lacks the alarm, or has the sites %v", each.Name, each.Sites())
 		}
 	}
 }
@@ -201,7 +202,10 @@ func TestAServerThatIsBehindGetsAllOnceItHasCaughtUp(t *testing.T) {
 	if got := len(empty.Sites()); empty.Fetching() || got != len(machines) {
 		t.Errorf("it has %d sites, and fetching is %v", got, empty.Fetching())
 	}
-	b.world.Run(time.Second)
+	b.post(s, machines[1], yard, 2)
+	if b.world.Run(time.Second); empty.sums() != s.sums() {
+		t.Error("a new bulletin was not passed on")
+	}
 	empty.Restart()
 	b.post(s, machines[0], yard, 2)
 	b.world.Run(time.Second)

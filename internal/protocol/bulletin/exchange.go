@@ -2,7 +2,6 @@ package bulletin
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -31,16 +30,17 @@ type Exchange struct {
 // A peer is the server at the other end of a link.
 type peer struct {
 	link node.Link
-	// asked is its latest sums, until they are compared. WantsSums is set while it is owed this server's, and greets until the first are sent.
-	asked             *wire.BulletinSums
-	wantsSums, greets bool
+	// wantsSums is set while it is owed this server's sums, and greets until the first are sent. WantsPage follows its own, since even an empty page tells it that it is level.
+	wantsSums, greets, wantsPage bool
+	// differing holds the groups whose sums have differed, until their rows are owed.
+	differing []*group
 	// owed is what it has yet to be sent, in order, and queued is the same as a set.
 	owed   []subject
 	queued map[subject]bool
 	// awaited is the height at which this server can judge the bulletins of that peer which it has skipped, or 0.
 	awaited uint64
-	// heard is set by its first sums, compared once those have been answered, and level by its first page that leaves nothing more to come.
-	heard, compared, level bool
+	// heard is set by its first sums, and level by its first page that leaves nothing more to come.
+	heard, level bool
 }
 
 // Open reads the book that is beside a ledger.
@@ -85,7 +85,7 @@ func (x *Exchange) Post(from trust.PublicKey, news wire.Bulletin, kept func(late
 		return false
 	}
 	var later *wire.Bulletin
-	if row := x.rows[subjectOf(&news)]; row.Replaces(&news) {
+	if row, _ := x.row(subjectOf(&news)); row.Replaces(&news) {
 		later = &row
 	}
 	x.ledger.Disk.Then("", func() { kept(later) })
@@ -96,15 +96,23 @@ func (x *Exchange) Post(from trust.PublicKey, news wire.Bulletin, kept func(late
 func (x *Exchange) Handle(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.BulletinSums:
-		p := x.peer(link)
-		p.asked, p.heard, p.wantsSums = m, true, p.wantsSums || m.AskBack
-		x.sendSoon()
+		x.onSums(x.peer(link), m)
 	case *wire.Bulletins:
 		x.onPage(x.peer(link), m)
 	default:
 		return false
 	}
 	return true
+}
+
+func (x *Exchange) onSums(from *peer, m *wire.BulletinSums) {
+	from.heard, from.wantsPage, from.wantsSums, from.differing = true, true, from.wantsSums || m.AskBack, nil
+	for i, theirs := range m.Sums {
+		if g := &x.groups[i]; g.sum != theirs {
+			from.differing = append(from.differing, g)
+		}
+	}
+	x.sendSoon()
 }
 
 func (x *Exchange) onPage(from *peer, page *wire.Bulletins) {
@@ -150,7 +158,9 @@ func (p *peer) owe(s subject) {
 	}
 }
 
-func (p *peer) waits() bool { return p.wantsSums || p.asked != nil || len(p.owed) > 0 }
+func (p *peer) isOwed() bool { return len(p.owed)+len(p.differing) > 0 }
+
+func (p *peer) waits() bool { return p.wantsSums || p.wantsPage || p.isOwed() }
 
 func (x *Exchange) sendSoon() {
 	if !x.sending && slices.ContainsFunc(x.peers, (*peer).waits) {
@@ -161,20 +171,15 @@ func (x *Exchange) sendSoon() {
 
 // send gives each link a page at most, and none while it has other things to carry.
 func (x *Exchange) send() {
-	sums := sync.OnceValue(x.sums)
 	for _, p := range x.peers {
 		if !p.waits() || node.Busy(p.link) {
 			continue
 		}
 		if p.wantsSums {
-			node.Send(p.link, &wire.BulletinSums{Sums: sums(), AskBack: p.greets})
+			node.Send(p.link, &wire.BulletinSums{Sums: x.sums(), AskBack: p.greets})
 			p.wantsSums, p.greets = false, false
 		}
-		if p.asked != nil {
-			x.oweDifference(p, sums())
-		}
-		if p.asked != nil || len(p.owed) > 0 { // even an empty page tells the asker that it is level
-			p.asked = nil
+		if p.wantsPage || p.isOwed() {
 			x.sendPage(p)
 		}
 	}
@@ -182,22 +187,21 @@ func (x *Exchange) send() {
 	x.sendSoon()
 }
 
-func (x *Exchange) oweDifference(p *peer, own [wire.BulletinGroups]uint64) {
-	for _, s := range x.subjects(func(s subject) bool { return own[s.group()] != p.asked.Sums[s.group()] }) {
-		p.owe(s)
-	}
-	p.compared = true
-}
-
 func (x *Exchange) sendPage(p *peer) {
+	for ; len(p.owed) < wire.MaxBulletins && len(p.differing) > 0; p.differing = p.differing[1:] {
+		for _, s := range x.sweep(p.differing[0]) {
+			p.owe(s)
+		}
+	}
 	n := min(len(p.owed), wire.MaxBulletins)
-	page := &wire.Bulletins{Height: x.ledger.State().Height(), More: n < len(p.owed) || !p.compared}
+	page := &wire.Bulletins{Height: x.ledger.State().Height()}
 	for _, s := range p.owed[:n] {
 		delete(p.queued, s)
-		if row, has := x.rows[s]; has {
+		if row, has := x.row(s); has {
 			page.List = append(page.List, row)
 		}
 	}
-	p.owed = p.owed[n:]
+	p.owed, p.wantsPage = p.owed[n:], false
+	page.More = p.isOwed() || !p.heard
 	node.Send(p.link, page)
 }

@@ -173,7 +173,7 @@ type Bulletins struct {
 	// Height is that of the sender's head, which knows their authors.
 	Height uint64
 	List   []Bulletin
-	// More says that the sender has others waiting for this link, or has yet to compare its sums.
+	// More says that the sender has others waiting for this link, or has yet to get the receiver's sums.
 	More bool
 }
 
