@@ -19,7 +19,7 @@ A machine has confirmed, is behind, or was not reached. A wait fails for one tha
 
 A site first travelled as a second record in each answer, and only the server that had asked kept it. A machine that had never answered that server could not count as having no site,
 or one laptop that was off would have failed every wait. So it counted as anywhere in its depot. That was a guess, and it was wrong: on a signer that had not polled since a site joined,
-a wait exited with 0 while that whole site was cut off (waited-3). Clone alarms came by polls too, and only into memory, so `reinstate` seldom refused a copied machine (undo-5).
+a wait exited with 0 while that whole site was cut off (waited-3). Clone alarms came by polls too, and only into memory, so `reinstate` seldom refused a copied machine (undo-7).
 
 We had rejected telling unasked as a message from each machine to each of 15 servers. One message to one replica is enough, since the servers have links to each other anyway.
 
