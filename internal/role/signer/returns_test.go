@@ -67,7 +67,9 @@ func TestVotersThatHoldAKeysRemovalReturnItNoTicket(t *testing.T) {
 	c := spendTickets(t, 1)
 	c.dropRevocations()
 	for _, s := range c.signers[2:] {
-		c.check(s.feed.Deny(c.complete(stolen("signer-0", 0), 2, 3).Denials()[0]))
+		// A drafter that has yet to see the hold sealed puts an order for that machine first.
+		denials := c.complete(stolen("signer-0", 0), 2, 3).Denials()
+		c.check(s.feed.Deny(denials[len(denials)-1].(*trust.Removal)))
 	}
 	c.wantBudgetAfter(5*time.Minute, 15)
 }
