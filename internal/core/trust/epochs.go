@@ -74,13 +74,11 @@ func (k *Checkpoint) skipsTo(later *Checkpoint) bool {
 }
 
 // thinnedEpochs returns those that a machine needs: the latest, and each that lasts with the one before it.
-// Agents of 0.9.1 need them all, and may get them from any machine.
+// Agents of 0.9.1 need them all, and pin any of them. So those up to the end of their support are kept for good.
 func (t *Trail) thinnedEpochs() []Checkpoint {
-	if !t.Settings().OldAgentsEnded {
-		return slices.Clone(t.Epochs)
-	}
-	var kept []Checkpoint
-	recent, next := max(0, len(t.Epochs)-recentEpochs), 0
+	ended := sort.Search(len(t.Epochs), func(i int) bool { return t.Epochs[i].Summary.Extension.Settings.OldAgentsEnded })
+	next := min(ended+1, len(t.Epochs))
+	kept, recent := slices.Clone(t.Epochs[:next]), max(next, len(t.Epochs)-recentEpochs)
 	for _, i := range t.lasting {
 		if from, to := max(i-1, next), min(i+1, recent); from < to {
 			kept, next = append(kept, t.Epochs[from:to]...), to

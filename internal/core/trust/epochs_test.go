@@ -91,9 +91,10 @@ func TestEveryEpochIsKeptWhileOldAgentsRun(t *testing.T) {
 	if refill(n, 30); len(n.State.Proof()) != 32 {
 		t.Errorf("the proof has %d of 32 epochs", len(n.State.Proof()))
 	}
-	pin := n.State.Pin()
+	pin := trust.Pin{Height: n.State.Height(), Epoch: n.State.EpochAfter(), Opening: n.State.Opened().Header.Hash()} // as 0.9.1 makes it
 	n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
-	if restored, err := trust.Restore(n.Verifier, n.ID, n.State.Snapshot(), nil); err != nil || len(restored.Epochs) > 10 || !restored.Reaches(pin) {
+	refill(n, 30)
+	if restored, err := trust.Restore(n.Verifier, n.ID, n.State.Snapshot(), nil); err != nil || len(restored.Epochs) > 33+8 || !restored.Reaches(pin) {
 		t.Errorf("once they have ended: %v", err)
 	}
 }
