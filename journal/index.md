@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options and what failed. A decision still stands unless its line says otherwise.
-[Status](status.md) has the state of each known bug, and [bugs](bugs/index.md) has an entry for each that was worked on. [The status of 0.9.0](status-of-0.9.0.md) has the speed targets.
+[Status](status.md) says what works and what is open, and [bugs](bugs/index.md) has an entry for each that was worked on. [The status of 0.9.1](status-of-0.9.1.md) has the older bugs. [The status of 0.9.0](status-of-0.9.0.md) has the speed targets.
 
 ## The log and its rules
 
