@@ -44,7 +44,7 @@ The `-quarter` scenarios have not been run on this release.
 - **A good machine is revoked** after a fork and a recovery, if the lost branch reused its slot (the rest of W20). `reinstate` now brings it back.
 - **A stolen signer** can make servers keep keys without a bound (W30). No fix was tried.
 - **Traffic in clear** on a visited network whose gateway has a member's address: the first web request, and everything for a member that is newer than the host's head.
-- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. `approve` of a resumption exits with 0 if the machine has been revoked since. The `lapsed` alarm says that a machine is in while it is suspended. By reading only, a suspect anchor and a recovery can raise a false alarm.
+- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. By reading only, a suspect anchor and a recovery can raise a false alarm.
 - **Mixed releases:** the doors' bound does not hold for calls to or through nodes of 0.9.1.
 - **Old mechanisms that remain:** stand-ins, inside the servers' directory. The old rules are in `core/trust/old_*.go`, and not in `migrate`.
 - **Sizes:** an order for 1,000 machines is about 6 kB, but its block still carries their credentials.

@@ -25,7 +25,7 @@ func denialAlarms(head *trust.Sight, trouble blocklist.Trouble) (alarms []string
 			"Propose it again, or end it with `meshlock proposal dismiss`", query.SignerName(head.Authority(), id)))
 	}
 	if len(trouble.Lapsed) > 0 {
-		alarms = append(alarms, "lapsed: these machines are in, because the signer that blocked them spent the same tickets on others: "+meshAddresses(head, trouble.Lapsed)+
+		alarms = append(alarms, "lapsed: these machines are in, or only suspended, because the signer that blocked them spent the same tickets on others: "+meshAddresses(head, trouble.Lapsed)+
 			". Revoke or suspend those that must stay out. That signer was restored from an old disk, or is stolen")
 	}
 	return alarms

@@ -122,7 +122,7 @@ func (r *Revoker) Alarms() []string {
 		}
 	}
 	if names, _ := view.Spell(in); names != "" {
-		return []string{"lapsed: these machines are in, because what this signer signed to block them ended without effect: " + names + ". Revoke or suspend those that must stay out"}
+		return []string{"lapsed: these machines are in, or only suspended, because what this signer signed to block them ended without effect: " + names + ". Revoke or suspend those that must stay out"}
 	}
 	return nil
 }
