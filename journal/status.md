@@ -14,7 +14,7 @@
 | Doors | Any of a depot's eight doors is enough for a revocation or a call. | [Doors](doors.md) |
 | Waits and sites | A wait states only what it observed. Machines tell the servers their sites and clone alarms. | [Sites](sites-and-waits.md) |
 | Hosts and replicas | Visited networks, learners, and the false clone alarm | [Visited networks](visited-networks.md), [learners](learners.md), [clone alarm](false-clone-alarm.md) |
-| The lab | Own processes for relays and the data centre, `--memory`, `--patience`, and one judge of 54 checks | [One judge](one-judge.md) |
+| The lab | Own processes for relays and the data centre, `--memory`, `--patience`, and one judge of 57 checks | [One judge](one-judge.md) |
 
 The 17 newly reported wrong answers fail on 0.9.1 and pass now. The dashboard's 12 faults are fixed.
 
@@ -44,8 +44,8 @@ The `-quarter` scenarios have not been run on this release.
 - **A good machine is revoked** after a fork and a recovery, if the lost branch reused its slot (the rest of W20). `reinstate` now brings it back.
 - **A stolen signer** can make servers keep keys without a bound (W30). No fix was tried.
 - **Traffic in clear** on a visited network whose gateway has a member's address: the first web request, and everything for a member that is newer than the host's head.
-- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. By reading only, a suspect anchor and a recovery can raise a false alarm.
-- **Mixed releases:** the doors' bound does not hold for calls to or through nodes of 0.9.1.
+- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. `fleet` prints the height from the end of its poll, and confirms the head from its start. By reading only, a suspect anchor and a recovery can raise a false alarm.
+- **Mixed releases:** the doors' bound does not hold for calls to or through nodes of 0.9.1. If the servers go back to before `--end-old-agents`, an agent of 0.9.1 refuses a heal that carries suspensions, and so misses its revocations. A dismissed order that an old agent still holds was not tried.
 - **Old mechanisms that remain:** stand-ins, inside the servers' directory. The old rules are in `core/trust/old_*.go`, and not in `migrate`.
 - **Sizes:** an order for 1,000 machines is about 6 kB, but its block still carries their credentials.
 - **Not built:** contacts, access rules, names, and everything after them. The blocks have no place yet for tags or ends.
@@ -54,10 +54,11 @@ The `-quarter` scenarios have not been run on this release.
 ## Checks
 
 - The first full run of CI, on 4ed4bbcb, had four failures, each traced. A mutant survived because a judge had been loosened, which was undone. A head came late behind a full uplink on 2 seeds of 120, where 0.9.1 had none: a leaf's turn is now shorter, and 48 seeds passed. Two were the set-ups in the table below.
-- Three testers and a reader, none of whom wrote what they tried, found 14 faults. Twelve are fixed, one is narrowed, and one is a limit.
-- The judge's records under faults showed one breach by the product: a false branch alarm after a jump and a recovery. It is fixed.
+- Testers who had not written what they tried found 16 faults. Twelve are fixed, one is narrowed, and three are stated as limits.
+- Of 15 random schedules of the lab, 11 had late calls or transfers on one core each at a load of 350, and passed when run again on three. Starvation is the likely cause.
+- The judge's 13 records under faults showed one breach by the product: a false branch alarm after a jump and a recovery. It is fixed.
 - relink-4 is an expected failure that passed on a busy host. It depends on timing.
-- The new tests of `e2e/upgrade` were repeated only one to three times. stress-7 was not tried at full size.
+- The new tests of `e2e/upgrade` were repeated only one to three times. stress-7 was not tried at full size, nor `servers/replica-changes-under-kills` on version 4.
 - The README's two commands were not repeated on two cores without root.
 - Most rows of "Without a test" in the known issues, and what 0.9.1 left untraced, were not looked at again.
 
@@ -70,7 +71,8 @@ The `-quarter` scenarios have not been run on this release.
 | sim/fleet, the list of what must occur | After it failed: it asks for a hold, where it asked for a sealed denial, which version 4 lacks. |
 | sim/fleet, V6 with a cut budget | After it failed: its set-up restores a budget of at least two, since a hold always spends its ticket. |
 | `TestEveryEpochIsKeptWhileOldAgentsRun`, `TestVotersThatHoldAKeysRemoval…`, and the tests of the census and of sites | New, or rewritten for bulletins |
-| `e2e/outside` | Sorted by area and renamed |
-| `e2e/promises` | New checks, taken from the two deleted judges |
+| `TestALargeRevocationCrossesAThinUplink…` | After it failed. It required that no block had come after 1.5 s, but a smaller order is sealed sooner, and in several blocks: it passed on 2 runs of 8, before and after the bulletins. It now requires that the order comes before its first block, and that a single revocation at 1.5 s overtakes the last. Twelve seeds pass. |
+| `e2e/outside` | Sorted by area and renamed. Three set-ups that failed now and then were mended, and no assertion changed. Their causes are likely, not proved. |
+| `e2e/promises` | 27 new checks, some of them widened after false reports. Its guard against a hang went from 5 to 10 minutes, for the longer load. |
 
 Two more were loosened by their authors. The races of D6 changed after seeds failed, and one of their checks was restored. `TestFewMachinesDialRelays…` now counts only the machines beyond a depot's eight doors.

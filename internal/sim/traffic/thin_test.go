@@ -75,24 +75,35 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 				staying = append(staying, b.members[slot])
 			}
 		}
+		all := func(holds func(*machine) bool) bool {
+			return !slices.ContainsFunc(staying, func(m *machine) bool { return !holds(m) })
+		}
 		b.revokeMany(slots)
-		b.Run(1500 * time.Millisecond)
-		last := b.network.Directory.Slot(members + absent).Target()
-		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
-		b.RunUntil(time.Second, func() bool {
-			return !slices.ContainsFunc(staying, func(m *machine) bool { return !m.agent.Blocklist().BlocksSlot(last.Slot) })
-		})
-		if slices.ContainsFunc(staying, func(m *machine) bool {
-			passes := func(slot uint32) bool { return !m.agent.Blocklist().BlocksSlot(slot) }
-			return passes(last.Slot) || slices.ContainsFunc(slots, passes) || m.agent.State().Height() > before
-		}) {
-			t.Errorf("%s: both denials did not come ahead of the block", name)
+		midway, denied := b.Elapsed()+1500*time.Millisecond, false
+		for !denied && b.Elapsed() < midway {
+			b.Run(20 * time.Millisecond) // looking after every event would take minutes
+			denied = all(func(m *machine) bool {
+				return !slices.ContainsFunc(slots, func(slot uint32) bool { return !m.agent.Blocklist().BlocksSlot(slot) })
+			})
+		}
+		if !denied || !all(func(m *machine) bool { return m.agent.State().Height() == before }) {
+			t.Fatalf("%s: the large denial did not come ahead of its first block", name)
 		}
 		var parts []int // the sizes of the orders that are not flooded
 		for _, d := range staying[0].agent.Blocklist().Open() {
 			if broadcast.IsBulk(d) {
 				parts = append(parts, len(wire.Encode(wire.Deny(d))))
 			}
+		}
+		b.Run(midway - b.Elapsed())
+		last := b.network.Directory.Slot(members + absent).Target()
+		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
+		denied = b.RunUntil(time.Second, func() bool {
+			return all(func(m *machine) bool { return m.agent.Blocklist().BlocksSlot(last.Slot) })
+		})
+		// The parts of the large one are sealed in several blocks, and a machine keeps each part until it has that block.
+		if !denied || !all(func(m *machine) bool { return slices.ContainsFunc(slots, m.agent.Blocklist().BlocksSlot) }) {
+			t.Errorf("%s: the small denial did not overtake the large one's blocks", name)
 		}
 		b.Run(20 * time.Second)
 		if proofs := len(crossed["*wire.Outside"]); proofs > 20 {
