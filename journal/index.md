@@ -179,6 +179,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Figures of 0.6.0 to 0.8.0 on one host](figures-to-0.8.md)
 - [Giving etcd a fair run](comparing-with-etcd.md)
 - [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
+- [What 0.10.0 costs on an ordinary day](cost-of-0.10.md)
 - [The roofline of a revocation, and the measured floor](roofline.md)
 - [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)
 - [Receipts: what each kind needs, and one rule for leaving a replica](receipts.md)
