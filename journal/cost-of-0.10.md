@@ -51,6 +51,8 @@ Doors and version 4, in `firm-day-fifth` cut to 20 s and a history of 45,000. Ea
 | acd2fb9f | 62, 63, 62 | 116, 107, 105 | 136, 129, 127 | 16.7, 17.1, 17.0 | 20.9, 20.8, 20.7 |
 | dc827fe4 | 68, 68, 69 | 129, 122, 133 | 169, 150, 160 | 17.5, 18.0, 18.1 | 20.1, 20.1, 20.1 |
 
+[Earlier runs of 0.9.1](overload.md#the-runs-of-091), on a busier host, varied far more. `firm-day-fifth` had a p99 of 97, 291† and 290†. `firm-peak-fifth` had 539, 33,210† and 421, with 278, 32,564† and 307 late checks, and its second run broke P2.
+
 ## What each change costs
 
 | Change | Processor | p50, ms | p99, ms | Method |
@@ -63,7 +65,7 @@ Doors and version 4, in `firm-day-fifth` cut to 20 s and a history of 45,000. Ea
 
 The last two rows subtract figures of different VMs and lengths of run, so they are estimates. By them, the lab accounts for most of the added processor time, and the product for the added delay.
 
-**`firm-peak-fifth` was not taken apart.** Its slowest enforcement fell in every run, but each run had more late calls than any run of 0.9.1. The machines' workers now have 28 cores and not 32, which may be the cause. The product is not cleared of it.
+**`firm-peak-fifth` was not taken apart.** Its slowest enforcement fell in every run, but each run had more late calls than any run of 0.9.1 beside it. The machines' workers now have 28 cores and not 32, which may be the cause. The product is not cleared of it.
 
 ## Where the time goes
 
