@@ -20,7 +20,7 @@ The 17 newly reported wrong answers fail on 0.9.1 and pass now. The dashboard's 
 
 ## Figures
 
-Three runs of each release, in turn, on 32 quiet cores. The new one is f5f44d45. Times are for first exchanges, in ms.
+Three runs of each release, in turn, on 32 quiet cores. The new one is f5f44d45. Times are from a trust change to its enforcement, in ms. [The cost of 0.10.0](cost-of-0.10.md) has every run.
 
 | Scenario | | 0.9.1 | 0.10.0 |
 |---|---|---|---|
@@ -28,12 +28,12 @@ Three runs of each release, in turn, on 32 quiet cores. The new one is f5f44d45.
 | | Slowest | 129, 119, 104 | **138, 174, 178** |
 | `firm-peak-fifth` | 99th percentile | 443, 426, 342 | **1,209, 472, 593** |
 | | Slowest | 14,131, 14,983, 13,697 | 2,894, 3,434, 11,829 |
-| | Late, of 49,250 | 137, 211, 87 | **810, 284, 768** |
+| | Late calls, of 49,250 | 137, 211, 87 | **810, 284, 768** |
 
-So the quiet day is slower, and the peak has more late calls, although its slowest are quicker. P1 to P5 held in every run, and P6 is still broken at the peak.
-The first new run of the peak waited 326 s for the hardware. The new lab also keeps four cores for the servers, so the machines have fewer.
+So the quiet day is slower, and the peak has more late calls, although its slowest enforcement is quicker. P1 to P5 held in every run, and P6 is still broken at the peak.
+The first new run of the peak waited 326 s for the hardware. The new lab also keeps four cores for the servers, so the machines have fewer. That explains most of the added processor time, but the added delay is the product's. The peak was not taken apart.
 
-On eight busy cores, the doors took the slowest exchange of `power-cut` from 10,125 to 334 ms, and of `frozen-roots` from 20,677 to 857 ms. Late calls went from 12 and 754 to none.
+On eight busy cores, the doors took the slowest enforcement in `power-cut` from 10,125 to 334 ms, and of `frozen-roots` from 20,677 to 857 ms. Late calls went from 12 and 754 to none.
 Two earlier runs of `power-cut` collapsed, and the cause is not proved. The doors cost 17% more processor time at rest, and 10.6% more bytes.
 
 The `-quarter` scenarios have not been run on this release.
@@ -64,15 +64,17 @@ The `-quarter` scenarios have not been run on this release.
 
 ## Fault tests that changed
 
-[A second reading](changed-tests-0.10.md) has the tests that version 4 changed or deleted, and those that it found weaker. The following changed after that reading, and **have had no second reader.**
+[A second reading](changed-tests-0.10.md) has the tests that version 4 changed or deleted, and those that it found weaker. The following changed after that reading, and another reader judged all but the row of `e2e/outside`. The verdicts are model-labelled.
 
 | Test | Change |
 |---|---|
-| sim/fleet, the list of what must occur | After it failed: it asks for a hold, where it asked for a sealed denial, which version 4 lacks. |
-| sim/fleet, V6 with a cut budget | After it failed: its set-up restores a budget of at least two, since a hold always spends its ticket. |
-| `TestEveryEpochIsKeptWhileOldAgentsRun`, `TestVotersThatHoldAKeysRemoval…`, and the tests of the census and of sites | New, or rewritten for bulletins |
-| `TestALargeRevocationCrossesAThinUplink…` | After it failed. It required that no block had come after 1.5 s, but a smaller order is sealed sooner, and in several blocks: it passed on 2 runs of 8, before and after the bulletins. It now requires that the order comes before its first block, and that a single revocation at 1.5 s overtakes the last. Twelve seeds pass. |
+| sim/fleet, the list of what must occur | As strict. After it failed: it asks for a hold, where it asked for a sealed denial, which version 4 lacks. |
+| sim/fleet, V6 with a cut budget | As strict. After it failed: its set-up restores a budget of at least two, since a hold always spends its ticket. |
+| `TestEveryEpochIsKeptWhileOldAgentsRun` | Stricter on the pin. **Weaker** on size, as its fix needs. |
+| `TestVotersThatHoldAKeysRemoval…` | As strict |
+| The census's tests of sites | **Slightly weaker:** they moved to the bulletins, and the case of a damaged store has no successor. |
+| `TestALargeRevocationCrossesAThinUplink…` | After it failed. It required that no block had come after 1.5 s, but a smaller order is sealed sooner, and in several blocks: it passed on 2 runs of 8, before and after the bulletins. It now requires that the order comes before its first block, and that a single revocation at 1.5 s overtakes the last. Twelve seeds passed. Stricter for the order, and **weaker** for the single revocation, which had to beat the first block. It still allows about five copies of an order. |
 | `e2e/outside` | Sorted by area and renamed. Three set-ups that failed now and then were mended, and no assertion changed. Their causes are likely, not proved. |
-| `e2e/promises` | 27 new checks, some of them widened after false reports. Its guard against a hang went from 5 to 10 minutes, for the longer load. |
+| `e2e/promises` | 27 new checks. **Three are too wide:** a slow disk excuses the alarm about an unfinished write, any server's fault excuses a `gap` alarm, and `unsealed` is taken on its own words outside the idle spell. `list` may be refused at any time after a loss. Its guard against a hang went from 5 to 10 minutes, for the longer load. |
 
 Two more were loosened by their authors. The races of D6 changed after seeds failed, and one of their checks was restored. `TestFewMachinesDialRelays…` now counts only the machines beyond a depot's eight doors.

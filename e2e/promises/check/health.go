@@ -36,7 +36,8 @@ func (h *history) explains(e *record.Event, alarm string) bool {
 		slowed := slices.ContainsFunc(h.of[record.Slowed], func(slow *record.Event) bool {
 			return slow.Node == e.Node && slow.Began < e.At && e.Began < slow.At.Add(Alarm)
 		})
-		return slowed || n.hung(e.Began.Add(-Alarm), e.At) || n.forgot(0, e.At) && !strings.Contains(alarm, "has not finished")
+		stalled := strings.Contains(alarm, "has not finished")
+		return stalled && slowed || n.hung(e.Began.Add(-Alarm), e.At) || !stalled && n.forgot(0, e.At)
 	case "clone":
 		return n.forgot(0, e.At)
 	case "gap":

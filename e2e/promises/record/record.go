@@ -41,7 +41,7 @@ const (
 	Stalled Kind = "stalled"
 	// Unsynced is a time in which Node certainly synced nothing, since its disk hung or it was dead.
 	Unsynced Kind = "unsynced"
-	// Slowed is a time in which Node's syncs were slow. It excuses nothing.
+	// Slowed is a time in which Node's syncs were slow. It excuses only the alarm about an unfinished write.
 	Slowed Kind = "slowed"
 	// Parted is a time in which a firewall cut Node off. That is a fault of a machine only if the Op is Cut.
 	Parted Kind = "parted"

@@ -96,6 +96,9 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 			}
 		}
 		b.Run(midway - b.Elapsed())
+		if len(crossed["*wire.Piece"]) == 0 {
+			t.Errorf("%s: no block has begun to cross, so there is nothing to overtake", name)
+		}
 		last := b.network.Directory.Slot(members + absent).Target()
 		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
 		denied = b.RunUntil(time.Second, func() bool {
