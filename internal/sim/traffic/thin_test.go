@@ -60,6 +60,17 @@ func (s *site) revokeMany(slots []uint32) {
 	s.issuer.Submit(p, func(r ledger.Receipt, err error) { trusttest.Must(r, err) })
 }
 
+// awaitBlocked reports whether machines block every slot by a time. It looks every 20 ms, since a look after each event would take minutes.
+func (b *burst) awaitBlocked(machines []*machine, slots []uint32, by time.Duration) bool {
+	lacks := func(m *machine) bool {
+		return slices.ContainsFunc(slots, func(slot uint32) bool { return !m.agent.Blocklist().BlocksSlot(slot) })
+	}
+	for b.Elapsed() < by && slices.ContainsFunc(machines, lacks) {
+		b.Run(20 * time.Millisecond)
+	}
+	return !slices.ContainsFunc(machines, lacks)
+}
+
 func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *testing.T) {
 	t.Parallel()
 	const members, absent = 140, 900
@@ -79,13 +90,8 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 			return !slices.ContainsFunc(staying, func(m *machine) bool { return !holds(m) })
 		}
 		b.revokeMany(slots)
-		midway, denied := b.Elapsed()+1500*time.Millisecond, false
-		for !denied && b.Elapsed() < midway {
-			b.Run(20 * time.Millisecond) // looking after every event would take minutes
-			denied = all(func(m *machine) bool {
-				return !slices.ContainsFunc(slots, func(slot uint32) bool { return !m.agent.Blocklist().BlocksSlot(slot) })
-			})
-		}
+		midway := b.Elapsed() + 1500*time.Millisecond
+		denied := b.awaitBlocked(staying, slots, midway)
 		if !denied || !all(func(m *machine) bool { return m.agent.State().Height() == before }) {
 			t.Fatalf("%s: the large denial did not come ahead of its first block", name)
 		}
