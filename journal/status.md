@@ -54,6 +54,7 @@ The `-quarter` scenarios have not been run on this release.
 ## Checks
 
 - The first full run of CI, on 4ed4bbcb, had four failures, each traced. A mutant survived because a judge had been loosened, which was undone. A head came late behind a full uplink on 2 seeds of 120, where 0.9.1 had none: a leaf's turn is now shorter, and 48 seeds passed. Two were the set-ups in the table below.
+- The second full run, on 27c48035, failed resign-1: a signer whose link had just opened refused to approve a reinstatement while it compared clone alarms. The commands now wait that out, within their timeout. The other 784 outside cases passed, and the whole list has not run since that fix.
 - Testers who had not written what they tried found 16 faults. Twelve are fixed, one is narrowed, and three are stated as limits.
 - Of 15 random schedules of the lab, 11 had late calls or transfers on one core each at a load of 350, and passed when run again on three. Starvation is the likely cause.
 - The judge's 13 records under faults showed one breach by the product: a false branch alarm after a jump and a recovery. It is fixed.

@@ -228,7 +228,7 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return taken{}, err
 	}
-	approved, err := call(a, client, control.ApproveRoute, review.Proposal)
+	approved, err := a.service(client).Approve(a.ctx, review.Proposal)
 	if control.Is(err, control.Unavailable) && a.tookEffect(client, review.Proposal) {
 		approved, err = call(a, client, control.ReviewRoute, review.Proposal)
 	}

@@ -92,6 +92,24 @@ func TestATokenWaitsForASignerThatIsBehindAndIsNeverAskedForTwiceOtherwise(t *te
 	}
 }
 
+func TestAnApprovalWaitsForASignerThatFetchesCloneAlarms(t *testing.T) {
+	var asked atomic.Int32
+	run := standIn(t, home.Signer, func(server *control.Server) {
+		answer(server, control.StatusRoute, control.Status{Authority: &control.Authority{}})
+		answer(server, control.ConfirmRoute, control.Confirmation{})
+		answer(server, control.ReviewRoute, control.Review{ID: "2dfe97a3", Missing: 2})
+		control.Handle(server, control.ApproveRoute, func(context.Context, string) (control.Review, error) {
+			if asked.Add(1) <= 3 {
+				return control.Review{}, control.Errorf(control.Unavailable, control.FetchingAlarms)
+			}
+			return control.Review{ID: "2dfe97a3", Missing: 1}, nil
+		})
+	})
+	if code, said := run("approve", "-y", "2dfe97a3"); code != 0 || asked.Load() != 4 {
+		t.Errorf("it asked %d times, and exited with %d: %s", asked.Load(), code, said)
+	}
+}
+
 func TestAnAbandonedJoinDoesNotSayThatTheAgentKeepsTrying(t *testing.T) {
 	for problem, trying := range map[string]bool{agent.ErrNotEnrolled.Error(): false, "it waits for the issuer": true} {
 		err := control.AsError(unfinishedJoin(&control.Status{Problem: problem}))

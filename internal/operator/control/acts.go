@@ -66,3 +66,6 @@ type Return struct {
 	Revoked    *Decision `json:"revoked,omitempty"`
 	Reinstated *Decision `json:"reinstated,omitempty"`
 }
+
+// FetchingAlarms is the refusal of a reinstatement by a signer whose link has just opened. Nothing was signed, so ask again.
+const FetchingAlarms = "this signer is still fetching the machines' clone alarms"

@@ -15,6 +15,11 @@ func (s Service) Proposals(ctx context.Context) ([]control.Review, error) {
 	return call(ctx, s, control.ProposalsRoute, control.None{})
 }
 
+// Approve has the signer approve a proposal, given as its text.
+func (s Service) Approve(ctx context.Context, text string) (control.Review, error) {
+	return callPast(ctx, s, control.FetchingAlarms, control.ApproveRoute, text)
+}
+
 // Settle waits for the receipt of a proposal that has all its approvals, or is done.
 func (s Service) Settle(ctx context.Context, review control.Review) (control.Outcome, error) {
 	outcome, _, err := s.settle(ctx, review)

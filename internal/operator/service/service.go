@@ -14,6 +14,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -42,6 +43,15 @@ func call[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], r
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	return route.Call(ctx, s.Node, request)
+}
+
+// callPast asks again, within the timeout, while the signer is unavailable for one passing reason.
+func callPast[Q, R any](ctx context.Context, s Service, reason string, route control.Route[Q, R], request Q) (reply R, err error) {
+	_ = s.Poll(ctx, "the signer to catch up", func() (bool, error) { // its last refusal says more
+		reply, err = call(ctx, s, route, request)
+		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), reason), nil
+	})
+	return reply, err
 }
 
 func (s Service) tell(p control.Progress) {

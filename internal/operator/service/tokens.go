@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -51,10 +50,6 @@ func (s Service) CreatePermit(ctx context.Context, wanted control.NewPermit) (co
 }
 
 // callOnceCaughtUp asks again, within the timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.
-func callOnceCaughtUp[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], request Q) (reply R, err error) {
-	_ = s.Poll(ctx, "the signer to catch up", func() (bool, error) { // its last refusal says more
-		reply, err = call(ctx, s, route, request)
-		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), signer.ErrBehind.Error()), nil
-	})
-	return reply, err
+func callOnceCaughtUp[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], request Q) (R, error) {
+	return callPast(ctx, s, signer.ErrBehind.Error(), route, request)
 }
