@@ -44,7 +44,7 @@ The `-quarter` scenarios have not been run on this release.
 - **A good machine is revoked** after a fork and a recovery, if the lost branch reused its slot (the rest of W20). `reinstate` now brings it back.
 - **A stolen signer** can make servers keep keys without a bound (W30). No fix was tried.
 - **Traffic in clear** on a visited network whose gateway has a member's address: the first web request, and everything for a member that is newer than the host's head.
-- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. `fleet` prints the height from the end of its poll, and confirms the head from its start. By reading only, a suspect anchor and a recovery can raise a false alarm.
+- **Untrue answers:** `token list` after the switch of a network of 0.8.0 (W23). Some columns of a token sheet limit nothing, and are named but not refused. `approve` of a resumption exits with 0 if its machine has been revoked since, although it says so. `fleet` prints the height from the end of its poll, and confirms the head from its start. By reading only, a suspect anchor and a recovery can raise a false alarm.
 - **Mixed releases:** the doors' bound does not hold for calls to or through nodes of 0.9.1. If the servers go back to before `--end-old-agents`, an agent of 0.9.1 refuses a heal that carries suspensions, and so misses its revocations. A dismissed order that an old agent still holds was not tried.
 - **Old mechanisms that remain:** stand-ins, inside the servers' directory. The old rules are in `core/trust/old_*.go`, and not in `migrate`.
 - **Sizes:** an order for 1,000 machines is about 6 kB, but its block still carries their credentials.
@@ -55,6 +55,7 @@ The `-quarter` scenarios have not been run on this release.
 
 - The first full run of CI, on 4ed4bbcb, had four failures, each traced. A mutant survived because a judge had been loosened, which was undone. A head came late behind a full uplink on 2 seeds of 120, where 0.9.1 had none: a leaf's turn is now shorter, and 48 seeds passed. Two were the set-ups in the table below.
 - The second full run, on 27c48035, failed resign-1: a signer whose link had just opened refused to approve a reinstatement while it compared clone alarms. The commands now wait that out, within their timeout. The other 784 outside cases passed, and the whole list has not run since that fix.
+- `go test ./...` on a2f483a4 had two failures. The script `suspend` failed through a late change to `approve`, which was undone. In `TestG1NoSubmissionFromBeforeARecovery…` the `join` ran out of time before the agent got the right refusal, 57 s after its start. Why the set-up took so long is **not traced**, and the test is unchanged. No full run of CI has passed on this release.
 - Testers who had not written what they tried found 16 faults. Twelve are fixed, one is narrowed, and three are stated as limits.
 - Of 15 random schedules of the lab, 11 had late calls or transfers on one core each at a load of 350, and passed when run again on three. Starvation is the likely cause.
 - The judge's 13 records under faults showed one breach by the product: a false branch alarm after a jump and a recovery. It is fixed.
