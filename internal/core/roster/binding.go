@@ -148,7 +148,6 @@ func UnlocatedHost(slot uint32) (host Host, is bool) {
 }
 
 // Find returns the slot of the machine that has an address, if the part holds that slot's page.
-// It reads the pages themselves, so a machine keeps no index of addresses.
 func (p Part) Find(host Host) (slot uint32, found bool) {
 	if host == 0 {
 		return 0, false
@@ -157,39 +156,8 @@ func (p Part) Find(host Host) (slot uint32, found bool) {
 	if e, _ := p.Entry(slot); e.Occupied() && e.HostIn(slot) == host {
 		return slot, true
 	}
-	for i, b := range p.table.shelves {
-		if b.shelf == nil {
-			continue
-		}
-		if slot, found := b.find(host); found {
-			return uint32(i)*shelfSlots + slot, true
-		}
-	}
-	return 0, false
-}
-
-func (s *shelf) holds(slot uint32, host Host) bool {
-	e := s.entry(slot)
-	return e.Occupied() && e.Binding.Host == host
-}
-
-func (s *shelf) find(host Host) (slot uint32, found bool) {
-	for i := range s.patches {
-		if slot := uint32(s.patches[i].slot); s.holds(slot, host) {
-			return slot, true
-		}
-	}
-	for page := range uint32(fanout) {
-		width := int(s.shapes[page].binding)
-		cells := s.unpatched(page)[s.shapes[page].baseBytes():]
-		for at := 0; at < len(cells); at += width {
-			if hostOf(cells[at:]) != host {
-				continue
-			}
-			if slot := page*PageSlots + uint32(at/width); s.holds(slot, host) {
-				return slot, true
-			}
-		}
+	if slots := p.search(byHost, uint32(host)); len(slots) > 0 {
+		return slots[0], true
 	}
 	return 0, false
 }

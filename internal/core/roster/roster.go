@@ -15,6 +15,7 @@ package roster
 import (
 	"crypto/sha256"
 	"iter"
+	"slices"
 )
 
 const (
@@ -94,13 +95,7 @@ func (r Roster) Depots() iter.Seq2[uint32, Depot] {
 
 // Members yields the occupied slots of a depot, lowest first.
 func (r Roster) Members(depot Depot) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for slot, its := range r.Depots() {
-			if its == depot && !yield(slot) {
-				return
-			}
-		}
-	}
+	return slices.Values(r.Part().search(byDepot, uint32(depot)))
 }
 
 // hashAbove returns the hash of the branch so many levels above some shelves.

@@ -70,7 +70,7 @@ func (d *Draft) AppendRun(run Run, count uint32) error {
 	d.table.shelves, d.edited = slices.Clone(d.table.shelves), true
 	rest := run.Bytes
 	for i := uint32(0); i*fanout < min(count, RunPages); i++ {
-		s := new(shelf)
+		s := &shelf{index: new(index)}
 		for page := range min(fanout, count-i*fanout) {
 			s.shapes[page], s.held, s.stale = run.layouts[i].shape(page), s.held|1<<page, s.stale|1<<page
 			if !validWidth(int(s.shapes[page].binding)) {

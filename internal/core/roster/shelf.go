@@ -17,6 +17,8 @@ const (
 type shelf struct {
 	bytes   []byte
 	patches []patch
+	// index belongs to bytes. It is nil if no page is held.
+	index *index
 	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
 	held   pageSet
 	shapes [fanout]shape
@@ -101,6 +103,7 @@ func (s *shelf) takeBytes(capacity int) {
 		return
 	}
 	patches := s.patches
+	s.index = new(index)
 	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), nil, true
 	for i := range patches {
 		slot := uint32(patches[i].slot)
