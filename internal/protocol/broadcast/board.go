@@ -68,6 +68,7 @@ type Feed interface {
 type Config struct {
 	Denied      func(trust.Denial)
 	StoreFailed func(error)
+	Trace       Tracer
 }
 
 // A Board takes a node's denials and passes them on.

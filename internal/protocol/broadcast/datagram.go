@@ -162,6 +162,7 @@ func (b *Board) TakeHeard() {
 		return
 	}
 	b.inbox.waiting = nil
+	b.trace(VerifyingHeard, nil)
 	denials, news := denialsOf(heard), heard[:0]
 	for i, outcome := range b.denials.Add(b.table.Verifier, denials...) {
 		if outcome.News {

@@ -38,6 +38,7 @@ func (b *Board) Take(from *neighbour.Peer, d trust.Denial) {
 
 func (b *Board) takeDenial(from *neighbour.Peer, d trust.Denial) error {
 	b.TakeHeard() // those came first
+	b.trace(Verifying, from)
 	outcome := b.denials.Add(b.table.Verifier, d)[0]
 	news, err := outcome.News, outcome.Err
 	if err == nil {
@@ -60,10 +61,12 @@ func (b *Board) takeDenial(from *neighbour.Peer, d trust.Denial) error {
 
 // spread passes new denials on, has them enforced, and only then stores them. A whole depot may be waiting for the first step.
 func (b *Board) spread(news []arrival) {
+	b.trace(Verified, nil)
 	b.sendDatagrams(news)
 	for _, a := range news {
 		b.forward(a)
 	}
+	b.trace(PassedOn, nil)
 	for _, a := range news {
 		b.enforce(a.Denial)
 		for _, watch := range b.onNews {

@@ -50,6 +50,8 @@ type Config struct {
 	Verified, Advanced func(next *trust.State, applied []trust.Applied)
 	// Denied is called before a new denial is passed on or stored, and with nil after RestoreDenials.
 	Denied func(trust.Denial)
+	// Trace is told how far the taking of a denial has come.
+	Trace broadcast.Tracer
 	// StoreFailed reports an error from the store.
 	StoreFailed func(error)
 	// Fork is evidence that the node stored earlier, and Forked reports new.
@@ -143,7 +145,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
 	}
-	st.board = broadcast.New(st.table, notices.Sift(store.Denials(), st.Sight()), forBoard{f}, store, broadcast.Config{Denied: config.Denied, StoreFailed: st.storeFailed})
+	st.board = broadcast.New(st.table, notices.Sift(store.Denials(), st.Sight()), forBoard{f}, store, broadcast.Config{Denied: config.Denied, StoreFailed: st.storeFailed, Trace: config.Trace})
 	st.denials = st.board.List()
 	st.board.Settle()
 	return f

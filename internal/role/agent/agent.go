@@ -167,6 +167,7 @@ func (a *Agent) open() error {
 		Verified:   a.verified,
 		Advanced:   a.advanced,
 		Denied:     a.enforceDenial,
+		Trace:      a.cfg.Observer.Taking,
 		Revouches:  revouchKeeper{a},
 		Evidence:   evidenceKeeper{a},
 	})

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/exchange"
 	"meshlock/internal/protocol/wire"
 )
@@ -76,6 +77,8 @@ type Observer struct {
 	// packet of theirs can pass. Stored says that a restart would also keep them
 	// out. It may tell the same again.
 	Denied func(machines []trust.Ref, stored bool)
+	// Taking tells of the stages that come before Denied, in the same callback.
+	Taking broadcast.Tracer
 	// Lock tells of the lock going off, or on again.
 	Lock func(on bool)
 	// Credential tells of a credential that the machine starts to show.
