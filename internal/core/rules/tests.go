@@ -1,0 +1,111 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/roster"
+)
+
+// These stand for two depots that no rule names. No real name has a space at its end.
+const oneDepot, anotherDepot = "one depot ", "another depot "
+
+// maxTrials keeps the tests of a Set to about a second.
+const maxTrials = 50_000_000
+
+// A Failure is a test that does not hold.
+type Failure struct {
+	// Test is an index into the Set's tests.
+	Test int
+	// Caller and Callee are the tags for which it fails.
+	Caller, Callee roster.Tags
+	words          string
+}
+
+func (f *Failure) Error() string { return f.words }
+
+// Check runs the tests on the sets of tags that the rules name, and on those that machines hold. It returns a *Failure or nil.
+// A test must hold in every depot that it leaves open, so moving a machine breaks none.
+func (s *Set) Check(held []roster.Tags) error {
+	kinds, trials := sortedSet(slices.Concat(s.namedTags(), held, []roster.Tags{""})), 0
+	for i := range s.Tests {
+		if failure := s.run(&s.Tests[i], kinds, &trials); failure != nil {
+			failure.Test = i
+			return failure
+		}
+	}
+	return nil
+}
+
+func (s *Set) run(t *Test, kinds []roster.Tags, trials *int) *Failure {
+	for _, from := range kinds {
+		if from == "" || !t.From.takesTags(from) {
+			continue
+		}
+		ofCaller := s.where(func(r *Rule) bool { return r.From.takesTags(from) })
+		*trials += len(s.Rules) + len(kinds)
+		for _, to := range kinds {
+			if !t.To.takesTags(to) {
+				continue
+			}
+			ofPair := ofCaller.where(func(r *Rule) bool { return r.To.takesTags(to) })
+			fromDepots, toDepots := ofPair.depotsToTry(t.From, t.To), ofPair.depotsToTry(t.To, t.From)
+			*trials += len(ofCaller.Rules) + len(fromDepots)*len(toDepots)*(len(ofPair.Rules)+4)
+			if *trials > maxTrials {
+				return &Failure{words: `the tests cover too many tags and depots: narrow some, as with "from_depot" or "to_depot"`}
+			}
+			if words := ofPair.try(t, from, to, fromDepots, toDepots); words != "" {
+				return &Failure{Caller: from, Callee: to, words: words}
+			}
+		}
+	}
+	return nil
+}
+
+// where returns a Set with some of the rules, and no tests.
+func (s *Set) where(keep func(*Rule) bool) *Set {
+	part := &Set{Tags: s.Tags, Mode: s.Mode}
+	for i := range s.Rules {
+		if keep(&s.Rules[i]) {
+			part.Rules = append(part.Rules, s.Rules[i])
+		}
+	}
+	return part
+}
+
+// depotsToTry returns the depot that a test gives for one end, or else every depot that could make a difference.
+func (s *Set) depotsToTry(end, otherEnd Selector) []string {
+	if len(end.Depots) > 0 {
+		return end.Depots
+	}
+	return slices.Concat([]string{oneDepot, anotherDepot}, otherEnd.Depots, s.Depots())
+}
+
+// try says how a test fails for two sets of tags, if it does.
+func (s *Set) try(t *Test, from, to roster.Tags, fromDepots, toDepots []string) string {
+	caller, callee := Machine{Tags: from}, Machine{Tags: to}
+	for _, caller.Depot = range fromDepots {
+		for _, callee.Depot = range toDepots {
+			joining := s.Joining(caller, callee)
+			if missing := t.Allow.Without(portsOf(joining)); len(missing) > 0 {
+				return fmt.Sprintf("no rule lets %s call %s on %v", s.place(caller), s.place(callee), missing)
+			}
+			for _, r := range joining {
+				if open := t.Deny.Within(r.Ports); len(open) > 0 {
+					return fmt.Sprintf("the rule %q lets %s call %s on %v, which the test denies", r.Name, s.place(caller), s.place(callee), open)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+func (s *Set) place(m Machine) string {
+	tags := cmp.Or(strings.Join(s.TagNames(m.Tags), andTag), "a machine without tags")
+	if m.Depot == oneDepot || m.Depot == anotherDepot {
+		return tags + " in " + strings.TrimSpace(m.Depot)
+	}
+	return fmt.Sprintf("%s in %q", tags, m.Depot)
+}
