@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -92,7 +93,7 @@ func (d Dir) create(config Config, card Card, s seeds, passphrase string) error 
 	if err := d.Make(); err != nil {
 		return err
 	}
-	unlock, err := d.AwaitLock()
+	unlock, err := d.AwaitLock(context.Background())
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,16 @@ func (d Dir) LockPath() string { return d.Path(lockFile) }
 // Trying the directory's lock could turn away a process that is starting. So its holder also takes a
 // shared record lock on the same file, which the kernel reports to others without their taking anything.
 
-func showPresence(lock *os.File) {
-	_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}) // the kernel's list remains
+// A holder is a kind of process. Its record lock starts at that offset.
+type holder int64
+
+const (
+	anyHolder holder = iota
+	backupHolder
+)
+
+func showPresence(lock *os.File, as holder) {
+	_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(as)}) // the kernel's list remains
 }
 
 func hidePresence(lock *os.File) {
@@ -28,16 +36,26 @@ func hidePresence(lock *os.File) {
 
 // IsHeld reports whether a process holds the directory's lock. It falls back on the kernel's list for a user who may not
 // open the lock's file, and for a process of 0.8.0. That list can skip a line if it changes while it is read.
-func (d Dir) IsHeld() bool { return d.showsPresence() || len(d.holders()) > 0 }
+func (d Dir) IsHeld() bool {
+	_, present := d.presence()
+	return present || len(d.holders()) > 0
+}
 
-func (d Dir) showsPresence() bool {
+// IsBackedUp reports whether a backup holds the directory's lock.
+func (d Dir) IsBackedUp() bool {
+	as, present := d.presence()
+	return present && as == backupHolder
+}
+
+func (d Dir) presence() (as holder, present bool) {
 	file, err := os.OpenFile(d.LockPath(), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return false
+		return as, false
 	}
 	defer file.Close()
 	conflict := unix.Flock_t{Type: unix.F_WRLCK}
-	return unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &conflict) == nil && conflict.Type != unix.F_UNLCK
+	err = unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &conflict)
+	return holder(conflict.Start), err == nil && conflict.Type != unix.F_UNLCK
 }
 
 // HeldBy reports whether a process is seen to hold the directory's lock.

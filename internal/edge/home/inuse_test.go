@@ -32,7 +32,7 @@ func TestAHeldDirectoryIsSeenWithoutTheKernelsListOfLocks(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := dir.Lock(); err == nil || !dir.showsPresence() || !dir.showsPresence() {
+		if _, err := dir.Lock(); err == nil || !showsPresence(dir) || !showsPresence(dir) {
 			t.Errorf("the holder does not show, after a second process's try gave %v", err)
 		}
 		unlock()
@@ -40,4 +40,9 @@ func TestAHeldDirectoryIsSeenWithoutTheKernelsListOfLocks(t *testing.T) {
 			t.Error("it is still called held")
 		}
 	}
+}
+
+func showsPresence(dir Dir) bool {
+	_, present := dir.presence()
+	return present
 }

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +15,12 @@ var ErrInUse = errors.New("in use by another meshlock process")
 
 // Lock takes the directory for this process, until unlock or its death. Two
 // signers on one directory would vote twice with one key.
-func (d Dir) Lock() (unlock func(), err error) {
+func (d Dir) Lock() (unlock func(), err error) { return d.lock(anyHolder) }
+
+// LockForBackup is Lock for a backup. That ends by itself, so AwaitLock waits for it.
+func (d Dir) LockForBackup() (unlock func(), err error) { return d.lock(backupHolder) }
+
+func (d Dir) lock(as holder) (unlock func(), err error) {
 	file, err := os.Open(d.Path(lockFile)) // a disk that hangs holds up any call that may create
 	if err != nil {
 		file, err = os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
@@ -29,7 +35,7 @@ func (d Dir) Lock() (unlock func(), err error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", d, err)
 	}
-	showPresence(file)
+	showPresence(file, as)
 	d.clearScratch()
 	return func() { hidePresence(file); release(file) }, nil
 }
@@ -45,10 +51,12 @@ func (d Dir) RemoveIfEmpty() {
 // TUN device and its sockets before it lets go of the lock.
 const lockPatience = 2 * time.Second
 
-// AwaitLock is Lock for a caller that has no other way forward.
-func (d Dir) AwaitLock() (unlock func(), err error) {
+// AwaitLock is Lock for a caller that has no other way forward. It waits for a backup until ctx ends.
+func (d Dir) AwaitLock(ctx context.Context) (unlock func(), err error) {
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(10 * time.Millisecond) {
-		if unlock, err = d.Lock(); !errors.Is(err, ErrInUse) || time.Now().After(deadline) {
+		if d.IsBackedUp() && ctx.Err() == nil {
+			deadline = time.Now().Add(lockPatience)
+		} else if unlock, err = d.Lock(); !errors.Is(err, ErrInUse) || time.Now().After(deadline) || ctx.Err() != nil {
 			return unlock, err
 		}
 	}

@@ -41,11 +41,11 @@ func TestAwaitLockOutlastsADyingHolderAndNotALiveOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := dir.AwaitLock(); !errors.Is(err, home.ErrInUse) {
+	if _, err := dir.AwaitLock(t.Context()); !errors.Is(err, home.ErrInUse) {
 		t.Fatalf("beside a live holder: %v", err)
 	}
 	time.AfterFunc(30*time.Millisecond, unlock)
-	next, err := dir.AwaitLock()
+	next, err := dir.AwaitLock(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,4 +62,23 @@ func TestMakingKeysOutlastsADyingHolder(t *testing.T) {
 	if _, err := dir.NewReplica(trust.GenerateKey(rand.Reader), "127.0.0.1:1", home.Config{}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAwaitLockOutlastsABackupUnlessItIsCancelled(t *testing.T) {
+	dir := home.Dir(t.TempDir())
+	unlock, err := dir.LockForBackup()
+	if err != nil || !dir.IsHeld() {
+		t.Fatal("the backup is not seen to hold the directory: ", err)
+	}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := dir.AwaitLock(cancelled); !errors.Is(err, home.ErrInUse) {
+		t.Errorf("got %v beside a backup", err)
+	}
+	time.AfterFunc(2500*time.Millisecond, unlock) // longer than it waits for any other holder
+	next, err := dir.AwaitLock(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	next()
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -134,10 +136,10 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 		return err
 	})
 	if err != nil {
-		return result, err
+		return result, store.blame(err)
 	}
 	result.File, result.Keys = path, withKeys
-	return result, dir.Archive(path, store.Dir, files, withKeys)
+	return result, store.blame(dir.Archive(path, store.Dir, files, withKeys))
 }
 
 // checkFit fails unless a node could start from a backup of these files, which it returns.
@@ -183,13 +185,21 @@ type stillStore struct {
 	release func()
 }
 
+// blame makes a missing file of the store a failure. Any other missing file counts as a mistyped path.
+func (s stillStore) blame(err error) error {
+	if missing, is := errors.AsType[*fs.PathError](err); is && errors.Is(missing, fs.ErrNotExist) && strings.HasPrefix(missing.Path, s.Data()) {
+		return control.Errorf(control.Failed, "the store has lost a file: %v", err)
+	}
+	return err
+}
+
 // stillStore returns dir itself, locked, or a running node's snapshot. A node that is starting
 // or dying holds the lock and does not answer, so both ways are tried until one works.
 func (a *app) stillStore(dir home.Dir) (store stillStore, err error) {
 	var silence error
 	err = a.poll("a snapshot", func() (bool, error) {
 		silence = nil
-		unlock, err := dir.Lock()
+		unlock, err := dir.LockForBackup()
 		if !errors.Is(err, home.ErrInUse) {
 			store = stillStore{Dir: dir, stopped: true, release: unlock}
 			return true, err

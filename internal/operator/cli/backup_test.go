@@ -262,3 +262,18 @@ func TestSettingsThatCannotStartAreNamedAndStillBackedUp(t *testing.T) {
 		s.check(os.Remove(s.file))
 	}
 }
+
+func TestAStoreThatGoesDuringItsBackupIsAFailureAndNoMistypedPath(t *testing.T) {
+	s := newShelf(t, "")
+	store, files := stillStore{Dir: s.dir}, trusttest.Must(kv.Files(s.dir.Data()))
+	if err := store.blame(s.dir.Archive(s.file+"/none/backup", s.dir, files, false)); classified(err).Code != control.Invalid {
+		t.Errorf("a mistyped path gave %+v", classified(err))
+	}
+	s.check(os.RemoveAll(s.dir.Data()))
+	if err := store.blame(s.dir.Archive(s.file, s.dir, files, false)); classified(err).Code != control.Failed {
+		t.Errorf("a lost store gave %+v", classified(err))
+	}
+	if left := trusttest.Must(os.ReadDir(filepath.Dir(s.file))); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}

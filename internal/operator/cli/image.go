@@ -87,7 +87,7 @@ func (a *app) resetAgent(dir home.Dir, config home.Config, replaceKeys func(disk
 	if err := dir.Make(); err != nil {
 		return err
 	}
-	unlock, err := dir.AwaitLock()
+	unlock, err := dir.AwaitLock(a.ctx)
 	if errors.Is(err, home.ErrInUse) {
 		return control.AsError(err).WithHint("stop the agent first, and keep it from starting again before the disk is copied")
 	} else if err != nil {

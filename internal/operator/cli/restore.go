@@ -133,7 +133,7 @@ func (a *app) adoptBackup(dir home.Dir, file *home.Backup, withPermits bool, pas
 	if err := dir.Make(); err != nil {
 		return result, err
 	}
-	unlock, err := dir.AwaitLock()
+	unlock, err := dir.AwaitLock(a.ctx)
 	if err != nil {
 		return result, err
 	}

@@ -86,7 +86,10 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	if err := CheckConfig(s.Dir, s.Config); err != nil {
 		return err
 	}
-	unlock, err := s.Dir.AwaitLock()
+	if s.Dir.IsBackedUp() {
+		s.Log.Info("waiting for a backup of this directory to end")
+	}
+	unlock, err := s.Dir.AwaitLock(ctx)
 	if err != nil {
 		return err
 	}
