@@ -12,10 +12,19 @@ import (
 )
 
 func TestASheetsDepotUnderAnotherHeadingIsNotPassedOver(t *testing.T) {
-	for heading, refused := range map[string]bool{"Depot name,x": true, "x,home_depot": true, "depot,Depot manager": false, "Depot manager,x": false, "Site,x": true, "notes,houses": false} {
+	for heading, refused := range map[string]bool{"Depot name,x": true, "x,home_depot": true, "depot,Depot manager": false, "Depot manager,x": false, "Site,x": true, "Store,x": true, "Region,x": true, "x,Use by": true, "restore,storey": false, "notes,houses": false} {
 		a := &app{ctx: t.Context(), errOut: io.Discard, in: strings.NewReader("name," + heading + "\ntill,leeds,3\n")}
 		if _, err := a.tokenRequests(tokenSheet{path: "-", defaults: control.TokenRequest{Uses: 1, Lifetime: time.Hour}}); (err != nil) != refused {
 			t.Errorf("%s: %v", heading, err)
+		}
+	}
+}
+
+func TestATitleThatSeemsToLimitTokensIsRefused(t *testing.T) {
+	for title, refused := range map[string]bool{"Expires in: 1h": true, "Use by: Friday": true, "Store: leeds": true, "Depot list: north": false, "Site manager: Anna": false} {
+		a := &app{ctx: t.Context(), errOut: io.Discard, in: strings.NewReader(title + "\nname\ntill\n")}
+		if _, err := a.tokenRequests(tokenSheet{path: "-", defaults: control.TokenRequest{Uses: 1, Lifetime: time.Hour}}); (err != nil) != refused {
+			t.Errorf("%s: %v", title, err)
 		}
 	}
 }

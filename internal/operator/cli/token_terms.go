@@ -24,14 +24,14 @@ var (
 
 	// lookAlikes match the headings that seem to limit a token as one of termColumns does.
 	lookAlikes = map[string]*regexp.Regexp{
-		"depot":   regexp.MustCompile(`d[eé]p[oô]|(^|[^a-z])(site|loca|branch|warehouse|office|facility|hub|yard)`),
+		"depot":   regexp.MustCompile(`d[eé]p[oô]|(^|[^a-z])(site|loca|branch|warehouse|office|facility|hub|yard)|(^|[^a-z])(store|shop|region|area|plant|building|campus|city|town)s?($|[^a-z])`),
 		"uses":    regexp.MustCompile(`(^|[^a-z])(uses?|usages?|count|quantity|qty|machines|devices|seats|limit|max)($|[^a-z])|uses$`),
-		"expires": regexp.MustCompile(`expi|valid|life ?time|duration|deadline|(^|[^a-z])(exp|ttl|until|ends?|lasts|life|days|hours|minutes)($|[^a-z])`),
+		"expires": regexp.MustCompile(`expi|valid|life ?time|duration|deadline|(use|join)[ _-]?(by|before|within)|(^|[^a-z])(due|exp|ttl|until|ends?|lasts|life|days|hours|minutes)($|[^a-z])`),
 	}
 	// aboutPeople matches a heading such as "Depot manager", which limits nothing.
 	aboutPeople = regexp.MustCompile(`(manager|supervisor|owner|contact|phone|mail|note|comment)s?([ _](name|number|address))?$`)
 	// titleTerm matches a title such as "Depot: leeds".
-	titleTerm = regexp.MustCompile(`^([\pL ]+)[:=,]\s*[^,\s]`)
+	titleTerm = regexp.MustCompile(`^([\pL ]+)[:=,]\s*([^,\s]+)`)
 )
 
 // A tokenSheet is the input of `token create --csv`.
@@ -50,11 +50,9 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 		return nil, err
 	}
 	for _, title := range table.Titles {
-		if said := titleTerm.FindStringSubmatch(strings.ToLower(title.Title)); said != nil {
-			if term := strings.TrimSpace(said[1]); !strings.Contains(term, " ") && s.lacks(table, termLike(term)) && !aboutPeople.MatchString(term) {
-				return nil, invalid("%s, line %d: a title limits no token, and %q seems to", s.path, title.Line, title.Title).
-					WithHint("give the file a column called %s, or delete that line", termLike(term))
-			}
+		if term := termInTitle(title.Title); s.lacks(table, term) {
+			return nil, invalid("%s, line %d: a title limits no token, and %q seems to", s.path, title.Line, title.Title).
+				WithHint("give the file a column called %s, or delete that line", term)
 		}
 	}
 	labels := table.Has(labelColumns...)
@@ -115,10 +113,19 @@ func (s tokenSheet) termSuggestedBy(table *sheet.Table, other int) string {
 	return ""
 }
 
-// termLike returns the one of termColumns that a word seems to mean, or "".
-func termLike(word string) string {
+// termInTitle returns the one of termColumns that a title seems to set, or "". Several words, as in "Depot list: north",
+// are only a caption, unless they speak of a time.
+func termInTitle(title string) string {
+	said := titleTerm.FindStringSubmatch(strings.ToLower(title))
+	if said == nil {
+		return ""
+	}
+	word := strings.TrimSpace(said[1])
+	if _, err := parseDuration(said[2]); err == nil || strings.Contains(word, " ") && lookAlikes["expires"].MatchString(word) {
+		return "expires"
+	}
 	for _, term := range termColumns {
-		if lookAlikes[term].MatchString(word) {
+		if lookAlikes[term].MatchString(word) && !strings.Contains(word, " ") && !aboutPeople.MatchString(word) {
 			return term
 		}
 	}
