@@ -159,6 +159,9 @@ func (a *app) tokenList() *cobra.Command {
 				}
 			}
 			incomplete := a.checkTokensComplete(status.Authority, all)
+			if incomplete == nil {
+				a.noteSilentIssuers(&status)
+			}
 			return cmp.Or(a.print(tokens, func() {
 				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
 				for _, t := range tokens {

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"slices"
+	"strings"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/service"
 )
@@ -30,6 +32,23 @@ func (a *app) tokensThatReadmit(machines []control.Machine) control.SomeTokens {
 func (a *app) noteUnloggedTokens() {
 	if status, err := a.runningStatus(a.signer()); err == nil && checkSwitched(status.Authority, "tokens") != nil {
 		a.note("Until the network has switched to the new rules, this signer knows only its own tokens. Run `meshlock token list` on each of the others.")
+	}
+}
+
+// noteSilentIssuers goes with the list of tokens in a network that began before the log held them. A signer logs
+// its old tokens when it first runs after the switch, and one that had none leaves no trace of that.
+func (a *app) noteSilentIssuers(status *control.Status) {
+	var silent []string
+	for _, s := range status.Authority.Signers {
+		if s.State == control.SignerCurrent && status.Signer != nil && !slices.Contains(status.Signer.Signers, s.Name) {
+			silent = append(silent, s.Name)
+		}
+	}
+	if len(silent) == 0 {
+		return
+	}
+	if old, err := a.mayLabelUnlogged(a.signer(), trust.LabelLost); old || err != nil {
+		a.note("Not heard: %s. A signer that has not run since 0.8.0 may have tokens that this list lacks, and that work once it runs.", strings.Join(silent, ", "))
 	}
 }
 

@@ -22,9 +22,6 @@ type Motive struct {
 	Permit trust.PublicKey `json:"permit,omitzero"`
 }
 
-// OfNote returns what a note from before version 4 of the rules says.
-func OfNote(n *trust.Note) Motive { return Motive{n.Reason, n.Actor, n.Permit} }
-
 // Check says why the log could not hold the motive, if so.
 func (m Motive) Check() error {
 	if len(m.Reason) > trust.MaxReason || !utf8.ValidString(m.Reason) {
