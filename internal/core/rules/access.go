@@ -98,6 +98,22 @@ func (s *Set) ReadsDepotOf(tags roster.Tags) bool {
 		slices.ContainsFunc(s.Tests, func(t Test) bool { return len(t.Deny) > 0 && reads(&t.From, &t.To, false) })
 }
 
+// narrowed returns a Set with some of the rules and tests.
+func (s *Set) narrowed(keep func(from, to *Selector) bool) *Set {
+	part := &Set{Tags: s.Tags, Mode: s.Mode}
+	for i := range s.Rules {
+		if r := &s.Rules[i]; keep(&r.From, &r.To) {
+			part.Rules = append(part.Rules, *r)
+		}
+	}
+	for i := range s.Tests {
+		if t := &s.Tests[i]; keep(&t.From, &t.To) {
+			part.Tests = append(part.Tests, *t)
+		}
+	}
+	return part
+}
+
 // Access is what the rules allow between a machine and one peer. A nil Access allows every packet. It never changes.
 type Access struct {
 	// Out is the peer's ports that the machine may call, and In is the machine's ports that the peer may call.

@@ -36,8 +36,10 @@ func (f *File) Compile(current *Set, authority *trust.Authority) (*Set, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(current.CheckSuccessor(c.set), f.Locate(c.set.Check(nil))); err != nil {
-		return nil, err
+	if err := current.CheckSuccessor(c.set); err != nil {
+		return nil, f.at(part{}, err)
+	} else if err := c.set.Check(nil); err != nil {
+		return nil, f.Locate(err)
 	}
 	if now := current.Version(); f.Replaces != "" && f.Replaces != now && c.set.Version() != now {
 		return nil, f.at(part{key: "replaces"}, fmt.Errorf("%w: it replaces version %.20q, and the current version is %q", ErrStale, f.Replaces, now))
@@ -45,7 +47,7 @@ func (f *File) Compile(current *Set, authority *trust.Authority) (*Set, error) {
 	return c.set, nil
 }
 
-// Locate adds the line of a test that failed, or of a depot that is unknown, to an error from the file's own Set.
+// Locate adds the line of the test that failed to an error from the file's own Set.
 func (f *File) Locate(err error) error {
 	if failure, is := errors.AsType[*Failure](err); is {
 		return f.at(nth("tests", failure.Test), err)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -47,7 +48,7 @@ type File struct {
 	lines map[part]int
 }
 
-// A part is the value of a key at the top of the file, or one item of that value.
+// A part is the value of a key at the top of the file, or one item of that value. The zero value is the whole file.
 type part struct{ key, item string }
 
 // A FileRule is a Rule with names in place of numbers.
@@ -88,6 +89,11 @@ func Parse(saved []byte) (*File, error) {
 	if err != nil {
 		return nil, errors.New(strings.TrimPrefix(err.Error(), "hujson: "))
 	}
+	for value := range tree.All() {
+		if value.Value.Kind() == 'n' { // a program that writes it for an empty list of depots would widen a rule
+			return nil, fmt.Errorf("line %d: null means nothing here; leave the key out, or give it a value", lineAt(value.StartOffset))
+		}
+	}
 	file := &File{lines: linesOf(tree, lineAt)}
 	tree.Standardize() // it keeps every offset
 	if err := json.Unmarshal(tree.Pack(), file, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true)); err != nil {
@@ -127,7 +133,7 @@ func lineFinder(data []byte) func(offset int) int {
 }
 
 func linesOf(tree hujson.Value, lineAt func(int) int) map[part]int {
-	lines := map[part]int{}
+	lines := map[part]int{{}: lineAt(tree.StartOffset)}
 	top, _ := tree.Value.(*hujson.Object)
 	if top == nil {
 		return lines
@@ -163,7 +169,7 @@ func (f *File) at(p part, err error) error {
 	case "tags", "groups":
 		err = fmt.Errorf("the %s %.70q: %w", strings.TrimSuffix(p.key, "s"), p.item, err)
 	}
-	if line := f.lines[p]; line > 0 {
+	if line := cmp.Or(f.lines[p], f.lines[part{}]); line > 0 {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err

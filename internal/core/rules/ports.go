@@ -68,6 +68,9 @@ func (p *Ports) Code(c *codec.Coder) {
 	}
 }
 
+// key is equal for equal sets.
+func (p Ports) key() string { return string(codec.Encode(&p)) }
+
 // merge sorts spans in place, and returns their union.
 func merge(spans []span) (union Ports) {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })

@@ -16,7 +16,8 @@
 //	compile.go  from the file to the signed form
 //	tests.go    running the tests
 //	words.go    a change in words
-//	preview.go  who gains and loses access by a change
+//	shifts.go   who gains and loses access by a change
+//	preview.go  the same in words
 package rules
 
 import (

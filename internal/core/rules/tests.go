@@ -30,6 +30,7 @@ func (f *Failure) Error() string { return f.words }
 // A test must hold in every depot that it leaves open, so moving a machine breaks none.
 func (s *Set) Check(held []roster.Tags) error {
 	kinds, trials := sortedSet(slices.Concat(s.namedTags(), held, []roster.Tags{""})), 0
+	slices.SortStableFunc(kinds, func(a, b roster.Tags) int { return len(a) - len(b) }) // so that a failure names the fewest tags
 	for i := range s.Tests {
 		if failure := s.run(&s.Tests[i], kinds, &trials); failure != nil {
 			failure.Test = i
@@ -40,17 +41,18 @@ func (s *Set) Check(held []roster.Tags) error {
 }
 
 func (s *Set) run(t *Test, kinds []roster.Tags, trials *int) *Failure {
+	rulesAlone := &Set{Tags: s.Tags, Mode: s.Mode, Rules: s.Rules}
 	for _, from := range kinds {
 		if from == "" || !t.From.takesTags(from) {
 			continue
 		}
-		ofCaller := s.where(func(r *Rule) bool { return r.From.takesTags(from) })
+		ofCaller := rulesAlone.narrowed(func(caller, _ *Selector) bool { return caller.takesTags(from) })
 		*trials += len(s.Rules) + len(kinds)
 		for _, to := range kinds {
 			if !t.To.takesTags(to) {
 				continue
 			}
-			ofPair := ofCaller.where(func(r *Rule) bool { return r.To.takesTags(to) })
+			ofPair := ofCaller.ofCallees(to)
 			fromDepots, toDepots := ofPair.depotsToTry(t.From, t.To), ofPair.depotsToTry(t.To, t.From)
 			*trials += len(ofCaller.Rules) + len(fromDepots)*len(toDepots)*(len(ofPair.Rules)+4)
 			if *trials > maxTrials {
@@ -62,17 +64,6 @@ func (s *Set) run(t *Test, kinds []roster.Tags, trials *int) *Failure {
 		}
 	}
 	return nil
-}
-
-// where returns a Set with some of the rules, and no tests.
-func (s *Set) where(keep func(*Rule) bool) *Set {
-	part := &Set{Tags: s.Tags, Mode: s.Mode}
-	for i := range s.Rules {
-		if keep(&s.Rules[i]) {
-			part.Rules = append(part.Rules, s.Rules[i])
-		}
-	}
-	return part
 }
 
 // depotsToTry returns the depot that a test gives for one end, or else every depot that could make a difference.
