@@ -10,6 +10,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -109,6 +110,8 @@ type Feed struct {
 	attesting attesting
 	watchers  []func()
 	furthest  *trust.State
+	// seekAgainAt is when the next wire.Seek may be sent.
+	seekAgainAt time.Duration
 	// pingAnswers is a server's.
 	pingAnswers *rate.Limiter
 }
@@ -215,6 +218,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.pacer.Handle(&f.hear(link).Peer, m)
 	case *wire.Watch:
 		f.onWatch(f.hear(link))
+	case *wire.Seek:
+		f.onSeek(f.hear(link), m)
 	case *wire.SharedChunk:
 		f.onSharedChunk(f.hear(link), m)
 	case *wire.PullManifest:

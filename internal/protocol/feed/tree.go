@@ -133,7 +133,15 @@ func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 // SetTop says whether a machine has no live link up into its depot. It may still follow a lower one, on trial.
 func (st *station) SetTop(top bool) { st.top = top }
 
-// hasParent reports whether this node follows a machine of its own depot that has answered.
-func (st *station) hasParent() bool {
-	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && p.Marked && st.inDepot(p) })
+// parent returns the machine of its own depot that this node follows and that has answered, or nil.
+// Of several it is one that leads up, and not one on trial.
+func (st *station) parent() (found *peer) {
+	for _, p := range st.peers {
+		if !st.top && p.Follow != 0 && p.Marked && st.inDepot(p) && (found == nil || found.far) {
+			found = p
+		}
+	}
+	return found
 }
+
+func (st *station) hasParent() bool { return st.parent() != nil }

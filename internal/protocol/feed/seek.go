@@ -1,0 +1,55 @@
+package feed
+
+import (
+	"slices"
+
+	"meshlock/internal/protocol/fetch"
+	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/wire"
+)
+
+// A machine that a peer is ahead of catches up from its depot, and not from that peer. Its word goes up the tree until
+// it meets a node that has the head. So however many contacts wait for a block, that block crosses the uplink once.
+
+// seekEvery bounds how often a node passes such word up. Whoever waits repeats it.
+const seekEvery = fetch.Hedge / 3
+
+// SeekEntry says that traffic waits for the entry which a slot has at a height. The height may be a stranger's word.
+// The caller repeats the call for as long as it waits.
+func (f *Feed) SeekEntry(slot uint32, height uint64) {
+	if height <= f.Sight().At(slot).Height() {
+		return
+	}
+	f.pacer.CatchUp()
+	f.Seek()
+	f.SeekNewcomer(slot)
+	source, now := f.supplier(), f.env.Uptime()
+	if source != nil && now >= f.seekAgainAt {
+		f.seekAgainAt = now + seekEvery
+		f.send(source, wire.Encode(&wire.Seek{Slot: slot, Height: height}))
+	}
+}
+
+func (f *Feed) onSeek(from *peer, m *wire.Seek) {
+	if from.Follower == 0 {
+		return
+	}
+	f.push(func(p *neighbour.Peer) bool { return p == &from.Peer })
+	if !f.isServer() {
+		f.SeekEntry(m.Slot, m.Height)
+	}
+}
+
+// DepotSupplies reports whether SeekEntry can be expected to work: the machine follows a source, and that brings it heads or beacons.
+func (f *Feed) DepotSupplies() bool { return f.supplier() != nil && (!f.Overdue() || f.Downloading()) }
+
+// supplier returns the node's parent, or else the source that it follows outside its depot, or nil.
+func (st *station) supplier() *peer {
+	if parent := st.parent(); parent != nil {
+		return parent
+	}
+	if i := slices.IndexFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && p.Marked && !st.inDepot(p) }); i >= 0 {
+		return st.peers[i]
+	}
+	return nil
+}
