@@ -188,6 +188,7 @@ func (t *Tunnel) Part(gone netip.Prefix) {
 			t.forget(r)
 		}
 	}
+	t.guards.forget(gone)
 	if t.connections == nil {
 		return
 	}

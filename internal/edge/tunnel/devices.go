@@ -109,8 +109,8 @@ type Port struct {
 // MaxPayload is the most that a Port sends in one packet.
 const MaxPayload = maxPacket - header.IPv4MinimumSize - header.UDPMinimumSize
 
-// portNumber is that of the echo service, which is what Ports are used as.
-const portNumber = 7
+// portNumber is that of the echo service, which is what Ports are used as. Calls come from callerPort, so that access rules can tell them from answers.
+const portNumber, callerPort = 7, 49152
 
 // NewPort returns a Port that hands each payload to receive. That may call
 // Send, but must not keep the payload, nor wait for a change to the Tunnel.
@@ -118,6 +118,15 @@ func NewPort(receive func(from netip.Addr, payload []byte)) *Port { return &Port
 
 // Send sends a payload to the Port at a mesh address. It may be lost.
 func (p *Port) Send(to netip.Addr, payload []byte) error {
+	return p.write(callerPort, to, portNumber, payload)
+}
+
+// Answer is Send for the reply to a payload that the other Port has sent.
+func (p *Port) Answer(to netip.Addr, payload []byte) error {
+	return p.write(portNumber, to, callerPort, payload)
+}
+
+func (p *Port) write(fromPort uint16, to netip.Addr, toPort uint16, payload []byte) error {
 	p.mu.Lock()
 	send, from := p.send, p.address
 	p.mu.Unlock()
@@ -130,7 +139,7 @@ func (p *Port) Send(to netip.Addr, payload []byte) error {
 		return errors.New("the port is not on the mesh")
 	}
 	packet, body := newPacket(from, to, header.UDPProtocolNumber, header.UDPMinimumSize+len(payload))
-	header.UDP(body).Encode(&header.UDPFields{SrcPort: portNumber, DstPort: portNumber, Length: uint16(len(body))})
+	header.UDP(body).Encode(&header.UDPFields{SrcPort: fromPort, DstPort: toPort, Length: uint16(len(body))})
 	copy(body[header.UDPMinimumSize:], payload)
 	send([][]byte{packet})
 	return nil
@@ -155,7 +164,7 @@ func (p *Port) SetAddress(address netip.Addr) error {
 func (p *Port) Write(buffers [][]byte, offset int) (int, error) {
 	for _, buffer := range buffers {
 		udp := header.UDP(bodyOf(buffer[offset:], header.UDPProtocolNumber))
-		if len(udp) >= header.UDPMinimumSize && udp.DestinationPort() == portNumber {
+		if len(udp) >= header.UDPMinimumSize && (udp.DestinationPort() == portNumber || udp.DestinationPort() == callerPort) {
 			p.receive(source(buffer[offset:]), udp.Payload())
 		}
 	}

@@ -200,6 +200,9 @@ func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
 	if n > 0 {
 		e.bind.awaitNews()
 	}
+	if n > 0 && e.outbox.isOutdated() {
+		e.tunnel.screenQueued(buffers[:n], sizes, offset)
+	}
 	return n, err
 }
 

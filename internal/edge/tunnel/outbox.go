@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,9 @@ type outbox struct {
 	// next is what to do once the reader has come to the end of its buffer.
 	next    []func()
 	reading bool
+
+	// outdated counts the swaps until the reader has had every packet that was pushed before the last change of terms.
+	outdated atomic.Int32
 
 	draining, rest []byte // the reader's
 }
@@ -86,6 +90,15 @@ func (o *outbox) hurry(on bool) {
 	o.popped.Broadcast()
 }
 
+// outdate marks the packets of both buffers.
+func (o *outbox) outdate() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.outdated.Store(2)
+}
+
+func (o *outbox) isOutdated() bool { return o.outdated.Load() > 0 }
+
 func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {
 	if len(o.rest) == 0 && !o.swap() {
 		return 0, os.ErrClosed
@@ -130,6 +143,7 @@ func (o *outbox) swap() bool {
 	}
 	o.draining, o.filling = o.filling, o.draining[:0]
 	o.rest, o.reading = o.draining, true
+	o.outdated.Store(max(0, o.outdated.Load()-1))
 	o.popped.Broadcast()
 	return !o.closed
 }

@@ -104,13 +104,22 @@ func echo(from, to netip.Addr, kind header.ICMPv4Type, message []byte) []byte {
 	return packet
 }
 
-// takeEcho handles a packet from a peer if it is a Tunnel's ping or its reply.
-func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
+// ownEcho returns nil unless a packet is a Tunnel's ping or its reply.
+func ownEcho(packet []byte) header.ICMPv4 {
 	if len(packet) != header.IPv4MinimumSize+echoSize {
-		return false
+		return nil
 	}
 	icmp := header.ICMPv4(bodyOf(packet, header.ICMPv4ProtocolNumber))
 	if len(icmp) != echoSize || !bytes.HasPrefix(icmp.Payload(), []byte(echoSummary)) {
+		return nil
+	}
+	return icmp
+}
+
+// takeEcho handles a packet from a peer if it is a Tunnel's ping or its reply.
+func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
+	icmp := ownEcho(packet)
+	if icmp == nil {
 		return false
 	}
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])

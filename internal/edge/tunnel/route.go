@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/edge/tunnel/filter"
 )
 
 const (
@@ -46,6 +48,8 @@ type route struct {
 	share  share
 	ration ration
 	joiner joiner
+	// guard is set once it is admitted.
+	guard *guard
 	// silent lasts from the first report of that until it is heard.
 	silent bool
 	// slept is the Tunnel's when the peer was added.
@@ -106,8 +110,14 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 		}
 		t.wake(r, now)
 	}
-	r.sent, r.unprompted = now, 0
 	passes := r.ready && !t.sleptSince(r, now)
+	if passes {
+		packets = t.allowedOut(r, packets, now)
+	}
+	if len(packets) == 0 {
+		return
+	}
+	r.sent, r.unprompted = now, 0
 	if !passes || now.Sub(r.heard) > livelyFor {
 		t.hold(r, packets)
 	}
@@ -164,7 +174,7 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			}
 			packet = buffer[offset:]
 		}
-		if t.hail(r, now); !t.takeEcho(r, packet) {
+		if t.hail(r, now); !t.takeEcho(r, packet) && t.allows(r, filter.In, packet, now) {
 			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
 				t.noteStream(r, now)
 			}
@@ -224,6 +234,7 @@ func (t *Tunnel) admit(peer Peer) *route {
 	}
 	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
 	r.roundTrip, r.measured, r.slept = peer.RoundTrip, r.added, t.slept(r.added)
+	t.setTerms(r, peer)
 	leave(&t.wanted, &r.inWanted)
 	t.peers[peer.Key], t.opening[peer.Endpoint], t.addedAt[peer.Endpoint] = r, r, r
 	t.anyOpening.Store(true)
@@ -241,6 +252,7 @@ func (t *Tunnel) release(r *route) {
 }
 
 func (t *Tunnel) sendHeld(r *route, now time.Time) {
+	t.screenHeld(r, now)
 	if len(r.held) > 0 {
 		t.push(r, r.held)
 		t.expectAnswer(r, now)

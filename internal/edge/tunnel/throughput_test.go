@@ -57,16 +57,8 @@ func BenchmarkThroughput(b *testing.B) {
 		connectBare(b, bare(near, "100.64.0.1"), bare(far, "100.64.0.2"))
 		streamBetween(b, near, far)
 	})
-	b.Run("kernel/meshlock", func(b *testing.B) {
-		near, far := newNamespace(b), newNamespace(b)
-		open := func(in namespace, n byte) *tunneltest.End {
-			var opened tunnel.Device
-			in.do(func() { opened = must(kernel.Open("bench0")) })
-			return tunneltest.New(b, n, tunnel.Config{Device: deviceIn{opened, in}, Listen: batching})
-		}
-		tunneltest.Contact(open(near, 1), open(far, 2))
-		streamBetween(b, near, far)
-	})
+	b.Run("kernel/meshlock", func(b *testing.B) { streamInKernel(b, tunnel.Terms{}) })
+	b.Run("kernel/rules", func(b *testing.B) { streamInKernel(b, thousandRules()) })
 	b.Run("userspace/bare", func(b *testing.B) {
 		bare := func(address string) (*device.Device, *netstack.Net) {
 			created, stack, err := netstack.CreateNetTUN([]netip.Addr{netip.MustParseAddr(address)}, nil, tunnel.MTU)
@@ -87,6 +79,19 @@ func BenchmarkThroughput(b *testing.B) {
 		listener := must(far.Listen(sink.Port()))
 		stream(b, listener, must(near.Dial(b.Context(), sink)))
 	})
+}
+
+func streamInKernel(b *testing.B, terms tunnel.Terms) {
+	near, far := newNamespace(b), newNamespace(b)
+	open := func(in namespace, n byte) *tunneltest.End {
+		var opened tunnel.Device
+		in.do(func() { opened = must(kernel.Open("bench0")) })
+		end := tunneltest.New(b, n, tunnel.Config{Device: deviceIn{opened, in}, Listen: batching})
+		end.Peer.Terms = terms
+		return end
+	}
+	tunneltest.Contact(open(near, 1), open(far, 2))
+	streamBetween(b, near, far)
 }
 
 func stream(b *testing.B, listener net.Listener, client net.Conn) {

@@ -62,6 +62,10 @@ type Config struct {
 	// IdleAfter is how long a peer carries nothing before Events.Idle. The
 	// default is two minutes, just short of the life of a WireGuard session.
 	IdleAfter time.Duration
+	// Connection is told of each call that the access rules judge, on the packets' path. It must neither block nor use the Tunnel.
+	Connection func(Connection)
+	// Streams are those of the machine's last Tunnel, with their quiet times brought up to date.
+	Streams []Stream
 	// Log defaults to discarding.
 	Log *slog.Logger
 }
@@ -95,6 +99,9 @@ type Peer struct {
 	Reset bool
 	// RoundTrip is how long the path took during the contact, if that is known.
 	RoundTrip time.Duration
+	// Terms say what the access rules allow with the peer. Credential names it in a Connection.
+	Terms      Terms
+	Credential *trust.Credential
 }
 
 // A Tunnel is one machine's end of the mesh. It is safe for concurrent use.
@@ -128,6 +135,7 @@ type Tunnel struct {
 
 	events  Events
 	hailing bool
+	guards  guards
 	routes  map[netip.Addr]*route
 	opening map[netip.AddrPort]*route // peers not yet heard from
 	addedAt map[netip.AddrPort]*route
@@ -202,6 +210,7 @@ func New(config Config) (*Tunnel, error) {
 	t.beganByWall = t.began.Round(0)
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
 	t.sends.maxWorkers = 1
+	t.startGuards()
 	port, err := t.reservePort()
 	if err != nil {
 		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
@@ -275,6 +284,7 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	if known := t.peers[peer.Key]; known != nil {
 		same := known.peer.Address == peer.Address && known.peer.Endpoint == peer.Endpoint
 		if same && (!peer.Reset || time.Since(known.added) < resetGrace) {
+			t.changeTerms([]Peer{peer})
 			return nil
 		}
 		unheard := t.noteUnheard(known)

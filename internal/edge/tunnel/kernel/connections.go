@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -13,11 +12,11 @@ import (
 	nl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/edge/tunnel/filter"
 )
 
 var _ tunnel.Connections = (*Device)(nil)
@@ -159,24 +158,9 @@ func (d *Device) Prod(addresses []netip.Addr) {
 	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) {
 		if _, found := slices.BinarySearchFunc(addresses, socket.remote(), netip.Addr.Compare); found {
 			f := socket.flow()
-			d.deliver(segment(f.peer, netip.AddrPortFrom(own, f.port), header.TCPFlagAck, rand.Uint32(), rand.Uint32()))
+			d.deliver(filter.Segment(f.peer, netip.AddrPortFrom(own, f.port), header.TCPFlagAck, rand.Uint32(), rand.Uint32()))
 		}
 	})
-}
-
-// segment returns a TCP packet without data.
-func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledged uint32) []byte {
-	source, destination := tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4())
-	ip := make(header.IPv4, header.IPv4MinimumSize+header.TCPMinimumSize)
-	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: 64, Protocol: uint8(header.TCPProtocolNumber), SrcAddr: source, DstAddr: destination})
-	ip.SetChecksum(^ip.CalculateChecksum())
-	tcp := header.TCP(ip.Payload())
-	tcp.Encode(&header.TCPFields{
-		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: number, AckNum: acknowledged,
-		DataOffset: header.TCPMinimumSize, Flags: flags, WindowSize: math.MaxUint16,
-	})
-	tcp.SetChecksum(^tcp.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, source, destination, header.TCPMinimumSize)))
-	return ip
 }
 
 // mostTracked is the largest table of tracked connections that is worth reading whole.

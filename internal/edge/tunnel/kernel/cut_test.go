@@ -10,17 +10,18 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel/filter"
 )
 
 func (f flow) own() netip.AddrPort { return netip.AddrPortFrom(trust.HostAddress(1), f.port) }
 
 func (h *flowRecord) sends(f flow, flags header.TCPFlags) bool {
-	passed, _ := h.sift([][]byte{segment(f.own(), f.peer, flags, 1, 2)})
+	passed, _ := h.sift([][]byte{filter.Segment(f.own(), f.peer, flags, 1, 2)})
 	return len(passed) == 1
 }
 
 func (h *flowRecord) gets(f flow, flags header.TCPFlags) {
-	h.watch([][]byte{segment(f.peer, f.own(), flags, 2, 1)}, 0)
+	h.watch([][]byte{filter.Segment(f.peer, f.own(), flags, 2, 1)}, 0)
 }
 
 func TestAConnectionIsRefusedOnlyIfItWasOpenAtACutWhateverRestarts(t *testing.T) {
@@ -73,8 +74,8 @@ func afterCut() (*flowRecord, flow) {
 func TestAnOlderConnectionIsResetAndAClosedPortStillRefuses(t *testing.T) {
 	h, f := afterCut()
 	other := netip.AddrPortFrom(trust.HostAddress(3), 80)
-	passed, resets := h.sift([][]byte{segment(f.own(), f.peer, header.TCPFlagAck, 1, 77), segment(f.own(), other, header.TCPFlagAck, 1, 2)})
-	if len(passed) != 1 || len(resets) != 1 || string(resets[0]) != string(segment(f.peer, f.own(), header.TCPFlagRst, 77, 0)) {
+	passed, resets := h.sift([][]byte{filter.Segment(f.own(), f.peer, header.TCPFlagAck, 1, 77), filter.Segment(f.own(), other, header.TCPFlagAck, 1, 2)})
+	if len(passed) != 1 || len(resets) != 1 || string(resets[0]) != string(filter.Segment(f.peer, f.own(), header.TCPFlagRst, 77, 0)) {
 		t.Fatalf("%x passed, and the resets are %x", passed, resets)
 	}
 	if !h.sends(f, header.TCPFlagRst|header.TCPFlagAck) {
@@ -107,7 +108,7 @@ func TestAnUnansweredAttemptOnTheSamePortsLeavesAnEndedConnectionEnded(t *testin
 	h, f := afterCut()
 	const number = 1 << 30
 	passes := func(flags header.TCPFlags, number uint32) bool {
-		passed, _ := h.sift([][]byte{segment(f.own(), f.peer, flags, number, 2)})
+		passed, _ := h.sift([][]byte{filter.Segment(f.own(), f.peer, flags, number, 2)})
 		return len(passed) == 1
 	}
 	if !passes(header.TCPFlagSyn, number) || passes(header.TCPFlagAck, 1) || !passes(header.TCPFlagAck, number+1) || !passes(header.TCPFlagAck, number+1<<20) {

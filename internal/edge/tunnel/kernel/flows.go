@@ -35,6 +35,14 @@ const (
 	retried
 )
 
+// A caller is the end that opened a flow. It is zero in the records of 0.9.1.
+type caller uint8
+
+const (
+	thisHost caller = iota + 1
+	thePeer
+)
+
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
 const mostOpen, mostBrief = 1 << 18, 1 << 16
 
@@ -60,6 +68,7 @@ type flowTable struct {
 type entry struct {
 	flow
 	stage  stage
+	caller caller
 	record int64
 	origin origin
 	// last is of the last segment that it sent. It is stored only with a change of stage, and is fresh once this run has seen one.
@@ -82,7 +91,7 @@ type record struct {
 	Origin         origin
 	Last           position
 	Protocol       uint8
-	_              byte
+	Caller         caller
 }
 
 const recordSize = 32
@@ -100,7 +109,7 @@ func (t *flowTable) load(path string) {
 		case r.Bits != 0:
 			t.inheritedCuts[netip.PrefixFrom(address, int(r.Bits))] = true
 		case r.Stage != 0 && t.places[f] == nil:
-			t.places[f] = t.queue(r.Stage).PushBack(&entry{flow: f, stage: r.Stage, record: t.records, origin: r.Origin, last: r.Last})
+			t.places[f] = t.queue(r.Stage).PushBack(&entry{flow: f, stage: r.Stage, caller: r.Caller, record: t.records, origin: r.Origin, last: r.Last})
 		default:
 			t.free = append(t.free, t.records)
 		}
@@ -193,7 +202,7 @@ func (t *flowTable) put(f flow, s stage) *entry {
 
 func (t *flowTable) add(e *entry) *entry {
 	t.places[e.flow], t.latest = t.queue(e.stage).PushBack(e), nil
-	t.write(e.record, record{Address: e.peer.Addr().As4(), Port: e.port, PeerPort: e.peer.Port(), Stage: e.stage, Origin: e.origin, Last: e.last})
+	t.write(e.record, record{Address: e.peer.Addr().As4(), Port: e.port, PeerPort: e.peer.Port(), Stage: e.stage, Origin: e.origin, Last: e.last, Caller: e.caller})
 	if t.opened.Len() > mostOpen {
 		t.forget(t.opened.Front())
 	} else if t.brief.Len() > mostBrief {
@@ -203,14 +212,21 @@ func (t *flowTable) add(e *entry) *entry {
 }
 
 func (t *flowTable) begin(f flow, from origin, syn header.TCP) {
-	s := known
+	s, by := known, thisHost
+	if syn.Flags().Contains(header.TCPFlagAck) {
+		by = thePeer
+	}
 	if place := t.places[f]; place != nil {
-		if old := place.Value.(*entry).stage; old&ended != 0 {
-			s = old | retried
+		old := place.Value.(*entry)
+		if old.stage&ended != 0 {
+			s = old.stage | retried
+		}
+		if old.caller == thisHost && old.last.Number == syn.SequenceNumber() { // the peer has met the host's SYN with its own
+			by = thisHost
 		}
 		t.forget(place)
 	}
-	t.add(&entry{flow: f, stage: s, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
+	t.add(&entry{flow: f, stage: s, caller: by, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
 }
 
 // A connection's numbers move by up to firstFlight before it is answered, and by up to anyFlight between two segments.

@@ -8,6 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel/filter"
 )
 
 // The attempt is refused, answered with the old connection's numbers, repeated, or ignored. The agent may restart after it.
@@ -17,10 +18,10 @@ func TestAnEndedConnectionDoesNotPassUnderTheRecordOfAnAttemptOnItsPorts(t *test
 		path, f, own, theirs := filepath.Join(t.TempDir(), "flows"), successors, seed<<26-5, seed*77777777
 		d := restarted(t, path)
 		send := func(flags header.TCPFlags, n uint32) bool {
-			return d.passes(segment(f.own(), f.peer, flags, own+n, theirs))
+			return d.passes(filter.Segment(f.own(), f.peer, flags, own+n, theirs))
 		}
 		get := func(flags header.TCPFlags, n uint32) {
-			d.record.watch([][]byte{segment(f.peer, f.own(), flags, theirs, own+n)}, 0)
+			d.record.watch([][]byte{filter.Segment(f.peer, f.own(), flags, theirs, own+n)}, 0)
 		}
 		send(syn, 1<<30-1)
 		send(ack, 1<<30)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"meshlock/internal/edge/tunnel/filter"
+
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -93,9 +95,9 @@ func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refu
 	refused = !flags.Contains(header.TCPFlagRst) && !h.accountsFor(f, tcp) && h.refusesSegment(tcp, own, peer)
 	if refused {
 		if !flags.Contains(header.TCPFlagAck) {
-			return true, segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)
+			return true, filter.Segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)
 		}
-		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+		return true, filter.Segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	}
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
@@ -107,13 +109,13 @@ func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refu
 	}
 	switch e := h.flows.find(f, positionOf(tcp)); {
 	case e == nil && h.flows.inheritsCut(peer.Addr()) && !flags.Contains(header.TCPFlagRst):
-		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+		return true, filter.Segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	case e == nil:
 	case e.stage&retried != 0 && tcp.SequenceNumber()-e.last.Number < firstFlight:
 		e.last = positionOf(tcp)
 		h.flows.follow(h.flows.put(f, known), flags, sentFIN)
 	case e.stage&ended != 0 && !flags.Contains(header.TCPFlagRst):
-		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+		return true, filter.Segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	default:
 		if flags.Contains(header.TCPFlagAck) {
 			e.last, e.fresh = positionOf(tcp), true
@@ -153,7 +155,7 @@ func (h *flowRecord) keepAlives(own netip.Addr, addresses []netip.Addr) (segment
 	defer h.mu.Unlock()
 	for e := range h.flows.open() {
 		if _, found := slices.BinarySearchFunc(addresses, e.peer.Addr(), netip.Addr.Compare); found && e.fresh && e.stage&gotFIN == 0 {
-			segments = append(segments, segment(netip.AddrPortFrom(own, e.port), e.peer, header.TCPFlagAck, e.last.Number-1, e.last.Acknowledged))
+			segments = append(segments, filter.Segment(netip.AddrPortFrom(own, e.port), e.peer, header.TCPFlagAck, e.last.Number-1, e.last.Acknowledged))
 		}
 	}
 	return segments

@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/edge/tunnel/filter"
 )
 
 var successors = flow{4000, netip.AddrPortFrom(trust.HostAddress(2), 80)}
@@ -30,10 +31,10 @@ func (d *Device) passes(packet []byte) bool {
 
 func TestAKeepAliveHasTheNumbersThatItsResetNeeds(t *testing.T) {
 	d, f := restarted(t, ""), successors
-	d.passes(segment(f.own(), f.peer, header.TCPFlagSyn, 100, 0))
-	d.passes(segment(f.own(), f.peer, header.TCPFlagAck, 101, 700))
+	d.passes(filter.Segment(f.own(), f.peer, header.TCPFlagSyn, 100, 0))
+	d.passes(filter.Segment(f.own(), f.peer, header.TCPFlagAck, 101, 700))
 	got := d.record.keepAlives(f.own().Addr(), []netip.Addr{f.peer.Addr()})
-	if len(got) != 1 || string(got[0]) != string(segment(f.own(), f.peer, header.TCPFlagAck, 100, 700)) {
+	if len(got) != 1 || string(got[0]) != string(filter.Segment(f.own(), f.peer, header.TCPFlagAck, 100, 700)) {
 		t.Errorf("the keep-alives are %x", got)
 	}
 }

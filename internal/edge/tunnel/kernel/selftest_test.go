@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"meshlock/internal/edge/tunnel/filter"
+
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
@@ -44,7 +46,7 @@ func behind(t *testing.T, firewall string) func(packet []byte) {
 }
 
 func callTo(address string) []byte {
-	return segment(netip.MustParseAddrPort("100.64.0.2:4000"), netip.AddrPortFrom(netip.MustParseAddr(address), 80), header.TCPFlagSyn, 5, 0)
+	return filter.Segment(netip.MustParseAddrPort("100.64.0.2:4000"), netip.AddrPortFrom(netip.MustParseAddr(address), 80), header.TCPFlagSyn, 5, 0)
 }
 
 func TestAPeerIsListedAsRefusedOnlyIfTheKernelLetsInNothingOfIts(t *testing.T) {
@@ -92,7 +94,7 @@ func TestAListOfPeersRefusesJustThoseThatAreNotOnIt(t *testing.T) {
 	callers := logCallers("mesh0")
 	defer callers.close()
 	for _, peer := range []string{"100.64.0.9:4000", "100.64.0.2:4000", "100.64.0.4:4000"} {
-		deliver(segment(netip.MustParseAddrPort(peer), netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, 5, 0))
+		deliver(filter.Segment(netip.MustParseAddrPort(peer), netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, 5, 0))
 	}
 	wantRefused := func() {
 		t.Helper()

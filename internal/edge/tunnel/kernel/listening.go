@@ -1,0 +1,60 @@
+package kernel
+
+import (
+	"container/list"
+	"encoding/binary"
+	"maps"
+
+	nl "github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel/filter"
+)
+
+// Ports tells the packet filter who opened the connections that are older than the agent. It comes after Recall, and works before SetAddress.
+// The record knows that of guests' connections too, and of those whose listener has closed.
+func (d *Device) Ports() filter.Ports {
+	return d.record.ports(listeningPorts())
+}
+
+// ports judges a port by its open flows and its listener. Without either, it goes by the flows that seem over, as a false reset can make them.
+func (h *flowRecord) ports(listening []uint16) filter.Ports {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ports, current := usesIn(&h.flows.brief), usesIn(&h.flows.opened)
+	for _, port := range listening {
+		current[port] = filter.PortUse{Accepts: true, Calls: current[port].Calls}
+	}
+	maps.Copy(ports, current)
+	return ports
+}
+
+func usesIn(flows *list.List) filter.Ports {
+	ports := filter.Ports{}
+	for place := flows.Front(); place != nil; place = place.Next() {
+		e := place.Value.(*entry)
+		use := ports[e.port]
+		ports[e.port] = filter.PortUse{Accepts: use.Accepts || e.caller == thePeer, Calls: use.Calls || e.caller == thisHost}
+	}
+	return ports
+}
+
+// listeningPorts returns the TCP ports on which the host's programs take calls from the mesh.
+func listeningPorts() (ports []uint16) {
+	diag, err := nl.Dial(unix.NETLINK_SOCK_DIAG, nil)
+	if err != nil {
+		return nil
+	}
+	defer diag.Close()
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		socket := socketRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_LISTEN}
+		for _, found := range socket.send(diag, unix.SOCK_DIAG_BY_FAMILY, nl.Dump, nil) {
+			_, err := binary.Decode(found.Data[min(4, len(found.Data)):], binary.NativeEndian, &socket.ID) // after its family and state
+			if own := socket.address(socket.ID.Local); err == nil && (own.IsUnspecified() || trust.MeshPrefix.Contains(own)) {
+				ports = append(ports, socket.flow().port)
+			}
+		}
+	}
+	return ports
+}
