@@ -19,16 +19,19 @@ func SlotHost(slot uint32) Host { return Host(slot + 1) }
 
 // A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined while
 // agents of 0.8.0 were supported, until the log binds that machine. A vacant slot keeps its last machine's binding,
-// which means nothing: so only admissions and re-vouches change a page's bindings, and proofs can usually leave them out.
+// which means nothing: so only admissions, re-vouches and amendments change a page's bindings, and proofs can usually leave them out.
 type Binding struct {
 	Host Host
 	// Identity is the start of the machine's identity key.
 	Identity [8]byte
-	// Vouch is a hash of the credential without its claim. Only a re-vouch changes it.
+	// Vouch is a hash of the credential without its claim. Only a re-vouch, a rename or a move changes it.
 	Vouch [10]byte
 	// Name is a hash of the machine's name.
 	Name NameHash
 	Tags Tags
+	// Amended is the height at which the machine was last retagged, renamed or moved, or 0.
+	Amended uint64
+	Grants  Grants
 }
 
 // A NameHash stands for a machine's name. The log gives no two machines the same.
@@ -43,44 +46,13 @@ func (b *Binding) Code(c *codec.Coder) {
 	c.Fixed(b.Identity[:])
 	c.Fixed(b.Vouch[:])
 	c.Fixed(b.Name[:])
-	c.String((*string)(&b.Tags), MaxTags*tagBytes)
-	if b.Host == 0 || b.Host > MaxHost || NewTags(b.Tags.Numbers()...) != b.Tags {
+	tail := b.tail()
+	if c.String(&tail, widestBinding-tagsAt); c.Decoding() {
+		b.setTail([]byte(tail))
+	}
+	if b.Host == 0 || b.Host > MaxHost || !b.Tags.Valid() || b.tail() != tail {
 		c.Reject("malformed binding")
 	}
-}
-
-const (
-	// MaxTags is the most tags that one machine can have.
-	MaxTags  = 16
-	tagBytes = 2
-)
-
-// Tags is a set of tag numbers, held as in a page: each number plus one, in two bytes, in rising order.
-type Tags string
-
-// NewTags returns the set of up to MaxTags numbers, each below 65,535.
-func NewTags(numbers ...uint16) Tags {
-	var packed []byte
-	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
-		packed = binary.BigEndian.AppendUint16(packed, number+1)
-	}
-	return readTags(packed)
-}
-
-// Numbers returns the tags in rising order.
-func (t Tags) Numbers() (numbers []uint16) {
-	for ; len(t) >= tagBytes; t = t[tagBytes:] {
-		numbers = append(numbers, binary.BigEndian.Uint16([]byte(t[:tagBytes]))-1)
-	}
-	return numbers
-}
-
-func readTags(padded []byte) Tags {
-	end := 0
-	for end < len(padded) && binary.BigEndian.Uint16(padded[end:]) != 0 {
-		end += tagBytes
-	}
-	return Tags(padded[:end])
 }
 
 // The layout of a binding's cell.
@@ -89,19 +61,19 @@ const (
 	vouchAt       = identityAt + len(Binding{}.Identity)
 	nameAt        = vouchAt + len(Binding{}.Vouch)
 	tagsAt        = nameAt + len(NameHash{})
-	widestBinding = tagsAt + MaxTags*tagBytes
+	widestBinding = tagsAt + (1+MaxTags)*grantBytes
 )
 
-// bindingWidths are the sizes that a page's binding cells can have: none, or room for 0, 1, 2, 4 or 16 tags.
+// bindingWidths are the sizes that a page's binding cells can have: none, or room for a tail of 0, 2, 4, 8, 18 or 32 bytes, or for any.
 // They are chosen so that a page's length tells its shape.
-var bindingWidths = [...]int{0, tagsAt, tagsAt + tagBytes, tagsAt + 2*tagBytes, tagsAt + 4*tagBytes, widestBinding}
+var bindingWidths = [...]int{0, tagsAt, tagsAt + 2, tagsAt + 4, tagsAt + 8, tagsAt + 18, tagsAt + 32, widestBinding}
 
 // width returns the size of the smallest cell that holds the binding.
 func (b Binding) width() uint8 {
 	if !b.Bound() {
 		return 0
 	}
-	at, _ := slices.BinarySearch(bindingWidths[:], tagsAt+len(b.Tags))
+	at, _ := slices.BinarySearch(bindingWidths[:], tagsAt+len(b.tail()))
 	return uint8(bindingWidths[at])
 }
 
@@ -111,7 +83,9 @@ func readBinding(cell []byte) Binding {
 	if len(cell) == 0 || hostOf(cell) == 0 {
 		return Binding{}
 	}
-	return Binding{hostOf(cell), [8]byte(cell[identityAt:]), [10]byte(cell[vouchAt:]), NameHash(cell[nameAt:]), readTags(cell[tagsAt:])}
+	b := Binding{Host: hostOf(cell), Identity: [8]byte(cell[identityAt:]), Vouch: [10]byte(cell[vouchAt:]), Name: NameHash(cell[nameAt:])}
+	b.setTail(cell[tagsAt:])
+	return b
 }
 
 func writeBinding(cell []byte, b Binding) {
@@ -123,7 +97,7 @@ func writeBinding(cell []byte, b Binding) {
 	copy(cell[identityAt:], b.Identity[:])
 	copy(cell[vouchAt:], b.Vouch[:])
 	copy(cell[nameAt:], b.Name[:])
-	copy(cell[tagsAt:], b.Tags)
+	copy(cell[tagsAt:], b.tail())
 }
 
 // HostIn returns the address of the machine whose entry this is, given its slot.

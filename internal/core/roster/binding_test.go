@@ -32,7 +32,7 @@ func TestAPageIsAsSmallAsItsBindingsAllow(t *testing.T) {
 		host        roster.Host
 		tags, width int
 	}{{0, 0, 27}, {9, 0, 56}, {9, 1, 58}, {9, 16, 88}, {9, 3, 64}, {9, 2, 60}, {9, 0, 56}, {0, 0, 27}} {
-		numbers := []uint16{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 65534}[:step.tags]
+		numbers := []uint16{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, roster.TagNumbers - 1}[:step.tags]
 		entry.Binding = roster.Binding{Host: step.host, Tags: roster.NewTags(numbers...)}
 		draft := table.Edit()
 		draft.Set(0, entry)

@@ -108,7 +108,7 @@ func plainRoot(table roster.Roster) [32]byte {
 	var level [][32]byte
 	for index := range table.Pages() {
 		page, base := table.Page(index), 27*roster.PageSlots
-		if width := len(page) / roster.PageSlots; width == 39 || slices.Contains([]int{68, 70, 72, 76, 100}, width) {
+		if width := len(page) / roster.PageSlots; width == 39 || slices.Contains([]int{68, 70, 72, 76, 86, 100, 204}, width) {
 			base = 39 * roster.PageSlots
 		}
 		hash := sha256.Sum256(page[:base])

@@ -26,7 +26,7 @@ const (
 	// strandedFor outlasts the pauses between a machine's showings of its head.
 	strandedFor = 30 * time.Second
 	// A snapshot may have snapshotSlotBytes for each slot, twice its proof as this node has that, and snapshotSlack besides.
-	snapshotSlotBytes, snapshotSlack = 128, 8 << 20
+	snapshotSlotBytes, snapshotSlack = 256, 8 << 20
 )
 
 // rivalry is what has passed on one link about branches.

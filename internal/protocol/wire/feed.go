@@ -23,7 +23,7 @@ func init() {
 	define[Blocks](MaxBody)
 	define[Checkpoints](4 << 20)
 	define[PullPages](4 << 10)
-	define[Pages](2 << 20)
+	define[Pages](4 << 20)
 	define[Fresh](8 << 10)
 	define[Witness](8 << 10)
 	define[Forked](16 << 10)

@@ -9,7 +9,7 @@ import (
 
 func init() {
 	define[PullRun](8)
-	define[Run](2 << 20)
+	define[Run](4 << 20)
 	define[PullChanges](PagesPerPull*roster.PageChecksumBytes + 16)
 	define[Changes](2 << 20)
 }
