@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -85,6 +86,16 @@ func (r removal) cutsOff(l *List, k *trust.Credential) bool {
 	// The gate may go by an entry from before the removal was sealed, and then the removal must still speak.
 	asked := r.ousts(l, cmp.Or(l.head.Showing(k), l.head.At(k.Slot)), k.Voucher)
 	return asked != nil && k.Vouched > asked.CutOff.Height && !r.change.Keeps(k.Target())
+}
+
+// HonouredTags returns the tags of a binding, less those that a stolen key gave after its cut-off, whether or not its removal is sealed.
+func (l *List) HonouredTags(b roster.Binding) roster.Tags {
+	if b.Grants == "" {
+		return b.Tags
+	}
+	return l.head.Authority().HonouredTags(b).Without(b.Grants.Tags(func(g roster.Grant) bool {
+		return slices.ContainsFunc(l.removals, func(r removal) bool { return r.ousts(l, l.whole, trust.SignerID(g.Giver)).EndsGrant(g) })
+	}))
 }
 
 // Stolen reports whether a removal in force takes a key for stolen, and the whole head has yet to.

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,7 @@ func (p *Proposal) Describe() []string {
 			d.add("Whoever has a copy of a reinstated machine's disk could return in its place.")
 		}
 	}
+	d.amendments(p)
 	if p.Reason != nil && p.Reason.Text != "" {
 		d.add("The reason given is %q.", p.Reason.Text)
 	}
@@ -43,6 +45,8 @@ func describeMachine(k *trust.Credential) string {
 		return fmt.Sprintf("the machine in slot %d, known only by its identity %.16s", k.Slot, k.Identity)
 	case k.StandsIn():
 		return fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
+	case k.First != trust.Label{}: // only that is vouched for
+		return fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, admitted as %q of %q)", k.Name, k.Depot, k.MeshAddress(), k.Identity, k.First.Name, k.First.Depot)
 	default:
 		return fmt.Sprintf("machine %q of depot %q (%s, identity %.16s)", k.Name, k.Depot, k.MeshAddress(), k.Identity)
 	}
@@ -80,6 +84,7 @@ func DescribeChange(before *trust.Summary, change *trust.Change) []string {
 	if change.Settings != nil {
 		d.settings(before.NextSettings(), change.Settings, next)
 	}
+	d.orphanedTags(cmp.Or(change.Settings, &before.Extension.Settings), old, next)
 	if len(old.Disablements) > 0 && !slices.ContainsFunc(old.Disablements, func(h trust.Hash) bool { return slices.Contains(next.Disablements, h) }) {
 		d.add("SWITCH THE LOCK ON, if it is off, by ending every disablement secret so far.")
 	}

@@ -48,6 +48,9 @@ type Edit struct {
 	Reserve   []netip.Prefix `json:"reserve,omitempty"`
 	Unreserve []netip.Prefix `json:"unreserve,omitempty"`
 
+	// Access replaces the tags and the access rules.
+	Access *Access `json:"access,omitempty"`
+
 	// SetRelays adds relays or replaces their addresses, and DropRelays are the identities of those to remove.
 	SetRelays  []trust.Relay     `json:"set_relays,omitempty"`
 	DropRelays []trust.PublicKey `json:"drop_relays,omitempty"`
@@ -168,6 +171,10 @@ func (e *Edit) ApplySettings(head *trust.Summary) *trust.Settings {
 		} else {
 			next.Relays = append(next.Relays, relay)
 		}
+	}
+	if e.Access != nil {
+		next.Tags = e.Access.Tags
+		next.SetAccess(string(e.Access.Rules))
 	}
 	if next.Equal(current) {
 		return nil

@@ -128,10 +128,11 @@ const (
 	Suspend
 	Resume
 	Reinstate
+	Amend
 )
 
 func (a Act) String() string {
-	return [...]string{"", "keep", "revoke", "suspend", "resume", "reinstate"}[a]
+	return [...]string{"", "keep", "revoke", "suspend", "resume", "reinstate", "amend"}[a]
 }
 
 // Act returns what the part does to its machines.
@@ -146,6 +147,8 @@ func (p *Part) Act() Act {
 		return Resume
 	case *trust.Reinstatement:
 		return Reinstate
+	case *trust.Amendment:
+		return Amend
 	default:
 		return Keep
 	}

@@ -1,5 +1,5 @@
 // Package proposal is something that needs several signers' approval, in the form in which it travels
-// between them: a change of authority, or the revocation, suspension, resumption or reinstatement of machines.
+// between them: a change of authority, or the revocation, suspension, resumption, reinstatement or amendment of machines.
 //
 // A proposal is a list of parts, each with one trust.Action. An approval is one signature of the trust.Mandate that
 // covers them all, and counts only in the epoch that the mandate names. Once there are enough, each part is an update.

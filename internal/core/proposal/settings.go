@@ -1,24 +1,26 @@
 package proposal
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
-	"slices"
-	"strings"
 	"time"
 
 	"meshlock/internal/core/trust"
 )
 
-// checkEnforced refuses new settings that the log has room for, and that no node would act on.
-func (p *Proposal) checkEnforced() error {
-	idle := func(s *trust.Settings) *trust.Settings {
-		return &trust.Settings{Tags: s.Tags, AccessRules: s.AccessRules, ExpireAfter: s.ExpireAfter}
-	}
-	if next := p.Change().Settings; next == nil || idle(&p.Summary().Extension.Settings).Equal(idle(next)) {
+// checkSettings refuses new settings that the log would not take, or that no node would act on.
+func (p *Proposal) checkSettings() error {
+	current, next := &p.Summary().Extension.Settings, p.Change().Settings
+	switch {
+	case next == nil:
 		return nil
+	case next.ExpireAfter != current.ExpireAfter:
+		return fmt.Errorf("%w: this release enforces no expiry", trust.ErrBadSettings)
+	case len(next.Tags) > len(current.Tags) && !next.OldAgentsEnded:
+		return trust.ErrOldAgents
 	}
-	return fmt.Errorf("%w: this release enforces no access rules, tags or expiry", trust.ErrBadSettings)
+	return cmp.Or(p.Change().CheckSettings(p.Summary()), checkAccess(current, next))
 }
 
 // settings describes every difference between two Settings, since approvers sign them whole.
@@ -38,16 +40,7 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 	differences(describeRelays(old), describeRelays(next),
 		func(relay string) { d.add("Stop relaying through %s.", relay) },
 		func(relay string) { d.add("Relay traffic through %s.", relay) })
-	for id, tag := range next.Tags {
-		if id >= len(old.Tags) {
-			d.add("Add the tag %q, which %s may give to machines.", tag.Name, nameSigners(authority, tag.Granters))
-		} else if was := old.Tags[id]; !slices.Equal(was.Granters, tag.Granters) {
-			d.add("Let %s give the tag %q to machines, in place of %s.", nameSigners(authority, tag.Granters), tag.Name, nameSigners(authority, was.Granters))
-		}
-	}
-	if next.AccessRules != old.AccessRules {
-		d.add("Enforce the access rules with hash %s. Traffic that they do not allow is refused.", next.AccessRules)
-	}
+	d.access(old, next, authority)
 	switch next.ExpireAfter {
 	case old.ExpireAfter:
 	case 0:
@@ -73,20 +66,6 @@ func describeRelays(s *trust.Settings) (relays []string) {
 		relays = append(relays, fmt.Sprintf("the machine with identity %s at %v", r.Machine.Identity, r.Addresses))
 	}
 	return relays
-}
-
-func nameSigners(authority *trust.Authority, ids []trust.SignerID) string {
-	if len(ids) == 0 {
-		return "no signer"
-	}
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = fmt.Sprintf("the future signer number %d", id)
-		if int(id) < len(authority.Signers) {
-			names[i] = fmt.Sprintf("%q", authority.Signers[id].Name)
-		}
-	}
-	return strings.Join(names, ", ")
 }
 
 func describeSeconds(seconds uint64) string {

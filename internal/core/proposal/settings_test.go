@@ -20,6 +20,9 @@ func TestApproversAreToldOfEachSetting(t *testing.T) {
 	})
 	told := DescribeChange(&before, &trust.Change{Authority: before.Authority.Next(), Settings: new(trust.Settings)})
 	for i := range every.NumField() {
+		if !every.Type().Field(i).IsExported() {
+			continue // the bytes that AccessRules is the hash of
+		}
 		change := &trust.Change{Authority: before.Authority.Next(), Settings: new(trust.Settings)}
 		reflect.ValueOf(change.Settings).Elem().Field(i).Set(every.Field(i))
 		lines := DescribeChange(&before, change)

@@ -54,10 +54,13 @@ func (p *Proposal) checkPart(i int) error {
 		return checkList(&action.List, part.Machines)
 	case *trust.Resumption:
 		return checkList(&action.List, part.Machines)
+	case *trust.Amendment:
+		return p.checkAmendment(action, part.Machines)
 	case *trust.Reinstatement:
 		misnamed := func(m trust.Returning) bool {
 			_, isHost := trust.HostOf(trust.HostAddress(m.Host))
-			return !isHost || p.Authority().Active(m.Voucher) == nil || trust.CheckName(m.Name) != nil || trust.CheckName(m.Depot) != nil
+			return !isHost || p.Authority().Active(m.Voucher) == nil || trust.CheckName(m.Name) != nil || trust.CheckName(m.Depot) != nil ||
+				!p.Summary().Extension.Settings.HasTags(m.Tags)
 		}
 		if len(part.Machines) > 0 || len(action.Machines) == 0 || slices.ContainsFunc(action.Machines, misnamed) {
 			return trust.ErrMalformed
@@ -103,14 +106,14 @@ func (p *Proposal) checkChange(change *trust.Change, kept []trust.Credential) er
 	if err := next.CheckNewKeys(current); err != nil {
 		return err
 	}
-	return p.checkEnforced()
+	return p.checkSettings()
 }
 
 // checkNames makes sure that a signer gave each machine the name that is shown. That signer may be a stolen one,
 // so a signer with a log holds the names to that, and one without takes them from Names.
 func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
-	for act := Keep; act <= Reinstate; act++ {
+	for act := Keep; act <= Amend; act++ {
 		for i, k := range p.Machines(act) {
 			if k.StandsIn() && act != Keep && act != Reinstate || k == *Unnamed(k.Target()) {
 				continue // Describe shows only what is signed of it

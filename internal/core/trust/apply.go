@@ -55,6 +55,8 @@ func (s *Summary) checkVersion(u *Update) error {
 	switch isNew := u.Kind >= KindHold || u.Hashed || u.Warrant != nil; {
 	case authority.Policy.Rules > Rules, u.Kind > KindRestore && !authority.HasRecords(), isNew && !authority.HasTickets():
 		return ErrUnknownRule
+	case !s.Extension.Settings.OldAgentsEnded && (u.Kind == KindAmend || u.Kind == KindAmendment || slices.ContainsFunc(u.Admissions, Admission.tagged)):
+		return ErrOldAgents
 	case !authority.HasTickets():
 		return nil
 	case u.Kind == KindRevoke, u.Kind == KindDiscard, u.Kind == KindNote, u.Kind == KindRelease,
@@ -90,7 +92,7 @@ func (r *run) authorize(u *Update) error {
 			return ErrOldAgents
 		}
 		return r.authorizeApprovals(u)
-	case KindResumption, KindReinstate:
+	case KindResumption, KindReinstate, KindAmendment:
 		return r.authorizeApprovals(u)
 	case KindReturn:
 		return r.authorizeReturn(u)
@@ -163,7 +165,7 @@ func (r *run) authorizeChange(u *Update) error {
 		}
 	}
 	if u.Change.Settings != nil {
-		if err := u.Change.checkSettings(&r.summary); err != nil {
+		if err := u.Change.CheckSettings(&r.summary); err != nil {
 			return err
 		}
 	}
@@ -212,6 +214,13 @@ func (r *run) open(u *Update) {
 	}
 }
 
+// close makes the changes of an update that come after its items.
+func (r *run) close(u *Update) {
+	if u.Kind == KindChange && u.Change.RemovesStolen(&r.opened.Summary.Authority) {
+		r.endStolenGrants()
+	}
+}
+
 func (r *run) change(u *Update) {
 	before := r.summary.Authority
 	if u.Change.Settings != nil {
@@ -248,6 +257,8 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return r.resume(u, item, o)
 	case KindReinstate:
 		return r.reinstate(&u.Reinstatement.Machines[item], o)
+	case KindAmend, KindAmendment:
+		return r.amend(u, &u.Amendment.Machines[item], o)
 	case KindReturn:
 		return r.returnTicket(u.Return.Signer)
 	case KindWithdraw:
@@ -283,9 +294,11 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	case KindLeave:
 		r.vacate(KindLeave, o.Old)
 		return 0
-	default:
-		return r.revouch(o.Old, &u.revouches()[item])
 	}
+	if u.Kind == KindRevouch && !r.mayGrant(u.Signer, r.roster.Entry(o.Old.Slot).Binding.Tags) {
+		return ErrTagNotGranted
+	}
+	return r.revouch(o.Old, &u.revouches()[item])
 }
 
 // names lets a revocation go by a roster entry, under the rules that a recovery brings.
@@ -316,6 +329,9 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	if refusal := a.form(); refusal != 0 {
 		return refusal
 	}
+	if !r.mayGrant(signer, a.Tags) {
+		return ErrTagNotGranted
+	}
 	if refusal := r.checkSlot(slot); refusal != 0 {
 		return refusal
 	}
@@ -324,7 +340,7 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	}
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
-	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token})
+	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, a.Tags)
 	return 0
 }
 
@@ -340,11 +356,16 @@ func (r *run) checkSlot(slot uint32) Refusal {
 }
 
 // enter puts a new admission in the roster.
-func (r *run) enter(e Effect) {
+func (r *run) enter(e Effect, tags roster.Tags) {
 	r.summary.Admissions++
 	r.summary.Machines++
 	r.summary.Tallies[e.New.Voucher].LastVouch = r.height
 	r.replace(e)
+	if tags != "" {
+		entry := r.roster.Entry(e.New.Slot)
+		entry.Binding.Tags = tags
+		r.roster.Set(e.New.Slot, entry)
+	}
 }
 
 func (r *run) rotate(old *Credential, claim Claim) Refusal {
@@ -399,13 +420,16 @@ func (r *run) replace(e Effect) {
 	entry := r.roster.Entry(e.New.Slot)
 	if e.Old == nil {
 		target := e.New.Target()
-		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
+		entry = roster.Entry{Occupant: target.occupant()}
+	}
+	if e.Old == nil || e.Kind == KindAmend {
+		entry.Depot = DepotOf(e.New.Depot)
 	}
 	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
 	if r.binds() && (e.Kind != KindRotate || !entry.Binding.Bound()) {
-		tags := entry.Binding.Tags
+		had := entry.Binding
 		entry.Binding = e.New.binding()
-		entry.Binding.Tags = tags
+		entry.Binding.Tags, entry.Binding.Amended, entry.Binding.Grants = had.Tags, had.Amended, had.Grants
 	}
 	r.roster.Set(e.New.Slot, entry)
 	r.effects = append(r.effects, e)
@@ -417,5 +441,5 @@ func (r *run) vacate(kind Kind, old *Credential) {
 	vacancy.Binding = r.roster.Entry(old.Slot).Binding
 	r.roster.Set(old.Slot, vacancy)
 	r.summary.Machines--
-	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt})
+	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt, Logged: r.freed(old.Target().Ref(), vacancy.Binding)})
 }

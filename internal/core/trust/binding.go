@@ -45,7 +45,7 @@ func (k *Credential) binding() roster.Binding {
 // Owns reports whether an entry is bound to the credential's machine and vouch, whatever key the machine has now.
 func (k *Credential) Owns(entry roster.Entry) bool {
 	bound := entry.Binding
-	bound.Tags = ""
+	bound.Tags, bound.Amended, bound.Grants = "", 0, ""
 	return !k.StandsIn() && bound == k.binding() && k.Target().occupies(entry) && entry.Depot == DepotOf(k.Depot)
 }
 
@@ -105,7 +105,7 @@ func (r *run) bind(bound []Bound) Refusal {
 	slots := make([]uint32, len(bound))
 	for i, b := range bound {
 		entry := r.roster.Entry(b.Slot)
-		if !r.binds() || !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || slices.Contains(slots[:i], b.Slot) {
+		if !r.binds() || !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || b.Amended != 0 || slices.Contains(slots[:i], b.Slot) {
 			return ErrNotCurrent
 		}
 		slots[i] = b.Slot

@@ -125,8 +125,13 @@ type Outcome struct {
 	Old *Credential
 }
 
-// maxOutcomeBytes is more than any encoded Outcome.
-const maxOutcomeBytes = 400
+// maxOutcomeBytes is more than any encoded Outcome. While no credential can have a First, it is what servers of 0.9.1 reckon with.
+func (s *Settings) maxOutcomeBytes() int {
+	if s.OldAgentsEnded {
+		return 540
+	}
+	return 400
+}
 
 // Code implements codec.Value.
 func (o *Outcome) Code(c *codec.Coder) {
@@ -137,20 +142,20 @@ func (o *Outcome) Code(c *codec.Coder) {
 
 // An Effect is what one accepted item did.
 type Effect struct {
-	// Kind is KindRevoke, KindSuspend or KindResume by what became of a machine, whichever kind of update did that.
+	// Kind is KindRevoke, KindSuspend, KindResume or KindAmend by what became of a machine, whichever kind of update did that.
 	// It is KindRestore for a reclaim.
 	Kind Kind
 	// Old and New are a slot's credential before and after. Old is nil for an admission or a reinstatement, and New for
-	// a departure. They are the same for a suspension or a resumption, and both nil where no machine is concerned.
+	// a departure. They are the same for a suspension, a resumption or a retag, and both nil where no machine is concerned.
 	// Old is a stand-in if New is restored, and may be one wherever a statement names a machine by its entry.
 	Old, New *Credential
 	// Token is the token that was used or withdrawn, if any.
 	Token PublicKey
 	// ReusableAt is when a freed slot ends its rest.
 	ReusableAt uint64
-	// Logged is set for a record and for a reinstatement.
+	// Logged is set for a record, for a reinstatement, and where a machine with tags gives up its name.
 	Logged *Logged
-	// Bound is the slots whose machines a binding has bound.
+	// Bound is the slots whose machines a binding has bound, or whose tags a stolen signer's removal has ended.
 	Bound []uint32
 }
 

@@ -45,7 +45,7 @@ func (b *Builder) Meant(t Target) *Credential { return b.directory.Meant(t) }
 // that the update may fit a later block. An authority change fills its block.
 // A recovery stands alone, and nothing else fits a directory that awaits one.
 func (b *Builder) Add(u *Update) ([]Outcome, error) {
-	size := len(codec.Encode(u)) + (u.Items()+1)*maxOutcomeBytes
+	size := len(codec.Encode(u)) + (u.Items()+1)*b.parent.Settings().maxOutcomeBytes()
 	switch {
 	case size > MaxBody:
 		return nil, ErrMalformed
@@ -83,6 +83,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 	for item := range outcomes {
 		outcomes[item] = b.decide(u, item)
 	}
+	b.run.close(u)
 	if optional && !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Refusal == 0 }) {
 		return nil, outcomes[0].Refusal
 	}
@@ -149,6 +150,10 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		if ref, names := u.Ref(item); names {
 			o = b.directory.outcomeFor(ref)
 		}
+	case KindAmend, KindAmendment:
+		m := &u.Amendment.Machines[item]
+		o = b.directory.outcomeFor(m.Machine)
+		o.Refusal = cmp.Or(o.Refusal, b.refusesRename(u, m))
 	case KindReinstate:
 		o = b.placeReturning(&u.Reinstatement.Machines[item])
 	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason, KindSought:
@@ -161,7 +166,8 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		o.Refusal = b.directory.refusesBinding(u.Bound)
 	case KindAdmit:
 		o = b.place()
-		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]), o.Refusal)
+		a := &u.Admissions[item]
+		o.Refusal = cmp.Or(b.directory.refuses(a, b.directory.admitted), b.refusesToken(u.Signer, a), b.refusesName(u.Signer, a), o.Refusal)
 	case KindRevoke:
 		o.Old = b.directory.Holder(u.target(item))
 	case KindDenial:
@@ -186,6 +192,9 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 func (b *Builder) refusesToken(signer SignerID, a *Admission) Refusal {
 	if a.Token == (PublicKey{}) || !b.run.summary.Authority.HasRecords() {
 		return 0
+	}
+	if t, recorded := b.directory.Registry.Token(a.Token); recorded && !b.run.mayGrant(t.Signer, a.Tags) {
+		return ErrTagNotGranted // an adopter gives no tag that the issuer may not
 	}
 	return b.directory.Registry.refusesToken(&b.run.summary.Authority, signer, a)
 }

@@ -22,8 +22,6 @@ type Change struct {
 	Recovery *Recovery
 	// Settings replace the network's, unless they are nil.
 	Settings *Settings
-	// AccessRules are the rules that the Settings name, if those are new.
-	AccessRules []byte
 }
 
 func (*Change) kind() Kind { return KindChange }
@@ -36,7 +34,7 @@ func (k *Change) codeAction(c *codec.Coder) {
 	hasSettings := k.Settings != nil
 	if c.Bool(&hasSettings); hasSettings {
 		filled(&k.Settings).codeWhole(c)
-		c.Bytes(&k.AccessRules, MaxAccessRules)
+		k.Settings.codeAccess(c)
 	}
 }
 

@@ -92,6 +92,8 @@ type Credential struct {
 	Vouched  uint64
 	Voucher  SignerID
 	Vouch    Signature
+	// First is the name and depot with which the machine was admitted, if it has others now. Use Signed.
+	First Label
 }
 
 // Code implements codec.Value.
@@ -101,8 +103,13 @@ func (k *Credential) Code(c *codec.Coder) {
 	codeSlot(c, &k.Slot, &k.Fresh)
 	codec.Uint(c, &k.Admitted)
 	codec.Uint(c, &k.Vouched)
-	codec.Uint(c, &k.Voucher)
-	k.Vouch.Code(c)
+	relabelled := codeMarked(c, &k.Voucher, k.First != Label{})
+	if k.Vouch.Code(c); !relabelled {
+		return
+	}
+	if k.First.Code(c); k.First == (Label{}) || k.First == k.Label() {
+		c.Reject("a credential's first name and depot are left out unless they differ")
+	}
 }
 
 // Target returns the admission that k belongs to.
@@ -115,7 +122,7 @@ func (k *Credential) Fingerprint() [16]byte {
 }
 
 func (k *Credential) claimed(network Hash) signed {
-	var owner codec.Value = &k.Subject
+	var owner codec.Value = k.Signed()
 	if k.Generation > 0 {
 		owner = new(k.Target())
 	}

@@ -231,6 +231,11 @@ func (d *Directory) ByName(name string) *Credential {
 	return k
 }
 
+// holderOfName returns the machine that keeps any other from having a name, or nil.
+func (d *Directory) holderOfName(name string) *Credential {
+	return cmp.Or(d.byNameHash(NameHashOf(name)), d.ByName(name))
+}
+
 func (d *Directory) byNameHash(hash roster.NameHash) *Credential {
 	return d.find(func(l *Directory) uint32 { return l.names[hash] }, func(k *Credential) bool { return k.NameHash() == hash })
 }
@@ -340,7 +345,7 @@ func (d *Directory) refuses(a *Admission, admitted func(PublicKey) bool) Refusal
 		return ErrTokenWithdrawn
 	case a.Token != PublicKey{} && use.Uses >= a.TokenUses:
 		return ErrTokenUsedUp
-	case d.byNameHash(NameHashOf(a.Name)) != nil || d.ByName(a.Name) != nil:
+	case d.holderOfName(a.Name) != nil:
 		return ErrNameTaken
 	case d.ByNodeKey(a.NodeKey) != nil:
 		return ErrNodeKeyTaken

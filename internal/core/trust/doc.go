@@ -23,5 +23,8 @@
 // approvals of a [Mandate], which count in one epoch. A [Denial] is either of those
 // on its way to the log, and nodes enforce it before it is sealed.
 //
+// Approvers set the tags, their granters and the access rules, in the [Settings]. A machine gets its tags at its
+// admission, and an [Amendment] changes them, its name or its depot.
+//
 // The files whose names begin with "old" have the rules of versions 1 to 3, by which earlier blocks replay.
 package trust

@@ -101,7 +101,7 @@ func (t *Trail) Proof() []Checkpoint {
 	if t.Opened().Header.Height < t.Height() {
 		proof = append(proof, t.Checkpoint)
 	}
-	return proof
+	return abridge(proof)
 }
 
 // ShortProof returns the fewest checkpoints that lead from the genesis to the opening of the current epoch.
@@ -118,7 +118,7 @@ func (t *Trail) ShortProof() []Checkpoint {
 		}
 		at = next
 	}
-	return proof
+	return abridge(proof)
 }
 
 // CheckShortProof verifies a ShortProof, which may go on to a later checkpoint of its last epoch. It shows who the signers
@@ -138,7 +138,7 @@ func CheckShortProof(v *Verifier, network Hash, proof []Checkpoint) error {
 		}
 		known = &proof[i+1]
 	}
-	if known.Summary.Authority.Hash() != proof[len(proof)-1].Summary.Authority.Hash() {
+	if known.Summary.Authority.Hash() != proof[len(proof)-1].Summary.Authority.Hash() || known.Summary.Extension.Settings.Abridged() {
 		return ErrWrongState
 	}
 	return nil

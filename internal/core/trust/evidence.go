@@ -76,7 +76,9 @@ func fits(layers []Sight, at int, t *Trail) bool {
 
 // trailTo verifies the way to the last of some checkpoints. Below the newest, it must keep to the known epochs.
 func (s *Sight) trailTo(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
-	from := s.Back(checkpoints[len(checkpoints)-1].Header.Height)
+	last := &checkpoints[len(checkpoints)-1]
+	from := s.Back(last.Header.Height)
+	from.Settings().restoreAccess(&last.Summary.Extension.Settings) // the last may be the very one that opened an earlier epoch
 	trail, err := from.Follow(v, Above(checkpoints, from.Height()))
 	if err == nil && trail.Height() < s.Height() && trail.EpochAfter() != from.EpochAfter() {
 		return Trail{}, ErrWrongEpoch
@@ -131,7 +133,7 @@ func stack(layers []Sight, changed int) *Sight {
 	}
 	var top *Sight
 	for i, layer := range slices.Backward(layers) {
-		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 {
+		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 || layer.hasLastRulesFor(top, &layers[i-1]) {
 			layer.earlier, top = top, &layer
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	RulesRecovery = 2
 	// RulesRecords added records, settings, sealed denials, the lineage and bindings.
 	RulesRecords = 3
-	// RulesTickets replaced budgets by tickets and approvals by mandates, and added suspension and reinstatement.
+	// RulesTickets replaced budgets by tickets and approvals by mandates, and added suspension, reinstatement, tags and access rules.
 	RulesTickets = 4
 	// Rules is the newest version that this program knows.
 	Rules = RulesTickets
@@ -66,6 +66,8 @@ type Extension struct {
 	// History commits to the hash of every earlier block, from the one that switched to version 4.
 	History chain.History
 	Healed  Healed
+	// Amended is the greatest that any binding has had.
+	Amended uint64
 	// Later is room for later versions.
 	Later []byte
 }
@@ -92,6 +94,7 @@ func (e *Extension) codeTickets(c *codec.Coder) {
 	e.Settings.codeTickets(c)
 	e.History.Code(c)
 	e.Healed.Code(c)
+	codec.Uint(c, &e.Amended)
 	c.Bytes(&e.Later, maxExtension)
 }
 

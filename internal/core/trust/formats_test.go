@@ -148,6 +148,13 @@ func samplesOfVersion4() map[string]codec.Value {
 	commit("recovery", n.Recover())
 	all["4 checkpoint"] = &n.State.Checkpoint
 	all["4 update sought"] = new(n.Record(1, &trust.Sought{Machines: []trust.Target{revoked.Target()}, Reason: "stolen", Actor: "desk", Permit: trust.PublicKey{1}}))
+	till := n.NewMachine("oslo")
+	commit("access rules", n.SetRules([]trust.Tag{{Name: "till", Granters: []trust.SignerID{0}}, {Name: "payroll"}}, "rules"))
+	commit("tagged admission", n.AdmitTagged(0, n.Tags("till"), till))
+	commit("amend", n.Amend(0, n.Relabel(till, "till-7", "bergen")))
+	commit("approved amend", n.Amendment(n.Retag(till, n.Tags("till", "payroll"))))
+	all["4 relabelled credential"], all["4 checkpoint with rules"] = n.Credential(till), &n.State.Checkpoint
+	all["4 amended binding"] = new(n.State.Roster.Entry(n.Credential(till).Slot).Binding)
 	return all
 }
 

@@ -15,7 +15,7 @@ import (
 type Heal struct {
 	// Rival is the head of the other branch.
 	Rival Head
-	// Ends are the machines that it has revoked or suspended, and Tokens the tokens and permits that it may have ended.
+	// Ends are the machines that it has revoked, suspended or taken tags from, and Tokens the tokens and permits that it may have ended.
 	Ends   []HealEnd
 	Tokens []PublicKey
 	// Final is set once the log, with this update, has all that the rival enforces.
@@ -26,14 +26,29 @@ type Heal struct {
 // A HealEnd is a machine that the rival is stricter with than the log.
 type HealEnd struct {
 	Machine Ref
-	// Standing is the rival's, if that has suspended the machine. Otherwise it is zero, and the machine is revoked.
+	// Standing is the rival's, if that has suspended the machine. Otherwise it is zero.
 	Standing roster.Standing
+	// Untag are the tags that the machine is to lose. With neither those nor a Standing, it is revoked.
+	Untag roster.Tags
+}
+
+// Does returns the kind of the effect.
+func (e *HealEnd) Does() Kind {
+	switch {
+	case e.Standing.Suspended():
+		return KindSuspend
+	case e.Untag != "":
+		return KindAmend
+	default:
+		return KindRevoke
+	}
 }
 
 // Code implements codec.Value.
 func (e *HealEnd) Code(c *codec.Coder) {
 	e.Machine.Code(c)
 	e.Standing.Code(c)
+	e.Untag.Code(c)
 }
 
 // A Healing lets the rival's machines move to the log.
@@ -157,8 +172,12 @@ func (r *run) heal(h *Heal, item int, o Outcome) Refusal {
 	switch {
 	case refusal != 0:
 		return refusal
-	case !end.Standing.Suspended():
+	case end.Does() == KindRevoke:
 		r.vacate(KindRevoke, old)
+		return 0
+	case end.Does() == KindAmend:
+		r.retag(old.Slot, r.roster.Entry(old.Slot).Binding.Tags.Without(end.Untag))
+		r.effects = append(r.effects, Effect{Kind: KindAmend, Old: old, New: old})
 		return 0
 	}
 	// The count passes the rival's, so that no resumption which was signed there can end this suspension.

@@ -11,7 +11,7 @@ import (
 // MaxActions is the most actions of one proposal.
 const MaxActions = 1024
 
-// An Action is something that takes approvals: a *Change, a *Revocation, a *Resumption or a *Reinstatement.
+// An Action is something that takes approvals: a *Change, a *Revocation, a *Resumption, a *Reinstatement or an *Amendment.
 type Action interface {
 	kind() Kind
 	codeAction(*codec.Coder)
@@ -43,6 +43,8 @@ func emptyAction(kind Kind) Action {
 		return new(Resumption)
 	case KindReinstate:
 		return new(Reinstatement)
+	case KindAmendment:
+		return new(Amendment)
 	default:
 		return nil
 	}
@@ -164,6 +166,8 @@ func (u *Update) setAction(action Action) {
 		u.Resumption = action
 	case *Reinstatement:
 		u.Reinstatement = action
+	case *Amendment:
+		u.Amendment = action
 	}
 }
 
@@ -180,6 +184,8 @@ func (u *Update) Action() Action {
 		return u.Resumption
 	case u.Kind == KindReinstate && u.Reinstatement != nil:
 		return u.Reinstatement
+	case u.Kind == KindAmendment && u.Amendment != nil:
+		return u.Amendment
 	default:
 		return nil
 	}

@@ -63,12 +63,16 @@ func (u *Update) Motive() Motive {
 		return u.Resumption.Motive
 	case KindReinstate:
 		return u.Reinstatement.Motive
+	case KindAmend, KindAmendment:
+		return u.Amendment.Motive
 	default:
 		return Motive{}
 	}
 }
 
-func (k Kind) hasMotive() bool { return k >= KindHold && k <= KindReinstate }
+func (k Kind) hasMotive() bool {
+	return k >= KindHold && k <= KindReinstate || k == KindAmend || k == KindAmendment
+}
 
 // Sought records a request to revoke machines that had already left. It changes nothing. Commands go by it, so that
 // a late repeat of that request spares the next holders of their names and addresses.

@@ -45,7 +45,7 @@ func CodeChange(c *codec.Coder, change **Change) {
 		codec.Uint(c, &filled(&k.Recovery).From)
 	case settingsChange:
 		filled(&k.Settings).Code(c)
-		c.Bytes(&k.AccessRules, MaxAccessRules)
+		c.Bytes(new([]byte), 0) // the place of access rules, which version 3 never had
 	}
 }
 

@@ -48,6 +48,8 @@ func emptyRecord(k Kind) Record {
 		return new(Sought)
 	case KindReinstate:
 		return new(Reinstated)
+	case KindFreed:
+		return new(Freed)
 	default:
 		return nil
 	}
@@ -222,6 +224,9 @@ func (r *run) record(u *Update) Refusal {
 	switch record := u.Record.(type) {
 	case *TokenBatch:
 		valid = len(record.Tokens) > 0 && !slices.ContainsFunc(record.Tokens, func(t TokenTerms) bool { return t.Uses == 0 })
+		if refusal := r.refusesTokens(u.Signer, record); refusal != 0 {
+			return refusal
+		}
 	case *Closure:
 		valid = (record.Depot == "") != (record.Label == "") && record.Through < r.height
 	case *Adoption:

@@ -65,6 +65,11 @@ const (
 	ErrSuspendedAgain
 	ErrAddressTaken
 	ErrAwaitsKey
+	ErrUnknownTag
+	ErrTagNotGranted
+	ErrNameHadTags
+	ErrTokenNeedsDepot
+	ErrAmendedSince
 )
 
 var reasons = [...]string{
@@ -125,6 +130,11 @@ var reasons = [...]string{
 	ErrSuspendedAgain:     "the machine has been suspended again since",
 	ErrAddressTaken:       "the machine's mesh address is taken or reserved",
 	ErrAwaitsKey:          "the machine has been reinstated, and has yet to make a new key",
+	ErrUnknownTag:         "the network has no such tag",
+	ErrTagNotGranted:      "the signer may not grant the tag",
+	ErrNameHadTags:        "a machine with other tags has had that name; join under another, and have a signer rename the machine",
+	ErrTokenNeedsDepot:    "the token must name its depot, since access rules can depend on the depot of its machines",
+	ErrAmendedSince:       "the machine has been retagged, renamed or moved since",
 }
 
 func (r Refusal) Error() string {

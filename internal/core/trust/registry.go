@@ -1,6 +1,9 @@
 package trust
 
-import "slices"
+import (
+	"meshlock/internal/core/roster"
+	"slices"
+)
 
 // A Registry is the part of a Directory that follows the log's records: which tokens and permits exist,
 // which of them a closure has ended, and which approvals were taken back. It keeps no notes.
@@ -18,6 +21,8 @@ type Registry struct {
 	// reinstated has the height of each identity's latest reinstatement, and reinstatements counts them all.
 	reinstated     map[PublicKey]uint64
 	reinstatements uint64
+	// freed has the tags that names keep.
+	freed map[roster.NameHash]roster.Tags
 	// labelClosed is set once any label has a closure.
 	labelClosed bool
 }
@@ -42,7 +47,7 @@ type approver struct {
 func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
 		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
-		g.cancels, g.reinstated = map[approver]bool{}, map[PublicKey]uint64{}
+		g.cancels, g.reinstated, g.freed = map[approver]bool{}, map[PublicKey]uint64{}, map[roster.NameHash]roster.Tags{}
 	}
 	switch record := l.Record.(type) {
 	case *TokenBatch:
@@ -63,6 +68,8 @@ func (g *Registry) Add(l *Logged) {
 	case *Reinstated:
 		g.reinstated[record.Identity] = max(g.reinstated[record.Identity], l.Height)
 		g.reinstatements++
+	case *Freed:
+		g.freed[record.Name] = record.Tags
 	case *Discard:
 		by := approver{l.Signer, record.Statement}
 		g.discards[by] = append(g.discards[by], record.Approval)
@@ -128,7 +135,7 @@ func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admiss
 	switch {
 	case !recorded:
 		return ErrTokenUnrecorded
-	case admission.TokenUses != t.Uses:
+	case admission.TokenUses != t.Uses || admission.Tags != TagSet(t.Batch().Tags...):
 		return ErrTokenForged
 	case !g.Serves(a, signer, t.Logged):
 		return ErrNotSigner

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// A reinstatement is a new admission of a revoked identity, under its old name and mesh address. Every earlier statement names
+// A reinstatement is a new admission of a revoked identity, with its old name, tags and mesh address. Every earlier statement names
 // the old admission, and so is dead. The new credential has a node key that nobody holds and a claim that nobody signed, so
 // it passes no gate. The machine finds it by its identity and rotates, which is a fresh signature and a new key.
 // Until then the entry keeps the name and the address, and a revocation ends it like any other.
@@ -35,11 +35,13 @@ type Returning struct {
 	Address netip.AddrPort
 	Voucher SignerID
 	Vouch   Signature
+	// Tags are those that it had when it was revoked.
+	Tags roster.Tags
 }
 
-// NewReturning returns what reinstates a revoked credential's machine, on a signer's new vouch.
-func NewReturning(revoked *Credential, voucher SignerID, vouch Signature) Returning {
-	return Returning{revoked.Subject, revoked.Admitted, revoked.Host(), revoked.Address, voucher, vouch}
+// NewReturning returns what reinstates a revoked credential's machine, on a signer's new vouch for its Subject.
+func NewReturning(revoked *Credential, tags roster.Tags, voucher SignerID, vouch Signature) Returning {
+	return Returning{revoked.Subject, revoked.Admitted, revoked.Host(), revoked.Address, voucher, vouch, tags}
 }
 
 // Code implements codec.Value.
@@ -50,6 +52,7 @@ func (m *Returning) Code(c *codec.Coder) {
 	c.Address(&m.Address)
 	codec.Uint(c, &m.Voucher)
 	m.Vouch.Code(c)
+	m.Tags.Code(c)
 }
 
 func (m *Returning) credential(height uint64, slot uint32) *Credential {
@@ -97,7 +100,7 @@ func (d *Directory) refusesReturning(m *Returning) Refusal {
 	switch {
 	case d.ByIdentity(m.Identity) != nil || m.Ended < d.Registry.reinstatedAt(m.Identity):
 		return ErrNothingToDo
-	case d.byNameHash(NameHashOf(m.Name)) != nil || d.ByName(m.Name) != nil:
+	case d.holderOfName(m.Name) != nil:
 		return ErrNameTaken
 	case d.ByHost(m.Host) != nil:
 		return ErrAddressTaken
@@ -123,6 +126,8 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return ErrBadAddress
 	case m.Host == 0 || m.Host > r.summary.LastHost() || m.Ended == 0 || m.Ended >= r.height:
 		return ErrMalformed
+	case !r.summary.Extension.Settings.HasTags(m.Tags):
+		return ErrUnknownTag
 	case reserved:
 		return ErrAddressTaken
 	case r.summary.Authority.Active(m.Voucher) == nil:
@@ -132,6 +137,6 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return refusal
 	}
 	logged := &Logged{Height: r.height, Signer: m.Voucher, Record: &Reinstated{m.Identity, m.Ended}}
-	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged})
+	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged}, m.Tags)
 	return 0
 }

@@ -134,6 +134,7 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 				return nil, refusal
 			}
 		}
+		r.close(u)
 	}
 	return entries, nil
 }

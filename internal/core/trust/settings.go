@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // The caps of the settings.
@@ -13,9 +14,9 @@ const (
 	MaxReserved       = 256
 	MaxRelays         = 64
 	MaxRelayAddresses = 4
-	MaxTags           = 1024
-	MaxMachineTags    = 16
-	MaxAccessRules    = 512 << 10 // bytes
+	MaxTags           = roster.TagNumbers
+	MaxMachineTags    = roster.MaxTags
+	MaxAccessRules    = 64 << 10 // bytes
 	// maxSettings, in bytes, leaves half of the extension to its other parts.
 	maxSettings = maxExtension / 2
 )
@@ -31,7 +32,7 @@ type Settings struct {
 	Relays []Relay
 	// Tags is indexed by TagID. A tag keeps its number and its name for good.
 	Tags []Tag
-	// AccessRules is the ObjectHash of the access rules, or zero if there have never been any.
+	// AccessRules is the ObjectHash of the access rules, or zero if there have never been any. Use SetAccess.
 	AccessRules Hash
 	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
 	// Only signers read it.
@@ -44,6 +45,8 @@ type Settings struct {
 	// ReturnsPerDay is how many spent tickets come back to a signer in a day, if FixedReturns is set. Otherwise a budget does.
 	FixedReturns  bool
 	ReturnsPerDay uint32
+	// access is what AccessRules is the hash of.
+	access string
 }
 
 func (s *Settings) codeTickets(c *codec.Coder) {
@@ -150,8 +153,14 @@ func (s *Settings) CheckSuccessor(next *Settings) error {
 		return ErrBadSettings.with("they are over a cap")
 	case s.Binds && !next.Binds, s.OldAgentsEnded && !next.OldAgentsEnded:
 		return ErrBadSettings.with("support for old agents cannot begin again")
-	case (next.AccessRules != Hash{} || len(next.Reserved) > 0) && !next.Binds:
-		return ErrBadSettings.with("access rules and reserved ranges need version %d of the rules", RulesTickets)
+	case len(next.Reserved) > 0 && !next.Binds:
+		return ErrBadSettings.with("reserved ranges need version %d of the rules", RulesTickets)
+	case len(next.access) > MaxAccessRules:
+		return ErrBadSettings.with("the access rules take %d bytes, and the cap is %d", len(next.access), MaxAccessRules)
+	case next.Abridged() || !next.accessFits():
+		return ErrBadSettings.with("the change does not carry the access rules that it names")
+	case next.AccessRules != Hash{} && !next.OldAgentsEnded:
+		return ErrOldAgents
 	case s.AccessRules != Hash{} && next.AccessRules == Hash{}:
 		return ErrBadSettings.with("a network that has had access rules cannot be opened again")
 	}
@@ -195,8 +204,8 @@ func (s *Settings) checkTags(earlier []Tag) error {
 	return nil
 }
 
-// checkSettings refuses a change whose settings may not follow a state's.
-func (k *Change) checkSettings(current *Summary) error {
+// CheckSettings refuses a change whose settings may not follow a state's.
+func (k *Change) CheckSettings(current *Summary) error {
 	now := &current.Extension.Settings
 	switch {
 	case !current.Authority.HasRecords():
@@ -206,12 +215,8 @@ func (k *Change) checkSettings(current *Summary) error {
 		return ErrMalformed
 	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0):
 		return ErrUnknownRule
-	case current.Authority.HasTickets() && k.Settings.AccessRules != now.AccessRules && !k.Settings.OldAgentsEnded:
+	case current.Authority.HasTickets() && len(k.Settings.Tags) > len(now.Tags) && !k.Settings.OldAgentsEnded:
 		return ErrOldAgents
-	case k.Settings.AccessRules == now.AccessRules && len(k.AccessRules) > 0:
-		return ErrMalformed
-	case k.Settings.AccessRules != now.AccessRules && k.Settings.AccessRules != ObjectHash(k.AccessRules):
-		return ErrBadSettings.with("the change does not carry the access rules that it names")
 	}
 	return now.CheckSuccessor(k.Settings)
 }

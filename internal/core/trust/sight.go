@@ -51,6 +51,9 @@ func (t Trail) Sighted(proof *roster.Proof) (*Sight, error) {
 	if err != nil {
 		return nil, ErrWrongState
 	}
+	if err := t.requireAccess(); err != nil {
+		return nil, err
+	}
 	return &Sight{Trail: t, Known: outline.With(proof)}, nil
 }
 

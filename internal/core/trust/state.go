@@ -52,12 +52,13 @@ func (s *Summary) codeRest(c *codec.Coder) {
 func (s *Summary) Code(c *codec.Coder) {
 	s.Authority.Code(c)
 	s.codeRest(c)
+	s.Extension.Settings.codeAccess(c)
 }
 
-// wellFormed reports whether the lists that go by signer have a place for each.
+// wellFormed reports whether the lists that go by signer have a place for each, and any access rules are the right ones.
 func (s *Summary) wellFormed() bool {
 	signers, tickets := len(s.Authority.Signers), len(s.Extension.Tickets)
-	return len(s.Tallies) == signers && (tickets == 0 || tickets == signers)
+	return len(s.Tallies) == signers && (tickets == 0 || tickets == signers) && s.Extension.Settings.accessFits()
 }
 
 // hash takes the authority's hash, which changes only with the epoch.

@@ -114,6 +114,8 @@ func (r *run) resume(u *Update, item int, o Outcome) Refusal {
 		return ErrSuspendedAgain
 	case u.Kind == KindResume && standing.Holder != roster.HeldBy(uint16(u.Signer)):
 		return ErrTooFewApprovals
+	case u.Kind == KindResume && !r.mayGrant(u.Signer, entry.Binding.Tags):
+		return ErrTagNotGranted
 	}
 	entry.Standing.Holder = 0
 	r.roster.Set(old.Slot, entry)

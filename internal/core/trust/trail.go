@@ -88,5 +88,8 @@ func (t Trail) Complete(pages *roster.Draft) (*State, error) {
 	if err != nil || table.Root() != t.Summary.Roster {
 		return nil, ErrWrongState
 	}
+	if err := t.requireAccess(); err != nil {
+		return nil, err
+	}
 	return t.with(table), nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // MaxItems is the most machines or tokens that one update may name.
@@ -55,6 +56,11 @@ const (
 	KindHeal
 	// KindSought holds a Record.
 	KindSought
+	// KindAmend is one signer's Amendment, and KindAmendment an approved one.
+	KindAmend
+	KindAmendment
+	// KindFreed is only the kind of a Record in an Effect.
+	KindFreed
 )
 
 // newForm is added to an encoded kind that version 3 had, if the update has a Warrant or is Hashed.
@@ -65,6 +71,7 @@ func (k Kind) String() string {
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
 		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal", "sought",
+		"amend", "approved-amend", "freed",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -87,7 +94,7 @@ func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
 	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason, KindSought:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason, KindSought, KindAmend:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -135,6 +142,7 @@ type Update struct {
 	Revocation    *Revocation    // order
 	Resumption    *Resumption    // resume, approved resume
 	Reinstatement *Reinstatement // reinstate
+	Amendment     *Amendment     // amend, approved amend
 	Return        *TicketReturn  // return, which has only Votes
 	Votes         []Vote
 	Heal          *Heal // heal, which has its own votes
@@ -161,7 +169,7 @@ func (u *Update) codeKind(c *codec.Coder) (approved bool) {
 	} else if c.Decoding() {
 		u.Kind, u.Hashed = kind, marked && sequenced
 	}
-	return kind == KindChange && marked || kind == KindOrder || kind == KindResumption || kind == KindReinstate
+	return kind == KindChange && marked || kind == KindOrder || kind == KindResumption || kind == KindReinstate || kind == KindAmendment
 }
 
 func (u *Update) codeSigned(c *codec.Coder) {
@@ -180,6 +188,8 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		}
 	case KindResume:
 		filled(&u.Resumption).codeAction(c)
+	case KindAmend:
+		filled(&u.Amendment).codeAction(c)
 	case KindReturn:
 		filled(&u.Return).Code(c)
 		CodeVotes(c, &u.Votes)
@@ -263,6 +273,8 @@ func (u *Update) Items() int {
 		return len(u.Resumption.Machines)
 	case KindReinstate:
 		return len(u.Reinstatement.Machines)
+	case KindAmend, KindAmendment:
+		return len(u.Amendment.Machines)
 	default:
 		return 1
 	}
@@ -275,7 +287,7 @@ func (u *Update) revouches() []Revouch {
 	return u.Revouches
 }
 
-// Ref returns the machine that an item of a revocation, suspension or resumption names, under any version of the rules.
+// Ref returns the machine that an item of a revocation, suspension, resumption or amendment names, under any version of the rules.
 func (u *Update) Ref(item int) (_ Ref, names bool) {
 	switch u.Kind {
 	case KindHold:
@@ -284,6 +296,8 @@ func (u *Update) Ref(item int) (_ Ref, names bool) {
 		return u.Revocation.Ref(item), true
 	case KindResume, KindResumption:
 		return u.Resumption.Ref(item), true
+	case KindAmend, KindAmendment:
+		return u.Amendment.Machines[item].Machine, true
 	case KindRevoke, KindDenial:
 		return u.Targets[item].Ref(), true
 	case KindHeal:
@@ -302,7 +316,7 @@ func (u *Update) Ends(item int) bool {
 	case KindOrder:
 		return !u.Revocation.Suspend
 	case KindHeal:
-		return item < len(u.Heal.Ends) && !u.Heal.Ends[item].Standing.Suspended()
+		return item < len(u.Heal.Ends) && u.Heal.Ends[item].Does() == KindRevoke
 	default:
 		return u.Kind == KindLeave || u.Revokes()
 	}
@@ -356,6 +370,8 @@ type Admission struct {
 	// They are zero for a machine that was signed by hand.
 	Token     PublicKey
 	TokenUses uint32
+	// Tags are those of the token, if there is one.
+	Tags roster.Tags
 }
 
 // Code implements codec.Value.
@@ -363,8 +379,15 @@ func (a *Admission) Code(c *codec.Coder) {
 	a.Application.Code(c)
 	a.Vouch.Code(c)
 	a.Token.Code(c)
-	codec.Uint(c, &a.TokenUses)
+	if tagged := codeMarked(c, &a.TokenUses, a.tagged()); !tagged {
+		return
+	}
+	if a.Tags.Code(c); a.Tags == "" {
+		c.Reject("an empty set of tags is left out")
+	}
 }
+
+func (a Admission) tagged() bool { return a.Tags != "" }
 
 // Credential returns what the machine holds once it is admitted.
 func (a *Admission) Credential(voucher SignerID, height uint64, slot uint32) *Credential {

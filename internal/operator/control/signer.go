@@ -3,6 +3,7 @@ package control
 import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/amend"
 )
 
 // A signer's routes. Those that return a Receipt wait until a majority of replicas has stored the update.
@@ -88,6 +89,7 @@ type Draft struct {
 	Suspend   []trust.Target `json:"suspend,omitempty"`
 	Resume    []trust.Target `json:"resume,omitempty"`
 	Reinstate []trust.Target `json:"reinstate,omitempty"`
+	Amend     []amend.Wish   `json:"amend,omitempty"`
 	Motive    Motive         `json:"motive,omitzero"`
 	// Release names a signer whose unsealed revocations are to end.
 	Release string `json:"release,omitempty"`

@@ -13,6 +13,8 @@ type TokenRequest struct {
 	Lifetime time.Duration `json:"lifetime"`
 	// Label says what the token is for.
 	Label string `json:"label,omitempty"`
+	// Tags are those that its machines get.
+	Tags []string `json:"tags,omitempty"`
 }
 
 // Token is a join token.

@@ -4,18 +4,20 @@ import (
 	"errors"
 
 	"meshlock/internal/core/parallel"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
 
 // A Loaded is the verified directory of one of a ledger's heads.
 type Loaded struct {
-	height    uint64
-	directory *trust.Directory
-	earlier   earlier
-	began     uint64 // the height at which the directory did
-	tokens    uint64 // rows
-	records   []*trust.Logged
+	height       uint64
+	directory    *trust.Directory
+	earlier      earlier
+	began        uint64 // the height at which the directory did
+	tokens       uint64 // rows
+	records      []*trust.Logged
+	freedEarlier map[roster.NameHash]roster.Tags
 }
 
 // A missed is what one block did, while the ledger had no directory to record it in.
@@ -49,6 +51,7 @@ func (l *Ledger) SetDirectory(loaded *Loaded) {
 		return // it has begun again meanwhile
 	}
 	l.directory, l.earlier, l.tokens, l.records = loaded.directory, loaded.earlier, loaded.tokens, loaded.records
+	l.freedEarlier = loaded.freedEarlier
 	for _, block := range l.missed {
 		if block.height > loaded.height {
 			changed := newChanges()
@@ -113,7 +116,7 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 		return nil, err
 	}
 	began := beginning(head, gaps)
-	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height}
+	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height, freedEarlier: map[roster.NameHash]roster.Tags{}}
 	loaded.directory.LoadBeginning(began)
 	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens, loaded.loadRecords}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))

@@ -22,7 +22,9 @@ func Did(u *trust.Update, item int) trust.Kind {
 		if item >= len(u.Heal.Ends) {
 			return trust.KindWithdraw
 		}
-		suspends = u.Heal.Ends[item].Standing.Suspended()
+		return u.Heal.Ends[item].Does()
+	case trust.KindAmendment:
+		return trust.KindAmend
 	case trust.KindResumption:
 		return trust.KindResume
 	default:
@@ -34,9 +36,9 @@ func Did(u *trust.Update, item int) trust.Kind {
 	return trust.KindRevoke
 }
 
-// KeepsCredential reports whether an effect is a suspension or a resumption, which change only the roster's entry.
+// KeepsCredential reports whether an effect is a suspension, a resumption or a retag, which change only the roster's entry.
 func KeepsCredential(e trust.Effect) bool {
-	return e.Kind == trust.KindSuspend || e.Kind == trust.KindResume
+	return e.Kind == trust.KindSuspend || e.Kind == trust.KindResume || e.Kind == trust.KindAmend && e.Old == e.New
 }
 
 // Concerned returns the machine of an accepted item at a height, as it was before the item.

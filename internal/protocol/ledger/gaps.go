@@ -131,7 +131,7 @@ func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*tr
 			return
 		}
 		entry := next.Roster.Entry(k.Slot)
-		switch stays := next.Holds(k.Target()) && (k.StandsIn() || entry.Depot == trust.DepotOf(k.Depot)); {
+		switch stays := next.Holds(k.Target()) && (k.StandsIn() || entry.Binding.Amended > 0 || entry.Depot == trust.DepotOf(k.Depot)); {
 		case stays && !k.StandsIn():
 			w.put(earlierRows.at(uint64(k.Slot)), k)
 		case stays:

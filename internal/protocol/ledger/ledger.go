@@ -22,6 +22,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -51,8 +52,10 @@ type Ledger struct {
 	// suspended counts the head's suspended machines. It is nil until that is asked for.
 	suspended *int
 	// records are those of the rows, once the directory is set. RecordRows counts the rows before that too.
-	records    []*trust.Logged
-	recordRows uint64
+	records []*trust.Logged
+	// freedEarlier has the tags that names had kept before the directory began.
+	freedEarlier map[roster.NameHash]roster.Tags
+	recordRows   uint64
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
 	// blockNotes has, by height, the notes that listMachines has read. Each machine of a batch asks for the same ones.

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -54,6 +56,8 @@ func (d *Loaded) loadRecords(r reader, _ *trust.State) error {
 		d.records = append(d.records, record)
 		if record.Height > d.began {
 			d.directory.Registry.Add(record)
+		} else if freed, is := record.Record.(*trust.Freed); is {
+			d.freedEarlier[freed.Name] = freed.Tags
 		}
 		return nil
 	})
@@ -61,4 +65,23 @@ func (d *Loaded) loadRecords(r reader, _ *trust.State) error {
 		return damaged("it has %d of %d records", len(d.records), written)
 	}
 	return err
+}
+
+// TagsAtEnd returns the tags that a former machine had when it went, by some of a ledger's Records.
+func TagsAtEnd(m Machine, records []*trust.Logged) (tags roster.Tags) {
+	at, _ := slices.BinarySearchFunc(records, m.End.Height, func(l *trust.Logged, height uint64) int { return cmp.Compare(l.Height, height) })
+	for ; at < len(records) && records[at].Height == m.End.Height; at++ {
+		if freed, is := records[at].Record.(*trust.Freed); is && freed.Machine == m.Target().Ref() && freed.Name == m.NameHash() {
+			tags = freed.Tags
+		}
+	}
+	return tags
+}
+
+// TagsOfName returns the tags that a name has kept. Voters go by the records since the latest recovery, and this by earlier ones too.
+func (l *Ledger) TagsOfName(name string) roster.Tags {
+	if tags := l.directory.Registry.TagsOfName(name); tags != "" || len(l.freedEarlier) == 0 {
+		return tags
+	}
+	return l.freedEarlier[trust.NameHashOf(name)]
 }

@@ -167,7 +167,7 @@ func HasteOf(denials *blocklist.List, applied []trust.Applied) (haste time.Durat
 		for j := range applied[i].Entries {
 			u := &applied[i].Entries[j].Update
 			switch u.Kind {
-			case trust.KindChange, trust.KindHeal, trust.KindRelease, trust.KindResume, trust.KindResumption, trust.KindReinstate:
+			case trust.KindChange, trust.KindHeal, trust.KindRelease, trust.KindResume, trust.KindResumption, trust.KindReinstate, trust.KindAmend, trust.KindAmendment:
 				return Every
 			case trust.KindHold, trust.KindOrder, trust.KindRevoke, trust.KindDenial:
 				if !heralded(denials, u) {

@@ -35,7 +35,12 @@ func (s *Signer) Book() *admit.Book { return s.book }
 
 // Admit vouches for a machine by hand.
 func (s *Signer) Admit(application trust.Application, done func(Admitted, error)) {
-	s.desk.Admit(application, done)
+	s.desk.Admit(application, nil, done)
+}
+
+// AdmitTagged is Admit with some tags, by name. It fails with trust.ErrTagNotGranted unless the signer may grant them all.
+func (s *Signer) AdmitTagged(application trust.Application, tags []string, done func(Admitted, error)) {
+	s.desk.Admit(application, tags, done)
 }
 
 func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/stampbook"
+	"meshlock/internal/role/signer/amend"
 	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/role/signer/doubt"
 	"meshlock/internal/role/signer/draft"
@@ -46,6 +47,9 @@ var (
 
 // A Draft asks for a proposal.
 type Draft = draft.Draft
+
+// A Wish says what tags, name or depot a machine is to have.
+type Wish = amend.Wish
 
 // A Review is a verified proposal, and what this signer's log adds to it.
 type Review = approve.Review

@@ -51,6 +51,25 @@ func (s *Signer) Resume(machines []trust.Target, why Motive, done func(ledger.Re
 	s.revoker.Resume(machines, why, done)
 }
 
+// Amend retags, renames or moves machines on the signer's own tickets. If it fails with trust.ErrTooFewApprovals
+// or trust.ErrBudgetSpent it has signed nothing, and a Draft with the same wishes will do.
+// A quorum confirms the head first, since a wish that looks fulfilled at an old head may not be.
+func (s *Signer) Amend(wishes []Wish, why Motive, done func(ledger.Receipt, error)) {
+	if err := s.checkMotive(proposal.Amend, nil, why); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	s.ConfirmHead(amendPatience, func(err error) {
+		if err != nil {
+			done(ledger.Receipt{}, err)
+			return
+		}
+		s.revoker.Amend(wishes, why, done)
+	})
+}
+
+const amendPatience = 3 * time.Second
+
 // NoteLeft logs the request to revoke machines that had left, so that a late repeat spares the next holders of their names.
 func (s *Signer) NoteLeft(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
 	if err := s.checkMotive(proposal.Revoke, machines, why); err != nil {

@@ -258,10 +258,8 @@ func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
 	c := newCluster(t, 4)
 	for _, edit := range []func(*trust.Change){
 		func(k *trust.Change) { k.Settings.ExpireAfter = 86400 },
-		func(k *trust.Change) { k.Settings.Tags = []trust.Tag{{Name: "till"}} },
-		func(k *trust.Change) {
-			k.AccessRules, k.Settings.AccessRules = []byte("none"), trust.ObjectHash([]byte("none"))
-		},
+		func(k *trust.Change) { k.Settings.AccessRules = trust.ObjectHash([]byte("none")) },
+		func(k *trust.Change) { k.Settings.SetAccess("no machine can read these") },
 	} {
 		p := trusttest.Must(c.signers[0].Draft(setBudget(7)))
 		p.Change().Settings = c.head().Settings().Clone()

@@ -66,7 +66,7 @@ func (n *Network) Resume(signer trust.SignerID, machines ...*Machine) trust.Upda
 func (n *Network) Reinstate(voucher trust.SignerID, revoked ...*trust.Credential) trust.Update {
 	action := new(trust.Reinstatement)
 	for _, k := range revoked {
-		action.Machines = append(action.Machines, trust.NewReturning(k, voucher, n.Signers[voucher].Signing.Sign(k.VouchStatement(n.ID))))
+		action.Machines = append(action.Machines, trust.NewReturning(k, n.lastTags[k.Identity], voucher, n.Signers[voucher].Signing.Sign(k.Subject.VouchStatement(n.ID))))
 	}
 	return n.Approved(action)
 }

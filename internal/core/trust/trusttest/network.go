@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -32,6 +33,8 @@ type Network struct {
 
 	machines uint32
 	holds    []*trust.Hold
+	// lastTags has the tags with which machines have gone.
+	lastTags map[trust.PublicKey]roster.Tags
 }
 
 // New starts a network of one-vote signers and three replicas, at 127.0.1.1 to
@@ -175,6 +178,7 @@ func (n *Network) CommitWith(annex trust.Annex, updates ...trust.Update) trust.A
 	proposal := Must(n.ProposeWith(annex, updates...))
 	next, applied := proposal.Adopt(n.Seal(&proposal.Block))
 	n.State, n.Blocks = next, append(n.Blocks, applied[0].SealedBlock)
+	n.noteTags(applied[0].Effects)
 	if n.Directory.Record(applied[0].Effects); applied[0].Recovery != nil {
 		n.Directory = trust.RecoveredDirectory(next, n.sealed)
 	}

@@ -79,7 +79,7 @@ func (d *Desk) answerAtOnce(a *applicant, stopped error) bool {
 	return err != nil
 }
 
-// checkToken judges an applicant's token again, as the voters will.
+// checkToken gives an applicant its token's tags, and judges the token again, as the voters will.
 func (d *Desk) checkToken(a *applicant) error {
 	if a.grant == nil {
 		return nil
@@ -88,7 +88,8 @@ func (d *Desk) checkToken(a *applicant) error {
 	if err := d.book.checkRecord(a.grant); err != nil || !authority.HasRecords() {
 		return err
 	}
-	return d.cfg.registry().CheckToken(authority, a.grant.Issuer, &a.Admission)
+	a.Tags = d.cfg.tagsOf(a.Token)
+	return cmp.Or(d.cfg.registry().CheckToken(authority, a.grant.Issuer, &a.Admission), d.book.refusesTerms(a.grant.Issuer, a.Tags, a.grant.Depot).Err())
 }
 
 func (d *Desk) admitBatch(batch []*applicant) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
@@ -29,6 +30,7 @@ type Book struct {
 	reminders reminders
 	permits   permitIndex
 	migration migration
+	depotUse  depotUse
 	// caughtUp is set once the signer has first caught up, and stays set while it is behind again.
 	caughtUp bool
 	// confirmed is set once a quorum has confirmed the head since the signer last caught up.
@@ -69,6 +71,8 @@ type TokenSpec struct {
 	Lifetime time.Duration
 	// Label is for the operator. Every member can read it in the log.
 	Label string
+	// Tags are the names of those that its machines get. A token with any must have a Depot.
+	Tags []string
 }
 
 func (t *TokenSpec) check() error {
@@ -129,20 +133,27 @@ func (b *Book) mayIssue() error {
 	return cmp.Or(b.cfg.Signer.MayIssue(), b.cfg.Signer.RequireRecords())
 }
 
-// issue logs one batch. Permit is the key of the permit that asked for it, or zero. Only a batch of one token may have an origin.
+// issue logs one batch for each set of tags. Permit is the key of the permit that asked, or zero. Only a single token may have an origin.
 func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, done func([]*trust.Token, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
-	batch, tokens := &trust.TokenBatch{Permit: permit}, make([]*trust.Token, len(specs))
+	var updates []trust.Update
+	batches, tokens := map[roster.Tags]*trust.TokenBatch{}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
 		now := b.cfg.now()
-		if err := cmp.Or(spec.check(), b.cfg.checkDepot(spec.Depot)); err != nil {
+		tags, err := b.cfg.grantable(spec.Tags)
+		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesTerms(id, tags, spec.Depot).Err()); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
+		}
+		batch := batches[tags]
+		if batch == nil {
+			batch = &trust.TokenBatch{Permit: permit, Tags: trust.TagIDs(tags)}
+			batches[tags], updates = batch, append(updates, trust.NewRecord(batch))
 		}
 		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, origin)
 		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
 	}
-	b.cfg.submitAll([]trust.Update{trust.NewRecord(batch)}, func(receipt ledger.Receipt, err error) {
+	b.cfg.submitAll(updates, func(receipt ledger.Receipt, err error) {
 		if err != nil {
 			tokens = nil
 		}

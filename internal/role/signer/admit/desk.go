@@ -1,10 +1,12 @@
 package admit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/retry"
@@ -55,15 +57,16 @@ type applicant struct {
 func (d *Desk) Applicants() int { return len(d.inbox) + len(d.byIdentity) }
 
 // Admit vouches for a machine by hand. It succeeds only if that machine then passes the gate under the application's name.
-func (d *Desk) Admit(application trust.Application, done func(Admitted, error)) {
+func (d *Desk) Admit(application trust.Application, tagNames []string, done func(Admitted, error)) {
 	d.later(done, func() {
-		if err := application.Check(d.cfg.Verifier, d.cfg.head().Network); err != nil {
+		tags, err := d.cfg.grantable(tagNames)
+		if err := cmp.Or(application.Check(d.cfg.Verifier, d.cfg.head().Network), err); err != nil {
 			done(Admitted{}, err)
 			return
 		}
-		d.apply(&applicant{Admission: trust.Admission{Application: application}}, nil, func(admitted Admitted, err error) {
+		d.apply(&applicant{Admission: trust.Admission{Application: application, Tags: tags}}, nil, func(admitted Admitted, err error) {
 			if err == nil {
-				err = d.bearsOut(admitted.Credential, &application)
+				err = d.bearsOut(admitted.Credential, &application, tags)
 			}
 			done(admitted, err)
 		})
@@ -71,9 +74,12 @@ func (d *Desk) Admit(application trust.Application, done func(Admitted, error)) 
 }
 
 // bearsOut says why a credential, which may be from an earlier admission of its identity, is not what an application asks for.
-func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application) error {
+func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application, tags roster.Tags) error {
 	if k.Subject != application.Subject {
-		return fmt.Errorf("%w, as %q in %q; to rename a machine, revoke it and have it apply again", trust.ErrIdentityUsed, k.Name, k.Depot)
+		return fmt.Errorf("%w, as %q in %q; a signer can rename or move it", trust.ErrIdentityUsed, k.Name, k.Depot)
+	}
+	if has := d.cfg.head().Roster.Entry(k.Slot).Binding.Tags; !has.Contains(tags) {
+		return fmt.Errorf("%w, without the tags %q; a signer can retag it", trust.ErrIdentityUsed, d.cfg.head().Settings().TagNames(tags.Without(has)))
 	}
 	if err := d.cfg.head().Authority().Honours(k); err != nil {
 		return fmt.Errorf("%w; `meshlock sign --again %s` lets it back in", err, k.Identity)

@@ -22,6 +22,7 @@ type TokenInfo struct {
 	Key          trust.PublicKey
 	Issuer       trust.SignerID
 	Label, Depot string
+	Tags         []string
 	Uses, Used   uint32
 	Expires      time.Time
 	// Issued is a height that the log had reached before the token could be used, or 0 if none is known.
@@ -30,15 +31,20 @@ type TokenInfo struct {
 	Refusal trust.Refusal
 }
 
+// Live reports whether the token admits machines, or may again without being issued anew.
+func (t TokenInfo) Live() bool {
+	return t.Refusal == 0 || t.Refusal == trust.ErrTagNotGranted || t.Refusal == trust.ErrTokenNeedsDepot
+}
+
 // Tokens lists every signer's tokens, the first to expire first. It leaves out those that expired over 30 days ago.
 func (b *Book) Tokens() []TokenInfo {
 	now := b.cfg.now()
 	return b.list(func(t *TokenInfo) bool { return now.Sub(t.Expires) <= listedFor })
 }
 
-// LiveTokens lists those that still admit machines, and that a function wants.
+// LiveTokens lists those that still admit machines, or would again under other access rules, and that a function wants.
 func (b *Book) LiveTokens(wanted func(*TokenInfo) bool) []TokenInfo {
-	return b.list(func(t *TokenInfo) bool { return t.Refusal == 0 && wanted(t) })
+	return b.list(func(t *TokenInfo) bool { return t.Live() && wanted(t) })
 }
 
 // FindTokens lists, for each name, the tokens that have it as their label or as the start of their key, however old they are.
@@ -135,6 +141,8 @@ func (b *Book) lapsed(logged *trust.Logged, key trust.PublicKey) bool {
 // An unsealed withdrawal counts only for this signer's own tokens, since another issuer has yet to hear of it.
 func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, now time.Time) TokenInfo {
 	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
+	tags := b.cfg.tagsOf(t.Key)
+	info.Tags = b.cfg.head().Settings().TagNames(tags)
 	info.Used = b.cfg.Ledger.Directory().Token(t.Key).Uses
 	switch {
 	case ended, b.cfg.Ledger.Directory().Token(t.Key).Withdrawn, b.endings.keys[t.Key] && b.IsOwn(issuer):
@@ -145,6 +153,8 @@ func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, 
 		info.Refusal = trust.ErrTokenExpired
 	case b.cfg.head().Authority().Active(issuer) == nil:
 		info.Refusal = trust.ErrNotSigner
+	default:
+		info.Refusal = b.refusesTerms(issuer, tags, t.Depot)
 	}
 	return info
 }

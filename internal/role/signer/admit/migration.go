@@ -71,7 +71,7 @@ func (b *Book) onlyIssuerKnows(grant *trust.Grant, now time.Time) bool {
 	}
 	terms := new(termsOf(grant, ""))
 	ended := b.withdrawn(grant.Key) || b.hasSuperseded() || b.closed(asMigrated(terms))
-	return b.describe(grant.Issuer, terms, ended, now).Refusal == 0
+	return b.describe(grant.Issuer, terms, ended, now).Live()
 }
 
 func asMigrated(terms *trust.TokenTerms) trust.RecordedToken {
@@ -167,7 +167,7 @@ func (b *Book) oldTokens() []trust.Update {
 	now, _ := b.cfg.Signer.JudgingTime()
 	var live []trust.TokenTerms
 	for _, t := range b.migration.old.Tokens() {
-		if b.describeOld(t, now.Add(-listedFor)).Refusal == 0 && b.cfg.registry().Find(t.Grant.Key) == nil {
+		if b.describeOld(t, now.Add(-listedFor)).Live() && b.cfg.registry().Find(t.Grant.Key) == nil {
 			live = append(live, b.oldTerms(&t.Grant))
 		}
 	}
@@ -183,7 +183,7 @@ func migrated(all []trust.TokenTerms) []trust.Update {
 func (b *Book) oldPermits() (updates []trust.Update) {
 	for _, p := range b.unrecordedPermits() {
 		if !p.Withdrawn {
-			updates = append(updates, trust.NewRecord(p.record()))
+			updates = append(updates, trust.NewRecord(p.record("")))
 		}
 	}
 	return updates

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/retry"
 )
 
@@ -20,11 +21,11 @@ func untidy(name string) bool { return strings.TrimSpace(name) != name || compos
 var flagLike = regexp.MustCompile(`^-(-[a-z]|[hy]+$)`)
 
 // checkDepot refuses a new depot whose name is untidy. One that has machines keeps its name.
-func (c *Config) checkDepot(depot string) error {
+func checkDepot(l *ledger.Ledger, depot string) error {
 	if !untidy(depot) {
 		return nil
 	}
-	for k := range c.Ledger.Credentials() {
+	for k := range l.Credentials() {
 		if SameDepot(k.Depot, depot) {
 			return nil
 		}
@@ -32,13 +33,27 @@ func (c *Config) checkDepot(depot string) error {
 	return trust.ErrBadName
 }
 
+// misleading reports whether a command would change a machine's name, or take it for something else.
+func misleading(name string) bool {
+	address, _ := netip.ParseAddr(name)
+	return untidy(name) || flagLike.MatchString(name) || trust.MeshPrefix.Contains(address.Unmap())
+}
+
+// CheckLabel applies these rules to a rename or a move.
+func CheckLabel(l *ledger.Ledger, label trust.Label) error {
+	if misleading(label.Name) {
+		return trust.ErrBadName
+	}
+	return checkDepot(l, label.Depot)
+}
+
 // checkNewcomer is the directory's CheckAdmission, with the signer's rules for names and all that it remembers from before a recovery.
 func (c *Config) checkNewcomer(a *applicant) error {
-	if address, _ := netip.ParseAddr(a.Name); untidy(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address.Unmap()) {
+	if misleading(a.Name) {
 		return trust.ErrBadName
 	}
 	if a.grant == nil || a.grant.Depot == "" {
-		if err := c.checkDepot(a.Depot); err != nil {
+		if err := checkDepot(c.Ledger.Ledger, a.Depot); err != nil {
 			return err
 		}
 	}
@@ -57,7 +72,7 @@ func (c *Config) checkNewcomer(a *applicant) error {
 	case refusal != nil || len(c.Ledger.Named(a.Name)) > 0:
 		return trust.ErrNameTaken
 	}
-	return nil
+	return c.checkTags(&a.Admission)
 }
 
 // shortName is all that a signer may know of a depot's name after a recovery.

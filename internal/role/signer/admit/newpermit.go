@@ -44,8 +44,9 @@ func (b *Book) CreatePermit(r PermitRequest, derive func([]byte) [32]byte, done 
 		return
 	}
 	r.Key = trust.PublicKey{} // no token's origin begins with that
-	origin := fmt.Appendf(codec.Encode((&PermitInfo{PermitSpec: r.PermitSpec}).record()), "%d %s", r.Lifetime, r.RequestKey)
 	b.whenTimeIsKnown(fail, func() {
+		tags, _ := b.cfg.head().Settings().FindTags(r.Tags) // an unknown tag is refused with the other terms
+		origin := fmt.Appendf(codec.Encode((&PermitInfo{PermitSpec: r.PermitSpec}).record(tags)), "%d %s", r.Lifetime, r.RequestKey)
 		b.tryPermit(r, trust.NewKey(derive(origin)), func(created Created, receipt ledger.Receipt, err error) {
 			if errors.Is(err, retry.ErrOvertaken) {
 				b.CreatePermit(r, derive, done)
@@ -94,11 +95,12 @@ func (b *Book) IssuePermit(spec PermitSpec, lifetime time.Duration, done func(Pe
 func (b *Book) logPermit(spec PermitSpec, lifetime time.Duration, done func(PermitInfo, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
 	p := PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(b.cfg.now().Add(lifetime)))}
-	if err := b.checkNewPermit(&p, lifetime); err != nil {
+	tags, err := b.cfg.grantable(spec.Tags)
+	if err := cmp.Or(err, b.checkNewPermit(&p, lifetime)); err != nil {
 		done(PermitInfo{}, ledger.Receipt{}, err)
 		return
 	}
-	b.cfg.submitAll([]trust.Update{trust.NewRecord(p.record())}, func(receipt ledger.Receipt, err error) {
+	b.cfg.submitAll([]trust.Update{trust.NewRecord(p.record(tags))}, func(receipt ledger.Receipt, err error) {
 		p.Height = receipt.Head.Height
 		done(p, receipt, err)
 	})

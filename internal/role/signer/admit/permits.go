@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
@@ -36,6 +37,8 @@ type PermitSpec struct {
 	// PerDay caps the machines that one UTC day's tokens may admit.
 	PerDay        uint32
 	TokenLifetime time.Duration
+	// Tags are the names of those of every token that it fetches.
+	Tags []string
 }
 
 // PermitInfo describes a permit.
@@ -50,10 +53,10 @@ type PermitInfo struct {
 	Withdrawn bool
 }
 
-func (p *PermitInfo) record() *trust.Permit {
+func (p *PermitInfo) record(tags roster.Tags) *trust.Permit {
 	return &trust.Permit{
 		Key: p.Key, Label: p.Label, Scopes: p.scopes(), Depots: p.Depots, MachinesPerDay: p.PerDay, RevocationsPerDay: p.RevocationsPerDay,
-		TokenLifetime: uint64(min(p.TokenLifetime, MaxLifetime) / time.Second), Expires: seconds(p.Expires),
+		TokenLifetime: uint64(min(p.TokenLifetime, MaxLifetime) / time.Second), Expires: seconds(p.Expires), Tags: trust.TagIDs(tags),
 	}
 }
 
@@ -125,6 +128,7 @@ func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) 
 	p := PermitInfo{Issuer: logged.Signer, Expires: timeOf(record.Expires), Height: logged.Height, Withdrawn: b.withdrawn(record.Key)}
 	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, Scopes: record.Scopes, Depots: record.Depots, PerDay: record.MachinesPerDay, RevocationsPerDay: record.RevocationsPerDay}
 	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
+	p.Tags = b.cfg.head().Settings().TagNames(trust.TagSet(record.Tags...))
 	p.Spending = b.indexPermits().spending[record.Key]
 	return p, true
 }
@@ -244,5 +248,5 @@ func (p *PermitInfo) allow(wanted wire.TokenWanted, now time.Time) (TokenSpec, e
 	case wanted.Uses == 0 || uint64(spent)+uint64(wanted.Uses) > uint64(p.PerDay):
 		return TokenSpec{}, NotPermitted("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
 	}
-	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label}, nil
+	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label, Tags: p.Tags}, nil
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
 	} {
 		now := noon.Add(step.hours * time.Hour)
 		got, err := fetchAt(&p, step.wanted, now)
-		if (err == nil) != step.allowed || step.allowed && got != (TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
+		if (err == nil) != step.allowed || step.allowed && !reflect.DeepEqual(got, TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci", nil}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
 		}
 	}

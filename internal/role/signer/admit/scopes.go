@@ -47,7 +47,7 @@ func (p *PermitInfo) May(act proposal.Act, machines []ledger.Machine) error {
 	if act == proposal.Revoke {
 		scope = trust.ScopeRevoke
 	}
-	if p.scopes()&scope == 0 {
+	if p.scopes()&scope == 0 || act == proposal.Amend {
 		return NotPermitted("the permit may not %v", act)
 	}
 	for _, m := range machines {

@@ -153,7 +153,7 @@ func (b *Book) repeatedElsewhere(subjects []Subject) (repeated []Subject) {
 		}
 		through, isClosed := closed[s]
 		byID := slices.ContainsFunc(tokens, func(t TokenInfo) bool { return t.Issued > own && t.Refusal == trust.ErrTokenWithdrawn })
-		if (isClosed && through >= own || byID) && !slices.ContainsFunc(tokens, func(t TokenInfo) bool { return t.Refusal == 0 }) {
+		if (isClosed && through >= own || byID) && !slices.ContainsFunc(tokens, func(t TokenInfo) bool { return t.Live() }) {
 			repeated = append(repeated, s)
 		}
 	}

@@ -48,6 +48,8 @@ func (a *Approver) done(h *shelf.Held, part int) bool {
 		return true
 	case *trust.Reinstatement:
 		return !slices.ContainsFunc(action.Machines, func(m trust.Returning) bool { return !a.isBack(&m) }) || a.receiptOf(h, part).Head.Height > 0
+	case *trust.Amendment:
+		return !slices.ContainsFunc(action.Machines, func(m trust.Amend) bool { return !a.overtakes(m) }) || a.receiptOf(h, part).Head.Height > 0
 	default:
 		return false
 	}
@@ -81,6 +83,9 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 			return receipt, a.errVoid(h)
 		}
 	}
+	if err := a.amendmentResult(h); err != nil {
+		return receipt, err
+	}
 	act := h.Parts[0].Act()
 	var machines []trust.Target
 	for _, k := range h.Machines(act) {
@@ -110,7 +115,7 @@ func (a *Approver) checkResult(act proposal.Act, k *trust.Credential) error {
 	machine := k.Target()
 	switch standing := a.view.Standing(machine); {
 	case act == proposal.Reinstate:
-		m := trust.NewReturning(k, k.Voucher, k.Vouch)
+		m := trust.NewReturning(k, "", k.Voucher, k.Vouch)
 		if now := a.view.Ledger.Directory().ByIdentity(k.Identity); now != nil && now.Admitted > k.Admitted {
 			return nil
 		} else if !a.isBack(&m) {

@@ -30,7 +30,7 @@ func (a *Approver) problem(h *shelf.Held) error {
 			return err
 		}
 	}
-	return nil
+	return a.amendmentProblem(h)
 }
 
 // returningProblem holds a machine to the record of its revocation. The log cannot, since its state does not keep that.
@@ -42,7 +42,7 @@ func (a *Approver) returningProblem(m *trust.Returning) error {
 	if err != nil {
 		return err
 	}
-	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host {
+	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host || a.view.TagsAtEnd(was) != m.Tags {
 		return fmt.Errorf("%w: the proposal does not give %q as it was last revoked", trust.ErrMalformed, was.Name)
 	}
 	if err := a.view.Ledger.Directory().CheckReturning(m); err != nil {

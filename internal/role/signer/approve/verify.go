@@ -46,7 +46,11 @@ func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err 
 func (a *Approver) checkNames(p *proposal.Proposal) error {
 	directory := a.view.Ledger.Directory()
 	for _, part := range p.Parts {
-		for i := range part.Machines {
+		u := trust.NewApproved(trust.Warrant{}, part.Action, nil)
+		for i := range part.Machines[:min(len(part.Machines), u.Items())] {
+			if u.Amendment != nil && a.overtakes(u.Amendment.Machines[i]) {
+				continue // it can no longer act, and may itself have renamed the machine
+			}
 			shown := &part.Machines[i]
 			if k := directory.ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
 				return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
@@ -55,25 +59,14 @@ func (a *Approver) checkNames(p *proposal.Proposal) error {
 				return fmt.Errorf("the proposal gives the machine at %s another mesh address", k.MeshAddress())
 			}
 			// A list signs only a slot and two bytes, so a credential that is made up could stand for another machine.
-			if list := listOf(part.Action); list != nil {
-				if k := directory.Ref(list.Ref(i)); k != nil && !k.StandsIn() && !shown.Target().MayName(k.Target()) {
+			if ref, listed := u.Ref(i); listed {
+				if k := directory.Ref(ref); k != nil && !k.StandsIn() && !shown.Target().MayName(k.Target()) {
 					return fmt.Errorf("the proposal shows another machine in the place of %q of depot %q", k.Name, k.Depot)
 				}
 			}
 		}
 	}
 	return nil
-}
-
-func listOf(action trust.Action) *trust.List {
-	switch action := action.(type) {
-	case *trust.Revocation:
-		return &action.List
-	case *trust.Resumption:
-		return &action.List
-	default:
-		return nil
-	}
 }
 
 // hasNews reports whether a copy of a proposal has an approval or a reason that another copy lacks.

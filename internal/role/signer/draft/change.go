@@ -22,7 +22,7 @@ func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposa
 	if change.Settings = edit.ApplySettings(&head.Summary); change.Settings != nil {
 		if !current.HasTickets() {
 			return proposal.ErrNeedsSwitch
-		} else if err := head.Summary.NextSettings().CheckSuccessor(change.Settings); err != nil {
+		} else if err := change.CheckSettings(&head.Summary); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/recovery"
 	"meshlock/internal/protocol/stampbook"
+	"meshlock/internal/role/signer/amend"
 	"meshlock/internal/role/signer/approve"
 	"meshlock/internal/role/signer/doubt"
 	"meshlock/internal/role/signer/motive"
@@ -30,6 +31,7 @@ var ErrNothingToDo = errors.New("there is nothing to change")
 type Draft struct {
 	// Reinstate names the admissions that were revoked.
 	Revoke, Suspend, Resume, Reinstate []trust.Target
+	Amend                              []amend.Wish
 	Motive                             motive.Motive
 	// Release names a signer whose tickets are to be burnt, besides any in the Edit.
 	Release string
@@ -41,12 +43,15 @@ type Draft struct {
 	KeepTokens bool
 }
 
-// Machines returns what the draft asks for some machines. It is zero if that names none.
+// Machines returns what the draft asks for some machines. It is zero if that names none. An amendment's machines are in its wishes.
 func (d *Draft) Machines() (proposal.Act, []trust.Target) {
 	for i, machines := range [][]trust.Target{d.Revoke, d.Suspend, d.Resume, d.Reinstate} {
 		if len(machines) > 0 {
 			return proposal.Revoke + proposal.Act(i), machines
 		}
+	}
+	if len(d.Amend) > 0 {
+		return proposal.Amend, nil
 	}
 	return 0, nil
 }
@@ -91,6 +96,8 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 	switch act, machines := d.Machines(); {
 	case d.Recover:
 		p, err = dr.recovery(d.KeepTokens)
+	case len(d.Amend) > 0:
+		err = dr.amend(p, d.Amend, d.Motive)
 	case act == proposal.Revoke:
 		p = proposal.New(&dr.View.Furthest().Trail)
 		fallthrough
@@ -147,6 +154,9 @@ func sameRequest(a, b *proposal.Proposal) bool {
 			return is && slices.EqualFunc(action.Machines, other.Machines, func(m, n trust.Returning) bool {
 				return m.Subject == n.Subject && m.Ended == n.Ended && m.Host == n.Host
 			})
+		case *trust.Amendment:
+			other, is := y.Action.(*trust.Amendment)
+			return is && slices.Equal(action.Machines, other.Machines)
 		default:
 			return approve.SameAction(x.Action, y.Action)
 		}

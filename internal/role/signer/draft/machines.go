@@ -2,6 +2,7 @@ package draft
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/amend"
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/view"
 )
@@ -46,6 +48,17 @@ func (dr *Drafter) act(p *proposal.Proposal, act proposal.Act, targets []trust.T
 	default:
 		return p.Revoke(machines, signed)
 	}
+}
+
+// amend passes over the machines that are as wished.
+func (dr *Drafter) amend(p *proposal.Proposal, wishes []amend.Wish, why motive.Motive) error {
+	plan, err := amend.Resolve(dr.View, wishes)
+	if err != nil || len(plan.Amends) == 0 {
+		return cmp.Or(err, ErrNothingToDo)
+	}
+	var signed trust.Motive
+	signed, p.Reason = why.Salted(dr.View.Env.Entropy())
+	return p.Amend(plan.Amends, plan.Machines, signed)
 }
 
 // credentials includes those of machines that have gone, so that a revocation
@@ -88,7 +101,7 @@ func (dr *Drafter) reinstate(p *proposal.Proposal, targets []trust.Target, signe
 			return fmt.Errorf("%q cannot be reinstated together with another machine that had its name or address: %w", k.Name, trust.ErrNameTaken)
 		}
 		names[trust.FoldName(k.Name)], hosts[k.Host()] = true, true
-		machines = append(machines, trust.NewReturning(k, id, dr.Key.Sign(k.VouchStatement(dr.View.Head().Network))))
+		machines = append(machines, trust.NewReturning(k, dr.View.TagsAtEnd(k), id, dr.Key.Sign(k.Subject.VouchStatement(dr.View.Head().Network))))
 	}
 	if len(machines) == 0 {
 		return ErrNothingToDo

@@ -14,7 +14,7 @@ import (
 )
 
 // Resume ends the suspensions that the head shows for some machines. It fails with trust.ErrTooFewApprovals,
-// and signs nothing, unless each is this signer's alone. It passes over machines that are not suspended.
+// and signs nothing, unless each is this signer's alone, of a machine whose tags it may grant. It passes over machines that are not suspended.
 func (r *Revoker) Resume(machines []trust.Target, why motive.Motive, done func(ledger.Receipt, error)) {
 	machines = view.Retargeted(machines, r.view.Latest)
 	suspended, err := r.resumable(machines)
@@ -54,6 +54,10 @@ func (r *Revoker) resumable(machines []trust.Target) ([]trust.Target, error) {
 	for _, machine := range suspended {
 		if holder, single := r.view.Standing(machine).Holder.Signer(); !single || trust.SignerID(holder) != id {
 			return nil, fmt.Errorf("%w: this signer did not suspend them all, or not alone", trust.ErrTooFewApprovals)
+		}
+		head := r.view.Head()
+		if err := head.Settings().CheckGrant(id, head.Roster.Entry(machine.Slot).Binding.Tags); err != nil {
+			return nil, fmt.Errorf("%w: %w", trust.ErrTooFewApprovals, err)
 		}
 	}
 	slices.SortFunc(suspended, func(a, b trust.Target) int { return cmp.Compare(a.Slot, b.Slot) })

@@ -45,11 +45,13 @@ func covering(open []openHold, machine trust.Target, suspend bool) *trust.Hold {
 	return nil
 }
 
-// freeTickets returns those that no known hold uses, and that no lost block is known to have spent, the oldest first.
+// freeTickets returns those that no known hold or amendment uses, and that no lost block is known to have spent, the oldest first.
 func (r *Revoker) freeTickets(id trust.SignerID) []trust.Ticket {
 	open, shown := r.open(), r.view.Feed.FurthestKnown().Summary.Tickets(id)
+	amending := r.unsealedAmends()
 	return slices.DeleteFunc(slices.Clone(r.view.Furthest().Summary.Tickets(id).Unspent), func(ticket trust.Ticket) bool {
-		return shown.Spent(ticket) || slices.ContainsFunc(open, func(h openHold) bool { return h.ticketed && h.Ticket == ticket })
+		return shown.Spent(ticket) || slices.ContainsFunc(open, func(h openHold) bool { return h.ticketed && h.Ticket == ticket }) ||
+			slices.ContainsFunc(amending, func(m trust.Amend) bool { return m.Ticket == ticket })
 	})
 }
 
@@ -61,7 +63,7 @@ func (r *Revoker) Budget() int {
 	}
 	head := r.view.Furthest()
 	unpaid := slices.DeleteFunc(r.open(), func(h openHold) bool { return h.ticketed && head.Summary.Tickets(id).Spent(h.Ticket) })
-	budget := max(0, head.Budget(id)-len(unpaid))
+	budget := max(0, head.Budget(id)-len(unpaid)-len(r.unsealedAmends()))
 	if head.Authority().HasTickets() {
 		budget = min(budget, len(r.freeTickets(id)))
 	}

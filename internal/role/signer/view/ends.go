@@ -141,3 +141,12 @@ var (
 	// ErrThiefsVouch refuses a reinstatement that would undo a cut-off too. A thief can admit a machine under any free name, and revoke it.
 	ErrThiefsVouch = errors.New("a machine that a stolen signer vouched for after its cut-off cannot be reinstated")
 )
+
+// TagsAtEnd returns the tags with which a Revoked machine went.
+func (v *View) TagsAtEnd(k *trust.Credential) roster.Tags {
+	m, err := v.Ledger.Machine(k.Identity)
+	if v.Fatal(err) != nil || m.End == nil {
+		return ""
+	}
+	return ledger.TagsAtEnd(m, v.Ledger.Records())
+}

@@ -1,0 +1,75 @@
+package trust
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// Programs call a machine by its name, so whoever takes over a name gets its callers. A name therefore keeps the tags
+// of the last machine that gave it up with any, and one signer may give the name out again only if it may grant them all.
+// A token must carry them too, since its holder chooses the name. Approvers can give any free name, by an Amendment.
+//
+// This is a rule of the directory: voters check it, and machines leave it to the seal.
+
+// Freed is what a Registry keeps of a machine with tags that has gone, or been renamed. It is the Record of an Effect, and of no update.
+type Freed struct {
+	Machine Ref
+	Name    roster.NameHash
+	Tags    roster.Tags
+}
+
+// Kind implements Record.
+func (*Freed) Kind() Kind { return KindFreed }
+
+// Code implements codec.Value.
+func (f *Freed) Code(c *codec.Coder) {
+	f.Machine.Code(c)
+	c.Fixed(f.Name[:])
+	f.Tags.Code(c)
+}
+
+// freed returns the record of a binding's name, or nil if it has no tags.
+func (r *run) freed(machine Ref, b roster.Binding) *Logged {
+	if b.Tags == "" {
+		return nil
+	}
+	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, b.Tags}}
+}
+
+// TagsOfName returns the tags that a name has kept.
+func (g *Registry) TagsOfName(name string) roster.Tags {
+	for ; g != nil; g = g.under {
+		if len(g.freed) == 0 {
+			continue
+		}
+		if tags, found := g.freed[NameHashOf(name)]; found {
+			return tags
+		}
+	}
+	return ""
+}
+
+// MayTakeName reports whether a signer may make an admission under a name that has kept some tags.
+func (s *Settings) MayTakeName(signer SignerID, a *Admission, kept roster.Tags) bool {
+	return kept == "" || s.Ungranted(signer, kept) == "" && (a.Token == PublicKey{} || a.Tags.Contains(kept))
+}
+
+func (b *Builder) refusesName(signer SignerID, a *Admission) Refusal {
+	if !b.run.summary.Extension.Settings.MayTakeName(signer, a, b.directory.Registry.TagsOfName(a.Name)) {
+		return ErrNameHadTags
+	}
+	return 0
+}
+
+func (b *Builder) refusesRename(u *Update, m *Amend) Refusal {
+	if m.Name == "" {
+		return 0
+	}
+	switch holder := b.directory.holderOfName(m.Name); {
+	case holder != nil && holder.Slot != m.Machine.Slot:
+		return ErrNameTaken
+	case holder == nil && u.Kind == KindAmend && !b.run.mayGrant(u.Signer, b.directory.Registry.TagsOfName(m.Name)):
+		return ErrNameHadTags
+	}
+	return 0
+}
