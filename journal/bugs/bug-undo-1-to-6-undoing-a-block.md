@@ -11,6 +11,6 @@ Found on real processes before 0.10.0 was released. Each has a script in `e2e/ou
 | undo-5 | A permit for one machine a day spent all of its signer's tickets, by suspending and resuming that machine. | A machine counted once a day. | Each suspension on a ticket counts. A revocation after it does not, so a permit at its limit can still escalate. |
 | undo-6 | A revocation and a reinstatement ended another signer's suspension, and no plan said so. | The roster entry goes with the revocation. | The ledger indexes resumptions too, and the plan names each suspension. A cold signer has no log, and cannot. |
 
-Two smaller ones have no script. `approve` of a resumption exits with 0 if its only machine has been revoked since, and says that it had gone. A refusal was tried and undone, since the script `suspend` requires that success.
+Two smaller ones have no script. `approve` of a resumption succeeded although its only machine had been revoked since, and is now refused.
 The `lapsed` alarm said "is in" of a suspended machine. The first guess was to drop the alarm then, and the blocklist's model refused that at once:
 a revocation that has become a suspension can be ended by one signer, so somebody must be told. Only the words changed.

@@ -81,6 +81,18 @@ func TestAResumptionThatIsLateEndsNoLaterSuspension(t *testing.T) {
 	c.want(c.gate(machine), trust.ErrSuspended)
 }
 
+func TestAResumptionOfARevokedMachineIsNoSuccess(t *testing.T) {
+	c := newCluster(t, 4)
+	machines := c.enrol(0, 1)
+	c.suspend(1, machines...).must()
+	c.settle()
+	p := c.propose(0, Draft{Resume: machines}).must()
+	c.revoke(2, machines...).must()
+	c.settle()
+	_, err := c.signers[3].Approve(p)
+	c.want(err, ErrOvertaken)
+}
+
 func TestAThiefsRemovalSuspendsAgainWhatItResumedOrStillCould(t *testing.T) {
 	c := newCluster(t, 5)
 	machines := c.enrol(1, 3)

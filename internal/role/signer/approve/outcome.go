@@ -97,6 +97,9 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 	if act == proposal.Revoke {
 		return a.view.EndOf(machines, func(u *trust.Update) bool { return u.Warrant != nil && u.Warrant.Hash() == h.Hash })
 	}
+	if act == proposal.Resume && len(a.view.Present(machines)) == 0 {
+		return receipt, fmt.Errorf("%w: every machine that it names has been revoked or has left", ErrOvertaken)
+	}
 	for i := range h.Parts {
 		if sealed := a.receiptOf(h, i); sealed.Head.Height > receipt.Head.Height {
 			receipt = sealed
