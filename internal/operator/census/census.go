@@ -219,7 +219,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = withoutDeparted(c.latest, s.Machines)
-	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
+	fleet := control.Fleet{Height: s.Head.Height, Required: q.Height, Conditions: map[string]int{}, Releases: map[string]int{},
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	if q.Since.IsZero() {
 		q.Since = c.settled

@@ -71,6 +71,9 @@ func (a *app) printFleet(fleet *control.Fleet) {
 		a.say("                and %d suspended, which cannot be asked", fleet.Suspended)
 	}
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
+	if fleet.Required < fleet.Height {
+		a.say("                current means at height %d or above, which was the head when they were asked", fleet.Required)
+	}
 	if fleet.Unreached > 0 {
 		a.say("                %d unreached: no answer came, and no direct call got through", fleet.Unreached)
 	}

@@ -67,6 +67,8 @@ type Fleet struct {
 	Since time.Time `json:"answers_since,omitzero"`
 
 	Height uint64 `json:"verified_height"`
+	// Required is the height that a confirmed machine has reached. The head may have moved on during the poll.
+	Required uint64 `json:"confirmed_height"`
 	Tally
 	// Suspended counts the machines that are. They cannot answer, and no other figure has them.
 	Suspended int `json:"suspended,omitempty"`
