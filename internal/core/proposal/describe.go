@@ -45,7 +45,7 @@ func describeMachine(k *trust.Credential) string {
 		return fmt.Sprintf("the machine in slot %d, known only by its identity %.16s", k.Slot, k.Identity)
 	case k.StandsIn():
 		return fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
-	case k.First != trust.Label{}: // only that is vouched for
+	case k.Relabelled > 0: // only that is vouched for
 		return fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, admitted as %q of %q)", k.Name, k.Depot, k.MeshAddress(), k.Identity, k.First.Name, k.First.Depot)
 	default:
 		return fmt.Sprintf("machine %q of depot %q (%s, identity %.16s)", k.Name, k.Depot, k.MeshAddress(), k.Identity)

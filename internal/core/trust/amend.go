@@ -78,7 +78,7 @@ func (s *Subject) Label() Label { return Label{s.Name, s.Depot} }
 
 // Signed returns the subject that the credential's vouch and first claim are of.
 func (k *Credential) Signed() *Subject {
-	if k.First == (Label{}) {
+	if k.Relabelled == 0 {
 		return &k.Subject
 	}
 	return &Subject{k.Identity, k.First.Name, k.First.Depot}
@@ -89,13 +89,17 @@ func (k *Credential) VouchStatement(network Hash) Statement {
 	return k.Signed().VouchStatement(network)
 }
 
-// Relabelled returns the credential after a rename or a move. An empty name or depot stays as it is.
-func (k *Credential) Relabelled(l Label) *Credential {
+// Revised returns the height at which the log last changed the credential, other than by its machine's own rotation.
+func (k *Credential) Revised() uint64 { return max(k.Vouched, k.Relabelled) }
+
+// Over returns the label that results from an amendment's, in which an empty name or depot stays as it was.
+func (l Label) Over(was Label) Label {
+	return Label{cmp.Or(l.Name, was.Name), cmp.Or(l.Depot, was.Depot)}
+}
+
+func (k *Credential) relabelled(l Label, height uint64) *Credential {
 	next := *k
-	next.First, next.Name, next.Depot = k.Signed().Label(), cmp.Or(l.Name, k.Name), cmp.Or(l.Depot, k.Depot)
-	if next.First == next.Label() {
-		next.First = Label{}
-	}
+	next.Name, next.Depot, next.Relabelled, next.First = l.Name, l.Depot, height, k.Signed().Label()
 	return &next
 }
 
@@ -105,7 +109,7 @@ func (s *State) CheckAmend(m *Amend, old *Credential) error {
 }
 
 func (m *Amend) refusal(settings *Settings, bound roster.Binding, old *Credential) Refusal {
-	switch next := old.Relabelled(m.Label); {
+	switch next := m.Over(old.Label()); {
 	case !settings.OldAgentsEnded:
 		return ErrOldAgents
 	case !bound.Bound() || old.StandsIn() && m.Label != Label{}:
@@ -116,7 +120,7 @@ func (m *Amend) refusal(settings *Settings, bound roster.Binding, old *Credentia
 		return ErrUnknownTag
 	case CheckName(next.Name) != nil || CheckName(next.Depot) != nil:
 		return ErrBadName
-	case m.Tags == bound.Tags && *next == *old:
+	case m.Tags == bound.Tags && next == old.Label():
 		return ErrNothingToDo
 	}
 	return 0
@@ -151,7 +155,7 @@ func (r *run) amend(u *Update, m *Amend, o Outcome) Refusal {
 		r.effects = append(r.effects, effect)
 		return 0
 	}
-	if effect.New = old.Relabelled(m.Label); effect.New.NameHash() != had.Name {
+	if effect.New = old.relabelled(m.Over(old.Label()), r.height); effect.New.NameHash() != had.Name {
 		effect.Logged = r.freed(m.Machine, had)
 	}
 	r.replace(effect)

@@ -29,10 +29,10 @@ func (k *Credential) NameHash() roster.NameHash {
 	return NameHashOf(k.Name)
 }
 
-// vouchHash covers all of a credential that a rotation leaves unchanged.
+// vouchHash covers all of a credential that a rotation, a rename and a move leave unchanged.
 func (k *Credential) vouchHash() [10]byte {
 	lasting := *k
-	lasting.Claim = Claim{}
+	lasting.Subject, lasting.Claim, lasting.Relabelled, lasting.First = *k.Signed(), Claim{}, 0, Label{}
 	hash := HashOf("binding", &lasting)
 	return [10]byte(hash[:])
 }
@@ -42,11 +42,14 @@ func (k *Credential) binding() roster.Binding {
 	return roster.Binding{Host: k.Host(), Identity: [8]byte(k.Identity[:]), Vouch: k.vouchHash(), Name: k.NameHash()}
 }
 
-// Owns reports whether an entry is bound to the credential's machine and vouch, whatever key the machine has now.
+// Owns reports whether an entry is bound to the credential's machine and vouch, whatever key, name and depot the machine has now.
 func (k *Credential) Owns(entry roster.Entry) bool {
-	bound := entry.Binding
-	bound.Tags, bound.Amended, bound.Grants = "", 0, ""
-	return !k.StandsIn() && bound == k.binding() && k.Target().occupies(entry) && entry.Depot == DepotOf(k.Depot)
+	return !k.StandsIn() && k.Target().occupies(entry) && entry.Binding.Host == k.Host() && entry.Binding.Vouch == k.vouchHash()
+}
+
+// labels reports whether an entry has the credential's name and depot.
+func (k *Credential) labels(entry roster.Entry) bool {
+	return entry.Binding.Name == k.NameHash() && entry.Depot == DepotOf(k.Depot) && k.Relabelled <= entry.Binding.Amended
 }
 
 // slotRest is the admissions for which a freed slot rests, on top of the policy's, while addresses are those of slots.

@@ -128,7 +128,7 @@ type Outcome struct {
 // maxOutcomeBytes is more than any encoded Outcome. While no credential can have a First, it is what servers of 0.9.1 reckon with.
 func (s *Settings) maxOutcomeBytes() int {
 	if s.OldAgentsEnded {
-		return 540
+		return 550
 	}
 	return 400
 }

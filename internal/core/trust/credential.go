@@ -92,8 +92,10 @@ type Credential struct {
 	Vouched  uint64
 	Voucher  SignerID
 	Vouch    Signature
-	// First is the name and depot with which the machine was admitted, if it has others now. Use Signed.
-	First Label
+	// Relabelled is the height of the machine's last rename or move, and First the name and depot with which it was admitted.
+	// Both are zero until then.
+	Relabelled uint64
+	First      Label
 }
 
 // Code implements codec.Value.
@@ -103,12 +105,13 @@ func (k *Credential) Code(c *codec.Coder) {
 	codeSlot(c, &k.Slot, &k.Fresh)
 	codec.Uint(c, &k.Admitted)
 	codec.Uint(c, &k.Vouched)
-	relabelled := codeMarked(c, &k.Voucher, k.First != Label{})
+	relabelled := codeMarked(c, &k.Voucher, k.Relabelled > 0)
 	if k.Vouch.Code(c); !relabelled {
 		return
 	}
-	if k.First.Code(c); k.First == (Label{}) || k.First == k.Label() {
-		c.Reject("a credential's first name and depot are left out unless they differ")
+	codec.Uint(c, &k.Relabelled)
+	if k.First.Code(c); k.Relabelled == 0 {
+		c.Reject("a credential that was never relabelled has no first name")
 	}
 }
 

@@ -45,7 +45,7 @@ func (d *Directory) refusesReclaim(k *Credential) Refusal {
 
 func (r *run) reclaim(k *Credential) Refusal {
 	switch entry := r.roster.Entry(k.Slot); {
-	case !k.Owns(entry):
+	case !k.Owns(entry) || !k.labels(entry):
 		return ErrNotCurrent
 	case k.Generation < ReclaimLeap:
 		return ErrWrongGeneration

@@ -128,7 +128,7 @@ func (l *link) gone() bool {
 // early reports whether it will be a reader once this node has caught up, if its credential is true.
 func (l *link) early() bool {
 	head := l.guard.cfg.Head()
-	return l.unproved() || len(l.shown) > 0 && head != nil && l.shown[0].Vouched > head.Height()
+	return l.unproved() || len(l.shown) > 0 && head != nil && l.shown[0].Revised() > head.Height()
 }
 
 func (g *Guard) named(key trust.PublicKey) bool {

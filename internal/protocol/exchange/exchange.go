@@ -180,7 +180,7 @@ func (x *Exchange) CarryOver(revouched []trust.Credential) {
 			return gate
 		}
 		for i := range revouched {
-			if k := &revouched[i]; k.Slot == old.Slot && k.Target() == old.Target() && k.NodeKey == old.NodeKey && k.Vouched > old.Vouched {
+			if k := &revouched[i]; k.Slot == old.Slot && k.Target() == old.Target() && k.NodeKey == old.NodeKey && k.Revised() > old.Revised() {
 				*old, gate = *k, x.cfg.Gate(old)
 			}
 		}

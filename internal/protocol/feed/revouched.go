@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A re-vouch changes a credential without its machine, and the roster holds only a
+// A re-vouch, a rename or a move changes a credential without its machine, and the roster holds only a
 // fingerprint. So a jump carries the re-vouched credentials: the asker's own, and
 // others for it to hand on when it serves a jump in turn.
 
@@ -36,14 +36,14 @@ func (st *station) directory() *trust.Directory {
 	return nil
 }
 
-func anyRemoved(state *trust.State) bool {
-	return slices.ContainsFunc(state.Authority().Signers, func(s trust.Signer) bool { return s.HandOver != nil })
+func anyRevised(state *trust.State) bool {
+	return state.Summary.Extension.Amended > 0 || slices.ContainsFunc(state.Authority().Signers, func(s trust.Signer) bool { return s.HandOver != nil })
 }
 
 // revouchesLoading reports whether a jump from this node would leave out re-vouches that it will soon know.
 func (sv *server) revouchesLoading() bool {
 	store, ok := sv.store.(interface{ Loading() bool })
-	return ok && store.Loading() && anyRemoved(sv.State())
+	return ok && store.Loading() && anyRevised(sv.State())
 }
 
 func (sv *server) heldRevouched() []trust.Credential {
@@ -51,10 +51,10 @@ func (sv *server) heldRevouched() []trust.Credential {
 		return keeper.Revouched()
 	}
 	state, directory, cache := sv.State(), sv.directory(), &sv.revouchCache
-	if directory != nil && anyRemoved(state) && cache.height != state.Height() {
+	if directory != nil && anyRevised(state) && cache.height != state.Height() {
 		*cache = revouchCache{height: state.Height()}
 		for k := range directory.Credentials() {
-			if k.Vouched > k.Admitted {
+			if k.Revised() > k.Admitted {
 				cache.credentials = append(cache.credentials, *k)
 			}
 		}
@@ -73,7 +73,7 @@ func (sv *server) credentialOf(p *peer) *trust.Credential {
 	}
 	held := sv.heldRevouched()
 	i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.Link.Peer() })
-	if i >= 0 && (renewed == nil || held[i].Vouched >= renewed.Vouched) {
+	if i >= 0 && (renewed == nil || held[i].Revised() >= renewed.Revised()) {
 		return &held[i]
 	}
 	return renewed

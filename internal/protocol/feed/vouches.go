@@ -119,7 +119,9 @@ func (sv *server) onAskVouches(p *peer, m *wire.AskVouches) {
 	} else {
 		held := sv.heldRevouched()
 		for i := range held {
-			offer(wire.VouchOf(&held[i]))
+			if k := &held[i]; k.Vouched > k.Admitted {
+				offer(wire.VouchOf(k))
+			}
 		}
 	}
 	for range pagesFor(m) {

@@ -44,7 +44,7 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 		return nil
 	}
 	for _, vouched := range []*trust.Credential{own, a.keys.revouched} {
-		if vouched == nil || vouched != own && vouched.Vouched <= own.Vouched {
+		if vouched == nil || vouched != own && vouched.Revised() <= own.Revised() {
 			continue
 		}
 		shown = append(shown, *vouched)

@@ -37,7 +37,7 @@ type keyring struct {
 	identity   *seed             // nil in an image that has never booted
 	enrolment  *Enrolment        // nil once joined
 	credential *trust.Credential // nil until joined
-	// revouched is a credential with a newer vouch, from a head that may not be
+	// revouched is a credential with a newer vouch, name or depot, from a head that may not be
 	// durable yet. No start could work it out.
 	revouched *trust.Credential
 	nodeKeys  []nodeKey
@@ -151,7 +151,7 @@ func (k *keyring) submitted() *nodeKey {
 // erases the keys that can never be current again.
 func (k *keyring) adopt(credential *trust.Credential) {
 	k.credential = credential
-	if k.revouched != nil && k.revouched.Vouched <= credential.Vouched {
+	if k.revouched != nil && k.revouched.Revised() <= credential.Revised() {
 		k.revouched = nil
 	}
 	k.nodeKeys = slices.DeleteFunc(k.nodeKeys, func(key nodeKey) bool {

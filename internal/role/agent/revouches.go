@@ -20,7 +20,7 @@ const (
 	neighbourhood = 64
 )
 
-// revouches holds re-vouched credentials, nearest first. A machine that has jumped over
+// revouches holds re-vouched, renamed and moved credentials, nearest first. A machine that has jumped over
 // its re-vouch cannot work out its credential, nor even which of its keys is current.
 // A slot's newest comes first. Older ones follow it until the stored head proves that one:
 // a restart goes back to that head, and serves jumps from it.
@@ -63,7 +63,7 @@ func (r *revouches) keep(head, stored *trust.State, own *trust.Credential, offer
 	r.prune(stored)
 	for i := range offered {
 		k := &offered[i]
-		if k.Vouched <= k.Admitted || !proves(head, k) || slices.Contains(r.held, *k) {
+		if k.Revised() <= k.Admitted || !proves(head, k) || slices.Contains(r.held, *k) {
 			continue
 		}
 		switch at := r.index(k.Slot); {
@@ -89,10 +89,10 @@ func proves(head *trust.State, k *trust.Credential) bool {
 // update takes another credential for a slot. Of one vouch, any will do for its own machine.
 func (r *revouches) update(at int, k trust.Credential, stored *trust.State) {
 	newest := &r.held[at]
-	if newest.Vouched <= k.Vouched {
+	if newest.Revised() <= k.Revised() {
 		*newest, k = k, *newest
 	}
-	if len(r.held) < maxRevouches && (k.Vouched < newest.Vouched || proves(stored, &k)) {
+	if len(r.held) < maxRevouches && (k.Revised() < newest.Revised() || proves(stored, &k)) {
 		r.held = append(r.held, k)
 	}
 }

@@ -212,22 +212,32 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 		a.depart()
 		return true
 	}
-	if (next.Generation < own.Generation || next.Vouched < own.Vouched) && !a.undone(next) {
+	if (next.Generation < own.Generation || next.Revised() < own.Revised()) && !a.undone(next) {
 		return false
 	}
-	if next.Vouched > own.Vouched {
+	if next.Revised() > own.Revised() {
 		a.keys.revouched = next
 		a.keys.file.Save()
 	}
 	a.self.inRoster = true
 	a.self.stopLookup()
 	a.show(next)
+	if next.Depot != own.Depot {
+		a.env.Post(a.followMove)
+	}
 	if a.self.keyed && next.NodeKey != own.NodeKey {
 		a.rotation.step(RotationSwitched, next.Claim)
 	} else if a.keys.holds(next) == nil && next.Generation > own.Generation { // keyed is also unset by a tunnel that has closed
 		a.rotation.displaced(own)
 	}
 	return true
+}
+
+// followMove takes a place in the tree of the depot to which a signer has moved the machine.
+func (a *Agent) followMove() {
+	if own := a.self.credential; !a.self.gone && !a.relay.Placed(own.Slot, own.Depot) {
+		a.follow(own.Slot, own.Depot, nil)
+	}
 }
 
 // located reports whether the machine knows what its slot's newest entry stands for.

@@ -78,12 +78,12 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 	return denied
 }
 
-// CarryOver keeps the sessions of the peers that a new head has vouched for again. It comes before that head's Review.
+// CarryOver keeps the sessions of the peers that a new head has vouched for again, renamed or moved. It comes before that head's Review.
 func (g *Gate) CarryOver(v View, revouched []trust.Credential) {
 	for i := range revouched {
 		k := &revouched[i]
 		old := g.At(k.Slot)
-		if old == nil || old.Credential.Vouched >= k.Vouched || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
+		if old == nil || old.Credential.Revised() >= k.Revised() || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
 			continue
 		}
 		if given, err := v.Judge(k); err == nil {

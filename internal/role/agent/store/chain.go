@@ -156,11 +156,11 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	c.config.Journal.tmpfsCopy.addBlocks(applied)
 }
 
-// RevouchedIn returns the re-vouches of some blocks, and those machines' rotations.
+// RevouchedIn returns the re-vouches, renames and moves of some blocks, and those machines' rotations.
 func RevouchedIn(applied []trust.Applied) (changed []trust.Credential) {
 	for i := range applied {
 		for _, effect := range applied[i].Effects {
-			if k := effect.New; k != nil && k.Vouched > k.Admitted {
+			if k := effect.New; k != nil && k.Revised() > k.Admitted {
 				changed = append(changed, *k)
 			}
 		}
@@ -187,7 +187,7 @@ type chainWrite struct {
 func (c *Chain) prepare() Write {
 	w := &chainWrite{heads: c.config.Heads, next: c.verified, sight: c.sight, proved: c.proved, summarised: c.summarised}
 	w.applied = c.backlog.after(c.stored.Height())
-	if c.verified.Authority().Epoch != w.heads.state.Authority().Epoch && c.config.Revouched != nil {
+	if stored := w.heads.state; (c.verified.Authority().Epoch != stored.Authority().Epoch || c.verified.Summary.Extension.Amended > stored.Height()) && c.config.Revouched != nil {
 		w.revouched = slices.Clone(c.config.Revouched())
 	}
 	for _, f := range c.config.First() {

@@ -118,5 +118,5 @@ func (p *Plan) CheckAlone(v *view.View, signer trust.SignerID) error {
 
 // Done reports whether a machine has all that an amendment gives it.
 func Done(head *trust.State, m *trust.Amend, k *trust.Credential) bool {
-	return tagsOf(head, k) == m.Tags && *k.Relabelled(m.Label) == *k
+	return tagsOf(head, k) == m.Tags && m.Over(k.Label()) == k.Label()
 }
