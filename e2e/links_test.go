@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,7 +10,7 @@ import (
 	"testing"
 )
 
-// Every test that a page names exists, and so does every file that it links to.
+// Every test that a page names exists, and so does every file and heading that it links to.
 func TestPagesNameRealTestsAndFiles(t *testing.T) {
 	tests, pages := map[string]bool{}, map[string]string{}
 	testName := regexp.MustCompile("(?m)(?:^func |`)(Test[A-Z0-9]\\w+)")
@@ -31,7 +32,7 @@ func TestPagesNameRealTestsAndFiles(t *testing.T) {
 	if err != nil || len(pages) == 0 {
 		t.Fatalf("found %d pages: %v", len(pages), err)
 	}
-	link := regexp.MustCompile(`\]\(([^)#:]+)[)#]`)
+	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]+))?\)`)
 	for path, text := range pages {
 		for _, match := range testName.FindAllStringSubmatch(text, -1) {
 			if !tests[match[1]] {
@@ -39,9 +40,24 @@ func TestPagesNameRealTestsAndFiles(t *testing.T) {
 			}
 		}
 		for _, match := range link.FindAllStringSubmatch(text, -1) {
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+			target := filepath.Join(filepath.Dir(path), cmp.Or(match[1], filepath.Base(path)))
+			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", path, match[1])
+			} else if page, known := pages[target]; known && match[2] != "" && !hasHeading(page, match[2]) {
+				t.Errorf("%s links to %s#%s, which is no heading", path, match[1], match[2])
 			}
 		}
 	}
+}
+
+var punctuation = regexp.MustCompile(`[^\pL\d _-]`)
+
+func hasHeading(page, anchor string) bool {
+	for line := range strings.Lines(page) {
+		title := strings.TrimSpace(strings.TrimLeft(line, "#"))
+		if line[0] == '#' && strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(title), ""), " ", "-") == anchor {
+			return true
+		}
+	}
+	return false
 }
