@@ -13,6 +13,8 @@ import (
 type Access struct {
 	Tags  []trust.Tag `json:"tags"`
 	Rules []byte      `json:"rules"`
+	// Replaces is the version that they were compiled against. It is no part of a proposal, whose epoch does that job.
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // checkAccess refuses access rules that machines could not read, or that may not follow the current ones. The log leaves that to approvers.

@@ -15,18 +15,8 @@ type Machine struct {
 
 func (m Machine) folded() Machine { return Machine{m.Tags, trust.FoldName(m.Depot)} }
 
-// hasAll walks two sets together. Each holds its tags in rising order, in two bytes each.
-func hasAll(held, needed roster.Tags) bool {
-	for ; needed != "" && len(held) >= len(needed); held = held[2:] {
-		if held[:2] == needed[:2] {
-			needed = needed[2:]
-		}
-	}
-	return needed == ""
-}
-
 func (s *Selector) takesTags(tags roster.Tags) bool {
-	return len(s.Tags) == 0 || slices.ContainsFunc(s.Tags, func(needed roster.Tags) bool { return hasAll(tags, needed) })
+	return len(s.Tags) == 0 || slices.ContainsFunc(s.Tags, tags.Contains)
 }
 
 // picksCallee, picksCaller and the joins methods take folded machines.

@@ -26,6 +26,7 @@ var errPlainName = errors.New("it is there twice, or is not 1 to 63 letters, dig
 
 // Compile returns the Set that the file makes of the current one, if the file's tests pass for the tags that it names.
 // A tag that the file leaves out keeps its number, but no signer may grant it and no rule names it.
+// Without an authority, the tags get no granters.
 func (f *File) Compile(current *Set, authority *trust.Authority) (*Set, error) {
 	c := compiler{file: f, authority: authority, set: new(Set), tags: map[string]trust.TagID{}, ruleNames: map[string]bool{}}
 	for _, tag := range current.Tags {
@@ -157,6 +158,9 @@ func (c *compiler) group(name string) *Group {
 
 // signer returns the current signer with a name. It returns none for a signer that has been removed, so that a removal spoils no file.
 func (c *compiler) signer(name string) (current []trust.SignerID, _ error) {
+	if c.authority == nil {
+		return nil, nil
+	}
 	known := false
 	for id, signer := range c.authority.Signers {
 		if trust.FoldName(signer.Name) != trust.FoldName(name) {

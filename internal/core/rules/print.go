@@ -32,7 +32,7 @@ func (s *Set) File(authority *trust.Authority) *File {
 		file.Groups = map[string][]string{}
 	}
 	for _, g := range s.Groups {
-		file.Groups[g.Name] = signerNames(authority, g.Members)
+		file.Groups[g.Name] = SignerNames(authority, g.Members)
 	}
 	if s.Mode == Open {
 		return file
@@ -59,11 +59,11 @@ func (s *Set) granterNames(id trust.TagID, authority *trust.Authority) []string 
 			rest = slices.DeleteFunc(rest, func(m trust.SignerID) bool { return slices.Contains(g.Members, m) })
 		}
 	}
-	return append(names, signerNames(authority, rest)...)
+	return append(names, SignerNames(authority, rest)...)
 }
 
-// signerNames names those of some signers that are current.
-func signerNames(authority *trust.Authority, ids []trust.SignerID) []string {
+// SignerNames names those of some signers that are current.
+func SignerNames(authority *trust.Authority, ids []trust.SignerID) []string {
 	names := []string{}
 	for _, id := range ids {
 		if signer := authority.Active(id); signer != nil {

@@ -32,7 +32,7 @@ import (
 )
 
 // MaxEncoded is the size of the largest encoded Set, in bytes. A thousand rules with names of 40 letters fit.
-const MaxEncoded = 64 << 10
+const MaxEncoded = trust.MaxAccessRules
 
 // A Mode says what machines do with traffic that the rules do not allow.
 type Mode uint8

@@ -28,11 +28,17 @@ func (f *Failure) Error() string { return f.words }
 
 // Check runs the tests on the sets of tags that the rules name, and on those that machines hold. It returns a *Failure or nil.
 // A test must hold in every depot that it leaves open, so moving a machine breaks none.
-func (s *Set) Check(held []roster.Tags) error {
-	kinds, trials := sortedSet(slices.Concat(s.namedTags(), held, []roster.Tags{""})), 0
+// If there are fresh sets of tags, it tries only the pairs that have one of those.
+func (s *Set) Check(held []roster.Tags, fresh ...roster.Tags) error {
+	kinds, trials := sortedSet(slices.Concat(s.namedTags(), held, fresh, []roster.Tags{""})), 0
+	fresh = sortedSet(fresh)
+	wanted := func(tags roster.Tags) bool {
+		_, isFresh := slices.BinarySearch(fresh, tags)
+		return isFresh || len(fresh) == 0
+	}
 	slices.SortStableFunc(kinds, func(a, b roster.Tags) int { return len(a) - len(b) }) // so that a failure names the fewest tags
 	for i := range s.Tests {
-		if failure := s.run(&s.Tests[i], kinds, &trials); failure != nil {
+		if failure := s.run(&s.Tests[i], kinds, wanted, &trials); failure != nil {
 			failure.Test = i
 			return failure
 		}
@@ -40,7 +46,7 @@ func (s *Set) Check(held []roster.Tags) error {
 	return nil
 }
 
-func (s *Set) run(t *Test, kinds []roster.Tags, trials *int) *Failure {
+func (s *Set) run(t *Test, kinds []roster.Tags, wanted func(roster.Tags) bool, trials *int) *Failure {
 	rulesAlone := &Set{Tags: s.Tags, Mode: s.Mode, Rules: s.Rules}
 	for _, from := range kinds {
 		if from == "" || !t.From.takesTags(from) {
@@ -49,7 +55,7 @@ func (s *Set) run(t *Test, kinds []roster.Tags, trials *int) *Failure {
 		ofCaller := rulesAlone.narrowed(func(caller, _ *Selector) bool { return caller.takesTags(from) })
 		*trials += len(s.Rules) + len(kinds)
 		for _, to := range kinds {
-			if !t.To.takesTags(to) {
+			if !t.To.takesTags(to) || !wanted(from) && !wanted(to) {
 				continue
 			}
 			ofPair := ofCaller.ofCallees(to)

@@ -78,7 +78,7 @@ func describeMode(old, next Mode) []string {
 
 func describeTags(old, next []trust.Tag, authority *trust.Authority) (lines []string) {
 	granters := func(tag trust.Tag) string {
-		return cmp.Or(strings.Join(signerNames(authority, tag.Granters), ", "), "no signer alone")
+		return cmp.Or(strings.Join(SignerNames(authority, tag.Granters), ", "), "no signer alone")
 	}
 	for id, tag := range next {
 		if id >= len(old) {

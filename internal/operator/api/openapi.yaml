@@ -70,6 +70,7 @@ paths:
       parameters:
         - {name: name, in: query, description: "It may hold the wildcards * and ?.", schema: {type: string}}
         - {name: depot, in: query, schema: {type: string}}
+        - {name: tag, in: query, description: "Tags that a machine must all have, with commas between.", schema: {type: string}}
         - name: state
           in: query
           description: By default, machines that have gone are listed only for a whole name.
@@ -209,6 +210,20 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/rules:
+    get:
+      operationId: showRules
+      summary: Read the tags and access rules. A permit that is limited to depots may not.
+      security: [{permit: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Those of the signer's head.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rules"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/proposals:
     get:
       operationId: listProposals
@@ -317,6 +332,7 @@ components:
         scopes: {type: array, items: {type: string, enum: [tokens, read, revoke, suspend]}}
         depots: {$ref: "#/components/schemas/Texts"}
         depot: {type: string, description: "The first of its depots."}
+        tags: {$ref: "#/components/schemas/Texts", description: "Those of every token that it fetches."}
         revocations_per_day: {type: integer, description: "It also counts the machines that are suspended or let back in."}
         per_day: {type: integer, description: "The most machines that one UTC day's tokens may admit."}
         spent: {type: integer, description: "How many those of `day` admit."}
@@ -331,10 +347,29 @@ components:
         token: {type: string, description: "The secret that `meshlock join` takes."}
         label: {type: string}
         depot: {type: string}
+        tags: {$ref: "#/components/schemas/Texts", description: "Those that its machines get."}
         uses: {type: integer}
         used: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
-        state: {type: string, enum: [valid, used-up, expired, withdrawn]}
+        state: {type: string, enum: [valid, used-up, expired, withdrawn, barred]}
+
+    Rules:
+      type: object
+      required: [version, mode, file, tags, machines_without_tags]
+      properties:
+        version: {type: string}
+        mode: {type: string, enum: [open, report, enforce]}
+        file: {description: "What `meshlock rules set` takes."}
+        tags:
+          type: array
+          items:
+            type: object
+            required: [name, granters, machines]
+            properties:
+              name: {type: string}
+              granters: {$ref: "#/components/schemas/Texts", description: "The signers that may give it alone."}
+              machines: {type: integer}
+        machines_without_tags: {type: integer}
 
     Vantage:
       type: object
@@ -361,6 +396,7 @@ components:
         admitted: {type: integer, description: "A height."}
         voucher: {type: string}
         vouched: {type: integer, description: "A height."}
+        tags: {$ref: "#/components/schemas/Texts", description: "Those that it has, or had when it went."}
         chain: {$ref: "#/components/schemas/Texts"}
         revoked: {$ref: "#/components/schemas/Decision"}
         suspended:
@@ -483,7 +519,7 @@ components:
         id: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: "The same on every server."}
         height: {type: integer}
         time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
-        kind: {type: string, examples: [admit, rotate, revoke, suspend, resume, note, leave, re-vouch, cut-off, reinstate, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
+        kind: {type: string, examples: [admit, rotate, revoke, suspend, resume, note, leave, re-vouch, cut-off, reinstate, amend, issue-tokens, issue-permit, withdraw-token, authority-change, gap]}
         by: {$ref: "#/components/schemas/Texts"}
         name: {type: string}
         identity: {$ref: "#/components/schemas/Key"}

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"net/http"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"meshlock/internal/core/trust"
@@ -37,7 +38,7 @@ var (
 		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
 		{"GET /v1/permit", nil, nil, (*call).showPermit},
 		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
-		{"GET /v1/machines", reads, []string{"name", "depot", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
+		{"GET /v1/machines", reads, []string{"name", "depot", "tag", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
 		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
 		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, following(control.Revoke)},
@@ -45,6 +46,7 @@ var (
 		{"GET /v1/suspensions/{machine}", []string{control.ScopeSuspend, control.ScopeRead}, []string{"timeout"}, following(control.Suspend)},
 		{"POST /v1/resumptions", suspends, []string{"timeout"}, acting(control.Resume)},
 		{"POST /v1/reinstatements", suspends, []string{"timeout"}, acting(control.Reinstate)},
+		{"GET /v1/rules", reads, []string{"local", "timeout"}, (*call).showRules},
 		{"GET /v1/proposals", reads, []string{"timeout"}, (*call).listProposals},
 		{"GET /v1/events", reads, []string{"after", "follow", "kind", "depot", "machine", "local", "timeout"}, (*call).streamEvents},
 	}
@@ -97,7 +99,8 @@ func (c *call) listMachines() error {
 	if err := c.requireCurrent(); err != nil {
 		return err
 	}
-	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state")})
+	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
+		Tags: strings.FieldsFunc(c.query.Get("tag"), func(r rune) bool { return r == ',' })})
 	return c.answer(http.StatusOK, pageOf(list, after, limit), err)
 }
 
@@ -126,6 +129,16 @@ func (c *call) showMachine() error {
 	}
 	shown, err := c.service.Show(c.r.Context(), c.r.PathValue("machine"))
 	return c.answer(http.StatusOK, shown, err)
+}
+
+func (c *call) showRules() error {
+	if len(c.permit.Depots) > 0 {
+		return control.Errorf(control.Forbidden, "a permit that is limited to depots cannot read the access rules")
+	} else if err := c.requireCurrent(); err != nil {
+		return err
+	}
+	current, err := c.service.Rules(c.r.Context())
+	return c.answer(http.StatusOK, current, err)
 }
 
 // A proposal is what a permit may know of one. It lacks the proposal's file, which holds signers' approvals.

@@ -10,6 +10,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ type Result struct {
 	At          trust.Header
 	Authority   *trust.Authority
 	Credentials []*trust.Credential
+	stateAt     *trust.State
 	// Earlier has, by slot, the last credential that the file gives for each of those that is a stand-in, if any.
 	Earlier map[uint32]*trust.Credential
 	// Picked has, by slot, what the Point picked among all the credentials that each of those machines has anywhere in the log.
@@ -67,7 +69,7 @@ type Result struct {
 	Endings []Ending
 	// Suspended has the latest suspension of each machine that was suspended at that head, by slot.
 	Suspended map[uint32]Suspension
-	// Interruptions counts the suspensions of the Point's machines up to that head.
+	// Interruptions counts the suspensions and amendments of the Point's machines up to that head.
 	Interruptions int
 	// These have what explains decisions, from the whole log.
 	reasons      map[trust.Hash]*trust.Reason
@@ -84,11 +86,13 @@ type MachineCounts struct {
 	Suspended  int `json:"suspended,omitempty"`
 	Resumed    int `json:"resumed,omitempty"`
 	Reinstated int `json:"reinstated,omitempty"`
+	// Amended counts those that were retagged, renamed or moved.
+	Amended int `json:"amended,omitempty"`
 }
 
 func (c *MachineCounts) add(e trust.Effect) {
 	counts := map[trust.Kind]*int{trust.KindAdmit: &c.Admitted, trust.KindRevoke: &c.Revoked, trust.KindLeave: &c.Left,
-		trust.KindSuspend: &c.Suspended, trust.KindResume: &c.Resumed, trust.KindReinstate: &c.Reinstated}
+		trust.KindSuspend: &c.Suspended, trust.KindResume: &c.Resumed, trust.KindReinstate: &c.Reinstated, trust.KindAmend: &c.Amended}
 	if count := counts[e.Kind]; count != nil {
 		*count++
 	}
@@ -111,6 +115,8 @@ type pass struct {
 	passed   bool
 	// passedOn has the slots that another machine may have taken since the Point.
 	passedOn map[uint32]bool
+	// namesAt has, by slot, the name at the Point of each machine that has been amended since.
+	namesAt map[uint32]string
 	// earlier is Earlier for the head that the pass has reached.
 	earlier map[uint32]*trust.Credential
 }
@@ -154,7 +160,7 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 		return nil, err
 	}
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
-		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}, runs: []lineage.Run{{}}}
+		stamped: newStampedHeads(stamps), passedOn: map[uint32]bool{}, namesAt: map[uint32]string{}, runs: []lineage.Run{{}}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
 		Picked: map[uint32][]*trust.Credential{}, Suspended: map[uint32]Suspension{},
 		reasons: map[trust.Hash]*trust.Reason{}, permitLabels: map[trust.PublicKey]string{}, notes: map[notes.Subject][]*trust.Logged{}}
@@ -196,7 +202,7 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 		}
 		next, applied, err := start.Rehearse(blocks)
 		if err == nil {
-			err = p.noteBranches(applied, next)
+			err = cmp.Or(p.noteBranches(applied, next), p.keepStateAt(start, blocks))
 		}
 		if err != nil {
 			return err
@@ -221,6 +227,7 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 func (p *pass) pass() {
 	if !p.passed {
 		p.passed, p.Credentials, p.Earlier = true, slices.Collect(p.directory.Credentials()), maps.Clone(p.earlier)
+		p.stateAt = cmp.Or(p.stateAt, p.Head)
 	}
 }
 
@@ -301,6 +308,9 @@ func (p *pass) checkItem(authority *trust.Authority, u *trust.Update, item int) 
 	}
 	if u.Kind == trust.KindReinstate {
 		return p.directory.CheckReturning(&u.Reinstatement.Machines[item])
+	}
+	if u.Amendment != nil {
+		return p.checkRename(&u.Amendment.Machines[item])
 	}
 	if u.Kind == trust.KindRestore {
 		return p.directory.CheckRestoration(u.Credential)

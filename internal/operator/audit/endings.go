@@ -50,6 +50,9 @@ func (r *Result) OldNotes(e Ending) notes.OnMachine {
 
 // noteCredential keeps a credential or stand-in if the Point asks about it. It goes on past the Point, since a machine may be given by a later key.
 func (p *pass) noteCredential(k *trust.Credential) {
+	if name := p.namesAt[k.Slot]; name != "" && !k.StandsIn() {
+		k = called(k, name)
+	}
 	if p.point.Machine != nil && !p.passedOn[k.Slot] && p.point.Machine(k) {
 		p.Picked[k.Slot] = append(p.Picked[k.Slot], k)
 	}
@@ -70,7 +73,10 @@ func (p *pass) noteEnding(k *trust.Credential, height uint64, cause *trust.Entry
 
 // noteEffect follows an effect that may end a machine, or give it a credential.
 func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
-	if ledger.KeepsCredential(e) {
+	if e.Kind == trust.KindAmend {
+		p.noteAmend(e)
+		return
+	} else if ledger.KeepsCredential(e) {
 		p.noteStanding(e, height, cause)
 		return
 	}

@@ -108,9 +108,11 @@ func (p *pass) cross(x *crossing) error {
 func (p *pass) beginAgain(at *trust.State) {
 	earlier := map[uint32]*trust.Credential{}
 	for k := range p.directory.Credentials() {
-		switch known := cmp.Or(p.earlier[k.Slot], k); {
+		switch known, entry := cmp.Or(p.earlier[k.Slot], k), at.Roster.Entry(k.Slot); {
 		case known.StandsIn() && at.Holds(k.Target()):
-		case at.Holds(known.Target()) && at.Roster.Entry(k.Slot).Depot == trust.DepotOf(known.Depot):
+		case at.Holds(known.Target()) && entry.Binding.Amended > 0 && (entry.Binding.Name != known.NameHash() || entry.Depot != trust.DepotOf(known.Depot)):
+			p.noteAmend(trust.Effect{Old: known, New: trust.StandIn(k.Slot, entry, at.Height())}) // it was renamed or moved in lost blocks
+		case at.Holds(known.Target()) && entry.Depot == trust.DepotOf(known.Depot):
 			earlier[k.Slot] = known
 		default:
 			p.noteEnding(k, at.Height(), nil)

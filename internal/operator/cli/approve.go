@@ -37,6 +37,8 @@ type proposalSteps struct {
 	vet func(preview control.Review) error
 	// prepare comes once the plan is confirmed.
 	prepare func() error
+	// access says who gains and loses access.
+	access []string
 }
 
 func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
@@ -67,6 +69,7 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 			return err
 		}
 	}
+	preview.Access = steps.access
 	if a.dryRun {
 		return a.print(control.Outcome{Review: preview}, func() { service.DescribeReview(a.say, preview) })
 	}
@@ -224,6 +227,9 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	if !a.yes { // with nobody to read the count, a denial must not wait for it
 		a.service(client).CountRunning(a.ctx, &review, service.Briefly)
 	}
+	if err := a.service(client).PreviewAccess(a.ctx, &review); err != nil {
+		return taken{}, err
+	}
 	service.DescribeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return taken{}, err
@@ -298,6 +304,8 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (control.
 	shown.CutOff = nil // the counts take a log
 	if service.DescribeReview(a.note, shown); review.CutOff != nil {
 		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which are released. `meshlock proposal show` on a running signer lists them.")
+	} else if review.ChangesAccess {
+		a.note("This signer has no log, so it cannot say which machines gain and lose access. `meshlock proposal show` on a running signer does.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return control.Outcome{}, err

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
 	"meshlock/internal/operator/audit"
@@ -52,6 +53,8 @@ type auditPoint struct {
 	// Unknown counts those of which the log had only the roster's entry, after a recovery.
 	Unknown  int               `json:"unknown,omitempty"`
 	Machines []control.Machine `json:"machines,omitempty"`
+	// Rules counts the access rules, if the network had any.
+	Rules *control.CompiledRules `json:"access_rules,omitempty"`
 	// Gone are the machines that --machine means and that were out by then, with who ended each and when.
 	Gone []control.Machine `json:"gone,omitempty"`
 }
@@ -273,6 +276,9 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 	}
 	report.Recoveries = r.Recoveries
 	report.At = auditPoint{Height: r.At.Height, Time: query.HeaderTime(&r.At)}
+	if set := r.Rules(); set.Mode != rules.Open {
+		report.At.Rules = new(control.SummaryOf(set))
+	}
 	for _, id := range r.Authority.ActiveIDs() {
 		report.At.Signers = append(report.At.Signers, r.Authority.Signers[id].Name)
 	}
@@ -293,6 +299,7 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 			continue
 		}
 		described := query.Credential(r.Authority, k)
+		described.Tags = r.TagsOf(k.Slot)
 		if earlier := r.Earlier[k.Slot]; earlier != nil {
 			described.Name, described.Depot = earlier.Name, earlier.Depot
 		}
@@ -330,6 +337,9 @@ func (a *app) printAudit(r *auditReport) {
 		terminal.Count(len(r.At.Signers), "signer"), terminal.Count(r.At.Trusted, "machine"))
 	if r.At.Suspended+r.At.Reinstated > 0 {
 		a.say("Of the others, %d were suspended, and %d had been reinstated and had yet to come back.", r.At.Suspended, r.At.Reinstated)
+	}
+	if set := r.At.Rules; set != nil {
+		a.say("The access rules were version %s: %s, in the mode %s.", set.Version, terminal.Count(set.Rules, "rule"), set.Mode)
 	}
 	if r.At.Unknown > 0 {
 		a.say("The roster held %s more, whose credentials the log lacked.", terminal.Count(r.At.Unknown, "machine"))

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
@@ -30,7 +31,7 @@ func (a *app) listCommand() *cobra.Command {
 	cmd = &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls", "machines"},
-		Short:   "List machines by name, depot, key, signer, token or state (on a signer or replica)",
+		Short:   "List machines by name, depot, tag, key, signer, token or state (on a signer or replica)",
 		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
@@ -73,6 +74,8 @@ func (a *app) listCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&q.Name, "name", "", "a name, which may hold the wildcards * and ?")
 	flags.StringVar(&q.Depot, "depot", "", "a depot")
+	tagsFlag(cmd, &q.Tags, "tag", "`tags` that they must all have")
+	flags.BoolVar(&q.Untagged, "untagged", false, "only those without tags")
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left or any (default: all that are in the roster)")
@@ -80,6 +83,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+	cmd.MarkFlagsMutuallyExclusive("tag", "untagged")
 	return a.withLocal(cmd)
 }
 
@@ -150,9 +154,10 @@ func (a *app) selectTokens(q *control.Query, name, file string) error {
 }
 
 func (a *app) printMachines(machines []control.Machine) {
-	table := a.table("NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")
+	tagged := slices.ContainsFunc(machines, func(m control.Machine) bool { return len(m.Tags) > 0 })
+	table := a.table(andCell(tagged, "TAGS", "NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")...)
 	for _, m := range machines {
-		table.Row(m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))
+		table.Row(andCell(tagged, tagsCell(m.Tags), m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))...)
 	}
 	table.Flush()
 }
@@ -161,7 +166,7 @@ func printMachinesCSV(out io.Writer, machines control.Machines) error {
 	texts, err := encodeInParts(machines, machineRows)
 	if err == nil {
 		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
-			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason"}})
+			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason", "tags"}})
 	}
 	if err != nil {
 		return err
@@ -174,7 +179,7 @@ func machineRows(machines control.Machines) ([]byte, error) {
 	for _, m := range machines {
 		row := []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
 			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()}
-		rows = append(rows, append(row, revokedCells(m.Revoked)...))
+		rows = append(rows, append(append(row, revokedCells(m.Revoked)...), tagsCell(m.Tags)))
 	}
 	var text bytes.Buffer
 	err := sheet.Write(&text, rows)
@@ -207,6 +212,9 @@ func (a *app) showCommand() *cobra.Command {
 				table := a.table()
 				table.Row("name", m.Name)
 				table.Row("depot", m.Depot)
+				if len(m.Tags) > 0 {
+					table.Row("tags", query.TagsText(m.Tags))
+				}
 				table.Row("state", state)
 				table.Row("mesh address", m.MeshIP)
 				table.Row("reached at", m.Address)
@@ -250,6 +258,8 @@ type verdict struct {
 	Height  uint64               `json:"height"`
 	LockOff bool                 `json:"lock_off"`
 	Ends    []control.Resolution `json:"machines"`
+	// Rules is the word of the access rules, if they were asked.
+	Rules *control.RulesVerdict `json:"access_rules,omitempty"`
 	// Obstacles is what a poll found that may keep them from talking. Polled says that there was one.
 	Polled    bool     `json:"polled,omitempty"`
 	Obstacles []string `json:"obstacles,omitempty"`
@@ -257,6 +267,7 @@ type verdict struct {
 
 func (a *app) whyCommand() *cobra.Command {
 	var poll bool
+	var port string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
 		Use:   "why MACHINE MACHINE",
@@ -266,10 +277,14 @@ reason for its refusal. Run it on a signer or replica. It exits with code 3 if
 they may not, with 4 if there is no such machine, and with 5 if no quorum confirms that
 this node's head is current, or if the log has lacked a machine's credential since a recovery.
 
+With --port it says whether the access rules let the first machine call that port of
+the second. Without it, whether they let either call the other at all.
+
 If they may, it polls the fleet, and names what else stands in the way, such as a
 machine that is off, or NAT without relays. To see more, run ` + "`meshlock ping`" + ` on one
 of them: that tries the network, and shows what those two enforce at their own heads.`,
-		Args: cobra.ExactArgs(2),
+		Args:    cobra.ExactArgs(2),
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "port") },
 		RunE: a.run(func(args []string) error {
 			client := a.ledger()
 			if err := a.requireCurrent(client); err != nil {
@@ -301,6 +316,9 @@ of them: that tries the network, and shows what those two enforce at their own h
 				v.Ends = append(v.Ends, end)
 			}
 			v.CanTalk, v.Unknown = passage == control.Passes, passage == control.MayPass
+			if err := a.askRules(&v, port, status.Authority); err != nil {
+				return err
+			}
 			if v.CanTalk {
 				defer a.noteUnheard(service.VantageOf(&status))
 			}
@@ -310,6 +328,7 @@ of them: that tries the network, and shows what those two enforce at their own h
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
 	}
+	cmd.Flags().StringVar(&port, "port", "", "the `port` to ask the access rules about: 443, udp:53, tcp:8000-8099 or icmp")
 	cmd.Flags().BoolVar(&poll, "poll", true, "ask the machines too; with --json, only if this flag is given")
 	return a.withLocal(cmd)
 }
@@ -324,6 +343,8 @@ func (v verdict) refusal(names []string) error {
 	} else if v.Unknown {
 		return control.Errorf(control.Unavailable, "the log cannot tell whether %s and %s may talk", names[0], names[1]).
 			WithHint("a machine gives its credential again as soon as it is on; `meshlock ping` on one of them tries it")
+	} else if v.Rules != nil {
+		return control.Errorf(control.Refused, "the access rules refuse that traffic between %s and %s", names[0], names[1])
 	}
 	return control.Errorf(control.Refused, "%s and %s may not talk", names[0], names[1])
 }
@@ -333,8 +354,13 @@ func (a *app) printVerdict(v verdict, names []string) {
 		a.say("Yes: at height %d, %s and %s accept each other.", v.Height, names[0], names[1])
 	} else if v.Unknown {
 		a.say("It cannot be told at height %d.", v.Height)
+	} else if v.Rules != nil {
+		a.say("No: at height %d they accept each other's keys, but the access rules refuse the traffic.", v.Height)
 	} else {
 		a.say("No, not at height %d.", v.Height)
+	}
+	if v.Rules != nil {
+		a.say("\n%s", strings.Join(v.Rules.Reasons, "\n"))
 	}
 	for _, end := range v.Ends {
 		if end.Machine == nil {

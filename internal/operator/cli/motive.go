@@ -41,7 +41,7 @@ func decisionRows(table terminal.Table, m *control.Machine) {
 	}
 }
 
-// revokedCells are the last six cells of a machine in a CSV file.
+// revokedCells are six cells of a machine in a CSV file.
 func revokedCells(r *control.Decision) []string {
 	if r == nil {
 		return make([]string, 6)

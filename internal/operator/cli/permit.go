@@ -73,6 +73,8 @@ prints the same permit, so a script can ask again for an answer that it lost.`,
 		terms.Label = args[0]
 		if err := checkPermitTerms(cmd, &terms.Permit); err != nil {
 			return err
+		} else if err := a.service(a.signer()).CheckTags(a.ctx, terms.Tags); err != nil {
+			return err
 		}
 		made, err := a.createPermit(terms, address)
 		if err != nil {
@@ -83,6 +85,7 @@ prints the same permit, so a script can ask again for an answer that it lost.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read, revoke and suspend (which also resumes, and proposes reinstatements)")
 	flags.StringArrayVar(&terms.Depots, "depot", nil, "a `depot` to which it is limited (repeatable)")
+	tagsFlag(cmd, &terms.Tags, "tag", "give the machines of its tokens these `tags`")
 	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")
 	flags.Uint32Var(&terms.RevocationsPerDay, "revocations-per-day", 10, "the most machines that it may ask to revoke, suspend or let back in during one day")
 	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
@@ -108,6 +111,8 @@ func checkPermitTerms(cmd *cobra.Command, terms *control.Permit) error {
 		return invalid("--revocations-per-day goes with --may revoke or suspend")
 	case scopes&trust.ScopeTokens == 0 && (cmd.Flags().Changed("token-expires") || cmd.Flags().Changed("address")):
 		return invalid("--token-expires and --address go with --may tokens")
+	case scopes&trust.ScopeTokens == 0 && len(terms.Tags) > 0:
+		return invalid("--tag goes with --may tokens")
 	case scopes&trust.ScopeTokens == 0 && cmd.Flags().Changed("per-day"):
 		return invalid("--per-day goes with --may tokens").WithHint("--revocations-per-day limits revocations")
 	}
@@ -236,6 +241,9 @@ func (a *app) permitList() *cobra.Command {
 
 func scopesText(p control.Permit) string {
 	text := strings.Join(p.Scopes, ", ")
+	if len(p.Tags) > 0 {
+		text = strings.Replace(text, control.ScopeTokens, "tokens tagged "+tagsCell(p.Tags), 1)
+	}
 	if p.RevocationsPerDay > 0 {
 		text += fmt.Sprintf(" (%d a day)", p.RevocationsPerDay)
 	}

@@ -64,6 +64,9 @@ func (a *app) proposalReader(use, help string, route control.Route[string, contr
 			}
 			if route == control.ReviewRoute {
 				a.service(a.signer()).CountRunning(a.ctx, &review, service.Briefly)
+				if err := a.service(a.signer()).PreviewAccess(a.ctx, &review); err != nil {
+					return err
+				}
 			}
 			return a.print(review, func() { text(review) })
 		}),

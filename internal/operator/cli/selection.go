@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
@@ -26,7 +28,7 @@ func (f *machineFile) bind(cmd *cobra.Command, flag, usage string) {
 
 func (f machineFile) given() bool { return f != machineFile{} }
 
-func (a *app) readSelection(names []string, file machineFile) (*selection.Selection, error) {
+func (a *app) readSelection(names []string, file machineFile, otherColumns ...string) (*selection.Selection, error) {
 	switch {
 	case file.path == "" && file.column != "":
 		return nil, invalid("--column goes with a CSV file")
@@ -35,7 +37,9 @@ func (a *app) readSelection(names []string, file machineFile) (*selection.Select
 	case file.path == "":
 		return selection.Of(names...), nil
 	}
-	return selection.InFile(file.path, file.column, func(columns []string) (*sheet.Table, error) { return a.readSheet(file.path, columns, "depot") })
+	return selection.InFile(file.path, file.column, func(columns []string) (*sheet.Table, error) {
+		return a.readSheet(file.path, columns, slices.Concat([]string{"depot"}, otherColumns)...)
+	})
 }
 
 // findIdentities finds the machines that a command is to vouch for, each of which must be given by its whole identity.

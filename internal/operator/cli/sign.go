@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
@@ -59,6 +60,7 @@ the background if none is running, joins as soon as that is sealed.`,
 
 func (a *app) signCommand() *cobra.Command {
 	var again bool
+	var tags []string
 	var file machineFile
 	cmd := &cobra.Command{
 		Use:   "sign APPLICATION... | --again IDENTITY...",
@@ -76,15 +78,17 @@ been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait
 			if len(args) == 0 || file.given() {
 				return invalid("give the files of applications, or --again with machines")
 			}
-			return a.admit(args)
+			return a.admit(args, tags)
 		}),
 	}
 	cmd.Flags().BoolVar(&again, "again", false, "vouch again for machines that are cut off")
+	tagsFlag(cmd, &tags, "tag", "give the machines that are admitted these `tags`")
+	cmd.MarkFlagsMutuallyExclusive("again", "tag")
 	file.bind(cmd, "csv", "with --again, read the identities from this `file`")
 	return cmd
 }
 
-func (a *app) admit(paths []string) error {
+func (a *app) admit(paths, tags []string) error {
 	applications := make([]trust.Application, len(paths))
 	for i, path := range paths {
 		text, err := a.readArmored(path)
@@ -98,13 +102,18 @@ func (a *app) admit(paths []string) error {
 	for _, k := range applications {
 		a.note("  %q in %q, at %s, with identity %s", k.Name, k.Depot, k.Address, k.Identity)
 	}
+	if err := a.service(a.signer()).CheckTags(a.ctx, tags); err != nil {
+		return err
+	} else if len(tags) > 0 {
+		a.note("Each gets the tags %s.", query.TagsText(tags))
+	}
 	if err := a.confirm("Admit %s?", terminal.Count(len(applications), "machine")); err != nil {
 		return err
 	}
 	if err := a.catchUp(); err != nil {
 		return err // an old head may still hold a machine that has been revoked
 	}
-	receipt, err := call(a, a.signer(), control.AdmitRoute, applications)
+	receipt, err := a.admitTagged(applications, tags)
 	if err != nil {
 		return err
 	}
@@ -121,6 +130,13 @@ func (a *app) admit(paths []string) error {
 		err = control.Errorf(control.Refused, "some machines were not admitted")
 	}
 	return err
+}
+
+func (a *app) admitTagged(applications []trust.Application, tags []string) (control.Receipt, error) {
+	if len(tags) == 0 { // every release has this route
+		return call(a, a.signer(), control.AdmitRoute, applications)
+	}
+	return call(a, a.signer(), control.AdmitTaggedRoute, control.TaggedApplications{Applications: applications, Tags: tags})
 }
 
 func (a *app) vouchAgain(identities []string, file machineFile) error {

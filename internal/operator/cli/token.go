@@ -83,7 +83,8 @@ its label go into the log, so issuing needs a quorum of signers.
 With --csv it issues a token for each row, into the CSV file --out. The heading
 row needs a column called name, which gives each token its label. It may have
 depot, uses and expires. An empty cell in one of those is refused, unless the flag
-of that name is given. The depot * means any. Other columns are named and not read.
+of that name is given. A column called tags adds to those of --tag.
+The depot * means any. Other columns are named and not read.
 Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
@@ -93,7 +94,11 @@ since removed.`,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "csv", "out") },
 		RunE: a.run(func([]string) error {
 			request.Depot = composed(request.Depot)
-			if err := service.CheckTokenRequest(request); err != nil {
+			flags := request
+			if csvFile != "" {
+				flags.Tags = nil // the rows may give the depots
+			}
+			if err := service.CheckTokenRequest(flags); err != nil {
 				return invalid("%v", err)
 			}
 			switch {
@@ -101,12 +106,15 @@ since removed.`,
 				return invalid("--label does not go with --csv: each token's label is its row's name").
 					WithHint("give the tokens a depot, so that `meshlock token withdraw --depot` can end them together")
 			case csvFile != "":
-				return a.issueFromSheet(tokenSheet{csvFile, request, cmd.Flags().Changed, ignored}, outFile)
+				return a.issueFromSheet(tokenSheet{path: csvFile, defaults: request, given: cmd.Flags().Changed, ignored: ignored}, outFile)
 			case outFile != "":
 				return invalid("--out goes with --csv")
 			case len(ignored) > 0:
 				return invalid("--ignore-column goes with --csv")
-			case a.dryRun:
+			}
+			if err := a.service(a.signer()).CheckTags(a.ctx, request.Tags); err != nil {
+				return err
+			} else if a.dryRun {
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
 			tokens, err := a.service(a.signer()).IssueTokens(a.ctx, []control.TokenRequest{request})
@@ -117,6 +125,7 @@ since removed.`,
 		}),
 	}
 	tokenFlags(cmd, &request)
+	tagsFlag(cmd, &request.Tags, "tag", "give its machines these `tags`; it then needs a depot")
 	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
 	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
 	cmd.Flags().StringArrayVar(&ignored, "ignore-column", nil, "with --csv, a `heading` that only looks like a limit on the tokens (repeatable)")
@@ -154,7 +163,7 @@ func (a *app) tokenList() *cobra.Command {
 			}
 			tokens := []control.Token{}
 			for _, token := range issued {
-				if all || token.State == control.TokenValid {
+				if all || token.State == control.TokenValid || token.State == control.TokenBarred {
 					tokens = append(tokens, token)
 				}
 			}
@@ -163,9 +172,10 @@ func (a *app) tokenList() *cobra.Command {
 				a.noteSilentIssuers(&status)
 			}
 			return cmp.Or(a.print(tokens, func() {
-				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
+				tagged := slices.ContainsFunc(tokens, func(t control.Token) bool { return len(t.Tags) > 0 })
+				table := a.table(andCell(tagged, "TAGS", "ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")...)
 				for _, t := range tokens {
-					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
+					table.Row(andCell(tagged, tagsCell(t.Tags), short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)...)
 				}
 				table.Flush()
 				if hidden := len(issued) - len(tokens); hidden > 0 {

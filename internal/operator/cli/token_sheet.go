@@ -40,6 +40,9 @@ func (a *app) issueFromSheet(input tokenSheet, outFile string) error {
 	if err != nil {
 		return err
 	}
+	if err := a.checkTagsOf(wanted); err != nil {
+		return err
+	}
 	if !a.dryRun {
 		unlock, err := a.lockTokenFile(outFile)
 		if err != nil {
@@ -67,9 +70,10 @@ func (a *app) issueFromSheet(input tokenSheet, outFile string) error {
 	if a.dryRun {
 		return a.print(result, func() {
 			a.say("Would issue %s:", terminal.Count(len(missing), "token"))
-			table := a.table("NAME", "DEPOT", "USES", "EXPIRES")
+			tagged := slices.ContainsFunc(missing, func(r control.TokenRequest) bool { return len(r.Tags) > 0 })
+			table := a.table(andCell(tagged, "TAGS", "NAME", "DEPOT", "USES", "EXPIRES")...)
 			for _, request := range missing {
-				table.Row(request.Label, request.Depot, request.Uses, (*duration)(&request.Lifetime))
+				table.Row(andCell(tagged, tagsCell(request.Tags), request.Label, request.Depot, request.Uses, (*duration)(&request.Lifetime))...)
 			}
 			table.Flush()
 		})
@@ -109,6 +113,8 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		case t.State != control.TokenValid:
 			missing, replaced = append(missing, request), replaced+1
 			continue
+		case !slices.Equal(t.Tags, request.Tags):
+			return nil, 0, out.holdsAnother(request, "with other tags")
 		case earlier.outlasts(request):
 			return nil, 0, out.holdsAnother(request, "with a later expiry")
 		}

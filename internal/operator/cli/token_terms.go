@@ -42,10 +42,15 @@ type tokenSheet struct {
 	given    func(flag string) bool
 	// ignored are the headings that the operator says limit nothing.
 	ignored []string
+	// defined are the network's tags, if the file has a column of tags that is read.
+	defined *control.Rules
 }
 
 func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
-	table, err := a.readSheet(s.path, labelColumns, termColumns...)
+	table, err := a.readSheet(s.path, labelColumns, slices.Concat(termColumns, tagColumns)...)
+	if err == nil {
+		s.defined, err = a.tagsForSheet(s, table)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +62,9 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 	}
 	labels := table.Has(labelColumns...)
 	unread := labels[1:]
+	if s.defined == nil {
+		unread = slices.Concat(unread, table.Has(tagColumns...))
+	}
 	for i, heading := range table.Others {
 		if !slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return i < len(row.Others) && strings.TrimSpace(row.Others[i]) != "" }) && heading == "" {
 			continue
@@ -168,6 +176,12 @@ func (s tokenSheet) requestOf(row sheet.Row, labelColumn string, terms []string)
 			return request, fmt.Errorf("depot is empty: fill it in, write %s for any depot, or pass --depot", anyDepot)
 		default:
 			return request, fmt.Errorf("%s is empty: fill it in, or pass --%[1]s", term)
+		}
+	}
+	if s.defined != nil {
+		request.Tags = splitTags(slices.Concat(request.Tags, tagsInRow(row))...)
+		if err := s.defined.CheckDefined(request.Tags); err != nil {
+			return request, err
 		}
 	}
 	return request, service.CheckTokenRequest(request)

@@ -41,6 +41,9 @@ type Query struct {
 	Key    string `json:"key,omitempty"`
 	Signer string `json:"signer,omitempty"`
 	State  string `json:"state,omitempty"`
+	// Tags must all be the machine's, and Untagged asks for machines that have none.
+	Tags     []string `json:"tags,omitempty"`
+	Untagged bool     `json:"untagged,omitempty"`
 	// Tokens are IDs, of which one must have admitted the machine.
 	Tokens []trust.PublicKey `json:"tokens,omitempty"`
 	// Issued is a height at or below which none of them had admitted any.
@@ -93,6 +96,8 @@ type Machine struct {
 	Admitted   uint64          `json:"admitted"`
 	Voucher    string          `json:"voucher"`
 	Vouched    uint64          `json:"vouched"`
+	// Tags are those that it has, or had when it went.
+	Tags []string `json:"tags,omitempty"`
 	// Revoked is set for a machine whose revocation the log has.
 	Revoked *Decision `json:"revoked,omitempty"`
 	// CutOff says that it has gone, and that a stolen signer had vouched for it after its cut-off.
@@ -123,7 +128,7 @@ func (list *Machines) Code(c *codec.Coder) {
 		(*list)[i].code(c)
 	}
 	// What later releases added comes last, and only if it is needed, so a command and a daemon of different releases can share a list.
-	hasMore := func(m Machine) bool { return m.Suspended != nil || m.Suspending || m.CutOff }
+	hasMore := func(m Machine) bool { return m.Suspended != nil || m.Suspending || m.CutOff || len(m.Tags) > 0 }
 	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || hasMore(m) }) {
 		return
 	}
@@ -137,6 +142,7 @@ func (list *Machines) Code(c *codec.Coder) {
 		codec.Optional(c, &(*list)[i].Suspended)
 		c.Bool(&(*list)[i].Suspending)
 		c.Bool(&(*list)[i].CutOff)
+		codeNames(c, &(*list)[i].Tags)
 	}
 }
 

@@ -102,6 +102,8 @@ type Permit struct {
 	// Depots are the only depots allowed, unless there are none. Depot repeats the first, for readers that know of only one.
 	Depots []string `json:"depots,omitempty"`
 	Depot  string   `json:"depot,omitempty"`
+	// Tags are those of every token that it fetches.
+	Tags []string `json:"tags,omitempty"`
 	// RevocationsPerDay caps the machines that it may ask to revoke, suspend or let back in during one UTC day.
 	RevocationsPerDay uint32 `json:"revocations_per_day,omitempty"`
 	// PerDay caps the machines that one UTC day's tokens may admit.

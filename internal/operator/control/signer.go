@@ -120,6 +120,9 @@ type Review struct {
 	Denied bool `json:"noticed,omitempty"`
 	// Running counts those of its machines that have just answered a poll, if there was one.
 	Running *int `json:"machines_running,omitempty"`
+	// ChangesAccess says that it changes the access rules, or amends machines. Access then says who gains and loses access, once that is asked for.
+	ChangesAccess bool     `json:"changes_access,omitempty"`
+	Access        []string `json:"access,omitempty"`
 	// Unsuspends has a sentence for each suspension that a reinstatement ends.
 	Unsuspends []string `json:"unsuspends,omitempty"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.

@@ -226,6 +226,8 @@ type Authority struct {
 	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.9.1 are no longer supported.
 	Rules          uint32 `json:"rules"`
 	OldAgentsEnded bool   `json:"old_agents_ended"`
+	// HasAccessRules says that the network has tags or access rules.
+	HasAccessRules bool `json:"has_access_rules,omitempty"`
 	// ReturnsPerDay is how many spent tickets come back to each signer in a day.
 	ReturnsPerDay int `json:"returns_per_day"`
 	// Reserved are the ranges from which no new machine gets its mesh address.

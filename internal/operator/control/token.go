@@ -26,6 +26,7 @@ type Token struct {
 	Issuer  string    `json:"issuer,omitempty"`
 	Label   string    `json:"label,omitempty"`
 	Depot   string    `json:"depot,omitempty"`
+	Tags    []string  `json:"tags,omitempty"`
 	Uses    uint32    `json:"uses"`
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
@@ -40,6 +41,8 @@ const (
 	TokenUsedUp    = "used-up"
 	TokenExpired   = "expired"
 	TokenWithdrawn = "withdrawn"
+	// TokenBarred admits nobody while the access rules keep its signer from giving its tags, or need it to name a depot.
+	TokenBarred = "barred"
 )
 
 // SomeTokens is a count of tokens, and the first MaxListed of them.

@@ -101,20 +101,25 @@ func reportOverride(status *control.Status, replicas []trust.Coordinator) {
 	}
 }
 
-// handleQuery asks a question on the role's goroutine, and works out its answer on the caller's.
-func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], pose func(query.View, Q) (query.Answer[R], error)) {
+// handleSlowly asks a question on the role's goroutine, and works out its answer on the caller's.
+func handleSlowly[T, Q, R any](server *control.Server, s *supervisor[T], route control.Route[Q, R], pose func(T, Q) (query.Answer[R], error)) {
 	control.Handle(server, route, func(ctx context.Context, request Q) (reply R, err error) {
-		answer, err := ask(ctx, s, func(k *keeper[T]) (query.Answer[R], error) {
-			view := k.view()
-			if shown := k.feed().Shown(); shown != nil {
-				view.Shown = shown.Height()
-			}
-			return pose(view, request)
-		})
+		answer, err := ask(ctx, s, func(role T) (query.Answer[R], error) { return pose(role, request) })
 		if err == nil {
 			reply, err = answer()
 		}
 		return reply, classify(s.met(err))
+	})
+}
+
+// handleQuery is handleSlowly for a question that needs only a view of the log.
+func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], pose func(query.View, Q) (query.Answer[R], error)) {
+	handleSlowly(server, s, route, func(k *keeper[T], request Q) (query.Answer[R], error) {
+		view := k.view()
+		if shown := k.feed().Shown(); shown != nil {
+			view.Shown = shown.Height()
+		}
+		return pose(view, request)
 	})
 }
 
@@ -131,6 +136,7 @@ func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]
 	fleetRoutes(server, s)
 	gapRoute(server, s)
 	eventsRoute(server, s)
+	rulesRoutes(server, s)
 	control.Handle(server, control.ReachRoute, reachInWords)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.Confirmation, error)) {
 		k.role.ConfirmHead(patience, func(err error) { done(control.Confirmation{Height: k.height()}, err) })

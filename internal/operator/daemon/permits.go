@@ -84,7 +84,7 @@ func (d *permitDesk) routes(server *control.Server) {
 
 func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
 	described := control.Permit{
-		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depots: p.Depots,
+		Key: p.Key, Issuer: query.SignerName(authorityOf(k), p.Issuer), Own: k.role.Book().IsOwn(p.Issuer), Label: p.Label, Depots: p.Depots, Tags: p.Tags,
 		Scopes: control.ScopeNames(cmp.Or(p.Scopes, trust.ScopeTokens)), RevocationsPerDay: p.RevocationsPerDay,
 		PerDay: p.PerDay, TokenLifetime: p.TokenLifetime, Expires: p.Expires, Height: p.Height, Day: p.Day, Spent: p.Spent, Withdrawn: p.Withdrawn,
 	}
@@ -103,7 +103,7 @@ func specOf(wanted control.NewPermit) (admit.PermitSpec, error) {
 		wanted.Depots = []string{wanted.Depot}
 	}
 	return admit.PermitSpec{
-		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots,
+		Key: wanted.Key, Label: wanted.Label, Scopes: scopes, Depots: wanted.Depots, Tags: wanted.Tags,
 		PerDay: wanted.PerDay, RevocationsPerDay: wanted.RevocationsPerDay, TokenLifetime: wanted.TokenLifetime,
 	}, err
 }
@@ -164,6 +164,6 @@ func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (contr
 		return control.Token{}, err
 	}
 	token := query.NewToken(fetched.Token, fetched.Label)
-	token.Used, token.State = fetched.Since.Used, tokenStates[fetched.Since.Refusal]
+	token.Used, token.State, token.Tags = fetched.Since.Used, tokenStates[fetched.Since.Refusal], fetched.Since.Tags
 	return token, nil
 }

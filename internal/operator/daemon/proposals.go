@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleDraft := func(route control.Route[control.Draft, control.Review], serve func(signerRole, control.Draft, func(control.Review, error))) {
 		handleLater(server, s, route, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-			if err := refuseClones(k.role, draft.Reinstate); err != nil {
+			if err := cmp.Or(refuseClones(k.role, draft.Reinstate), k.view().CheckReplaces(draft.Edit.Access)); err != nil {
 				done(control.Review{}, err)
 			} else {
 				serve(k, draft, done)
@@ -170,11 +171,14 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 	return describeOne(k, review), nil
 }
 
-// describeOne adds what takes a search of the tokens, which a list of a thief's proposals must not repeat.
+// describeOne adds what takes a search of the tokens or the roster, which a list of a thief's proposals must not repeat.
 func describeOne(k signerRole, r signer.Review) control.Review {
 	review := describeReview(k, r)
 	if !r.Done {
 		review.Ends = endedBy(k, r.Proposal)
+	}
+	if change := r.Proposal.Change(); change != nil && !r.Done {
+		review.Does = append(review.Does, k.view().TagsInRemoval(change)...)
 	}
 	return review
 }

@@ -88,6 +88,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			k.role.Revouch(targets, receipting(k, done))
 		})
 		revokeRoutes(server, s)
+		amendRoutes(server, s)
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})

@@ -46,13 +46,17 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through}, receipting(k, done))
 	})
-	handleLater(server, s, control.AdmitRoute, admitByHand)
+	handleLater(server, s, control.AdmitTaggedRoute, admitByHand)
+	handleLater(server, s, control.AdmitRoute, func(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
+		admitByHand(k, control.TaggedApplications{Applications: applications}, done)
+	})
 }
 
 func authorityOf(k signerRole) *trust.Authority { return k.role.Ledger().State().Authority() }
 
 // admitByHand answers once every application has. It fails only if all of them do.
-func admitByHand(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
+func admitByHand(k signerRole, request control.TaggedApplications, done func(control.Receipt, error)) {
+	applications := request.Applications
 	if len(applications) == 0 {
 		done(control.Receipt{}, control.Errorf(control.Invalid, "no application was given"))
 		return
@@ -60,7 +64,7 @@ func admitByHand(k signerRole, applications []trust.Application, done func(contr
 	var receipt control.Receipt
 	left, failed := len(applications), 0
 	for i, application := range applications {
-		k.role.Admit(application, func(admitted signer.Admitted, err error) {
+		k.role.AdmitTagged(application, request.Tags, func(admitted signer.Admitted, err error) {
 			if err != nil {
 				failed++
 				receipt.Refuse(i, len(applications), err)
@@ -95,7 +99,7 @@ func issueTokens(k signerRole, requests []control.TokenRequest, done func([]cont
 		tokens := make([]control.Token, len(issued))
 		for i, t := range issued {
 			tokens[i] = query.NewToken(t, requests[i].Label)
-			tokens[i].Issuer = query.SignerName(authorityOf(k), t.Grant.Issuer)
+			tokens[i].Issuer, tokens[i].Tags = query.SignerName(authorityOf(k), t.Grant.Issuer), requests[i].Tags
 		}
 		onceSaved(k, tokens, receipt, err, done)
 	})
@@ -158,18 +162,20 @@ func someTokens(k signerRole, wanted func(*admit.TokenInfo) bool) control.SomeTo
 }
 
 var tokenStates = map[trust.Refusal]string{
-	0:                       control.TokenValid,
-	trust.ErrTokenUsedUp:    control.TokenUsedUp,
-	trust.ErrTokenExpired:   control.TokenExpired,
-	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
-	trust.ErrNotSigner:      control.TokenWithdrawn, // with its signer
+	0:                        control.TokenValid,
+	trust.ErrTokenUsedUp:     control.TokenUsedUp,
+	trust.ErrTokenExpired:    control.TokenExpired,
+	trust.ErrTokenWithdrawn:  control.TokenWithdrawn,
+	trust.ErrNotSigner:       control.TokenWithdrawn, // with its signer
+	trust.ErrTagNotGranted:   control.TokenBarred,
+	trust.ErrTokenNeedsDepot: control.TokenBarred,
 }
 
 func describeTokens(authority *trust.Authority, list []admit.TokenInfo) []control.Token {
 	tokens := make([]control.Token, len(list))
 	for i, t := range list {
 		tokens[i] = control.Token{
-			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot,
+			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot, Tags: t.Tags,
 			Uses: t.Uses, Used: t.Used, Expires: t.Expires, State: tokenStates[t.Refusal], Issued: t.Issued,
 		}
 	}

@@ -16,16 +16,16 @@ import (
 
 const matchesShown = 200
 
-// A question is typed text, which may mean anything, or a link to one depot, signer or state.
-type question struct{ text, depot, signer, state string }
+// A question is typed text, which may mean anything, or a link to one depot, signer, state or tag.
+type question struct{ text, depot, signer, state, tag string }
 
 func questionIn(u *url.URL) question {
 	values := u.Query()
-	return question{norm.NFC.String(strings.TrimSpace(values.Get("q"))), values.Get("depot"), values.Get("signer"), values.Get("state")}
+	return question{norm.NFC.String(strings.TrimSpace(values.Get("q"))), values.Get("depot"), values.Get("signer"), values.Get("state"), values.Get("tag")}
 }
 
 func (q question) length() int {
-	return max(utf8.RuneCountInString(q.text), utf8.RuneCountInString(q.depot), utf8.RuneCountInString(q.signer), utf8.RuneCountInString(q.state))
+	return max(utf8.RuneCountInString(q.text), utf8.RuneCountInString(q.depot), utf8.RuneCountInString(q.signer), utf8.RuneCountInString(q.state), len(q.tag))
 }
 
 type search struct {
@@ -40,10 +40,18 @@ type search struct {
 	More, Unsure int
 }
 
-// search tries text as one machine, and then as a depot, a signer, and part of a name. Text also finds machines that have gone.
+// Tagged reports whether any of the matches has tags.
+func (s *search) Tagged() bool {
+	return slices.ContainsFunc(s.Matches, func(m control.Machine) bool { return len(m.Tags) > 0 })
+}
+
+// search tries text as one machine, and then as a depot, a signer, a tag, and part of a name. Text also finds machines that have gone.
 func (s *source) search(ctx context.Context, status control.Status, q question) (*search, error) {
 	node := service.Service{Node: s.client, Timeout: callTimeout}
 	result, queries := &search{}, []control.Query{{Depot: q.depot, Signer: q.signer, State: q.state}, {Depot: q.depot, Signer: q.signer, State: cmp.Or(q.state, control.StateAny)}}
+	if q.tag != "" {
+		queries = []control.Query{{Tags: []string{q.tag}}}
+	}
 	if q.text != "" {
 		chosen, err := node.Resolve(ctx, q.text)
 		if err != nil {
@@ -59,7 +67,8 @@ func (s *source) search(ctx context.Context, status control.Status, q question) 
 		}
 		queries = []control.Query{{Name: "*" + q.text + "*", State: control.StateAny}}
 		if result.Machine == nil {
-			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny})
+			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny},
+				control.Query{Tags: []string{q.text}})
 		}
 	}
 	for _, query := range queries {

@@ -47,6 +47,8 @@ type overview struct {
 	Replicas   replicas
 	Proposals  []control.Review
 	Log        []control.LogEntry
+	// Rules is nil in a network that has neither tags nor rules.
+	Rules *control.Rules
 }
 
 func (s *source) status(ctx context.Context) (control.Status, error) {
@@ -76,6 +78,13 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 	o.Revocation, o.Searching, o.Log = s.revocations.newest, s.revocations.searching(), o.Log[:min(len(o.Log), logShown)]
 	if o.Denied, err = denied(ctx, s.client, &status); err != nil {
 		return nil, err
+	}
+	if status.Authority.HasAccessRules {
+		current, err := control.RulesRoute.Call(ctx, s.client, control.None{})
+		if err != nil {
+			return nil, err
+		}
+		o.Rules = &current
 	}
 	if replica := status.Replica; replica != nil {
 		o.Heard, o.Votes = replica.Signers, replica.Votes

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate"
@@ -43,6 +44,8 @@ func (turn Turn) search(wanted func(ledger.Machine) bool) ([]ledger.Machine, map
 type event struct {
 	control.Event
 	machine *trust.Credential
+	// was has the name and depot that an amendment replaced.
+	was trust.Label
 	// noted is how a note of a request names its machine.
 	noted trust.Target
 }
@@ -56,7 +59,7 @@ func (e event) about(k *trust.Credential) event {
 func EventKinds() []string {
 	kinds := []string{"gap", kindCutOff, migrate.KindBookkeeping}
 	for kind := trust.KindAdmit; !strings.HasPrefix(kind.String(), "kind-"); kind++ {
-		if _, renamed := shownAs[kind]; !renamed {
+		if _, renamed := shownAs[kind]; !renamed && kind != trust.KindFreed {
 			kinds = append(kinds, kind.String())
 		}
 	}
@@ -66,7 +69,7 @@ func EventKinds() []string {
 // shownAs has the kinds of update that mean the same to an operator as another.
 var shownAs = map[trust.Kind]trust.Kind{
 	trust.KindDenial: trust.KindRevoke, trust.KindHold: trust.KindRevoke, trust.KindOrder: trust.KindRevoke,
-	trust.KindResumption: trust.KindResume, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote, trust.KindSought: trust.KindNote,
+	trust.KindResumption: trust.KindResume, trust.KindAmendment: trust.KindAmend, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote, trust.KindSought: trust.KindNote,
 }
 
 // KindOf returns the kind under which an update is shown.
@@ -186,7 +189,7 @@ func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) 
 // concernsMachines reports whether each machine of such an update gets an event.
 func concernsMachines(kind trust.Kind) bool {
 	return slices.Contains([]trust.Kind{trust.KindAdmit, trust.KindRotate, trust.KindRevoke, trust.KindLeave, trust.KindRevouch,
-		trust.KindRestore, trust.KindReclaim, trust.KindResume, trust.KindReinstate, trust.KindHeal}, cmp.Or(shownAs[kind], kind))
+		trust.KindRestore, trust.KindReclaim, trust.KindResume, trust.KindReinstate, trust.KindHeal, trust.KindAmend}, cmp.Or(shownAs[kind], kind))
 }
 
 const carriedOver = "carried over from a lost branch"
@@ -220,7 +223,12 @@ func (v View) machineEvents(height uint64, e *trust.Entry) (events []event, _ er
 		one := event{Event: control.Event{Kind: did.String(), By: by, Note: note}}
 		switch k = v.named(k); u.Kind {
 		case trust.KindAdmit:
-			one.Token = u.Admissions[item].Token
+			one.Token, one.Detail = u.Admissions[item].Token, strings.TrimSpace(withTags(v.head.Settings(), u.Admissions[item].Tags))
+		case trust.KindAmend, trust.KindAmendment:
+			m, next := &u.Amendment.Machines[item], *k
+			one.was, one.Detail = k.Label(), k.Name+" gets "+proposal.DescribeAmend(v.head.Settings(), m)
+			next.Name, next.Depot = cmp.Or(m.Name, k.Name), cmp.Or(m.Depot, k.Depot)
+			k = &next
 		case trust.KindRestore, trust.KindReclaim:
 			k, one.By = u.Credential, nil
 		case trust.KindRotate, trust.KindLeave:
@@ -247,7 +255,7 @@ func eventFilter(q control.EventQuery, turn Turn) (func(*event) bool, error) {
 			return false
 		}
 		return e.Kind == "gap" || (len(q.Kinds) == 0 || slices.Contains(q.Kinds, e.Kind)) &&
-			(len(depots) == 0 || depots[trust.FoldName(e.Depot)]) && (q.Machine == "" || isMeant(e))
+			(len(depots) == 0 || depots[trust.FoldName(e.Depot)] || e.was.Depot != "" && depots[trust.FoldName(e.was.Depot)]) && (q.Machine == "" || isMeant(e))
 	}, err
 }
 
@@ -265,7 +273,7 @@ func machineFilter(text Text, turn Turn) (func(*event) bool, error) {
 		}
 	}
 	return func(e *event) bool {
-		if text.digits != "" && strings.HasPrefix(e.Identity.String(), text.digits) {
+		if text.digits != "" && strings.HasPrefix(e.Identity.String(), text.digits) || e.was.Name != "" && trust.FoldName(e.was.Name) == trust.FoldName(text.text) {
 			return true
 		}
 		k := e.machine

@@ -80,7 +80,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	case u.Kind == trust.KindReason:
 		entry.Items = v.reasonItems(header.Height, u.Record.(*trust.Reason))
 	case u.Kind.IsRecord():
-		entry.Items = describeRecord(&before.Authority, u.Record)
+		entry.Items = describeRecord(&before.Authority, v.head.Settings(), u.Record)
 		for i := 0; e.Outcomes[0].Refusal != 0 && i < len(entry.Items); i++ {
 			entry.Items[i] += " (refused: " + e.Outcomes[0].Refusal.Error() + ")"
 		}
@@ -127,11 +127,11 @@ func (v View) listMachines(entry *control.LogEntry, e *trust.Entry) {
 		}
 		if outcome.Refusal != 0 {
 			entry.Refused = append(entry.Refused, len(entry.Items))
-			entry.Items = append(entry.Items, describeItem(u, i, v.named(outcome.Old))+" (refused: "+outcome.Refusal.Error()+")")
+			entry.Items = append(entry.Items, v.describeItem(u, i, v.named(outcome.Old))+" (refused: "+outcome.Refusal.Error()+")")
 			continue
 		}
 		k, _ := v.Ledger.Concerned(entry.Height, e, i) // or the item only goes without a name
-		entry.Items = append(entry.Items, describeItem(u, i, v.named(k))+v.why(e, entry.Height, k))
+		entry.Items = append(entry.Items, v.describeItem(u, i, v.named(k))+v.why(e, entry.Height, k))
 	}
 }
 
@@ -158,10 +158,10 @@ func (v View) named(k *trust.Credential) *trust.Credential {
 	return k
 }
 
-func describeItem(u *trust.Update, item int, old *trust.Credential) string {
+func (v View) describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch ref, named := u.Ref(item); {
 	case u.Kind == trust.KindAdmit:
-		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
+		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot) + withTags(v.head.Settings(), u.Admissions[item].Tags)
 	case u.Kind == trust.KindReinstate:
 		return fmt.Sprintf("%s in %s", u.Reinstatement.Machines[item].Name, u.Reinstatement.Machines[item].Depot)
 	case u.Kind == trust.KindBind:
@@ -174,6 +174,10 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 		return fmt.Sprintf("the machine that had slot %d", ref.Slot)
 	case old == nil:
 		return "a machine"
+	case u.Amendment != nil:
+		return old.Name + " gets " + proposal.DescribeAmend(v.head.Settings(), &u.Amendment.Machines[item])
+	case u.Kind == trust.KindHeal && ledger.Did(u, item) == trust.KindAmend:
+		return old.Name + " loses tags"
 	case u.Kind == trust.KindRotate:
 		return fmt.Sprintf("%s to generation %d", old.Name, u.Claim.Generation)
 	case u.Kind == trust.KindHeal:

@@ -95,6 +95,10 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left and any")
 	}
+	hasTags, err := v.tagFilter(q)
+	if err != nil {
+		return filter, err
+	}
 	earlier, inDoubt := v.Ledger.Earlier(), v.shortFormInDoubt(q.Depot)
 	filter.Also = func(m ledger.Machine) bool {
 		if m.Nameless() && inDoubt() { // Unsure has it
@@ -106,7 +110,7 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 				return false
 			}
 		}
-		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, k, prefix))
+		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, k, prefix)) && hasTags(m)
 	}
 	return filter, nil
 }

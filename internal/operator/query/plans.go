@@ -18,7 +18,8 @@ var ProposedAs = [...]proposal.Act{control.Revoke: proposal.Revoke, control.Susp
 
 // Summarize describes a verified proposal from its own content.
 func Summarize(p *proposal.Proposal) control.Review {
-	review := control.Review{ID: p.ID(), Proposal: p.Text(), Summary: summaryOf(p), Does: p.Describe(), Approved: []string{}, Missing: p.Missing()}
+	review := control.Review{ID: p.ID(), Proposal: p.Text(), Summary: summaryOf(p), Does: p.Describe(), Approved: []string{}, Missing: p.Missing(),
+		ChangesAccess: ChangesAccess(p)}
 	for _, approval := range p.Approvals {
 		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
 	}
@@ -41,7 +42,7 @@ func Concerned(p *proposal.Proposal, act control.Act) (machines []control.Machin
 // summaryOf says in counts what a proposal does to machines, as in "Revoke 40 machines in hull". It is empty if that is nothing.
 func summaryOf(p *proposal.Proposal) string {
 	var clauses []string
-	for _, act := range ProposedAs {
+	for _, act := range append(ProposedAs[:], proposal.Amend) {
 		var depots []string
 		for _, k := range p.Machines(act) {
 			depots = append(depots, cmp.Or(k.Depot, "an unknown depot"))

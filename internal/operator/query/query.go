@@ -66,6 +66,7 @@ func Authority(state *trust.Sight) *control.Authority {
 		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
+		HasAccessRules: len(state.Settings().Tags) > 0 || state.Settings().AccessRules != trust.Hash{},
 	}
 	if interval, returning := state.Summary.ReturnInterval(); returning {
 		out.ReturnsPerDay = int(24 * time.Hour / interval)
@@ -130,6 +131,7 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 func (v View) Describe(m ledger.Machine) control.Machine {
 	a := v.head.Authority()
 	out := Credential(a, m.Credential)
+	out.Tags = v.head.Settings().TagNames(v.tagsHeld(m))
 	out.CutOff = m.End != nil && out.State == control.StateCutOff
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:

@@ -14,7 +14,7 @@ import (
 )
 
 // describeRecord returns the items of an update that holds a record.
-func describeRecord(authority *trust.Authority, record trust.Record) (items []string) {
+func describeRecord(authority *trust.Authority, settings *trust.Settings, record trust.Record) (items []string) {
 	switch r := record.(type) {
 	case *trust.TokenBatch:
 		origin := ""
@@ -25,10 +25,10 @@ func describeRecord(authority *trust.Authority, record trust.Record) (items []st
 		}
 		for i := range r.Tokens {
 			t := &r.Tokens[i]
-			items = append(items, fmt.Sprintf("%s for %s: %d at most, until %s%s", tokenName(t), depotsText(t.Depot), t.Uses, dateText(t.Expires), origin))
+			items = append(items, fmt.Sprintf("%s for %s: %d at most, until %s%s", tokenName(t), depotsText(t.Depot)+withTags(settings, trust.TagSet(r.Tags...)), t.Uses, dateText(t.Expires), origin))
 		}
 	case *trust.Permit:
-		items = append(items, fmt.Sprintf("%s for %s: %d a day, until %s", permitName(r), depotsText(r.Depots...), r.MachinesPerDay, dateText(r.Expires)))
+		items = append(items, fmt.Sprintf("%s for %s: %d a day, until %s", permitName(r), depotsText(r.Depots...)+withTags(settings, trust.TagSet(r.Tags...)), r.MachinesPerDay, dateText(r.Expires)))
 	case *trust.Closure:
 		subject, issued := "for "+depotsText(r.Depot), fmt.Sprintf("up to height %d", r.Through)
 		if r.Depot == "" {

@@ -61,11 +61,12 @@ func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
 // mayMatch leaves out the query's depot and tokens.
 func (v View) mayMatch(q control.Query, earlier map[uint32]*trust.Credential) func(ledger.Machine) bool {
 	signer, _ := proposal.FindSigner(v.head.Authority(), q.Signer) // plan has checked it
+	hasTags, _ := v.tagFilter(q)
 	return func(m ledger.Machine) bool {
 		k := earlierOf(earlier, m)
 		voucher, known := v.voucherOf(m, k)
 		return (q.Name == "" || mayHaveName(m, q.Name)) && (q.Key == "" || m.StandsIn()) &&
-			(q.Signer == "" || !known || voucher == signer) && v.mayBeIn(q.State, m, k)
+			(q.Signer == "" || !known || voucher == signer) && v.mayBeIn(q.State, m, k) && (hasTags(m) || m.End != nil && m.End.Kind == ledger.EndLost)
 	}
 }
 

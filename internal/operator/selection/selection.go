@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -40,8 +41,8 @@ type Selection struct {
 
 // A pick is the text by which an argument or a row led to a machine.
 type pick struct {
-	// line is 0 for an argument.
-	line    int
+	// row is empty for an argument.
+	row     sheet.Row
 	text    string
 	machine *control.Machine
 }
@@ -131,7 +132,7 @@ func (s *Selection) RequireIdentities() error {
 	var bad Problems
 	for _, p := range s.picks {
 		if !strings.EqualFold(p.text, p.machine.Identity.String()) {
-			bad.Add(p.line, "%q is not a whole identity", p.text)
+			bad.Add(p.row.Line, "%q is not a whole identity", p.text)
 		}
 	}
 	if len(bad) == 0 {
@@ -155,7 +156,7 @@ func (s *Selection) Doubts(action Action, attended bool) (warning string, _ erro
 	for _, p := range s.picks {
 		meaning := s.meant[p.text]
 		if meaning.Doubt != "" {
-			lost.Add(p.line, "%s", meaning.Doubt)
+			lost.Add(p.row.Line, "%s", meaning.Doubt)
 		}
 		if earlier := meaning.Predecessor; earlier != nil && !p.machine.Gone() {
 			which := fmt.Sprintf("admitted at height %d", p.machine.Admitted)
@@ -166,10 +167,10 @@ func (s *Selection) Doubts(action Action, attended bool) (warning string, _ erro
 			if earlier.Identity != (trust.PublicKey{}) {
 				before = fmt.Sprintf("identity %s (%s)", earlier.Identity, earlier.Reason)
 			}
-			replaced.Add(p.line, "%q is now identity %s, %s; before that it was %s", p.text, p.machine.Identity, which, before)
+			replaced.Add(p.row.Line, "%q is now identity %s, %s; before that it was %s", p.text, p.machine.Identity, which, before)
 			identities = append(identities, p.machine.Identity.String())
 		} else if meaning.LostPredecessor && !p.machine.Gone() {
-			replaced.Add(p.line, "%q is now identity %s; before that it may have been a machine that went in lost blocks", p.text, p.machine.Identity)
+			replaced.Add(p.row.Line, "%q is now identity %s; before that it may have been a machine that went in lost blocks", p.text, p.machine.Identity)
 			identities = append(identities, p.machine.Identity.String())
 		}
 	}
@@ -201,7 +202,7 @@ func (s *Selection) Machines() ([]control.Machine, error) {
 		if text, r := s.Meaning(exact); r.Machine == nil {
 			bad.Add(0, "%s", r.Problem)
 		} else {
-			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})
+			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{sheet.Row{}, text, r.Machine})
 		}
 	}
 	if len(bad) > 0 && s.table != nil {
@@ -214,6 +215,22 @@ func (s *Selection) Machines() ([]control.Machine, error) {
 		repeated, seen[m.Identity] = seen[m.Identity], true
 		return repeated
 	}), nil
+}
+
+// Rows follows Machines. It gives each argument's or row's machine, even one that is repeated. An argument has an empty row.
+func (s *Selection) Rows() iter.Seq2[sheet.Row, *control.Machine] {
+	return func(yield func(sheet.Row, *control.Machine) bool) {
+		for _, p := range s.picks {
+			if !yield(p.row, p.machine) {
+				return
+			}
+		}
+	}
+}
+
+// HasColumn reports whether the selection is a file with one of some columns.
+func (s *Selection) HasColumn(columns ...string) bool {
+	return s.table != nil && len(s.table.Has(columns...)) > 0
 }
 
 // Texts returns all that has to be looked up.
@@ -286,7 +303,7 @@ func (s *Selection) inRow(row sheet.Row) (pick, error) {
 	case depot != "" && !cellNames(row, "depot", m.Depot) && !unknownDepot(depot, m):
 		return pick{}, fmt.Errorf("%s is in depot %q, not %q", m.Name, m.Depot, depot)
 	}
-	return pick{row.Line, text, m}, nil
+	return pick{row, text, m}, nil
 }
 
 // spelling chooses between a text as it was given and its tidy form, since the log may have a name in either.

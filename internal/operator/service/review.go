@@ -30,6 +30,7 @@ func DescribeReview(line func(string, ...any), review control.Review) {
 	if len(review.Does) > MaxShown {
 		line("That is %d steps in all.", len(review.Does))
 	}
+	ListAccess(line, review.Access)
 	if review.CutOff != nil {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		ListSome(line, review.ShutOut)

@@ -22,6 +22,9 @@ func CheckTokenRequest(request control.TokenRequest) error {
 	if request.Lifetime < time.Second || request.Lifetime > admit.MaxLifetime {
 		return errors.New("a token must last between a second and five years")
 	}
+	if len(request.Tags) > 0 && request.Depot == "" {
+		return errors.New("a token with tags needs a depot, or its machines could choose their own")
+	}
 	for _, text := range []string{request.Depot, request.Label} {
 		if err := trust.CheckName(text); text != "" && err != nil {
 			return errors.New(strconv.Quote(text) + ": " + err.Error())

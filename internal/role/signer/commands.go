@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/amend"
 	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/revoke"
 	"meshlock/internal/role/signer/shelf"
@@ -67,6 +68,9 @@ func (s *Signer) Amend(wishes []Wish, why Motive, done func(ledger.Receipt, erro
 		s.revoker.Amend(wishes, why, done)
 	})
 }
+
+// PlanAmend says what Amend would do at the signer's head. With trust.ErrTooFewApprovals or trust.ErrBudgetSpent it returns the plan too.
+func (s *Signer) PlanAmend(wishes []Wish) (amend.Plan, error) { return s.revoker.PlanAmendment(wishes) }
 
 const amendPatience = 3 * time.Second
 

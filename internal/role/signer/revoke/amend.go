@@ -16,7 +16,7 @@ import (
 // Amend retags, renames or moves machines on the signer's own tickets. It passes over those that are as wished. It signs nothing
 // if it fails with trust.ErrTooFewApprovals, for a tag that the signer may not grant, or with trust.ErrBudgetSpent.
 func (r *Revoker) Amend(wishes []amend.Wish, why motive.Motive, done func(ledger.Receipt, error)) {
-	plan, err := r.planAmendment(wishes)
+	plan, err := r.PlanAmendment(wishes)
 	if err != nil || len(plan.Amends) == 0 {
 		done(ledger.Receipt{Head: r.view.Head().Head()}, err)
 		return
@@ -35,8 +35,8 @@ func (r *Revoker) Amend(wishes []amend.Wish, why motive.Motive, done func(ledger
 	})
 }
 
-// planAmendment takes the newest tickets, since a hold needs one that every machine knows. It leaves one for a revocation.
-func (r *Revoker) planAmendment(wishes []amend.Wish) (amend.Plan, error) {
+// PlanAmendment takes the newest tickets, since a hold needs one that every machine knows. It leaves one for a revocation.
+func (r *Revoker) PlanAmendment(wishes []amend.Wish) (amend.Plan, error) {
 	id, err := r.view.ID()
 	if err != nil {
 		return amend.Plan{}, err

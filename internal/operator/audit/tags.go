@@ -1,0 +1,67 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"meshlock/internal/core/rules"
+	"meshlock/internal/core/trust"
+)
+
+// TagsOf names the tags that the machine in a slot had at the chosen head.
+func (r *Result) TagsOf(slot uint32) []string {
+	return r.stateAt.Settings().TagNames(r.stateAt.Roster.Entry(slot).Binding.Tags)
+}
+
+// Rules returns the access rules at the chosen head.
+func (r *Result) Rules() *rules.Set {
+	set, _ := rules.Decode(r.stateAt.Settings().Tags, r.stateAt.Settings().Access())
+	return set
+}
+
+// keepStateAt keeps the state at the Point, if that lies in a segment.
+func (p *pass) keepStateAt(start *trust.State, blocks []trust.SealedBlock) (err error) {
+	count := slices.IndexFunc(blocks, func(b trust.SealedBlock) bool { return p.point.excludes(&b.Header) })
+	if p.passed || count <= 0 {
+		return nil
+	}
+	// A rehearsal ends with a seal, and reads none of its signatures. The next seal is of the same epoch.
+	upTo, later := slices.Clone(blocks[:count]), blocks[count-1:]
+	upTo[count-1].Seal = later[slices.IndexFunc(later, func(b trust.SealedBlock) bool { return !b.Seal.Empty() })].Seal
+	p.stateAt, _, err = start.Rehearse(upTo)
+	return err
+}
+
+// noteAmend sees to it that a name leads only to the machine that had it at the Point, and a key to any machine that ever had it.
+func (p *pass) noteAmend(e trust.Effect) {
+	slot := e.Old.Slot
+	if p.passed {
+		p.namesAt[slot] = cmp.Or(p.namesAt[slot], e.Old.Name)
+		return
+	}
+	earlier := p.Picked[slot]
+	delete(p.Picked, slot)
+	for _, k := range earlier {
+		p.noteCredential(called(k, e.New.Name))
+	}
+	if p.noteCredential(e.New); earlier != nil || p.Picked[slot] != nil {
+		p.Interruptions++
+	}
+	if e.Old != e.New {
+		delete(p.earlier, slot)
+	}
+}
+
+func (p *pass) checkRename(m *trust.Amend) error {
+	if holder := p.directory.ByName(m.Name); m.Name != "" && holder != nil && holder.Slot != m.Machine.Slot {
+		return trust.ErrNameTaken
+	}
+	return nil
+}
+
+// called returns a credential under another name. It serves only to be matched against a text.
+func called(k *trust.Credential, name string) *trust.Credential {
+	renamed := *k
+	renamed.Name = name
+	return &renamed
+}

@@ -1,0 +1,87 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/rules"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/signer/amend"
+)
+
+// PlanAmend describes a signer's plan. It refuses a mistyped depot, and tags that would break a test of the rules.
+func (v View) PlanAmend(plan amend.Plan, newDepots []string) Answer[control.AmendPlan] {
+	read := v.outlook()
+	return func() (control.AmendPlan, error) {
+		answer := control.AmendPlan{Changes: []control.Change{}}
+		if len(plan.Amends) == 0 {
+			return answer, nil
+		}
+		set, f := rulesOf(v.head.Settings()), read()
+		checkDepot := f.depotCheck(set, newDepots)
+		for i, k := range plan.Machines {
+			m := &plan.Amends[i]
+			before := control.Labels{Name: k.Name, Depot: k.Depot, Tags: set.TagNames(v.tagsOf(k.Slot))}
+			after := control.Labels{Name: cmp.Or(m.Name, k.Name), Depot: cmp.Or(m.Depot, k.Depot), Tags: set.TagNames(m.Tags)}
+			if err := checkDepot(after.Depot); err != nil {
+				return answer, control.Errorf(control.Invalid, "%v", err)
+			}
+			answer.Changes = append(answer.Changes, control.Change{Identity: k.Identity, Before: before, After: after})
+		}
+		if given := v.amend(f, plan.Amends); len(given) > 0 {
+			if err := f.checkTests(set, given...); err != nil {
+				return answer, refuseBrokenTest(err)
+			}
+		}
+		if set.Mode != rules.Open {
+			answer.Access = rules.Preview(set, set, f.members)
+		}
+		return answer, nil
+	}
+}
+
+// amend changes an outlook as the log would, and returns the sets of tags that are given.
+func (v View) amend(f outlook, amends []trust.Amend) (given []roster.Tags) {
+	for _, m := range amends {
+		entry := v.head.Roster.Entry(m.Machine.Slot)
+		if place, in := f.places[m.Machine.Slot]; in && m.Machine.In(entry) && entry.Binding.Amended == m.After {
+			after := &f.members[place].After
+			if m.Tags != after.Tags {
+				given = append(given, m.Tags)
+			}
+			after.Tags, after.Depot = m.Tags, cmp.Or(m.Depot, after.Depot)
+		}
+	}
+	return given
+}
+
+// withTags ends the description of a machine, token or permit, if that has tags.
+func withTags(settings *trust.Settings, tags roster.Tags) string {
+	if tags == "" {
+		return ""
+	}
+	return fmt.Sprintf(" with the tags %q", settings.TagNames(tags))
+}
+
+// TagsInRemoval describes the tags that a removal takes off machines, and those with which it keeps machines in.
+func (v View) TagsInRemoval(change *trust.Change) (lines []string) {
+	settings := v.head.Settings()
+	if len(settings.Tags) == 0 || len(v.head.Authority().NewHandOvers(&change.Authority)) == 0 {
+		return nil
+	}
+	for slot := range v.head.Roster.Depots() {
+		binding := v.head.Roster.Entry(slot).Binding
+		if lost := binding.Tags.Without(change.Authority.HonouredTags(binding)); lost != "" {
+			k := v.Ledger.InSlot(slot)
+			lines = append(lines, fmt.Sprintf("Take the tags %q off %q of depot %q, which got them after the cut-off.", settings.TagNames(lost), k.Name, k.Depot))
+		}
+	}
+	for _, r := range change.Revouches {
+		if tags := change.Authority.HonouredTags(v.head.Roster.Entry(r.Machine.Slot).Binding); tags != "" && v.head.Holds(r.Machine) {
+			lines = append(lines, fmt.Sprintf("%q has the tags %q.", v.Ledger.InSlot(r.Machine.Slot).Name, settings.TagNames(tags)))
+		}
+	}
+	return lines
+}
