@@ -67,5 +67,6 @@ type noTunnel struct{}
 func (noTunnel) Port() uint16                           { return 0 }
 func (noTunnel) SetEvents(tunnel.Events)                {}
 func (noTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (noTunnel) ChangeTerms([]tunnel.Peer)              {}
 func (noTunnel) AddPeer(tunnel.Peer) error              { return errors.ErrUnsupported }
 func (noTunnel) RemovePeer(netip.Addr)                  {}

@@ -100,6 +100,8 @@ type Mesh struct {
 	Exclude []string `json:"exclude,omitempty"`
 	// MustLetIn holds the mesh addresses or ranges of the peers whose calls the host's firewall must let in.
 	MustLetIn []string `json:"must_let_in,omitempty"`
+	// ConnectionLog is the absolute path of a file that gets a line for each connection, if any.
+	ConnectionLog string `json:"connection_log,omitempty"`
 	// RelayLimit is the Mbit/s that a relay passes on for any one machine, or zero for no limit.
 	RelayLimit uint16 `json:"relay_limit,omitempty"`
 	// Direct switches relaying off: the machine follows a replica itself.

@@ -66,9 +66,10 @@ func (t *Tunnel) noteCall(c Connection) {
 type TrialFlow struct {
 	trialKey
 	Calls uint64
-	// Slot is that of the latest caller.
+	// Slot is that of the latest caller, and Quiet the time since its call.
 	Slot   uint32
-	Latest time.Time
+	Quiet  time.Duration
+	latest time.Time
 }
 
 type trialKey struct {
@@ -102,14 +103,15 @@ func (t *trial) note(c Connection) {
 		}
 	}
 	key := trialKey{c.Terms.Peer.Tags, c.Protocol, c.Port}
-	t.flows[key] = TrialFlow{key, t.flows[key].Calls + 1, c.Peer.Slot, time.Now()}
+	t.flows[key] = TrialFlow{key, t.flows[key].Calls + 1, c.Peer.Slot, 0, time.Now()}
 }
 
 func (t *trial) busiestFirst() (flows []TrialFlow) {
 	for _, f := range t.flows {
+		f.Quiet = time.Since(f.latest)
 		flows = append(flows, f)
 	}
-	slices.SortFunc(flows, func(a, b TrialFlow) int { return cmp.Or(cmp.Compare(b.Calls, a.Calls), b.Latest.Compare(a.Latest)) })
+	slices.SortFunc(flows, func(a, b TrialFlow) int { return cmp.Or(cmp.Compare(b.Calls, a.Calls), b.latest.Compare(a.latest)) })
 	return flows
 }
 

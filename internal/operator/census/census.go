@@ -35,6 +35,7 @@ type Census struct {
 	// settled is the stamp of the newest poll whose direct calls have ended. It outdates all earlier answers.
 	settled time.Time
 	held    holdings
+	trial   trial
 }
 
 type answer struct {

@@ -26,7 +26,8 @@ func (a *app) fleetCommand() *cobra.Command {
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
 		Long: `Ask every machine for its head, lock state and alarms, and list those that are
 behind, not reached, shut out, in trouble or on a release before 0.10.0. Run it on
-a signer or a replica.
+a signer or a replica. While the access rules only report, it also lists the calls
+that they would refuse.
 
 Who belongs to the fleet is verified from this node's log. How a machine is
 doing is only reported: each answer is signed by that machine, so nobody else can
@@ -40,6 +41,9 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 			}
 			if query.Depot != "" && fleet.Machines+fleet.Suspended == 0 {
 				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
+			}
+			if err := a.addTrial(&fleet, query, cached); err != nil {
+				a.note("The machines could not be asked what the access rules would refuse: %v", err)
 			}
 			if cached && !fleet.Since.IsZero() {
 				a.note("The machines were asked %v ago.", time.Since(fleet.Since).Round(time.Second))
@@ -93,6 +97,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	}
 	a.printAnswers(fleet.Listed, fleet.Unlisted)
 	a.printUnsealed(fleet)
+	a.printTrial(fleet.Trial)
 }
 
 var callFindings = map[string]string{

@@ -22,6 +22,7 @@ func (a *app) pingCommand() *cobra.Command {
 		Short: "Reach a peer through WireGuard, or say why not (on a machine)",
 		Long: `Reach a peer through WireGuard, or say why not. Run it on a machine. It tells what
 this machine and the peer enforce at their own heads, and needs no signer or replica.
+Access rules do not stop it, so it also says which ports they open between the two.
 
 ` + "`meshlock why` on a signer or replica answers for the network.",
 		Args: cobra.ExactArgs(1),
@@ -48,7 +49,10 @@ this machine and the peer enforce at their own heads, and needs no signer or rep
 					time.Sleep(200 * time.Millisecond)
 				}
 			}
-			return a.print(pongs, func() { a.note("Note: %s.", enforcedHere) })
+			return a.print(pongs, func() {
+				a.sayAccess(pongs[len(pongs)-1])
+				a.note("Note: %s.", enforcedHere)
+			})
 		}),
 	}
 	cmd.Flags().IntVarP(&count, "count", "c", 1, "how many times")

@@ -53,6 +53,8 @@ type Pong struct {
 	RoundTrip time.Duration `json:"round_trip_ns"`
 	// Relay is nil if the path is direct.
 	Relay *Via `json:"relay,omitempty"`
+	// Access is nil in a network without access rules. They do not apply to the ping itself.
+	Access *PeerAccess `json:"access,omitempty"`
 }
 
 // Via is the relay through which a peer is reached.

@@ -84,6 +84,9 @@ type Fleet struct {
 	Unsealed []UnsealedRevocation `json:"unsealed_revocations,omitempty"`
 	// UnnamedHolders counts the machines with a DenialAlarm that have not named all the revocations that they hold.
 	UnnamedHolders int `json:"unnamed_holders,omitempty"`
+	// RulesReportOnly says that the access rules block nothing. Trial is then the answer of TrialRoute, if that was asked.
+	RulesReportOnly bool   `json:"rules_report_only,omitempty"`
+	Trial           *Trial `json:"trial,omitempty"`
 }
 
 // DenialAlarm is the condition of a machine whose denials need a person.

@@ -156,6 +156,12 @@ type AgentStatus struct {
 	KeyMade time.Time `json:"key_made,omitzero"`
 	// Refusals are the latest contacts that either end refused, oldest first.
 	Refusals []Refusal `json:"refusals,omitempty"`
+	// Tags are the machine's own. Access is nil in a network without access rules.
+	Tags   []string      `json:"tags,omitempty"`
+	Access *AccessStatus `json:"access_rules,omitempty"`
+	// UnloggedRefusals counts the refused connections that its log lacks, and UnloggedConnections those that its file of connections lacks.
+	UnloggedRefusals    uint64 `json:"unlogged_refusals,omitempty"`
+	UnloggedConnections uint64 `json:"unlogged_connections,omitempty"`
 	// RelayLinks counts a door's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
 	RelayLinks    int  `json:"relay_links,omitempty"`
 	ShortOfRelays bool `json:"short_of_relays,omitempty"`

@@ -192,6 +192,7 @@ func reportAgent(m *machine, status *control.Status) {
 	}
 	reportLoss(&own, status)
 	m.reportRelaying(status)
+	m.reportAccess(own.Credential, status.Agent)
 }
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
@@ -273,8 +274,9 @@ func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, err
 
 // contact is a peer that has passed the gate, and the tunnel that leads to it.
 type contact struct {
-	peer control.Machine
-	mesh *mesh
+	peer   control.Machine
+	mesh   *mesh
+	access *control.PeerAccess
 }
 
 // A reacher is Agent.Reach or Agent.ReachAgain.
@@ -286,7 +288,7 @@ func (d *agentDaemon) reach(ctx context.Context, address netip.Addr, by reacher)
 			if err != nil {
 				done(contact{}, err)
 			} else {
-				done(contact{query.Credential(m.agent.Head().Authority(), peer.Credential), m.mesh}, nil)
+				done(contact{query.Credential(m.agent.Head().Authority(), peer.Credential), m.mesh, describeAccess(m.agent.AccessTo(address))}, nil)
 			}
 		})
 	})
@@ -312,5 +314,5 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 	if errors.Is(err, errPeerGone) {
 		return d.ping(ctx, name)
 	}
-	return control.Pong{Peer: c.peer, RoundTrip: roundTrip, Relay: via}, err
+	return control.Pong{Peer: c.peer, RoundTrip: roundTrip, Relay: via, Access: c.access}, err
 }

@@ -34,8 +34,10 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 	polls := &poller[T]{s: s, reports: reports}
 	control.Handle(server, control.PollRoute, polls.poll)
 	control.Handle(server, control.HeldRoute, polls.askHolders)
+	control.Handle(server, control.TrialRoute, polls.trial)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var own census.Server
+		var head *trust.State
 		var crowded bool
 		var unsealed []control.UnsealedRevocation
 		var holdings []census.Holding
@@ -49,6 +51,7 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 			if bulletins := k.role.Bulletins(); q.Limit > 0 {
 				own.Sites, own.LacksSites = bulletins.Sites(), bulletins.Fetching()
 			}
+			head = view.Ledger.State()
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})
@@ -58,6 +61,7 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 		own.Machines = slices.Collect(machines)
 		fleet := reports.Sum(q, own)
 		fleet.Busy, fleet.Unsealed = crowded && fleet.Unanswered() > 0, unsealed
+		fleet.RulesReportOnly = q.Limit > 0 && rulesInTrial(head) != nil
 		return fleet, nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
@@ -118,15 +122,7 @@ func (p *poller[T]) askHolders(ctx context.Context, since time.Time) (control.No
 		return control.None{}, nil
 	}
 	_, err := inTurn(ctx, p.s, func(k *keeper[T]) (control.None, error) {
-		log := k.view().Ledger
-		poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(time.Now())}
-		_, _ = rand.Read(poll.Nonce[:]) // it never fails
-		wire.AskHeld(&poll.Nonce, lastSlot)
-		if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce}, func(answers []wire.Report) { p.reports.TakeHeld(poll, answers, log.Directory()) }) {
-			return control.None{}, control.FleetBusy()
-		}
-		p.reports.SentHeld(poll)
-		return control.None{}, nil
+		return control.None{}, p.pollFor(k, func(nonce *[16]byte) { wire.AskHeld(nonce, lastSlot) }, p.reports.SentHeld, p.reports.TakeHeld)
 	})
 	for giveUp := time.Now().Add(heldPatience); err == nil && ctx.Err() == nil && time.Now().Before(giveUp); time.Sleep(heldCheck) {
 		if _, awaited := p.reports.Holdings(since); awaited == 0 {
@@ -134,6 +130,19 @@ func (p *poller[T]) askHolders(ctx context.Context, since time.Time) (control.No
 		}
 	}
 	return control.None{}, err
+}
+
+// pollFor sends a poll whose nonce asks for something other than the machines' heads.
+func (p *poller[T]) pollFor(k *keeper[T], question func(*[16]byte), sent func(census.Poll), take func(census.Poll, []wire.Report, *trust.Directory)) error {
+	log := k.view().Ledger
+	poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(time.Now())}
+	_, _ = rand.Read(poll.Nonce[:]) // it never fails
+	question(&poll.Nonce)
+	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce}, func(answers []wire.Report) { take(poll, answers, log.Directory()) }) {
+		return control.FleetBusy()
+	}
+	sent(poll)
+	return nil
 }
 
 // try never settles for a poll that is older than the request.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,7 +35,8 @@ type meshPlan struct {
 	tun     string
 	exclude []netip.Prefix
 	// mustLetIn holds the peers without whose calls the machine is not ready.
-	mustLetIn []netip.Prefix
+	mustLetIn     []netip.Prefix
+	connectionLog string
 	relayPlan
 }
 
@@ -67,7 +69,10 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 	if plan.mustLetIn, err = parsePeers(config.MustLetIn); err != nil {
 		return plan, err
 	}
+	plan.connectionLog = config.ConnectionLog
 	switch {
+	case plan.connectionLog != "" && !filepath.IsAbs(plan.connectionLog):
+		return plan, fmt.Errorf("connection-log %q is not an absolute path, such as /var/log/meshlock/connections.jsonl", plan.connectionLog)
 	case config.WireGuardPort != 0 && config.WireGuardPort == plan.listen.Port():
 		return plan, fmt.Errorf("WireGuard needs a port of its own, and the agent listens on %d", config.WireGuardPort)
 	case len(config.TUN) > 15 || strings.ContainsAny(config.TUN, "/: \t\n") || config.TUN == "." || config.TUN == "..":
@@ -105,6 +110,8 @@ type mesh struct {
 	relays                 *relays
 	resolvers, dhcpServers addressCache
 	met                    metFile
+	connections            *connectionLog
+	streams                streamsFile
 	// admitted does the work of met for userspace networking, while the role may start again on this mesh.
 	admitted map[netip.Addr]*trust.Credential
 }
@@ -115,12 +122,13 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := tunnel.New(tunnel.Config{Device: device, Listen: p.wireGuard, Log: log})
+	connections, streams := newConnectionLog(log, p.connectionLog), streamsFile(runPath(d.Dir, "streams"))
+	t, err := tunnel.New(tunnel.Config{Device: device, Listen: p.wireGuard, Log: log, Connection: connections.note, Streams: streams.take()})
 	if err != nil {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}}
+	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}, connections: connections, streams: streams}
 	m.resolvers.list(hostResolvers)
 	m.dhcpServers.list(hostDHCPServers)
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
@@ -175,6 +183,10 @@ func (m *mesh) close() {
 		m.wgStatus.Close()
 	}
 	m.Close()
+	if m.device != nil { // userspace networking carries no UDP
+		m.streams.save(m.Streams())
+	}
+	m.connections.file.drain()
 }
 
 func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -119,6 +118,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
 		e.counter("peers_refused_total", "Peers that the gate turned away.", float64(agent.Refused))
 		e.flag("short_of_relays", "Whether this is a root behind NAT with links to fewer than two relays.", agent.ShortOfRelays)
+		e.access(agent)
 		if agent.Relaying != nil {
 			e.relaying(agent.Relaying)
 		}
@@ -134,9 +134,7 @@ type emitter struct {
 }
 
 func (e emitter) buildInfo(release string) {
-	e.labels = maps.Clone(e.labels)
-	e.labels["version"] = release
-	e.gauge("build_info", "Always 1. Its version is the release that the node runs.", 1)
+	e.labelled("version", release).gauge("build_info", "Always 1. Its version is the release that the node runs.", 1)
 }
 
 func (e emitter) alarms(s *control.Status, departed bool) {

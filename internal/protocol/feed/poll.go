@@ -42,6 +42,7 @@ type census struct {
 	identity  trust.PrivateKey
 	describe  func() (wire.Report, bool)
 	release   wire.Release
+	flows     func() []wire.Flow
 	freshness *monitor.Freshness
 
 	// doors, if set, returns the links that other depots' doors keep to this machine.
@@ -203,6 +204,9 @@ func (c *census) report(to *poll, regardless bool) {
 	}
 	if lastSlot, asks := to.AsksHeld(); asks {
 		c.reportHeld(to, lastSlot)
+		return
+	} else if to.AsksFlows() {
+		c.reportFlows(to)
 		return
 	}
 	report, ok := c.describe()

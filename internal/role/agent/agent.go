@@ -179,6 +179,7 @@ func (a *Agent) open() error {
 	a.startExchange()
 	a.feed.AnswerPolls(a.identity, a.report)
 	a.feed.ReportRelease(a.cfg.Release)
+	a.feed.ReportFlows(a.trialFlows)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)

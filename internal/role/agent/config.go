@@ -57,6 +57,7 @@ type Tunnel interface {
 	SetEvents(tunnel.Events)
 	SetIdentity(private [32]byte, address netip.Addr) error
 	AddPeer(tunnel.Peer) error
+	ChangeTerms([]tunnel.Peer)
 	RemovePeer(address netip.Addr)
 }
 

@@ -337,7 +337,15 @@ type fakePeer struct {
 func (*fakeTunnel) Port() uint16                     { return 51820 }
 func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
 func (t *fakeTunnel) SetHailing(on bool)             { t.hailing = on }
-func (t *fakeTunnel) RemovePeer(address netip.Addr)  { delete(t.peers, address) }
+func (t *fakeTunnel) ChangeTerms(peers []tunnel.Peer) {
+	for _, peer := range peers {
+		known := t.peers[peer.Address]
+		known.Terms = peer.Terms
+		t.peers[peer.Address] = known
+	}
+}
+
+func (t *fakeTunnel) RemovePeer(address netip.Addr) { delete(t.peers, address) }
 
 func (t *fakeTunnel) Tell(to netip.Addr, word uint64) {
 	if t.tell != nil {

@@ -103,6 +103,7 @@ func (a *Agent) show(credential *trust.Credential) {
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
 	a.self.since = a.head.At(credential.Slot).Height()
 	a.setFloor()
+	a.peers.Show(credential)
 	if old != nil {
 		a.earlier.note(a.head, old, credential)
 	}

@@ -20,6 +20,7 @@ type noTunnel struct{}
 func (noTunnel) Port() uint16                           { return 1 }
 func (noTunnel) SetEvents(tunnel.Events)                {}
 func (noTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (noTunnel) ChangeTerms([]tunnel.Peer)              {}
 func (noTunnel) AddPeer(tunnel.Peer) error              { return nil }
 func (noTunnel) RemovePeer(netip.Addr)                  {}
 

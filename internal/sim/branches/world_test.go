@@ -141,6 +141,7 @@ type idleTunnel struct{}
 func (idleTunnel) Port() uint16                           { return 7411 }
 func (idleTunnel) SetEvents(tunnel.Events)                {}
 func (idleTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (idleTunnel) ChangeTerms([]tunnel.Peer)              {}
 func (idleTunnel) AddPeer(tunnel.Peer) error              { return nil }
 func (idleTunnel) RemovePeer(netip.Addr)                  {}
 

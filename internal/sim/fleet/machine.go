@@ -173,6 +173,9 @@ func (t *fakeTunnel) SendDatagram(to lane.Origin, datagram []byte) {
 	t.socket.Send(to.From, datagram)
 }
 
+// ChangeTerms has nothing to do: these fleets carry no packets.
+func (*fakeTunnel) ChangeTerms([]tunnel.Peer) {}
+
 // The socket is always open, and these fleets name no relay.
 func (*fakeTunnel) Listen()                              {}
 func (*fakeTunnel) SetPaths(netip.AddrPort, []lane.Path) {}

@@ -251,5 +251,6 @@ type emptyTunnel struct{ tunnel.Events }
 func (*emptyTunnel) Port() uint16                           { return 7412 }
 func (t *emptyTunnel) SetEvents(events tunnel.Events)       { t.Events = events }
 func (*emptyTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (*emptyTunnel) ChangeTerms([]tunnel.Peer)              {}
 func (*emptyTunnel) AddPeer(tunnel.Peer) error              { return nil }
 func (*emptyTunnel) RemovePeer(netip.Addr)                  {}

@@ -6,6 +6,7 @@
 //	view.go    the verdict
 //	gate.go    the live peers
 //	review.go  which peers a new denial or head may affect
+//	access.go  the access rules and tags that apply to each peer
 //	former.go  machines that were peers, and may still have connections
 //
 // A revocation or a block names its slots, so the work does not grow with the number of peers.
@@ -56,11 +57,13 @@ type Live struct {
 	InDatagrams bool
 	// Fruitless counts the contacts just before that one after which no packet came.
 	Fruitless int
+	terms     tunnel.Terms
 }
 
 // A Tunnel carries traffic for exactly the peers that it is given.
 type Tunnel interface {
 	AddPeer(tunnel.Peer) error
+	ChangeTerms([]tunnel.Peer)
 	RemovePeer(address netip.Addr)
 }
 
@@ -83,6 +86,10 @@ type Gate struct {
 	live   []*Live // by slot
 	byHost map[roster.Host]*Live
 	former formerPeers
+	own    *trust.Credential
+	rules  ruleCache
+	// settled is the head of the last review, if that alone gave every peer's tags.
+	settled *trust.Sight
 	// reviewed is the view of the last review.
 	reviewed View
 }
@@ -130,6 +137,11 @@ func (g *Gate) Add(v View, p *Live, route func() error) error {
 	if _, err := v.Rejudge(p.Credential, p.Pass); err != nil {
 		return err
 	}
+	terms, err := g.Terms(v, p.Credential)
+	if err != nil {
+		return err
+	}
+	p.terms = terms
 	slot := p.Credential.Slot
 	if old := g.At(slot); old != nil && *old.Credential != *p.Credential {
 		g.Remove(slot, ErrReplaced)
@@ -159,7 +171,7 @@ func (g *Gate) put(v View, p *Live, route func() error) error {
 		err = route()
 	}
 	if err == nil {
-		err = g.config.Tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: route != nil, RoundTrip: p.RoundTrip})
+		err = g.config.Tunnel.AddPeer(p.inTunnel(route != nil))
 	}
 	if err != nil {
 		g.Remove(slot, err)

@@ -29,6 +29,7 @@ func newMachine(met ...*trust.Credential) *machine {
 }
 
 func (m *machine) AddPeer(p tunnel.Peer) error   { m.open[p.Address] = true; return nil }
+func (m *machine) ChangeTerms([]tunnel.Peer)     {}
 func (m *machine) RemovePeer(address netip.Addr) { delete(m.open, address) }
 
 func (m *machine) add(v gate.View, k *trust.Credential, pass gate.Pass) error {

@@ -66,6 +66,7 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 		for _, p := range slices.Backward(g.live) {
 			rejudge(p)
 		}
+		g.reviewTerms(v, g.live)
 		g.former.review(v, g.former.slots(), own)
 		return denied
 	}
@@ -74,14 +75,31 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 			rejudge(p)
 		}
 	}
+	g.reviewTerms(v, g.affectedBy(scope.slots))
 	g.former.review(v, scope.slots, own)
 	return denied
 }
 
-// CarryOver keeps the sessions of the peers that a new head has vouched for again, renamed or moved. It comes before that head's Review.
+// affectedBy returns the live peers in some slots, or all of them if one is the machine's own.
+func (g *Gate) affectedBy(slots []uint32) (peers []*Live) {
+	for _, slot := range slots {
+		if g.own != nil && slot == g.own.Slot {
+			return g.live
+		} else if p := g.At(slot); p != nil {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// CarryOver keeps the sessions of the peers that a new head has vouched for again, renamed or moved, and all
+// sessions if it has moved this machine. It comes before that head's Review.
 func (g *Gate) CarryOver(v View, revouched []trust.Credential) {
 	for i := range revouched {
 		k := &revouched[i]
+		if g.own != nil && k.Target() == g.own.Target() && v.Head.Shows(k) {
+			g.own = new(*k)
+		}
 		old := g.At(k.Slot)
 		if old == nil || old.Credential.Revised() >= k.Revised() || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
 			continue

@@ -221,7 +221,7 @@ func (w *chainWrite) keepRest(filed bool) error {
 	}
 	if rest.head != nil || rest.evidence != nil {
 		if err := w.heads.putInReserve(rest); err != nil {
-			if w.sight != w.summarised {
+			if w.sight != w.summarised && canSummarise(w.heads.State(), w.sight) {
 				w.summary = summarise(w.heads.State(), w.next, w.sight, w.revouched)
 			}
 			return fmt.Errorf("storing head %d in the reserve: %w", w.sight.Height(), err)

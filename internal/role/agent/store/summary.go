@@ -14,6 +14,12 @@ type summary struct {
 	authority evidence
 }
 
+// canSummarise is false if the access rules could depend on a change of tags or depot, which a summary does not hold.
+// Without one, the next start knows that it has lost this head.
+func canSummarise(stored *trust.State, sight *trust.Sight) bool {
+	return sight.Settings().AccessRules == trust.Hash{} || sight.Summary.Extension.Amended <= stored.Height()
+}
+
 func summarise(stored, verified *trust.State, sight *trust.Sight, revouched []trust.Credential) *summary {
 	s := &summary{excluded: exclusion.Between(stored, verified, sight, revouched)}
 	if sight.Authority().Epoch != stored.Authority().Epoch || !stored.Precedes(&sight.Trail) {
