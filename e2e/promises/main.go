@@ -36,12 +36,12 @@ func main() {
 }
 
 func runCommand() *cobra.Command {
-	config, networks := drive.Config{}, 0
+	config, networks, keep := drive.Config{}, 0, false
 	cmd := &cobra.Command{
 		Use:   "promises",
 		Short: "Drive networks of real processes through faults, and check what their clients saw",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return runMany(cmd.Context(), config, networks) },
+		RunE:  func(cmd *cobra.Command, _ []string) error { return runMany(cmd.Context(), config, networks, keep) },
 	}
 	cmd.Flags().StringVar(&config.Binary, "binary", "", "the absolute `path` of meshlock (default: build it)")
 	cmd.Flags().Uint64Var(&config.Seed, "seed", rand.Uint64N(1_000_000), "the first network's seed (default: a new one)")
@@ -50,12 +50,15 @@ func runCommand() *cobra.Command {
 	cmd.Flags().IntVar(&config.Guests, "guests", 3, "machines at a time that come to be revoked")
 	cmd.Flags().BoolVar(&config.Upgrade, "upgrade", false, "first upgrade node by node; --binary is then the script upgrading")
 	cmd.Flags().BoolVar(&config.Cuts, "cuts", false, "also partition the network, in a namespace of its own; needs unshare, ip and nft")
+	cmd.Flags().BoolVar(&config.Power, "power", false, "also cut the power, which loses what was not synced")
+	cmd.Flags().BoolVar(&config.Clocks, "clocks", false, "also set nodes' clocks wrong; needs x86-64")
 	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
+	cmd.Flags().BoolVar(&keep, "keep", false, "also keep the directory of a network that passes")
 	return cmd
 }
 
 // runMany keeps the directory of each network that fails.
-func runMany(ctx context.Context, config drive.Config, networks int) error {
+func runMany(ctx context.Context, config drive.Config, networks int, keep bool) error {
 	if networks < 1 || config.Residents < 2 || config.Guests < 1 {
 		return errors.New("a run needs a network, two residents and a guest")
 	}
@@ -79,7 +82,7 @@ func runMany(ctx context.Context, config drive.Config, networks int) error {
 	for i := range networks {
 		config := config
 		config.Seed += uint64(i)
-		group.Go(func() { reports[i], errs[i] = runOne(ctx, config) })
+		group.Go(func() { reports[i], errs[i] = runOne(ctx, config, keep) })
 	}
 	group.Wait()
 	var sum check.Report
@@ -106,7 +109,7 @@ func rerunIsolated(ctx context.Context, config drive.Config) error {
 	return cmd.Run()
 }
 
-func runOne(ctx context.Context, config drive.Config) (report check.Report, err error) {
+func runOne(ctx context.Context, config drive.Config, keep bool) (report check.Report, err error) {
 	if config.Dir, err = os.MkdirTemp("", "promises-"); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,10 @@ func runOne(ctx context.Context, config drive.Config) (report check.Report, err 
 	report, err = judge(0, filepath.Join(config.Dir, drive.RecordFile))
 	if err = errors.Join(failure, err); err != nil {
 		return report, fmt.Errorf("seed %d, kept in %s:\n%w", config.Seed, config.Dir, err)
+	}
+	if keep {
+		fmt.Printf("seed %d is kept in %s\n", config.Seed, config.Dir)
+		return report, nil
 	}
 	return report, os.RemoveAll(config.Dir)
 }

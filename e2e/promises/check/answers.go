@@ -26,9 +26,11 @@ func (h *history) lists(r *Result) {
 		var wrong []string
 		for name, first := range h.machines {
 			m, listed := first.lifeAt(floor), slices.Contains(e.Names, name)
+			// A machine whose name was lost with the blocks goes by its address.
+			listed = listed || h.lostBefore(e.At) && slices.Contains(e.Names, "unknown-"+m.meshIP)
 			later := func(height uint64) bool { return h.log[height].Time > e.At.Add(h.skew) }
 			if listed && m.gone != 0 && m.gone <= floor && (m.next == nil || later(m.next.admitted())) ||
-				!listed && !h.lostBefore(e.At) && m.admitted() <= floor && (m.gone == 0 || later(m.gone)) {
+				!listed && m.admitted() <= floor && (m.gone == 0 || later(m.gone)) {
 				wrong = append(wrong, name)
 			}
 		}

@@ -25,8 +25,8 @@ func (h *history) mayEndSo(e *record.Event) bool {
 		return refused || notFound
 	case record.Ping: // pings judges it
 		return true
-	case record.List, record.Tokens:
-		return refused && h.lostBefore(e.At)
+	case record.Tokens:
+		return refused && h.lostAnAdmission(e.At)
 	case record.Doctor:
 		return e.Exit == 1
 	case record.Disable, record.Mistake:
@@ -46,6 +46,18 @@ func (h *history) mayEndSo(e *record.Event) bool {
 	case record.Revoke:
 		return (refused || notFound) && h.lostBefore(e.At) || notFound && h.nodes[e.Node].forgot(e.Began.Add(-Silence), e.At) ||
 			e.Exit == record.NeedsApprovals && h.wasReleased(e.Node, e.At)
+	}
+	return false
+}
+
+// lostAnAdmission reports whether the servers had lost a block that admits a machine by a time.
+func (h *history) lostAnAdmission(by record.Time) bool {
+	for _, e := range h.of[record.Exported] {
+		for height, block := range e.Log {
+			if block.Lost && h.lostBefore(by) && slices.ContainsFunc(h.log[height].Updates, func(u record.Update) bool { return u.Kind == "admit" }) {
+				return true
+			}
+		}
 	}
 	return false
 }

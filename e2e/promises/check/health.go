@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"meshlock/e2e/promises/record"
@@ -10,51 +9,6 @@ import (
 
 // The most that a machine and a server may have resident, in MB.
 const machineMB, serverMB = 100, 1024
-
-func hasAlarm(e *record.Event, text string) bool {
-	return slices.ContainsFunc(e.Alarms, func(alarm string) bool { return strings.Contains(alarm, text) })
-}
-
-// alarms is the rule that an alarm has a cause.
-func (h *history) alarms(r *Result) {
-	for _, e := range h.of[record.Status] {
-		for _, alarm := range e.Alarms {
-			r.expect(h.explains(e, alarm), "%s had the alarm %q at %s, with no cause for it", e.Node, alarm, e.At)
-		}
-	}
-}
-
-func (h *history) explains(e *record.Event, alarm string) bool {
-	n := h.nodes[e.Node]
-	hadCalled := func(ops ...string) bool {
-		return slices.ContainsFunc(h.of[record.Call], func(call *record.Event) bool {
-			return call.Node == e.Node && slices.Contains(ops, call.Op) && call.At < e.At
-		})
-	}
-	switch kind, _, _ := strings.Cut(alarm, ":"); kind {
-	case "disk":
-		slowed := slices.ContainsFunc(h.of[record.Slowed], func(slow *record.Event) bool {
-			return slow.Node == e.Node && slow.Began < e.At && e.Began < slow.At.Add(Alarm)
-		})
-		stalled := strings.Contains(alarm, "has not finished")
-		return stalled && slowed || n.hung(e.Began.Add(-Alarm), e.At) || !stalled && n.forgot(0, e.At)
-	case "clone":
-		return n.forgot(0, e.At)
-	case "gap":
-		lost := n.forgot(0, e.At) || ailing(e.Began.Add(-Silence), e.At, "", h.servers()...) > 0
-		return lost && e.Role != record.Resident && !h.isIdle(e)
-	case "unsealed": // the operators' changes race, and they repeat one that loses
-		return strings.Contains(alarm, "another change was sealed first") && !h.isIdle(e)
-	case "stopped":
-		_, removed := h.authorityAt(forever).CutOffs[slices.Index(h.authorityAt(forever).Signers, e.Node)]
-		return removed
-	case "lapsed":
-		return hadCalled(record.Mistake)
-	case "withdrawal":
-		return hadCalled(record.Withdraw, record.Revoke) && !h.isIdle(e)
-	}
-	return false
-}
 
 // isIdle reports whether a status is from a time with no changes, late enough for the last to have spread.
 func (h *history) isIdle(e *record.Event) bool {
@@ -65,7 +19,7 @@ func (h *history) isIdle(e *record.Event) bool {
 func (h *history) idle(r *Result) {
 	for _, idle := range h.of[record.Idle] {
 		for _, n := range slices.Concat(h.servers(), h.byRole[record.Resident]) {
-			if _, removed := h.authorityAt(forever).CutOffs[slices.Index(h.authorityAt(forever).Signers, n.name)]; removed {
+			if h.wasRemoved(n.name) {
 				continue
 			}
 			late := false

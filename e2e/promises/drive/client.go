@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"meshlock/e2e/promises/record"
-	"meshlock/internal/lab/brake"
 	"meshlock/internal/operator/localnet"
 )
 
@@ -38,8 +37,8 @@ type client struct {
 	out     *record.Writer
 	last    atomic.Pointer[status]
 	running atomic.Bool
-	// disk is set on this host only, and revoked is the machine that a signer's operator last went for.
-	disk    *brake.Brake
+	// box is set on this host only, and revoked is the machine that a signer's operator last went for.
+	*box
 	revoked atomic.Pointer[string]
 	// revoking is held for reading by each revocation of a guest, so that a signer can be released with none under way.
 	revoking sync.RWMutex

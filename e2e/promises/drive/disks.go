@@ -2,9 +2,12 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshlock/e2e/promises/record"
@@ -12,21 +15,46 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
-// disks has a brake for each node, which outlasts its restarts.
-type disks struct{ byNode sync.Map }
-
-func (d *disks) of(node *localnet.Node) *brake.Brake {
-	b, _ := d.byNode.LoadOrStore(node, new(brake.Brake))
-	return b.(*brake.Brake)
+// A box is what a node runs on: a disk, which outlasts its restarts, and its latest process.
+type box struct {
+	disk brake.Brake
+	pid  atomic.Int64
 }
 
-func (d *disks) launch(node *localnet.Node, cmd *exec.Cmd) error { return d.of(node).Start(cmd) }
+type boxes struct{ byNode sync.Map }
+
+func (all *boxes) of(node *localnet.Node) *box {
+	b, _ := all.byNode.LoadOrStore(node, new(box))
+	return b.(*box)
+}
+
+func (all *boxes) launch(node *localnet.Node, cmd *exec.Cmd) error {
+	b := all.of(node)
+	err := b.disk.Start(cmd)
+	if err == nil {
+		b.pid.Store(int64(cmd.Process.Pid))
+	}
+	return err
+}
+
+// noteStrains keeps syncing a file beside the nodes' own, and records each turn that takes twice its pause.
+func (w *world) noteStrains(ctx context.Context, probe *os.File) {
+	const every = 50 * time.Millisecond
+	defer probe.Close()
+	for began := record.Now(); ctx.Err() == nil; began = record.Now() {
+		pause(ctx, every)
+		if _, err := probe.Write([]byte{0}); errors.Join(err, probe.Sync()) == nil && record.Now().Since(began) > 2*every {
+			w.out.Add(record.Event{Kind: record.Strained, Node: "host", Began: began.Add(every)})
+		}
+	}
+}
 
 func slow(of victims) fault {
 	return func(ctx context.Context, r *rand.Rand) error {
 		for _, c := range of(r) {
-			defer c.add(record.Event{Kind: record.Slowed, Began: record.Now()})
-			defer c.disk.Slow(30*time.Millisecond + upTo(r, 470*time.Millisecond))()
+			by := 30*time.Millisecond + upTo(r, 470*time.Millisecond)
+			defer c.add(record.Event{Kind: record.Slowed, Began: record.Now(), By: by})
+			defer c.disk.Slow(by)()
 		}
 		pause(ctx, 2*hold(r))
 		return nil

@@ -35,6 +35,16 @@ func (w *world) decks() [][]fault {
 		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine, slow(resident), slow(resident), hang(resident)},
 		{slow(leader), slow(one(w.signers...)), slow(all(w.replicas...)), hang(leader), hang(one(w.signers...)), hang(all(w.replicas[1:]...)), hang(all(w.signers[2:]...))},
 	}
+	if w.Power {
+		decks[0] = append(decks[0], cutPower(leader), cutPower(all(w.replicas...)))
+		decks[1] = append(decks[1], cutPower(one(w.signers...)), cutPower(all(w.signers...)))
+		decks[2] = append(decks[2], cutPower(resident), cutPower(resident))
+	}
+	if w.Clocks {
+		decks[0] = append(decks[0], wrongClock(leader), wrongClock(all(w.replicas...)))
+		decks[1] = append(decks[1], wrongClock(one(w.signers...)), wrongClock(one(w.signers...)))
+		decks[2] = append(decks[2], wrongClock(resident), wrongClock(resident))
+	}
 	if !w.Upgrade { // machines of 0.9.1 know no suspension
 		decks = append(decks, []fault{w.suspendAndResume, w.revokeSuspended}, []fault{w.resumeOnApprovals, w.discardApproval, w.revokeByAPI}, []fault{w.revokeAndReinstate, w.usePermit})
 	}

@@ -1,21 +1,25 @@
 package drive
 
 import (
+	"bytes"
 	"context"
 	crypto "crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"meshlock/e2e/promises/check"
 	"meshlock/e2e/promises/record"
 	"meshlock/internal/operator/localnet"
 )
@@ -186,6 +190,21 @@ func (c *client) freeze(ctx context.Context, d time.Duration) error {
 	thaw, err := freezeAll(c)
 	pause(ctx, d)
 	return errors.Join(err, thaw())
+}
+
+// awaitFrozen waits until every thread of the node has stopped, or waits for its disk.
+func (c *client) awaitFrozen(ctx context.Context) error {
+	running := func(path string) bool {
+		stat, _ := os.ReadFile(path) // the thread may have ended
+		return bytes.Contains(stat, []byte(") R ")) || bytes.Contains(stat, []byte(") S "))
+	}
+	if !await(ctx, check.Reach, func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", c.pid.Load())) // the pattern is good
+		return !slices.ContainsFunc(threads, running)
+	}) {
+		return fmt.Errorf("%s does not stop", c.Name)
+	}
+	return nil
 }
 
 func freezeAll(nodes ...*client) (thaw func() error, err error) {

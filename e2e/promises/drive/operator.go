@@ -92,7 +92,11 @@ func (k machineJSON) shown() record.Event {
 
 // propose returns the proposal, if the answer has it.
 func (c *client) propose(ctx context.Context, args ...string) (made proposalJSON) {
-	_ = command(ctx, c, record.Propose, "", func(p proposalJSON) record.Event {
+	var subject string
+	if args[0] == "signer" && args[1] != "refill" {
+		subject = args[2]
+	}
+	_ = command(ctx, c, record.Propose, subject, func(p proposalJSON) record.Event {
 		made = p
 		return record.Event{Proposal: p.ID}
 	}, args...) // recorded

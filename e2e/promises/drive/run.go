@@ -33,6 +33,8 @@ type Config struct {
 	Upgrade bool
 	// Cuts adds partitions. The run must have a network namespace of its own, whose firewall it sets.
 	Cuts bool
+	// Power adds power cuts that lose writes, and Clocks adds wrong clocks.
+	Power, Clocks bool
 }
 
 // patience only turns a hang into a failure.
@@ -53,7 +55,7 @@ type world struct {
 	stolen            *client
 	// forgetful is the one signer that loses its votes while blocks are being sealed. The tolerance is one.
 	forgetful *client
-	disks     disks
+	boxes     boxes
 	// ended are the tokens that must admit nobody, and gatecrasher the machine that tries them.
 	ended       []token
 	gatecrasher *machine
@@ -81,7 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, w.out.Close()) }()
-	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}, Launch: w.disks.launch})
+	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}, Launch: w.boxes.launch})
 	if err != nil {
 		return err
 	}
@@ -89,6 +91,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer w.watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	probe, err := os.Create(filepath.Join(config.Dir, "probe"))
+	if err != nil {
+		return err
+	}
+	w.watchers.Go(func() { w.noteStrains(ctx, probe) })
 	if err := w.populate(ctx); err != nil {
 		return err
 	}
@@ -156,7 +163,7 @@ func (w *world) newMachine(name, role string) *machine {
 }
 
 func (w *world) adopt(c *client) {
-	c.disk = w.disks.of(c.Node)
+	c.box = w.boxes.of(c.Node)
 }
 
 // load runs the clients until the faults, the theft, the spell with the lock off and the disasters are over.

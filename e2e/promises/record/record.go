@@ -39,10 +39,14 @@ const (
 	Up   Kind = "up"
 	// Stalled is a time in which the host did not run Node's client.
 	Stalled Kind = "stalled"
+	// Strained is a time in which the host was slow to run a thread or to sync a file.
+	Strained Kind = "strained"
 	// Unsynced is a time in which Node certainly synced nothing, since its disk hung or it was dead.
 	Unsynced Kind = "unsynced"
-	// Slowed is a time in which Node's syncs were slow. It excuses only the alarm about an unfinished write.
+	// Slowed is a time in which each of Node's syncs took longer, By so much. It excuses only the alarm about an unfinished write.
 	Slowed Kind = "slowed"
+	// Skewed is a time in which Node's wall clock was ahead, By so much. It excuses nothing.
+	Skewed Kind = "skewed"
 	// Parted is a time in which a firewall cut Node off. That is a fault of a machine only if the Op is Cut.
 	Parted Kind = "parted"
 	// Died says that a process had ended by itself.
@@ -69,6 +73,7 @@ const (
 	Reinstate = "reinstate"
 	// Mistake is a revocation by a signer that has yet to hear of its release.
 	Mistake = "mistake"
+	// Propose has the signer that it removes or releases as its Subject.
 	Propose = "propose"
 	// Approve and Discard have the proposal's ID as their Subject.
 	Approve = "approve"
@@ -185,6 +190,8 @@ type Event struct {
 	Subject string `json:"subject,omitempty"`
 	Exit    int    `json:"exit,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// By is the size of a fault.
+	By time.Duration `json:"by,omitempty"`
 
 	// Height and Head are a node's own in a Status, and the receipt's in an Answer.
 	Height     uint64 `json:"height,omitempty"`
