@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -120,10 +121,11 @@ func (n *node) stopped(from, to record.Time) bool {
 func (h *history) reports(r *Result) {
 	for _, e := range h.answersTo(record.Fleet) {
 		floor := h.acknowledgedBy(e.Began)
-		r.expect(e.Height >= floor, "`fleet` on %s went by height %d at %s, though %d was acknowledged before", e.Node, e.Height, e.At, floor)
+		confirmed := cmp.Or(e.Confirmed, floor)
+		r.expect(floor <= confirmed && confirmed <= e.Height, "`fleet` on %s confirmed height %d of %d at %s, and %d was acknowledged before", e.Node, confirmed, e.Height, e.At, floor)
 		for _, n := range h.byRole[record.Resident] {
 			if slices.Contains(e.Names, n.name) {
-				h.confirms(r, e, n, floor) // the head that it names is from the end of the poll
+				h.confirms(r, e, n, confirmed)
 			}
 		}
 	}

@@ -195,6 +195,8 @@ var sequelSpoilers = []spoiler{
 	{"events", "the last is missing", func(s *story) { s.events["events"].Names = s.events["events"].Names[:2] }},
 	{"reports", "fleet goes by an old head", func(s *story) { s.events["fleet"].Height = resumed }},
 	{"reports", "fleet confirms a machine that is behind", func(s *story) { s.status("a at 21", 21, 0, "a", resumed, 0) }},
+	{"reports", "fleet confirms an old head", func(s *story) { s.events["fleet"].Confirmed = resumed }},
+	{"reports", "fleet confirms a head that a machine lacks", func(s *story) { s.events["fleet"].Height, s.events["fleet"].Confirmed = reinstated, reinstated }},
 	{"reports", "a wait counts a machine that is down", func(s *story) {
 		s.add("", 18.5, 18.5, Event{Kind: Down, Node: "b", Op: Freeze})
 		s.add("", 20.9, 20.9, Event{Kind: Up, Node: "b"})

@@ -52,10 +52,11 @@ func (c *client) latest(ctx context.Context) {
 
 func (c *client) fleet(ctx context.Context) {
 	_ = command(ctx, c, record.Fleet, "", func(fleet struct {
-		Height uint64 `json:"verified_height"`
-		Listed []struct{ Name, Answer string }
+		Height    uint64 `json:"verified_height"`
+		Confirmed uint64 `json:"confirmed_height"`
+		Listed    []struct{ Name, Answer string }
 	}) record.Event {
-		e := record.Event{Height: fleet.Height}
+		e := record.Event{Height: fleet.Height, Confirmed: fleet.Confirmed}
 		for _, m := range fleet.Listed {
 			if m.Answer == "confirmed" {
 				e.Names = append(e.Names, m.Name)

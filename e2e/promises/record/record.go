@@ -219,6 +219,8 @@ type Event struct {
 	Depot  string `json:"depot,omitempty"`
 	Issued Time   `json:"issued,omitempty"`
 
+	// Confirmed is the height that `fleet` says its machines have reached. Release 0.9.1 names none.
+	Confirmed uint64 `json:"confirmed,omitempty"`
 	// Stored is the height that a status says is on the disk.
 	Stored uint64 `json:"stored,omitempty"`
 	// Started tells one run of a node from the next.
