@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
@@ -18,10 +19,12 @@ type departures struct {
 	// held has each address that some machine is known to have, or to have had, on the rival.
 	held    map[roster.Host]bool
 	wrapped bool
+	// rules are the live log's, once they are needed.
+	rules *rules.Set
 }
 
 func departuresOf(live, rival *trust.State, parting Parting) *departures {
-	d := &departures{live, rival, parting, map[[8]byte]uint32{}, map[[8]byte]bool{}, map[roster.Host]bool{}, false}
+	d := &departures{live, rival, parting, map[[8]byte]uint32{}, map[[8]byte]bool{}, map[roster.Host]bool{}, false, nil}
 	last := rival.Summary.LastHost()
 	d.wrapped = rival.Summary.Admissions > uint64(last)
 	for slot := range rival.Roster.Slots() {
@@ -97,20 +100,28 @@ func Ends(live, rival *trust.State, directory *trust.Directory, parting Parting)
 		k := directory.Slot(slot)
 		if d.ends(k, directory.Registry.WasReinstated(k.Identity)) {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
-		} else if standing, stricter := d.suspends(live.Roster.Entry(slot)); stricter {
+			continue
+		}
+		entry := live.Roster.Entry(slot)
+		if standing, stricter := d.suspends(entry); stricter {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Standing: standing})
+		}
+		if tags := d.untags(entry); tags != "" {
+			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Untag: tags})
 		}
 	}
 	return ends
 }
 
-// Revives reports whether a head seems to have a machine that an earlier one had ended or suspended. A machine, which has no
+// Revives reports whether a head seems to have a machine that an earlier one had ended, suspended or taken a tag from. A machine, which has no
 // credentials, can tell no more. It may be true of a descendant, since approvers can let a machine back in.
 func Revives(earlier, later *trust.State) bool {
 	last := earlier.Summary.LastHost()
 	for slot := range later.Roster.Depots() {
 		was, is := earlier.Roster.Entry(slot), later.Roster.Entry(slot)
 		if same := was.Occupied() && was.Occupant == is.Occupant; !same && is.HostIn(slot) <= last || same && was.Standing.Suspended() && !is.Standing.Suspended() {
+			return true
+		} else if same && was.Binding.Amended > 0 && (!was.Binding.Tags.Contains(is.Binding.Tags) || was.Depot != is.Depot) {
 			return true
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // Machines on that branch enforce its revocations, departures and changes of authority. They move
 // to a head that supersedes their own, so that head must keep all of those. A trust.Heal carries over the
-// revocations, suspensions and departures. Releases and changes of authority are for approvers to repeat.
+// revocations, suspensions, departures and lost tags. Releases and changes of authority are for approvers to repeat.
 //
 // The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
 package supersede
@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 )
 
@@ -70,6 +69,7 @@ func Unrepeated(live, rival *trust.Trail) (changes []string) {
 			changes = append(changes, p.name+" "+want)
 		}
 	}
+	changes = append(changes, unrepeatedAccess(base, theirs, since)...)
 	for _, c := range crews {
 		repeated := slices.ContainsFunc(since, func(k trust.Checkpoint) bool { return c.unrepeated(base, theirs, &k.Summary) == nil })
 		if lacking := c.unrepeated(base, theirs, &live.Summary); lacking != nil && !repeated {
@@ -148,9 +148,5 @@ var parts = []part{
 		return "the default"
 	}},
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
-	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
-	{"set the access rules whose hash is", func(s *trust.Summary) string {
-		return fmt.Sprintf("%x", codec.Encode(&s.Extension.Settings.AccessRules))
-	}},
 	{"set the expiry to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.ExpireAfter) }},
 }
