@@ -29,7 +29,7 @@ type run struct {
 
 func (s *State) run() *run {
 	summary := s.Summary
-	summary.Tallies = slices.Clone(summary.Tallies)
+	summary.Tallies, summary.Extension.Hoards = slices.Clone(summary.Tallies), slices.Clone(summary.Extension.Hoards)
 	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, opened: s.Opened(), roster: s.Roster.Edit()}
 }
 
@@ -232,6 +232,7 @@ func (r *run) change(u *Update) {
 	r.summary.Tallies = append(r.summary.Tallies, make([]Tally, added)...)
 	for _, id := range u.Change.Refill {
 		r.summary.Tallies[id].Spent = 0
+		r.setHoard(id, 0)
 	}
 	if before.HasTickets() {
 		r.changeTickets(u.Change)
@@ -262,6 +263,7 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	case KindReturn:
 		return r.returnTicket(u.Return.Signer)
 	case KindWithdraw:
+		r.hoard(u.Signer, 1)
 		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
 		return 0
 	case KindRestore:
@@ -332,6 +334,9 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	if !r.mayGrant(signer, a.Tags) {
 		return ErrTagNotGranted
 	}
+	if !r.summary.hasRoom(signer, 1, MaxHoard) {
+		return ErrHoardFull
+	}
 	if refusal := r.checkSlot(slot); refusal != 0 {
 		return refusal
 	}
@@ -340,6 +345,7 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	}
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
+	r.hoard(signer, 1)
 	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, a.Tags)
 	return 0
 }

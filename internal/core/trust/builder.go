@@ -145,7 +145,9 @@ func (b *Builder) checkTakenBack(u *Update) error {
 func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
 	switch u.Kind {
-	case KindWithdraw, KindRelease, KindReturn:
+	case KindRelease, KindReturn:
+	case KindWithdraw:
+		o.Refusal = b.refusesWithdrawal(u.Signer, u.Tokens[item])
 	case KindHold, KindOrder, KindResume, KindResumption, KindHeal:
 		if ref, names := u.Ref(item); names {
 			o = b.directory.outcomeFor(ref)

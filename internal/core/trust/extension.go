@@ -68,6 +68,8 @@ type Extension struct {
 	Healed  Healed
 	// Amended is the greatest that any binding has had.
 	Amended uint64
+	// Hoards is indexed by SignerID. Use Summary.Hoard.
+	Hoards []uint32
 	// Later is room for later versions.
 	Later []byte
 }
@@ -95,6 +97,7 @@ func (e *Extension) codeTickets(c *codec.Coder) {
 	e.History.Code(c)
 	e.Healed.Code(c)
 	codec.Uint(c, &e.Amended)
+	codec.ListOf(c, &e.Hoards, MaxSigners, codec.Uint)
 	c.Bytes(&e.Later, maxExtension)
 }
 

@@ -235,6 +235,9 @@ func (r *run) record(u *Update) Refusal {
 	if !valid {
 		return ErrMalformed
 	}
+	if refusal := r.hoardRecord(u.Signer, u.Record); refusal != 0 {
+		return refusal
+	}
 	r.effects = append(r.effects, Effect{Kind: u.Kind, Logged: &Logged{r.height, u.Signer, u.Record}})
 	return 0
 }

@@ -70,6 +70,7 @@ const (
 	ErrNameHadTags
 	ErrTokenNeedsDepot
 	ErrAmendedSince
+	ErrHoardFull
 )
 
 var reasons = [...]string{
@@ -135,6 +136,7 @@ var reasons = [...]string{
 	ErrNameHadTags:        "a machine with other tags has had that name; join under another, and have a signer rename the machine",
 	ErrTokenNeedsDepot:    "the token must name its depot, since access rules can depend on the depot of its machines",
 	ErrAmendedSince:       "the machine has been retagged, renamed or moved since",
+	ErrHoardFull:          "the signer has made servers keep as many keys as one signer may; `meshlock signer refill` lets it go on",
 }
 
 func (r Refusal) Error() string {

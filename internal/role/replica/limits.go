@@ -41,12 +41,11 @@ type limiter struct {
 	authors   map[author]*rate.Limiter
 }
 
-// An author is one sequence or the hoard of one signer, one machine, or one address.
+// An author is one sequence of one signer, one machine, or one address.
 type author struct {
 	laneID
 	machine trust.Target
 	address netip.Addr
-	hoard   bool
 }
 
 func newLimiter(l Limits) *limiter {
@@ -74,35 +73,6 @@ func (l *limiter) allowStranger(now time.Duration, from netip.Addr, bytes int) b
 		l.authors[who] = Rate{l.Strangers.PerSecond / 1000, l.Strangers.Burst / 1000}.bucket()
 	}
 	return l.authors[who].AllowN(instant(now), cost)
-}
-
-// hoard bounds over days what the Limits bound over seconds: the keys that one signer makes every server keep in memory.
-var hoard = Rate{10, 2_000_000}
-
-// allowUpdate is allowAuthor within the hoard. The directory is nil while it is loading.
-func (l *limiter) allowUpdate(now time.Duration, u *trust.Update, directory *trust.Directory) bool {
-	keys, who := newKeys(u, directory), author{laneID: laneID{signer: u.Signer}, hoard: true}
-	if keys == 0 {
-		return l.allowAuthor(now, u)
-	}
-	if l.authors[who] == nil {
-		l.authors[who] = hoard.bucket()
-	}
-	kept := l.authors[who]
-	return kept.TokensAt(instant(now)) >= float64(keys) && l.allowAuthor(now, u) && kept.AllowN(instant(now), keys)
-}
-
-// newKeys leaves out the withdrawal of a recorded token, so that always goes through.
-func newKeys(u *trust.Update, directory *trust.Directory) (count int) {
-	if u.Kind == trust.KindTokens || u.Kind == trust.KindPermit {
-		return max(1, vouchCost(u))
-	}
-	for _, key := range u.Tokens {
-		if directory != nil && directory.Registry.Find(key) == nil {
-			count++
-		}
-	}
-	return count
 }
 
 // allowAuthor charges an update, whose signature must be good, to its author.

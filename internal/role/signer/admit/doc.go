@@ -15,6 +15,7 @@
 package admit
 
 import (
+	"cmp"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -97,8 +98,8 @@ func (c *Config) submitAll(updates []trust.Update, done func(ledger.Receipt, err
 	left := len(updates)
 	for _, u := range updates {
 		c.Signer.Submit(u, func(receipt ledger.Receipt, err error) {
-			if err == nil && u.Kind.IsRecord() {
-				err = receipt.Outcomes[0].Refusal.Err()
+			for _, outcome := range receipt.Outcomes {
+				err = cmp.Or(err, outcome.Refusal.Err())
 			}
 			left--
 			if err != nil && left > 0 {
