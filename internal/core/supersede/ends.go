@@ -74,21 +74,24 @@ func (d *departures) suspends(live roster.Entry) (_ roster.Standing, stricter bo
 // mayPredate reports whether an admission may be from before the branches parted.
 // A stand-in dates from a recovery, whose block admits nobody. If that came later still, only its address tells.
 func (d *departures) mayPredate(k *trust.Credential, host roster.Host) bool {
+	fork := d.parting.AtMost
 	switch since := k.Target().Since(); {
 	case !k.StandsIn():
-		return since <= d.parting.AtMost
+		return since <= fork
 	case k.Slot >= d.rival.Summary.Slots:
 		return false
-	case since <= d.parting.AtMost+1:
+	case since <= fork+1:
 		return true
 	case !d.parting.Fresh:
 		return false // the rival may be an ancestor, and the machine reinstated since
 	case host > d.live.Summary.LastHost():
 		return true // the addresses have wrapped since it joined
+	case !d.wrapped && host > min(d.live.Summary.LastHostBy(fork), d.rival.Summary.LastHostBy(fork)):
+		return false
 	}
 	// The first checkpoint after the parting bounds the addresses that had gone out by then.
 	// Slots are reused at once, so the rival's machine in that slot is a later one only if it has a later address.
-	after := append(slices.Clip(trust.Above(d.live.Epochs, d.parting.AtMost)), d.live.Checkpoint)[0].Summary
+	after := append(slices.Clip(trust.Above(d.live.Epochs, fork)), d.live.Checkpoint)[0].Summary
 	theirs := d.rival.Roster.Entry(k.Slot)
 	return host <= after.LastHost() && (!theirs.Occupied() || theirs.HostIn(k.Slot) > host)
 }

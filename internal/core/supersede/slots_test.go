@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/sim/simtest"
 )
 
 // Both branches give freed slots to newcomers, and then a recovery leaves the live one only stand-ins.
@@ -96,14 +95,22 @@ func TestANewcomerStaysIfTheRivalRevokedAnotherMachineAtItsAddress(t *testing.T)
 	}
 }
 
-// This is an expected failure. The two heads would be the same if the newcomer had joined before the fork.
+// But for the address with which the live branch's run began, the two heads would be the same if the newcomer had joined before the fork.
 func TestANewcomerStaysIfTheRivalHasForgottenWhoHadItsAddress(t *testing.T) {
 	live, lost := reuseASlot()
 	lost.Commit(lost.Revoke(0, lost.Enrol(0, "oslo", 1)...))
 	lost.Enrol(0, "oslo", 1)
-	got := live.ended(lost.State)
-	if len(got) > 1 || len(got) == 1 && got[0].Slot != 2 {
+	if got := live.ended(lost.State); len(got) > 0 {
 		t.Errorf("%v would be revoked", got)
 	}
-	simtest.ExpectFault(t, len(got) > 0, "the newcomer would be revoked")
+}
+
+func TestTheLastMachineBeforeTheForkEndsThoughTheRivalHasForgottenIt(t *testing.T) {
+	live, lost := parted()
+	live.Commit(live.Recover())
+	lost.Commit(lost.Revoke(0, lost.machines[3]))
+	lost.Enrol(0, "oslo", 1)
+	if got := live.ended(lost.State); len(got) != 1 || got[0].Slot != 3 {
+		t.Errorf("%v would be revoked, want the machine in slot 3", got)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/roster"
 )
 
@@ -143,6 +144,24 @@ func (s *Sight) Locate(host roster.Host) (slot uint32, found bool) {
 // LastHost returns the address that was given out last, or while addresses are those of slots, the highest.
 func (s *Summary) LastHost() roster.Host {
 	return cmp.Or(roster.Host(s.Extension.NextAddress), roster.SlotHost(s.Slots)) - 1
+}
+
+// LastHostBy returns the least that the state knows the LastHost to have been at a height or after it. Branches part where runs
+// begin, so this tells which addresses went out before a fork, even if the blocks around it are lost.
+func (s *Summary) LastHostBy(height uint64) roster.Host {
+	runs, hosts, last := s.Extension.Lineage.Runs, s.Extension.HostsBeforeRuns, s.LastHost()
+	for back := 1; back <= min(len(runs), len(hosts)) && runs[len(runs)-back].First > height; back++ {
+		last = hosts[len(hosts)-back]
+	}
+	return last
+}
+
+func (r *run) noteHostBeforeRun() {
+	if extension := &r.summary.Extension; len(extension.Tickets) > 0 {
+		r.summary.Slots = r.roster.Slots()
+		hosts := append(slices.Clip(extension.HostsBeforeRuns), r.summary.LastHost())
+		extension.HostsBeforeRuns = hosts[max(0, len(hosts)-lineage.MaxRuns):]
+	}
 }
 
 // Vacated reports whether an address's turn has passed, and no machine is known to have it now.

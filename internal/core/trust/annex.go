@@ -146,6 +146,7 @@ func (r *run) annex(a *Annex, parent Hash) error {
 	}
 	if weight > authority.Tolerance() {
 		after = after.Begin(r.height, parent, nonces)
+		r.noteHostBeforeRun()
 	}
 	if s := a.Supersedes; s != nil {
 		if authority.HasTickets() {

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/chain"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/roster"
 )
 
 // The versions of the validity rules. Policy.Rules says which one is in force.
@@ -70,6 +71,8 @@ type Extension struct {
 	Amended uint64
 	// Hoards is indexed by SignerID. Use Summary.Hoard.
 	Hoards []uint32
+	// HostsBeforeRuns has the LastHost before each of the Lineage's latest runs. Use Summary.LastHostBy.
+	HostsBeforeRuns []roster.Host
 	// Later is room for later versions.
 	Later []byte
 }
@@ -98,6 +101,7 @@ func (e *Extension) codeTickets(c *codec.Coder) {
 	e.Healed.Code(c)
 	codec.Uint(c, &e.Amended)
 	codec.ListOf(c, &e.Hoards, MaxSigners, codec.Uint)
+	codec.ListOf(c, &e.HostsBeforeRuns, lineage.MaxRuns, codec.Uint)
 	c.Bytes(&e.Later, maxExtension)
 }
 
