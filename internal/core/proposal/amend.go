@@ -71,8 +71,8 @@ func (d *description) amendments(p *Proposal) {
 	for _, part := range p.Parts {
 		if action, is := part.Action.(*trust.Reinstatement); is {
 			for _, m := range action.Machines {
-				if m.Tags != "" {
-					d.add("%q returns with the tags %q.", m.Name, settings.TagNames(m.Tags))
+				if tags := m.HonouredBy(p.Authority()); tags != "" {
+					d.add("%q returns with the tags %q.", m.Name, settings.TagNames(tags))
 				}
 			}
 		}

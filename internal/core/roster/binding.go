@@ -24,7 +24,7 @@ type Binding struct {
 	Host Host
 	// Identity is the start of the machine's identity key.
 	Identity [8]byte
-	// Vouch is a hash of the credential without its claim. Only a re-vouch, a rename or a move changes it.
+	// Vouch is a hash of the credential as it was vouched for, without its claim. Only a re-vouch changes it.
 	Vouch [10]byte
 	// Name is a hash of the machine's name.
 	Name NameHash

@@ -3,6 +3,8 @@ package roster
 import (
 	"encoding/binary"
 	"slices"
+
+	"meshlock/internal/core/codec"
 )
 
 // A Grant says that one signer gave a machine a tag after its admission, and when. The machine has had the tag ever since.
@@ -40,6 +42,9 @@ func (g Grants) All() (all []Grant) {
 	return all
 }
 
+// Code implements codec.Value. Only a binding says whether the grants are well formed, so Regranted takes any.
+func (g *Grants) Code(c *codec.Coder) { c.String((*string)(g), MaxTags*grantBytes) }
+
 // Tags returns the tags of those grants that match.
 func (g Grants) Tags(match func(Grant) bool) Tags {
 	var numbers []uint16
@@ -68,6 +73,17 @@ func (b Binding) Granted(tags Tags, giver uint16) Binding {
 	}
 	slices.SortFunc(grants, func(a, b Grant) int { return int(a.Tag) - int(b.Tag) })
 	b.Grants = packGrants(grants...)
+	return b
+}
+
+// Regranted returns a new admission's binding with the grants that its tags had in an earlier one.
+func (b Binding) Regranted(grants Grants) Binding {
+	for _, g := range grants.All() {
+		if latest := max(b.Amended, g.Height); b.Tags.Has(g.Tag) && g.Height > 0 {
+			b = b.Retagged(b.Tags, g.Height).Granted(NewTags(g.Tag), g.Giver)
+			b.Amended = latest
+		}
+	}
 	return b
 }
 

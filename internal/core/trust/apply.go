@@ -346,7 +346,7 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
 	r.hoard(signer, 1)
-	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, a.Tags)
+	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, Tagging{Tags: a.Tags})
 	return 0
 }
 
@@ -362,14 +362,16 @@ func (r *run) checkSlot(slot uint32) Refusal {
 }
 
 // enter puts a new admission in the roster.
-func (r *run) enter(e Effect, tags roster.Tags) {
+func (r *run) enter(e Effect, tags Tagging) {
 	r.summary.Admissions++
 	r.summary.Machines++
 	r.summary.Tallies[e.New.Voucher].LastVouch = r.height
 	r.replace(e)
-	if tags != "" {
+	if tags.Tags != "" {
 		entry := r.roster.Entry(e.New.Slot)
-		entry.Binding.Tags = tags
+		entry.Binding.Tags = tags.Tags
+		entry.Binding = entry.Binding.Regranted(tags.Grants)
+		r.summary.Extension.Amended = max(r.summary.Extension.Amended, entry.Binding.Amended)
 		r.roster.Set(e.New.Slot, entry)
 	}
 }

@@ -15,7 +15,24 @@ import (
 type Freed struct {
 	Machine Ref
 	Name    roster.NameHash
-	Tags    roster.Tags
+	Tagging
+}
+
+// A Tagging is the tags with which a machine went, and which signers had given them.
+type Tagging struct {
+	Tags   roster.Tags
+	Grants roster.Grants
+}
+
+// Code implements codec.Value.
+func (t *Tagging) Code(c *codec.Coder) {
+	t.Tags.Code(c)
+	t.Grants.Code(c)
+}
+
+// HonouredBy returns the tags, less those that a stolen signer gave after its cut-off.
+func (t Tagging) HonouredBy(a *Authority) roster.Tags {
+	return a.HonouredTags(roster.Binding{Tags: t.Tags, Grants: t.Grants})
 }
 
 // Kind implements Record.
@@ -25,7 +42,7 @@ func (*Freed) Kind() Kind { return KindFreed }
 func (f *Freed) Code(c *codec.Coder) {
 	f.Machine.Code(c)
 	c.Fixed(f.Name[:])
-	f.Tags.Code(c)
+	f.Tagging.Code(c)
 }
 
 // freed returns the record of a binding's name, or nil if it has no tags.
@@ -33,7 +50,7 @@ func (r *run) freed(machine Ref, b roster.Binding) *Logged {
 	if b.Tags == "" {
 		return nil
 	}
-	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, b.Tags}}
+	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, Tagging{b.Tags, b.Grants}}}
 }
 
 // TagsOfName returns the tags that a name has kept.

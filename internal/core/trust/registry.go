@@ -1,8 +1,9 @@
 package trust
 
 import (
-	"meshlock/internal/core/roster"
 	"slices"
+
+	"meshlock/internal/core/roster"
 )
 
 // A Registry is the part of a Directory that follows the log's records: which tokens and permits exist,

@@ -35,12 +35,12 @@ type Returning struct {
 	Address netip.AddrPort
 	Voucher SignerID
 	Vouch   Signature
-	// Tags are those that it had when it was revoked.
-	Tags roster.Tags
+	// Tagging is as it was when the machine was revoked, so a stolen signer's removal ends that signer's tags whether it comes before or after.
+	Tagging
 }
 
 // NewReturning returns what reinstates a revoked credential's machine, on a signer's new vouch for its Subject.
-func NewReturning(revoked *Credential, tags roster.Tags, voucher SignerID, vouch Signature) Returning {
+func NewReturning(revoked *Credential, tags Tagging, voucher SignerID, vouch Signature) Returning {
 	return Returning{revoked.Subject, revoked.Admitted, revoked.Host(), revoked.Address, voucher, vouch, tags}
 }
 
@@ -52,7 +52,7 @@ func (m *Returning) Code(c *codec.Coder) {
 	c.Address(&m.Address)
 	codec.Uint(c, &m.Voucher)
 	m.Vouch.Code(c)
-	m.Tags.Code(c)
+	m.Tagging.Code(c)
 }
 
 func (m *Returning) credential(height uint64, slot uint32) *Credential {
@@ -124,7 +124,8 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return ErrBadName
 	case CheckAddress(m.Address) != nil:
 		return ErrBadAddress
-	case m.Host == 0 || m.Host > r.summary.LastHost() || m.Ended == 0 || m.Ended >= r.height:
+	case m.Host == 0 || m.Host > r.summary.LastHost() || m.Ended == 0 || m.Ended >= r.height,
+		m.Grants.Tags(func(g roster.Grant) bool { return g.Height >= r.height }) != "":
 		return ErrMalformed
 	case !r.summary.Extension.Settings.HasTags(m.Tags):
 		return ErrUnknownTag
@@ -137,6 +138,6 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return refusal
 	}
 	logged := &Logged{Height: r.height, Signer: m.Voucher, Record: &Reinstated{m.Identity, m.Ended}}
-	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged}, m.Tags)
+	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged}, Tagging{m.HonouredBy(&r.summary.Authority), m.Grants})
 	return 0
 }

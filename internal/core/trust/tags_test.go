@@ -160,6 +160,23 @@ func TestOneSignerLetsBackOnlyMachinesWhoseTagsItMayGrant(t *testing.T) {
 	wantTags(t, n, "after it", m, "till")
 }
 
+func TestAReinstatementLaundersNoStolenTag(t *testing.T) {
+	for _, removedFirst := range []bool{false, true} {
+		n := tagged(1)
+		m, cutOff := admitTagged(n, 0, "a", "till"), n.State.Height()
+		n.Commit(n.Amend(1, n.Retag(m, n.Tags("till", "wms"))))
+		revoked := n.Credential(m)
+		if n.Commit(n.Revoke(1, m)); removedFirst {
+			n.Commit(n.Remove(1, 0, cutOff, true))
+		}
+		if n.Commit(n.Reinstate(2, revoked)); !removedFirst {
+			wantTags(t, n, "before the removal", m, "till", "wms")
+			n.Commit(n.Remove(1, 0, cutOff, true))
+		}
+		wantTags(t, n, "after both", m, "till")
+	}
+}
+
 // The model keeps, for each tag of each machine, whether signer 1 was the last to give it, and did so after it was stolen.
 func TestAStolenSignersRemovalEndsExactlyWhatItGave(t *testing.T) {
 	var undone int

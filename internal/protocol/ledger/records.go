@@ -68,11 +68,14 @@ func (d *Loaded) loadRecords(r reader, _ *trust.State) error {
 }
 
 // TagsAtEnd returns the tags that a former machine had when it went, by some of a ledger's Records.
-func TagsAtEnd(m Machine, records []*trust.Logged) (tags roster.Tags) {
+func TagsAtEnd(m Machine, records []*trust.Logged) roster.Tags { return TaggingAtEnd(m, records).Tags }
+
+// TaggingAtEnd is TagsAtEnd with the grants.
+func TaggingAtEnd(m Machine, records []*trust.Logged) (tags trust.Tagging) {
 	at, _ := slices.BinarySearchFunc(records, m.End.Height, func(l *trust.Logged, height uint64) int { return cmp.Compare(l.Height, height) })
 	for ; at < len(records) && records[at].Height == m.End.Height; at++ {
 		if freed, is := records[at].Record.(*trust.Freed); is && freed.Machine == m.Target().Ref() && freed.Name == m.NameHash() {
-			tags = freed.Tags
+			tags = freed.Tagging
 		}
 	}
 	return tags

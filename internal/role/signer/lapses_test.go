@@ -2,10 +2,11 @@ package signer
 
 import (
 	"errors"
-	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/trust"
 	"testing"
 	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
 )
 
 func (c *cluster) wantLapsed(want bool) {

@@ -158,7 +158,7 @@ func TestNobodyApprovesTheReinstatementOfAMachineUnderAnotherName(t *testing.T) 
 	c.settle()
 	k.Name = "payroll"
 	p := proposal.New(&c.head().Trail)
-	c.check(p.Reinstate([]trust.Returning{trust.NewReturning(&k, "", 3, c.net.Signers[3].Signing.Sign(k.VouchStatement(c.net.ID)))}, trust.Motive{}))
+	c.check(p.Reinstate([]trust.Returning{trust.NewReturning(&k, trust.Tagging{}, 3, c.net.Signers[3].Signing.Sign(k.VouchStatement(c.net.ID)))}, trust.Motive{}))
 	_, err := c.signers[2].Approve(p)
 	c.want(err, trust.ErrMalformed)
 }

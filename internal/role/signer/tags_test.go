@@ -105,7 +105,7 @@ func TestASignerAmendsAloneOnlyWithinItsTagsAndTickets(t *testing.T) {
 	c.want(c.amend(0, Wish{Machine: machines[1], Name: "100.64.0.9"}).wait(), trust.ErrBadName)
 
 	var all []Wish
-	for _, m := range machines[1:] {
+	for _, m := range machines[4:] {
 		all = append(all, Wish{Machine: m, Add: []string{"till"}})
 	}
 	c.want(c.amend(0, all...).wait(), trust.ErrBudgetSpent)

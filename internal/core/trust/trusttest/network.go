@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -34,7 +33,7 @@ type Network struct {
 	machines uint32
 	holds    []*trust.Hold
 	// lastTags has the tags with which machines have gone.
-	lastTags map[trust.PublicKey]roster.Tags
+	lastTags map[trust.PublicKey]trust.Tagging
 }
 
 // New starts a network of one-vote signers and three replicas, at 127.0.1.1 to

@@ -60,8 +60,8 @@ func (n *Network) noteTags(effects []trust.Effect) {
 			continue
 		}
 		if n.lastTags == nil {
-			n.lastTags = map[trust.PublicKey]roster.Tags{}
+			n.lastTags = map[trust.PublicKey]trust.Tagging{}
 		}
-		n.lastTags[e.Old.Identity] = e.Logged.Record.(*trust.Freed).Tags
+		n.lastTags[e.Old.Identity] = e.Logged.Record.(*trust.Freed).Tagging
 	}
 }

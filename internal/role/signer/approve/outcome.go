@@ -118,7 +118,7 @@ func (a *Approver) checkResult(act proposal.Act, k *trust.Credential) error {
 	machine := k.Target()
 	switch standing := a.view.Standing(machine); {
 	case act == proposal.Reinstate:
-		m := trust.NewReturning(k, "", k.Voucher, k.Vouch)
+		m := trust.NewReturning(k, trust.Tagging{}, k.Voucher, k.Vouch)
 		if now := a.view.Ledger.Directory().ByIdentity(k.Identity); now != nil && now.Admitted > k.Admitted {
 			return nil
 		} else if !a.isBack(&m) {

@@ -42,7 +42,7 @@ func (a *Approver) returningProblem(m *trust.Returning) error {
 	if err != nil {
 		return err
 	}
-	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host || a.view.TagsAtEnd(was) != m.Tags {
+	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host || a.view.TagsAtEnd(was) != m.Tagging {
 		return fmt.Errorf("%w: the proposal does not give %q as it was last revoked", trust.ErrMalformed, was.Name)
 	}
 	if err := a.view.Ledger.Directory().CheckReturning(m); err != nil {

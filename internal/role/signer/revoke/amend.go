@@ -35,7 +35,7 @@ func (r *Revoker) Amend(wishes []amend.Wish, why motive.Motive, done func(ledger
 	})
 }
 
-// PlanAmendment takes the newest tickets, since a hold needs one that every machine knows. It leaves one for a revocation.
+// PlanAmendment takes the newest tickets, since a hold needs one that every machine knows. It leaves a quarter of the budget for revocations.
 func (r *Revoker) PlanAmendment(wishes []amend.Wish) (amend.Plan, error) {
 	id, err := r.view.ID()
 	if err != nil {
@@ -57,8 +57,8 @@ func (r *Revoker) PlanAmendment(wishes []amend.Wish) (amend.Plan, error) {
 	if err := plan.CheckAlone(r.view, id); err != nil {
 		return plan, err
 	}
-	if len(plan.Amends) >= r.Budget() {
-		return plan, fmt.Errorf("%w: it has %d tickets, and keeps one for a revocation", trust.ErrBudgetSpent, r.Budget())
+	if spare := int(r.view.Head().Authority().Policy.Budget+3) / 4; len(plan.Amends)+spare > r.Budget() {
+		return plan, fmt.Errorf("%w: it has %d tickets, and keeps %d for revocations", trust.ErrBudgetSpent, r.Budget(), spare)
 	}
 	free := r.freeTickets(id)
 	for i := range plan.Amends {

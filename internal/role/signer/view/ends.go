@@ -143,10 +143,10 @@ var (
 )
 
 // TagsAtEnd returns the tags with which a Revoked machine went.
-func (v *View) TagsAtEnd(k *trust.Credential) roster.Tags {
+func (v *View) TagsAtEnd(k *trust.Credential) trust.Tagging {
 	m, err := v.Ledger.Machine(k.Identity)
 	if v.Fatal(err) != nil || m.End == nil {
-		return ""
+		return trust.Tagging{}
 	}
-	return ledger.TagsAtEnd(m, v.Ledger.Records())
+	return ledger.TaggingAtEnd(m, v.Ledger.Records())
 }
