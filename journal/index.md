@@ -189,3 +189,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [A wait states only what it observed, and machines tell the servers their sites and clone alarms](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
+- [Tags, amendments and access rules in the log](tags-in-the-log.md)
