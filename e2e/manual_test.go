@@ -185,6 +185,21 @@ func TestDailyOperation(t *testing.T) {
 	}
 }
 
+func TestTheGuideToAccessRules(t *testing.T) {
+	r := newReader(t)
+	page := readAll(t, "../docs/access.md")
+	block := func(kind string) string {
+		return regexp.MustCompile("(?s)```" + kind + "\n(.*?)\n```").FindStringSubmatch(page)[1]
+	}
+	r.check(os.WriteFile(filepath.Join(r.network.Dir, "rules.jsonc"), []byte(block("jsonc")), 0o600))
+	trying, enforcing, _ := strings.Cut(page, "## Enforce them")
+	r.follow(trying)
+	r.shell(r.host("alice"), "meshlock why laptop1 web1 --port 22")
+	r.shell(r.host("alice"), "meshlock rules check rules.jsonc | grep -F '"+block("text")+"'")
+	r.follow(enforcing)
+	r.shell(r.host("alice"), "meshlock why handheld-01 web1 --port 443 --poll=false && ! meshlock why handheld-01 web1 --port 22")
+}
+
 func TestRunbooks(t *testing.T) {
 	t.Parallel()
 	type trial struct{ before, after func(*reader) }

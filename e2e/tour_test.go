@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
+	"meshlock/internal/core/rules"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/operator/dashboard"
@@ -36,7 +37,7 @@ func BenchmarkCommands(b *testing.B) {
 			n, past := grownNetwork(b, machines)
 			go keepAdmitting(b.Context(), n.Find("signer2").Client(), past.Head.Network, nowhere)
 			t := newTour(b, n, past)
-			for _, name := range []string{"everyday", "wholelog"} {
+			for _, name := range []string{"everyday", "wholelog", "access"} {
 				b.Run(name, func(b *testing.B) { t.measure(b, "testdata/"+name+".tour") })
 			}
 		})
@@ -64,10 +65,23 @@ func newTour(b *testing.B, n *localnet.Network, past *history.History) *tour {
 		sheet = fmt.Appendln(sheet, m.Credential.Name)
 	}
 	t.write(b, "tenth.csv", sheet)
+	t.write(b, "rules.json", []byte(thousandRules(authority.Signers[1].Name, one.Depot).Text()))
 	t.write(b, "secret", hex.AppendEncode(nil, past.Secret[:]))
 	t.write(b, "passphrase", []byte("correct horse battery staple"))
 	b.Cleanup(func() { harness.StopAll(n.Dir) })
 	return t
+}
+
+func thousandRules(granter, depot string) *rules.File {
+	file := &rules.File{Tags: map[string][]string{}}
+	for i := range 1000 {
+		r := rules.FileRule{From: []string{fmt.Sprint("t", i%20)}, To: []string{fmt.Sprint("t", i/20%20)}, SameDepot: i%7 == 0, Allow: []string{fmt.Sprint("tcp:", 2*i)}}
+		if i%10 == 1 {
+			r.To, r.ToDepots = []string{"*"}, []string{depot}
+		}
+		file.Tags[r.From[0]], file.Rules = []string{granter}, append(file.Rules, r)
+	}
+	return file
 }
 
 func (t *tour) write(b *testing.B, name string, data []byte) {

@@ -174,6 +174,9 @@ func (a *app) amend(o *amendOrder, names []string) error {
 	if err != nil {
 		return err
 	}
+	if a.yes && !a.dryRun && !a.json {
+		listChanges(a.note, &result, maxShown)
+	}
 	return cmp.Or(a.print(result, func() { a.printAmended(o.action, &result) }), pending(result.Proposals...))
 }
 

@@ -88,6 +88,7 @@ func (d *demo) steps(ctx context.Context) (err error) {
 		{"suspending and resuming a machine", d.suspend},
 		{"revoking a machine", d.revoke},
 		{"calling through a relay", d.relay},
+		{"limiting access", d.restrict},
 	} {
 		if err := step.run(ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)

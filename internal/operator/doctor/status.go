@@ -39,6 +39,7 @@ func (e *exam) checkStatus(s *control.Status) {
 		e.found(Warning, "certificate", "renew its file; the signer then serves the new one", "the API's certificate expires at %s", s.APICertificateEnds.UTC().Format(time.RFC3339))
 	}
 	if s.Agent != nil {
+		e.checkAccess(s.Agent)
 		for _, trouble := range s.Agent.Troubles {
 			level := Warning
 			if trouble.Serious {
