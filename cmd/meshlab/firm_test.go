@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"meshlock/internal/lab/record"
@@ -66,12 +65,11 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 	}
 }
 
-func TestAScenarioWithAccessRulesIsRefused(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "tags.json")
-	if err := os.WriteFile(path, []byte(`{"name": "tags", "duration_s": 1, "fleet": {"machines": 9, "depots": 1, "signers": 1, "tags": 3}}`), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if output := expectExit(t, exitError, "run", path, "--out", t.TempDir()); !strings.Contains(output, "needs access rules") {
-		t.Errorf("it said %q", output)
+func TestP7ARunWithAccessRules(t *testing.T) {
+	skipIfShort(t)
+	out := t.TempDir()
+	expectExit(t, 0, "run", "testdata/rules.json", "--out", out)
+	if r, raw := readReport(t, out); r.Rules.Count < int64(r.Machines) || r.Promises["P7"].Checked == 0 {
+		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
 	}
 }

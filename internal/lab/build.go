@@ -147,15 +147,7 @@ func (c *conductor) awaitServers(ctx context.Context) error {
 		return err
 	}
 	c.logf("the servers are ready")
-	return each(c.signers.all, func(s *signer) error {
-		request := []control.TokenRequest{{Uses: 1 << 24, Lifetime: 14 * 24 * time.Hour, Label: "lab"}}
-		tokens, err := ask(ctx, c, s.id(), control.TokensRoute, request)
-		if err != nil {
-			return fmt.Errorf("a token from %s: %w", s.id(), err)
-		}
-		s.token = tokens[0].Secret
-		return nil
-	})
+	return each(c.signers.all, func(s *signer) error { return c.issueTokens(ctx, s) })
 }
 
 func (c *conductor) specOf(id servers.ID) servers.Spec {

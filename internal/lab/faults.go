@@ -62,6 +62,8 @@ func (c *conductor) planEvent(o occasion) error {
 		c.planLie(o)
 	case scenario.Intruders:
 		return c.planIntruders(o)
+	case scenario.ChangeRules:
+		c.planRulesChange(o)
 	case scenario.Disable:
 		c.planDisable(o)
 	default:

@@ -22,6 +22,7 @@ type machine struct {
 	// address is the one that it knows as its own. Behind NAT its sockets lie at another, and else at the same.
 	address, socket netip.AddrPort
 	behind          scenario.Behind
+	tag             int            // its one tag, if the fleet has tags
 	relaying        netip.AddrPort // where a traffic relay is named
 	reserved        bool           // will be revoked or cloned
 	troubled        bool           // will crash, freeze or be cut off
@@ -65,6 +66,7 @@ type fleet struct {
 	peers, rotators ranking
 	unreserved      []int
 	calm            []*machine // neither reserved nor troubled
+	access          access
 
 	mu   sync.Mutex
 	cuts []int // in force on each depot
@@ -173,7 +175,7 @@ func (f *fleet) sample(random *rand.Rand, count int) (picked []*machine) {
 // partner picks a machine that will be there whenever m is ready to talk, and that m
 // can dial. Failing that it picks any that m can dial, and failing that any other.
 func (f *fleet) partner(random *rand.Rand, m *machine) *machine {
-	suits := func(other *machine) bool { return other != m && f.canDial(m, other) }
+	suits := func(other *machine) bool { return other != m && f.canDial(m, other) && f.access.mayCall(m, other) }
 	for range draws {
 		if other := f.calm[random.IntN(len(f.calm))]; suits(other) {
 			return other
@@ -205,6 +207,15 @@ func (f *fleet) rotator(random *rand.Rand) *machine {
 // may start an exchange, and the skew decides with whom. A machine in a depot
 // that is cut off talks to a neighbour.
 func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
+	if from, to = f.pairWhere(random, f.access.mayCall); from == nil {
+		from = f.calm[random.IntN(len(f.calm))]
+		to = f.partner(random, from)
+	}
+	return from, to
+}
+
+// pairWhere is pair among those that suit. It may find none.
+func (f *fleet) pairWhere(random *rand.Rand, suits func(from, to *machine) bool) (from, to *machine) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for range draws {
@@ -213,12 +224,11 @@ func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
 			to = neighbours[random.IntN(len(neighbours))]
 		}
 		reachable := from.depot == to.depot || f.cuts[to.depot] == 0 && f.canDial(from, to)
-		if from != to && reachable && from.running() && to.running() {
+		if from != to && reachable && from.running() && to.running() && suits(from, to) {
 			return from, to
 		}
 	}
-	from = f.calm[random.IntN(len(f.calm))]
-	return from, f.partner(random, from)
+	return nil, nil
 }
 
 // target picks a running member that an intruder can dial, outside the depots that are cut off, or none.

@@ -43,7 +43,7 @@ func (c *conductor) planLoad() error {
 
 // newcomer plans a machine in the depot and the process of another.
 func (c *conductor) newcomer(beside *machine) (*machine, error) {
-	m := &machine{id: record.MachineID(len(c.fleet.machines)), depot: beside.depot, worker: beside.worker}
+	m := &machine{id: record.MachineID(len(c.fleet.machines)), depot: beside.depot, tag: beside.tag, worker: beside.worker}
 	c.fleet.machines = append(c.fleet.machines, m)
 	c.fleet.sizes[m.depot]++
 	return m, c.giveAddress(m, c.fleet.sizes[m.depot]-1)
@@ -70,7 +70,7 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 	var asked []int // each of them may admit the machine until the join has ended
 	defer func() { c.signers.update(func(s *signer) { s.admitting-- }, asked...) }()
 	for ; ; s = c.signers.standIn(s) {
-		order.Signer, order.Token, asked = s.index, s.token, append(asked, s.index)
+		order.Signer, order.Token, asked = s.index, s.tokens[c.termsOf(m)], append(asked, s.index)
 		c.signers.update(func(s *signer) { s.admitting++ }, s.index)
 		joined, err := worker.Join.Call(ctx, c.workers[m.worker], order)
 		if err != nil {

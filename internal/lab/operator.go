@@ -78,6 +78,8 @@ type petition struct {
 	*conductor
 	// drafted are the proposals of the attempts so far. One that timed out may be sealed after all.
 	drafted []string
+	// lastAsked is when signers were last asked to approve.
+	lastAsked record.Time
 }
 
 // attempt drafts a proposal at one signer, takes it to the running ones
@@ -97,7 +99,7 @@ func (p *petition) attempt(ctx context.Context, proposer *signer, draft control.
 	others := slices.DeleteFunc(c.signers.running(), func(s *signer) bool { return s == proposer })
 	for len(others) > 0 && review.Missing > 0 && !review.Done {
 		asked := others[:min(len(others), review.Missing)]
-		others = others[len(asked):]
+		others, p.lastAsked = others[len(asked):], c.clock.Now()
 		if review, err = p.gather(ctx, proposer, asked, review); err != nil {
 			return control.Receipt{}, err
 		}

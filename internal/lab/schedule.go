@@ -26,6 +26,7 @@ func (c *conductor) at(t time.Duration, run func(ctx context.Context, due record
 
 // plan decides from the seed what will happen to whom, and when.
 func (c *conductor) plan() error {
+	c.planAccess()
 	if err := c.planLoad(); err != nil {
 		return err
 	}

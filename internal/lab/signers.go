@@ -16,8 +16,8 @@ import (
 type signer struct {
 	index int
 	name  string
-	// token admits any number of machines to any depot.
-	token string
+	// tokens each admit any number of machines.
+	tokens map[tokenTerms]string
 
 	// Guarded by the pool's mutex.
 	down      int  // faults in force

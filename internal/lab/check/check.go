@@ -52,8 +52,8 @@ type checker struct {
 	outages, stalls spans
 
 	report *report.Report
-	// The six promises, and the completeness of the record.
-	gate, saved, order, rotation, lock, talk, complete tally
+	// The seven promises, and the completeness of the record.
+	gate, saved, order, rotation, lock, talk, access, complete tally
 }
 
 func judge(rec *record.Record, log *model) *report.Report {
@@ -79,6 +79,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkRestarts()
 	c.checkLocks()
 	c.checkExchanges()
+	c.checkRules()
 	c.checkComplete()
 	c.sampleLastPayloads()
 	c.countPaths()
@@ -88,7 +89,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	r := c.report
 	r.Record, r.Promises = c.complete.Tally, map[string]*report.Tally{}
 	r.Passed = r.Record.Broken == 0
-	for i, t := range []*tally{&c.gate, &c.saved, &c.order, &c.rotation, &c.lock, &c.talk} {
+	for i, t := range []*tally{&c.gate, &c.saved, &c.order, &c.rotation, &c.lock, &c.talk, &c.access} {
 		r.Promises[report.Promises[i]] = &t.Tally
 		r.Passed = r.Passed && t.Broken == 0
 	}

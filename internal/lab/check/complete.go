@@ -41,6 +41,7 @@ func (c *checker) checkComplete() {
 	c.checkFollowUps()
 	c.checkTransfers()
 	c.checkSettling()
+	c.checkRulesTried()
 }
 
 // checkLoad lets no marker, conflict or event's update stand in for one of the load.

@@ -31,6 +31,8 @@ type model struct {
 	heals uint64
 	// relays are those that the latest settings name.
 	relays []trust.Relay
+	// ruleSets begins with the open network of the genesis.
+	ruleSets []ruleSet
 
 	// The blocks above startHeight were sealed in the run. Only their updates
 	// and effects are listed.
@@ -60,6 +62,7 @@ type effect struct {
 type life struct {
 	current  trust.Credential
 	versions []version
+	tags     []uint16
 	// removed is when its latest admission ended, or 0.
 	removed uint64
 	// barred lists the heights at which it was suspended, gone, or reinstated with no key yet.

@@ -15,7 +15,7 @@ func readModel(dir string, startHeight uint64) (*model, error) {
 	m := &model{
 		startHeight: startHeight, lives: map[trust.PublicKey]*life{}, sequences: map[sequence]trust.Position{},
 		updates: map[trust.Hash]uint64{}, effects: map[effect]bool{},
-		occupants: map[uint32]*life{}, purses: map[trust.SignerID]*purse{}, cancels: map[cancel]bool{},
+		occupants: map[uint32]*life{}, purses: map[trust.SignerID]*purse{}, cancels: map[cancel]bool{}, ruleSets: []ruleSet{{}},
 	}
 	begin := func(genesis *trust.Checkpoint) {
 		m.network = genesis.Header.Hash()
@@ -113,6 +113,8 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 			if l := m.member(record.Leave, u.Machine); l != nil {
 				m.remove(record.Leave, l)
 			}
+		case trust.KindAmend, trust.KindAmendment:
+			m.unsignedf("a machine's tags, name or depot change, which the lab never asks for")
 		case trust.KindRevouch:
 			m.revouch(u.Revouches[i])
 		case trust.KindChange:
@@ -181,6 +183,7 @@ func (m *model) change(u *trust.Update) bool {
 	}
 	if settings := u.Change.Settings; settings != nil {
 		m.relays = settings.Relays
+		m.setRules(settings)
 	}
 	m.changeTickets(u.Change)
 	m.did(record.Authority, trust.PublicKey{})
@@ -201,6 +204,7 @@ func (m *model) admit(signer trust.SignerID, a *trust.Admission, slot uint32) {
 	l := &life{current: trust.Credential{
 		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Vouch: a.Vouch,
 	}}
+	l.tags = m.granted(signer, a)
 	m.lives[a.Identity] = l
 	m.occupy(l)
 	m.changed(record.Join, l)

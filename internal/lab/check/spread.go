@@ -84,7 +84,7 @@ func (c *checker) sampleSpread(u *update, start record.Time) samples {
 
 // checkRecovery times each fault's marker to the machines that the fault affected.
 func (c *checker) checkRecovery() {
-	all, rosters := newSamples(), newSamples()
+	all, rosters, rules := newSamples(), newSamples(), newSamples()
 	for _, f := range c.Faults {
 		shown := report.Fault{Name: describe(c.event(f)), StartSeconds: c.seconds(f.Start), EndSeconds: c.seconds(f.End)}
 		if f.Event == record.StartingLag || c.event(f).Do.Takes("for_s") {
@@ -95,10 +95,15 @@ func (c *checker) checkRecovery() {
 				all.merge(taken)
 			}
 		}
+		if c.event(f).Do == scenario.ChangeRules {
+			taken := c.sampleRules(f)
+			shown.Recovery = taken.summary()
+			rules.merge(taken)
+		}
 		c.report.Faults = append(c.report.Faults, shown)
 	}
 	slices.SortStableFunc(c.report.Faults, func(a, b report.Fault) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
-	c.report.Recovery, c.report.RosterComplete = all.summary(), rosters.summary()
+	c.report.Recovery, c.report.RosterComplete, c.report.Rules = all.summary(), rosters.summary(), rules.summary()
 }
 
 // sampleRecovery counts a marker as held once a stored checkpoint includes it and proves the

@@ -34,7 +34,7 @@ func (c *checker) checkExchanges() {
 		if e.Purpose == record.First && u.isSaved() {
 			due = max(due, c.sealedWhen(u.receipt.Height)) // the key is not legitimate before
 		}
-		apart := c.apart(from, to)
+		apart := append(c.apart(from, to), c.forbidden(from, to)...).merged()
 		start := apart.excuseWithin(exchangeLimit, due, e.Done)
 		if e.RefusedAt >= min(from.dismissed, to.dismissed) || c.metSuspension(e, from, to) || c.metSuspension(e, to, from) {
 			e.RefusedAt = 0 // rightly so

@@ -96,7 +96,7 @@ func (s *Spec) cachePath() (string, error) {
 	}
 	hash, db, address := sha256.New(), kvtest.NewMemory(), netip.MustParseAddrPort("127.0.0.1:1")
 	sample, err := generate(&Spec{
-		Fleet:    scenario.Fleet{Machines: 4, Depots: 2, Signers: 2, History: 60, DataCentre: 1, TrafficRelays: 1},
+		Fleet:    scenario.Fleet{Machines: 4, Depots: 2, Signers: 2, History: 60, DataCentre: 1, TrafficRelays: 1, Tags: s.Fleet.Tags},
 		Machines: slices.Repeat([]netip.AddrPort{address}, 5), Gone: address, Replicas: [scenario.Replicas]string{"a", "b", "c"},
 	}, db, hash)
 	if err != nil {

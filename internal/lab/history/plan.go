@@ -34,7 +34,10 @@ type plan struct {
 // A batch is a record of tokens. Each has exactly the uses that the history makes of it, or else one.
 type batch struct {
 	issuer trust.SignerID
-	uses   [batchTokens]uint32
+	// tags has one in a fleet with tags. Each token then names a depot.
+	tags   []trust.TagID
+	uses   []uint32
+	depots []int
 }
 
 type life struct {
@@ -53,9 +56,9 @@ type step struct {
 	life, count int
 	// generation is a rotation's, or the number of an authority change or of a batch of tokens.
 	generation uint32
-	// namesRelays marks the one change that is not counted among the changes.
-	namesRelays bool
-	endsBlock   bool
+	// namesRelays and setsRules mark the two changes that are not counted among the changes.
+	namesRelays, setsRules bool
+	endsBlock              bool
 }
 
 type planner struct {
@@ -67,15 +70,20 @@ type planner struct {
 	departures  int
 	// latest is the index of signer 0's latest batch. Those of the other signers follow it.
 	latest int
+	// tags is the fleet's. Each signer has a batch for each, or else just one.
+	tags int
 }
 
 func newPlan(spec *Spec) *plan {
 	fleet := spec.Fleet
-	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew)}
+	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew), tags: fleet.Tags}
+	if fleet.Tags > 0 {
+		p.steps = append(p.steps, step{kind: trust.KindChange, setsRules: true})
+	}
 	p.recordTokens(fleet.Signers)
 	p.nameRelays(fleet)
 	p.buildFleet(fleet)
-	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers), leastChurn)
+	churn := max(fleet.History-len(p.steps)-changes*(1+fleet.Signers*max(1, p.tags)), leastChurn)
 	for i := range changes {
 		p.churn(churn / (changes + 1))
 		p.steps = append(p.steps, step{kind: trust.KindChange, generation: uint32(i)})
@@ -93,6 +101,7 @@ func newPlan(spec *Spec) *plan {
 	for relay := range fleet.TrafficRelays {
 		p.lives[relay].machine, p.lives[relay].depot = fleet.Machines+relay, depots[fleet.Machines+relay]
 	}
+	p.assignTokens()
 	for i := range p.steps {
 		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].endsBlock || p.steps[i].kind == trust.KindChange || p.steps[i].kind == trust.KindTokens ||
 			p.steps[i].count > 1 || i == len(p.steps)-1
@@ -104,8 +113,29 @@ func newPlan(spec *Spec) *plan {
 func (p *planner) recordTokens(signers int) {
 	p.latest = len(p.batches)
 	for issuer := range trust.SignerID(signers) {
-		p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
-		p.batches = append(p.batches, batch{issuer: issuer})
+		for tag := range trust.TagID(max(1, p.tags)) {
+			b := batch{issuer: issuer, uses: make([]uint32, batchTokens)}
+			if p.tags > 0 {
+				b = batch{issuer: issuer, tags: []trust.TagID{tag}, uses: []uint32{0}, depots: []int{0}}
+			}
+			p.steps = append(p.steps, step{kind: trust.KindTokens, generation: uint32(len(p.batches))})
+			p.batches = append(p.batches, b)
+		}
+	}
+}
+
+// assignTokens gives each life a token of its batch, once its depot is known.
+func (p *planner) assignTokens() {
+	for who := range p.lives {
+		l := &p.lives[who]
+		b := &p.batches[l.batch]
+		if l.token = who % batchTokens; b.tags != nil {
+			if !slices.Contains(b.depots, l.depot) {
+				b.depots, b.uses = append(b.depots, l.depot), append(b.uses, 0)
+			}
+			l.token = slices.Index(b.depots, l.depot)
+		}
+		b.uses[l.token]++
 	}
 }
 
@@ -132,12 +162,10 @@ func (p *planner) buildFleet(fleet scenario.Fleet) {
 
 func (p *planner) admit(count int) {
 	p.steps = append(p.steps, step{kind: trust.KindAdmit, life: len(p.lives), count: count})
-	voucher := trust.SignerID(p.vouchers.Draw(p.random))
+	voucher, each := trust.SignerID(p.vouchers.Draw(p.random)), max(1, p.tags)
 	for range count {
 		p.present, p.generations = append(p.present, len(p.lives)), append(p.generations, 0)
-		l := life{machine: -1, voucher: voucher, batch: p.latest + int(voucher), token: len(p.lives) % batchTokens}
-		p.batches[l.batch].uses[l.token]++
-		p.lives = append(p.lives, l)
+		p.lives = append(p.lives, life{machine: -1, voucher: voucher, batch: p.latest + int(voucher)*each + len(p.lives)%each})
 	}
 }
 

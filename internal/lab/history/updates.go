@@ -33,6 +33,9 @@ func (g *generator) termsOf(number int) (tokens []trust.TokenTerms) {
 		key := trust.NewKey(g.keys.secret("token", number, uint32(i))).Public()
 		tokens = append(tokens, trust.TokenTerms{Key: key, Uses: max(uses, 1), Label: "history", Expires: uint64(logStart.Add(logLength).Unix())})
 	}
+	for i, depot := range g.batches[number].depots {
+		tokens[i].Depot = DepotName(depot)
+	}
 	return tokens
 }
 
@@ -42,7 +45,7 @@ func (g *generator) draft(s step) trust.Update {
 	network, target := g.state.Network, g.targets[s.life]
 	switch {
 	case s.kind == trust.KindTokens:
-		return trust.NewRecord(&trust.TokenBatch{Tokens: g.tokens[s.generation], Issued: uint64(logStart.Unix())})
+		return trust.NewRecord(&trust.TokenBatch{Tokens: g.tokens[s.generation], Issued: uint64(logStart.Unix()), Tags: g.batches[s.generation].tags})
 	case s.kind == trust.KindAdmit:
 		u := trust.Update{Kind: trust.KindAdmit}
 		for who := s.life; who < s.life+s.count; who++ {
@@ -50,7 +53,7 @@ func (g *generator) draft(s step) trust.Update {
 			application := trust.NewApplication(network, g.identity(who), namePrefix+strconv.Itoa(who), DepotName(l.depot), g.keys.nodeKey(who, 0), g.address(who))
 			vouch := g.signers[l.voucher].Signing.Sign(application.VouchStatement(network))
 			token := &g.tokens[l.batch][l.token]
-			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses})
+			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch, Token: token.Key, TokenUses: token.Uses, Tags: trust.TagSet(g.batches[l.batch].tags...)})
 		}
 		return u
 	case target.Admitted == 0 || s.kind == trust.KindChange || s.kind == trust.KindRevoke:
@@ -65,6 +68,8 @@ func (g *generator) draft(s step) trust.Update {
 // finish adds to a draft what depends on the updates before it.
 func (g *generator) finish(s step, u *trust.Update) (err error) {
 	switch {
+	case s.setsRules:
+		*u, err = g.setRules()
 	case s.namesRelays:
 		*u, err = g.approve(g.nameRelays())
 	case s.kind == trust.KindChange:

@@ -215,6 +215,10 @@ const (
 	Transfer Purpose = "transfer" // the stream of a machine that is to be revoked or suspended
 	Resumed  Purpose = "resumed"  // by a machine whose suspension has just ended
 	Settle   Purpose = "settle"   // after settling, by a machine that a fault touched
+
+	Forbidden  Purpose = "forbidden"  // between machines that the access rules keep apart
+	Restricted Purpose = "restricted" // a stream that a change of rules is to forbid
+	Granted    Purpose = "granted"    // what a change of rules has just allowed
 )
 
 // Exchange is the outcome of a payload and its reply, retries included,
@@ -295,6 +299,9 @@ type Fault struct {
 	Machines []MachineID `json:"machines,omitempty"`
 	// Marker is the submission made at End, for an event with for_s and for StartingLag.
 	Marker uint64 `json:"marker,omitempty"`
+	// Change is the submission of a change of rules, and Approved is when its last approvals were asked for.
+	Change   uint64 `json:"change,omitempty"`
+	Approved Time   `json:"approved,omitempty"`
 	// RivalVotes counts the signers' votes for rival blocks in a split view.
 	RivalVotes int `json:"rival_votes,omitempty"`
 	// Lies counts the false messages sent, or true ones held back, in a lie.

@@ -15,7 +15,7 @@ import (
 )
 
 // Promises names the promises, in order.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7"}
 
 // Report is report.json.
 type Report struct {
@@ -46,6 +46,7 @@ type Report struct {
 	Ack                     Latency `json:"ack_ms"`
 	FirstExchange           Latency `json:"first_exchange_ms"`
 	Resume                  Latency `json:"resume_ms"`
+	Rules                   Latency `json:"rules_ms"`
 	Exchange                Latency `json:"exchange_ms"`
 	Recovery                Latency `json:"recovery_ms"`
 	RosterComplete          Latency `json:"roster_complete_ms"`
@@ -170,6 +171,7 @@ func (r *Report) latencies() []namedLatency {
 		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
 		{"update", r.Update}, {"receipt", r.Ack}, {"receipt of a revocation", r.RevocationAck},
 		{"receipt of a rotation", r.RotationAck}, {"receipt of a join", r.JoinAck}, {"first exchange", r.FirstExchange},
+		{"access rules enforced and stored", r.Rules},
 		{"exchange after a resumption", r.Resume}, {"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
 	}
 }

@@ -37,6 +37,7 @@ const (
 	Lie               Action = "lie"
 	Intruders         Action = "intruders"
 	Disable           Action = "disable"
+	ChangeRules       Action = "change_rules"
 )
 
 // The values of Event.Who, Event.During, Event.Mode and Event.Secret.
@@ -88,12 +89,8 @@ var arguments = map[Action][]string{
 	Lie:               {"mode", "machines", "for_s"},
 	Intruders:         {"count"},
 	Disable:           {"secret"},
+	ChangeRules:       {"count"},
 }
-
-// changeRules is an event of the format that the lab refuses, for the reason in noAccessRules.
-const changeRules Action = "change_rules"
-
-const noAccessRules = "needs access rules, which meshlock does not have yet"
 
 // An Event is one scheduled action. It sets only the fields that its action takes.
 type Event struct {
@@ -134,9 +131,6 @@ func (e Event) keys() []string {
 func (a Action) Takes(key string) bool { return slices.Contains(arguments[a], key) }
 
 func (a Action) check() error {
-	if a == changeRules {
-		return fmt.Errorf("the event %s %s", a, noAccessRules)
-	}
 	if _, known := arguments[a]; !known {
 		return fmt.Errorf("unknown event %q: want one of %v", a, slices.Sorted(maps.Keys(arguments)))
 	}

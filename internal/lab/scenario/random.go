@@ -31,6 +31,9 @@ func Random(seed int64, machines int) *Scenario {
 			d.Events = append(d.Events, event)
 		}
 	}
+	if seed >= firstSeedWithRules {
+		d.drawRules()
+	}
 	slices.SortStableFunc(d.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return d.Scenario
 }
@@ -75,6 +78,17 @@ func (d *draft) drawSites(random *rand.Rand) {
 	}
 	if d.Network != nil && random.IntN(2) == 0 {
 		d.Network.Loss = float64(1+random.IntN(10)) / 1000
+	}
+}
+
+// firstSeedWithRules lets the lower seeds keep the schedules on which earlier results rest.
+const firstSeedWithRules = 400
+
+// drawRules gives half of the schedules access rules, and one change of them.
+func (d *draft) drawRules() {
+	if d.random.IntN(2) == 0 {
+		d.Fleet.Tags = d.between(minTags, 6)
+		d.Events = append(d.Events, Event{At: Seconds(d.tenths(6, float64(d.Duration)-2)), Do: ChangeRules, Count: d.between(1, 3)})
 	}
 }
 

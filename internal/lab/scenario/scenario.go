@@ -56,7 +56,7 @@ type Fleet struct {
 	NAT        NATShares `json:"nat,omitzero"`
 	// TrafficRelays is how many further machines the log names as relays.
 	TrafficRelays int `json:"traffic_relays,omitempty"`
-	// Tags is read only so that Validate can say why it is refused.
+	// Tags gives the network access rules, and each machine one of that many tags.
 	Tags int `json:"tags,omitempty"`
 }
 

@@ -46,8 +46,8 @@ func TestSitesAndNATsGetTheirShares(t *testing.T) {
 
 func TestBadSitesAndAccessRulesAreRefused(t *testing.T) {
 	for _, c := range [][3]string{
-		{`"running": 100`, `"running": 100, "tags": 10`, `fleet.tags needs access rules, which meshlock does not have yet`},
-		{`"do": "crash_machines", "count": 70, "during": "any", "for_s": 3`, `"do": "change_rules", "count": 4`, `change_rules needs access rules`},
+		{`"running": 100`, `"running": 100, "tags": 3`, `fleet.tags is 3: want 4 to 50`},
+		{`"do": "crash_machines", "count": 70, "during": "any", "for_s": 3`, `"do": "change_rules", "count": 4`, `(change_rules): fleet.tags is missing`},
 		{`0.004`, `1`, `network.loss is 1`},
 		{`"data_centre": 30`, `"data_centre": 99`, `fleet.data_centre is 99: want 0 to 98`},
 		{`"easy": 0.6`, `"easy": 0.7`, `add up to 1.1`},

@@ -98,7 +98,8 @@ func (f Fleet) validate(p *problems) {
 		p.addf("the shares in fleet.nat and fleet.outbound_only add up to %.4g: want at most 1", hidden+f.OutboundOnly)
 	}
 	if f.Tags != 0 {
-		p.addf("fleet.tags %s", noAccessRules)
+		within(p, "fleet.tags", f.Tags, minTags, maxTags)
+		within(p, "with tags, the number of sites", f.Sites(), 1, trust.MaxItems) // a batch has a token for each
 	}
 }
 
@@ -182,6 +183,8 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 	case Lie:
 		p.oneOf("mode", e.Mode, Withhold, Rollback, Forge, SplitView, FakeDisable)
 		within(p, "machines", e.Machines, 1, s.Fleet.Drawable())
+	case ChangeRules:
+		s.validateRulesChange(p, e)
 	case Disable:
 		p.oneOf("secret", e.Secret, ValidSecret, WrongSecret)
 	}

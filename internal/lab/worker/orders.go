@@ -191,6 +191,8 @@ type Talk struct {
 type Stream struct {
 	Talk
 	Interval time.Duration
+	// Until, if set, is when the peer may fall silent without a revocation.
+	Until record.Time
 }
 
 // PowerCut stops a machine at once, or at a random step of a rotation.

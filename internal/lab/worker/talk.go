@@ -60,7 +60,11 @@ func (w *Worker) newEndpoint(config tunnel.Config, describe func() record.End) (
 }
 
 func (e *endpoint) send(to netip.Addr, exchange uint64, reply bool) {
-	_ = e.port.Send(to, codec.Encode(&payload{exchange, reply, e.describe()})) // like any loss, it is sent again
+	send := e.port.Send
+	if reply {
+		send = e.port.Answer
+	}
+	_ = send(to, codec.Encode(&payload{exchange, reply, e.describe()})) // like any loss, it is sent again
 }
 
 func (e *endpoint) receive(by session, from netip.Addr, data []byte) {
@@ -118,7 +122,11 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		if talk.Purpose == record.First || talk.Purpose == record.Resumed {
 			m.awaitLife(w.ctx)
 		}
-		ctx, cancel := context.WithTimeout(w.ctx, patience)
+		limit := patience
+		if talk.Purpose == record.Forbidden {
+			limit = silence
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, limit)
 		defer cancel()
 		var refusedAt atomic.Int64
 		m.watchForRefusal(talk.To, &refusedAt)
@@ -182,7 +190,9 @@ func (w *Worker) Transfer(stream Stream, _ *remote.None) error {
 		for lastHope := w.clock.Now(); w.clock.Since(lastHope) < silence && !m.resumed.Load() && w.ctx.Err() == nil; {
 			m.send(stream.Talk)
 			remote.Sleep(w.ctx, stream.Interval)
-			if !m.dismissed.Load() {
+			if stream.Until != 0 && w.clock.Since(stream.Until) > patience {
+				break
+			} else if !m.dismissed.Load() && (stream.Until == 0 || w.clock.Now() < stream.Until) {
 				lastHope = w.clock.Now()
 			}
 			select {
