@@ -67,6 +67,33 @@ func (t *Tunnel) Ping(ctx context.Context, to netip.Addr) (time.Duration, error)
 	}
 }
 
+// pingAgain is the time between the echoes of KeepPinging.
+const pingAgain = 250 * time.Millisecond
+
+// KeepPinging is Ping with echoes that follow each other until one is answered, since a peer's rotation can lose any. The time is that echo's.
+func (t *Tunnel) KeepPinging(ctx context.Context, to netip.Addr) (time.Duration, error) {
+	type result struct {
+		roundTrip time.Duration
+		err       error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for first := make(chan result, 1); ; {
+		go func() {
+			roundTrip, err := t.Ping(ctx, to)
+			select {
+			case first <- result{roundTrip, err}:
+			default:
+			}
+		}()
+		select {
+		case r := <-first:
+			return r.roundTrip, r.err
+		case <-time.After(pingAgain):
+		}
+	}
+}
+
 // flushFor is the longest that a closing Tunnel waits for a peer.
 const flushFor = 250 * time.Millisecond
 

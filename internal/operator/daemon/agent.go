@@ -302,7 +302,7 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 	address := c.peer.MeshIP
 	patience, cancel := context.WithTimeout(ctx, pingLimit)
 	defer cancel()
-	roundTrip, err := c.mesh.Ping(patience, address)
+	roundTrip, err := c.mesh.KeepPinging(patience, address)
 	if err != nil {
 		if _, err := d.reachOrExplain(ctx, address.String(), (*agent.Agent).ReachAgain); err != nil {
 			return control.Pong{}, err
