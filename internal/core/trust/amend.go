@@ -103,6 +103,22 @@ func (k *Credential) relabelled(l Label, height uint64) *Credential {
 	return &next
 }
 
+// AsKnownIn returns an earlier credential of an entry's machine without any name or depot that the entry no longer has.
+// It shows operators the machine, and passes no gate.
+func (k *Credential) AsKnownIn(entry roster.Entry) *Credential {
+	if entry.Binding.Amended == 0 || k.labels(entry) {
+		return k
+	}
+	label := StandIn(k.Slot, entry, 0).Label()
+	if entry.Binding.Name == k.NameHash() {
+		label.Name = k.Name
+	}
+	if entry.Depot == DepotOf(k.Depot) {
+		label.Depot = k.Depot
+	}
+	return k.relabelled(label, entry.Binding.Amended)
+}
+
 // CheckAmend says why every node would refuse an amendment of a machine, whoever made it, if so.
 func (s *State) CheckAmend(m *Amend, old *Credential) error {
 	return m.refusal(s.Settings(), s.Roster.Entry(old.Slot).Binding, old).Err()

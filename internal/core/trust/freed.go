@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"slices"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 )
@@ -51,6 +53,26 @@ func (r *run) freed(machine Ref, b roster.Binding) *Logged {
 		return nil
 	}
 	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, Tagging{b.Tags, b.Grants}}}
+}
+
+// FreedBetween returns the records that two heads show the blocks between them to have had, for a server that lacks those blocks.
+// A vacant slot has its last machine's binding. A machine that both got and lost its slot in those blocks may leave no trace.
+func FreedBetween(earlier, later *State) (records []*Logged) {
+	r := &run{height: later.Height()}
+	for slot := range later.Roster.Slots() {
+		was, is := earlier.Roster.Entry(slot), later.Roster.Entry(slot)
+		same := was.Binding.Identity == is.Binding.Identity && was.Binding.Name == is.Binding.Name
+		switch {
+		case was.Occupied() && same && !is.Occupied():
+			records = append(records, r.freed(RefAt(slot, was, r.height), is.Binding))
+		case was.Occupied() && !same:
+			records = append(records, r.freed(RefAt(slot, was, r.height), was.Binding))
+		}
+		if !is.Occupied() && !same {
+			records = append(records, r.freed(RefAt(slot, is, r.height), is.Binding))
+		}
+	}
+	return slices.DeleteFunc(records, func(l *Logged) bool { return l == nil })
 }
 
 // TagsOfName returns the tags that a name has kept.

@@ -284,3 +284,27 @@ func TestNewRulesNeverMeetOldTags(t *testing.T) {
 	step("without the retagged machine's page", 0, "second", "till")
 	step("with it", n.Credential(b).Slot, "third")
 }
+
+func TestTwoHeadsShowTheNamesAndLabelsThatLostBlocksChanged(t *testing.T) {
+	n := tagged(1)
+	reused, vacant, renamed := admitTagged(n, 0, "reused", "till"), admitTagged(n, 0, "vacant", "till"), admitTagged(n, 0, "renamed", "till")
+	moved := admitTagged(n, 0, "moved", "till")
+	before, old := n.State, []*trust.Credential{n.Credential(renamed), n.Credential(moved)}
+	n.Commit(n.Order(reused))
+	brief := admitTagged(n, 1, "brief", "wms")
+	n.Commit(n.Amend(1, n.Retag(vacant, n.Tags("wms")), n.Relabel(renamed, "other", ""), n.Relabel(moved, "", "rome")))
+	n.Commit(n.Order(brief, vacant))
+	var kept trust.Registry
+	for _, record := range trust.FreedBetween(before, n.State) {
+		kept.Add(record)
+	}
+	for _, name := range []string{"reused", "vacant", "renamed", "moved", "brief", "other"} {
+		if got, want := kept.TagsOfName(name), n.Directory.Registry.TagsOfName(name); got != want {
+			t.Errorf("%q keeps %v, and in the log %v", name, got.Numbers(), want.Numbers())
+		}
+	}
+	a, b := old[0].AsKnownIn(n.State.Roster.Entry(old[0].Slot)), old[1].AsKnownIn(n.State.Roster.Entry(old[1].Slot))
+	if !strings.HasPrefix(a.Name, "unknown-") || a.Depot != old[0].Depot || b.Name != "moved" || !strings.HasPrefix(b.Depot, "unknown-") {
+		t.Errorf("they are known as %v and %v", a.Label(), b.Label())
+	}
+}

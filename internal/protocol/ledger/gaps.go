@@ -88,6 +88,7 @@ func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 	w.putNodes(next.Summary.Extension.History.Edge())
 	gap := Gap{head.Height(), next.Checkpoint, *order}
 	w.put(gapRows.at(gap.End()), &gap)
+	l.putRecords(&w, trust.FreedBetween(head, next))
 	w.put(landingRows.at(gap.End()), snapshotBytes(new(next.Snapshot())))
 	for index := range next.Roster.Pages() {
 		w.put(pageRows.at(uint64(index)), pageBytes(new(next.Roster.Page(index))))
@@ -133,7 +134,7 @@ func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*tr
 		entry := next.Roster.Entry(k.Slot)
 		switch stays := next.Holds(k.Target()) && (k.StandsIn() || entry.Binding.Amended > 0 || entry.Depot == trust.DepotOf(k.Depot)); {
 		case stays && !k.StandsIn():
-			w.put(earlierRows.at(uint64(k.Slot)), k)
+			w.put(earlierRows.at(uint64(k.Slot)), k.AsKnownIn(entry))
 		case stays:
 			if k.Target().Since() < next.Height() {
 				w.put(stoodInRows.key(k.Identity[:]...), &trust.StandIn(k.Slot, entry, next.Height()).Identity)

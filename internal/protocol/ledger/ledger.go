@@ -117,7 +117,7 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	changed := newChanges()
 	for i := range applied {
 		w.putBlock(&applied[i], l.reader)
-		l.putRecords(&w, applied[i].Effects)
+		l.putRecords(&w, recordsOf(applied[i].Effects))
 		changed.note(applied[i].Effects, directory)
 		directory.Record(applied[i].Effects)
 		l.earlier.follow(applied[i].Effects)

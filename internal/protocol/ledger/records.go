@@ -27,9 +27,8 @@ func recordsOf(effects []trust.Effect) (records []*trust.Logged) {
 	return records
 }
 
-// putRecords writes the rows of a block's records, and follows them in memory if the directory is set.
-func (l *Ledger) putRecords(w *writer, effects []trust.Effect) {
-	records := recordsOf(effects)
+// putRecords writes the rows of some records, and follows them in memory if the directory is set.
+func (l *Ledger) putRecords(w *writer, records []*trust.Logged) {
 	if len(records) == 0 {
 		return
 	}
@@ -74,7 +73,7 @@ func TagsAtEnd(m Machine, records []*trust.Logged) roster.Tags { return TaggingA
 func TaggingAtEnd(m Machine, records []*trust.Logged) (tags trust.Tagging) {
 	at, _ := slices.BinarySearchFunc(records, m.End.Height, func(l *trust.Logged, height uint64) int { return cmp.Compare(l.Height, height) })
 	for ; at < len(records) && records[at].Height == m.End.Height; at++ {
-		if freed, is := records[at].Record.(*trust.Freed); is && freed.Machine == m.Target().Ref() && freed.Name == m.NameHash() {
+		if freed, is := records[at].Record.(*trust.Freed); is && freed.Machine.Names(m.Target()) && freed.Name == m.NameHash() {
 			tags = freed.Tagging
 		}
 	}

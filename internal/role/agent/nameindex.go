@@ -75,7 +75,10 @@ func (x *nameIndex) slotOf(table roster.Roster, own *trust.Credential, name stri
 	}
 	tag := nameTag(name)
 	for _, e := range slices.Backward(x.entries) {
-		if e.tag == tag && table.Entry(e.slot).Occupied() {
+		if e.tag != tag {
+			continue
+		}
+		if entry := table.Entry(e.slot); entry.Occupied() && (entry.Binding.Amended == 0 || entry.Binding.Name == trust.NameHashOf(name)) {
 			return e.slot, true
 		}
 	}

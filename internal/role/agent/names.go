@@ -39,9 +39,15 @@ func (n *names) remember(k *trust.Credential) {
 	n.file.SaveIn(cacheDelay)
 }
 
-// Remembered returns the machine that Find has found under a name, unless the head shows it gone. Its key may have changed.
+// lostName reports whether the head shows that a machine has gone, or has another name now.
+func (a *Agent) lostName(k *trust.Credential) bool {
+	bound := a.head.Entry(k.Slot).Binding
+	return a.head.Gone(k.Target()) || bound.Amended > k.Revised() && bound.Name != k.NameHash()
+}
+
+// Remembered returns the machine that Find has found under a name, unless the head shows it gone or renamed. Its key may have changed.
 func (a *Agent) Remembered(name string) *trust.Credential {
-	if i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && !a.head.Gone(k.Target()) }); i >= 0 {
+	if i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && !a.lostName(&k) }); i >= 0 {
 		return new(a.names.known[i])
 	}
 	return nil
@@ -77,7 +83,7 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		a.lookUpName(name, found)
 		return
 	}
-	gone := func() bool { return a.head.Gone(remembered.Target()) }
+	gone := func() bool { return a.lostName(remembered) }
 	a.awaitPeer(a.slotOf(remembered.Host()), remembered.Host(), waiter{moot: gone, done: func(peer Peer, err error) {
 		if err == nil && !hasName(peer.Credential, name) || err != nil && gone() {
 			a.lookUpName(name, found)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent"
 )
 
@@ -20,11 +21,16 @@ func TestARenamedAndMovedMachineKeepsItsPeers(t *testing.T) {
 	m, other := f.machines[0], f.machines[1]
 	f.enrol(0, "south", 2)
 	f.talk(m, other)
+	first := f.net.Credential(m.keys).Name
+	other.Find(first, func(_ *trust.Credential, err error) { must(err) })
 	f.commit(f.net.Amend(1, f.net.Relabel(m.keys, "renamed", "south")))
 	f.awaitLabel(m, "renamed", "south")
 	f.awaitHead(other)
 	if !other.hasPeer(m) || !m.hasPeer(other) {
 		t.Fatal("the rename has ended their session")
+	}
+	if k := other.Remembered(first); k != nil {
+		t.Errorf("the old name still leads to slot %d", k.Slot)
 	}
 	f.churn(3)
 	f.awaitHead(f.machines...)
