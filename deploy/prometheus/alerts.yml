@@ -49,6 +49,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Tokens were withdrawn without a quorum, so some may still work. Repeat the command that `meshlock status` names."}
+      - alert: MeshlockSignerNeedsRefill
+        expr: max(meshlock_refill_alarm) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A signer will soon issue no more tokens. `meshlock status` names it."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

@@ -106,6 +106,16 @@ tests:
             exp_annotations: {summary: "Tokens were withdrawn without a quorum, so some may still work. Repeat the command that `meshlock status` names."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_refill_alarm{role="signer"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockSignerNeedsRefill, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockSignerNeedsRefill
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A signer will soon issue no more tokens. `meshlock status` names it."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}
     alert_rule_test:
       - {eval_time: 0m, alertname: MeshlockClone, exp_alerts: []}

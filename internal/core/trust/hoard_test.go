@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 )
@@ -54,4 +57,21 @@ func TestTheKeysThatAThiefMakesServersKeepHaveABound(t *testing.T) {
 	outcome(t, n, "a revocation", n.Revoke(0, n.Enrol(1, "oslo", 1)...), nil)
 	n.Commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
 	outcome(t, n, "a token after a refill", n.Record(0, trusttest.Batch(newKey(), 1)), nil)
+}
+
+// Agents of 0.9.1 refuse a checkpoint whose extension is over 64 KiB.
+func TestAFullExtensionFitsItsCap(t *testing.T) {
+	n := trusttest.New(1, trust.MaxActiveSigners, budgetOf(trust.MaxBudget))
+	e := n.State.Summary.Extension
+	for range trust.MaxActiveSigners {
+		e.Hoards = append(e.Hoards, trust.MaxHoard)
+	}
+	for range lineage.MaxRuns {
+		e.HostsBeforeRuns, e.Healed.Rivals = append(e.HostsBeforeRuns, roster.MaxHost), append(e.Healed.Rivals, trust.Superseded{Head: trust.Head{Height: 1 << 40}, Shared: 1 << 40})
+		e.Lineage.Runs, e.Lineage.Superseded = append(e.Lineage.Runs, lineage.Run{First: 1 << 40}), append(e.Lineage.Superseded, lineage.Stretch{Last: 1 << 40})
+	}
+	const settings, history = 32 << 10, 40 * 32
+	if size := len(codec.Encode(&e)) + settings + history; size > 64<<10 {
+		t.Errorf("it takes %d bytes", size)
+	}
 }

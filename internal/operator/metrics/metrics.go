@@ -138,7 +138,7 @@ func (e emitter) buildInfo(release string) {
 }
 
 func (e emitter) alarms(s *control.Status, departed bool) {
-	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "lapsed", "withdrawal", "forward", "certificate"} {
+	for _, kind := range []string{"fork", "branch", "gap", "clone", "disk", "stopped", "unsealed", "lapsed", "withdrawal", "refill", "forward", "certificate"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised && (!departed || kind == "disk"))
 	}

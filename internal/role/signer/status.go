@@ -56,7 +56,7 @@ type Status struct {
 	LockOff bool
 	Stale   bool
 	Fork    *trust.Fork
-	// Alarms name the machines that are in, or out, against an operator's order.
+	// Alarms name the machines that are in, or out, against an operator's order, and the signers that need a refill.
 	Alarms []string
 	// Releases holds those of the servers that it has heard, by link key.
 	Releases map[trust.PublicKey]wire.Release
@@ -76,7 +76,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.health.Voters()
-	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.revoker.Alarms(), s.book.Alarms())
+	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.revoker.Alarms(), s.book.Alarms(), hoardAlarms(&state.Summary))
 	status.Unswitched = s.rollout.Progress()
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.view.Dismissed()
