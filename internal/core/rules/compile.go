@@ -42,7 +42,9 @@ func (f *File) Compile(current *Set, authority *trust.Authority) (*Set, error) {
 	} else if err := c.set.Check(nil); err != nil {
 		return nil, f.Locate(err)
 	}
-	if now := current.Version(); f.Replaces != "" && f.Replaces != now && c.set.Version() != now {
+	butForMode := *c.set // so that the file which was tried can then be enforced
+	butForMode.Mode = current.Mode
+	if now := current.Version(); f.Replaces != "" && f.Replaces != now && butForMode.Version() != now {
 		return nil, f.at(part{key: "replaces"}, fmt.Errorf("%w: it replaces version %.20q, and the current version is %q", ErrStale, f.Replaces, now))
 	}
 	return c.set, nil

@@ -82,6 +82,8 @@ func Parse(saved []byte) (*File, error) {
 	lineAt := lineFinder(data)
 	if len(saved) > MaxFile {
 		return nil, fmt.Errorf("line %d: the file passes the limit of %d bytes here", lineAt(len(data)), MaxFile)
+	} else if len(bytes.TrimSpace(data)) == 0 {
+		return nil, errors.New("line 1: the file is empty")
 	} else if at := excessBracket(data); at >= 0 {
 		return nil, fmt.Errorf("line %d: the file passes the limit of %d opening brackets here", lineAt(at), maxBrackets)
 	}

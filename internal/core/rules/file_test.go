@@ -121,6 +121,7 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		edited(`"from_depot": "oslo", `, ``):                                      "line 12: test 3: no rule lets wms in one depot call",
 		edited(`, "deny": ["*"]`, ``):                                             "line 10: test 1: it needs",
 		`{"tags": {"a": []}, "tests": [{"from": "a", "to": "a", "deny": ["*"]}]}`: `line 1: a file with a "mode" or "tests" needs "rules"`,
+		"":                                  "line 1: the file is empty",
 		"{}":                                `line 1: the file has no "tags"`,
 		"\n" + strings.Repeat("[", 100_000): "line 2: the file passes the limit of 50000 opening brackets",
 		manyRules(20_000):                   "the file passes the limit of 1048576 bytes",
@@ -181,6 +182,9 @@ func TestTheSecondOfTwoWritersIsRefused(t *testing.T) {
 	if again, err := compile(next, first); err != nil || again.Version() != next.Version() {
 		t.Errorf("the first writer's repeat got %v", err)
 	}
+	if _, err := compile(next, strings.Replace(first, `"enforce"`, `"report"`, 1)); err != nil {
+		t.Errorf("the first writer's change of mode got %v", err)
+	}
 }
 
 func TestARemovedGranterSpoilsNoFile(t *testing.T) {
@@ -205,6 +209,16 @@ func TestApproversReadWhatChanges(t *testing.T) {
 	}
 	if got := rules.Describe(old, next, authority); !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestNothingThatNoFileCouldSayIsHiddenFromApprovers(t *testing.T) {
+	future := &rules.Set{Tags: []trust.Tag{{Name: "admin", Granters: []trust.SignerID{7}}}}
+	if lines := rules.Describe(open, future, authority); len(lines) != 1 || !strings.Contains(lines[0], "FUTURE SIGNER NUMBER 7") {
+		t.Errorf("got %q", lines)
+	}
+	if open.CheckSuccessor(&rules.Set{Tags: []trust.Tag{{Name: "till+admin"}}}) == nil {
+		t.Error("one tag may read as two")
 	}
 }
 

@@ -208,6 +208,11 @@ func (s *Set) CheckSuccessor(next *Set) error {
 	if s.Mode != Open && next.Mode == Open {
 		return fmt.Errorf(`%w: a network that has had access rules keeps them; to block nothing, set their "mode" to "report"`, trust.ErrBadSettings)
 	}
+	for _, tag := range next.Tags { // or one tag could read as several
+		if !plainName.MatchString(tag.Name) {
+			return fmt.Errorf("%w: no file could define the tag %q", trust.ErrBadSettings, tag.Name)
+		}
+	}
 	return nil
 }
 

@@ -78,7 +78,13 @@ func describeMode(old, next Mode) []string {
 
 func describeTags(old, next []trust.Tag, authority *trust.Authority) (lines []string) {
 	granters := func(tag trust.Tag) string {
-		return cmp.Or(strings.Join(SignerNames(authority, tag.Granters), ", "), "no signer alone")
+		names := SignerNames(authority, tag.Granters)
+		for _, id := range tag.Granters {
+			if int(id) >= len(authority.Signers) {
+				names = append(names, fmt.Sprintf("THE FUTURE SIGNER NUMBER %d", id))
+			}
+		}
+		return cmp.Or(strings.Join(names, ", "), "approvals only")
 	}
 	for id, tag := range next {
 		if id >= len(old) {

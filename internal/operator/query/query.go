@@ -192,6 +192,10 @@ func Chain(a *trust.Authority, k *trust.Credential) []string {
 		fmt.Sprintf("node key %.16s (generation %d) is signed by identity %.16s", k.NodeKey, k.Generation, k.Identity),
 		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, k.Vouched),
 	}
+	if k.Relabelled > 0 {
+		chain[1] = fmt.Sprintf("that identity is signed, as %s in %s, by %s (key %.16s), logged at height %d", k.First.Name, k.First.Depot, signer.Name, signer.SigningKey, k.Vouched)
+		chain = append(chain, fmt.Sprintf("the log gave it its present name and depot at height %d", k.Relabelled))
+	}
 	for signer.HandOver != nil {
 		successor := &a.Signers[signer.HandOver.Successor]
 		chain = append(chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",

@@ -28,6 +28,9 @@ var keyColumns = []string{"identity", "key"}
 
 // A Selection is some machines as an operator gave them: as arguments, or in a file.
 type Selection struct {
+	// Outdated, unless it is nil, reports whether an earlier run has changed the name or depot that a row gives for its machine.
+	Outdated func(sheet.Row, *control.Machine) bool
+
 	arguments []string
 	file      string
 	table     *sheet.Table
@@ -298,6 +301,7 @@ func (s *Selection) inRow(row sheet.Row) (pick, error) {
 		return pick{}, errors.New(s.meant[text].Problem)
 	case keyed && sameName(text, m.Name) && !proposal.NamesKey(text, m.Identity):
 		return pick{}, fmt.Errorf("its %s, %q, is not a key", column, text)
+	case s.Outdated != nil && s.Outdated(row, m):
 	case keyed && name != "" && !cellNames(row, s.nameColumn, m.Name):
 		return pick{}, fmt.Errorf("that key belongs to %q, not %q", m.Name, name)
 	case depot != "" && !cellNames(row, "depot", m.Depot) && !unknownDepot(depot, m):

@@ -70,6 +70,10 @@ func (s Service) readWishes(ctx context.Context, order *AmendOrder) (request con
 	if behind := s.CatchUp(ctx, s.Timeout); behind != nil {
 		return request, fmt.Errorf("nothing was %s: %w", order.Action.Done, behind)
 	}
+	order.Machines.Outdated = func(row sheet.Row, m *control.Machine) bool {
+		wish, _ := order.Wish(row) // a bad row is reported below
+		return wish.Name == m.Name || wish.Depot == m.Depot
+	}
 	if _, err := s.findQuickly(ctx, order.Machines); err != nil {
 		return request, err
 	} else if err := s.RefuseDoubtful(order.Machines, order.Action, order.Confirm != nil); err != nil {
