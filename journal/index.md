@@ -190,3 +190,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [New replicas are learners first](learners.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [Tags, amendments and access rules in the log](tags-in-the-log.md)
+- [The file of access rules, its tests and its preview](access-rules.md)
