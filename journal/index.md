@@ -191,3 +191,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [Tags, amendments and access rules in the log](tags-in-the-log.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
+- [Verified names, and how queries reach the agent](verified-names.md)

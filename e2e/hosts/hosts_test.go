@@ -30,6 +30,10 @@ const patience = 2 * time.Minute
 var scratch string
 
 func TestMain(m *testing.M) {
+	if job := os.Getenv(namesVariable); job != "" {
+		playForNames(job)
+		return
+	}
 	if os.Getenv(serverVariable) != "" {
 		serve()
 	}

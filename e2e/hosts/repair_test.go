@@ -78,7 +78,7 @@ func TestASavedFirewallLoadsWhileTheAgentRunsAndAtBoot(t *testing.T) {
 		"systemctl stop meshlock-agent; nft flush ruleset; systemctl start meshlock-fence; nft -f bare.nft; systemctl start meshlock-agent",
 	} {
 		p.survives(load)
-		p.a.run("nft list table inet own; test $(nft list tables | wc -l) = 3")
+		p.a.run("nft list table inet own; test $(nft list tables | wc -l) = 4") // with the two fences and the diversion of names
 	}
 
 	t.Log("rules that were saved under other settings give way")

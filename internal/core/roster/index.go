@@ -68,14 +68,29 @@ func (s *shelf) column(f field) *column {
 	return c
 }
 
+// patchMarks has the lowest byte of each patch's keys, so that a search reads few patches.
+type patchMarks [fields][maxPatches]byte
+
+// markPatch follows a change to a slot.
+func (s *shelf) markPatch(slot uint32) {
+	for i := range s.patches {
+		for f := field(0); f < fields && uint32(s.patches[i].slot) == slot; f++ {
+			key, _ := f.key(s.cells(slot))
+			s.marks[f][i] = byte(key)
+		}
+	}
+}
+
+func (s *shelf) searchable() bool { return s != nil && s.held != 0 }
+
 // search appends the shelf's occupied slots that have a key in a field, counted from first, in no order.
 func (s *shelf) search(found []uint32, first uint32, f field, key uint32) []uint32 {
 	matches := func(c cells) bool {
 		its, occupied := f.key(c)
 		return occupied && its == key
 	}
-	for i := range s.patches {
-		if p := &s.patches[i]; matches(p.cells(s.shapes[p.slot/PageSlots])) {
+	for i, mark := range s.marks[f][:len(s.patches)] {
+		if p := &s.patches[i]; mark == byte(key) && matches(p.cells(s.shapes[p.slot/PageSlots])) {
 			found = append(found, first+uint32(p.slot))
 		}
 	}
@@ -99,7 +114,7 @@ func (s *shelf) search(found []uint32, first uint32, f field, key uint32) []uint
 // search returns the occupied slots that have a key in a field, lowest first, in the pages that the part holds.
 func (p Part) search(f field, key uint32) (found []uint32) {
 	for i, b := range p.table.shelves {
-		if b.shelf != nil && b.held != 0 {
+		if b.searchable() {
 			found = b.search(found, uint32(i)*shelfSlots, f, key)
 		}
 	}

@@ -15,5 +15,7 @@ func (p Part) Named(name NameHash) []uint32 {
 	})
 }
 
-// Unbound returns the slots of the machines without a binding, whose names the roster does not tell, in the pages that the part holds.
-func (p Part) Unbound() []uint32 { return p.search(byHost, 0) }
+// HasUnbound reports whether those pages have a machine without a binding, whose name they do not tell.
+func (p Part) HasUnbound() bool {
+	return slices.ContainsFunc(p.table.shelves, func(b branch) bool { return b.searchable() && len(b.search(nil, 0, byHost, 0)) > 0 })
+}

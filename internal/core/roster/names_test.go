@@ -48,7 +48,7 @@ func TestASearchByNameAgreesWithReadingEverySlot(t *testing.T) {
 					want = append(want, slot)
 				}
 			}
-			got, unbound := table.Part().Named(name), len(table.Part().Unbound()) > 0
+			got, unbound := table.Part().Named(name), table.Part().HasUnbound()
 			if !slices.Equal(got, want) || unbound != wantUnbound {
 				t.Fatalf("the name %x is in %v, unbound %v: want %v, %v", name, got, unbound, want, wantUnbound)
 			}

@@ -19,6 +19,7 @@ type shelf struct {
 	patches []patch
 	// index belongs to bytes. It is nil if no page is held.
 	index *index
+	marks patchMarks
 	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
 	held   pageSet
 	shapes [fanout]shape
@@ -126,6 +127,7 @@ func (s *shelf) set(slot uint32, e Entry) {
 		}
 	}
 	s.cells(slot).write(e)
+	s.markPatch(slot)
 	s.stale |= 1 << page
 }
 

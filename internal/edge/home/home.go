@@ -102,6 +102,8 @@ type Mesh struct {
 	MustLetIn []string `json:"must_let_in,omitempty"`
 	// ConnectionLog is the absolute path of a file that gets a line for each connection, if any.
 	ConnectionLog string `json:"connection_log,omitempty"`
+	// DNS is "off", or a loopback ip:port at which the agent answers DNS too.
+	DNS string `json:"dns,omitempty"`
 	// RelayLimit is the Mbit/s that a relay passes on for any one machine, or zero for no limit.
 	RelayLimit uint16 `json:"relay_limit,omitempty"`
 	// Direct switches relaying off: the machine follows a replica itself.

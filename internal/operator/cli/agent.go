@@ -37,6 +37,7 @@ func (f *meshFlags) bind(cmd *cobra.Command) {
 	flags.StringVar(&c.SOCKS, "socks", "", "in userspace, run a SOCKS5 proxy into the mesh on this `host:port`")
 	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, relay a local port to a peer, by name or mesh address: `127.0.0.1:8080=web1:80` (repeatable)")
 	flags.StringArrayVar(&c.Expose, "expose", nil, "in userspace, let peers reach a local port: `80=127.0.0.1:8080` (repeatable)")
+	flags.StringVar(&c.DNS, "dns", "", "also answer DNS on this loopback `ip:port`; \"off\" answers it nowhere")
 	flags.Uint16Var(&c.RelayLimit, "relay-limit", 0, "on a relay, the `Mbit/s` that any one machine may send through it (default: no limit)")
 	flags.BoolVar(&c.Direct, "direct", false, "follow a replica directly, and not through the depot's relays")
 }
@@ -72,6 +73,7 @@ func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
 	overlay(f, "socks", &c.SOCKS, f.given.SOCKS)
 	overlay(f, "forward", &c.Forward, f.given.Forward)
 	overlay(f, "expose", &c.Expose, f.given.Expose)
+	overlay(f, "dns", &c.DNS, f.given.DNS)
 	overlay(f, "relay-limit", &c.RelayLimit, f.given.RelayLimit)
 	overlay(f, "direct", &c.Direct, f.given.Direct)
 	if inUserspace && !daemon.WantsUserspace(c) && !f.cmd.Flags().Changed("userspace") {

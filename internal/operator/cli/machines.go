@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/operator/service"
@@ -221,6 +222,7 @@ func (a *app) showCommand() *cobra.Command {
 				if m.Target().StandsIn() {
 					table.Row("roster entry", m.Identity)
 				} else {
+					table.Row("DNS name", meshdns.NameOf(m.Name))
 					table.Row("identity", m.Identity)
 					table.Row("node key", fmt.Sprintf("%s (generation %d)", m.NodeKey, m.Generation))
 					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))

@@ -108,6 +108,7 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("node key", fmt.Sprintf("%s (generation %d)", r.Machine.NodeKey, r.Machine.Generation))
 		accessRows(table, r)
 		table.Row("tunnels", r.Peers)
+		table.Row("names", namesText(r.Names))
 		links := fmt.Sprintf("follows %s, with %s", cmp.Or(r.Source, "nobody"), terminal.Count(r.Spares, "spare"))
 		if r.Reach == relay.DialsOutOnly {
 			links += "; it can only dial out"

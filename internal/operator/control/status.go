@@ -172,6 +172,7 @@ type AgentStatus struct {
 	Spares int    `json:"spares"`
 	// Reach is reachable or dials-out-only, once the machine has found out.
 	Reach relay.Reach `json:"reach,omitempty"`
+	Names NamesStatus `json:"names,omitzero"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
 	// Behind says that it knows its head to be an old one, so it answers nothing from that.

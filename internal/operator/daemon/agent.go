@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/edge/forwarder"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
@@ -193,6 +194,7 @@ func reportAgent(m *machine, status *control.Status) {
 	reportLoss(&own, status)
 	m.reportRelaying(status)
 	m.reportAccess(own.Credential, status.Agent)
+	m.reportNames(status.Agent)
 }
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
@@ -260,6 +262,9 @@ func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, error) {
 	if address, err := netip.ParseAddr(name); err == nil {
 		return address, nil
+	}
+	if _, inDomain := meshdns.CutDomain(name); inDomain {
+		return d.inRoster(ctx, name)
 	}
 	return awaitEnrolled(ctx, d, func(m *machine, done func(netip.Addr, error)) {
 		m.agent.Find(name, func(found *trust.Credential, err error) {

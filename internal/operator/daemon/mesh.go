@@ -37,6 +37,7 @@ type meshPlan struct {
 	// mustLetIn holds the peers without whose calls the machine is not ready.
 	mustLetIn     []netip.Prefix
 	connectionLog string
+	dns           dnsPlan
 	relayPlan
 }
 
@@ -70,6 +71,9 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 		return plan, err
 	}
 	plan.connectionLog = config.ConnectionLog
+	if plan.dns, err = planDNS(config.DNS); err != nil {
+		return plan, err
+	}
 	switch {
 	case plan.connectionLog != "" && !filepath.IsAbs(plan.connectionLog):
 		return plan, fmt.Errorf("connection-log %q is not an absolute path, such as /var/log/meshlock/connections.jsonl", plan.connectionLog)
@@ -105,6 +109,7 @@ type mesh struct {
 	// device is nil for userspace networking.
 	device   *kernel.Device
 	visitor  *visitor
+	names    *nameService
 	wgStatus io.Closer
 	// relays is nil with a TUN device.
 	relays                 *relays
@@ -122,21 +127,28 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	if err != nil {
 		return nil, err
 	}
+	inKernel, _ := device.(*kernel.Device)
+	names, err := d.serveNames(p, inKernel)
+	if err != nil {
+		device.Close()
+		return nil, err
+	}
 	connections, streams := newConnectionLog(log, p.connectionLog), streamsFile(runPath(d.Dir, "streams"))
 	t, err := tunnel.New(tunnel.Config{Device: device, Listen: p.wireGuard, Log: log, Connection: connections.note, Streams: streams.take()})
 	if err != nil {
+		names.close()
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}, connections: connections, streams: streams}
+	m := &mesh{Tunnel: t, device: inKernel, names: names, met: metFile{path: runPath(d.Dir, "met")}, connections: connections, streams: streams}
 	m.resolvers.list(hostResolvers)
 	m.dhcpServers.list(hostDHCPServers)
-	if m.device, _ = device.(*kernel.Device); m.device != nil {
+	if m.device != nil {
 		if len(p.mustLetIn) > 0 {
 			m.device.WatchCallers()
 		}
 		if err := m.device.Keep(log); err != nil {
-			t.Close()
+			m.close()
 			return nil, err
 		}
 		m.visitor = startVisitor(m.device, d.Dir, log)
@@ -176,6 +188,7 @@ func (m *mesh) resume(own agent.Status) {
 }
 
 func (m *mesh) close() {
+	m.names.close()
 	if m.visitor != nil {
 		m.visitor.stop()
 	}

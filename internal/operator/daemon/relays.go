@@ -12,6 +12,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/userspace"
 	"meshlock/internal/role/agent"
@@ -45,6 +46,9 @@ func (p *relayPlan) planUserspace(mesh home.Mesh) error {
 		name, _, _ := cutIdentity(host)
 		if err != nil || !isHostPort(local) || !isMachine(name) {
 			return fmt.Errorf("forward %q is not a local address and a machine's name or mesh address with a port, such as 127.0.0.1:8080=web1:80", text)
+		}
+		if _, inDomain := meshdns.CutDomain(name); inDomain {
+			return fmt.Errorf("forward %q has a DNS name; give the machine's own name, such as web1 for web1.%s", text, meshdns.Domain)
 		}
 		p.forwards = append(p.forwards, forward{local, host, uint16(port)})
 	}
@@ -125,9 +129,12 @@ func (r *relays) listen(d *agentDaemon, plan relayPlan) error {
 	return nil
 }
 
-// meetByName returns the address at which a machine has passed the gate under a name.
+// meetByName returns the address that the roster gives for a name, or else that at which a machine has passed the gate under it.
 // A replica's word for a name may be as old as this machine's head, and the address another's by now.
 func (d *agentDaemon) meetByName(ctx context.Context, name string) (netip.Addr, error) {
+	if address, err := d.inRoster(ctx, name); address.IsValid() || err != nil {
+		return address, err
+	}
 	address, err := d.resolve(ctx, name)
 	if err != nil {
 		return address, err

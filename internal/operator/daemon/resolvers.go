@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/operator/control"
 )
 
@@ -20,13 +21,26 @@ var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.co
 const likelySlots = 1 << 18
 
 // hostResolvers returns the host's resolvers that lie in the mesh's range.
-func hostResolvers() (found []netip.Addr) {
-	for _, path := range resolverFiles {
-		text, _ := os.ReadFile(path) // either may be absent
-		found = append(found, resolversIn(string(text))...)
-	}
+func hostResolvers() []netip.Addr {
+	found := slices.DeleteFunc(resolversOf(resolverFiles...), func(ip netip.Addr) bool { return !trust.MeshPrefix.Contains(ip) })
 	slices.SortFunc(found, netip.Addr.Compare)
 	return slices.Compact(found)
+}
+
+// listedResolvers returns those that programs ask, in their order.
+func listedResolvers() (found []netip.AddrPort) {
+	for _, ip := range resolversOf(resolverFiles[0]) {
+		found = append(found, netip.AddrPortFrom(ip, dnsPort))
+	}
+	return found
+}
+
+func resolversOf(files ...string) (found []netip.Addr) {
+	for _, path := range files {
+		text, _ := os.ReadFile(path) // any may be absent
+		found = append(found, resolversIn(string(text))...)
+	}
+	return found
 }
 
 // An addressCache serves the agent's loop, which must not wait for a disk.
@@ -46,10 +60,11 @@ func (r *addressCache) list(read func() []netip.Addr) []netip.Addr {
 	return *cmp.Or(r.latest.Load(), new([]netip.Addr))
 }
 
+// resolversIn leaves out the agent's own.
 func resolversIn(text string) (found []netip.Addr) {
 	for line := range strings.Lines(text) {
 		if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" {
-			if ip, _ := netip.ParseAddr(words[1]); trust.MeshPrefix.Contains(ip) {
+			if ip, err := netip.ParseAddr(words[1]); err == nil && ip != meshdns.Address.Addr() {
 				found = append(found, ip)
 			}
 		}

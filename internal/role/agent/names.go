@@ -16,11 +16,13 @@ const (
 	maxNames  = 1024
 )
 
-// names keeps the machines that were found by name, oldest first. The roster
-// has no names, so without it two machines would need a replica to go on talking.
+// names keeps the machines that were found by name, oldest first. A roster
+// without bindings has no names, so without it two machines would need a replica to go on talking.
 type names struct {
 	known []trust.Credential
 	file  *store.File
+	// spelling says that a replica is being asked for a name, which one reverse look-up at a time may do.
+	spelling bool
 }
 
 func (n *names) Code(c *codec.Coder) { codec.List(c, &n.known, maxNames) }

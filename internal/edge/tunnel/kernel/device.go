@@ -69,6 +69,7 @@ type Device struct {
 	// links holds the numbers of the interfaces whose changes call for a repair: the mesh's, and those of routes in its range.
 	links   atomic.Pointer[[]int]
 	record  flowRecord
+	tap     tap
 	renewal atomic.Pointer[renewal]
 	// arrivals keeps packets from the host while connections are restored, when it would reset them.
 	arrivals sync.RWMutex
@@ -121,7 +122,7 @@ func (d *Device) current() tunnel.Device { return *d.tun.Load() }
 func (d *Device) Start(send func(packets [][]byte)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.send, d.sendUnseen = d.notingRenewals(d.resetting(d.mirroring(send))), send
+	d.send, d.sendUnseen = d.tapping(d.notingRenewals(d.resetting(d.mirroring(send)))), send
 	d.current().Start(d.send)
 }
 
@@ -145,6 +146,7 @@ func (d *Device) deliver(packet []byte) bool {
 func (d *Device) SetAddress(address netip.Addr) error {
 	d.mu.Lock()
 	d.address = address
+	d.tap.own.Store(&address)
 	d.mu.Unlock()
 	_ = d.reconcile()
 	return nil

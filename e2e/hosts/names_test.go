@@ -1,0 +1,253 @@
+package hosts
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+)
+
+// namesVariable turns the test binary into the LAN's resolver at an address, or into a Go program that looks a name up.
+const namesVariable = "HOSTS_TEST_NAMES"
+
+func playForNames(job string) {
+	if job == "lookup" {
+		fmt.Println(must((&net.Resolver{PreferGo: true}).LookupHost(context.Background(), os.Args[1]))[0])
+		return
+	}
+	// It prints each question, and knows two names for the host b.
+	dns.HandleFunc(".", func(w dns.ResponseWriter, query *dns.Msg) {
+		reply, q := new(dns.Msg).SetReply(query), query.Question[0]
+		fmt.Println(strings.ToLower(q.Name))
+		reply.RecursionAvailable = true
+		if q.Name != "lan.example." && q.Name != "printer." {
+			reply.Rcode = dns.RcodeNameError
+		} else if q.Qtype == dns.TypeA {
+			reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.IPv4(10, 0, 0, 3)}}
+		}
+		check(w.WriteMsg(reply))
+	})
+	go func() { check(dns.ListenAndServe(net.JoinHostPort(job, "53"), "tcp", nil)) }()
+	check(dns.ListenAndServe(net.JoinHostPort(job, "53"), "udp", nil))
+}
+
+func (h *host) startResolver(address string) {
+	h.run("%s=%s %s >>../resolver.log 2>&1 &", namesVariable, address, must(os.Executable()))
+}
+
+// useResolvers replaces the host's own copy of the file, as a DHCP client does.
+func (h *host) useResolvers(addresses string) {
+	h.run(`printf 'nameserver %%s\n' %s >/etc/resolv.new; mv /etc/resolv.new /etc/resolv.conf`, addresses)
+}
+
+func newNamedPair(t *testing.T) *pair {
+	need(t, "dig", "gcc", "musl-gcc", "node")
+	p := newPair(t)
+	p.core.startResolver("10.0.0.1")
+	p.a.useResolvers("10.0.0.1")
+	p.a.run("gcc -o glibc %s; musl-gcc -static -o musl %[1]s", must(filepath.Abs("testdata/lookup.c")))
+	p.a.await("./glibc lan.example; dig +tcp +short lan.example | grep -Fx 10.0.0.3")
+	return p
+}
+
+// everyProgramResolves looks a name up once with each.
+func (h *host) everyProgramResolves(name, address string) {
+	h.t.Helper()
+	for _, program := range []string{
+		"./glibc", "./musl", namesVariable + "=lookup " + must(os.Executable()), "dig +search +short", "dig +search +short +tcp",
+		`node -e 'dns.promises.lookup(process.argv[1]).then(a => console.log(a.address))'`,
+		`node -e 'dns.promises.resolve4(process.argv[1]).then(a => console.log(a[0]))'`,
+	} {
+		if strings.Contains(program, "resolve4") && !strings.Contains(name, ".") && strings.Contains(h.run("cat /etc/resolv.conf"), "search") {
+			continue // it takes no search list
+		}
+		if got, _, _ := strings.Cut(h.run("%s %s", program, name), " "); got != address {
+			h.t.Errorf("%s resolves %s to %q, and not to %s", program, name, got, address)
+		}
+	}
+}
+
+// awaitStreams waits until the agent has seen the host's resolvers, and asks none of them about a member.
+func (h *host) awaitStreams(resolver string) {
+	h.t.Helper()
+	h.await("dig +tcp +tries=1 +time=2 @%s -x 100.64.0.0 | grep 'flags:.* aa'", resolver)
+}
+
+func (p *pair) noMeshNameLeft() {
+	p.t.Helper()
+	for line := range strings.Lines(p.core.run("cat ../resolver.log")) {
+		if name := strings.TrimSpace(line); strings.Contains(name, "mesh.internal") || name == "b." || strings.HasSuffix(name, "100.in-addr.arpa.") && !strings.HasPrefix(name, "0.0.64.") {
+			p.t.Errorf("the LAN's resolver was asked about %s", name)
+		}
+	}
+}
+
+const signalAgent = "pid=$(cat /run/meshlock-agent.pid); kill -%s $pid"
+
+func (h *host) killAgent() {
+	h.run(signalAgent+"; while [ -d /proc/$pid ]; do sleep 0.05; done", "KILL")
+}
+
+// followNames takes the commands by which a asks for names and calls b. It ends with b denied, and the replica down.
+func (p *pair) followNames(dig, curl string) {
+	t, server := p.t, p.b.meshAddress()
+	var addresses []string
+	for i, name := range []string{"Till 7", "Web1.Example.com"} {
+		odd := p.add(fmt.Sprint("odd", i), 4+i)
+		p.prepare(odd)
+		odd.run("meshlock join --name '%s' <token", name)
+		label := p.core.await(`meshlock show '%s' | grep -o '[^ ]*\.mesh\.internal'`, name)
+		addresses = append(addresses, odd.meshAddress())
+		p.a.await("%s +short %s | grep -Fx %s", dig, label, addresses[i])
+	}
+	p.a.await("%s +short -x %s | grep -Fx web1.example.com.mesh.internal.", dig, addresses[1])
+	p.core.run("meshlock suspend --yes Web1.Example.com")
+	p.a.await("%s web1.example.com.mesh.internal | grep NXDOMAIN", dig)
+	p.core.run("meshlock resume --yes Web1.Example.com")
+	p.a.await("%s +short web1.example.com.mesh.internal | grep -Fx %s", dig, addresses[1])
+
+	p.core.run("systemctl stop meshlock-replica; systemctl stop meshlock-signer")
+	contains(t, p.a.await("%s --max-time 2 http://b.mesh.internal/ http://B/", curl), "hello")
+	contains(t, p.a.run("meshlock ping b.mesh.internal"), server)
+	for _, transport := range []string{"+notcp", "+tcp"} {
+		contains(t, p.a.run("%s %s B.Mesh.Internal", dig, transport), "\t0\tIN\tA\t"+server)
+		contains(t, p.a.run("%s %s +short -x %s", dig, transport, server), "b.mesh.internal.")
+		contains(t, p.a.run("%s %s b.mesh.internal AAAA", dig, transport), "NOERROR", "ANSWER: 0")
+		contains(t, p.a.run("%s %s nobody.mesh.internal", dig, transport), "NXDOMAIN")
+		contains(t, p.a.run("%s %s +short lan.example", dig, transport), "10.0.0.3")
+	}
+
+	p.core.run("systemctl start meshlock-replica; systemctl start meshlock-signer")
+	p.core.await("meshlock token create >/dev/null")
+	p.core.run("systemctl stop meshlock-replica; meshlock revoke --yes b >revoke.log 2>&1 &")
+	p.a.await("%s b.mesh.internal | grep NXDOMAIN", dig)
+	contains(t, p.a.run("%s b; %[1]s -x %s", dig, server), "NXDOMAIN")
+	p.noMeshNameLeft()
+}
+
+func TestA5NamesFollowTheMachinesWithAnInterface(t *testing.T) {
+	p := newNamedPair(t)
+	container := p.masqueraded()
+	container.useResolvers("100.64.0.0")
+	container.run("cp ../a/glibc ../a/musl .")
+	container.everyProgramResolves("b", p.b.meshAddress())
+	container.everyProgramResolves("lan.example", "10.0.0.3")
+	p.a.run("nft flush ruleset") // so that it forwards for the LAN, and masquerades nobody
+	p.core.run("ip route add 100.64.0.0/32 via %s", p.a.address)
+	p.core.refuse("dig @100.64.0.0 +tries=1 +time=1 b.mesh.internal")
+	port := p.a.run(`nft list ruleset | sed -n 's/.*udp dport \([0-9]*\) iifname.*/\1/p'`)
+	p.core.refuse("dig @%s -p %d +tries=1 +time=1 stranger || grep stranger ../resolver.log", p.a.address, must(strconv.Atoi(port)))
+
+	p.a.awaitStreams("10.0.0.1")
+	p.followNames("dig", "curl -sS")
+	p.a.run("meshlock agent configure --dns off; systemctl restart meshlock-agent")
+	p.a.refuse("./glibc a.mesh.internal")
+}
+
+func TestA5NamesFollowTheMachinesInUserspace(t *testing.T) {
+	p := newNamedPair(t)
+	contains(t, p.a.refuse("meshlock agent configure --dns 0.0.0.0:5300"), "loopback")
+	p.a.run("meshlock agent configure --userspace --socks 127.0.0.1:1080 --dns 127.0.0.1:5300; systemctl restart meshlock-agent")
+	p.followNames("dig @127.0.0.1 -p 5300", "curl -sS --socks5-hostname 127.0.0.1:1080")
+}
+
+// strictFirewall lets out only DNS, the mesh and answers, and drops what it cannot place.
+const strictFirewall = `nft 'table inet strict {
+	chain i { type filter hook input priority 0; policy drop; ct state invalid drop; ct state established accept; iif lo accept; meta l4proto icmpv6 accept; th dport 7410-7412 accept; }
+	chain o { type filter hook output priority 0; policy drop; ct state invalid drop; ct state established accept; meta l4proto icmpv6 accept; th dport { 53, 7410-7412 } accept; oifname meshlock0 accept; }
+}'`
+
+func TestA5EveryProgramResolvesNamesWhicheverResolverItAsks(t *testing.T) {
+	p := newNamedPair(t)
+	server := p.b.meshAddress()
+	p.core.run("ip address add 10.0.0.53/24 dev eth0; ip address add fd00::1/64 dev eth0 nodad; ip address add fe80::1/64 dev eth0 nodad")
+	p.a.run("ip address add fd00::2/64 dev eth0 nodad; sysctl -qw net.ipv4.conf.all.rp_filter=1")
+	for _, address := range []string{"10.0.0.53", "fd00::1", "fe80::1%eth0"} {
+		p.core.startResolver(address)
+	}
+	p.a.startResolver("127.0.0.1")
+	for i, resolvers := range []string{"10.0.0.1 10.0.0.53", "fd00::1", "127.0.0.1", "10.0.0.53"} {
+		if i == 3 {
+			p.a.run(strictFirewall)
+		}
+		p.a.useResolvers(resolvers)
+		p.a.run("./musl b.mesh.internal 50") // at once
+		p.a.awaitStreams(strings.Fields(resolvers)[0])
+		p.a.await("./glibc lan.example")
+		for name, address := range map[string]string{"b.mesh.internal": server, "b": server, "lan.example": "10.0.0.3", "printer": "10.0.0.3"} {
+			p.a.everyProgramResolves(name, address)
+		}
+	}
+	p.a.useResolvers("fe80::1%eth0")
+	p.a.awaitStreams("fe80::1%eth0")
+	p.a.await("./glibc printer")
+	contains(t, p.a.run("./glibc b; RES_OPTIONS=use-vc ./glibc printer"), server, "10.0.0.3")
+
+	p.a.useResolvers("10.0.0.1")
+	p.a.run("printf 'search corp.example\\noptions ndots:5\\n' >>/etc/resolv.conf")
+	p.a.awaitStreams("10.0.0.1")
+	p.a.everyProgramResolves("b.mesh.internal", server)
+	p.a.everyProgramResolves("b", server)
+	contains(t, p.a.refuse("./glibc nobody.mesh.internal"), "no such name")
+	p.noMeshNameLeft()
+	t.Logf("glibc's median in µs: %s", p.a.run("./glibc b.mesh.internal. 2000; ./glibc lan.example. 2000"))
+}
+
+func TestA5TheHostKeepsItsDNSWhateverBefallsTheAgent(t *testing.T) {
+	p := newNamedPair(t)
+	const lan = "dig +tries=1 +short lan.example | grep -Fx 10.0.0.3; ./musl lan.example"
+	p.a.run(signalAgent, "STOP")
+	p.a.run(lan)
+	p.a.refuse("dig +tries=1 +time=1 b.mesh.internal")
+	p.noMeshNameLeft()
+	p.a.killAgent()
+	p.a.everyProgramResolves("printer", "10.0.0.3")
+	p.a.run("systemctl start meshlock-agent")
+	p.a.await("./glibc b; nft list ruleset >saved")
+	p.a.run("nft flush ruleset; nft -f saved; ./glibc b; systemctl stop meshlock-agent; nft flush ruleset; nft -f saved")
+	p.a.everyProgramResolves("printer", "10.0.0.3")
+	p.a.run(`test "$(cat /etc/resolv.conf)" = 'nameserver 10.0.0.1'`)
+}
+
+// Installing systemd-resolved replaces a machine's resolver, so this test takes the packages as files and installs them on a host of its own.
+func TestA5NamesResolveThroughSystemdResolved(t *testing.T) {
+	debs := os.Getenv("RESOLVED_DEBS")
+	if debs == "" {
+		t.Skip("needs RESOLVED_DEBS, a folder with the files from `apt-get download systemd-resolved libnss-resolve`")
+	}
+	need(t, "dbus-daemon", "pkaction")
+	p := newNamedPair(t)
+	server := p.b.meshAddress()
+	p.a.run(`for deb in %s/*.deb; do dpkg --fsys-tarfile $deb | tar -xC / --keep-directory-symlink; done; systemd-sysusers
+		mkdir -p /run/dbus /run/systemd; dbus-daemon --system --fork
+		printf 'DNS=10.0.0.1\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\n' >>/etc/systemd/resolved.conf
+		ln -sf /run/systemd/resolve/stub-resolv.conf /etc/resolv.conf
+		echo 'hosts: files resolve [!UNAVAIL=return] dns' >/etc/nsswitch.conf
+		/usr/lib/polkit-1/polkitd >/run/meshlock-polkit.log 2>&1 &
+		/lib/systemd/systemd-resolved >/run/meshlock-resolved.log 2>&1 &`, debs)
+	p.a.await(`status=$(meshlock status); echo "$status"; grep 'through systemd-resolved' <<<$status`)
+	p.a.await("./glibc b; grep mesh.internal /etc/resolv.conf")
+	contains(t, p.a.run("resolvectl status meshlock0"), "-DefaultRoute", "mesh.internal", "100.64.0.0")
+	for name, address := range map[string]string{"b.mesh.internal": server, "b": server, "lan.example": "10.0.0.3"} {
+		p.a.everyProgramResolves(name, address)
+	}
+	contains(t, p.a.run("getent hosts %s", server), "b.mesh.internal")
+	p.a.untroubled()
+	p.noMeshNameLeft()
+
+	p.a.run("ip link delete meshlock0")
+	p.a.await("./glibc b")
+	p.a.killAgent()
+	p.a.everyProgramResolves("lan.example", "10.0.0.3")
+	p.a.run("systemctl start meshlock-agent")
+	p.a.await("./glibc b")
+	p.core.run("meshlock revoke --yes b")
+	p.a.await("dig @100.64.0.0 b.mesh.internal | grep NXDOMAIN")
+	contains(t, p.a.refuse("./glibc b.mesh.internal"), "no such name")
+}

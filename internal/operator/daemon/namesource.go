@@ -1,0 +1,114 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpproxy"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/meshdns"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/gate"
+)
+
+// A nameSource is the running agent as a meshdns.Source.
+type nameSource struct {
+	daemon *agentDaemon
+	plan   *meshPlan
+	// configured are the addresses of the proxy and the replicas that the agent is set to dial.
+	configured []string
+}
+
+func (d *agentDaemon) nameSource(plan *meshPlan) nameSource {
+	s := nameSource{daemon: d, plan: plan}
+	for _, replica := range d.settings.Coordinators {
+		s.configured = append(s.configured, replica.Address)
+	}
+	proxies := httpproxy.Config{HTTPSProxy: httpproxy.FromEnvironment().HTTPSProxy}
+	if proxy, _ := proxies.ProxyFunc()(&url.URL{Scheme: "https", Host: meshdns.Domain}); proxy != nil {
+		s.configured = append(s.configured, net.JoinHostPort(proxy.Hostname(), "0"))
+	}
+	return s
+}
+
+// needed returns the short names by which the machine reaches its replicas. A member that took one over could cut it off.
+func (s nameSource) needed(m *machine) (names []roster.NameHash) {
+	addresses := slices.Clone(s.configured)
+	if head := m.agent.Head(); head != nil {
+		for _, replica := range head.Authority().Coordinators {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	for _, address := range addresses {
+		if host, _, _ := net.SplitHostPort(address); !strings.ContainsAny(host, ".:") && len(host) <= trust.MaxName {
+			names = append(names, trust.NameHashOf(host))
+		}
+	}
+	return names
+}
+
+// mayBeSearched is false while a search of the mesh's domain could hide, or fail for, a short name that the host needs.
+func (s nameSource) mayBeSearched(ctx context.Context) bool {
+	may, _ := lookAt(ctx, s.daemon, func(m *machine, done func(bool)) { done(m.agent.ServesNames() && len(s.needed(m)) == 0) })
+	return may
+}
+
+func (s nameSource) ByName(ctx context.Context, name roster.NameHash) meshdns.Finding {
+	found, err := lookAt(ctx, s.daemon, func(m *machine, done func(meshdns.Finding)) {
+		found := meshdns.Finding(m.agent.ByName(name))
+		found.Claimed = found.Claimed && !slices.Contains(s.needed(m), name)
+		done(found)
+	})
+	found.Claimed = found.Claimed || errors.Is(err, context.DeadlineExceeded) // the agent runs, and is only slow
+	return found
+}
+
+func (s nameSource) ByAddress(ctx context.Context, address netip.Addr) (meshdns.Finding, string) {
+	type answer struct {
+		found meshdns.Finding
+		spelt string
+	}
+	a, _ := lookAt(ctx, s.daemon, func(m *machine, done func(answer)) {
+		m.agent.ByAddress(address, func(found gate.Finding, spelt string) { done(answer{meshdns.Finding(found), spelt}) })
+	})
+	return a.found, a.spelt
+}
+
+func (s nameSource) Takes(address netip.Addr) bool { return s.plan.takes(address) }
+
+// lookAt starts no role, and returns the zero value if there is no agent that answers.
+func lookAt[R any](ctx context.Context, d *agentDaemon, call func(*machine, func(R))) (R, error) {
+	return awaitLiving(ctx, d.supervisor, func(m *machine, done func(R, error)) {
+		if m.agent == nil {
+			done(*new(R), agent.ErrNotEnrolled)
+		} else {
+			call(m, func(reply R) { done(reply, nil) })
+		}
+	})
+}
+
+// inRoster returns the address that the machine's own state gives for a name, with or without the mesh's domain.
+// Without the domain, it returns no address and no error if it has none, since replicas and peers may know the name.
+func (d *agentDaemon) inRoster(ctx context.Context, name string) (netip.Addr, error) {
+	labels, inDomain := meshdns.CutDomain(name)
+	hash, valid := meshdns.HashOf(labels)
+	found := meshdns.Finding{Certain: true}
+	if valid {
+		found = nameSource{daemon: d}.ByName(ctx, hash)
+	}
+	switch {
+	case found.Address.IsValid() || !inDomain:
+		return found.Address, nil
+	case found.Certain:
+		return netip.Addr{}, classify(agent.ErrUnknownName)
+	}
+	return netip.Addr{}, control.Errorf(control.Unavailable, "this machine cannot tell yet who is %s", name).WithHint("`meshlock status` says why")
+}

@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent/gate"
+)
+
+// spellingPatience is how long a reverse look-up waits for a replica to spell a name.
+const spellingPatience = 500 * time.Millisecond
+
+// ServesNames reports whether the machine can tell which members have which names.
+func (a *Agent) ServesNames() bool { return a.ready() == nil && a.head.Settings().Binds }
+
+// ByName finds the member with a name, and asks nobody.
+func (a *Agent) ByName(name roster.NameHash) gate.Finding {
+	if a.head == nil || a.self.credential == nil || a.self.gone || a.keys.departed {
+		return gate.Finding{}
+	}
+	found := a.gateView().ByName(name)
+	if !a.ServesNames() {
+		return gate.Finding{Claimed: found.Claimed}
+	}
+	return found
+}
+
+// ByAddress finds the member with a mesh address, and spells its name if it can. The roster holds only the name's hash.
+// So the spelling comes from a credential that is at hand, or else from a replica, and counts only if it has that hash.
+func (a *Agent) ByAddress(address netip.Addr, done func(found gate.Finding, spelt string)) {
+	host, _ := trust.HostOf(address) // no machine has a host outside the range
+	answer := func(hints ...*trust.Credential) (found gate.Finding, spelt string) {
+		if a.ServesNames() {
+			found = a.gateView().ByHost(host)
+		}
+		for _, k := range hints {
+			if k != nil && trust.NameHashOf(k.Name) == found.Name {
+				spelt = k.Name
+			}
+		}
+		return found, spelt
+	}
+	found, spelt := answer(a.self.credential, a.peers.Met(host))
+	if spelt != "" || !found.Address.IsValid() || a.names.spelling {
+		done(found, spelt)
+		return
+	}
+	var deadline node.Timer
+	end := func(k *trust.Credential) bool {
+		a.names.spelling = false
+		deadline.Stop()
+		done(answer(k))
+		return true
+	}
+	a.names.spelling = true
+	call := a.client.Lookup(a.slotOf(host), "", end)
+	deadline = a.env.After(spellingPatience, func() { call.Cancel(); end(nil) })
+}
