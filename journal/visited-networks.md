@@ -18,9 +18,7 @@ Only the last was built. The others fail on paper.
 | Give the network's hosts other addresses by NAT | A login page's redirects and DNS answers name the real ones. |
 | Spare single services | Chosen. `docs/networking.md` lists them. |
 
-A gateway at a machine's address keeps ports 80 and 443 only if it answers there. Otherwise every host on a carrier with that gateway would lose that machine's web server for nothing.
-
-Nor does it get them if the host has ever used that machine's web ports. Asking the machine whether it serves them would not do, since the network can drop the question.
+A gateway never gets ports 80 and 443 if the host has ever used that machine's web ports. Asking the machine whether it serves them would not do, since the network can drop the question.
 
 ## Wrong guesses
 
@@ -29,9 +27,27 @@ Nor does it get them if the host has ever used that machine's web ports. Asking 
 - That also showed that a connection from before the move would be rerouted to the uplink with its payload. Rule 739 keeps whatever has the mesh address as its source in the tunnel.
 - A resolver was first judged by whether it is on the link now. A link that dropped for a moment would have handed it to the mesh for good. It is judged once, when it is first listed.
 
-## What no host can tell
+## Two runs that no host can tell apart
 
-- A hostile network that takes a machine's address for its gateway, and answers on port 80, gets new connections to that port from a host that has never used that machine's. It looks the same as a login page. `status` names the ports.
-- A gateway at the address of a machine that joined after the host's last head looks like one at an unused address, and gets every port.
+At first a gateway that answered on port 80 got that port unasked, and one at an unused address got everything. Take a laptop whose head says that `wms` is 100.64.0.1, on a network with that gateway which passes nothing until a login.
+
+1. The browser is redirected to the login page, and sends a SYN to 100.64.0.1:80.
+2. A program calls `wms` by a saved address, and sends a SYN to 100.64.0.1:80.
+
+The laptop has the same head, routes and packet in both. MO5 wants the first on the link and the second in the tunnel. The same holds for an address just beyond the head's last: a machine may have got it while the laptop was offline, which is just when it needs a login page.
+
+| Evidence that might tell them apart | Why it does not |
+|---|---|
+| The mesh does not work | The network decides that. |
+| The address came from the network's DNS or a redirect | The network decides that too, and the route then serves every program. |
+| The address came from a mesh name | Programs also keep addresses. |
+
+The two mistakes differ. In the tunnel, the first run's request reaches a verified member or nobody, and a person sees that no page opens. On the link, the second run's secrets reach a stranger, and nobody sees it.
+So the default is the tunnel, and `agent login-page` supplies the missing fact for five minutes. That deleted the probe of the gateway's ports. The price is one command on networks below about 100.69.0.0, and `status` names it once the machine is stale.
+
+## What still no host can tell
+
+- Addresses over 262,144 beyond the head's last are taken for unused. At 2,000 admissions a day, a laptop must be away for four months before that is wrong.
+- A query to port 53 of a machine whose address the network's resolver has goes to the network. Queries for the mesh's own names never do.
 - A login page at a machine's address that is not the gateway looks the same as that machine, and stays the machine's.
 - An agent that starts on a link which holds its resolver's address takes the resolver for the network's.

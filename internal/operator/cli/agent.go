@@ -14,7 +14,7 @@ func init() { register(groupSetUp, (*app).agentCommand) }
 
 func (a *app) agentCommand() *cobra.Command {
 	return a.family(&cobra.Command{Use: "agent", Short: "Run the agent that puts this machine on the mesh"},
-		(*app).agentRun, (*app).agentConfigure, (*app).agentStopWaiting, (*app).agentFence)
+		(*app).agentRun, (*app).agentConfigure, (*app).agentStopWaiting, (*app).agentLoginPage, (*app).agentFence)
 }
 
 // meshFlags are an agent's settings. Only those that are given replace the saved ones.

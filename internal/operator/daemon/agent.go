@@ -89,6 +89,7 @@ func RunAgent(ctx context.Context, o Options) error {
 			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
 		})
 		control.Handle(server, control.LeaveRoute, d.leave)
+		control.Handle(server, control.LoginPageRoute, d.openLoginPage)
 		handleEnrolled(server, d, control.StopWaitingRoute, stopWaiting)
 		handleEnrolled(server, d, control.ForkRoute, func(a *agent.Agent, _ control.None, done func([]byte, error)) {
 			done(exportFork(a.State(), a.Status().Fork))

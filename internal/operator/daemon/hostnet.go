@@ -81,7 +81,7 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 	if health.Uplink == (kernel.Uplink{}) {
 		troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), uint32(state.Summary.LastHost()))...)
 	} else {
-		troubles = append(troubles, m.mesh.visitor.latest.Load().troubles()...)
+		troubles = append(troubles, m.mesh.visitor.latest.Load().troubles(m.agent.Status().Stale)...)
 	}
 	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, beyond(health.Gateways, m.mesh.dhcpServers.list(hostDHCPServers))...))...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {

@@ -2,10 +2,8 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -22,7 +20,7 @@ import (
 )
 
 // On a network in the mesh's range, an address may mean a machine or something of that network's. The host gets
-// the few services that it cannot be online without, and every other packet stays with the mesh.
+// its resolvers, and the addresses that lie far beyond any machine's. A login page at any other address takes a person's word.
 
 const (
 	dnsPort, dnsOverTLSPort = 53, 853
@@ -30,7 +28,6 @@ const (
 	guestNetworkBits = 16
 	// The host's files are read this often on such a network, and elsewhere, for the changes that no watch shows.
 	visitingInterval, homeInterval = 2 * time.Second, 10 * time.Second
-	pagePatience                   = 5 * time.Second
 )
 
 var webPorts = []uint16{80, 443}
@@ -44,8 +41,8 @@ type visit struct {
 	resolvers, leased []netip.Addr
 	// meshResolvers are those that were not on the link when the host was given them. They are machines.
 	meshResolvers []netip.Addr
-	// closed are the web ports at which the gateway has no page.
-	closed []uint16
+	// loggingIn says that a login holds.
+	loggingIn bool
 	// gatewayIsWebServer says that the gateway's address is among the host's webServers.
 	gatewayIsWebServer bool
 }
@@ -86,14 +83,14 @@ func (v *visit) services() (services []kernel.Service) {
 		}
 	}
 	switch gateway := v.uplink.Gateway; {
-	case !gateway.IsValid(), v.gatewayIsWebServer:
+	case !gateway.IsValid(), v.gatewayIsWebServer, v.hidesGateway():
 	case v.mayBeMachine(gateway):
-		spare(gateway, gateway, unix.IPPROTO_TCP, v.gatewayPorts()...)
+		spare(gateway, gateway, unix.IPPROTO_TCP, webPorts...)
 	default:
 		spare(gateway, gateway, everyProtocol, everyPort)
 	}
 	first, last := v.uplink.Network.Addr(), kernel.LastOf(v.uplink.Network)
-	if v.uplink.Network.Bits() >= guestNetworkBits && !v.mayBeMachine(last) && first.Less(v.firstUnused()) {
+	if v.loggingIn && v.uplink.Network.Bits() >= guestNetworkBits && !v.mayBeMachine(last) && first.Less(v.firstUnused()) {
 		if v.mayBeMachine(first) {
 			first = trust.HostAddress(v.givenOut + 1)
 		}
@@ -105,23 +102,32 @@ func (v *visit) services() (services []kernel.Service) {
 	return services
 }
 
-func (v *visit) gatewayPorts() []uint16 {
-	return slices.DeleteFunc(slices.Clone(webPorts), func(port uint16) bool { return slices.Contains(v.closed, port) })
+// hidesGateway reports whether the gateway's address stays with the mesh until a person asks for a login page.
+func (v *visit) hidesGateway() bool {
+	return v.uplink.Gateway.IsValid() && v.uplink.Gateway.Less(v.firstUnused()) && !v.loggingIn
 }
 
-// troubles names the ports of machines' addresses that the network has taken.
-func (v *visit) troubles() (troubles []control.Trouble) {
-	var taken []string
+// takenPorts names the ports of machines' addresses that the network has.
+func (v *visit) takenPorts() (taken []string) {
 	for _, s := range v.services() {
 		if at := netip.AddrPortFrom(s.First, s.Port).String(); v.mayBeMachine(s.First) && !slices.Contains(taken, at) {
 			taken = append(taken, at)
 		}
 	}
-	if len(taken) == 0 {
-		return nil
+	return taken
+}
+
+// troubles takes whether the machine hears nothing of the log.
+func (v *visit) troubles(stale bool) (troubles []control.Trouble) {
+	if taken := v.takenPorts(); len(taken) > 0 {
+		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "reach that machine by another port, or from another network", Detail: fmt.Sprintf(
+			"the network on %s has a resolver or a login page at a machine's mesh address, so %s lead to that network, in clear", v.uplink.Device, strings.Join(taken, ", "))})
 	}
-	return []control.Trouble{{Check: checkRange, Next: "reach that machine by another port, or from another network", Detail: fmt.Sprintf(
-		"the network on %s has a resolver or a login page at a machine's mesh address, so %s lead to that network, in clear", v.uplink.Device, strings.Join(taken, ", "))}}
+	if stale && v.hidesGateway() {
+		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "meshlock agent login-page", Detail: fmt.Sprintf(
+			"the network on %s uses the mesh's addresses; if it has a login page, that opens only after `meshlock agent login-page`", v.uplink.Device)})
+	}
+	return troubles
 }
 
 // A visitor keeps a device's spared services up to date.
@@ -132,12 +138,13 @@ type visitor struct {
 	latest   atomic.Pointer[visit]
 	// admitted has a value once givenOut has grown.
 	admitted chan struct{}
+	logins   chan login
 	stop     func()
 }
 
 func startVisitor(device *kernel.Device, dir home.Dir, log *slog.Logger) *visitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), admitted: make(chan struct{}, 1), stop: cancel}
+	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), admitted: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
 	device.OnAnswer(v.web.answered)
 	v.latest.Store(&visit{givenOut: likelySlots})
 	go v.run(ctx)
@@ -152,30 +159,23 @@ func (v *visitor) sawHead(last roster.Host) {
 	}
 }
 
-// A webPort is one at which the gateway of an uplink may have a login page.
-type webPort struct {
-	uplink kernel.Uplink
-	port   uint16
-}
-
 func (v *visitor) run(ctx context.Context) {
 	var now visit
 	resolvers := watchResolvers(ctx)
-	closed, tried := make(chan webPort), false
-	for ctx.Err() == nil {
-		if uplink := v.device.Health().Uplink; uplink != now.uplink {
-			now.uplink, now.closed, tried = uplink, nil, false
+	var asked login
+	for ctx.Err() == nil || asked.applied != nil {
+		now.uplink = v.device.Health().Uplink
+		if now.loggingIn = asked.holdsOn(now.uplink); !now.loggingIn {
+			asked.until = time.Time{} // another network may have the same addresses
 		}
 		resolvers.renew()
 		now.read(roster.Host(v.givenOut.Load()))
 		now.gatewayIsWebServer = v.web.has(now.uplink.Gateway)
 		v.device.Spare(now.uplink, now.services())
 		v.latest.Store(new(now))
-		if !tried && now.uplink.Gateway.IsValid() && !now.gatewayIsWebServer && now.mayBeMachine(now.uplink.Gateway) {
-			tried = true
-			for _, port := range webPorts {
-				go webPort{now.uplink, port}.try(ctx, closed)
-			}
+		if asked.applied != nil {
+			asked.applied <- now
+			asked.applied = nil
 		}
 		var admitted, rewritten <-chan struct{}
 		interval := homeInterval
@@ -188,10 +188,7 @@ func (v *visitor) run(ctx context.Context) {
 		case <-admitted:
 		case <-rewritten:
 		case <-time.After(interval):
-		case k := <-closed:
-			if k.uplink == now.uplink {
-				now.closed = append(slices.Clone(now.closed), k.port)
-			}
+		case asked = <-v.logins:
 		}
 	}
 }
@@ -213,18 +210,4 @@ func (v *visit) takeResolvers(listed []netip.Addr) {
 		return !slices.Contains(v.meshResolvers, ip) && (v.isOnLink(ip) || slices.Contains(v.resolvers, ip))
 	})
 	v.resolvers = listed
-}
-
-// try reports a port that refuses a connection or is silent. Until then the port is spared, which shows a closed one nothing but that attempt.
-func (k webPort) try(ctx context.Context, closed chan<- webPort) {
-	dialer := net.Dialer{Timeout: pagePatience, LocalAddr: &net.TCPAddr{IP: k.uplink.Address.AsSlice()}}
-	conn, err := dialer.DialContext(ctx, "tcp4", netip.AddrPortFrom(k.uplink.Gateway, k.port).String())
-	if err == nil {
-		conn.Close()
-	} else if failure, _ := errors.AsType[net.Error](err); errors.Is(err, unix.ECONNREFUSED) || failure != nil && failure.Timeout() {
-		select {
-		case closed <- k:
-		case <-ctx.Done():
-		}
-	}
 }

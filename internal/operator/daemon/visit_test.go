@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,17 +39,27 @@ func TestAResolverStaysWhoseItWasWhenItWasListed(t *testing.T) {
 	}
 }
 
-func TestOfMachinesAddressesOnlyAGatewaysOpenWebPortsAreSpared(t *testing.T) {
-	for network, wanted := range map[string]map[string]bool{
-		"100.64.0.0/24": {"100.64.0.1:80": true, "100.64.0.1:443": false, "100.64.0.1:22": false, "100.64.0.100:80": false, "100.64.0.101:80": true, "100.64.0.101:22": false},
-		"100.64.0.0/10": {"100.64.0.101:80": false, "100.100.0.1:8080": true},
-		"100.65.0.0/24": {"100.65.0.1:8080": true, "100.64.0.1:80": false},
+func TestMO5AnAddressThatAMachineMayHaveGoesToTheNetworkOnlyDuringALogin(t *testing.T) {
+	const never, inLogin, always = 0, 1, 2
+	for network, wanted := range map[string]map[string]int{
+		"100.64.0.0/24": {"100.64.0.1:80": inLogin, "100.64.0.1:443": inLogin, "100.64.0.1:22": never, "100.64.0.100:80": never, "100.64.0.101:80": inLogin, "100.64.0.101:22": never},
+		"100.64.0.0/10": {"100.64.0.101:80": never, "100.100.0.1:8080": always},
+		"100.65.0.0/24": {"100.65.0.1:8080": inLogin, "100.64.0.1:80": never},
+		"100.99.0.0/24": {"100.99.0.1:8080": always},
 	} {
-		v := visit{uplink: guestNetwork(network), givenOut: 100, closed: []uint16{443}}
-		for to, spared := range wanted {
-			if v.spares(unix.IPPROTO_TCP, to) != spared {
-				t.Errorf("on %s, %s is spared: %v", network, to, !spared)
+		unasked, asked := visit{uplink: guestNetwork(network), givenOut: 100}, visit{uplink: guestNetwork(network), givenOut: 100, loggingIn: true}
+		for to, when := range wanted {
+			if unasked.spares(unix.IPPROTO_TCP, to) != (when == always) || asked.spares(unix.IPPROTO_TCP, to) != (when != never) {
+				t.Errorf("on %s, %s is wrongly spared or kept", network, to)
 			}
 		}
+	}
+}
+
+func TestMO5ALoginEndsWithItsTimeOrItsNetwork(t *testing.T) {
+	here, elsewhere, now := guestNetwork("100.64.0.0/24"), guestNetwork("100.65.0.0/24"), time.Now()
+	open, over, clockSetBack := login{uplink: here, until: now.Add(loginTime)}, login{uplink: here, until: now}, login{uplink: here, until: now.Add(time.Hour)}
+	if !open.holdsOn(here) || open.holdsOn(elsewhere) || over.holdsOn(here) || clockSetBack.holdsOn(here) {
+		t.Error("a login holds where or when it should not, or not where it should")
 	}
 }
