@@ -111,6 +111,9 @@ func (p *pair) followNames(dig, curl string) {
 	p.a.await("%s web1.example.com.mesh.internal | grep NXDOMAIN", dig)
 	p.core.run("meshlock resume --yes Web1.Example.com")
 	p.a.await("%s +short web1.example.com.mesh.internal | grep -Fx %s", dig, addresses[1])
+	p.core.run("meshlock rename --yes Web1.Example.com printer")
+	p.a.await("%s +short printer | grep -Fx %s", dig, addresses[1])
+	contains(t, p.a.run("%s web1.example.com.mesh.internal", dig), "NXDOMAIN")
 
 	p.core.run("systemctl stop meshlock-replica; systemctl stop meshlock-signer")
 	contains(t, p.a.await("%s --max-time 2 http://b.mesh.internal/ http://B/", curl), "hello")
@@ -213,6 +216,27 @@ func TestA5TheHostKeepsItsDNSWhateverBefallsTheAgent(t *testing.T) {
 	p.a.run("nft flush ruleset; nft -f saved; ./glibc b; systemctl stop meshlock-agent; nft flush ruleset; nft -f saved")
 	p.a.everyProgramResolves("printer", "10.0.0.3")
 	p.a.run(`test "$(cat /etc/resolv.conf)" = 'nameserver 10.0.0.1'`)
+}
+
+func TestP6AMemberCannotTakeOverTheShortNameOfAReplica(t *testing.T) {
+	need(t, "dig")
+	s := newSite(t)
+	core, a, b := s.add("core", 3), s.add("a", 1), s.add("b", 2)
+	core.startResolver("10.0.0.3")
+	for _, h := range []*host{core, a, b} {
+		h.useResolvers("10.0.0.3")
+	}
+	core.await("dig +short printer | grep -Fx 10.0.0.3")
+	core.run(`dpkg -i meshlock_*.deb; meshlock replica keygen --address printer:7410 >replica.card; meshlock signer keygen --unencrypted >signer.card
+		meshlock init --yes --secrets-dir secrets *.card
+		for role in replica signer; do cp -n genesis /var/lib/meshlock/$role/; systemctl start meshlock-$role; done`)
+	core.await("meshlock token create --uses 2 >token")
+	for h, name := range map[*host]string{a: "a", b: "printer"} {
+		s.prepare(h)
+		h.run("meshlock join --name %s <token", name)
+	}
+	a.await("dig +short printer.mesh.internal | grep -Fx %s", b.meshAddress())
+	a.run("dig +short printer | grep -Fx 10.0.0.3")
 }
 
 // Installing systemd-resolved replaces a machine's resolver, so this test takes the packages as files and installs them on a host of its own.

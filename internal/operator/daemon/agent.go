@@ -265,7 +265,7 @@ func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, err
 		return address, nil
 	}
 	if _, inDomain := meshdns.CutDomain(name); inDomain {
-		return d.inRoster(ctx, name)
+		return d.meetInRoster(ctx, name)
 	}
 	return awaitEnrolled(ctx, d, func(m *machine, done func(netip.Addr, error)) {
 		m.agent.Find(name, func(found *trust.Credential, err error) {

@@ -95,20 +95,28 @@ func lookAt[R any](ctx context.Context, d *agentDaemon, call func(*machine, func
 	})
 }
 
-// inRoster returns the address that the machine's own state gives for a name, with or without the mesh's domain.
-// Without the domain, it returns no address and no error if it has none, since replicas and peers may know the name.
-func (d *agentDaemon) inRoster(ctx context.Context, name string) (netip.Addr, error) {
+// meetInRoster returns the address that the machine's own state gives for a name, once that member has passed the gate.
+// For a name without the mesh's domain it may return neither an address nor an error, since replicas and peers may know better.
+func (d *agentDaemon) meetInRoster(ctx context.Context, name string) (netip.Addr, error) {
 	labels, inDomain := meshdns.CutDomain(name)
 	hash, valid := meshdns.HashOf(labels)
-	found := meshdns.Finding{Certain: true}
-	if valid {
-		found = nameSource{daemon: d}.ByName(ctx, hash)
+	if !inDomain && trust.CheckName(name) == nil {
+		hash, valid = trust.NameHashOf(name), true
 	}
-	switch {
-	case found.Address.IsValid() || !inDomain:
-		return found.Address, nil
-	case found.Certain:
-		return netip.Addr{}, classify(agent.ErrUnknownName)
-	}
-	return netip.Addr{}, control.Errorf(control.Unavailable, "this machine cannot tell yet who is %s", name).WithHint("`meshlock status` says why")
+	return awaitEnrolled(ctx, d, func(m *machine, done func(netip.Addr, error)) {
+		if !valid {
+			done(netip.Addr{}, agent.ErrUnknownName)
+			return
+		}
+		m.agent.ReachName(hash, func(found gate.Finding, err error) {
+			switch {
+			case found.Address.IsValid() || !inDomain:
+			case found.Certain:
+				err = agent.ErrUnknownName
+			default:
+				err = control.Errorf(control.Unavailable, "this machine cannot tell yet who is %s", name).WithHint("`meshlock status` says why")
+			}
+			done(found.Address, err)
+		})
+	})
 }

@@ -132,7 +132,7 @@ func (r *relays) listen(d *agentDaemon, plan relayPlan) error {
 // meetByName returns the address that the roster gives for a name, or else that at which a machine has passed the gate under it.
 // A replica's word for a name may be as old as this machine's head, and the address another's by now.
 func (d *agentDaemon) meetByName(ctx context.Context, name string) (netip.Addr, error) {
-	if address, err := d.inRoster(ctx, name); address.IsValid() || err != nil {
+	if address, err := d.meetInRoster(ctx, name); address.IsValid() || err != nil {
 		return address, err
 	}
 	address, err := d.resolve(ctx, name)

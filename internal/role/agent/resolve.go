@@ -59,3 +59,21 @@ func (a *Agent) ByAddress(address netip.Addr, done func(found gate.Finding, spel
 	call := a.client.Lookup(a.slotOf(host), "", end)
 	deadline = a.env.After(spellingPatience, func() { call.Cancel(); end(nil) })
 }
+
+// ReachName is ByName once the member has passed the gate. It follows the name if the head moves on meanwhile, as after a sleep.
+func (a *Agent) ReachName(name roster.NameHash, done func(gate.Finding, error)) {
+	found := a.ByName(name)
+	if !found.Address.IsValid() || found.Address == a.self.credential.MeshAddress() {
+		done(found, nil)
+		return
+	}
+	host, _ := trust.HostOf(found.Address) // a member's is in the range
+	moved := func() bool { return a.ByName(name) != found }
+	a.awaitPeer(a.slotOf(host), host, waiter{moot: moved, done: func(_ Peer, err error) {
+		if moved() {
+			a.ReachName(name, done)
+		} else {
+			done(found, err)
+		}
+	}})
+}
