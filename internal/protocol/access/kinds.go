@@ -29,6 +29,8 @@ var audiences = func() (table [256]audience) {
 			&wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
 			&wire.JoinReply{}, &wire.Reinstated{}, &wire.BulletinKept{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
+			// Datagrams, which their makers have sealed.
+			&wire.Carried{},
 		},
 	} {
 		for _, m := range kinds {

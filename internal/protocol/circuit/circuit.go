@@ -118,7 +118,7 @@ func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.L
 	relay, _ := s.Named(slot)
 	e := s.newEnd(relay, wire.Call{Callee: callee})
 	link := e.nest(peer, h)
-	e.dialNext()
+	e.dial = s.DialRelay(relay, e)
 	return link
 }
 
@@ -134,7 +134,7 @@ func (s *Ends) Answer(ring *wire.Ring) {
 	}
 	e := s.newEnd(relay, wire.Call{Callee: ring.Callee, Ticket: ring.Ticket})
 	e.record.answering = append(e.record.answering, ring.Ticket)
-	e.dialNext()
+	e.dial = s.DialRelay(relay, e)
 }
 
 // Named returns the relay in a slot, with the addresses at which this machine may reach it.

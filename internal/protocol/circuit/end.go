@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// nextAddressAfter is how long one of a relay's addresses has before the next is dialled too.
-	nextAddressAfter = 400 * time.Millisecond
 	// evenAfter is how long a call waits before the machine offers the relay its head, which the relay may need to judge it.
 	evenAfter = 500 * time.Millisecond
 	// slowDial is the time after which a dial that was given up counts against the relay.
@@ -49,13 +47,12 @@ type end struct {
 	state  state
 	began  time.Duration
 
-	untried []netip.AddrPort
-	dials   []dial
+	dial *Dial
 	// link and address are set from waiting on, and name from joined on.
 	link    node.Link
 	address netip.AddrPort
 	name    string
-	// step leads to the next address or to evening out, and limit to giving up.
+	// step leads to evening out, and limit to giving up.
 	step, limit node.Timer
 
 	// inlet is set while the nested link is open. Early holds what that link sent before the other end came.
@@ -68,17 +65,9 @@ type end struct {
 	knocks knocks
 }
 
-type dial struct {
-	link    node.Link
-	address netip.AddrPort
-}
-
 func (s *Ends) newEnd(relay trust.Relay, call wire.Call) *end {
 	s.made++
-	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, began: s.Uptime(), local: lane.StandIn(s.made), untried: slices.Clone(relay.Addresses)}
-	if i := slices.Index(e.untried, e.record.worked); i > 0 {
-		e.untried[0], e.untried[i] = e.untried[i], e.untried[0]
-	}
+	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, began: s.Uptime(), local: lane.StandIn(s.made)}
 	e.knocks.end, s.byLocal[e.local] = e, e
 	e.limit = s.After(joinWithin, func() { e.close(errNotJoined) })
 	return e
@@ -93,8 +82,8 @@ func stop(timer node.Timer) {
 // nest begins the link to the other end. Without a handler it is an accepted one.
 func (e *end) nest(peer trust.PublicKey, h node.Handler) (link node.Link) {
 	nesting := node.Nesting{Local: e.local, Remote: e.address, Send: e.splice}
-	if !e.address.IsValid() && len(e.untried) > 0 {
-		nesting.Remote = e.untried[0]
+	if addresses := e.ends.addressesOf(e.relay); !e.address.IsValid() && len(addresses) > 0 {
+		nesting.Remote = addresses[0]
 	}
 	link, e.inlet = e.ends.Nest(nesting, peer, h)
 	return link
@@ -112,28 +101,12 @@ func (e *end) splice(piece *wire.Spliced) {
 	}
 }
 
-func (e *end) dialNext() {
-	stop(e.step)
-	if len(e.relay.Addresses) == 0 {
-		e.close(&wire.Declined{Reason: wire.NotRelaying})
-	} else if len(e.untried) > 0 {
-		address := e.untried[0]
-		e.untried = e.untried[1:]
-		e.dials = append(e.dials, dial{e.ends.cfg.Guarded().Dial(address.String(), e.relay.Machine.Identity, e), address})
-		e.step = e.ends.After(nextAddressAfter, e.dialNext)
-	}
-}
-
 // Opened implements node.Handler.
-func (e *end) Opened(link node.Link) {
-	for _, d := range e.dials {
-		if d.link == link {
-			e.link, e.address, e.record.worked = link, d.address, d.address
-		} else {
-			d.link.Close()
-		}
-	}
-	e.dials, e.state = nil, waiting
+func (*end) Opened(node.Link) {}
+
+// Reached implements RelayHandler.
+func (e *end) Reached(link node.Link, address netip.AddrPort) {
+	e.link, e.address, e.state = link, address, waiting
 	own := e.ends.cfg.Own()
 	if own == nil {
 		e.close(errNotJoined)
@@ -141,7 +114,6 @@ func (e *end) Opened(link node.Link) {
 	}
 	e.call.Credential = *own
 	node.Send(link, &e.call)
-	stop(e.step)
 	e.step = e.ends.After(evenAfter, func() { e.ends.cfg.Feed().Attach(link, feed.Quick) })
 }
 
@@ -202,14 +174,7 @@ func (e *end) stopWaiting() {
 }
 
 // Closed implements node.Handler.
-func (e *end) Closed(link node.Link, cause error) {
-	e.dials = slices.DeleteFunc(e.dials, func(d dial) bool { return d.link == link })
-	if e.state == dialling && len(e.dials)+len(e.untried) > 0 {
-		e.dialNext()
-	} else {
-		e.close(cause)
-	}
-}
+func (e *end) Closed(_ node.Link, cause error) { e.close(cause) }
 
 func (e *end) closeIfUnneeded() {
 	if e.inlet == nil && !e.used {
@@ -230,9 +195,7 @@ func (e *end) close(cause error) {
 	if was == dialling && (!errors.Is(cause, errEnded) || s.Uptime()-e.began >= slowDial) {
 		e.record.shunnedUntil = s.Uptime() + shunFor
 	}
-	for _, d := range e.dials {
-		d.link.Close()
-	}
+	e.dial.Cancel()
 	if e.link != nil {
 		e.link.Close()
 	}
@@ -255,7 +218,7 @@ func (e *end) path() lane.Path {
 		Carry: func(datagrams [][]byte) {
 			s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
 				if e.used {
-					Carry(e.link, copies)
+					Carry(e.link, Carriable(copies))
 				}
 			})
 		},

@@ -39,14 +39,15 @@ func (q *Queue) Post(env node.Env, datagrams [][]byte, handle func([][]byte)) {
 	})
 }
 
-// Carriable removes from a list whatever is not a datagram of WireGuard's that a link can carry.
+// Carriable removes from a list whatever is not a datagram of WireGuard's.
 func Carriable(datagrams [][]byte) [][]byte {
-	return slices.DeleteFunc(datagrams, func(d []byte) bool { return !lane.IsWireGuard(d) || len(d) > wire.MaxCarriedSize })
+	return slices.DeleteFunc(datagrams, func(d []byte) bool { return !lane.IsWireGuard(d) })
 }
 
 // Carry sends datagrams on a link, unless it is backed up.
 func Carry(link node.Link, datagrams [][]byte) {
-	for batch := range slices.Chunk(Carriable(datagrams), wire.MaxCarried) {
+	datagrams = slices.DeleteFunc(datagrams, func(d []byte) bool { return len(d) > wire.MaxCarriedSize })
+	for batch := range slices.Chunk(datagrams, wire.MaxCarried) {
 		if link.Backlog() < maxCarriedBacklog {
 			node.Send(link, &wire.Carried{Datagrams: batch})
 		}

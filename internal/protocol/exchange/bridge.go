@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	maxUnproved = 16
 )
 
-// A bridge is a circuit between two ends that made their contact in datagrams. It has no links. It rings
+// A bridge is a circuit between two ends that made their contact in datagrams. It rings
 // until the callee answers, is then joined, and ends when its ends fall silent or the gate refuses one of them.
 type bridge struct {
 	exchange *Exchange
@@ -31,62 +32,23 @@ type bridge struct {
 	// rungAt is when the callee was last rung.
 	rungAt, until time.Duration
 	timer         node.Timer
+	// reached says that the callee has spoken, and putOff that it has asked the caller to wait.
+	reached, putOff bool
 }
 
 type bridgeEnd struct {
 	credential *trust.Credential
 	gate       func() error
 	meter      *lane.Meter
-	origin     lane.Origin
+	way        way
 	tag        lane.Tag
 	// proved says that the end has sent its tag back. The tag was sent only to origin, so that address is not forged.
 	proved   bool
 	unproved int
 }
 
-// requests remembers the requests of the last bridgeLife at least, so that a replay spends nobody's allowance.
-type requests struct {
-	recent, older map[greeting.ID]bool
-	since         time.Duration
-}
-
-func (r *requests) has(id greeting.ID) bool { return r.recent[id] || r.older[id] }
-
-func (r *requests) add(id greeting.ID, now time.Duration) {
-	if r.recent == nil || now-r.since >= bridgeLife {
-		r.older, r.recent, r.since = r.recent, map[greeting.ID]bool{}, now
-	}
-	r.recent[id] = true
-}
-
-// requested takes a datagram that may be a caller's Request or a callee's.
-func (x *Exchange) requested(origin lane.Origin, datagram []byte) {
-	if len(x.ports) == 0 || x.cfg.Own() == nil || x.requests.has(greeting.IDOf(datagram)) {
-		return
-	}
-	if x.strays.TokensAt(x.clock()) >= 1 && !x.serve(origin, datagram) {
-		x.strays.AllowN(x.clock(), 1)
-	}
-}
-
-// serve opens a Request, which takes a key exchange. It reports whether that has counted against some member's allowance.
-func (x *Exchange) serve(origin lane.Origin, datagram []byte) bool {
-	r := x.opener.Open(datagram)
-	if r == nil || lane.TypeOf(r.Datagram) == 0 {
-		return false
-	}
-	end := bridgeEnd{credential: &r.Credential, gate: x.cfg.Gate(&r.Credential), origin: origin}
-	if b := x.bridges[r.Ticket]; b != nil && !b.joined() && b.request.Callee == r.Credential.Slot {
-		b.answered(end, r.Datagram)
-	} else if r.Ticket != 0 || !x.beginBridge(end, r) {
-		return false
-	}
-	x.requests.add(greeting.IDOf(datagram), x.env.Uptime())
-	return true
-}
-
 // beginBridge rings the callee, and reports whether the call counted against the caller's allowance.
-// A caller that is not served is told to use a link, on which the relay can wait for a newer head or give its reason.
+// A caller that is not served is told to use a link, on which the relay can give its reason.
 func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	b := &bridge{exchange: x, request: r, ends: [2]bridgeEnd{end}, until: x.env.Uptime() + joinWithin}
 	if end.gate() != nil || !x.allow(r.Credential.Slot) {
@@ -95,13 +57,22 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	}
 	b.caller = x.callerIn(r.Credential.Slot)
 	b.caller.circuits++
-	for b.ticket == 0 || x.bridges[b.ticket] != nil {
+	for greeting.TagOfTicket(b.ticket) == 0 || x.unanswered[greeting.TagOfTicket(b.ticket)] != nil || x.bridges[b.ticket] != nil {
 		b.ticket = x.draw()
 	}
 	x.bridges[b.ticket], b.timer = b, x.env.After(joinWithin, b.expire)
-	x.noteUDP(r.Credential.Slot)
+	x.unanswered[greeting.TagOfTicket(b.ticket)] = b
+	b.enter(end)
+	x.noteWay(r.Credential.Slot, end.way)
+	var hints greeting.Hints
+	if end.way.carrier != nil {
+		hints |= greeting.CallerOnLink
+	}
+	if x.onLinks(r.Callee) {
+		hints |= greeting.DepotOnLinks
+	}
 	own := x.cfg.Own()
-	ring := &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.origin.From, Call: r.Datagram}
+	ring := &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.way.origin.From, Call: greeting.Hinted(r.Datagram, hints)}
 	if x.ring(ring) {
 		b.rungAt = x.env.Uptime()
 		b.unlessAnswered(x.answerTime(r.Callee, 1), func() { b.overdue(ring) })
@@ -112,10 +83,22 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	return true
 }
 
-// unlessAnswered takes a step after a time, unless the bridge is joined or closed by then.
+// enter has an end's slot and its link lead to the bridge.
+func (b *bridge) enter(end bridgeEnd) {
+	bySlot, slot := b.exchange.bridgesBySlot, end.credential.Slot
+	if bySlot[slot] == nil {
+		bySlot[slot] = map[*bridge]bool{}
+	}
+	bySlot[slot][b] = true
+	if c := end.way.carrier; c != nil {
+		c.bridges[b], c.used = true, true
+	}
+}
+
+// unlessAnswered takes a step after a time, unless the callee has spoken or the bridge is closed by then.
 func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
 	b.exchange.env.After(wait, func() {
-		if b.exchange.bridges[b.ticket] == b && !b.joined() {
+		if b.exchange.bridges[b.ticket] == b && !b.reached {
 			step()
 		}
 	})
@@ -123,17 +106,23 @@ func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
 
 // overdue follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
 func (b *bridge) overdue(ring wire.Ringer) {
+	x, callee := b.exchange, b.request.Callee
 	b.reply(greeting.Ringing())
-	b.unlessAnswered(b.exchange.allowance(b.request.Callee), func() { b.insist(ring) })
+	wait := x.allowance(callee)
+	if x.onLinks(callee) {
+		wait += x.answerTime(callee, dialTrips-1)
+	}
+	b.unlessAnswered(wait, func() { b.insist(ring) })
 }
 
-// insist rings at every door. The caller is then sent to a link only if the callee's depot has links to the relay, and yet has sent it no datagram.
+// insist rings at every door. An agent of 0.9.1 that has no UDP answers only on a circuit, so the caller is
+// then sent to one if the callee's depot has links to the relay, and yet has sent it no datagram.
 func (b *bridge) insist(ring wire.Ringer) {
 	x, callee := b.exchange, b.request.Callee
 	x.ringAtDoors(ring)
 	b.rungAt = x.env.Uptime()
 	b.unlessAnswered(x.answerTime(callee, 1), func() {
-		if !x.hasUDP(callee) {
+		if !x.hasUDP(callee) && !x.cfg.Feed.Sight().Settings().OldAgentsEnded {
 			b.reply(&greeting.Reply{})
 		}
 	})
@@ -141,45 +130,58 @@ func (b *bridge) insist(ring wire.Ringer) {
 
 func (b *bridge) joined() bool { return b.ends[1].gate != nil }
 
-func (b *bridge) reply(r *greeting.Reply) {
-	x := b.exchange
-	x.cfg.Forwarder.Send(b.ends[0].origin, [][]byte{x.party.SealReply(r, greeting.IDOf(b.request.Datagram), &b.request.ReplyKey)})
-}
+func (b *bridge) reply(r *greeting.Reply) { b.exchange.reply(b.ends[0].way, b.request, r) }
 
-// answered passes on the callee's Answer or Decline. An Answer joins the bridge.
+// answered passes on the callee's Answer or Decline. An Answer joins the bridge, and may follow word that the callee is busy or behind.
 func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	x := b.exchange
 	if callee.gate() != nil {
 		response = nil
-	} else {
-		x.noteUDP(b.request.Callee)
+	} else if x.noteWay(b.request.Callee, callee.way); !b.reached && callee.way.carrier == nil {
 		x.noteAnswer(b.request.Callee, x.env.Uptime()-b.rungAt)
 	}
-	if lane.TypeOf(response) != lane.Answer {
+	if b.reached = true; lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})
-		b.close()
+		if reason := greeting.ReasonIn(response); reason != greeting.Busy && reason != greeting.Behind || b.putOff {
+			b.close()
+		}
+		b.putOff = true
 		return
 	}
 	b.ends[1], b.until = callee, x.env.Uptime()+bridgeLife
 	b.ends[0].meter, b.ends[1].meter = b.caller.meter, x.callerIn(b.request.Callee).meter
+	delete(x.unanswered, greeting.TagOfTicket(b.ticket))
+	b.enter(callee)
 	for i := range b.ends {
 		end := &b.ends[i]
-		end.tag = x.drawTag()
+		end.tag, end.proved = x.drawTag(), end.way.carrier != nil
 		x.bridgeByTag[end.tag] = b
-		x.cfg.Forwarder.SetRoute(end.tag, lane.Route{From: end.origin.From})
+		if end.way.carrier == nil {
+			x.cfg.Forwarder.SetRoute(end.tag, lane.Route{From: end.way.origin.From})
+		}
 	}
-	b.reply(&greeting.Reply{Name: x.cfg.Own().Name, Tag: b.ends[0].tag, Callee: callee.origin.From, Datagram: response})
+	reply := &greeting.Reply{Name: x.cfg.Own().Name, Tag: b.ends[0].tag, Datagram: response}
+	if callee.way.carrier == nil {
+		reply.Callee = callee.way.origin.From
+	}
+	b.reply(reply)
 }
 
-// pass takes the ends' notes, and their traffic until both have proved their addresses. The forwarder then has that.
-func (b *bridge) pass(tag lane.Tag, datagrams [][]byte) {
-	x, from, to := b.exchange, &b.ends[0], &b.ends[1]
-	if tag == to.tag {
-		from, to = to, from
+// endsFor returns the end that has a tag, and the other.
+func (b *bridge) endsFor(tag lane.Tag) (own, other *bridgeEnd) {
+	if tag == b.ends[0].tag {
+		return &b.ends[0], &b.ends[1]
 	}
-	if !from.proved && to.proved {
-		x.cfg.Forwarder.SetRoute(from.tag, lane.Route{From: from.origin.From, To: to.origin, Tag: to.tag, Meter: from.meter})
-		x.cfg.Forwarder.SetRoute(to.tag, lane.Route{From: to.origin.From, To: from.origin, Tag: from.tag, Meter: to.meter})
+	return &b.ends[1], &b.ends[0]
+}
+
+// pass takes the ends' notes. It takes their traffic too, unless both have UDP and have proved their addresses. The forwarder then has that.
+func (b *bridge) pass(tag lane.Tag, datagrams [][]byte) {
+	x := b.exchange
+	from, to := b.endsFor(tag)
+	if !from.proved && to.proved && to.way.carrier == nil {
+		x.cfg.Forwarder.SetRoute(from.tag, lane.Route{From: from.way.origin.From, To: to.way.origin, Tag: to.tag, Meter: from.meter})
+		x.cfg.Forwarder.SetRoute(to.tag, lane.Route{From: to.way.origin.From, To: from.way.origin, Tag: from.tag, Meter: to.meter})
 	}
 	from.proved, b.until = true, x.env.Uptime()+bridgeLife
 	if !from.meter.Allow(x.env.Now, datagrams) {
@@ -190,7 +192,7 @@ func (b *bridge) pass(tag lane.Tag, datagrams [][]byte) {
 		to.unproved += len(datagrams)
 	}
 	to.tag.Mark(datagrams...)
-	x.cfg.Forwarder.Send(to.origin, datagrams)
+	x.sendBy(to.way, datagrams)
 }
 
 func (b *bridge) expire() {
@@ -206,15 +208,35 @@ func (b *bridge) close() {
 	b.timer.Stop()
 	b.caller.circuits--
 	delete(x.bridges, b.ticket)
-	for _, end := range b.ends {
-		if end.tag != 0 {
-			delete(x.bridgeByTag, end.tag)
+	ends := b.ends[:]
+	if !b.joined() {
+		ends = ends[:1]
+		delete(x.unanswered, greeting.TagOfTicket(b.ticket))
+	}
+	for _, end := range ends {
+		slot := end.credential.Slot
+		if delete(x.bridgesBySlot[slot], b); len(x.bridgesBySlot[slot]) == 0 {
+			delete(x.bridgesBySlot, slot)
+		}
+		delete(x.bridgeByTag, end.tag)
+		if end.way.carrier != nil {
+			delete(end.way.carrier.bridges, b)
+		} else if end.tag != 0 {
 			x.cfg.Forwarder.DropRoute(end.tag)
 		}
 	}
 }
 
-// refused reports whether the gate now refuses either end.
-func (b *bridge) refused() bool {
-	return slices.ContainsFunc(b.ends[:], func(end bridgeEnd) bool { return end.gate != nil && end.gate() != nil })
+// Rejudge ends the bridges of the machines that the gate now refuses. If only is not nil, the view's change affects no other slots than those.
+func (x *Exchange) Rejudge(only []uint32) {
+	if only == nil {
+		only = slices.Collect(maps.Keys(x.bridgesBySlot))
+	}
+	for _, slot := range only { // in any order, since closing a bridge sends nothing
+		for b := range x.bridgesBySlot[slot] {
+			if slices.ContainsFunc(b.ends[:], func(end bridgeEnd) bool { return end.gate != nil && end.credential.Slot == slot && end.gate() != nil }) {
+				b.close()
+			}
+		}
+	}
 }

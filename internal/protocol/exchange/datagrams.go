@@ -27,11 +27,11 @@ func (l *line) pass(datagrams [][]byte) {
 
 // deliver sends datagrams to a joined line's end, by UDP if it has proved an address.
 func (l *line) deliver(datagrams [][]byte) {
+	datagrams = circuit.Carriable(datagrams)
 	if !l.origin.From.IsValid() {
 		circuit.Carry(l.link, datagrams)
 		return
 	}
-	datagrams = circuit.Carriable(datagrams)
 	l.tag.Mark(datagrams...)
 	l.exchange.cfg.Forwarder.Send(l.origin, datagrams)
 }
@@ -43,7 +43,7 @@ func (x *Exchange) events() lane.Events {
 			knocks.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.knocked(origin, copies[0]) })
 		},
 		Requested: func(origin lane.Origin, datagram []byte) {
-			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(origin, copies[0]) })
+			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(way{origin: origin}, copies[0], x.strays) })
 		},
 		Stranded: func(tag lane.Tag, datagrams [][]byte) {
 			x.queue.Post(x.env, datagrams, func(copies [][]byte) {

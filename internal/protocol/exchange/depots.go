@@ -17,23 +17,32 @@ const (
 
 // A depotRecord is what a relay has learnt of a depot from the datagrams of its machines.
 type depotRecord struct {
-	// udpUntil is how long the last one shows that the depot has UDP.
-	udpUntil time.Duration
+	// udpUntil is how long the last one shows that the depot has UDP, and linksUntil is the same for one that came on a link.
+	udpUntil, linksUntil time.Duration
 	// lateness is how much longer than answerTime its answers have taken, on average, until lateUntil.
 	lateness, lateUntil time.Duration
 }
 
 func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Entry(slot).Depot }
 
-// noteUDP follows a datagram from the machine in a slot.
-func (x *Exchange) noteUDP(slot uint32) {
-	record := x.depots[x.depotOf(slot)]
-	record.udpUntil = x.env.Uptime() + circuit.UDPProofLife
+// noteWay follows a request from the machine in a slot.
+func (x *Exchange) noteWay(slot uint32, by way) {
+	record, until := x.depots[x.depotOf(slot)], x.env.Uptime()+circuit.UDPProofLife
+	if by.carrier == nil {
+		record.udpUntil = until
+	} else {
+		record.linksUntil = until
+	}
 	x.depots[x.depotOf(slot)] = record
 }
 
 func (x *Exchange) hasUDP(slot uint32) bool {
 	return x.env.Uptime() < x.depots[x.depotOf(slot)].udpUntil
+}
+
+// onLinks reports whether a machine's depot has lately sent requests, and all of them on links.
+func (x *Exchange) onLinks(slot uint32) bool {
+	return x.env.Uptime() < x.depots[x.depotOf(slot)].linksUntil && !x.hasUDP(slot)
 }
 
 // noteAnswer follows an answer that came some time after the callee's last ring.

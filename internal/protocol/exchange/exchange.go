@@ -5,9 +5,12 @@
 // must pass the machine's own gate, at the start and at every later head or denial. Datagrams
 // between two ends that have UDP never reach it: it only gives the Forwarder their routes.
 //
-//	line.go       one end's link, from its Call to its close
-//	bridge.go     a circuit that was set up by datagrams, and has no links
-//	datagrams.go  routes, knocks, and ends without UDP
+//	intake.go     opening requests, and shedding them
+//	requests.go   which requests are served
+//	bridge.go     one call, from its ring to the end of its traffic
+//	carrier.go    the link of a machine without UDP
+//	line.go       one end of a circuit that carries a link
+//	datagrams.go  routes and knocks
 //	doors.go      where to ring
 //	depots.go     how long to wait for an answer
 package exchange
@@ -61,7 +64,6 @@ type Config struct {
 	Limit    int64
 	Feed     *feed.Feed
 	Identity trust.PrivateKey
-	Verifier *trust.Verifier
 	// Own returns the machine's credential, or nil while it is no member.
 	Own func() *trust.Credential
 	// Gate returns a function that judges a credential at the view of the moment.
@@ -70,6 +72,8 @@ type Config struct {
 	Rung func(wire.Message)
 	// Doors returns the quiet links that depots' doors keep to the machine.
 	Doors func() []node.Link
+	// CatchesUp asks for the entry that a slot has at a height, and reports whether it may come soon.
+	CatchesUp func(slot uint32, height uint64) bool
 	// Ports, if set, turns the ports that the head names into those to listen on. No call is carried unless the head names some.
 	Ports func(named []uint16) []uint16
 }
@@ -104,10 +108,15 @@ type Exchange struct {
 	// These are for calls in datagrams, and are unset until the machine is a relay.
 	party       *greeting.Party
 	opener      *greeting.Opener
+	intake      intake
 	requests    requests
+	held        []*heldRequest
 	depots      map[roster.Depot]depotRecord
 	bridges     map[uint64]*bridge // by ticket
 	bridgeByTag map[lane.Tag]*bridge
+	// unanswered has those that are not joined, by the tags of their tickets.
+	unanswered    map[lane.Tag]*bridge
+	bridgesBySlot map[uint32]map[*bridge]bool
 }
 
 // A caller is one machine's allowance. It is kept, so that hanging up does not renew it.
@@ -117,7 +126,7 @@ type caller struct {
 	meter    *lane.Meter
 }
 
-// New returns an Exchange. The machine must call Review after each head and each denial.
+// New returns an Exchange. The machine must call Rejudge and Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
 		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
@@ -145,15 +154,12 @@ func (x *Exchange) Review() {
 		x.closeAll()
 		x.ports = ports
 		_, _ = io.ReadFull(x.env.Entropy(), x.secret[:]) // it never fails
-		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Verifier: x.cfg.Verifier, Entropy: x.env.Entropy()}
+		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Entropy: x.env.Entropy()}
 		x.opener, x.bridges, x.bridgeByTag = x.party.Opener(), map[uint64]*bridge{}, map[lane.Tag]*bridge{}
+		x.unanswered, x.bridgesBySlot = map[lane.Tag]*bridge{}, map[uint32]map[*bridge]bool{}
 	}
 	x.listen()
-	for _, b := range x.bridges { // in any order, since closing one sends nothing
-		if b.refused() {
-			b.close()
-		}
-	}
+	x.reviewHeld()
 	var due []*line
 	for _, l := range x.lines {
 		if l.state == unjudged || l.gate() != nil {

@@ -14,19 +14,8 @@ import (
 const (
 	// An answer waits for its Confirm for answerLife at least, and for twice that at most. A full line can hold a datagram for many seconds.
 	answerLife = 2 * circuit.KeepAlive
-	// maxAnswers bounds the unconfirmed answers of one answerLife, and maxRings the rings that one Call is answered for.
+	// maxAnswers bounds the unconfirmed answers of one answerLife, and maxRings the rings that are remembered of one Call.
 	maxAnswers, maxRings = 1 << 14, 2 * circuit.PerDepot
-	// Callers must leave the machine's other work one part of time for every restShare that they take.
-	// While they owe more than maxRestOwed, Confirms wait and Calls are declined. So no denial waits long behind them.
-	restShare, maxRestOwed = 16, 2 * time.Millisecond
-	// Work for one caller that took over longestWork has mostly waited for the processor, which is no sign of a crowd.
-	longestWork = 2 * time.Millisecond
-	// Calls pass the machine's other work, and Confirms do not. So Calls are declined too while over maxUnread datagrams wait there.
-	maxUnread = 128
-	// maxQueued is a few seconds' Calls.
-	maxQueued = 8192
-	// A Call that has waited for longestQueued is dropped, since its caller would give up before the contact was of use.
-	longestQueued = 2500 * time.Millisecond
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -35,57 +24,37 @@ type answer struct {
 	datagram []byte
 	channel  *greeting.Channel
 	// shown is the fingerprint of the credential in the datagram.
-	shown [16]byte
-	at    time.Duration
-	rings []ring
+	shown      [16]byte
+	at, waited time.Duration
+	rings      []ring
+	// nextDialAt is when the last copy that left on a link has had its time.
+	nextDialAt time.Duration
 }
 
-// A ring is one relay's word that it has brought a Call, and from which address.
+// A ring is one relay's word that it has brought a Call, and from which address. That is unset if there is no direct path to try.
 type ring struct {
 	relay trust.Relay
 	name  string
 	from  netip.AddrPort
+	// linksOnly says that the caller wants no UDP.
+	linksOnly bool
 }
 
 // answers are kept in two generations, so that one timer forgets them all.
 type answers struct {
 	recent, older map[greeting.ID]*answer
-	// restUntil is when callers will have left the machine as much time as they owe it.
-	restUntil time.Duration
-	// waiting are the Confirms that wait for that, in order.
-	waiting []func()
-	// queue has the Calls that were told that the machine is busy, and queued their IDs. They are answered in order,
-	// since of callers that only try again at random, some would stay unlucky for many times the queue's length.
-	queue  []queuedCall
-	queued map[greeting.ID]bool
-	// dropped has those that waited too long, and droppedEarlier those of the generation before. Their callers are not queued again.
-	dropped, droppedEarlier map[greeting.ID]bool
-	// resting is set while a timer will serve them.
-	resting bool
 }
 
-type queuedCall struct {
-	from netip.AddrPort
+// An arrival is one copy of a Call. It came from an address, or else in a relay's ring.
+type arrival struct {
 	call []byte
 	at   time.Duration
-}
+	// waited is how long it has been held while the machine caught up.
+	waited time.Duration
+	from   netip.AddrPort
 
-func (s *answers) enqueue(from netip.AddrPort, call []byte, now time.Duration) {
-	id := greeting.IDOf(call)
-	if s.queued[id] || s.dropped[id] || s.droppedEarlier[id] || s.find(id) != nil || len(s.queue) >= maxQueued {
-		return
-	}
-	if s.queued == nil {
-		s.queued = map[greeting.ID]bool{}
-	}
-	s.queue, s.queued[id] = append(s.queue, queuedCall{from, call, now}), true
-}
-
-func (s *answers) drop(id greeting.ID) {
-	if s.dropped == nil || len(s.dropped) >= 2*maxQueued {
-		s.droppedEarlier, s.dropped = s.dropped, map[greeting.ID]bool{}
-	}
-	s.dropped[id] = true
+	ring  *wire.DatagramRing
+	relay trust.Relay
 }
 
 func (s *answers) find(id greeting.ID) *answer {
@@ -114,120 +83,106 @@ func (m *Meetings) forgetAnswers() {
 	}
 }
 
-// charge follows work for a caller that began at an uptime.
-func (m *Meetings) charge(began time.Duration) {
-	took := m.Uptime() - began
-	m.answers.restUntil = max(m.answers.restUntil, began) + took + min(took, longestWork)/restShare
+// Rung takes a Call that a relay has brought.
+func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
+	if r.Ticket != 0 && len(r.Call) == greeting.CallSize {
+		m.called(arrival{call: r.Call, at: m.Uptime(), ring: r, relay: relay})
+	}
 }
 
-func (m *Meetings) owesRest() bool { return m.answers.restUntil-m.Uptime() > maxRestOwed }
-
-func (m *Meetings) busy() bool { return m.full() || len(m.answers.queue) > 0 }
-
-func (m *Meetings) full() bool {
-	return m.owesRest() || len(m.answers.waiting) > 0 || m.unread.Load() > maxUnread || len(m.answers.recent) >= maxAnswers
-}
-
-// inTurn does a caller's work now, or after the machine has had its rest.
-func (m *Meetings) inTurn(work func()) {
-	m.answers.waiting = append(m.answers.waiting, work)
+func (m *Meetings) called(in arrival) {
+	if m.cfg.Tunnel == nil || m.own == nil {
+		return
+	}
 	m.serveWaiting()
-}
-
-// serveWaiting also runs for each new caller. The rest ends by the clock, so a timer that is late does not keep the machine busy.
-func (m *Meetings) serveWaiting() {
-	s := &m.answers
-	for len(s.waiting) > 0 && !m.owesRest() {
-		work := s.waiting[0]
-		s.waiting = s.waiting[1:]
-		work()
-	}
-	for len(s.queue) > 0 && !m.full() {
-		next := s.queue[0]
-		s.queue = s.queue[1:]
-		delete(s.queued, greeting.IDOf(next.call))
-		if m.Uptime()-next.at < longestQueued {
-			m.reply(next.from, next.call, false)
-		} else {
-			s.drop(greeting.IDOf(next.call))
-		}
-	}
-	if len(s.waiting)+len(s.queue) == 0 {
-		s.waiting, s.queue, s.queued, s.dropped, s.droppedEarlier = nil, nil, nil, nil, nil
-	} else if !s.resting {
-		s.resting = true
-		m.After(maxRestOwed, func() {
-			s.resting = false
-			m.serveWaiting()
-		})
-	}
-}
-
-// called answers a Call that came to the machine's roster address.
-func (m *Meetings) called(from netip.AddrPort, call []byte) {
-	m.serveWaiting()
-	busy := m.busy()
-	m.reply(from, call, busy)
-	if busy {
-		m.answers.enqueue(from, call, m.Uptime())
+	busy := m.busy() && m.answers.find(greeting.IDOf(in.call)) == nil
+	if m.serve(in, busy); busy {
+		m.enqueue(in)
 		m.serveWaiting() // which sets the timer
 	}
 }
 
-func (m *Meetings) reply(from netip.AddrPort, call []byte, busy bool) {
+func (m *Meetings) serve(in arrival, busy bool) {
 	defer m.charge(m.Uptime())
-	response, a := m.respond(call, busy, m.soleWay())
-	if a != nil {
-		m.cfg.Tunnel.Listen()
-	}
-	if response != nil {
-		m.SendProbe(from, response)
+	response, a := m.respond(in, busy)
+	switch {
+	case response == nil:
+	case in.ring != nil:
+		m.answerRing(in, response, a, busy)
+	default:
+		if a != nil {
+			m.cfg.Tunnel.Listen()
+		}
+		m.SendProbe(in.from, response)
 	}
 }
 
-// Rung answers a Call that came down the tree. It sends to the relay first, as a caller does.
-func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
-	m.serveWaiting()
-	defer m.charge(m.Uptime())
-	if r.Ticket == 0 || !m.usable(r.From) {
+// answerRing sends to the relay first, as a caller does. Further rings for one Call show that UDP has not carried the Answer.
+func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool) {
+	r, hints := in.ring, greeting.HintsOf(in.call)
+	linksOnly := hints&greeting.LinksOnly != 0
+	onLink := linksOnly || hints&greeting.DepotOnLinks != 0 || m.LacksUDP()
+	var link *relayLink
+	switch {
+	case a != nil && (onLink || m.doubtsUDP(len(a.rings))):
+		link = m.linkInTurn(in.relay, &a.nextDialAt)
+	case a == nil && (onLink || !busy && greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
+		link = m.linkTo(in.relay)
+	}
+	request := m.seal(in.relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
+	if !linksOnly {
+		m.request(in.relay, request, nil)
+	}
+	if link != nil {
+		m.request(in.relay, request, link)
+	}
+	if a == nil {
 		return
 	}
-	response, a := m.respond(r.Call, m.busy(), true)
-	if response == nil || a != nil && len(a.rings) >= maxRings {
-		return
-	}
-	m.request(relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
-	if a != nil {
-		a.rings = append(a.rings, ring{relay, r.Name, r.From})
+	rung := ring{relay: in.relay, name: r.Name, linksOnly: linksOnly}
+	if hints&(greeting.LinksOnly|greeting.CallerOnLink) == 0 && m.usable(r.From) {
+		rung.from = r.From
 		m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))
 	}
+	a.rings = append(a.rings[max(0, len(a.rings)+1-maxRings):], rung)
 }
 
-// respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer.
-// Meant says that the Call is surely for this machine, and not for one with the same address behind another NAT.
-func (m *Meetings) respond(call []byte, busy, meant bool) ([]byte, *answer) {
-	if m.cfg.Tunnel == nil || m.own == nil || len(call) != greeting.CallSize {
-		return nil, nil
-	}
-	// A busy machine does not open the Call. Opening all the copies of a rush could leave it no time to serve any.
-	if id := greeting.IDOf(call); busy && m.answers.find(id) == nil {
-		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
-	}
-	in := m.party.ReadCall(call, m.fingerprint)
-	if in == nil {
-		return m.declineOutdated(call, meant), nil
-	}
-	if a := m.answers.find(in.ID); a != nil {
+// respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer, and costs no cryptography.
+func (m *Meetings) respond(from arrival, busy bool) ([]byte, *answer) {
+	id := greeting.IDOf(from.call)
+	if a := m.answers.find(id); a != nil {
 		return a.datagram, a
 	}
-	if m.sessions[in.ID] != nil || m.confirming(in.Caller.Slot) {
+	if m.sessions[id] != nil {
 		return nil, nil
 	}
-	own := m.cfg.Gate.Greeting()
-	if own == nil || !m.cfg.Gate.Expects(in.Caller) {
+	if busy { // opening all the copies of a rush could leave the machine no time to serve any
+		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
+	}
+	in := m.party.ReadCall(from.call, m.fingerprint)
+	outdated := in == nil && m.previous != [16]byte{}
+	if outdated { // the caller's roster may be from before this machine's last rotation
+		in = m.party.ReadCall(from.call, m.previous)
+	}
+	switch {
+	case in == nil && (from.ring != nil || m.soleWay()):
+		// The Call is surely for this machine, and not for one with the same address behind another NAT. Its caller gets what a busy machine tells anybody.
+		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
+	case in == nil, m.confirming(in.Caller.Slot):
+		return nil, nil
+	}
+	own, waits := m.cfg.Gate.Greeting(), in.Caller.Since != 0
+	if own == nil || outdated && !waits {
 		return in.Decline(greeting.UseLink), nil
 	}
-	a := &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
+	if !m.cfg.Gate.Expects(in.Caller, from.waited) {
+		if !waits || !m.cfg.Gate.CatchesUp(in.Caller.Slot, in.Caller.Since) {
+			return in.Decline(greeting.UseLink), nil
+		}
+		m.hold(from, in.Caller)
+		return in.Decline(greeting.Behind), nil
+	}
+	a := &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime(), waited: from.waited}
 	a.datagram, a.channel = in.Answer(own)
 	if a.channel == nil {
 		return nil, nil
@@ -239,7 +194,7 @@ func (m *Meetings) respond(call []byte, busy, meant bool) ([]byte, *answer) {
 // confirming reports whether this machine's own Confirm is on its way to a slot. A Call from there has crossed it.
 func (m *Meetings) confirming(slot uint32) bool {
 	c := m.calling[slot]
-	return c != nil && c.session != nil && c.Lead() > 0
+	return c != nil && c.state == confirming && c.Lead() > 0
 }
 
 // supersedes reports whether a session stands against the Confirm of an answer. It does if it is the later contact.
@@ -252,36 +207,27 @@ func (s *Session) supersedes(a *answer) bool {
 	return s.began > a.at
 }
 
-// declineOutdated spares a caller its wait, if its roster is from before this machine's last rotation.
-// Silence would hold links back, so a caller that knows neither fingerprint gets what a busy machine tells anybody.
-func (m *Meetings) declineOutdated(call []byte, meant bool) []byte {
-	if m.previous != [16]byte{} {
-		if in := m.party.ReadCall(call, m.previous); in != nil {
-			return in.Decline(greeting.UseLink)
-		}
-	}
-	if meant {
-		return m.party.Decline(m.fingerprint, greeting.IDOf(call), greeting.Busy)
-	}
-	return nil
-}
-
 // confirmed lets a caller in if it passes the gate. An answer is spent by its first genuine Confirm.
-func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
+func (m *Meetings) confirmed(from way, confirm []byte) {
 	defer m.charge(m.Uptime())
 	a := m.answers.find(greeting.IDOf(confirm))
 	if a == nil {
 		return
 	}
 	tag := lane.TagOf(confirm)
-	if _, rang := ringFrom(a.rings, from.From); tag != 0 && !rang {
+	rung, rang := ringFrom(a.rings, from.From)
+	if tag != 0 && !rang || tag == 0 && from.link != nil {
 		return
 	}
 	theirs := a.channel.ReadConfirm(confirm)
 	if theirs == nil || theirs.Credential.Slot != a.caller || !theirs.Relayed && tag != 0 {
 		return
 	}
-	m.hear()
+	if from.link == nil && theirs.Relayed {
+		m.noteUDP()
+	} else if from.link != nil && !rung.linksOnly {
+		m.noteNoUDP(a.at)
+	}
 	delete(m.answers.recent, a.channel.ID)
 	delete(m.answers.older, a.channel.ID)
 	old := m.bySlot[a.caller]
@@ -299,12 +245,12 @@ func (m *Meetings) confirmed(from lane.Origin, confirm []byte) {
 		s.record.failures = old.failed().failures
 	}
 	s.learn(from, tag)
-	admit := m.judge(theirs, a.at)
+	admit := m.judge(theirs, a.at, a.waited)
 	if admit != nil && a.shown == m.fingerprint && admit(s) == nil {
 		s.acknowledge(from, tag)
 		return
 	}
 	refusal := a.channel.Note(greeting.Note{Kind: greeting.Refused})
 	tag.Mark(refusal)
-	m.cfg.Tunnel.SendDatagram(from, refusal)
+	m.send(from, refusal)
 }

@@ -25,12 +25,13 @@ type slowCallee struct {
 	admitted map[uint16]bool
 }
 
-func (*slowCallee) Listen()                          {}
-func (*slowCallee) SendDatagram(lane.Origin, []byte) {}
-func (*slowCallee) Expects(greeting.Caller) bool     { return true }
-func (c *slowCallee) Greeting() *greeting.Greeting   { return &greeting.Greeting{Credential: *c.own} }
+func (*slowCallee) Listen()                                     {}
+func (*slowCallee) SendDatagram(lane.Origin, []byte)            {}
+func (*slowCallee) CatchesUp(uint32, uint64) bool               { return false }
+func (*slowCallee) Expects(greeting.Caller, time.Duration) bool { return true }
+func (c *slowCallee) Greeting() *greeting.Greeting              { return &greeting.Greeting{Credential: *c.own} }
 
-func (c *slowCallee) Judge(*trust.Credential) func(*meet.Session) error {
+func (c *slowCallee) Judge(*trust.Credential, time.Duration) func(*meet.Session) error {
 	c.node.Block(time.Millisecond)
 	return func(s *meet.Session) error {
 		c.admitted[s.Theirs.TunnelPort] = true

@@ -4,13 +4,17 @@
 // the callee through its depot's doors. A callee that was rung answers to the relay and then straight to the
 // caller, which opens its NAT. The caller's Confirm takes both ways back, with WireGuard's handshake right behind it.
 //
-// Datagrams settle only the case in which both gates pass. For any other, and for an end without UDP, a Call
-// tells its owner when to dial a link instead. Package greeting has the formats, and package exchange the relay's side.
+// An end that is behind says so, and the contact waits while its depot brings it the other's entry. An end without UDP sends the
+// same datagrams on a link to the relay. Only for a refusal, or an end that has no other source, does a Call tell
+// its owner to dial the callee. Package greeting has the formats, and package exchange the relay's side.
 //
-//	call.go     the caller, until it knows that it has been let in
-//	answer.go   the callee, until the Confirm
-//	session.go  the paths to a peer
-//	circuits.go moving a pair from a circuit to a session
+//	call.go         the caller's states, until it knows that it has been let in
+//	route.go        where the copies of a Call go
+//	answer.go       the callee, until the Confirm
+//	queue.go        the Calls that wait at a callee which is busy or behind
+//	session.go      the paths to a peer
+//	relaylink.go    doing without UDP
+//	oldcircuits.go  moving a pair from a circuit to a session
 package meet
 
 import (
@@ -42,10 +46,14 @@ type Gate interface {
 	// Greeting returns what the machine says of itself, or nil while it can have no peer.
 	Greeting() *greeting.Greeting
 	// Expects reports whether a caller is likely to pass, if it is who it claims to be.
-	Expects(greeting.Caller) bool
+	// Waited, here and in Judge, is how long the contact has waited for the machine to catch up.
+	Expects(caller greeting.Caller, waited time.Duration) bool
+	// CatchesUp asks the machine's depot for the entry that a slot has at a height, or for any that it knows itself to lack if that is zero.
+	// It reports false if the machine has no such source, or if waiting would change no verdict.
+	CatchesUp(slot uint32, height uint64) bool
 	// Judge runs the gate on a machine that has proved its identity key. It returns nil if the machine
 	// fails. Otherwise admit, which must be called at once, makes it a peer and calls Use.
-	Judge(theirs *trust.Credential) (admit func(*Session) error)
+	Judge(theirs *trust.Credential, waited time.Duration) (admit func(*Session) error)
 	// LinkWanted says that the callee of a session has asked for a link.
 	LinkWanted(*Session)
 	// Lost says that the peer in a slot has no path left.
@@ -63,6 +71,8 @@ type Config struct {
 	// Toward returns the relays through which to call a machine, best first. Shun puts the relay in a slot last.
 	Toward func(callee uint32) []trust.Relay
 	Shun   func(relay uint32)
+	// DialRelay opens a link to one.
+	DialRelay func(trust.Relay, circuit.RelayHandler) *circuit.Dial
 	// Answered, if set, is told that another machine has answered a datagram which left at an uptime.
 	Answered func(sentAt time.Duration)
 	// OnMesh, if set, reports whether the host routes an IP address into the tunnel.
@@ -78,16 +88,23 @@ type Meetings struct {
 	// own is the machine's credential. A caller whose roster is a little old knows only its previous fingerprint.
 	own                   *trust.Credential
 	fingerprint, previous [16]byte
+	// since is a height at which the roster has that credential.
+	since uint64
 
-	calls   map[greeting.ID]*Call
-	calling map[uint32]*Call // the same, by the callee's slot
-	// roundTrip is how long recent answers took. Mute says that the last call had none, although a link got through.
-	roundTrip time.Duration
-	mute      bool
-	// heardAt is when a datagram last showed that the machine has UDP, or 0. The copies of its Calls count against it until resentUntil.
-	heardAt, resentUntil time.Duration
+	calls   map[greeting.ID]*Call // by their IDs, and those of their requests
+	calling map[uint32]*Call      // the same, by the callee's slot
+	// roundTrip is how long recent answers took. The copies of the machine's Calls count against it until resentUntil.
+	roundTrip, resentUntil time.Duration
+	// reviewing says that a review of the waiting contacts is posted.
+	reviewing bool
+
+	udp udpRecord
+	// links are by the relay's slot, and carried brings them the tunnel's traffic.
+	links   map[uint32]*relayLink
+	carried circuit.Queue
 
 	answers answers
+	queue   queue
 	// unread counts the datagrams that have been handed over, and wait behind the machine's other work.
 	unread atomic.Int32
 
@@ -102,7 +119,7 @@ func New(env node.Env, cfg Config) *Meetings {
 	return &Meetings{
 		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
 		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
-		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, circuits: map[uint32]*onCircuit{},
+		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, circuits: map[uint32]*onCircuit{}, links: map[uint32]*relayLink{},
 	}
 }
 
@@ -110,7 +127,7 @@ func New(env node.Env, cfg Config) *Meetings {
 func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 	m.Env.AcceptProbes(func(from netip.AddrPort, probe []byte) {
 		if len(probe) == greeting.CallSize && lane.TypeOf(probe) == lane.Call && lane.TagOf(probe) == 0 {
-			m.called(from, probe)
+			m.called(arrival{call: slices.Clone(probe), at: m.Uptime(), from: from})
 		} else {
 			other(from, probe)
 		}
@@ -128,6 +145,10 @@ func (m *Meetings) Hand(from lane.Origin, datagram []byte, done func()) {
 
 // Take handles a contact's datagram that came on WireGuard's socket, and calls done. The tunnel bounds how many are not done.
 func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
+	m.takeInTurn(way{Origin: from}, datagram, done)
+}
+
+func (m *Meetings) takeInTurn(from way, datagram []byte, done func()) {
 	take := func() {
 		m.take(from, datagram)
 		done()
@@ -139,9 +160,9 @@ func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
 	}
 }
 
-func (m *Meetings) take(from lane.Origin, datagram []byte) {
+func (m *Meetings) take(from way, datagram []byte) {
 	kind := lane.TypeOf(datagram)
-	if kind == 0 {
+	if kind == 0 || from.link != nil && lane.IsSealed(datagram) && lane.TagOf(datagram) == 0 {
 		return
 	}
 	id := greeting.IDOf(datagram)
@@ -151,7 +172,7 @@ func (m *Meetings) take(from lane.Origin, datagram []byte) {
 	case kind == lane.Confirm && session.channel.IsConfirm(datagram):
 		session.acknowledge(from, lane.TagOf(datagram))
 	case kind == lane.Note && session != nil:
-		session.takeNote(from, datagram)
+		session.takeNote(from.Origin, datagram)
 	case call != nil:
 		call.take(from, datagram)
 	}
@@ -160,11 +181,33 @@ func (m *Meetings) take(from lane.Origin, datagram []byte) {
 // Show takes up the machine's credential.
 func (m *Meetings) Show(own *trust.Credential) {
 	m.own, m.party.Network = own, m.cfg.Head().Network
-	m.fingerprint, m.previous = own.Fingerprint(), m.fingerprint
+	m.fingerprint, m.previous, m.since = own.Fingerprint(), m.fingerprint, max(1, m.cfg.Head().At(own.Slot).Height())
+	m.forCalls(func(c *Call) {
+		if c.state == calling || c.state == judging {
+			c.begin()
+		}
+	})
 }
 
-// Review ends the paths through relays that are no longer named.
+// forCalls visits the Calls in the order of their slots.
+func (m *Meetings) forCalls(visit func(*Call)) {
+	for _, slot := range slices.Sorted(maps.Keys(m.calling)) {
+		if c := m.calling[slot]; c != nil {
+			visit(c)
+		}
+	}
+}
+
+// Review ends the paths through relays that are no longer named, and lets the contacts go on that have waited for the view to change.
 func (m *Meetings) Review() {
+	if !m.reviewing && len(m.calling)+len(m.queue.held) > 0 {
+		m.reviewing = true
+		m.Post(func() { // not in the middle of a change of head
+			m.reviewing = false
+			m.forCalls((*Call).review)
+			m.reviewHeld()
+		})
+	}
 	lost := map[uint32]bool{}
 	for slot, s := range m.bySlot {
 		if via, relayed := s.via(); relayed {
@@ -193,11 +236,14 @@ func (m *Meetings) Release(slot uint32) {
 	}
 	delete(m.sessions, s.channel.ID)
 	delete(m.bySlot, slot)
+	if l := s.relay.link; l != nil {
+		delete(l.sessions, s.relay.tag)
+	}
 	if s.relayed() {
 		s.timer.Stop()
 		m.publish(slot)
 	}
-	if c := m.calls[s.channel.ID]; c != nil {
+	if c := m.calling[slot]; c != nil && c.session == s {
 		c.giveUp()
 	}
 }
@@ -213,23 +259,34 @@ func (m *Meetings) Via(slot uint32) (via circuit.Via, relayed bool) {
 	return circuit.Via{}, false
 }
 
-// request sends a relay a Request at each of its addresses that takes datagrams.
-func (m *Meetings) request(relay trust.Relay, r *greeting.Request) {
+// seal returns a Request's datagram, or nil.
+func (m *Meetings) seal(relay trust.Relay, r *greeting.Request) []byte {
 	r.Credential = *m.own
-	datagram := m.party.SealRequest(r, relay.Machine.Identity)
+	return m.party.SealRequest(r, relay.Machine.Identity)
+}
+
+// request sends that on a link to the relay, or without one to each of its addresses that takes datagrams.
+func (m *Meetings) request(relay trust.Relay, datagram []byte, link *relayLink) {
+	if datagram == nil {
+		return
+	}
+	if link != nil {
+		link.request(datagram)
+		return
+	}
 	for _, address := range relay.Addresses {
-		if datagram != nil && address.Port() == relay.Addresses[0].Port() && m.usable(address) {
+		if address.Port() == relay.Addresses[0].Port() && m.usable(address) {
 			m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, datagram)
 		}
 	}
 }
 
-// describe returns a path through a relay. It has the relay's word for its name only if the roster bears that out.
-func (m *Meetings) describe(relay trust.Relay, name string, address netip.AddrPort) circuit.Via {
+// pathThrough has the relay's word for its name only if the roster bears that out.
+func (m *Meetings) pathThrough(relay trust.Relay, name string, by way, tag lane.Tag) relayPath {
 	if m.cfg.Head().Entry(relay.Machine.Slot).Binding.Name != trust.NameHashOf(name) {
 		name = ""
 	}
-	return circuit.Via{Relay: relay.Machine, Name: name, Address: address, UDP: true}
+	return relayPath{circuit.Via{Relay: relay.Machine, Name: name, Address: by.From, UDP: by.link == nil}, tag, by.link}
 }
 
 // usable reports whether datagrams may be sent to an address that another machine has named.
@@ -238,9 +295,9 @@ func (m *Meetings) usable(address netip.AddrPort) bool {
 }
 
 // judge runs the gate on a machine that has answered a datagram which left at an uptime.
-func (m *Meetings) judge(theirs *greeting.Greeting, sentAt time.Duration) (admit func(*Session) error) {
+func (m *Meetings) judge(theirs *greeting.Greeting, sentAt, waited time.Duration) (admit func(*Session) error) {
 	if m.cfg.Answered != nil {
 		m.cfg.Answered(sentAt)
 	}
-	return m.cfg.Gate.Judge(&theirs.Credential)
+	return m.cfg.Gate.Judge(&theirs.Credential, waited)
 }

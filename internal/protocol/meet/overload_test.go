@@ -16,12 +16,12 @@ import (
 // A slowerCallee takes ten milliseconds for each caller: half to answer, and half to let it in.
 type slowerCallee struct{ slowCallee }
 
-func (c *slowerCallee) Judge(k *trust.Credential) func(*meet.Session) error {
+func (c *slowerCallee) Judge(k *trust.Credential, waited time.Duration) func(*meet.Session) error {
 	c.node.Block(4 * time.Millisecond)
-	return c.slowCallee.Judge(k)
+	return c.slowCallee.Judge(k, waited)
 }
 
-func (c *slowerCallee) Expects(greeting.Caller) bool {
+func (c *slowerCallee) Expects(greeting.Caller, time.Duration) bool {
 	c.node.Block(5 * time.Millisecond)
 	return true
 }

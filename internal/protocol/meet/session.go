@@ -41,6 +41,8 @@ type Session struct {
 	began time.Duration
 	// accepted says that both ends are known to have let the other in.
 	accepted bool
+	// second says that the same Call has had an Answer before.
+	second bool
 	// called is the caller's, if the callee answered there. Rings is the callee's.
 	called netip.AddrPort
 	rings  []ring
@@ -60,6 +62,8 @@ type Session struct {
 type relayPath struct {
 	circuit.Via
 	tag lane.Tag
+	// link is nil if the path is by UDP.
+	link *relayLink
 }
 
 // A candidate is an address that may be a direct path.
@@ -167,7 +171,9 @@ func (s *Session) paths() (paths []lane.Path) {
 	if c := s.candidate; c.From.IsValid() {
 		paths = append(paths, lane.Path{To: c.From, At: c.At, Bound: true, Trial: c.trial, Unproved: !c.heard})
 	}
-	if s.relay.tag != 0 {
+	if s.relay.link != nil {
+		paths = append(paths, s.relay.link.path(s))
+	} else if s.relay.tag != 0 {
 		paths = append(paths, lane.Path{To: s.relay.Address, Tag: s.relay.tag, Bound: true})
 	}
 	if s.direct.From.IsValid() {
@@ -199,7 +205,7 @@ func (s *Session) sendByRelay(datagram []byte) {
 	if s.relay.tag != 0 {
 		datagram = slices.Clone(datagram)
 		s.relay.tag.Mark(datagram)
-		s.m.cfg.Tunnel.SendDatagram(lane.Origin{From: s.relay.Address}, datagram)
+		s.m.send(way{lane.Origin{From: s.relay.Address}, s.relay.link}, datagram)
 	}
 }
 
@@ -225,18 +231,18 @@ func ringFrom(rings []ring, address netip.AddrPort) (ring, bool) {
 
 // learn notes the path on which a copy of the Confirm has come. Only the first copy on each kind of path counts,
 // so a replay changes nothing. A direct one counts only while the contact is young, since no honest copy comes later.
-func (s *Session) learn(from lane.Origin, tag lane.Tag) {
+func (s *Session) learn(from way, tag lane.Tag) {
 	switch r, rang := ringFrom(s.rings, from.From); {
 	case !s.relayed():
 	case tag != 0 && rang && s.relay.tag == 0:
-		s.relay = relayPath{s.m.describe(r.relay, r.name, from.From), tag}
+		s.relay = s.m.pathThrough(r.relay, r.name, from, tag)
 	case tag == 0 && !s.candidate.heard && !s.direct.From.IsValid() && s.m.Uptime()-s.began < s.RoundTrip+longestLead:
-		s.candidate = candidate{Origin: from, heard: true, trial: true, firstProbe: s.channel.Next()}
+		s.candidate = candidate{Origin: from.Origin, heard: true, trial: true, firstProbe: s.channel.Next()}
 	}
 }
 
 // acknowledge answers a copy of the Confirm on the path on which it came, if that is one of the session's.
-func (s *Session) acknowledge(from lane.Origin, tag lane.Tag) {
+func (s *Session) acknowledge(from way, tag lane.Tag) {
 	if s.relayed() {
 		s.learn(from, tag)
 		s.m.publish(s.slot())
@@ -246,7 +252,7 @@ func (s *Session) acknowledge(from lane.Origin, tag lane.Tag) {
 		datagram := s.channel.Note(greeting.Note{Kind: greeting.Alive})
 		s.sendByRelay(datagram)
 	case from.From == s.Endpoint, from.From == s.direct.From, from.From == s.candidate.From:
-		s.echo(from, greeting.ConfirmNumber)
+		s.echo(from.Origin, greeting.ConfirmNumber)
 	}
 }
 
@@ -272,7 +278,7 @@ func (s *Session) takeNote(from lane.Origin, datagram []byte) {
 	case note.Kind == greeting.WantLink && s.Caller:
 		s.m.cfg.Gate.LinkWanted(s)
 	}
-	if c := s.m.calls[s.channel.ID]; c != nil {
+	if c := s.m.calling[s.slot()]; c != nil && c.session == s {
 		c.settle(note.Kind != greeting.Refused)
 	}
 }

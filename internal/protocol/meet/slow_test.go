@@ -63,13 +63,13 @@ func (h *stallingHost) Uptime() time.Duration                       { return h.E
 
 func (h *stallingHost) Knock(string, func(bool)) { h.knocks++ }
 
-func (p *pair) Expects(greeting.Caller) bool {
+func (p *pair) Expects(greeting.Caller, time.Duration) bool {
 	p.host.stalled += p.stall
 	return true
 }
 
 func (p *pair) call() *meet.Call {
-	return p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: []netip.AddrPort{farEnd}, Done: func(*meet.Session) {}})
+	return p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{farEnd} }, Done: func(*meet.Session) {}})
 }
 
 // isBusy has the other machine call.

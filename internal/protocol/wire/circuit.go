@@ -174,7 +174,8 @@ func (m *Spliced) Code(c *codec.Coder) {
 	c.Bool(&m.End)
 }
 
-// Carried holds WireGuard's datagrams, between a relay and an end that has no UDP to it.
+// Carried holds datagrams between a relay and a machine that has no UDP to it. On a link of its own they are just those
+// that UDP would carry, and the relay acknowledges each Request with an empty Carried. On a circuit they are WireGuard's, without tags.
 type Carried struct{ Datagrams [][]byte }
 
 // Code implements codec.Value.

@@ -292,6 +292,9 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforce(scope gate.Scope) {
 	wasOff := a.lockOff
 	a.lockOff = a.denials.LockOff()
+	if a.exchange != nil {
+		a.exchange.Rejudge(a.peers.Affected(a.gateView(), scope))
+	}
 	a.part(a.peers.Review(a.gateView(), scope, a.self.credential))
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)

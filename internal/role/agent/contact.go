@@ -338,9 +338,6 @@ func (c *contact) judge() {
 	}
 	a.rotation.rest.used(a.env.Uptime())
 	a.places.note(&a.view, credential.Slot, c.theirs.Address)
-	if c.want != nil {
-		c.want.call.Overtaken()
-	}
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same denial has not let this machine in
 		a.reached(peer.Peer)
 	}

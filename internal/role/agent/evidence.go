@@ -34,7 +34,7 @@ func (a evidenceKeeper) undecided() (slots []uint32) {
 			slots = append(slots, c.theirs.Credential.Slot)
 		}
 	}
-	return slots
+	return append(slots, a.meetings.Awaited()...)
 }
 
 func (a evidenceKeeper) AwaitsOwn() bool {

@@ -23,6 +23,8 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		a.answer(link, m)
 	case *wire.Call:
 		a.exchange.Take(link, m)
+	case *wire.Carried:
+		a.exchange.Carry(link, m)
 	case *wire.Compare:
 		a.takeComparison(link, m.Slot)
 	case *wire.WhereIs:

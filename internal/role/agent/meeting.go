@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/meet/greeting"
@@ -27,10 +28,11 @@ func (a *Agent) wrapMeetings() node.Env {
 	tunnel, _ := a.cfg.Tunnel.(meet.Tunnel)
 	a.meetings = meet.New(a.env, meet.Config{
 		Identity: a.identity, Verifier: a.verifier, Head: a.Head, Gate: meetingGate{a}, Tunnel: tunnel,
-		Toward:   func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
-		Shun:     func(relay uint32) { a.circuits.ShunRelay(relay) },
-		Answered: a.answered,
-		OnMesh:   a.cfg.OnMesh,
+		Toward:    func(callee uint32) []trust.Relay { return a.circuits.Toward(callee) },
+		Shun:      func(relay uint32) { a.circuits.ShunRelay(relay) },
+		DialRelay: func(r trust.Relay, h circuit.RelayHandler) *circuit.Dial { return a.circuits.DialRelay(r, h) },
+		Answered:  a.answered,
+		OnMesh:    a.cfg.OnMesh,
 	})
 	return a.meetings
 }
@@ -40,20 +42,31 @@ func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
 	a.meetings.Hand(from, datagram, done)
 }
 
-// callFirst makes the want's one call in datagrams, as soon as the view allows one and no link is being tried.
+// callFirst makes the want's call in datagrams, as soon as the view allows one and no link is being tried.
 func (w *want) callFirst() {
 	a := w.agent
-	if w.call != nil || len(w.contacts) > 0 || !a.knowsLately(w.slot) || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+	if w.call != nil || len(w.contacts) > 0 || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
 		return
 	}
-	if a.needsTLS(w.slot) {
+	lacksPage := !a.knowsLately(w.slot)
+	if lacksPage && !a.catchesUp(w.slot, 0) { // otherwise the page comes while the Call is under way
 		return
 	}
-	if a.env.Uptime() < a.rotation.rest.latest { // the callee will need the head that has this machine's new key
+	linksOnly := a.needsTLS(w.slot)
+	if linksOnly && a.fruitless(w.slot) > maxFruitless { // the callee may run 0.9.1, which ignores that wish
 		return
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses(), Claim: w.claim, Hurry: w.plan, Done: w.called})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses, LinksOnly: linksOnly, Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: w.called})
+}
+
+// mayLink reports whether a link could do more than the want's call, whose deadline has come. After mere silence it would only add to the load that
+// has made the call slow. But a link may be the only way to an agent of 0.9.1.
+// Without relays nothing can ring a callee whose firewall drops Calls, so a link is then the last resort.
+func (w *want) mayLink() bool {
+	settings := w.agent.head.Settings()
+	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !settings.OldAgentsEnded ||
+		len(settings.Relays) == 0 && w.agent.env.Uptime()-w.began >= 2*searchAfter
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins
@@ -82,9 +95,12 @@ func (w *want) hangUpDials() bool {
 func (w *want) called(s *meet.Session) {
 	if s != nil {
 		w.agent.met(s)
-	} else {
-		w.plan()
+		return
 	}
+	if !w.call.Referred() { // the peer was removed in mid-contact, as for a new key at either end
+		w.call = nil
+	}
+	w.plan()
 }
 
 // met follows a contact in datagrams, once this machine knows that both gates have passed.
@@ -110,19 +126,41 @@ func (g meetingGate) Greeting() *greeting.Greeting {
 	}
 }
 
-func (g meetingGate) Expects(caller greeting.Caller) bool {
+func (g meetingGate) Expects(caller greeting.Caller, waited time.Duration) bool {
 	a := g.agent
 	if a.head.Entry(caller.Slot).Fingerprint != caller.Fingerprint {
-		a.CatchUp() // before the caller's link arrives
+		a.CatchUp() // even if the caller has to use a link
 	}
-	return a.knowsLately(caller.Slot) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
+	return a.mayJudge(caller.Slot, waited) && a.head.Entry(caller.Slot).Fingerprint == caller.Fingerprint &&
 		a.head.Entry(caller.Slot).Occupied() && !a.denials.BlocksSlot(caller.Slot) && a.readyToJudge(trust.PublicKey{}) == nil
 }
 
-// Judge is contact.check without its ways of waiting or asking. Whatever needs those is left to a link.
-func (g meetingGate) Judge(theirs *trust.Credential) func(*meet.Session) error {
+func (g meetingGate) CatchesUp(slot uint32, height uint64) bool {
 	a := g.agent
-	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.knowsLately(theirs.Slot) || theirs.Slot == a.ownSlot() {
+	if a.ready() != nil || a.denied() != nil || a.lockOff {
+		return false
+	}
+	return a.catchesUp(slot, height) || !a.relay.Surveyed(trust.PublicKey{}) && a.feed.DepotSupplies()
+}
+
+// mayJudge gives a slot's newest page contactLinger to come. After that the machine goes by the entry that it has.
+func (a *Agent) mayJudge(slot uint32, waited time.Duration) bool {
+	return a.knowsLately(slot) || waited >= contactLinger
+}
+
+// catchesUp asks the depot for a slot's entry at a height, if the machine lacks that. It reports whether the entry may come.
+func (a *Agent) catchesUp(slot uint32, height uint64) bool {
+	if a.denials.BlocksSlot(slot) || a.knowsLately(slot) && a.head.At(slot).Height() >= height || !a.feed.DepotSupplies() {
+		return false
+	}
+	a.noteWaiting()
+	a.feed.SeekEntry(slot, max(height, a.head.Height()))
+	return true
+}
+
+func (g meetingGate) Judge(theirs *trust.Credential, waited time.Duration) func(*meet.Session) error {
+	a := g.agent
+	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.mayJudge(theirs.Slot, waited) || theirs.Slot == a.ownSlot() {
 		return nil
 	}
 	given, err := a.gateView().Judge(theirs)

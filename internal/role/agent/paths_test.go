@@ -7,8 +7,20 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
+
+// spoilCallsUntilALink has callees decline what relays bring them, so that the next contact is made on a circuit.
+func (w *wan) spoilCallsUntilALink() {
+	count := w.world.Intercept
+	w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if ring, is := m.(*wire.DatagramRing); is && w.hellos == 0 {
+			ring.Call[4]++ // the ID, so the caller cannot read the Decline either
+		}
+		return count(from, to, m)
+	}
+}
 
 func TestNoPacketIsLostWhileAPairLeavesItsCircuit(t *testing.T) {
 	t.Parallel()
@@ -16,7 +28,7 @@ func TestNoPacketIsLostWhileAPairLeavesItsCircuit(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			w := newWAN(t, 20, 1)
 			a, b := w.leaf("leeds", kind), w.leaf("york", kind)
-			w.rotate(a.m) // so the first contact is made on a circuit
+			w.spoilCallsUntilALink()
 			a.sendPacket(b)
 			w.await(5*time.Second, "a contact", func() bool { return len(a.peers) > 0 })
 			const packets = 1000

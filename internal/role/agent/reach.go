@@ -260,7 +260,8 @@ func (w *want) pursue() time.Duration {
 	if lead := w.call.Lead(); lead > 0 {
 		return lead
 	}
-	if w.dialAt > 0 && !w.answered() && !w.busy {
+	mayLink := w.mayLink()
+	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
 		}
@@ -269,6 +270,10 @@ func (w *want) pursue() time.Duration {
 			a.relay.Urge(relay.AnyHead) // the roster may be too old to say where the machine is, and may list others that know
 		}
 	}
+	if !mayLink {
+		return searchAfter / 3
+	}
+	w.call.Yield()
 	w.planDetour()
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)

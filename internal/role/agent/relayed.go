@@ -80,18 +80,20 @@ func (a *Agent) startExchange() {
 		Limit:     a.cfg.RelayLimit,
 		Feed:      a.feed,
 		Identity:  a.identity,
-		Verifier:  a.verifier,
 		Own:       a.credentialIfIn,
 		Gate: func(k *trust.Credential) func() error {
 			var last gate.Pass
 			return func() (err error) {
-				last, err = a.gateView().Rejudge(k, last)
+				view := a.gateView()
+				view.Sealed = true
+				last, err = view.Rejudge(k, last)
 				return err
 			}
 		},
-		Rung:  func(ring wire.Message) { a.relay.Ring(ring) },
-		Doors: func() []node.Link { return a.relay.Doors() },
-		Ports: func(named []uint16) []uint16 { return a.relayPorts.review(named, a.feed.Sight().Height()) },
+		Rung:      func(ring wire.Message) { a.relay.Ring(ring) },
+		CatchesUp: a.catchesUp,
+		Doors:     func() []node.Link { return a.relay.Doors() },
+		Ports:     func(named []uint16) []uint16 { return a.relayPorts.review(named, a.feed.Sight().Height()) },
 	})
 }
 
@@ -234,7 +236,7 @@ func (w *want) lacksDirectUDP() bool {
 	if p != nil && (a.unheard(p) || lane.IsStandIn(p.Endpoint)) {
 		return true
 	}
-	return (w.call.Unheard() || p == nil && a.meetings.Mute()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+	return (w.call.Unheard() || p == nil && a.meetings.LacksUDP()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

@@ -144,9 +144,11 @@ func TestACallThatWaitsAtARelayOutlivesASecondRotation(t *testing.T) {
 		if call, is := m.(*wire.Call); is && calls == 0 {
 			call.Credential = old // as if the relay had skipped the head that holds the key in the call
 			calls++
+			w.hellos++
 		}
 		return true
 	}
+	w.spoilCallsUntilALink()
 	w.rotate(a.m)
 	w.world.Run(5 * time.Second) // a key that is this old holds up no rotation
 	a.sendPacket(b)
@@ -165,10 +167,12 @@ func TestJunkCostsARelayABoundedNumberOfKeyExchanges(t *testing.T) {
 	call := party.Call(greeting.Caller{Slot: a.credential().Slot, Fingerprint: a.credential().Fingerprint()}, b.credential().Fingerprint())
 	request := party.SealRequest(&greeting.Request{Credential: *a.credential(), Callee: b.credential().Slot, Datagram: call.Call}, relay.m.node.Key)
 	to := netip.AddrPortFrom(relay.m.node.Address().Addr(), relayPort)
-	for range 500 {
+	for sent := range 501 {
+		if sent == 1 { // of the requests that wait, the oldest is opened last
+			socket.Send(to, request)
+		}
 		socket.Send(to, slices.Concat(request[:len(request)-1], []byte{^request[len(request)-1]}))
 	}
-	socket.Send(to, request)
 	w.world.Run(time.Second)
 	if relay.m.Relaying().Calls > 0 {
 		t.Error("the relay still opened a request behind 500 false ones")

@@ -11,6 +11,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"net/netip"
 )
 
@@ -34,6 +35,22 @@ func TagOf(datagram []byte) Tag {
 		return 0
 	}
 	return Tag(binary.LittleEndian.Uint32(datagram) >> 8)
+}
+
+// Runs yields a list's datagrams with their tags. WireGuard's come in runs of one tag, and any other comes alone.
+func Runs(datagrams [][]byte) iter.Seq2[Tag, [][]byte] {
+	return func(yield func(Tag, [][]byte) bool) {
+		for rest := datagrams; len(rest) > 0; {
+			tag, n := TagOf(rest[0]), 1
+			for IsWireGuard(rest[0]) && n < len(rest) && IsWireGuard(rest[n]) && TagOf(rest[n]) == tag {
+				n++
+			}
+			if !yield(tag, rest[:n:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 // Mark writes the tag into datagrams of at least four bytes each.

@@ -40,13 +40,13 @@ func shake(t testing.TB) (h handshake) {
 }
 
 func (h *handshake) run(t testing.TB) {
-	h.outgoing = h.caller.Call(Caller{1, callerPrint}, calleePrint)
+	h.outgoing = h.caller.Call(Caller{1, callerPrint, 7}, calleePrint)
 	in := h.callee.ReadCall(h.outgoing.Call, calleePrint)
 	h.answer, h.far = in.Answer(h.callees)
 	var answered *Greeting
 	answered, h.near = h.outgoing.ReadAnswer(h.answer)
 	h.confirm = h.near.Confirm(h.callers)
-	if in.Caller != (Caller{1, callerPrint}) || *answered != *h.callees || *h.far.ReadConfirm(h.confirm) != *h.callers {
+	if in.Caller != (Caller{1, callerPrint, 7}) || *answered != *h.callees || *h.far.ReadConfirm(h.confirm) != *h.callers {
 		t.Fatal("an end read something that the other did not say")
 	}
 }
@@ -89,7 +89,7 @@ func TestEachEndProvesItsIdentityKeyAfresh(t *testing.T) {
 	if g, _ := h.outgoing.ReadAnswer(stolen); g != nil {
 		t.Error("a member answered with the callee's credential")
 	}
-	call := thief.Call(Caller{1, callerPrint}, calleePrint)
+	call := thief.Call(Caller{1, callerPrint, 7}, calleePrint)
 	answer, far := h.callee.ReadCall(call.Call, calleePrint).Answer(h.callees)
 	_, near := call.ReadAnswer(answer)
 	_, signed, _ := old.far.open(lane.Confirm, old.confirm)
@@ -177,6 +177,9 @@ func FuzzReaders(f *testing.F) {
 		h.far.ReadNote(data)
 		h.far.ReadNote(h.near.seal(lane.Note, uint64(len(data)), data))
 		opener.Open(data)
+		if lane.TypeOf(data) != 0 && (!IsReceipt(Receipt(data)) || IDOf(Receipt(data)) != IDOf(data)) {
+			t.Errorf("%x gets no receipt", data)
+		}
 		OpenReply(data, key)
 		for _, value := range []codec.Value{new(Greeting), new(Request), new(Reply), new(Note)} {
 			if codec.Decode(data, value) == nil && !bytes.Equal(codec.Encode(value), data) {

@@ -21,6 +21,8 @@ const callerSize, declineSize = 4 + 16, headerSize + idSize + 1 + macSize
 type Caller struct {
 	Slot        uint32
 	Fingerprint [16]byte
+	// Since is a height at which the roster has that fingerprint. It is zero from an agent of 0.9.1, which waits for no end that is behind.
+	Since uint64
 }
 
 // A Reason is why a callee sends no Answer. Any member could forge one, so a reason only hastens or delays a link.
@@ -32,6 +34,8 @@ const (
 	UseLink Reason = iota + 1
 	// Busy says that the caller should call again later.
 	Busy
+	// Behind says that the callee will answer once it has caught up with the caller.
+	Behind
 )
 
 func (p *Party) keyFor(purpose string, callee [16]byte) *[keySize]byte {
@@ -45,6 +49,14 @@ func (p *Party) keyFor(purpose string, callee [16]byte) *[keySize]byte {
 func (p *Party) Decline(callee [16]byte, id ID, reason Reason) []byte {
 	datagram := append(append(header(lane.Decline, declineSize), id[:]...), byte(reason))
 	return append(datagram, lane.Sum(p.keyFor("decline key", callee), datagram)[:macSize]...)
+}
+
+// ReasonIn returns the reason that a Decline claims, or zero for any other datagram.
+func ReasonIn(datagram []byte) Reason {
+	if len(datagram) != declineSize || lane.TypeOf(datagram) != lane.Decline {
+		return 0
+	}
+	return Reason(datagram[headerSize+idSize])
 }
 
 // An Outgoing is the caller's side of a handshake.
@@ -71,6 +83,7 @@ func (o *Outgoing) write() (*noise.HandshakeState, []byte) {
 	payload := make([]byte, CallSize-headerSize-keySize-macSize)
 	binary.BigEndian.PutUint32(payload, o.caller.Slot)
 	copy(payload[4:], o.caller.Fingerprint[:])
+	binary.BigEndian.PutUint64(payload[callerSize:], o.caller.Since)
 	call, _, _, _ := state.WriteMessage(header(lane.Call, CallSize), payload) // a first message cannot fail
 	return state, call
 }
@@ -93,10 +106,7 @@ func (o *Outgoing) ReadAnswer(datagram []byte) (*Greeting, *Channel) {
 
 // ReadDecline returns the reason in a Decline of this Call, or zero.
 func (o *Outgoing) ReadDecline(datagram []byte) Reason {
-	if len(datagram) != declineSize {
-		return 0
-	}
-	reason := Reason(datagram[headerSize+idSize])
+	reason := ReasonIn(datagram)
 	if !hmac.Equal(datagram, o.party.Decline(o.callee, IDOf(o.Call), reason)) {
 		return 0
 	}
@@ -125,7 +135,7 @@ func (p *Party) ReadCall(datagram []byte, own [16]byte) *Incoming {
 	if err != nil {
 		return nil
 	}
-	in.Caller = Caller{binary.BigEndian.Uint32(payload), [16]byte(payload[4:callerSize])}
+	in.Caller = Caller{binary.BigEndian.Uint32(payload), [16]byte(payload[4:callerSize]), binary.BigEndian.Uint64(payload[callerSize:])}
 	return in
 }
 

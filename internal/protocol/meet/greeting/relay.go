@@ -45,10 +45,26 @@ func (p *Party) SealRequest(r *Request, relay trust.PublicKey) []byte {
 	own := p.newEphemeral()
 	state := p.begin(&own, noise.Config{Pattern: noise.HandshakeN, Initiator: true, PeerStatic: static})
 	datagram, _, _, _ := state.WriteMessage(header(lane.Request, 2*CallSize), p.sign("relay request", slices.Concat(relay[:], own.Public), r))
+	TagOfTicket(r.Ticket).Mark(datagram)
 	return datagram
 }
 
-// An Opener reads the requests for one relay.
+// TagOfTicket returns the part of a ticket that a callee's Request shows in clear, by which a busy relay tells it from a caller's. Agents of 0.9.1 show none.
+func TagOfTicket(ticket uint64) lane.Tag { return lane.Tag(ticket) & lane.MaxTag }
+
+// Receipt returns what a busy relay sends for a Request that it has yet to open. It proves only that datagrams get through.
+func Receipt(request []byte) []byte {
+	return append(header(lane.Reply, receiptSize), request[headerSize:receiptSize]...)
+}
+
+// IsReceipt reports whether a datagram has the form of one. Its ID is the Request's.
+func IsReceipt(datagram []byte) bool {
+	return len(datagram) == receiptSize && lane.TypeOf(datagram) == lane.Reply
+}
+
+const receiptSize = 28
+
+// An Opener reads the requests for one relay. It shares nothing with its Party, so another goroutine may use it.
 type Opener struct {
 	party  *Party
 	static noise.DHKey
@@ -58,7 +74,7 @@ type Opener struct {
 func (p *Party) Opener() *Opener {
 	seed, identity := p.Identity.Seed(), p.Identity.Public()
 	public, _ := x25519.EdPublicKeyToX25519(identity[:]) // a key that comes from a seed is valid
-	return &Opener{p, noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), Public: public}}
+	return &Opener{&Party{Network: p.Network, Identity: p.Identity, Verifier: new(trust.Verifier)}, noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), Public: public}}
 }
 
 // Open returns nil unless the holder of the Request's identity key made the datagram for this relay. It may be a replay.
@@ -73,6 +89,30 @@ func (o *Opener) Open(datagram []byte) *Request {
 		return nil
 	}
 	return r
+}
+
+// Hints tell a callee how to answer a Call that a relay brings. They stand in the place of the Call's tag, where agents of 0.9.1 ignore them.
+// Nothing proves them, and they only choose among paths.
+type Hints lane.Tag
+
+// The hints.
+const (
+	// DepotOnLinks says that the callee's depot has lately reached the relay only on links.
+	DepotOnLinks Hints = 1 << iota
+	// CallerOnLink says that the ring has no address to send a Punch to.
+	CallerOnLink
+	// LinksOnly is the caller's wish that no UDP be used.
+	LinksOnly
+)
+
+// HintsOf returns a Call's hints.
+func HintsOf(call []byte) Hints { return Hints(lane.TagOf(call)) }
+
+// Hinted returns a copy of a Call with further hints.
+func Hinted(call []byte, hints Hints) []byte {
+	hinted := slices.Clone(call)
+	lane.Tag(HintsOf(call) | hints).Mark(hinted)
+	return hinted
 }
 
 // A Reply brings the caller what the callee has sent. One without a Datagram says that the relay can do nothing without a link.

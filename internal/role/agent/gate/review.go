@@ -45,10 +45,18 @@ func OfBlocks(applied []trust.Applied, from *trust.Sight, v View) Scope {
 	return scope
 }
 
+// Affected returns the only slots whose verdicts can have changed since the last review, or nil if any can.
+func (g *Gate) Affected(v View, scope Scope) []uint32 {
+	if scope.from == nil || scope.from != g.reviewed.Head || v.Floor != g.reviewed.Floor || v.LockOff || g.reviewed.LockOff {
+		return nil
+	}
+	return append([]uint32{}, scope.slots...)
+}
+
 // Review brings the peers, live and former, into line with a changed view. It returns the live ones that a denial cut off.
 // Own is the machine's credential, or nil until it has joined.
 func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*trust.Credential) {
-	narrow := scope.from != nil && scope.from == g.reviewed.Head && v.Floor == g.reviewed.Floor && !v.LockOff && !g.reviewed.LockOff
+	narrow := g.Affected(v, scope) != nil
 	g.reviewed = v
 	rejudge := func(p *Live) {
 		var err error

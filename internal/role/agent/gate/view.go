@@ -33,6 +33,8 @@ type View struct {
 	// Left is a head from which the machine has jumped without a proof of descent, or nil. Whom that had ended or suspended stays out.
 	Left    *trust.State
 	LockOff bool
+	// Sealed takes the roster's word for a credential, and checks none of its signatures. It is for relaying, which lets nobody in.
+	Sealed bool
 }
 
 // A Pass is the ground on which a credential was let in. The zero value is none.
@@ -108,7 +110,13 @@ func (v View) Rejudge(k *trust.Credential, last Pass) (Pass, error) {
 }
 
 func (v View) checkInFull(k *trust.Credential) error {
-	if err := v.Head.Gate(v.Verifier, k); errors.Is(err, trust.ErrUnproved) {
+	var err error
+	if v.Sealed {
+		err = v.Head.Current(k)
+	} else {
+		err = v.Head.Gate(v.Verifier, k)
+	}
+	if errors.Is(err, trust.ErrUnproved) {
 		return ErrUnproved
 	} else if err != nil {
 		return err

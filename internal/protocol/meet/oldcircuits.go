@@ -102,7 +102,7 @@ func (m *Meetings) leave(slot uint32, patience time.Duration, release func()) {
 	}
 	m.calling[slot].Cancel()
 	m.Release(slot)
-	m.Call(Callee{Slot: slot, Keep: true,
+	m.Call(Callee{Slot: slot, Keep: true, Addresses: func() []netip.AddrPort { return nil },
 		Claim: func(time.Duration) bool { return !m.Has(slot) }, // the peer's own call may have been quicker
 		Done: func(s *Session) {
 			if s != nil {

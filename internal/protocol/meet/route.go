@@ -1,0 +1,233 @@
+package meet
+
+import (
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
+)
+
+// maxResent is how many more Calls a machine may send again than it gets answers, and each counts for resentLife at most.
+// Datagrams have no congestion control, and on a full line the copies would only queue behind their originals.
+const maxResent, resentLife = 2 * circuit.PerDepot, time.Second
+
+// maxAsked is how many of its latest requests a Call takes replies to.
+const maxAsked = 16
+
+// A route is where the copies of one Call have gone: to the callee's addresses, and to its relays in turn.
+type route struct {
+	copies    int
+	addresses []netip.AddrPort
+	// untried are the relays of this round that have not been asked by UDP, and untriedByLink on a link.
+	untried, untriedByLink []trust.Relay
+	asked                  []*asked
+	// hasUDP says that a datagram has come back.
+	hasUDP bool
+	// link leads to the last relay that was asked on one, and has had its time at nextDialAt.
+	link       *relayLink
+	nextDialAt time.Duration
+	// trip is the round trip to the callee, if something other than its Answer has shown that.
+	trip time.Duration
+}
+
+// An asked is one request to one relay.
+type asked struct {
+	relay trust.Relay
+	link  *relayLink
+	id    greeting.ID
+	key   [32]byte
+	at    time.Duration
+	// ringing says that the relay has served the request, and refused that it would not.
+	ringing, refused bool
+}
+
+func (m *Meetings) soleWay() bool { return len(m.cfg.Head().Settings().Relays) == 0 }
+
+// mayResend spends one of the copies that a machine may send without getting answers.
+func (m *Meetings) mayResend() bool {
+	now := m.Uptime()
+	if m.resentUntil-now > (maxResent-1)*resentLife {
+		return false
+	}
+	m.resentUntil = max(m.resentUntil, now) + resentLife
+	return true
+}
+
+// sendCall sends one copy, to the relays first. Linux's NAT may otherwise give the two destinations different ports.
+// Once the depot's first relays have all been asked, a copy goes through two.
+func (c *Call) sendCall() {
+	m, r, relays := c.m, &c.route, 1
+	if r.copies++; len(r.untried) == 0 {
+		r.untried = m.cfg.Toward(c.callee.Slot)
+	}
+	onlyRelays := len(r.untried) > 0 && (c.callee.Keep || c.callee.LinksOnly || c.record.holds(m.Uptime()))
+	switch {
+	case c.callee.LinksOnly, r.copies == 1 && !onlyRelays && c.looksDirect():
+		relays = 0
+	case r.copies > circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
+		relays = 2
+	}
+	for range min(relays, len(r.untried)) {
+		c.ask(r.untried[0], nil)
+		r.untried = r.untried[1:]
+	}
+	if c.needsLink() {
+		c.askByLink()
+	}
+	if onlyRelays {
+		return
+	}
+	for _, address := range c.callee.Addresses() {
+		if !slices.Contains(r.addresses, address) {
+			r.addresses = append(r.addresses, address)
+		}
+		m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, c.outgoing.Call)
+	}
+}
+
+// looksDirect reports whether the callee is in this depot or has a public address, so that a relay would probably work for nothing.
+func (c *Call) looksDirect() bool {
+	head := c.m.cfg.Head()
+	entry := head.Entry(c.callee.Slot)
+	ip := entry.Address.Addr()
+	public := ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && !trust.MeshPrefix.Contains(ip)
+	return entry.Depot == head.Entry(c.m.own.Slot).Depot || public && !c.m.LacksUDP()
+}
+
+// needsLink reports whether datagrams seem to reach no relay. A relay whose callee is silent says that it is ringing.
+func (c *Call) needsLink() bool {
+	r := &c.route
+	return c.callee.LinksOnly || !c.callee.Keep && len(r.asked) > 0 && !r.hasUDP && (c.m.LacksUDP() || c.m.doubtsUDP(r.copies-1))
+}
+
+func (c *Call) askByLink() {
+	m, r := c.m, &c.route
+	if len(r.untriedByLink) == 0 {
+		r.untriedByLink = m.cfg.Toward(c.callee.Slot)
+	}
+	if len(r.untriedByLink) == 0 {
+		return
+	}
+	if r.link == nil { // the copies so far may all have gone nowhere
+		c.sentAt, c.wait = m.Uptime(), c.pause()
+	}
+	if next := m.linkInTurn(r.untriedByLink[0], &r.nextDialAt); next != nil {
+		r.link, r.untriedByLink = next, r.untriedByLink[1:]
+	}
+	c.ask(r.link.relay, r.link)
+}
+
+// linkFailed turns to the next relay at once. A relay of 0.9.1 hangs up, and serves the machine only on a circuit.
+func (c *Call) linkFailed(l *relayLink) {
+	i := slices.IndexFunc(c.route.asked, func(a *asked) bool { return a.link == l })
+	if i < 0 || c.state != calling {
+		return
+	}
+	if c.refusedBy(c.route.asked[i]); c.state == calling && len(c.route.untriedByLink) > 0 {
+		c.route.nextDialAt = 0
+		c.askByLink()
+	}
+}
+
+func (c *Call) ask(relay trust.Relay, link *relayLink) {
+	next, call := &asked{relay: relay, link: link, at: c.m.Uptime()}, c.outgoing.Call
+	_, _ = io.ReadFull(c.m.Entropy(), next.key[:]) // it never fails
+	if c.callee.LinksOnly {
+		call = greeting.Hinted(call, greeting.LinksOnly)
+	}
+	request := c.m.seal(relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: call})
+	if request == nil {
+		return
+	}
+	if r := &c.route; len(r.asked) == maxAsked {
+		delete(c.m.calls, r.asked[0].id)
+		r.asked = r.asked[1:]
+	}
+	next.id = greeting.IDOf(request)
+	c.route.asked, c.m.calls[next.id] = append(c.route.asked, next), c
+	c.m.request(relay, request, link)
+}
+
+func (c *Call) takeReply(from way, datagram []byte) {
+	for _, a := range c.route.asked {
+		if a.link != from.link || !slices.Contains(a.relay.Addresses, from.From) {
+			continue
+		}
+		if reply := greeting.OpenReply(datagram, &a.key); reply != nil {
+			if from.link == nil {
+				c.route.hasUDP = true
+				c.m.noteUDP()
+			} else if !c.callee.LinksOnly {
+				c.m.noteNoUDP(c.began)
+			}
+			c.replied(a, c.m.pathThrough(a.relay, reply.Name, from, reply.Tag), reply)
+			return
+		}
+	}
+}
+
+func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
+	switch s := c.session; {
+	case c.state != calling:
+		if s.relayed() && s.relay.tag == 0 && path.tag != 0 { // the Punch came first, and that path may yet fail
+			if s.relay = path; c.state == confirming {
+				c.m.publish(s.slot())
+				s.sendByRelay(c.confirm)
+			}
+		}
+	case reply.IsRinging():
+		a.ringing = true
+	case len(reply.Datagram) == 0 && a.ringing:
+		c.referred = true
+	case len(reply.Datagram) == 0:
+		c.hear()
+		c.refusedBy(a)
+	default:
+		if c.sentAt = max(c.sentAt, a.at); a.link != nil { // the waits for other relays and for a dial are no part of the round trip
+			c.sentAt = max(c.sentAt, a.link.openedAt)
+		}
+		if path.tag == 0 {
+			c.declined(c.outgoing.ReadDecline(reply.Datagram), false)
+			return
+		}
+		c.answered(reply.Datagram, func(s *Session) {
+			c.shunSlower(a)
+			if s.relay = path; c.m.usable(reply.Callee) && !c.callee.LinksOnly {
+				s.candidate = candidate{Origin: lane.Origin{From: reply.Callee}, trial: !s.held()}
+			}
+		})
+	}
+}
+
+// refusedBy ends the Call's lead once the depot's first relays have all refused it.
+func (c *Call) refusedBy(refuser *asked) {
+	refuser.refused, c.referred = true, true
+	refusers := map[uint32]bool{}
+	for _, a := range c.route.asked {
+		if a.refused {
+			refusers[a.relay.Machine.Slot] = true
+		}
+	}
+	if len(refusers) >= min(circuit.PerDepot, len(c.m.cfg.Head().Settings().Relays)) && c.callee.Hurry != nil {
+		c.deadline = min(c.deadline, max(c.m.Uptime(), c.began+2*c.pause())) // the callee may yet answer at its address
+		c.callee.Hurry()
+	}
+}
+
+// shunSlower puts last the relays that were asked in the same way, and before the one that has answered.
+func (c *Call) shunSlower(answerer *asked) {
+	for _, a := range c.route.asked {
+		if (a.link == nil) != (answerer.link == nil) {
+			continue
+		}
+		if a.relay.Machine == answerer.relay.Machine {
+			return
+		}
+		c.m.cfg.Shun(a.relay.Machine.Slot)
+	}
+}
