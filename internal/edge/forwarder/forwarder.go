@@ -66,11 +66,11 @@ func New(host Host) *Forwarder {
 }
 
 // Open takes links on each of the ports, and datagrams on the first, to which all callers send. It closes all others.
-func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err error) {
+func (f *Forwarder) Open(ports []uint16, events lane.Events) (err error) {
 	f.control.Lock()
 	defer f.control.Unlock()
 	if f.closed {
-		return 0, net.ErrClosed
+		return net.ErrClosed
 	}
 	f.closeAllBut(ports)
 	own := f.host.Address()
@@ -86,10 +86,7 @@ func (f *Forwarder) Open(ports []uint16, events lane.Events) (udp uint16, err er
 	if f.udp == nil && len(ports) > 0 {
 		err = errors.Join(err, f.openUDP(netip.AddrPortFrom(own.Addr(), ports[0]), events))
 	}
-	if f.udp == nil {
-		return 0, err
-	}
-	return f.udp.number, err
+	return err
 }
 
 func (f *Forwarder) openUDP(address netip.AddrPort, events lane.Events) error {
@@ -183,8 +180,6 @@ func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events la
 		route, known := f.routes[tag]
 		f.mu.RUnlock()
 		switch run := datagrams[:n]; {
-		case known && lane.IsKnock(first):
-			events.Knocked(origin, first)
 		case lane.TypeOf(first) == lane.Request:
 			events.Requested(origin, first)
 		case !known || origin.From != route.From:

@@ -31,29 +31,28 @@ func routed() *Forwarder {
 func TestOnlyARoutesOwnAddressIsForwardedAndInBatches(t *testing.T) {
 	f := routed()
 	var batches []int
-	stranded, knocked := 0, 0
-	events := lane.Events{Knocked: func(lane.Origin, []byte) { knocked++ }, Stranded: func(_ lane.Tag, run [][]byte) { stranded += len(run) }}
+	stranded := 0
+	events := lane.Events{Stranded: func(_ lane.Tag, run [][]byte) { stranded += len(run) }}
 	send := func(to lane.Origin, run [][]byte) {
 		if batches = append(batches, len(run)); to != callee || !bytes.Equal(run[len(run)-1], packet(2)) {
 			t.Errorf("sent %x to %v", run, to)
 		}
 	}
-	knock := func(tag lane.Tag) []byte { return lane.Knock{Tag: tag}.Seal(new([32]byte)) }
-	f.forward([][]byte{packet(1), packet(1), packet(1), packet(1), packet(9), packet(3), knock(1), knock(9), packet(1)},
-		[]lane.Origin{caller, caller, caller, stranger, caller, caller, stranger, stranger, caller}, events, send)
+	f.forward([][]byte{packet(1), packet(1), packet(1), packet(1), packet(9), packet(3), packet(1)},
+		[]lane.Origin{caller, caller, caller, stranger, caller, caller, caller}, events, send)
 	f.DropRoute(1)
 	f.forward([][]byte{packet(1)}, []lane.Origin{caller}, events, send)
-	if !slices.Equal(batches, []int{3, 1}) || stranded != 1 || knocked != 1 {
-		t.Errorf("batches %v, %d stranded, %d knocks", batches, stranded, knocked)
+	if !slices.Equal(batches, []int{3, 1}) || stranded != 1 {
+		t.Errorf("batches %v, %d stranded", batches, stranded)
 	}
 }
 
 func FuzzAStrangerGetsNothingForwarded(f *testing.F) {
 	f.Add(packet(1), packet(3))
-	f.Add([]byte{}, lane.Knock{Tag: 1}.Seal(new([32]byte)))
+	f.Add([]byte{}, append([]byte{byte(lane.Note)}, packet(1)[1:]...))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		routed().forward([][]byte{first, second}, []lane.Origin{stranger, stranger},
-			lane.Events{Knocked: func(lane.Origin, []byte) {}, Requested: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
+			lane.Events{Requested: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
 			func(lane.Origin, [][]byte) { t.Error("forwarded") })
 	})
 }

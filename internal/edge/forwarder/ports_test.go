@@ -32,13 +32,13 @@ func TestTheFirstPortIsOpenForUDPOrIsNamed(t *testing.T) {
 	f := New(host)
 	f.Network = host
 	defer f.Close()
-	if _, err := f.Open([]uint16{7413, 443}, lane.Events{}); err == nil || !strings.Contains(err.Error(), "UDP port 7413") {
+	if err := f.Open([]uint16{7413, 443}, lane.Events{}); err == nil || !strings.Contains(err.Error(), "UDP port 7413") {
 		t.Errorf("with the first port taken: %v", err)
 	}
 	host.taken = 0
 	for _, ports := range [][]uint16{{7413, 443}, {443, 7413}} {
-		if udp, err := f.Open(ports, lane.Events{}); udp != ports[0] || err != nil {
-			t.Errorf("of %v it opened %d: %v", ports, udp, err)
+		if err := f.Open(ports, lane.Events{}); err != nil || f.udp.number != ports[0] {
+			t.Errorf("of %v it opened %+v: %v", ports, f.udp, err)
 		}
 	}
 }

@@ -24,19 +24,14 @@ const maxDelivered = 256
 type pathTable struct {
 	mu        sync.RWMutex
 	byStandIn map[netip.AddrPort][]lane.Path
-	byWay     map[way]arrival
+	// byWay has the sender that WireGuard is to see.
+	byWay map[way]*endpoint
 }
 
 // A way is where datagrams come from, and their tag if that is a relay.
 type way struct {
 	address netip.AddrPort
 	tag     lane.Tag
-}
-
-// An arrival is what becomes of the datagrams that come by one way.
-type arrival struct {
-	from   *endpoint
-	echoed func([]byte)
 }
 
 // SetPaths says how the peer at a stand-in address is reached. It is sent to by the last path, and heard on all.
@@ -48,10 +43,10 @@ func (t *Tunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if table.byWay == nil {
-		table.byStandIn, table.byWay = map[netip.AddrPort][]lane.Path{}, map[way]arrival{}
+		table.byStandIn, table.byWay = map[netip.AddrPort][]lane.Path{}, map[way]*endpoint{}
 	}
 	for _, old := range table.byStandIn[standIn] {
-		if known, found := table.byWay[way{old.To, old.Tag}]; found && known.from.to == standIn {
+		if known, found := table.byWay[way{old.To, old.Tag}]; found && known.to == standIn {
 			delete(table.byWay, way{old.To, old.Tag})
 		}
 	}
@@ -59,7 +54,7 @@ func (t *Tunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
 	for _, path := range paths {
 		table.byStandIn[standIn] = paths
 		if _, taken := table.byWay[way{path.To, path.Tag}]; !taken && !path.Unproved && (path.Tag != 0 || t.addedAt[path.To] == nil) {
-			table.byWay[way{path.To, path.Tag}] = arrival{&endpoint{to: standIn}, path.Echoed}
+			table.byWay[way{path.To, path.Tag}] = &endpoint{to: standIn}
 		}
 	}
 }
@@ -82,13 +77,6 @@ func (t *Tunnel) Deliver(standIn netip.AddrPort, datagrams [][]byte) {
 			b.setReadDeadline(time.Unix(1, 0))
 		default:
 		}
-	}
-}
-
-// Knock sends a relay a datagram from WireGuard's socket, if that is open. It never blocks.
-func (t *Tunnel) Knock(relay netip.AddrPort, datagram []byte) {
-	if b := t.runningBind(); b != nil {
-		go func() { _ = b.transport.send([][]byte{datagram}, &endpoint{to: relay}, nil) }() // as if it were lost
 	}
 }
 
@@ -149,9 +137,7 @@ func (table *pathTable) identify(datagram []byte, from conn.Endpoint) (int, conn
 		return len(datagram), from
 	case found && lane.IsWireGuard(datagram):
 		lane.Tag(0).Mark(datagram)
-		return len(datagram), known.from
-	case known.echoed != nil && lane.IsKnock(datagram):
-		known.echoed(datagram)
+		return len(datagram), known
 	}
 	return 0, from
 }

@@ -11,10 +11,10 @@ func FuzzOnlyAPathsRelayAndTagReachWireGuard(f *testing.F) {
 	relay, other := netip.MustParseAddrPort("192.0.2.1:7413"), netip.MustParseAddrPort("192.0.2.2:7413")
 	f.Add(append([]byte{4, 7, 0, 0}, make([]byte, 28)...), true)
 	f.Add(append([]byte{4, 7, 0, 0}, make([]byte, 28)...), false)
-	f.Add(lane.Knock{Echo: true, Tag: 7}.Seal(new([32]byte)), true)
+	f.Add(append([]byte{0xf1, 7}, make([]byte, 34)...), true)
 	f.Fuzz(func(t *testing.T, datagram []byte, fromRelay bool) {
 		var tunnel Tunnel
-		tunnel.SetPaths(lane.StandIn(3), []lane.Path{{To: relay, Tag: 7, Echoed: func([]byte) {}}})
+		tunnel.SetPaths(lane.StandIn(3), []lane.Path{{To: relay, Tag: 7}})
 		from, wanted := other, fromRelay && lane.TagOf(datagram) == 7 && lane.IsWireGuard(datagram)
 		if fromRelay {
 			from = relay

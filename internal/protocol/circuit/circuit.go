@@ -1,8 +1,8 @@
 // Package circuit is a machine's side of calls through relays.
 //
 // A circuit is two links to one relay, the caller's and the callee's. It carries a nested link from
-// end to end, on which the two machines make their ordinary contact, and then their WireGuard
-// datagrams. So a relay proves nothing to either end, and the gate is the same as on a direct path.
+// end to end, for a contact that datagrams do not settle, and then their WireGuard datagrams until
+// package meet has found a better path. So a relay proves nothing to either end, and the gate is the same as on a direct path.
 //
 //	agent --Dial(Address(relay, slot))--> Ends --Call--> relay (package exchange)
 //	agent <--------Accept---------------- Ends <--Ring-- the depot's tree
@@ -11,7 +11,7 @@
 // A circuit lasts while its nested link is open, or while it is one of a peer's paths.
 //
 //	end.go       the life of one end
-//	knock.go     moving its datagrams from the link to UDP
+//	dial.go      reaching a relay at one of its addresses
 //	rank.go      which relays a depot uses
 //	handover.go  datagrams on links
 package circuit
@@ -32,6 +32,12 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+// KeepAlive is how often a path carries something, so that a NAT keeps its mapping.
+const KeepAlive = 15 * time.Second
+
+// UDPProofLife is how long a datagram that has got through shows that later silence is no lack of UDP.
+const UDPProofLife = 5 * time.Minute
+
 const (
 	// maxAnswering bounds the rings of one relay that are being answered at once.
 	maxAnswering = 512
@@ -49,8 +55,6 @@ type Tunnel interface {
 	SetPaths(standIn netip.AddrPort, paths []lane.Path)
 	// Deliver takes datagrams that came from that peer on a link. It may keep them.
 	Deliver(standIn netip.AddrPort, datagrams [][]byte)
-	// Knock sends a datagram from WireGuard's socket.
-	Knock(relay netip.AddrPort, datagram []byte)
 }
 
 // Config is what Ends know of their machine.
@@ -212,14 +216,13 @@ func (s *Ends) Via(slot uint32) (via Via, relayed bool) {
 	if e == nil {
 		return Via{}, false
 	}
-	return Via{Relay: e.relay.Machine, Name: e.name, Address: e.address, UDP: e.knocks.bound}, true
+	return Via{Relay: e.relay.Machine, Name: e.name, Address: e.address}, true
 }
 
 var errEnded = errors.New("the circuit through the relay has ended")
 
 // Use makes a circuit the path to a peer that has passed the gate on it. Local is that of the nested link.
-// The traffic stays on the link to the relay unless tryUDP is set.
-func (s *Ends) Use(slot uint32, local netip.AddrPort, tryUDP bool) error {
+func (s *Ends) Use(slot uint32, local netip.AddrPort) error {
 	e := s.byLocal[local]
 	if e == nil || e.state != joined || e.used && e.peer != slot {
 		return errEnded
@@ -229,9 +232,6 @@ func (s *Ends) Use(slot uint32, local netip.AddrPort, tryUDP bool) error {
 	}
 	e.used, e.peer = true, slot
 	s.setPaths(slot, append(s.paths[slot], e))
-	if tryUDP {
-		e.knocks.start()
-	}
 	return nil
 }
 
@@ -258,7 +258,6 @@ func (s *Ends) setPaths(slot uint32, ends []*end) {
 	for _, e := range old {
 		if !slices.Contains(ends, e) {
 			e.used = false
-			e.knocks.stop()
 			e.closeIfUnneeded()
 		}
 	}

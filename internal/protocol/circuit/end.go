@@ -60,15 +60,14 @@ type end struct {
 	early []*wire.Spliced
 
 	// used says that the end is one of the paths to the slot peer.
-	used   bool
-	peer   uint32
-	knocks knocks
+	used bool
+	peer uint32
 }
 
 func (s *Ends) newEnd(relay trust.Relay, call wire.Call) *end {
 	s.made++
 	e := &end{ends: s, relay: relay, record: s.recordOf(relay.Machine.Slot), call: call, began: s.Uptime(), local: lane.StandIn(s.made)}
-	e.knocks.end, s.byLocal[e.local] = e, e
+	s.byLocal[e.local] = e
 	e.limit = s.After(joinWithin, func() { e.close(errNotJoined) })
 	return e
 }
@@ -151,9 +150,6 @@ func (e *end) join(m *wire.Joined) {
 	if m.Relay.Target() == e.relay.Machine && e.ends.cfg.Head().Showing(&m.Relay) != nil {
 		e.name = m.Relay.Name
 	}
-	if tag := lane.Tag(m.Tag); m.Port != 0 && tag != 0 && tag <= lane.MaxTag {
-		e.knocks.to, e.knocks.tag, e.knocks.key = netip.AddrPortFrom(e.address.Addr(), m.Port), tag, m.Key
-	}
 	if e.call.Ticket != 0 {
 		e.nest(trust.PublicKey{}, nil)
 	}
@@ -213,17 +209,11 @@ func (e *end) close(cause error) {
 
 func (e *end) path() lane.Path {
 	s := e.ends
-	return lane.Path{
-		To: e.knocks.to, Tag: e.knocks.tag, Bound: e.knocks.bound,
-		Carry: func(datagrams [][]byte) {
-			s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
-				if e.used {
-					Carry(e.link, Carriable(copies))
-				}
-			})
-		},
-		Echoed: func(datagram []byte) {
-			s.queue.Post(s.Env, [][]byte{datagram}, func(copies [][]byte) { e.knocks.echoed(copies[0]) })
-		},
-	}
+	return lane.Path{Carry: func(datagrams [][]byte) {
+		s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
+			if e.used {
+				Carry(e.link, Carriable(copies))
+			}
+		})
+	}}
 }

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"encoding/binary"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -239,4 +241,18 @@ func (x *Exchange) Rejudge(only []uint32) {
 			}
 		}
 	}
+}
+
+func (x *Exchange) draw() uint64 {
+	var number [8]byte
+	_, _ = io.ReadFull(x.env.Entropy(), number[:]) // it never fails
+	return binary.BigEndian.Uint64(number[:])
+}
+
+// drawTag returns a tag that is free.
+func (x *Exchange) drawTag() (tag lane.Tag) {
+	for tag == 0 || x.bridgeByTag[tag] != nil {
+		tag = lane.Tag(x.draw()) & lane.MaxTag
+	}
+	return tag
 }

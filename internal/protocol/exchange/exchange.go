@@ -10,13 +10,12 @@
 //	bridge.go     one call, from its ring to the end of its traffic
 //	carrier.go    the link of a machine without UDP
 //	line.go       one end of a circuit that carries a link
-//	datagrams.go  routes and knocks
+//	forwarder.go  what the sockets hand over
 //	doors.go      where to ring
 //	depots.go     how long to wait for an answer
 package exchange
 
 import (
-	"io"
 	"maps"
 	"net/netip"
 	"slices"
@@ -47,8 +46,8 @@ const (
 
 // A Forwarder has a relay's sockets. None of its methods waits for the network.
 type Forwarder interface {
-	// Open takes links on exactly these ports. Datagrams come to the first, which it returns if that is open, even with an error.
-	Open(ports []uint16, events lane.Events) (udp uint16, err error)
+	// Open takes links on exactly these ports. Datagrams come to the first.
+	Open(ports []uint16, events lane.Events) error
 	SetRoute(lane.Tag, lane.Route)
 	// DropRoute stops a tag's datagrams.
 	DropRoute(lane.Tag)
@@ -86,18 +85,15 @@ type Exchange struct {
 
 	// ports is empty unless the machine is a relay. Trouble is why some of them are not open.
 	ports   []uint16
-	udp     uint16
 	trouble error
 	reopen  node.Timer
 	// listening is the same as ports, unless the machine has lost the head that made it a relay.
 	listening []uint16
-	// secret makes the cookies.
-	secret [32]byte
 
 	made                  uint64
-	lines                 map[uint64]*line // by number
-	ringing               map[uint64]*line // by ticket
-	byTag                 map[lane.Tag]*line
+	lines                 map[uint64]*line   // by number
+	ringing               map[uint64]*line   // by ticket
+	circuits              int                // the pairs of joined lines
 	callers               map[uint32]*caller // by slot
 	unjudged              map[netip.Addr]int
 	strays                *rate.Limiter
@@ -128,7 +124,7 @@ type caller struct {
 
 // New returns an Exchange. The machine must call Rejudge and Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
-	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{}, byTag: map[lane.Tag]*line{},
+	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{},
 		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
 }
 
@@ -144,7 +140,7 @@ type Status struct {
 
 // Status returns the relay's state.
 func (x *Exchange) Status() Status {
-	return Status{Relaying: len(x.ports) > 0, Circuits: (len(x.byTag) + len(x.bridgeByTag)) / 2, Trouble: x.trouble,
+	return Status{Relaying: len(x.ports) > 0, Circuits: x.circuits + len(x.bridgeByTag)/2, Trouble: x.trouble,
 		Calls: x.calls, CallsOverLimit: x.callsOverLimit, Bytes: x.totals.Passed.Load(), BytesOverLimit: x.totals.OverLimit.Load()}
 }
 
@@ -153,7 +149,6 @@ func (x *Exchange) Review() {
 	if ports := x.namedPorts(); !slices.Equal(ports, x.ports) {
 		x.closeAll()
 		x.ports = ports
-		_, _ = io.ReadFull(x.env.Entropy(), x.secret[:]) // it never fails
 		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Entropy: x.env.Entropy()}
 		x.opener, x.bridges, x.bridgeByTag = x.party.Opener(), map[uint64]*bridge{}, map[lane.Tag]*bridge{}
 		x.unanswered, x.bridgesBySlot = map[lane.Tag]*bridge{}, map[uint32]map[*bridge]bool{}
@@ -249,7 +244,7 @@ func (x *Exchange) open() {
 		return
 	}
 	known := x.trouble != nil
-	x.udp, x.trouble = x.cfg.Forwarder.Open(x.listening, x.events())
+	x.trouble = x.cfg.Forwarder.Open(x.listening, x.events())
 	if x.trouble == nil {
 		return
 	}

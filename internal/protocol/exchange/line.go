@@ -1,14 +1,11 @@
 package exchange
 
 import (
-	"encoding/binary"
-	"io"
 	"net/netip"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
-	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -50,12 +47,8 @@ type line struct {
 	caller *caller
 	ticket uint64
 
-	// These are set from joined on. Origin is unset until a knock has proved it, and knock is the highest number seen.
-	other  *line
-	tag    lane.Tag
-	key    [32]byte
-	origin lane.Origin
-	knock  uint64
+	// other is set from joined on.
+	other *line
 }
 
 // Take takes over an accepted link that has brought a Call.
@@ -152,20 +145,6 @@ func (l *line) begin() {
 	l.ring()
 }
 
-func (x *Exchange) draw() uint64 {
-	var number [8]byte
-	_, _ = io.ReadFull(x.env.Entropy(), number[:]) // it never fails
-	return binary.BigEndian.Uint64(number[:])
-}
-
-// drawTag returns a tag that is free.
-func (x *Exchange) drawTag() (tag lane.Tag) {
-	for tag == 0 || x.byTag[tag] != nil || x.bridgeByTag[tag] != nil {
-		tag = lane.Tag(x.draw()) & lane.MaxTag
-	}
-	return tag
-}
-
 func (l *line) ring() {
 	x, ring := l.exchange, &wire.Ring{Callee: l.call.Callee, Ticket: l.ticket}
 	if own := x.cfg.Own(); own != nil {
@@ -204,12 +183,9 @@ func (x *Exchange) join(caller, callee *line) {
 	caller.other, callee.other = callee, caller
 	for _, l := range []*line{caller, callee} {
 		l.become(joined)
-		l.tag = x.drawTag()
-		x.byTag[l.tag] = l
-		_, _ = io.ReadFull(x.env.Entropy(), l.key[:]) // it never fails
-		node.Send(l.link, &wire.Joined{Relay: *own, Port: x.udp, Tag: uint32(l.tag), Key: l.key})
+		node.Send(l.link, &wire.Joined{Relay: *own})
 	}
-	caller.route()
+	x.circuits++
 }
 
 // Opened implements node.Handler.
@@ -233,7 +209,9 @@ func (l *line) Received(link node.Link, message wire.Message) {
 			node.Send(l.other.link, m)
 		}
 	case *wire.Carried:
-		l.pass(m.Datagrams)
+		if x := l.exchange; x.callerIn(l.call.Credential.Slot).meter.Allow(x.env.Now, m.Datagrams) {
+			circuit.Carry(l.other.link, circuit.Carriable(m.Datagrams))
+		}
 	}
 }
 
@@ -259,9 +237,8 @@ func (l *line) close() {
 		l.caller.circuits--
 	}
 	if l.other != nil {
-		delete(x.byTag, l.tag)
-		if x.cfg.Forwarder != nil {
-			x.cfg.Forwarder.DropRoute(l.tag)
+		if l.caller != nil {
+			x.circuits--
 		}
 		l.other.close()
 	}

@@ -106,15 +106,14 @@ type Compare struct {
 // Code implements codec.Value.
 func (m *Compare) Code(c *codec.Coder) { codec.Uint(c, &m.Slot) }
 
-// Joined tells one end that the other has come, and how to use UDP in place of the link.
+// Joined tells one end that the other has come.
 type Joined struct {
 	// Relay is the relay's own credential, from which the end learns its name.
 	Relay trust.Credential
-	// Port is the relay's UDP port, or zero if it has none.
+	// Port, Tag and Key are set only by a relay of 0.9.1, for agents of that release which move their ends to UDP.
 	Port uint16
-	// Tag marks this end's datagrams, and Key authenticates its knocks.
-	Tag uint32
-	Key [32]byte
+	Tag  uint32
+	Key  [32]byte
 }
 
 // Code implements codec.Value.

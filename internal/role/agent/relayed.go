@@ -153,7 +153,7 @@ func (a *Agent) admitByLink(p *gate.Live, link node.Link, dialled bool) error {
 	err := a.peers.Add(a.gateView(), p, func() error {
 		a.meetings.Release(slot)
 		if relayed {
-			return a.circuits.Use(slot, link.Local(), tryUDP)
+			return a.circuits.Use(slot, link.Local())
 		}
 		a.circuits.Release(slot)
 		return nil
@@ -193,7 +193,7 @@ func (a *Agent) fruitless(slot uint32) int {
 }
 
 // needsTLS reports whether contacts with a peer succeed, but WireGuard does not get through even by way of a relay. Some firewalls drop
-// just that, so no knock or probe shows it. Both ends come to the same answer, since neither hears the other without a handshake.
+// just that, so no probe shows it. Both ends come to the same answer, since neither hears the other without a handshake.
 func (a *Agent) needsTLS(slot uint32) bool {
 	if a.fruitless(slot) < maxFruitless {
 		return false

@@ -18,16 +18,15 @@ import (
 	"meshlock/internal/sim"
 )
 
-// A relayedFleet has public relays, and depots that are each behind a NAT.
+// A relayedFleet has public relays, and depots that are each behind a NAT. Its tunnels carry no Calls, so every contact is on a link or a circuit.
 type relayedFleet struct {
 	*fleet
-	relays     []*machine
-	tunnels    map[*machine]*pathTunnel
-	forwarders map[netip.Addr]*fakeForwarder
+	relays  []*machine
+	tunnels map[*machine]*pathTunnel
 }
 
 func newRelayedFleet(t *testing.T, seed uint64, relays int) *relayedFleet {
-	f := &relayedFleet{fleet: newFleet(t, seed, 0), tunnels: map[*machine]*pathTunnel{}, forwarders: map[netip.Addr]*fakeForwarder{}}
+	f := &relayedFleet{fleet: newFleet(t, seed, 0), tunnels: map[*machine]*pathTunnel{}}
 	f.world.Network.Delay = 10 * time.Millisecond
 	f.relays = f.depot("hub", relays, nil)
 	f.name(f.relays...)
@@ -53,10 +52,8 @@ func (f *relayedFleet) depot(name string, count int, nat *sim.NAT) (added []*mac
 		must(agent.Provision(d, agent.Machine{Identity: k.Identity, NodeSecret: k.NodeSecret, Credential: f.net.Credential(k), Genesis: f.net.Genesis}))
 		m := f.add(d, k.Application.Address)
 		t := &pathTunnel{fakeTunnel: fakeTunnel{peers: map[netip.Addr]fakePeer{}}, fleet: f, machine: m, paths: map[netip.AddrPort][]lane.Path{}}
-		forwarder := &fakeForwarder{fleet: f, machine: m, routes: map[lane.Tag]lane.Route{}}
-		m.keys, m.config.Tunnel, m.config.Forwarder = k, t, forwarder
-		f.tunnels[m], f.forwarders[m.node.Address().Addr()] = t, forwarder
-		m.node.Stopped = func() { clear(t.peers); clear(t.paths); clear(forwarder.routes) }
+		m.keys, m.config.Tunnel, f.tunnels[m] = k, t, t
+		m.node.Stopped = func() { clear(t.peers); clear(t.paths) }
 		if nat != nil {
 			m.node.Hide(nat)
 		}
@@ -99,23 +96,6 @@ func (t *pathTunnel) Deliver(_ netip.AddrPort, datagrams [][]byte) {
 	}
 }
 
-func (t *pathTunnel) Knock(relay netip.AddrPort, datagram []byte) {
-	if forwarder := t.fleet.forwarders[relay.Addr()]; !t.noUDP {
-		t.fleet.world.After(10*time.Millisecond, func() { forwarder.take(t.machine.node.Address(), datagram) })
-	}
-}
-
-func (t *pathTunnel) take(datagram []byte) {
-	for standIn, paths := range t.paths {
-		if i := slices.IndexFunc(paths, func(p lane.Path) bool { return p.Tag == lane.TagOf(datagram) }); i >= 0 && lane.IsKnock(datagram) {
-			paths[i].Echoed(datagram)
-		} else if i >= 0 {
-			lane.Tag(0).Mark(datagram)
-			t.Deliver(standIn, [][]byte{datagram})
-		}
-	}
-}
-
 func (t *pathTunnel) sendTo(to *pathTunnel) {
 	peer, known := t.peers[to.address]
 	if !known {
@@ -127,54 +107,8 @@ func (t *pathTunnel) sendTo(to *pathTunnel) {
 		if !t.noUDP && !to.noUDP && !lane.IsStandIn(peer.Endpoint) {
 			to.Deliver(peer.Endpoint, [][]byte{datagram})
 		}
-	} else if path := paths[len(paths)-1]; path.Bound {
-		path.Tag.Mark(datagram)
-		t.Knock(path.To, datagram)
 	} else {
-		path.Carry([][]byte{datagram})
-	}
-}
-
-type fakeForwarder struct {
-	fleet   *relayedFleet
-	machine *machine
-	events  lane.Events
-	routes  map[lane.Tag]lane.Route
-	// knocks holds all that came, and swallows drops all else.
-	knocks   [][]byte
-	swallows bool
-}
-
-func (w *fakeForwarder) Open(_ []uint16, events lane.Events) (uint16, error) {
-	w.events = events
-	return 7413, nil
-}
-
-func (w *fakeForwarder) SetRoute(tag lane.Tag, route lane.Route) { w.routes[tag] = route }
-func (w *fakeForwarder) DropRoute(tag lane.Tag)                  { delete(w.routes, tag) }
-
-func (w *fakeForwarder) take(from netip.AddrPort, datagram []byte) {
-	switch route, known := w.routes[lane.TagOf(datagram)]; {
-	case !known || w.machine.node.Paused():
-	case lane.IsKnock(datagram):
-		w.knocks = append(w.knocks, datagram)
-		w.events.Knocked(lane.Origin{From: from}, datagram)
-	case from != route.From || w.swallows:
-	case route.To.From.IsValid():
-		route.Tag.Mark(datagram)
-		w.Send(route.To, [][]byte{datagram})
-	default:
-		w.events.Stranded(lane.TagOf(datagram), [][]byte{datagram})
-	}
-}
-
-func (w *fakeForwarder) Send(to lane.Origin, datagrams [][]byte) {
-	for _, m := range w.fleet.machines {
-		if t := w.fleet.tunnels[m]; m.node.Address() == to.From && !t.noUDP {
-			for _, datagram := range datagrams {
-				w.fleet.world.After(10*time.Millisecond, func() { t.take(datagram) })
-			}
-		}
+		paths[len(paths)-1].Carry([][]byte{datagram})
 	}
 }
 
@@ -227,11 +161,8 @@ func TestHiddenMachinesTalkThroughARelayWithTheCoordinatorDead(t *testing.T) {
 	f.world.Run(time.Second)
 	f.converse(leeds[4], york[4], 100*time.Millisecond)
 	f.converse(leeds[4], york[3], 100*time.Millisecond)
-	if via, relay := f.via(leeds[4], york[4]); !via.UDP || via.Name != f.net.Credential(relay.keys).Name {
+	if via, relay := f.via(leeds[4], york[4]); via.Name != f.net.Credential(relay.keys).Name {
 		t.Errorf("the path is %+v", via)
-	}
-	if via, _ := f.via(york[3], leeds[4]); via.UDP {
-		t.Error("a machine without UDP thinks that it has it")
 	}
 	f.converse(leeds[2], leeds[3], time.Second)
 	if _, relayed := leeds[2].Via(f.tunnels[leeds[3]].address); relayed {
@@ -291,9 +222,14 @@ func TestTrafficOutlivesItsRelay(t *testing.T) {
 		fault func(*relayedFleet, *machine)
 		limit time.Duration
 	}{
-		"crashes":            {func(_ *relayedFleet, m *machine) { m.node.Crash() }, time.Second},
-		"freezes":            {func(_ *relayedFleet, m *machine) { m.node.Pause() }, 3 * time.Second},
-		"swallows datagrams": {func(f *relayedFleet, m *machine) { f.forwarders[m.node.Address().Addr()].swallows = true }, 3 * time.Second},
+		"crashes": {func(_ *relayedFleet, m *machine) { m.node.Crash() }, time.Second},
+		"freezes": {func(_ *relayedFleet, m *machine) { m.node.Pause() }, 3 * time.Second},
+		"swallows datagrams": {func(f *relayedFleet, m *machine) {
+			f.world.Intercept = func(from, _ *sim.Node, message wire.Message) bool {
+				_, carried := message.(*wire.Carried)
+				return !carried || from != m.node
+			}
+		}, 3 * time.Second},
 		"is removed": {func(f *relayedFleet, m *machine) {
 			f.name(slices.DeleteFunc(slices.Clone(f.relays), func(other *machine) bool { return other == m })...)
 		}, time.Second},
@@ -399,21 +335,6 @@ func TestARelayCannotPoseAsTheCallee(t *testing.T) {
 			}
 			f.converse(a, b, 200*time.Millisecond)
 		})
-	}
-}
-
-func TestAReplayedKnockMovesNoCircuit(t *testing.T) {
-	f := newRelayedFleet(t, 7, 1)
-	a, b := f.hidden("leeds", 1)[0], f.hidden("york", 1)[0]
-	f.converse(a, b, time.Second)
-	f.world.Run(time.Second)
-	forwarder := f.forwarders[f.relays[0].node.Address().Addr()]
-	before := fmt.Sprint(forwarder.routes)
-	for _, knock := range slices.Clone(forwarder.knocks) {
-		forwarder.take(netip.MustParseAddrPort("198.51.100.1:9"), knock)
-	}
-	if f.world.Run(time.Second); len(forwarder.knocks) < 8 || fmt.Sprint(forwarder.routes) != before {
-		t.Errorf("after %d knocks the routes went from %s to %v", len(forwarder.knocks), before, forwarder.routes)
 	}
 }
 

@@ -128,8 +128,7 @@ func (s *site) HeardWithin(_ netip.Addr, d time.Duration) bool {
 
 func (*site) Listen()                                              {}
 func (s *site) SetPaths(standIn netip.AddrPort, paths []lane.Path) { s.paths[standIn] = paths }
-func (s *site) Knock(to netip.AddrPort, datagram []byte)           { s.sendFrom(s.socket, to, datagram) }
-func (s *site) SendDatagram(to lane.Origin, datagram []byte)       { s.Knock(to.From, datagram) }
+func (s *site) SendDatagram(to lane.Origin, datagram []byte)       { s.sendFrom(s.socket, to.From, datagram) }
 
 func (s *site) sendFrom(socket *sim.Socket, to netip.AddrPort, datagram []byte) {
 	if s.wan.passes == nil || s.wan.passes(s, to, datagram) {
@@ -155,9 +154,7 @@ func (s *site) receive(from netip.AddrPort, datagram []byte) {
 		return
 	}
 	for _, paths := range s.paths {
-		if i := slices.IndexFunc(paths, func(p lane.Path) bool { return p.To == from && p.Tag == tag }); i >= 0 && lane.IsKnock(datagram) {
-			paths[i].Echoed(datagram)
-		} else if i >= 0 {
+		if slices.ContainsFunc(paths, func(p lane.Path) bool { return p.To == from && p.Tag == tag }) {
 			s.Deliver(from, [][]byte{datagram})
 		}
 	}
@@ -170,19 +167,19 @@ func (s *site) sendPacket(to *site) {
 	case !known:
 		s.events.Need(to.address)
 	case len(paths) == 0:
-		s.Knock(peer.Endpoint, packet)
+		s.sendFrom(s.socket, peer.Endpoint, packet)
 	case paths[len(paths)-1].Bound:
 		paths[len(paths)-1].Tag.Mark(packet)
-		s.Knock(paths[len(paths)-1].To, packet)
+		s.sendFrom(s.socket, paths[len(paths)-1].To, packet)
 	default:
 		paths[len(paths)-1].Carry([][]byte{packet})
 	}
 }
 
-func (s *site) Open(ports []uint16, events lane.Events) (uint16, error) {
+func (s *site) Open(ports []uint16, events lane.Events) error {
 	s.listening = ports
 	s.handlers, s.relaying = events, s.m.node.OpenSocket(relayPort, s.forward)
-	return relayPort, nil
+	return nil
 }
 
 func (s *site) SetRoute(tag lane.Tag, route lane.Route) { s.routes[tag] = route }
@@ -196,8 +193,6 @@ func (s *site) Send(to lane.Origin, datagrams [][]byte) {
 
 func (s *site) forward(from netip.AddrPort, datagram []byte) {
 	switch route := s.routes[lane.TagOf(datagram)]; {
-	case lane.IsKnock(datagram):
-		s.handlers.Knocked(lane.Origin{From: from}, datagram)
 	case lane.TypeOf(datagram) == lane.Request:
 		s.handlers.Requested(lane.Origin{From: from}, datagram)
 	case from != route.From:

@@ -180,7 +180,6 @@ func (*fakeTunnel) ChangeTerms([]tunnel.Peer) {}
 func (*fakeTunnel) Listen()                              {}
 func (*fakeTunnel) SetPaths(netip.AddrPort, []lane.Path) {}
 func (*fakeTunnel) Deliver(netip.AddrPort, [][]byte)     {}
-func (*fakeTunnel) Knock(netip.AddrPort, []byte)         {}
 
 func (t *fakeTunnel) SetIdentity(private [32]byte, _ netip.Addr) error {
 	if key := agent.PublicNodeKey(private); key != t.key {

@@ -4,7 +4,7 @@
 // WireGuard's first byte is a type and the next three are zero. Those three carry a Tag on the
 // way to and from a relay, and are cleared again before WireGuard sees them.
 //
-// A relay forwards a tag's datagrams only from the address that the end has proved with a Knock.
+// A relay forwards a tag's datagrams only from the address that the tag was sent to.
 package lane
 
 import (
@@ -60,46 +60,6 @@ func (t Tag) Mark(datagrams ...[]byte) {
 	}
 }
 
-// A Knock proves to a relay where an end's datagrams come from. The relay answers with an echo
-// of the same size that holds a cookie for that address, and believes the address once a knock
-// from there brings the cookie back. So neither a forged source nor a replay moves a circuit.
-type Knock struct {
-	Echo bool
-	Tag  Tag
-	// Number rises with each knock. An echo repeats it.
-	Number uint64
-	Cookie [8]byte
-}
-
-// KnockSize is the length of a knock and of an echo.
-const KnockSize = knockBody + 16
-
-const knockType, echoType, knockBody = 0xf0, 0xf1, 4 + 8 + 8
-
-// Seal returns the datagram, authenticated with the key that the relay gave this end.
-func (k Knock) Seal(key *[32]byte) []byte {
-	datagram := append(make([]byte, 0, KnockSize), knockType, 0, 0, 0)
-	if k.Echo {
-		datagram[0] = echoType
-	}
-	k.Tag.Mark(datagram)
-	datagram = append(binary.BigEndian.AppendUint64(datagram, k.Number), k.Cookie[:]...)
-	return append(datagram, Sum(key, datagram)[:KnockSize-knockBody]...)
-}
-
-// IsKnock reports whether a datagram has the shape of a knock or an echo.
-func IsKnock(datagram []byte) bool {
-	return len(datagram) == KnockSize && (datagram[0] == knockType || datagram[0] == echoType)
-}
-
-// OpenKnock reads what Seal made with the same key.
-func OpenKnock(datagram []byte, key *[32]byte) (k Knock, genuine bool) {
-	if !IsKnock(datagram) || !hmac.Equal(datagram[knockBody:], Sum(key, datagram[:knockBody])[:KnockSize-knockBody]) {
-		return Knock{}, false
-	}
-	return Knock{datagram[0] == echoType, TagOf(datagram), binary.BigEndian.Uint64(datagram[4:]), [8]byte(datagram[12:])}, true
-}
-
 // Sum is HMAC-SHA256.
 func Sum(key *[32]byte, message []byte) []byte {
 	mac := hmac.New(sha256.New, key[:])
@@ -137,11 +97,9 @@ type Path struct {
 	At netip.Addr
 	// Trial gives the path a copy of each handshake message. Unproved says that what comes from To need not be the peer's.
 	Trial, Unproved bool
-	// Bound says that UDP works both ways. Until then, datagrams leave by Carry.
+	// Bound says that the path is by UDP. Otherwise datagrams leave by Carry.
 	Bound bool
 	Carry func(datagrams [][]byte)
-	// Echoed, if set, gets what the relay sends in answer to a knock.
-	Echoed func(datagram []byte)
 }
 
 // An Origin is where an end's datagrams come from, and which of the relay's addresses they call.
@@ -152,7 +110,7 @@ type Origin struct {
 
 // A Route tells a relay's forwarder what to do with one tag's datagrams.
 type Route struct {
-	// From is the only address that they are taken from. It is unset until a knock has proved one.
+	// From is the only address that they are taken from.
 	From netip.AddrPort
 	// To is the other end, and Tag is that end's. If To is unset, they go to Events.Stranded.
 	To  Origin
@@ -163,8 +121,6 @@ type Route struct {
 
 // Events are what a forwarder hands to its relay. They are called on the forwarder's goroutines, keep nothing and do not block.
 type Events struct {
-	// Knocked gets each knock whose tag has a route.
-	Knocked func(origin Origin, datagram []byte)
 	// Requested gets each datagram that has the type of a Request, from anyone.
 	Requested func(origin Origin, datagram []byte)
 	// Stranded gets a tag's datagrams while its route has no To, and always gets those that the ends have sealed for each other.

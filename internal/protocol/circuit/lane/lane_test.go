@@ -2,34 +2,24 @@ package lane
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
-func TestAKnockOpensOnlyUnchangedAndWithItsKey(t *testing.T) {
-	key, knock := &[32]byte{1}, Knock{Echo: true, Tag: MaxTag - 1, Number: 7, Cookie: [8]byte{9}}
-	datagram := knock.Seal(key)
-	if got, genuine := OpenKnock(datagram, key); !genuine || got != knock || IsWireGuard(datagram) {
-		t.Fatalf("got %+v, %v", got, genuine)
-	}
-	if _, genuine := OpenKnock(datagram, &[32]byte{2}); genuine {
-		t.Error("another key opens it")
-	}
-	for i := range datagram {
-		changed := bytes.Clone(datagram)
-		changed[i] ^= 1
-		if _, genuine := OpenKnock(changed, key); genuine {
-			t.Errorf("byte %d is not covered", i)
+func FuzzRunsKeepEveryDatagramAndJoinOnlyWireGuardsOfOneTag(f *testing.F) {
+	packet := append([]byte{4, 1}, make([]byte, shortestWireGuard)...)
+	f.Add(packet, packet, append([]byte{byte(Note)}, packet[1:]...))
+	f.Add([]byte{}, packet, append([]byte{4, 2}, packet[2:]...))
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		var got [][]byte
+		for tag, run := range Runs([][]byte{first, second, third}) {
+			if slices.ContainsFunc(run, func(d []byte) bool { return TagOf(d) != tag || len(run) > 1 && !IsWireGuard(d) }) {
+				t.Errorf("%x is one run, with the tag %d", run, tag)
+			}
+			got = append(got, run...)
 		}
-	}
-}
-
-func FuzzKnock(f *testing.F) {
-	key := &[32]byte{1}
-	f.Add(Knock{Tag: 5, Number: 1}.Seal(key))
-	f.Add([]byte{4, 1})
-	f.Fuzz(func(t *testing.T, datagram []byte) {
-		if knock, genuine := OpenKnock(datagram, key); genuine && (!bytes.Equal(knock.Seal(key), datagram) || knock.Tag != TagOf(datagram)) {
-			t.Errorf("%x opens as %+v", datagram, knock)
+		if !slices.EqualFunc(got, [][]byte{first, second, third}, bytes.Equal) {
+			t.Errorf("the runs hold %x", got)
 		}
 	})
 }

@@ -4,7 +4,7 @@ package lane
 // The types are listed here so that a socket's reader can sort datagrams without opening them.
 type Type byte
 
-// The types follow those of a knock and its echo.
+// The types. A relay of 0.9.1 also knows the two before them.
 const (
 	// Call goes to the callee's roster address, or inside a Request.
 	Call Type = 0xf2 + iota

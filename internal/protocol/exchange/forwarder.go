@@ -1,0 +1,23 @@
+package exchange
+
+import (
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/circuit/lane"
+)
+
+// events brings the loop what the forwarder has no route for.
+func (x *Exchange) events() lane.Events {
+	requests := new(circuit.Queue) // of their own, so that forged ones crowd out no traffic
+	return lane.Events{
+		Requested: func(origin lane.Origin, datagram []byte) {
+			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(way{origin: origin}, copies[0], x.strays) })
+		},
+		Stranded: func(tag lane.Tag, datagrams [][]byte) {
+			x.queue.Post(x.env, datagrams, func(copies [][]byte) {
+				if b := x.bridgeByTag[tag]; b != nil {
+					b.pass(tag, copies)
+				}
+			})
+		},
+	}
+}
