@@ -85,6 +85,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.countPaths()
 	c.shareReplayed()
 	c.averageUsage()
+	c.accountForTime()
 
 	r := c.report
 	r.Record, r.Promises = c.complete.Tally, map[string]*report.Tally{}

@@ -70,13 +70,18 @@ func (c *checker) eachDenial(m *machine, r *revocation, take func(record.Step)) 
 
 // enforcedAt returns m's sample for a revocation, or never.
 func (c *checker) enforcedAt(m *machine, r *revocation) record.Time {
-	closed, stored := m.firstEnforced.reached(r.height), m.stored.reached(r.height)
+	return m.counts(c.closedAndStored(m, r))
+}
+
+// closedAndStored returns when m first had a revocation in force and on its disk, by a denial or by its block.
+func (c *checker) closedAndStored(m *machine, r *revocation) (closed, stored record.Time) {
+	closed, stored = m.firstEnforced.reached(r.height), m.stored.reached(r.height)
 	c.eachDenial(m, r, func(step record.Step) {
 		if closed = min(closed, step.At); step.Has(record.Stored) {
 			stored = min(stored, step.At)
 		}
 	})
-	return m.counts(closed, stored)
+	return closed, stored
 }
 
 // enforcementStart is clockStart, but a fault on the submitter excuses nothing once the revocation is out.
@@ -104,15 +109,17 @@ func (e *enforcements) merge(other enforcements) {
 
 // pathDelay is the one-way delay on the direct path from an update's signer to a machine.
 func (c *checker) pathDelay(u *update, m *machine) (delay record.Time) {
-	add := func(delays []int64, site int) {
-		if site >= 0 && site < len(delays) {
-			delay += record.Time(delays[site])
-		}
-	}
-	if add(c.run.Delays.Depots, m.Depot); u.Signer != nil {
-		add(c.run.Delays.Signers, *u.Signer)
+	if delay = c.siteDelay(m); u.Signer != nil {
+		delay += delayOf(c.run.Delays.Signers, *u.Signer)
 	}
 	return delay
+}
+
+func delayOf(delays []int64, site int) record.Time {
+	if site < 0 || site >= len(delays) {
+		return 0
+	}
+	return record.Time(delays[site])
 }
 
 // isLone reports whether a revocation is the load's. Those of an event are due at its start.
@@ -131,20 +138,29 @@ func (c *checker) sampleEnforcement(u *update) enforcements {
 	if r == nil {
 		return taken // its receipt is false, which P2 reports
 	}
-	start, deadline := c.enforcementStart(u, r), c.sealedWhen(r.height).Add(spreadLimit)
+	start := c.enforcementStart(u, r)
+	taken.excluded = c.eachEnforcement(r, start, func(m *machine, at record.Time) {
+		delay := c.pathDelay(u, m)
+		taken.whole.add(start, at)
+		taken.path.add(0, delay)
+		taken.excess.add(start+delay, at)
+	})
+	return taken
+}
+
+// eachEnforcement passes the sample of each connected machine, and counts those that were catching up.
+func (c *checker) eachEnforcement(r *revocation, start record.Time, take func(*machine, record.Time)) (excluded int64) {
+	deadline := c.sealedWhen(r.height).Add(spreadLimit)
 	for _, m := range c.members {
 		switch at, away := c.enforcedAt(m, r), m.absent.next(start); {
 		case away == start && m.catchingUp(start):
-			taken.excluded++
+			excluded++
 		case away == start, away < at && away <= deadline, at == never:
 		default:
-			delay := c.pathDelay(u, m)
-			taken.whole.add(start, at)
-			taken.path.add(0, delay)
-			taken.excess.add(start+delay, at)
+			take(m, at)
 		}
 	}
-	return taken
+	return excluded
 }
 
 // checkShutOut reports whether guard could still pass a payload of peer's at a

@@ -75,13 +75,14 @@ type progress struct {
 	sighted, firstOwnPage steps
 	// denied is in the order of the denials, and then of time.
 	denied []record.Step
+	hops   []record.Hop
 	// badDisk is when an event had its disk slow or full, and fullDisk the latter.
 	badDisk, fullDisk spans
 }
 
 func (p *progress) index(recorded record.Progress, heads []record.Head) {
 	p.stored, p.enforced, p.denied = steps{recorded.Adopted, heads}, steps{recorded.Enforced, heads}, recorded.Denied
-	p.sighted = steps{recorded.Sighted, heads}
+	p.sighted, p.hops = steps{recorded.Sighted, heads}, recorded.Hops
 	p.firstEnforced, p.firstOwnPage = p.enforced.rising(0), p.sighted.rising(record.Stored|record.OwnPage)
 	slices.SortStableFunc(p.denied, func(a, b record.Step) int { return cmp.Compare(a.Subject, b.Subject) })
 }

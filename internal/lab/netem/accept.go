@@ -92,7 +92,7 @@ func (n *network) sort(c *acceptedConn) net.Conn {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down, way, beyond)
+	c.shaped = n.shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, way, beyond)
 	if c.closed {
 		c.shaped.Close()
 	}

@@ -77,7 +77,7 @@ func (n *network) dialled(conn net.Conn, target netip.AddrPort) net.Conn {
 			beyond = n.site.depots[far].down.delay
 			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
 		}
-		conn = shape(conn, &n.up, &n.down, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)
+		conn = n.shape(conn, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)
 	case n.site.shaping():
 		_, _ = conn.Write([]byte{neighbour})
 	}

@@ -162,5 +162,5 @@ func (f *Front) relay(client net.Conn) {
 	if g := f.sources[source]; g != nil {
 		link.gates = append(link.gates, g)
 	}
-	splice(client, server, link, link, way, 0, forget)
+	splice(client, server, link, link, way, 0, func(Arrival) {}, forget)
 }

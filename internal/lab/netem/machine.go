@@ -16,7 +16,7 @@ import (
 // A Machine is one machine's place on the network, through all its lives. It
 // can be frozen or lose its power, and neither tells its peers anything.
 type Machine struct {
-	network sockets.Network
+	network *network
 	frozen  gate
 	powered atomic.Int32 // the lives that have power: one, or none
 	dials   atomic.Uint64
@@ -25,7 +25,7 @@ type Machine struct {
 // Machine adds a machine to a depot. It has no power yet.
 func (s *Site) Machine(depot int) *Machine {
 	unpowered.Add(1)
-	return &Machine{network: s.Network(depot)}
+	return &Machine{network: s.network(depot)}
 }
 
 // Freeze stops the machine's programs at their next use of a socket, or with

@@ -34,6 +34,9 @@ type datagram struct {
 	data []byte
 	due  time.Time
 	from netip.AddrPort
+	// entered is when it was read, and line is its time on the downlink.
+	entered time.Time
+	line    time.Duration
 }
 
 func (n *network) ListenPacket(address netip.AddrPort) (sockets.PacketConn, error) {
@@ -139,6 +142,7 @@ func (c *packetConn) next(packet []byte, read socketRead) (int, netip.AddrPort, 
 			if deadline = oldest.due; !time.Now().Before(deadline) {
 				c.flight = c.flight[1:]
 				if d, passes := c.translatesIn(oldest, oldest.due); passes && c.firewall.admits(d.from, d.due) {
+					c.noteArrival(d)
 					return copy(packet, d.data), d.from, nil
 				}
 				continue
@@ -171,9 +175,16 @@ func (c *packetConn) next(packet []byte, read socketRead) (int, netip.AddrPort, 
 		if site.config.DepotOf(actual) < 0 && lost(site.loss) { // a machine has acted out its own losses
 			continue
 		}
-		if due, arrives := c.network.down.transit(n); arrives {
-			c.hold(datagram{bytes.Clone(buffer[:n]), due.Add(site.signerDelay(actual)), actual})
+		entered, down := time.Now(), &c.network.down
+		if due, arrives := down.transit(n); arrives {
+			c.hold(datagram{bytes.Clone(buffer[:n]), due.Add(site.signerDelay(actual)), actual, entered, due.Sub(entered) - down.delay})
 		}
+	}
+}
+
+func (c *packetConn) noteArrival(d datagram) {
+	if timed := c.network.site.config.Timed; len(timed) > 0 && bytes.HasPrefix(d.data, timed) {
+		c.network.arrivals.note(origin{address: d.from}, Arrival{Entered: d.entered, Due: d.due, Line: d.line})
 	}
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	ServerDelays map[netip.AddrPort]time.Duration
 	// SignerDelays holds the same for the signers, by their IP addresses. They have no Front, so machines act it out.
 	SignerDelays map[netip.Addr]time.Duration
+	// Timed starts the datagrams that LastArrival tells of.
+	Timed []byte
 	// DepotOf gives the depot of a machine's listener or datagram socket by its real address, or -1.
 	DepotOf func(netip.AddrPort) int
 	// Share gives the part of a depot's machines that this process runs, and so
@@ -127,12 +129,17 @@ func (s *Site) Received() uint64 {
 }
 
 // Network returns the sockets of a depot's machines.
-func (s *Site) Network(depot int) sockets.Network { return &network{s, depot, s.depots[depot]} }
+func (s *Site) Network(depot int) sockets.Network { return s.network(depot) }
+
+func (s *Site) network(depot int) *network {
+	return &network{site: s, index: depot, depot: s.depots[depot]}
+}
 
 type network struct {
 	site  *Site
 	index int
 	*depot
+	arrivals arrivals
 }
 
 // shaping is false if sockets are only counted.

@@ -25,29 +25,32 @@ func (c shapedConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c shapedConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
 // shape puts a stream on a depot's lanes. Beyond is a further delay each way, which the other end does not act out.
-func shape(socket net.Conn, out, in *lane, way path, beyond time.Duration) net.Conn {
+func (n *network) shape(socket net.Conn, way path, beyond time.Duration) net.Conn {
 	near, far := net.Pipe()
-	splice(far, socket, out, in, way, beyond, func() {})
+	splice(far, socket, &n.up, &n.down, way, beyond, n.arrivals.noter(socket), func() {})
 	return shapedConn{near, socket}
 }
 
 type chunk struct {
 	data []byte
 	due  time.Time
+	// entered is when it was read, line is its time on the lane, and unhindered is when it would arrive without losses.
+	entered, unhindered time.Time
+	line                time.Duration
 	// overtaken is set if the chunk's last packet was lost. It gets an earlier due time if more data follows.
 	overtaken chan time.Time
 }
 
 // splice carries a's bytes to b over one lane and b's to a over the other.
-// The end of a stream travels as its bytes do. It calls done once a is closed.
-func splice(a, b net.Conn, forth, back *lane, way path, beyond time.Duration, done func()) {
+// The end of a stream travels as its bytes do. It tells arrives of each chunk for a, and calls done once a is closed.
+func splice(a, b net.Conn, forth, back *lane, way path, beyond time.Duration, arrives func(Arrival), done func()) {
 	aEnded, bEnded := make(chan struct{}), make(chan struct{})
 	toB, toA := make(chan chunk, window), make(chan chunk, window)
 	go forth.load(a, toB, aEnded, newSender(way), forth.delay+beyond)
 	go back.load(b, toA, bEnded, newSender(way), back.delay+beyond)
-	go forth.unload(toB, b, bEnded)
+	go forth.unload(toB, b, bEnded, func(Arrival) {})
 	go func() {
-		back.unload(toA, a, aEnded)
+		back.unload(toA, a, aEnded, arrives)
 		done()
 	}()
 }
@@ -62,13 +65,16 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, t
 	for {
 		n, err := from.Read(buffer)
 		if n > 0 {
-			leaves, cost := tcp.send(time.Now(), n)
+			entered := time.Now()
+			leaves, cost := tcp.send(entered, n)
 			time.Sleep(time.Until(leaves))
 			left := l.book(n)
 			if last.overtaken != nil {
 				last.overtaken <- left.Add(delay + lastCost.prompt)
 			}
 			last, lastCost = chunk{data: bytes.Clone(buffer[:n]), due: left.Add(delay + cost.timed)}, cost
+			last.entered, last.line = entered, left.Sub(leaves)
+			last.unhindered = entered.Add(last.line + delay)
 			if cost.timed > cost.prompt {
 				last.overtaken = make(chan time.Time, 1)
 			}
@@ -124,11 +130,16 @@ func (c chunk) arrival(stop <-chan struct{}) time.Time {
 	return c.due
 }
 
-func (l *lane) unload(flight <-chan chunk, to net.Conn, toEnded <-chan struct{}) {
+func (l *lane) unload(flight <-chan chunk, to net.Conn, toEnded <-chan struct{}, arrives func(Arrival)) {
+	var due time.Time
 	for c := range flight {
-		if !l.await(c.arrival(toEnded), toEnded) || c.data == nil {
+		if own := c.arrival(toEnded); own.After(due) { // otherwise it waits behind a lost packet
+			due = own
+		}
+		if !l.await(due, toEnded) || c.data == nil {
 			break
 		}
+		arrives(Arrival{Entered: c.entered, Due: due, Line: c.line, Repair: due.Sub(c.unhindered)})
 		if _, err := to.Write(c.data); err != nil {
 			<-toEnded // what it sent before it went must still be read
 			break

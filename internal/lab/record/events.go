@@ -82,6 +82,28 @@ type Usage struct {
 	CPUMicroseconds uint64 `json:"cpu_us"`
 }
 
+// Pulse says how busy one worker was for about a tenth of a second. Its times are in microseconds.
+type Pulse struct {
+	Worker int  `json:"worker"`
+	From   Time `json:"from"`
+	To     Time `json:"to"`
+	// CPU is the processor time that it used.
+	CPU uint64 `json:"cpu_us"`
+	// Overslept is the most by which a timer fired late, which is how long a machine could wait for a processor.
+	Overslept uint32 `json:"overslept_us"`
+	// Collected says that a garbage collection ended.
+	Collected bool `json:"collected,omitempty"`
+	// Lines are those of its depots that had a long queue at the end.
+	Lines []Line `json:"lines,omitempty"`
+}
+
+// Line is how long a packet would wait for a depot's uplink and its downlink.
+type Line struct {
+	Depot int    `json:"depot"`
+	Up    uint32 `json:"up_us"`
+	Down  uint32 `json:"down_us"`
+}
+
 // Role is why a machine is in the run.
 type Role string
 
@@ -98,6 +120,9 @@ type Machine struct {
 	Role     Role            `json:"role"`
 	Depot    int             `json:"depot"`
 	Identity trust.PublicKey `json:"identity"`
+	// Worker is the process that holds it, and Address the one that its depot knows it by.
+	Worker  int            `json:"worker"`
+	Address netip.AddrPort `json:"address,omitzero"`
 	// Tunnel is the source that other sites see on its WireGuard datagrams. Behind NAT the port is 0, which stands for any.
 	Tunnel netip.AddrPort `json:"tunnel,omitzero"`
 	// Lagging is set if the scenario started it behind the head.
@@ -230,6 +255,11 @@ type Exchange struct {
 	From    MachineID `json:"from"`
 	To      MachineID `json:"to"`
 	Due     Time      `json:"due"`
+	// Began is when the worker took the order, and Met when the caller's first contact made the other a peer, if it did.
+	Began Time `json:"began,omitempty"`
+	Met   Time `json:"met,omitempty"`
+	// Problem is what the agent said of that contact otherwise.
+	Problem string `json:"problem,omitempty"`
 	// Done is when the first reply came, or when the lab gave up.
 	Done Time `json:"done"`
 	// Error is why no reply came. It is empty if one did.

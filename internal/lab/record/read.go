@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 type Record struct {
 	Runs        []Run // exactly one in a whole record
 	Usages      []Usage
+	Pulses      []Pulse
 	Machines    []Machine
 	Starts      []Start
 	Stops       []Stop
@@ -34,14 +36,17 @@ type Record struct {
 	Faults      []Fault
 	// Heads lists the distinct heads that machines held.
 	Heads []Head
-	// Denials lists the first eight bytes of the identities that each unsealed revocation shuts out. It may repeat one.
+	// Denials lists the first eight bytes of the identities that each unsealed revocation shuts out.
 	Denials [][]trust.PublicKey
 	// Progress is indexed by machine.
 	Progress []Progress
 }
 
-// Progress is one machine's steps. Each list is in the order written.
-type Progress struct{ Adopted, Enforced, Sighted, Denied []Step }
+// Progress is one machine's steps and hops. Each list is in the order written.
+type Progress struct {
+	Adopted, Enforced, Sighted, Denied []Step
+	Hops                               []Hop
+}
 
 // Any reports whether the machine took any step.
 func (p *Progress) Any() bool { return len(p.Adopted)+len(p.Enforced)+len(p.Sighted)+len(p.Denied) > 0 }
@@ -96,7 +101,15 @@ func (p *part) read(path string) (err error) {
 	if p.closed, err = p.readEvents(path); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	path = strings.TrimSuffix(path, eventsSuffix) + stepsSuffix
+	name := strings.TrimSuffix(path, eventsSuffix)
+	p.progress = map[MachineID]*Progress{}
+	if err := p.readSteps(name + stepsSuffix); err != nil {
+		return err
+	}
+	return p.readHops(name + hopsSuffix)
+}
+
+func (p *part) readSteps(path string) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -104,7 +117,6 @@ func (p *part) read(path string) (err error) {
 	if len(data) != p.Steps*stepBytes {
 		return fmt.Errorf("%s has %d bytes, but %d steps were written", path, len(data), p.Steps)
 	}
-	p.progress = map[MachineID]*Progress{}
 	for ; len(data) > 0; data = data[stepBytes:] {
 		if err := p.addStep(decodeStep(data)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -113,12 +125,15 @@ func (p *part) read(path string) (err error) {
 	return nil
 }
 
-func (p *part) addStep(machine MachineID, step Step) error {
-	progress := p.progress[machine]
-	if progress == nil {
-		progress = new(Progress)
-		p.progress[machine] = progress
+func (p *part) progressOf(machine MachineID) *Progress {
+	if p.progress[machine] == nil {
+		p.progress[machine] = new(Progress)
 	}
+	return p.progress[machine]
+}
+
+func (p *part) addStep(machine MachineID, step Step) error {
+	progress := p.progressOf(machine)
 	list, subjects := &progress.Enforced, len(p.Heads)
 	switch {
 	case step.Has(denial):
@@ -172,6 +187,10 @@ func (r *Record) merge(p *part, indexes map[Head]uint32) error {
 		}
 		renumbered[i] = indexes[head]
 	}
+	denials := make([]uint32, len(p.Denials))
+	for i, denial := range p.Denials {
+		denials[i] = r.numberOf(denial)
+	}
 	for machine, progress := range p.progress {
 		if short := int(machine) + 1 - len(r.Progress); short > 0 {
 			r.Progress = append(r.Progress, make([]Progress, short)...)
@@ -185,17 +204,29 @@ func (r *Record) merge(p *part, indexes map[Head]uint32) error {
 			}
 		}
 		for i := range progress.Denied {
-			progress.Denied[i].Subject += uint32(len(r.Denials))
+			progress.Denied[i].Subject = denials[progress.Denied[i].Subject]
+		}
+		for i := range progress.Hops {
+			progress.Hops[i].Denial = denials[progress.Hops[i].Denial]
 		}
 		r.Progress[machine] = *progress
 	}
-	r.Denials = append(r.Denials, p.Denials...)
 	return nil
+}
+
+// numberOf adds a denial to the record's table, unless another process has had it too.
+func (r *Record) numberOf(denial []trust.PublicKey) uint32 {
+	number := slices.IndexFunc(r.Denials, func(known []trust.PublicKey) bool { return slices.Equal(known, denial) })
+	if number < 0 {
+		number, r.Denials = len(r.Denials), append(r.Denials, denial)
+	}
+	return uint32(number)
 }
 
 func (r *Record) add(l line) {
 	appendIfSet(&r.Runs, l.Run)
 	appendIfSet(&r.Usages, l.Usage)
+	appendIfSet(&r.Pulses, l.Pulse)
 	appendIfSet(&r.Machines, l.Machine)
 	appendIfSet(&r.Starts, l.Start)
 	appendIfSet(&r.Stops, l.Stop)

@@ -75,6 +75,7 @@ func (w *Writer) Denial(machines []trust.Ref) uint32 { return w.denials.number(m
 type shard struct {
 	mu        sync.Mutex
 	buffer    []byte
+	hops      []byte
 	last      Head
 	lastIndex uint32
 	hasLast   bool
@@ -123,8 +124,11 @@ func (w *Writer) flush(s *shard) {
 		_, err := w.steps.Write(s.buffer)
 		w.keep(err)
 		w.totals.Steps += len(s.buffer) / stepBytes
+		_, err = w.hops.Write(s.hops)
+		w.keep(err)
+		w.totals.Hops += len(s.hops) / hopBytes
 	}
-	s.buffer = s.buffer[:0]
+	s.buffer, s.hops = s.buffer[:0], s.hops[:0]
 }
 
 // A denialTable numbers sets of machines, so that revoking a thousand at once is one step.

@@ -23,6 +23,7 @@ type Event interface{ line() line }
 type line struct {
 	Run        *Run        `json:"run,omitempty"`
 	Usage      *Usage      `json:"usage,omitempty"`
+	Pulse      *Pulse      `json:"pulse,omitempty"`
 	Machine    *Machine    `json:"machine,omitempty"`
 	Start      *Start      `json:"start,omitempty"`
 	Stop       *Stop       `json:"stop,omitempty"`
@@ -42,6 +43,7 @@ type line struct {
 type closed struct {
 	Events int `json:"events"`
 	Steps  int `json:"steps"`
+	Hops   int `json:"hops"`
 	// Heads and Denials are the tables that the steps index.
 	Heads   []Head              `json:"heads"`
 	Denials [][]trust.PublicKey `json:"denials,omitempty"`
@@ -49,6 +51,7 @@ type closed struct {
 
 func (e Run) line() line        { return line{Run: &e} }
 func (e Usage) line() line      { return line{Usage: &e} }
+func (e Pulse) line() line      { return line{Pulse: &e} }
 func (e Machine) line() line    { return line{Machine: &e} }
 func (e Start) line() line      { return line{Start: &e} }
 func (e Stop) line() line       { return line{Stop: &e} }
@@ -72,13 +75,14 @@ type Writer struct {
 	events  *os.File
 	buffer  *bufio.Writer
 	steps   *os.File
+	hops    *os.File
 	indexes map[Head]uint32
 	totals  closed
 	done    bool
 	err     error
 }
 
-// Create starts the files dir/name.jsonl and dir/name.steps.
+// Create starts the files dir/name.jsonl, dir/name.steps and dir/name.hops.
 func Create(dir, name string) (*Writer, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -91,8 +95,12 @@ func Create(dir, name string) (*Writer, error) {
 	if err != nil {
 		return nil, errors.Join(err, events.Close())
 	}
+	hops, err := createNew(filepath.Join(dir, name+hopsSuffix))
+	if err != nil {
+		return nil, errors.Join(err, events.Close(), steps.Close())
+	}
 	return &Writer{
-		events: events, buffer: bufio.NewWriterSize(events, 1<<16), steps: steps, indexes: map[Head]uint32{},
+		events: events, buffer: bufio.NewWriterSize(events, 1<<16), steps: steps, hops: hops, indexes: map[Head]uint32{},
 		denials: denialTable{byFirst: map[trust.PublicKey][]uint32{}},
 	}, nil
 }
@@ -141,7 +149,7 @@ func (w *Writer) Close() error {
 		if w.err == nil {
 			w.writeLine(json.Marshal(line{Closed: &w.totals}))
 		}
-		w.keep(errors.Join(w.buffer.Flush(), w.events.Close(), w.steps.Close()))
+		w.keep(errors.Join(w.buffer.Flush(), w.events.Close(), w.steps.Close(), w.hops.Close()))
 	}
 	return w.err
 }

@@ -20,8 +20,11 @@ type Clock struct {
 func NewClock() *Clock { return &Clock{born: time.Now()} }
 
 // Now is the present.
-func (c *Clock) Now() record.Time {
-	return record.At(c.born.Add(time.Since(c.born) + time.Duration(c.shift.Load())))
+func (c *Clock) Now() record.Time { return c.At(time.Now()) }
+
+// At converts a reading of this process's own clock.
+func (c *Clock) At(t time.Time) record.Time {
+	return record.At(c.born.Add(t.Sub(c.born) + time.Duration(c.shift.Load())))
 }
 
 // Since is the time that has passed since t.

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -70,6 +71,8 @@ type Report struct {
 	Coordinator record.Coordinator `json:"coordinator"`
 	Machine     Machine            `json:"machine"`
 	Setup       record.Setup       `json:"setup"`
+
+	Time Time `json:"time"`
 
 	Timeline []Point `json:"timeline"`
 	Faults   []Fault `json:"faults"`
@@ -143,13 +146,18 @@ type Fault struct {
 	Recovery     Latency `json:"recovery_ms,omitzero"`
 }
 
-// Write writes report.json and report.html into dir.
+// Write writes report.json, time.md and report.html into dir.
 func (r *Report) Write(dir string) error {
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	var tables bytes.Buffer
+	r.writeTime(&tables)
+	if err := os.WriteFile(filepath.Join(dir, "time.md"), tables.Bytes(), 0o644); err != nil {
 		return err
 	}
 	page, err := r.html()

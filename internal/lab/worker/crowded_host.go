@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type crowdedHost struct {
 	relays      atomic.Bool
 	// followers belongs to callbacks.
 	followers map[node.Link]bool
+	tracer    tracer
 
 	mu      sync.Mutex
 	posted  []func()
@@ -90,7 +92,11 @@ func (h *crowdedHost) Dial(address string, peer trust.PublicKey, handler node.Ha
 	if peer != (trust.PublicKey{}) {
 		h.hurry()
 	}
-	return h.Host.Dial(address, peer, handler)
+	return h.Host.Dial(address, peer, tracedHandler{handler, &h.tracer})
+}
+
+func (h *crowdedHost) AcceptProbes(hear func(netip.AddrPort, []byte)) {
+	h.Host.AcceptProbes(h.tracer.probes(hear))
 }
 
 // Accept watches for machines that follow this one.

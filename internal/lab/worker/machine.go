@@ -23,6 +23,7 @@ import (
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 )
 
@@ -184,6 +185,7 @@ func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
 	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
+	l.env.tracer.tag = wire.BroadcastTag(w.network)
 	config := agent.Config{
 		Disk: l.fuse, Volatile: l.volatile, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l},
 		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),

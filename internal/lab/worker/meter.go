@@ -28,6 +28,7 @@ func (w *Worker) Begin(remote.None, *remote.None) (err error) {
 	w.warmDisks()
 	w.meter.begun.Store(true)
 	w.meter.before = w.usedSoFar()
+	go w.takePulses()
 	if !w.setup.Profile {
 		return nil
 	}
@@ -60,10 +61,15 @@ func (w *Worker) Finish(_ remote.None, turnedAway *int) error {
 	return errors.Join(w.record.Close(), w.finishProfiles())
 }
 
-func (w *Worker) usedSoFar() record.Usage {
+// processorTime is in microseconds.
+func processorTime() uint64 {
 	var process syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &process) // it fails only for a bad argument
-	usage := record.Usage{ReceivedBytes: w.site.Received(), CPUMicroseconds: uint64(process.Utime.Nano()+process.Stime.Nano()) / 1000}
+	return uint64(process.Utime.Nano()+process.Stime.Nano()) / 1000
+}
+
+func (w *Worker) usedSoFar() record.Usage {
+	usage := record.Usage{ReceivedBytes: w.site.Received(), CPUMicroseconds: processorTime()}
 	for _, m := range w.all() {
 		usage.Dials += m.net.Dials()
 		usage.Syncs += m.syncs.Load()

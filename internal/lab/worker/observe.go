@@ -27,6 +27,7 @@ func (l *life) observer() agent.Observer {
 		Enforced:  l.noteEnforced,
 		Evidence:  l.noteEvidence,
 		Denied:    l.noteDenied,
+		Taking:    l.env.tracer.note,
 		PeerAdded: l.notePeer,
 		Head: func(state *trust.Sight, applied []trust.Applied) {
 			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
@@ -74,5 +75,8 @@ func (l *life) noteDenied(machines []trust.Ref, stored bool) {
 	if l.denied.Bit(bit) == 0 {
 		l.denied.SetBit(&l.denied, bit, 1)
 		l.worker.record.Deny(l.ID, l.worker.clock.Now(), number, flags)
+		if !stored {
+			l.noteHop(number)
+		}
 	}
 }

@@ -128,8 +128,9 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		}
 		ctx, cancel := context.WithTimeout(w.ctx, limit)
 		defer cancel()
-		var refusedAt atomic.Int64
-		m.watchForRefusal(talk.To, &refusedAt)
+		var contact atomic.Pointer[contactEnd]
+		outcome.Began = w.clock.Now()
+		m.watchContact(talk.To, &contact)
 		sent := 0
 		send := func() {
 			if sent++; sent > sendsBeforeHurry {
@@ -140,23 +141,41 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		if outcome.Done = repeatUntil(ctx, replies, resendAfter, send); outcome.Done == 0 {
 			outcome.Done, outcome.Error = w.clock.Now(), "no reply"
 		}
-		outcome.RefusedAt = record.Time(refusedAt.Load())
+		contact.Load().describe(&outcome)
 		w.record.Add(outcome)
 		return nil
 	})
 }
 
-// watchForRefusal notes when either gate turns the other machine away. It joins
+// A contactEnd is the agent's answer to Reach.
+type contactEnd struct {
+	at  record.Time
+	err error
+}
+
+func (c *contactEnd) describe(outcome *record.Exchange) {
+	switch {
+	case c == nil:
+	case c.err == nil:
+		outcome.Met = c.at
+	case errors.As(c.err, new(trust.Refusal)):
+		outcome.RefusedAt, outcome.Problem = c.at, c.err.Error()
+	default:
+		outcome.Problem = c.err.Error()
+	}
+}
+
+// watchContact notes how the contact ends, as when either gate turns the other machine away. It joins
 // the contact that the first packet would start, and adds none of its own.
-func (m *machine) watchForRefusal(peer Peer, at *atomic.Int64) {
+func (m *machine) watchContact(peer Peer, end *atomic.Pointer[contactEnd]) {
 	l := m.life.Load()
 	if l == nil {
 		return
 	}
 	l.host.Post(func() {
 		l.agent.Reach(trust.HostAddress(peer.Host), func(_ agent.Peer, err error) {
+			end.Store(&contactEnd{m.worker.clock.Now(), err})
 			if errors.As(err, new(trust.Refusal)) {
-				at.Store(int64(m.worker.clock.Now()))
 				l.host.Log().Warn("an exchange was refused", "peer", peer.ID, "error", err)
 			}
 		})

@@ -27,6 +27,7 @@ import (
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 )
 
@@ -47,7 +48,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
 	w := &Worker{
-		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),
+		name: fmt.Sprintf("worker-%d", config.Number), number: config.Number, session: remote.NewSession(ctx, hello, config.Dir),
 		machines: map[record.MachineID]*machine{}, cures: map[int][]func(){}, gauged: config.Metrics != "",
 	}
 	w.clock = w.session.Clock
@@ -58,6 +59,7 @@ func Run(ctx context.Context, config Config) error {
 // Worker answers the orders of this package.
 type Worker struct {
 	name    string
+	number  int
 	session *remote.Session
 	clock   *remote.Clock
 	gauged  bool
@@ -114,7 +116,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 		level = slog.LevelDebug
 	}
 	w.log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-	w.site = newSite(setup)
+	w.site = newSite(setup, wire.BroadcastTag(w.network))
 	dir := filepath.Join(w.session.Dir, record.Dir)
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(filepath.Join(w.session.Dir, ProfilesFolder), 0o755)); err != nil {
 		return err
@@ -123,7 +125,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	return err
 }
 
-func newSite(setup Setup) *netem.Site {
+func newSite(setup Setup, ofDenials [4]byte) *netem.Site {
 	depots := map[netip.AddrPort]int{}
 	var hidden []netem.Hidden
 	for _, place := range setup.Places {
@@ -140,6 +142,7 @@ func newSite(setup Setup) *netem.Site {
 	return netem.NewSite(netem.Config{
 		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
 		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays, SignerDelays: setup.SignerDelays,
+		Timed: ofDenials[:],
 		DepotOf: func(address netip.AddrPort) int {
 			if depot, found := depots[address]; found {
 				return depot
@@ -193,6 +196,7 @@ func inParallel[T any](w *Worker, items []T, f func(T) error) error {
 // add introduces a machine, which has no power yet.
 func (w *Worker) add(place Place, about record.Machine, d disk.Disk) *machine {
 	about.ID, about.Depot, about.Tunnel = place.ID, place.Depot, place.tunnelSeen()
+	about.Worker, about.Address = w.number, place.Address
 	w.record.Add(about)
 	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, run: disktest.NewMemory(), cuts: 1}
 	m.net = w.site.Machine(place.Depot)
