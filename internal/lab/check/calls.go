@@ -98,14 +98,10 @@ func (c *checker) hindrance(load *strain, from, to *machine, during span) string
 		return "the caller was catching up"
 	case to.behind.fillMuchOf(during):
 		return "the callee was catching up"
-	case load.starved[to.Worker].fillMuchOf(during):
-		return "the callee's process was starved"
-	case load.starved[from.Worker].fillMuchOf(during):
-		return "the caller's process was starved"
 	case slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
 		return c.event(f).Who == scenario.WhoTrafficRelays && spans{{f.Start, f.End}}.fillMuchOf(during)
 	}):
 		return "relays were down"
 	}
-	return ""
+	return load.ofProcess(during, from, to)
 }

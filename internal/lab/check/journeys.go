@@ -189,6 +189,9 @@ func (j *journeys) bill(path []*machine, closed, at record.Time) bill {
 	return b
 }
 
+// repairsFrom is the least, in microseconds, by which a machine puts off a link's copy that is only a repair.
+const repairsFrom = 250_000
+
 // billHop charges for the way to m, and returns the part for what is left since the sender passed the denial on.
 func (j *journeys) billHop(b *bill, hop *record.Hop, m, sender *machine) (rest int) {
 	if hop.Entered > 0 {
@@ -204,10 +207,11 @@ func (j *journeys) billHop(b *bill, hop *record.Hop, m, sender *machine) (rest i
 	if sender != nil && sender.Depot != m.Depot {
 		b.chargeLast(distance, j.siteDelay(sender))
 	}
+	atOnce := sender != nil && hop.Way == record.Link && b.cursor-j.hops[sender.ID].Taken < repairsFrom
 	switch {
-	case hop.Way == record.ParentDatagram:
+	case hop.Way == record.ParentDatagram, atOnce && sender.Depot == m.Depot:
 		return forProcessor
-	case hop.Way == record.SignerDatagram, sender != nil && j.isTrafficRelay(sender):
+	case hop.Way == record.SignerDatagram, atOnce, sender != nil && j.isTrafficRelay(sender):
 		return forHosts
 	}
 	return forAnotherWay
@@ -240,8 +244,8 @@ func (j *journeys) circumstances(load *strain, m *machine, path []*machine, duri
 		named[1] = "shouted"
 	case load.lineFull(m, during):
 		named[1] = "the depot's line was full"
-	case load.starved[m.Worker].fillMuchOf(during):
-		named[1] = "the lab's process was starved"
+	default:
+		named[1] = cmp.Or(load.ofProcess(during, m), load.ofProcess(during, path...))
 	}
 	return named
 }

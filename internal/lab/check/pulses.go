@@ -18,21 +18,22 @@ const (
 // strain is how busy the workers and the depots' lines were.
 type strain struct {
 	zero record.Time
-	// starved goes by worker, and the others by depot.
-	starved, fullUp, fullDown map[int]spans
-	periods                   []*period
+	// starved and robbed go by worker, and the others by depot. Other tenants take over a tenth of a robbed worker's host.
+	starved, robbed, fullUp, fullDown map[int]spans
+	periods                           []*period
 }
 
 type period struct {
 	enforced, calls  samples
 	late             int
 	pulses, starved  int
+	length, stolen   record.Time
 	cpu              map[int]uint64 // by worker
 	fullUp, fullDown map[int]bool
 }
 
 func (c *checker) indexPulses() *strain {
-	s := &strain{zero: c.run.Zero, starved: map[int]spans{}, fullUp: map[int]spans{}, fullDown: map[int]spans{}}
+	s := &strain{zero: c.run.Zero, starved: map[int]spans{}, robbed: map[int]spans{}, fullUp: map[int]spans{}, fullDown: map[int]spans{}}
 	for from := s.zero; from == s.zero || from < s.zero.Add(c.run.Scenario.Duration.Duration()); from += periodLength {
 		s.periods = append(s.periods, &period{enforced: newSamples(), calls: newSamples(), cpu: map[int]uint64{}, fullUp: map[int]bool{}, fullDown: map[int]bool{}})
 	}
@@ -43,7 +44,7 @@ func (c *checker) indexPulses() *strain {
 		}
 		s.add(pulse)
 	}
-	for _, byIndex := range []map[int]spans{s.starved, s.fullUp, s.fullDown} {
+	for _, byIndex := range []map[int]spans{s.starved, s.robbed, s.fullUp, s.fullDown} {
 		for index := range byIndex {
 			byIndex[index] = byIndex[index].merged()
 		}
@@ -58,6 +59,7 @@ func (s *strain) add(pulse record.Pulse) {
 		}
 	}
 	note(s.starved, pulse.Worker, pulse.Overslept > starvedFrom)
+	note(s.robbed, pulse.Worker, record.Time(10*pulse.Stolen) > pulse.To-pulse.From)
 	for _, line := range pulse.Lines {
 		note(s.fullUp, line.Depot, line.Up > fullFrom)
 		note(s.fullDown, line.Depot, line.Down > fullFrom)
@@ -66,6 +68,7 @@ func (s *strain) add(pulse record.Pulse) {
 
 func (p *period) add(pulse record.Pulse) {
 	p.pulses++
+	p.length, p.stolen = p.length+pulse.To-pulse.From, p.stolen+record.Time(pulse.Stolen)
 	p.cpu[pulse.Worker] += pulse.CPU
 	if pulse.Overslept > starvedFrom {
 		p.starved++
@@ -98,6 +101,20 @@ func (s *strain) lineFull(m *machine, during span) bool {
 	return s.fullUp[m.Depot].fillMuchOf(during) || s.fullDown[m.Depot].fillMuchOf(during)
 }
 
+// ofProcess names what held up the process of any of some machines, if anything did.
+func (s *strain) ofProcess(during span, machines ...*machine) string {
+	suffers := func(byWorker map[int]spans) bool {
+		return slices.ContainsFunc(machines, func(m *machine) bool { return byWorker[m.Worker].fillMuchOf(during) })
+	}
+	switch {
+	case suffers(s.robbed):
+		return "other tenants slowed a host"
+	case suffers(s.starved):
+		return "a host's cores were busy"
+	}
+	return ""
+}
+
 func (s *strain) summarize() (periods []report.Period) {
 	for i, p := range s.periods {
 		var all, most uint64
@@ -107,7 +124,7 @@ func (s *strain) summarize() (periods []report.Period) {
 		periods = append(periods, report.Period{
 			FromSeconds: float64(i*periodLength) / 1e6, EnforcedP99: p.enforced.summary().P99, Calls: p.calls.summary(), Late: p.late,
 			Cores: float64(all) / periodLength, BusiestCores: float64(most) / periodLength, Starved: float64(p.starved) / float64(max(p.pulses, 1)),
-			FullUplinks: len(p.fullUp), FullDownlinks: len(p.fullDown),
+			Stolen: float64(p.stolen) / float64(max(p.length, 1)), FullUplinks: len(p.fullUp), FullDownlinks: len(p.fullDown),
 		})
 	}
 	return periods

@@ -55,15 +55,30 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	var remote netip.AddrPort
+	if l.hidden != nil {
+		remote = neighbourOn(conn)
+	}
 	if l.network.site.shaping() {
 		accepted := &acceptedConn{Conn: conn}
 		accepted.sorted = sync.OnceValue(func() net.Conn { return l.network.sort(accepted) })
 		conn = accepted
 	}
 	if l.hidden != nil {
-		conn = translatedConn{conn, l.hidden.Inside, sockets.AddrPort(conn.RemoteAddr())}
+		conn = translatedConn{conn, l.hidden.Inside, remote}
 	}
 	return countedConn{conn, &l.network.received}, nil
+}
+
+// neighbourOn reads the inside address that starts a stream behind NAT. Only a neighbour can have dialled, and it writes that at once.
+func neighbourOn(conn net.Conn) netip.AddrPort {
+	var inside [16]byte
+	_ = conn.SetReadDeadline(time.Now().Add(firstByteWait)) // a broken stream fails its next use
+	if _, err := io.ReadFull(conn, inside[:]); err != nil {
+		_ = conn.Close()
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	return netip.AddrPortFrom(netip.AddrFrom16(inside).Unmap(), sockets.AddrPort(conn.RemoteAddr()).Port())
 }
 
 // An acceptedConn reads its first byte at its first use. From a server

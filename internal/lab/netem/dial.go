@@ -43,7 +43,7 @@ func (n *network) connect(ctx context.Context, source netip.Addr, address string
 		if !crosses || n.reach(target, ctx.Done()) {
 			conn, err := sockets.OS{}.Dial(ctx, source, address)
 			if err == nil && !turnAway(conn) {
-				return n.dialled(conn, target), nil
+				return n.dialled(conn, source, target), nil
 			} else if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target)) {
 				return nil, err
 			}
@@ -69,7 +69,7 @@ func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
 }
 
 // dialled tells a machine where the stream comes from. The dialling end acts out the losses of both directions.
-func (n *network) dialled(conn net.Conn, target netip.AddrPort) net.Conn {
+func (n *network) dialled(conn net.Conn, source netip.Addr, target netip.AddrPort) net.Conn {
 	switch {
 	case n.crosses(target):
 		beyond := n.site.config.ServerDelays[target]
@@ -78,6 +78,9 @@ func (n *network) dialled(conn net.Conn, target netip.AddrPort) net.Conn {
 			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
 		}
 		conn = n.shape(conn, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)
+	case n.nat != nil: // a loopback source cannot be used towards a host's own address, or another's
+		inside := source.As16()
+		_, _ = conn.Write(append(inside[:], neighbour))
 	case n.site.shaping():
 		_, _ = conn.Write([]byte{neighbour})
 	}

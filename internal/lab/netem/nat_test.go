@@ -240,6 +240,14 @@ func TestStreamsLeaveANATButNeverEnterOne(t *testing.T) {
 		connect(depot, outside, OutsideAddress(depot))
 		connect(depot, listen(depot, 1), InsideAddress(0).Addr())
 	}
+	// Without a source that the kernel can use, as towards another host, a neighbour still sees the inside address.
+	listener, unusable := listen(alsoEasy, 1), netip.MustParseAddr("192.0.2.7")
+	defer dial(t, w.network(alsoEasy), unusable, listener.Addr().String()).Close()
+	theirs := must(listener.Accept())
+	defer theirs.Close()
+	if sockets.AddrPort(theirs.RemoteAddr()).Addr() != unusable {
+		t.Errorf("a neighbour sees %v", theirs.RemoteAddr())
+	}
 	for _, address := range []netip.AddrPort{InsideAddress(1), netip.AddrPortFrom(OutsideAddress(easy), firstOutsidePort+1), w.config.Hidden[1].Real} {
 		expectUnanswered(t, w.network(public), w.addresses[public][0].Addr(), address.String())
 		expectUnanswered(t, w.network(alsoEasy), InsideAddress(0).Addr(), address.String())

@@ -91,6 +91,8 @@ type Pulse struct {
 	CPU uint64 `json:"cpu_us"`
 	// Overslept is the most by which a timer fired late, which is how long a machine could wait for a processor.
 	Overslept uint32 `json:"overslept_us"`
+	// Stolen is how long each of the host's cores waited for the hardware, on average, if the host is a virtual one.
+	Stolen uint64 `json:"stolen_us,omitempty"`
 	// Collected says that a garbage collection ended.
 	Collected bool `json:"collected,omitempty"`
 	// Lines are those of its depots that had a long queue at the end.

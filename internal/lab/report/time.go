@@ -61,6 +61,8 @@ type Period struct {
 	BusiestCores float64 `json:"busiest_cores"`
 	// Starved is the share of the workers' pulses in which a timer was over 20 ms late.
 	Starved float64 `json:"starved"`
+	// Stolen is the share of the time for which their hosts' cores waited for the hardware.
+	Stolen float64 `json:"stolen"`
 	// FullUplinks and FullDownlinks count the depots whose queue passed 100 ms.
 	FullUplinks   int `json:"full_uplinks"`
 	FullDownlinks int `json:"full_downlinks"`
@@ -73,10 +75,10 @@ func (r *Report) writeTime(w io.Writer) {
 	r.Time.Revocations.write(w, "Revocations")
 	r.Time.Calls.write(w, "First calls")
 	fmt.Fprint(w, "\n## Over the run\n")
-	writeHeader(w, "From, s", "Enforced, p99", "Calls, p50", "p99", "Late", "Cores used", "By one worker", "Workers starved", "Full uplinks", "Full downlinks")
+	writeHeader(w, "From, s", "Enforced, p99", "Calls, p50", "p99", "Late", "Cores used", "By one worker", "Workers starved", "Taken by other tenants", "Full uplinks", "Full downlinks")
 	for _, p := range r.Time.Seconds {
-		fmt.Fprintf(w, "| %.0f | %.0f | %.0f | %.0f | %d | %.1f | %.1f | %.1f%% | %d | %d |\n",
-			p.FromSeconds, p.EnforcedP99, p.Calls.P50, p.Calls.P99, p.Late, p.Cores, p.BusiestCores, 100*p.Starved, p.FullUplinks, p.FullDownlinks)
+		fmt.Fprintf(w, "| %.0f | %.0f | %.0f | %.0f | %d | %.1f | %.1f | %.1f%% | %.1f%% | %d | %d |\n",
+			p.FromSeconds, p.EnforcedP99, p.Calls.P50, p.Calls.P99, p.Late, p.Cores, p.BusiestCores, 100*p.Starved, 100*p.Stolen, p.FullUplinks, p.FullDownlinks)
 	}
 }
 

@@ -9,17 +9,16 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/wire"
 )
 
 const (
 	// urgentFor is how long a machine counts as awaited after a sign that somebody waits for it.
 	urgentFor = 2 * time.Second
-	// busyLinks is more links than a machine has unless many are calling it.
+	// busyLinks is more links than a machine has unless many follow it or are calling it.
 	busyLinks = 8
 )
 
-// A crowdedHost is a host whose posted work waits for its turn.
+// A crowdedHost is a host whose posted work waits for its turn. One without turns has processors of its own.
 type crowdedHost struct {
 	*host.Host
 	turns  *turns
@@ -28,10 +27,8 @@ type crowdedHost struct {
 	// newcomer is set for a machine that joins in the run, for which its operator waits.
 	newcomer    bool
 	urgentUntil atomic.Int64 // an uptime
-	relays      atomic.Bool
-	// followers belongs to callbacks.
-	followers map[node.Link]bool
-	tracer    tracer
+	// tracer belongs to callbacks.
+	tracer tracer
 
 	mu      sync.Mutex
 	posted  []func()
@@ -41,7 +38,7 @@ type crowdedHost struct {
 
 func (h *crowdedHost) Post(work func()) {
 	h.mu.Lock()
-	if h.light {
+	if h.light || h.turns == nil {
 		h.mu.Unlock()
 		h.Host.Post(work)
 		return
@@ -49,7 +46,7 @@ func (h *crowdedHost) Post(work func()) {
 	h.posted = append(h.posted, work)
 	first := len(h.posted) == 1
 	h.mu.Unlock()
-	if h.relays.Load() || h.newcomer || h.Uptime() < time.Duration(h.urgentUntil.Load()) || h.Stats().Links > busyLinks {
+	if h.newcomer || h.Uptime() < time.Duration(h.urgentUntil.Load()) || h.Stats().Links > busyLinks {
 		h.moveUp()
 	} else if first {
 		h.turns.add(h, false)
@@ -97,32 +94,6 @@ func (h *crowdedHost) Dial(address string, peer trust.PublicKey, handler node.Ha
 
 func (h *crowdedHost) AcceptProbes(hear func(netip.AddrPort, []byte)) {
 	h.Host.AcceptProbes(h.tracer.probes(hear))
-}
-
-// Accept watches for machines that follow this one.
-func (h *crowdedHost) Accept(handler node.Handler) { h.Host.Accept(followerCount{handler, h}) }
-
-type followerCount struct {
-	node.Handler
-	host *crowdedHost
-}
-
-func (c followerCount) Received(link node.Link, message wire.Message) {
-	if have, is := message.(*wire.Have); is && have.Follow != 0 {
-		if c.host.followers == nil {
-			c.host.followers = map[node.Link]bool{}
-		}
-		c.host.followers[link] = true
-		c.host.relays.Store(true)
-		c.host.moveUp()
-	}
-	c.Handler.Received(link, message)
-}
-
-func (c followerCount) Closed(link node.Link, cause error) {
-	delete(c.host.followers, link)
-	c.host.relays.Store(len(c.host.followers) > 0)
-	c.Handler.Closed(link, cause)
 }
 
 func (h *crowdedHost) runPosted() {

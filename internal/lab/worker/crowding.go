@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"runtime"
 	"sync"
 	"time"
 )
@@ -38,9 +37,8 @@ type turns struct {
 	owed time.Duration
 }
 
-// shareProcessors sets the process up to verify on so many processors.
+// shareProcessors has the machines verify on so many processors.
 func shareProcessors(processors int, realDisks bool) *turns {
-	runtime.GOMAXPROCS(processors + spareProcessors)
 	t := new(turns)
 	t.arrived.L = &t.mu
 	atOnce := processors

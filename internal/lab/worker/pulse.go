@@ -2,8 +2,11 @@ package worker
 
 import (
 	"maps"
+	"os"
 	"runtime/metrics"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"meshlock/internal/lab/record"
@@ -20,12 +23,7 @@ const (
 // takePulses records how busy the process and its depots' lines are, until the run ends.
 func (w *Worker) takePulses() {
 	depots := slices.Sorted(maps.Keys(w.setup.Shares))
-	collecting := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	used := func() (cpu, collections uint64) {
-		metrics.Read(collecting)
-		return processorTime(), collecting[0].Value.Uint64()
-	}
-	for cpuBefore, collectionsBefore := used(); ; {
+	for before := readCounters(); ; {
 		pulse := record.Pulse{Worker: w.number, From: w.clock.Now()}
 		for range beatsPerPulse {
 			began := time.Now()
@@ -39,9 +37,31 @@ func (w *Worker) takePulses() {
 				pulse.Lines = append(pulse.Lines, record.Line{Depot: depot, Up: microseconds(up), Down: microseconds(down)})
 			}
 		}
-		cpu, collections := used()
-		pulse.To, pulse.CPU, pulse.Collected = w.clock.Now(), cpu-cpuBefore, collections > collectionsBefore
-		cpuBefore, collectionsBefore = cpu, collections
+		now := readCounters()
+		pulse.To, pulse.CPU, pulse.Stolen = w.clock.Now(), now.cpu-before.cpu, now.stolen-min(before.stolen, now.stolen)
+		pulse.Collected, before = now.collections > before.collections, now
 		w.record.Add(pulse)
 	}
+}
+
+// counters has times in microseconds.
+type counters struct{ cpu, stolen, collections uint64 }
+
+func readCounters() counters {
+	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(collections)
+	stat, _ := os.ReadFile("/proc/stat") // without it, nothing counts as stolen
+	return counters{processorTime(), stolenPerCore(string(stat)), collections[0].Value.Uint64()}
+}
+
+// stolenPerCore reads /proc/stat, which has a line for all cores and then one for each.
+func stolenPerCore(stat string) uint64 {
+	const stealField, tick = 8, 10_000
+	first, _, _ := strings.Cut(stat, "\n")
+	fields, cores := strings.Fields(first), strings.Count(stat, "\ncpu")
+	if len(fields) <= stealField || cores == 0 {
+		return 0
+	}
+	ticks, _ := strconv.ParseUint(fields[stealField], 10, 64)
+	return ticks * tick / uint64(cores)
 }

@@ -96,7 +96,9 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	if err := child.SpreadLeaving(setup.ReservedCores, nice); err != nil {
 		return err
 	}
-	w.turns = shareProcessors(setup.Processors, setup.RealDisks)
+	if runtime.GOMAXPROCS(setup.Processors + spareProcessors); !setup.Busy {
+		w.turns = shareProcessors(setup.Processors, setup.RealDisks)
+	}
 	// WireGuard's pools count as live for two collections, so rare collections would
 	// make a gauge measure the lab's own pacing. It gets Go's default, as an agent does.
 	// So does a busy worker, whose heap follows its callers and not its few machines.
@@ -116,7 +118,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 		level = slog.LevelDebug
 	}
 	w.log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-	w.site = newSite(setup, wire.BroadcastTag(w.network))
+	w.site = newSite(setup, w.network)
 	dir := filepath.Join(w.session.Dir, record.Dir)
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(filepath.Join(w.session.Dir, ProfilesFolder), 0o755)); err != nil {
 		return err
@@ -125,7 +127,8 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	return err
 }
 
-func newSite(setup Setup, ofDenials [4]byte) *netem.Site {
+func newSite(setup Setup, network trust.Hash) *netem.Site {
+	ofDenials := wire.BroadcastTag(network)
 	depots := map[netip.AddrPort]int{}
 	var hidden []netem.Hidden
 	for _, place := range setup.Places {
