@@ -241,8 +241,8 @@ func TestStreamsLeaveANATButNeverEnterOne(t *testing.T) {
 		connect(depot, listen(depot, 1), InsideAddress(0).Addr())
 	}
 	// Without a source that the kernel can use, as towards another host, a neighbour still sees the inside address.
-	listener, unusable := listen(alsoEasy, 1), netip.MustParseAddr("192.0.2.7")
-	defer dial(t, w.network(alsoEasy), unusable, listener.Addr().String()).Close()
+	listener, unusable := listen(easy, 0), netip.MustParseAddr("192.0.2.7")
+	defer dial(t, w.network(easy), unusable, listener.Addr().String()).Close()
 	theirs := must(listener.Accept())
 	defer theirs.Close()
 	if sockets.AddrPort(theirs.RemoteAddr()).Addr() != unusable {

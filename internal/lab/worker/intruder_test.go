@@ -29,7 +29,7 @@ func startTarget(t *testing.T, network *trusttest.Network, member, neighbour Key
 	w := &Worker{
 		ctx: t.Context(), clock: remote.NewClock(), genesis: network.Genesis, network: network.ID, turns: new(turns),
 		log: slog.New(slog.DiscardHandler), record: trusttest.Must(record.Create(t.TempDir(), "worker")), machines: map[record.MachineID]*machine{},
-		site: newSite(Setup{Depots: 1, Places: places, Cuts: true}, w.network),
+		site: newSite(Setup{Depots: 1, Places: places, Cuts: true}, trust.Hash{}),
 	}
 	w.site.Cut(0, true)
 	w.turns.arrived.L = &w.turns.mu

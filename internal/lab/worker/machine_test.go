@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
@@ -24,7 +25,7 @@ func provisionOne(t *testing.T) *machine {
 	w := &Worker{
 		ctx: t.Context(), clock: remote.NewClock(), genesis: network.Genesis, network: network.ID, turns: new(turns),
 		log: slog.New(slog.DiscardHandler), record: trusttest.Must(record.Create(t.TempDir(), "worker")), machines: map[record.MachineID]*machine{},
-		site: newSite(Setup{Depots: 1, NATs: []scenario.NAT{scenario.NoUDP}, Places: []Place{place}}, w.network),
+		site: newSite(Setup{Depots: 1, NATs: []scenario.NAT{scenario.NoUDP}, Places: []Place{place}}, trust.Hash{}),
 	}
 	w.site.Cut(0, true)
 	w.turns.arrived.L = &w.turns.mu
