@@ -34,6 +34,25 @@ func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
 	}
 }
 
+// expectHops requires a run behind NAT to have traced denials from the signers, through links and down the depots.
+func expectHops(t *testing.T, rec *record.Record, r report.Report) {
+	t.Helper()
+	hops, timed := map[record.Way]int{}, map[record.Way]int{}
+	for _, p := range rec.Progress {
+		for _, hop := range p.Hops {
+			if hops[hop.Way]++; hop.Entered > hop.Due {
+				timed[hop.Way]++
+			}
+		}
+	}
+	if hops[record.Unknown] > 0 || hops[record.ParentDatagram] == 0 || timed[record.SignerDatagram] == 0 || timed[record.Link] == 0 {
+		t.Errorf("the hops by their ways are %v, and those timed on a line %v", hops, timed)
+	}
+	if len(rec.Pulses) == 0 || r.Time.Calls.Bands[0].Count == 0 || r.Time.Revocations.Phases[0].Count != r.Enforced.Count {
+		t.Errorf("%d pulses, and the time is told as %+v", len(rec.Pulses), r.Time)
+	}
+}
+
 // Every pair must connect. That a relayed call can take over P6's 5 s while relays fail is an expected failure.
 func TestBehindNATEveryPairConnects(t *testing.T) {
 	skipIfShort(t)
@@ -60,6 +79,7 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 			t.Errorf("%s was broken %d times: %q", name, promise.Broken, promise.Examples)
 		}
 	}
+	expectHops(t, rec, r)
 	if r.Paths.Direct == 0 || r.Paths.Relayed == 0 || r.MachinesAtHead != r.Machines {
 		t.Errorf("hidden machines do not use both kinds of path, or do not follow the log:\n%s", raw)
 	}

@@ -75,6 +75,7 @@ type fixture struct {
 	denials   []denial
 	denied    record.MachineID
 	sightings []sighting
+	hops      []hop
 }
 
 func newFixture() *fixture {
@@ -198,6 +199,7 @@ func (f *fixture) write(t *testing.T) string {
 	w := trusttest.Must(record.Create(dir, "all"))
 	addAll(w, f.Runs)
 	addAll(w, f.Usages)
+	addAll(w, f.Pulses)
 	addAll(w, f.Machines)
 	addAll(w, f.Starts)
 	addAll(w, f.Stops)
@@ -221,6 +223,9 @@ func (f *fixture) write(t *testing.T) string {
 	}
 	for _, d := range f.denials {
 		w.Deny(d.machine, d.at, w.Denial([]trust.Ref{f.credentials[1][f.denied].Target().Ref()}), d.flags)
+	}
+	for _, h := range f.hops { // the only denial is numbered 0
+		w.AddHop(h.machine, h.Hop)
 	}
 	past := record.AppendLogItem(record.AppendLogItem(nil, &f.net.Genesis), &f.net.Blocks[0])
 	for _, err := range []error{w.Close(), os.WriteFile(filepath.Join(dir, record.PastLog), past, 0o600), record.WriteLog(dir, f.net.Blocks[1:])} {
