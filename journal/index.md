@@ -181,6 +181,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
 - [What 0.10.0 costs on an ordinary day](cost-of-0.10.md)
 - [The roofline of a revocation, and the measured floor](roofline.md)
+- [Where the time goes, with 40,000 machines on separate hosts](where-the-time-goes.md)
 - [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)
 - [Receipts: what each kind needs, and one rule for leaving a replica](receipts.md)
 - [Signers that restart](signers-that-restart.md)
