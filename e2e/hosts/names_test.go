@@ -160,6 +160,9 @@ func TestA5NamesFollowTheMachinesInUserspace(t *testing.T) {
 	p.followNames("dig @127.0.0.1 -p 5300", "curl -sS --socks5-hostname 127.0.0.1:1080")
 }
 
+// likeDocker translates the queries for 127.0.0.11 to another resolver.
+const likeDocker = `nft 'table ip docker { chain o { type nat hook output priority -100; ip daddr 127.0.0.11 th dport 53 dnat to 127.0.0.1; }; }'`
+
 // strictFirewall lets out only DNS, the mesh and answers, and drops what it cannot place.
 const strictFirewall = `nft 'table inet strict {
 	chain i { type filter hook input priority 0; policy drop; ct state invalid drop; ct state established accept; iif lo accept; meta l4proto icmpv6 accept; th dport 7410-7412 accept; }
@@ -175,8 +178,12 @@ func TestA5EveryProgramResolvesNamesWhicheverResolverItAsks(t *testing.T) {
 		p.core.startResolver(address)
 	}
 	p.a.startResolver("127.0.0.1")
-	for i, resolvers := range []string{"10.0.0.1 10.0.0.53", "fd00::1", "127.0.0.1", "10.0.0.53"} {
-		if i == 3 {
+	p.b.startResolver(server)
+	for _, resolvers := range []string{"10.0.0.1 10.0.0.53", "fd00::1", "127.0.0.1", server, "127.0.0.11", "10.0.0.53"} {
+		switch resolvers {
+		case "127.0.0.11":
+			p.a.run(likeDocker)
+		case "10.0.0.53":
 			p.a.run(strictFirewall)
 		}
 		p.a.useResolvers(resolvers)
