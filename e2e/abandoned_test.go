@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -23,7 +24,9 @@ import (
 // The channel gets a value once that command's hang-up has been passed on too.
 func pauseAt(t *testing.T, node *localnet.Node, route string) <-chan error {
 	hungUp := make(chan error, 1)
-	socket, moved := node.Dir.Path("control.sock"), node.Dir.Path("moved.sock")
+	dir := harness.Must(os.Open(string(node.Dir)))(t) // its own path may be too long for a socket's address
+	t.Cleanup(func() { dir.Close() })
+	socket, moved := fmt.Sprintf("/proc/self/fd/%d/control.sock", dir.Fd()), fmt.Sprintf("/proc/self/fd/%d/moved.sock", dir.Fd())
 	harness.Must(0, os.Rename(socket, moved))(t)
 	listener := harness.Must(net.Listen("unix", socket))(t)
 	t.Cleanup(func() { listener.Close() })
