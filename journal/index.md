@@ -95,6 +95,7 @@ Each entry records one design decision: the problem, the options and what failed
 
 ## Tunnels and hosts
 
+- [Enforcing access rules on a machine](packet-filter.md)
 - [The tunnel: peers on demand, on unchanged wireguard-go](tunnel.md)
 - [Contact is one round trip, and silence starts another](contact.md)
 - [A rush of callers waits in a lobby](rush.md)

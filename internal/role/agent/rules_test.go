@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,69 @@ func TestP7ARebootOnAFullDiskBringsNoAccessBack(t *testing.T) {
 					t.Error("the peer has its access back")
 				}
 			})
+		}
+	}
+}
+
+// Each history ends with the port 443 open from the peer to the machine, and nothing else. It begins with the port 80.
+var changesOfAccess = map[string]func(f *fleet, own, peer *machine){
+	"rules": func(f *fleet, _, _ *machine) { f.setRules(tillsMayCall(443)) },
+	"the peer's move": func(f *fleet, _, peer *machine) {
+		f.setRules(inDepots(tillsMayCall(443), []string{"moved"}, nil))
+		f.commit(f.net.Amendment(f.net.Relabel(peer.keys, "", "moved")))
+	},
+	"its own move": func(f *fleet, own, _ *machine) {
+		f.setRules(inDepots(tillsMayCall(443), nil, []string{"moved"}))
+		f.commit(f.net.Amendment(f.net.Relabel(own.keys, "", "moved")))
+	},
+	"a tag that goes and comes back": func(f *fleet, _, peer *machine) {
+		f.commit(f.net.Amendment(f.net.Retag(peer.keys, "")))
+		f.setRules(tillsMayCall(443))
+		f.commit(f.net.Amendment(f.net.Retag(peer.keys, trust.TagSet(0))))
+	},
+}
+
+func tillsMayCall(port uint16) rules.Rule {
+	return rules.Rule{Name: "tills", Ports: rules.Range(rules.TCP, port, port)}
+}
+
+func inDepots(r rules.Rule, from, to []string) rules.Rule {
+	r.From.Depots, r.To.Depots = from, to
+	return r
+}
+
+func TestP6AMachineThatMissedAChangeOfAccessLearnsItFromAPeerAlone(t *testing.T) {
+	t.Parallel()
+	for name, change := range changesOfAccess {
+		for _, missed := range []int{2, 300} {
+			for _, calls := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%d blocks/calls %v", name, missed, calls), func(t *testing.T) {
+					f := newFleet(t, 8, 0)
+					m := f.enrol(0, "far", 1)[0]
+					f.net.Enrol(0, "absent", 3*roster.PageSlots)
+					peer := f.enrol(0, "office", 1)[0]
+					f.setRules(tillsMayCall(80))
+					f.commit(f.net.Amendment(f.net.Retag(peer.keys, trust.TagSet(0))))
+					f.awaitHead(m, peer)
+					m.flush()
+					m.node.PowerOff()
+					change(f, m, peer)
+					f.churn(missed)
+					f.awaitHead(peer)
+					f.replica.PowerOff()
+					m.node.Restart()
+					if calls {
+						f.talk(m, peer)
+					} else {
+						f.talk(peer, m)
+					}
+					f.await(time.Minute, "the new access", func() bool {
+						f.send(m, peer)
+						live, found := m.tunnel.peers[peer.tunnel.address]
+						return found && slices.Equal(live.Terms.Access().In, tillsMayCall(443).Ports)
+					})
+				})
+			}
 		}
 	}
 }

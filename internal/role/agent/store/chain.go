@@ -264,7 +264,7 @@ func (c *Chain) wrote(w *chainWrite) {
 	}
 }
 
-// aloneShutsOut reports whether a head may refuse a machine that the stored one passes, and that the journal has no denial of.
+// aloneShutsOut reports whether a head may refuse a machine or a port that the stored one passes, and that the journal has no denial of.
 func (c *Chain) aloneShutsOut(next *trust.State, applied []trust.Applied) bool {
 	newRun := next.Summary.Extension.Lineage.Current() != c.stored.Summary.Extension.Lineage.Current()
 	if applied == nil || newRun || next.Authority().Epoch != c.stored.Authority().Epoch {
@@ -275,7 +275,7 @@ func (c *Chain) aloneShutsOut(next *trust.State, applied []trust.Applied) bool {
 		for _, effect := range applied[i].Effects {
 			switch {
 			case effect.Kind == trust.KindReturn:
-			case effect.New == nil && effect.Old == nil:
+			case effect.New == nil && effect.Old == nil, effect.Kind == trust.KindAmend:
 				return true
 			case effect.New == nil, effect.Kind == trust.KindSuspend:
 				if _, again := ended[effect.Old.Slot]; again {

@@ -57,3 +57,21 @@ func TestG6APowerCutThatRuinsARevocationsBlockLeavesItsDenialOrItsHeight(t *test
 		}
 	}
 }
+
+func TestP7ARetagIsWitnessedAsARevocationIs(t *testing.T) {
+	l, syncs := newLog(t, 4, 3), 0
+	c := l.start(sim.SlowDisk{Disk: l.disk, Wait: func() { syncs++ }})
+	for _, change := range []func() trust.Update{
+		func() trust.Update { return c.net.SetRules([]trust.Tag{{Name: "till"}}, "") },
+		func() trust.Update { return c.net.Amendment(c.net.Retag(c.machines[0], trust.TagSet(0))) },
+	} {
+		syncs = 0
+		applied := c.net.Commit(change())
+		c.chain.Advance(c.net.State, []trust.Applied{applied})
+		c.chain.Save()
+		c.world.Run(time.Minute)
+	}
+	if syncs != 2 {
+		t.Errorf("a retag took %d syncs, and needs one for the head and one for its height", syncs)
+	}
+}
