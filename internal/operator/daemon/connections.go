@@ -79,7 +79,7 @@ func (l *connectionLog) report(status *control.AgentStatus) {
 	status.UnloggedConnections = l.file.leftOut
 	if l.file.err != nil {
 		status.Troubles = append(status.Troubles, control.Trouble{Check: "connection log", Detail: "the log of connections cannot be written: " + l.file.err.Error(),
-			Next: "make room, or give --connection-log a file that the agent may write; the package's service may write in /var/log/meshlock"})
+			Next: "make room, or give --connection-log a file that the agent may write; the package's service may write in /var/log/meshlock, if that is its user's"})
 	}
 }
 
