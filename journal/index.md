@@ -191,6 +191,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A wait states only what it observed, and machines tell the servers their sites and clone alarms](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
+- [A contact stays in datagrams](one-contact-protocol.md)
 - [Tags, amendments and access rules in the log](tags-in-the-log.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Verified names, and how queries reach the agent](verified-names.md)
