@@ -12,4 +12,4 @@
 
 **The rest** of review-4 is in [the page on slow calls](bug-K34-slow-calls-fill-the-line.md).
 
-**Test.** `TestOneSlowCalleeDoesNotSendEveryOtherCallToALink`.
+**Test.** `TestASilentCalleeIsCalledAgainAndNeverDialled`. [No call is sent to a link for another's silence](../one-contact-protocol.md) any more.

@@ -158,3 +158,12 @@ func TestACallForAForgottenFingerprintTurnsToALinkInOneRoundTrip(t *testing.T) {
 		t.Errorf("the link has %v to wait", call.Lead())
 	}
 }
+
+func TestACalleesWishForALinkDoesNotWaitBehindTheCallersOtherWork(t *testing.T) {
+	p, told := newPair(t), false
+	call := p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{farEnd} }, Done: func(*meet.Session) { told = true }})
+	p.meetings.Take(lane.Origin{From: farEnd}, p.other.ReadCall(p.sent[0], p.theirs.Fingerprint()).Decline(greeting.UseLink), func() {})
+	if !told || !call.Referred() || p.call().Lead() == 0 {
+		t.Error("the owner was not told at once, or the next Call has no lead")
+	}
+}
