@@ -1,4 +1,4 @@
-// Promises checks the shipped binary against P1 to P6 from outside. See docs/testing.md.
+// Promises checks the shipped binary against P1 to P7 from outside. See docs/testing.md.
 package main
 
 import (
@@ -52,6 +52,10 @@ func runCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&config.Cuts, "cuts", false, "also partition the network, in a namespace of its own; needs unshare, ip and nft")
 	cmd.Flags().BoolVar(&config.Power, "power", false, "also cut the power, which loses what was not synced")
 	cmd.Flags().BoolVar(&config.Clocks, "clocks", false, "also set nodes' clocks wrong; needs x86-64")
+	cmd.Flags().BoolVar(&config.Rules, "rules", false, "also keep changing access rules, tags, names and depots, and look names up")
+	cmd.Flags().BoolVar(&config.Fork, "fork", false, "end with a fork of the log, which must heal")
+	cmd.MarkFlagsMutuallyExclusive("rules", "upgrade")
+	cmd.MarkFlagsMutuallyExclusive("fork", "upgrade")
 	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
 	cmd.Flags().BoolVar(&keep, "keep", false, "also keep the directory of a network that passes")
 	return cmd
@@ -87,9 +91,7 @@ func runMany(ctx context.Context, config drive.Config, networks int, keep bool) 
 	group.Wait()
 	var sum check.Report
 	for _, report := range reports {
-		if report != nil {
-			sum = sum.Add(report)
-		}
+		sum = sum.Add(report)
 	}
 	return errors.Join(sum.Print(os.Stdout), errors.Join(errs...))
 }

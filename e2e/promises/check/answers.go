@@ -26,7 +26,8 @@ func (h *history) lists(r *Result) {
 		floor := h.acknowledgedBy(e.Began)
 		var wrong []string
 		for name, first := range h.machines {
-			m, listed := first.lifeAt(floor), slices.Contains(e.Names, name)
+			m := first.lifeAt(floor)
+			listed := h.atAny(floor, e.At, func(height uint64) bool { return slices.Contains(e.Names, cmp.Or(h.labelsAt(name, height).Name, name)) })
 			// A machine whose name was lost with the blocks goes by its address.
 			listed = listed || h.lostBefore(e.At) && slices.Contains(e.Names, "unknown-"+m.meshIP)
 			later := func(height uint64) bool { return h.log[height].Time > e.At.Add(h.skew) }

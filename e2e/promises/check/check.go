@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -43,10 +44,12 @@ func (r *Result) expect(holds bool, otherwise string, args ...any) {
 	}
 }
 
-var checks = []struct {
+type check struct {
 	name, counts string
 	run          func(*history, *Result)
-}{
+}
+
+var checks = []check{
 	{"P1 gate", "lines that crossed the mesh, between machines that both ends trusted", (*history).gate},
 	{"P1 shut-out", "attempts by an untrusted machine on one that knew it, none answered", (*history).shutOut},
 	{"P1 cut off", "those of them by a machine from after a stolen signer's cut-off", (*history).shutOutCutOff},
@@ -106,11 +109,41 @@ var checks = []struct {
 	{"processes", "statuses of a process of modest size; none ended by itself", (*history).processes},
 }
 
+// accessChecks apply to a network that has rules.
+var accessChecks = []check{
+	{"P7 filter", "lines on guarded ports, on calls that both ends' heads allowed", (*history).filter},
+	{"P7 closed", "calls that an end's head forbade, none opened", (*history).closedPorts},
+	{"P7 open", "calls that both ends' heads allowed, with a line through in 5 s", (*history).openPorts},
+	{"A1 asked", "tags, names, depots and rules in the log that a client had asked for", (*history).labelsAsked},
+	{"A1 shown", "statuses and answers with the log's name and tags", (*history).labelsShown},
+	{"A2 grants", "tags that one signer gave or took, and that it may grant", (*history).grants},
+	{"A2 kept", "retags, renames and moves that were reported, and are in the log", (*history).amendmentsKept},
+	{"A3 reset", "connections that a change forbade, none standing 5 s later", (*history).resets},
+	{"A3 spared", "connections that every head allowed, none reset", (*history).undisturbed},
+	{"A5 names", "answers of DNS that were right for the machine's head", (*history).names},
+	{"A5 answered", "look-ups in an idle network or with every replica down, none failed", (*history).namesAnswered},
+	{"why --port", "verdicts of a head with all that was acknowledged before", (*history).verdicts},
+}
+
 // A Report has a Result for each check.
 type Report []Result
 
 // Run checks events that are in the order of record.Read. Hosts' clocks may differ by skew.
 func Run(events []record.Event, skew time.Duration) (Report, error) {
+	events, forked := splitAtFork(events)
+	applicable := checks
+	if slices.ContainsFunc(events, func(e record.Event) bool { return e.Op == record.SetRules }) {
+		applicable = slices.Concat(checks, accessChecks)
+	}
+	report, err := apply(applicable, events, skew)
+	if err != nil || forked == nil {
+		return report, err
+	}
+	sequel, err := apply(forkChecks, forked, skew)
+	return append(report, sequel...), err
+}
+
+func apply(checks []check, events []record.Event, skew time.Duration) (Report, error) {
 	h, err := newHistory(events, skew)
 	if err != nil {
 		return nil, err
@@ -123,13 +156,18 @@ func Run(events []record.Event, skew time.Duration) (Report, error) {
 	return report, nil
 }
 
-// Add returns the sum of two reports, of which the first may be nil.
+// Add returns the sum of two reports.
 func (report Report) Add(other Report) Report {
-	sum := append(Report(nil), other...)
-	for i, r := range report {
+	sum := slices.Clone(report)
+	for _, r := range other {
+		i := slices.IndexFunc(sum, func(earlier Result) bool { return earlier.Name == r.Name })
+		if i < 0 {
+			sum = append(sum, r)
+			continue
+		}
 		sum[i].Checked += r.Checked
-		sum[i].Broken = append(r.Broken[:len(r.Broken):len(r.Broken)], other[i].Broken...)
-		sum[i].Slowest = max(r.Slowest, other[i].Slowest)
+		sum[i].Broken = slices.Concat(sum[i].Broken, r.Broken)
+		sum[i].Slowest = max(sum[i].Slowest, r.Slowest)
 	}
 	return sum
 }

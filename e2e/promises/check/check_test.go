@@ -288,12 +288,12 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 	s := newStory()
 	plain := s.check(t)
 	s.loseEveryDisk()
-	report := plain.Add(s.check(t)).Add(newSequel().check(t))
+	report := plain.Add(s.check(t)).Add(newSequel().check(t)).Add(newGuarded().check(t)).Add(newForked().check(t))
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
 	spoiled := map[string]bool{}
-	for _, spoiler := range slices.Concat(spoilers, sequelSpoilers) {
+	for _, spoiler := range slices.Concat(spoilers, sequelSpoilers, guardedSpoilers, forkSpoilers) {
 		spoiled[spoiler.check] = true
 	}
 	for _, result := range report {
@@ -306,6 +306,8 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 func TestEachCheckFailsOnARecordThatBreaksItsPromise(t *testing.T) {
 	expectEachCaught(t, newStory, spoilers)
 	expectEachCaught(t, newSequel, sequelSpoilers)
+	expectEachCaught(t, newGuarded, guardedSpoilers)
+	expectEachCaught(t, newForked, forkSpoilers)
 }
 
 func expectEachCaught(t *testing.T, good func() *story, spoilers []spoiler) {

@@ -23,6 +23,10 @@ func (h *history) mayEndSo(e *record.Event) bool {
 		return refused || notFound || e.Exit == record.Forbidden
 	case record.Why: // whys judges it
 		return refused || notFound
+	case record.MayCall: // verdicts judges it
+		return refused
+	case record.Amend:
+		return e.Exit == record.NeedsApprovals || refused && h.mayRefuseAmendment(e)
 	case record.Ping: // pings judges it
 		return true
 	case record.Tokens:

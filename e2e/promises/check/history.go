@@ -22,10 +22,18 @@ type history struct {
 	machines map[string]*machine
 	// authority has the one in force at each height.
 	authority []*record.Authority
+	// rules has those in force at each height, which are nil in an open network. The tags keep their numbers for good.
+	rules    []*record.Rules
+	tagNames []string
+	labels   map[string][]labels
+	// bearers lists the machines that ever had each name.
+	bearers map[string][]string
 	// gapEnds has the head from which each recovery went on. The log above has the lost blocks from the archives.
 	gapEnds []uint64
 	// acks are in the order of their answers.
 	acks []acknowledgement
+	// amended are the answers that name a head with an amendment.
+	amended []*record.Event
 }
 
 // A node is what the record says of one.
@@ -47,7 +55,7 @@ type fault struct {
 }
 
 func newHistory(events []record.Event, skew time.Duration) (*history, error) {
-	h := &history{skew: skew, of: map[record.Kind][]*record.Event{}, nodes: map[string]*node{}, byRole: map[string][]*node{}, machines: map[string]*machine{}}
+	h := &history{skew: skew, of: map[record.Kind][]*record.Event{}, nodes: map[string]*node{}, byRole: map[string][]*node{}, machines: map[string]*machine{}, labels: map[string][]labels{}, bearers: map[string][]string{}}
 	for i := range events {
 		e := &events[i]
 		h.of[e.Kind] = append(h.of[e.Kind], e)
@@ -71,12 +79,16 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 			authority = block.Authority
 		}
 		h.authority = append(h.authority, authority)
+		h.noteRules(block)
 		for _, u := range block.Updates {
 			for i, effect := range u.Effects {
 				if u.Kind == "admit" || u.Kind == record.Reinstate {
 					holders[effect.Slot] = effect.Machine
 				} else if effect.Machine == "" {
 					u.Effects[i].Machine = holders[effect.Slot]
+				}
+				if u.Kind == "admit" || u.Kind == record.Amend {
+					h.noteLabels(u.Effects[i], uint64(height))
 				}
 			}
 			h.apply(u, uint64(height))
@@ -86,7 +98,7 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 		n.faults = append(n.faults, n.cuts...)
 		sort.SliceStable(n.faults, func(i, j int) bool { return n.faults[i].from < n.faults[j].from })
 	}
-	h.acks = h.acknowledgements()
+	h.acks, h.amended = h.acknowledgements(), h.answersTo(record.Amend)
 	return h, nil
 }
 
@@ -139,6 +151,11 @@ func (h *history) acknowledgedBy(t record.Time) (height uint64) {
 	for _, ack := range h.acks {
 		if ack.At.Add(h.skew) < t {
 			height = max(height, ack.height)
+		}
+	}
+	for _, e := range h.amended {
+		if e.At.Add(h.skew) < t {
+			height = max(height, e.Height)
 		}
 	}
 	return height

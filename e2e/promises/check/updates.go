@@ -51,7 +51,7 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 				cause := cmp.Or(firsts[[2]string{m.end.Kind, e.Subject}], never)
 				ack.first, ack.height = min(ack.first, cause), cmp.Or(e.Height, m.gone)
 			}
-		case e.Op == record.Latest || e.Op == record.Fleet: // their heights are no receipts
+		case e.Op == record.Latest || e.Op == record.Fleet || e.Op == record.Amend: // their heights are no receipts
 			continue
 		case e.Height == 0: // it had nothing to do, or needs more approvals
 			continue

@@ -73,12 +73,14 @@ type status struct {
 	Replica struct{ Leader bool }
 	Agent   struct {
 		Standing string
+		Tags     []string
 		Machine  machineJSON
 	}
 }
 
 type machineJSON struct {
 	Name, State, Reason string
+	Tags                []string
 	Admitted            uint64
 	Generation          uint32
 	NodeKey             string `json:"node_key"`
@@ -141,6 +143,7 @@ func (c *client) watch(ctx context.Context) {
 			Stored: *cmp.Or(s.Stored, &s.Height),
 			Height: s.Height, Head: s.Head, Trusted: record.Keys(keys), LockOff: s.LockOff, Alarms: s.Alarms,
 			Ready: s.Ready, Stale: s.Stale, Denials: s.Denials, Budgets: budgets, MemoryMB: residentMB(s.PID),
+			Labels:   record.Labels{Name: s.Agent.Machine.Name, Tags: s.Agent.Tags},
 			Admitted: s.Agent.Machine.Admitted, MeshIP: s.Agent.Machine.MeshIP,
 			Member: s.Agent.Standing == "member", Generation: s.Agent.Machine.Generation, NodeKey: s.Agent.Machine.NodeKey,
 		})

@@ -61,9 +61,9 @@ var tables atomic.Int32
 func part(ctx context.Context, how string, side []*client, others []string, oneWay bool, lasting time.Duration) error {
 	table := fmt.Sprint("ip cut", tables.Add(1))
 	inside, outside := "{"+strings.Join(addresses(side), ",")+"}", "{"+strings.Join(others, ",")+"}"
-	proxies := fmt.Sprintf("{%d,%d,%d,%d}", residentPorts+3, residentPorts+4, guestPorts+3, guestPorts+4)
+	proxies := fmt.Sprintf("{%d,%d,%d,%d,%d-%d}", residentPorts+3, residentPorts+4, guestPorts+3, guestPorts+4, dnsPort, behindGuarded+len(guardedPorts))
 	rules := []string{
-		"tcp dport " + proxies + " accept", "tcp sport " + proxies + " accept",
+		"th dport " + proxies + " accept", "th sport " + proxies + " accept",
 		"ip saddr " + inside + " ip daddr " + inside + " accept", "ip saddr " + inside + " ip daddr " + outside + " drop",
 	}
 	if !oneWay {

@@ -48,6 +48,13 @@ func (w *world) decks() [][]fault {
 	if !w.Upgrade { // machines of 0.9.1 know no suspension
 		decks = append(decks, []fault{w.suspendAndResume, w.revokeSuspended}, []fault{w.resumeOnApprovals, w.discardApproval, w.revokeByAPI}, []fault{w.revokeAndReinstate, w.usePermit})
 	}
+	if w.Rules {
+		nomad := func(r *rand.Rand) []*client { return []*client{pick(r, w.nomads).client} }
+		decks = append(decks, []fault{kill(nomad), kill(nomad), freeze(nomad), freeze(nomad), slow(nomad), hang(nomad)})
+		if w.Power {
+			decks[len(decks)-1] = append(decks[len(decks)-1], cutPower(nomad))
+		}
+	}
 	if w.Cuts {
 		decks = append(decks, w.cuts(leader), []fault{w.cutDepotFromServers})
 	}

@@ -197,7 +197,7 @@ func (w *world) releaseSigner(ctx context.Context, r *rand.Rand) error {
 		revive := killAll(record.Kill, released)
 		proposer.insist(ctx, is(true), func(int) []string { return []string{"signer", "release", released.Name} })
 		machines := []*client{w.planted.client}
-		for _, m := range append([]*machine{l.machine}, w.residents...) {
+		for _, m := range slices.Concat([]*machine{l.machine}, w.residents, w.nomads) {
 			m.await(ctx, check.Reach, is(true))
 			machines = append(machines, m.client)
 		}

@@ -43,6 +43,8 @@ type machine struct {
 	rotateNow chan struct{}
 	// token is the one that admitted it.
 	token token
+	// meshIP is set once it has joined.
+	meshIP string
 }
 
 func newMachine(node *localnet.Node, role string, out *record.Writer, peers []string) *machine {
@@ -90,6 +92,7 @@ func (m *machine) join(ctx context.Context, tokenFile string) error {
 	}
 	for ; ; pause(ctx, statusEvery) {
 		err := command(ctx, m.client, record.Join, m.Name, func(k machineJSON) record.Event {
+			m.meshIP = k.MeshIP
 			return record.Event{Height: k.Admitted, Generation: k.Generation, NodeKey: k.NodeKey}
 		}, "join", "--name", m.Name, "--token-file", tokenFile)
 		if err == nil || ctx.Err() != nil {

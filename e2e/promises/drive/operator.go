@@ -21,6 +21,8 @@ type proposalJSON struct {
 	Receipt  receiptJSON
 }
 
+func (p proposalJSON) event() record.Event { return record.Event{Proposal: p.ID} }
+
 // operate is a signer's operator, who races the others to revoke guests,
 // changes the policy now and then, and approves whatever is proposed.
 // Each operator has a different number, from 0 to 7.
@@ -87,7 +89,10 @@ func (c *client) revokeBy(ctx context.Context, name string, args ...string) erro
 }
 
 func (k machineJSON) shown() record.Event {
-	return record.Event{State: k.State, Reason: k.Reason, Generation: k.Generation, NodeKey: k.NodeKey, Admitted: k.Admitted, Why: k.Revoked.Note.Reason}
+	return record.Event{
+		State: k.State, Reason: k.Reason, Generation: k.Generation, NodeKey: k.NodeKey, Admitted: k.Admitted, Why: k.Revoked.Note.Reason,
+		Labels: record.Labels{Name: k.Name, Tags: k.Tags},
+	}
 }
 
 // propose returns the proposal, if the answer has it.
@@ -98,7 +103,7 @@ func (c *client) propose(ctx context.Context, args ...string) (made proposalJSON
 	}
 	_ = command(ctx, c, record.Propose, subject, func(p proposalJSON) record.Event {
 		made = p
-		return record.Event{Proposal: p.ID}
+		return p.event()
 	}, args...) // recorded
 	return made
 }

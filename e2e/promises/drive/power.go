@@ -16,11 +16,7 @@ func cutPower(of victims) fault {
 	return func(ctx context.Context, r *rand.Rand) error {
 		nodes := of(r)
 		release := hangAll(nodes...)
-		thaw, err := freezeAll(nodes...)
-		for _, c := range nodes {
-			err = errors.Join(err, c.awaitFrozen(ctx), saveCopy(c.Dir.Data()))
-		}
-		err = errors.Join(err, thaw())
+		err := whileFrozen(ctx, nodes, saveCopy)
 		pause(ctx, upTo(r, 2*time.Second))
 		revive := killAll(record.Kill, nodes...)
 		release()
@@ -29,4 +25,13 @@ func cutPower(of victims) fault {
 		}
 		return errors.Join(err, revive())
 	}
+}
+
+// whileFrozen does something to the disks of running nodes, all at one instant of theirs.
+func whileFrozen(ctx context.Context, nodes []*client, do func(data string) error) error {
+	thaw, err := freezeAll(nodes...)
+	for _, c := range nodes {
+		err = errors.Join(err, c.awaitFrozen(ctx), do(c.Dir.Data()))
+	}
+	return errors.Join(err, thaw())
 }

@@ -35,6 +35,10 @@ type Config struct {
 	Cuts bool
 	// Power adds power cuts that lose writes, and Clocks adds wrong clocks.
 	Power, Clocks bool
+	// Rules gives the network access rules, which keep changing, as do some machines' tags, names and depots.
+	Rules bool
+	// Fork ends the run with a fork of the log.
+	Fork bool
 }
 
 // patience only turns a hang into a failure.
@@ -63,6 +67,7 @@ type world struct {
 	invitations []token
 	residents   []*machine
 	names       []string
+	nomads      []*machine
 	// planted is the machine that the stolen signer admits after its cut-off.
 	planted *machine
 	// visiting is held for reading by each guest, so that a fault can wait until there are none.
@@ -76,7 +81,11 @@ type world struct {
 // Run founds a network, drives it through faults and lets it settle. An error
 // means that the run could not be completed, or that a log failed its audit. The record may say why.
 func Run(ctx context.Context, config Config) (err error) {
-	ctx, giveUp := context.WithTimeout(ctx, config.For+patience)
+	limit := config.For + patience
+	if config.Fork {
+		limit += patience
+	}
+	ctx, giveUp := context.WithTimeout(ctx, limit)
 	defer giveUp()
 	w := &world{Config: config}
 	if w.out, err = record.Append(filepath.Join(config.Dir, RecordFile)); err != nil {
@@ -99,7 +108,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := w.populate(ctx); err != nil {
 		return err
 	}
-	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.idle(ctx), w.settle(ctx))
+	r := rand.New(rand.NewPCG(config.Seed, 0))
+	if err := errors.Join(w.load(ctx, r), w.idle(ctx), w.settle(ctx)); err != nil || !w.Fork {
+		return err
+	}
+	return w.playFork(ctx, r)
 }
 
 func (w *world) populate(ctx context.Context) error {
@@ -118,6 +131,11 @@ func (w *world) populate(ctx context.Context) error {
 	if err := w.openAPI(ctx); err != nil {
 		return err
 	}
+	if w.Rules {
+		if err := w.guard(ctx); err != nil {
+			return err
+		}
+	}
 	for i := range w.Residents {
 		w.names = append(w.names, fmt.Sprint("resident", i+1))
 	}
@@ -133,6 +151,9 @@ func (w *world) populate(ctx context.Context) error {
 		if err := m.serve(ctx, &w.watchers); err != nil {
 			return err
 		}
+	}
+	if w.Rules {
+		return w.admitNomads(ctx)
 	}
 	return nil
 }
@@ -159,6 +180,9 @@ func (w *world) admitBy(ctx context.Context, name, role string, token token) (*m
 func (w *world) newMachine(name, role string) *machine {
 	m := newMachine(w.network.NewNode(home.Agent, name), role, w.out, w.names)
 	w.adopt(m.client)
+	if w.Rules {
+		m.exposeGuarded()
+	}
 	return m
 }
 
@@ -236,6 +260,9 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 	for _, c := range slices.Concat(w.replicas, w.signers) {
 		r := fork(r)
 		clients.Go(func() error { c.inquire(ctx, r, w.names, w.signers); return nil })
+	}
+	if w.Rules {
+		w.startAccessClients(ctx, clients, r)
 	}
 	return nil
 }

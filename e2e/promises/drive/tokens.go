@@ -18,11 +18,12 @@ type token struct {
 	path, depot string
 	issued      record.Time
 	// ends is record.UsedUp or record.Expired for a token that ends by itself.
-	ends string
+	ends   string
+	tagged bool
 }
 
 func (w *world) newToken(issuer *client, label, depot string) token {
-	return token{issuer: issuer, path: filepath.Join(w.Dir, label+".token"), depot: depot}
+	return token{issuer: issuer, path: filepath.Join(w.Dir, label+".token"), depot: depot, tagged: w.Rules}
 }
 
 // issue replaces the file, repeating the command for as long as the servers may take to resume.
@@ -31,6 +32,9 @@ func (t *token) issue(ctx context.Context) (err error) {
 	terms := map[string][]string{
 		"": {"--uses", "10000"}, record.UsedUp: {"--uses", "1"}, record.Expired: {"--expires", record.ShortLife.String()},
 	}[t.ends]
+	if t.tagged {
+		terms = append(terms, "--tag", record.Staff)
+	}
 	await(ctx, check.Reach, func() bool {
 		text, err = t.issuer.Run(ctx, "", append([]string{"token", "create", "--depot", t.depot}, terms...)...)
 		return err == nil

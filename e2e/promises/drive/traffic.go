@@ -27,6 +27,16 @@ const (
 // serveEchoes records and returns each line that a peer sends. A line is the
 // sender's name and the time just before it was written.
 func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
+	accept(ctx, listener, func(conn net.Conn) {
+		readLines(conn, func(from string, sent record.Time) {
+			m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
+			writeLine(conn, m.Name, sent)
+		})
+	})
+}
+
+// accept serves each connection until the context ends.
+func accept(ctx context.Context, listener net.Listener, serve func(net.Conn)) {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -38,10 +48,7 @@ func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
 		serving.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			readLines(conn, func(from string, sent record.Time) {
-				m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
-				writeLine(conn, m.Name, sent)
-			})
+			serve(conn)
 		})
 	}
 }
@@ -61,18 +68,18 @@ func (m *machine) talk(ctx context.Context, peer string) {
 	}
 }
 
-func (m *machine) dial(ctx context.Context, peer string) (net.Conn, error) {
+func (m *machine) dial(ctx context.Context, peer, port string) (net.Conn, error) {
 	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
+	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, port))
 }
 
 // stream keeps one connection to a peer for as long as it lasts, and then opens another.
 func (m *machine) stream(ctx context.Context, peer string) {
 	for ; ctx.Err() == nil; pause(ctx, redialAfter) {
-		conn, err := m.dial(ctx, peer)
+		conn, err := m.dial(ctx, peer, echoPort)
 		if err != nil {
 			continue
 		}
@@ -97,7 +104,7 @@ func (m *machine) converse(ctx context.Context, peer string) {
 	ctx, cancel := context.WithTimeout(ctx, connectionLife)
 	defer cancel()
 	m.add(record.Event{Kind: record.Sent, Subject: peer})
-	conn, err := m.dial(ctx, peer)
+	conn, err := m.dial(ctx, peer, echoPort)
 	if err != nil {
 		return
 	}

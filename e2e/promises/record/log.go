@@ -13,6 +13,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
 
@@ -27,6 +28,8 @@ type Block struct {
 	Updates []Update `json:"updates,omitempty"`
 	// Authority is set where it changes.
 	Authority *Authority `json:"authority,omitempty"`
+	// Access is set where the settings change.
+	Access *Access `json:"access,omitempty"`
 }
 
 // Recovers reports whether the block seals a recovery.
@@ -61,13 +64,17 @@ type Update struct {
 
 // An Effect is on one machine. An admission and a rotation give it a key.
 type Effect struct {
-	// Machine is empty if the log knew it only by its Slot, after a recovery.
+	// Machine is its first name. That is empty if the log names only its Slot, as in an amendment or after a recovery.
 	Machine    string `json:"machine"`
 	Slot       uint32 `json:"slot,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
 	// MeshIP is set by an admission and by a reinstatement.
 	MeshIP string `json:"mesh_ip,omitempty"`
+	// An admission and an amendment give all the Tags, by number, and any new Name and Depot.
+	Name  string   `json:"name,omitempty"`
+	Depot string   `json:"depot,omitempty"`
+	Tags  []uint16 `json:"tags,omitempty"`
 }
 
 // An Authority is what the promises need to know of one.
@@ -138,6 +145,9 @@ func appendBlock(log []Block, data []byte) ([]Block, error) {
 		block.Updates = append(block.Updates, update(&entry))
 		if change := entry.Update.Change; change != nil {
 			block.Authority = authority(&change.Authority)
+			if change.Settings != nil && err == nil {
+				block.Access, err = access(change.Settings)
+			}
 		}
 	}
 	return append(log, block), err
@@ -162,6 +172,10 @@ func update(entry *trust.Entry) Update {
 		out.Alone = true
 	case trust.KindHold:
 		out.Alone, out.Ticket = true, new(uint64(u.Hold.Ticket))
+	case trust.KindAmend: // no workload amends several machines at once
+		if entry.Outcomes[0].Refusal == 0 {
+			out.Alone, out.Ticket = true, new(uint64(u.Amendment.Machines[0].Ticket))
+		}
 	case trust.KindReturn:
 		out.Signer = int(u.Return.Signer)
 	case trust.KindChange:
@@ -187,6 +201,8 @@ func kindOf(u *trust.Update) string {
 		return Suspend
 	case trust.KindResumption:
 		return Resume
+	case trust.KindAmendment:
+		return Amend
 	}
 	return u.Kind.String()
 }
@@ -196,18 +212,35 @@ func effect(u *trust.Update, item int, outcome *trust.Outcome) (_ Effect, acted 
 	case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 	case u.Kind == trust.KindAdmit:
 		a, address := &u.Admissions[item], trust.HostAddress(cmp.Or(outcome.Fresh, roster.SlotHost(outcome.Slot)))
-		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String()}, true
+		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String(), Depot: a.Depot, Tags: a.Tags.Numbers()}, true
 	case u.Kind == trust.KindReinstate:
 		m := &u.Reinstatement.Machines[item]
 		return Effect{Machine: m.Name, Slot: outcome.Slot, MeshIP: trust.HostAddress(m.Host).String()}, true
+	case u.Amendment != nil:
+		m := &u.Amendment.Machines[item]
+		return Effect{Slot: ref.Slot, Name: m.Name, Depot: m.Depot, Tags: m.Tags.Numbers()}, true
 	case u.Kind == trust.KindRotate:
-		return Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()}, true
+		return Effect{Machine: outcome.Old.Signed().Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()}, true
 	case named && (outcome.Old == nil || outcome.Old.StandsIn()):
 		return Effect{Slot: ref.Slot}, true
 	case outcome.Old != nil:
-		return Effect{Machine: outcome.Old.Name}, true
+		return Effect{Machine: outcome.Old.Signed().Name}, true
 	}
 	return Effect{}, false
+}
+
+func access(settings *trust.Settings) (*Access, error) {
+	out := new(Access)
+	for _, tag := range settings.Tags {
+		out.Tags = append(out.Tags, tag.Name)
+	}
+	set, err := rules.Decode(settings.Tags, settings.Access())
+	for _, rule := range set.Rules {
+		if strings.HasPrefix(rule.Name, VersionPrefix) {
+			out.Version = rule.Name
+		}
+	}
+	return out, err
 }
 
 func numbers(ids []trust.SignerID) (out []int) {

@@ -55,6 +55,9 @@ const (
 	Streamed Kind = "streamed"
 	// Idle is a time in which no client asked for a change.
 	Idle Kind = "idle"
+	// Forking is when the driver begins to make a fork, and Healed when it has stopped waiting for the heal.
+	Forking Kind = "forking"
+	Healed  Kind = "healed"
 	// Exported is a node's whole log at the end, and Archived the same just before the servers lose their disks.
 	Exported Kind = "exported"
 	Archived Kind = "archived"
@@ -237,6 +240,12 @@ type Event struct {
 	Budgets []int `json:"budgets,omitempty"`
 	// MemoryMB is the process's resident size.
 	MemoryMB int `json:"memory_mb,omitempty"`
+
+	// Labels are those that an Amend asks for, or that a status or an answer shows.
+	Labels Labels `json:"labels,omitzero"`
+	Rules  *Rules `json:"rules,omitempty"`
+	Callee string `json:"callee,omitempty"`
+	Port   int    `json:"port,omitempty"`
 
 	Log []Block `json:"log,omitempty"`
 }
