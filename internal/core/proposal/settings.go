@@ -29,7 +29,7 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 		d.add("End support for agents of 0.8.0 and older.")
 	}
 	if next.OldAgentsEnded && !old.OldAgentsEnded {
-		d.add("END SUPPORT for agents of 0.9.1 and older. Any that remain can miss revocations and lose their peers until they are upgraded. This cannot be undone.")
+		d.add("END SUPPORT for agents of 0.9.1 and older. Any that remain can miss revocations, ignore access rules and lose their peers until they are upgraded. This cannot be undone.")
 	}
 	if was, now := describeReturns(old), describeReturns(next); was != now {
 		d.add("Change the spent tickets that come back to each signer from %s to %s.", was, now)

@@ -156,9 +156,9 @@ func TestThePreviewKnowsThatADepotsMachinesStillCallEachOther(t *testing.T) {
 	const tills, stray = `4 machines tagged till ("t0", "t1", "t2", ...)`, `1 machine without tags ("stray")`
 	want := []string{
 		`NO RULE SELECTS 1 machine ("stray"), which can then neither call nor be called.`,
-		tills + " can no longer call " + tills + " outside the caller's own depot on every port.",
-		tills + " can no longer call " + stray + " on every port.",
-		stray + " can no longer call " + tills + " on every port.",
+		tills + " can no longer call " + tills + " outside the caller's own depot on any port.",
+		tills + " can no longer call " + stray + " on any port.",
+		stray + " can no longer call " + tills + " on any port.",
 		"No machine gains access.",
 	}
 	if got := rules.Preview(open, set, fleet); !slices.Equal(got, want) {

@@ -190,3 +190,6 @@ func (p Ports) String() string {
 		return strings.Join(p.Words(), ", ")
 	}
 }
+
+// Negated is String for a sentence with "no" in it, where "every port" would leave open whether some remain.
+func (p Ports) Negated() string { return strings.Replace(p.String(), "every", "any", 1) }

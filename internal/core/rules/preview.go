@@ -63,11 +63,11 @@ func (s *Set) listShifts(shifts []Shift, verb string) (lines []string) {
 		return []string{fmt.Sprintf("No machine %ss access.", verb)}
 	}
 	for _, shift := range shifts[:min(len(shifts), maxPreviewed)] {
-		can := "can no longer"
+		can, ports := "can no longer", shift.Ports.Negated()
 		if shift.Gain {
-			can = "can now"
+			can, ports = "can now", shift.Ports.String()
 		}
-		lines = append(lines, fmt.Sprintf("%s %s call %s%v on %v.", s.partyWords(shift.Callers), can, s.partyWords(shift.Callees), shift.Place, shift.Ports))
+		lines = append(lines, fmt.Sprintf("%s %s call %s%v on %s.", s.partyWords(shift.Callers), can, s.partyWords(shift.Callees), shift.Place, ports))
 	}
 	if more := len(shifts) - maxPreviewed; more > 0 {
 		lines = append(lines, fmt.Sprintf("%d more groups of machines, none of them larger, %s access too.", more, verb))

@@ -16,7 +16,10 @@ func (s *Set) RuleWords(r *Rule) string {
 	if r.SameDepot {
 		words += " within its own depot"
 	}
-	return fmt.Sprintf("%s on %v (%q)", words, r.Ports, r.Name)
+	if words += fmt.Sprintf(" on %v", r.Ports); r.Name == "" {
+		return words
+	}
+	return fmt.Sprintf("%s (%q)", words, r.Name)
 }
 
 // TestWords says what a test holds, as in `allows scanner to call wms on tcp:443, and forbids it on tcp:22`.

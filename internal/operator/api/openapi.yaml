@@ -408,7 +408,7 @@ components:
             time: {$ref: "#/components/schemas/Time"}
             by: {$ref: "#/components/schemas/Texts"}
             note: {$ref: "#/components/schemas/Note"}
-            resumable_by: {type: string, description: "The signer that may resume it alone. Without one, that takes approvals."}
+            resumable_by: {type: string, description: "The signer that may resume it alone, if it may give its tags. Without one, that takes approvals."}
         cut_off: {type: boolean, description: "It has gone, and a stolen signer had vouched for it after its cut-off, so it cannot be reinstated."}
         suspending: {type: boolean, description: "It is blocked only by a suspension that is not sealed yet."}
         reinstatements:

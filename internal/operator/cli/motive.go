@@ -31,7 +31,7 @@ func decisionRows(table terminal.Table, m *control.Machine) {
 		}
 	}
 	if m.Suspended != nil && m.Suspended.Resumer != "" {
-		table.Row("resume", "on "+m.Suspended.Resumer+" alone, or with approvals")
+		table.Row("resume", "on "+m.Suspended.Resumer+" alone"+ifGranter(*m)+", or with approvals")
 	} else if m.Suspended != nil {
 		table.Row("resume", "with approvals")
 	}

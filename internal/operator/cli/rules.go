@@ -220,7 +220,8 @@ that you do not overwrite their change.`,
 			if err != nil {
 				return inFile(args[0], err)
 			}
-			return a.proposeWith(control.Draft{Edit: control.Edit{Access: compiled.Edit}}, proposalSteps{access: compiled.Access})
+			vet := func(control.Review) error { return a.refuseRulesForOldAgents(compiled.Mode) }
+			return a.proposeWith(control.Draft{Edit: control.Edit{Access: compiled.Edit}}, proposalSteps{vet: vet, access: compiled.Access})
 		}),
 	}
 	rulesFileFlags(cmd, &file)

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
@@ -44,19 +47,39 @@ func (a *app) noteOldServers() error {
 	return err
 }
 
-func (a *app) noteOldAgents() error {
+// countOldAgents polls the fleet, and says what it found in a sentence.
+func (a *app) countOldAgents() (old int, words string, _ error) {
 	fleet, err := a.askFleet(control.FleetQuery{}, false)
-	if err != nil {
-		return err
-	}
-	old, unheard := 0, fleet.Machines
+	unheard := fleet.Machines
 	for release, machines := range fleet.Releases {
 		if unheard -= machines; control.IsOldRelease(release) {
 			old += machines
 		}
 	}
-	a.note("Of %s, %d run 0.9.1 or older, and %d did not answer. `meshlock fleet` lists them.", terminal.Count(fleet.Machines, "machine"), old, unheard)
-	return nil
+	return old, fmt.Sprintf("Of %s, %d run 0.9.1 or older, and %d did not answer", terminal.Count(fleet.Machines, "machine"), old, unheard), err
+}
+
+func (a *app) noteOldAgents() error {
+	_, words, err := a.countOldAgents()
+	if err == nil {
+		a.note("%s. `meshlock fleet` lists them.", words)
+	}
+	return err
+}
+
+// refuseRulesForOldAgents stops the first access rules, and the start of their enforcement, while an agent of 0.9.1 answers.
+// Such an agent cannot read a head with rules. It stays behind for good, and passes all traffic with others like it.
+func (a *app) refuseRulesForOldAgents(mode string) error {
+	current, err := a.service(a.signer()).Rules(a.ctx)
+	if err != nil || current.Mode == mode || current.Mode == rules.Enforce.String() {
+		return err
+	}
+	old, words, err := a.countOldAgents()
+	if err != nil || old == 0 {
+		return err
+	}
+	return control.Errorf(control.Refused, "old agents would pass what the rules forbid. %s", words).
+		WithHint("upgrade or revoke them first; `meshlock fleet --all` has each machine's release")
 }
 
 func describeRules(authority *control.Authority) string {

@@ -51,7 +51,7 @@ func (a Act) Draft(machines []trust.Target, motive Motive) Draft {
 // A Suspension is the latest one of a machine that is suspended. Its Decision is zero if lost blocks have that.
 type Suspension struct {
 	Decision
-	// Resumer names the signer that may resume the machine alone. It is empty if that takes approvals.
+	// Resumer names the signer that may resume the machine alone, if it may give its tags. It is empty if no signer may.
 	Resumer string `json:"resumable_by,omitempty"`
 }
 

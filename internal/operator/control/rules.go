@@ -42,8 +42,11 @@ type Rules struct {
 	Untagged int `json:"machines_without_tags"`
 }
 
-// CheckDefined refuses the first of some folded names that is no tag.
+// CheckDefined refuses the first of some folded names that is no tag, and more tags than a machine can have.
 func (r *Rules) CheckDefined(tags []string) error {
+	if len(tags) > trust.MaxMachineTags {
+		return fmt.Errorf("a machine has at most %d tags", trust.MaxMachineTags)
+	}
 	for _, name := range tags {
 		if _, defined := r.File.Tags[name]; !defined {
 			return fmt.Errorf("%w: %.70q", trust.ErrUnknownTag, name)

@@ -177,6 +177,9 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 	if !r.Done {
 		review.Ends = endedBy(k, r.Proposal)
 	}
+	if !r.Done && r.Missing > 0 {
+		review.Does = append(review.Does, k.view().NotesOnAmends(r.Proposal)...)
+	}
 	if change := r.Proposal.Change(); change != nil && !r.Done {
 		review.Does = append(review.Does, k.view().TagsInRemoval(change)...)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
@@ -45,8 +46,7 @@ func (v View) PlanAmend(plan amend.Plan, newDepots []string) Answer[control.Amen
 // amend changes an outlook as the log would, and returns the sets of tags that are given.
 func (v View) amend(f outlook, amends []trust.Amend) (given []roster.Tags) {
 	for _, m := range amends {
-		entry := v.head.Roster.Entry(m.Machine.Slot)
-		if place, in := f.places[m.Machine.Slot]; in && m.Machine.In(entry) && entry.Binding.Amended == m.After {
+		if place, in := f.places[m.Machine.Slot]; in && v.stillTakes(&m) {
 			after := &f.members[place].After
 			if m.Tags != after.Tags {
 				given = append(given, m.Tags)
@@ -55,6 +55,29 @@ func (v View) amend(f outlook, amends []trust.Amend) (given []roster.Tags) {
 		}
 	}
 	return given
+}
+
+// stillTakes reports whether an amendment's machine is in, and unchanged since the amendment was made.
+func (v View) stillTakes(m *trust.Amend) bool {
+	entry := v.head.Roster.Entry(m.Machine.Slot)
+	return m.Machine.In(entry) && entry.Binding.Amended == m.After
+}
+
+// NotesOnAmends says what a proposal's own text cannot: which machines the log would pass over, and which names it hands on.
+func (v View) NotesOnAmends(p *proposal.Proposal) (lines []string) {
+	amends := p.Amends()
+	for i, k := range p.Machines(proposal.Amend) {
+		m := &amends[i]
+		switch {
+		case m.After > v.head.Height() || k.Admitted > v.head.Height(): // this node is behind
+		case !v.stillTakes(m):
+			lines = append(lines, fmt.Sprintf("PASS OVER %q, which has gone or been changed since this was proposed.", k.Name))
+		case m.Name != "" && !k.HasName(m.Name) && v.Ledger.TagsOfName(m.Name) != "":
+			lines = append(lines, fmt.Sprintf("Let %q TAKE OVER the name %q, and so the calls to it, from a machine%s.",
+				k.Name, m.Name, withTags(v.head.Settings(), v.Ledger.TagsOfName(m.Name))))
+		}
+	}
+	return lines
 }
 
 // withTags ends the description of a machine, token or permit, if that has tags.

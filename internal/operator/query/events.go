@@ -195,7 +195,7 @@ func concernsMachines(kind trust.Kind) bool {
 const carriedOver = "carried over from a lost branch"
 
 func describeHeal(h *trust.Heal) string {
-	text := fmt.Sprintf("the ends of %d machines and %d tokens or permits are %s, whose head was %.16s at height %d", len(h.Ends), len(h.Tokens), carriedOver, h.Rival.Hash, h.Rival.Height)
+	text := fmt.Sprintf("restrictions of %d machines and the ends of %d tokens or permits are %s, whose head was %.16s at height %d", len(h.Ends), len(h.Tokens), carriedOver, h.Rival.Hash, h.Rival.Height)
 	if h.Final != nil {
 		text += "; that branch is superseded"
 	}

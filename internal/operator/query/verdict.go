@@ -26,6 +26,9 @@ func (v View) Verdict(q control.VerdictQuery) (Answer[control.RulesVerdict], err
 		case j.set.Mode == rules.Open:
 			j.Allowed = true
 			j.say("The network has no access rules, so every port is open.")
+		case q.Caller.Identity == q.Callee.Identity:
+			j.Allowed = true
+			j.say("A machine's calls to itself never enter the mesh, so the access rules do not apply.")
 		case q.Port == "":
 			there, back := j.explain(&q.Caller, &q.Callee, ports, false), j.explain(&q.Callee, &q.Caller, ports, false)
 			j.Allowed = len(there)+len(back) > 0
@@ -71,7 +74,7 @@ func (j *judge) explain(caller, callee *control.Machine, ports rules.Ports, allW
 		j.say("A test forbids %s to call %s on %v, and wins over the rules.", fromWords, toWords, denied)
 	}
 	if len(unruled) > 0 && (allWanted || slices.Equal(unruled, ports)) {
-		j.say("No rule allows %s to call %s on %s.", fromWords, toWords, strings.Replace(unruled.String(), "every", "any", 1))
+		j.say("No rule allows %s to call %s on %s.", fromWords, toWords, unruled.Negated())
 	}
 	if from.Tags == "" {
 		j.say("A machine without tags can call nothing; `meshlock tag` gives it some.")

@@ -29,12 +29,26 @@ func (a *Approver) amendmentProblem(h *shelf.Held) error {
 	return nil
 }
 
-// amendmentResult says which machine, if any, is in and lacks what a settled proposal asked for it.
+// amendmentResult says which machines, if any, are in and lack what a settled proposal asked for them. The log amends the others all the same.
 func (a *Approver) amendmentResult(h *shelf.Held) error {
-	for _, m := range h.Amends() {
-		if k := a.view.Ledger.Directory().Ref(m.Machine); k != nil && !amend.Done(a.view.Head(), &m, k) {
-			return fmt.Errorf("%w: %q has been changed since this was proposed, or its new name has been taken; if it is still wanted, ask for it again", ErrOvertaken, k.Name)
+	amends, done, left := h.Amends(), 0, []string{}
+	for _, m := range amends {
+		if k := a.view.Ledger.Directory().Ref(m.Machine); k != nil && amend.Done(a.view.Head(), &m, k) {
+			done++
+		} else if k != nil {
+			left = append(left, k.Name)
 		}
 	}
-	return nil
+	if len(left) == 0 {
+		return nil
+	}
+	why := fmt.Sprintf("%q has been changed since this was proposed, or its new name has been taken; if it is still wanted, ask for it again", left[0])
+	if len(left) > 1 {
+		why = fmt.Sprintf("%d machines, such as %q, have been changed since this was proposed, or their new names have been taken; "+
+			"if it is still wanted, ask for it again", len(left), left[0])
+	}
+	if done == 0 {
+		return fmt.Errorf("%w: %s", ErrOvertaken, why)
+	}
+	return fmt.Errorf("%w in part: it is IN FORCE for %d of its %d machines, but %s", ErrOvertaken, done, len(amends), why)
 }
