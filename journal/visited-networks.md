@@ -43,7 +43,15 @@ The laptop has the same head, routes and packet in both. MO5 wants the first on 
 | The address came from a mesh name | Programs also keep addresses. |
 
 The two mistakes differ. In the tunnel, the first run's request reaches a verified member or nobody, and a person sees that no page opens. On the link, the second run's secrets reach a stranger, and nobody sees it.
-So the default is the tunnel, and `agent login-page` supplies the missing fact for five minutes. That deleted the probe of the gateway's ports. The price is one command on networks below about 100.69.0.0, and `status` names it once the machine is stale.
+So the default is the tunnel, and `agent login-page` supplies the missing fact for five minutes. That deleted the probe of the gateway's ports. The price is one command, and `status` names it once the machine is stale.
+
+## A gateway at an address that no machine has
+
+The command was at first needed on every network below about 100.69.0.0, which is most of them. That broke MO5 where nothing was at stake: the page stayed shut at a revoked machine's address, and at 100.64.9.1 in a mesh of four (`login-page-where-no-machine-is`).
+
+Such a gateway now gets ports 80 and 443 unasked. Addresses go out in order, so the head shows which have ended. Those that go out next stay with the mesh: 128 and an eighth of all so far.
+That margin is a judgement and no proof. To get a request, a network must choose the address of a machine that joined beyond it since the laptop's last head, and the laptop must call that address without a mesh name.
+Giving it the whole link, as before, would have spared it that choice. With no margin, it would only have to pick the next address.
 
 ## What still no host can tell
 

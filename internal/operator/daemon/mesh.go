@@ -168,7 +168,7 @@ func (m *mesh) observer(mayHandOver bool) agent.Observer {
 		noteMet := o.Enforced
 		o.Enforced = func(e agent.Enforcement) {
 			noteMet(e)
-			m.visitor.sawHead(e.Head.Whole().Summary.LastHost())
+			m.visitor.sawHead(e.Head)
 		}
 		return o
 	}

@@ -20,7 +20,8 @@ import (
 )
 
 // On a network in the mesh's range, an address may mean a machine or something of that network's. The host gets
-// its resolvers, and the addresses that lie far beyond any machine's. A login page at any other address takes a person's word.
+// its resolvers, the addresses that lie far beyond any machine's, and the web ports of a gateway at an address that is free.
+// A login page at any other address takes a person's word.
 
 const (
 	dnsPort, dnsOverTLSPort = 53, 853
@@ -43,6 +44,8 @@ type visit struct {
 	meshResolvers []netip.Addr
 	// loggingIn says that a login holds.
 	loggingIn bool
+	// gatewayIsFree says that no machine has the gateway's address, as far as isFree can tell.
+	gatewayIsFree bool
 	// gatewayIsWebServer says that the gateway's address is among the host's webServers.
 	gatewayIsWebServer bool
 }
@@ -50,6 +53,19 @@ type visit struct {
 func (v *visit) mayBeMachine(ip netip.Addr) bool {
 	host, _ := trust.HostOf(ip)
 	return host <= v.givenOut
+}
+
+// isFree reports whether an address's machine has ended, or whether it is well beyond those that the next machines get.
+// That margin is over two days' admissions at a firm of 40,000, and ends short of 100.64.0.254 in a small network.
+func isFree(ip netip.Addr, head *trust.Sight) bool {
+	const leastMargin, shareOfMargin = 128, 8
+	host, inMesh := trust.HostOf(ip)
+	if !inMesh || head == nil {
+		return false
+	}
+	last := head.Whole().Summary.LastHost()
+	_, held := head.Locate(host)
+	return !held && (host <= last || host > last+leastMargin+last/shareOfMargin)
 }
 
 // firstUnused is beyond the machines that may have joined while this one heard nothing. It is round, so that few admissions move it.
@@ -84,7 +100,7 @@ func (v *visit) services() (services []kernel.Service) {
 	}
 	switch gateway := v.uplink.Gateway; {
 	case !gateway.IsValid(), v.gatewayIsWebServer, v.hidesGateway():
-	case v.mayBeMachine(gateway):
+	case gateway.Less(v.firstUnused()) && !v.loggingIn, v.mayBeMachine(gateway) && !v.gatewayIsFree:
 		spare(gateway, gateway, unix.IPPROTO_TCP, webPorts...)
 	default:
 		spare(gateway, gateway, everyProtocol, everyPort)
@@ -104,13 +120,14 @@ func (v *visit) services() (services []kernel.Service) {
 
 // hidesGateway reports whether the gateway's address stays with the mesh until a person asks for a login page.
 func (v *visit) hidesGateway() bool {
-	return v.uplink.Gateway.IsValid() && v.uplink.Gateway.Less(v.firstUnused()) && !v.loggingIn
+	return v.uplink.Gateway.IsValid() && v.uplink.Gateway.Less(v.firstUnused()) && !v.gatewayIsFree && !v.loggingIn
 }
 
 // takenPorts names the ports of machines' addresses that the network has.
 func (v *visit) takenPorts() (taken []string) {
 	for _, s := range v.services() {
-		if at := netip.AddrPortFrom(s.First, s.Port).String(); v.mayBeMachine(s.First) && !slices.Contains(taken, at) {
+		free := s.First == v.uplink.Gateway && v.gatewayIsFree
+		if at := netip.AddrPortFrom(s.First, s.Port).String(); v.mayBeMachine(s.First) && !free && !slices.Contains(taken, at) {
 			taken = append(taken, at)
 		}
 	}
@@ -136,27 +153,27 @@ type visitor struct {
 	web      *webServers
 	givenOut atomic.Uint32
 	latest   atomic.Pointer[visit]
-	// admitted has a value once givenOut has grown.
-	admitted chan struct{}
+	head     atomic.Pointer[trust.Sight]
+	// advanced has a value once there is another head.
+	advanced chan struct{}
 	logins   chan login
 	stop     func()
 }
 
 func startVisitor(device *kernel.Device, dir home.Dir, log *slog.Logger) *visitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), admitted: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
+	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), advanced: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
 	device.OnAnswer(v.web.answered)
 	v.latest.Store(&visit{givenOut: likelySlots})
 	go v.run(ctx)
 	return v
 }
 
-// sawHead takes the last address that a head has given out. Once the addresses have wrapped, the highest stands.
-func (v *visitor) sawHead(last roster.Host) {
-	if uint32(last) > v.givenOut.Load() {
-		v.givenOut.Store(uint32(last))
-		nudge(v.admitted)
-	}
+// sawHead also notes the last address that has been given out. Once the addresses have wrapped, the highest stands.
+func (v *visitor) sawHead(head *trust.Sight) {
+	v.givenOut.Store(max(v.givenOut.Load(), uint32(head.Whole().Summary.LastHost())))
+	v.head.Store(head)
+	nudge(v.advanced)
 }
 
 func (v *visitor) run(ctx context.Context) {
@@ -170,22 +187,22 @@ func (v *visitor) run(ctx context.Context) {
 		}
 		resolvers.renew()
 		now.read(roster.Host(v.givenOut.Load()))
-		now.gatewayIsWebServer = v.web.has(now.uplink.Gateway)
+		now.gatewayIsFree, now.gatewayIsWebServer = isFree(now.uplink.Gateway, v.head.Load()), v.web.has(now.uplink.Gateway)
 		v.device.Spare(now.uplink, now.services())
 		v.latest.Store(new(now))
 		if asked.applied != nil {
 			asked.applied <- now
 			asked.applied = nil
 		}
-		var admitted, rewritten <-chan struct{}
+		var advanced, rewritten <-chan struct{}
 		interval := homeInterval
 		if now.uplink != (kernel.Uplink{}) {
-			interval, admitted, rewritten = visitingInterval, v.admitted, resolvers.changed
+			interval, advanced, rewritten = visitingInterval, v.advanced, resolvers.changed
 		}
 		select {
 		case <-ctx.Done():
 		case <-v.device.Moved():
-		case <-admitted:
+		case <-advanced:
 		case <-rewritten:
 		case <-time.After(interval):
 		case asked = <-v.logins:

@@ -56,6 +56,19 @@ func TestMO5AnAddressThatAMachineMayHaveGoesToTheNetworkOnlyDuringALogin(t *test
 	}
 }
 
+func TestMO5AGatewayAtAFreeAddressGetsOnlyItsWebPortsUnasked(t *testing.T) {
+	for _, network := range []string{"100.64.0.0/24", "100.65.0.0/24"} {
+		v := visit{uplink: guestNetwork(network), givenOut: 100, gatewayIsFree: true}
+		gateway, neighbour := v.uplink.Gateway.String(), v.uplink.Gateway.Next().String()
+		if !v.spares(unix.IPPROTO_TCP, gateway+":443") || v.spares(unix.IPPROTO_TCP, gateway+":22") || v.spares(unix.IPPROTO_TCP, neighbour+":80") || v.takenPorts() != nil {
+			t.Errorf("on %s it spares %v", network, v.services())
+		}
+		if v.gatewayIsWebServer = true; v.spares(unix.IPPROTO_TCP, gateway+":80") {
+			t.Errorf("on %s it gives away a web server that the host has used", network)
+		}
+	}
+}
+
 func TestMO5ALoginEndsWithItsTimeOrItsNetwork(t *testing.T) {
 	here, elsewhere, now := guestNetwork("100.64.0.0/24"), guestNetwork("100.65.0.0/24"), time.Now()
 	open, over, clockSetBack := login{uplink: here, until: now.Add(loginTime)}, login{uplink: here, until: now}, login{uplink: here, until: now.Add(time.Hour)}
