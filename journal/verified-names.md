@@ -27,6 +27,19 @@ A rule that diverted every longer datagram was dropped, since other VPNs use tha
 
 systemd-resolved is told by D-Bus as well, since glibc may reach it without a packet, and it sends no single label upstream. An agent in another network namespace does not register, because its interface's number would mean another interface.
 
+## What a second reader found
+
+Each was shown on real processes, and has a test in `e2e/hosts/names_test.go`.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| With a DNAT rule for port 53, as Docker makes for a resolver in a container, mesh names and the LAN's short names timed out. | A packet keeps its connection across loopback, and the kernel translated the turned query again. | The query is turned only to be routed, crosses loopback as it was, and is turned on arrival. |
+| A frozen agent hung glibc, until the test gave up after two minutes, on an answer that needs TCP. A host with `use-vc` would have no DNS. | The kernel accepts connections for a frozen process. | Streams and short names are taken under a lease of 5 s, which one datagram a second renews. |
+| With systemd-resolved, members named `wpad.example` and `bank.example.com` got those names when the resolver denied them, and one named `lan` hid the LAN's `lan.example`. A frozen agent stalled each failing look-up for 10 s. | `mesh.internal` led the search list, which resolvers add to any name and containers copy. | Only hosts whose glibc calls systemd-resolved directly get a search domain. It is `short.mesh.internal`, which has no name with dots. |
+| `dig +tcp @RESOLVER` sent a mesh name to a resolver that was not listed. | Only listed resolvers' streams were taken. | The rules for the domain also see segments, and the kernel resets that stream. |
+
+A watchdog that only queries arm would need no timer, but it would take a slow resolver for a frozen agent, and so leak names.
+
 ## Short names
 
 A query for `wms.corp.example` does not say whether a person typed that or a search list made it. Denying it would break the LAN's own name for the same host, so the search list goes first.

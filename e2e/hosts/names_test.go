@@ -21,15 +21,18 @@ func playForNames(job string) {
 		fmt.Println(must((&net.Resolver{PreferGo: true}).LookupHost(context.Background(), os.Args[1]))[0])
 		return
 	}
-	// It prints each question, and knows two names for the host b.
+	// It prints each question, and knows three names for the host b. The answer for one fits in no datagram.
 	dns.HandleFunc(".", func(w dns.ResponseWriter, query *dns.Msg) {
 		reply, q := new(dns.Msg).SetReply(query), query.Question[0]
 		fmt.Println(strings.ToLower(q.Name))
 		reply.RecursionAvailable = true
-		if q.Name != "lan.example." && q.Name != "printer." {
+		if q.Name != "lan.example." && q.Name != "printer." && q.Name != "large.example." {
 			reply.Rcode = dns.RcodeNameError
 		} else if q.Qtype == dns.TypeA {
 			reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.IPv4(10, 0, 0, 3)}}
+		}
+		if q.Name == "large.example." && w.LocalAddr().Network() == "udp" {
+			reply.Answer, reply.Truncated = nil, true
 		}
 		check(w.WriteMsg(reply))
 	})
@@ -163,6 +166,27 @@ func TestA5NamesFollowTheMachinesInUserspace(t *testing.T) {
 // likeDocker translates the queries for 127.0.0.11 to another resolver.
 const likeDocker = `nft 'table ip docker { chain o { type nat hook output priority -100; ip daddr 127.0.0.11 th dport 53 dnat to 127.0.0.1; }; }'`
 
+// publishedPort translates the queries for a's own address, as Docker does for a resolver in a container.
+const publishedPort = `nft 'table ip published {
+	chain o { type nat hook output priority -100; ip daddr 10.0.0.2 th dport 53 dnat to 10.0.0.1; }
+	chain p { type nat hook postrouting priority 100; ip saddr 10.0.0.0/24 oifname != eth0 snat to 10.0.0.22; }
+}'; ip address add 10.0.0.22/24 dev eth0`
+
+func TestA5NamesResolveWhereTheHostTranslatesItsQueries(t *testing.T) {
+	p := newNamedPair(t)
+	p.a.run(publishedPort)
+	p.a.useResolvers(p.a.address + " 10.0.0.1")
+	p.a.awaitStreams(p.a.address)
+	p.a.everyProgramResolves("b", p.b.meshAddress())
+	p.a.run("dig +short @%s printer | grep -Fx 10.0.0.3", p.a.address)
+
+	p.core.run("ip address add 10.0.0.53/24 dev eth0")
+	p.core.startResolver("10.0.0.53") // which is not listed
+	p.a.await("dig +short +tcp @10.0.0.53 lan.example | grep -Fx 10.0.0.3")
+	p.a.refuse("dig +tcp +tries=1 @10.0.0.53 %s.mesh.internal", strings.Repeat("b", 63))
+	p.noMeshNameLeft()
+}
+
 // strictFirewall lets out only DNS, the mesh and answers, and drops what it cannot place.
 const strictFirewall = `nft 'table inet strict {
 	chain i { type filter hook input priority 0; policy drop; ct state invalid drop; ct state established accept; iif lo accept; meta l4proto icmpv6 accept; th dport 7410-7412 accept; }
@@ -212,10 +236,17 @@ func TestA5EveryProgramResolvesNamesWhicheverResolverItAsks(t *testing.T) {
 func TestA5TheHostKeepsItsDNSWhateverBefallsTheAgent(t *testing.T) {
 	p := newNamedPair(t)
 	const lan = "dig +tries=1 +short lan.example | grep -Fx 10.0.0.3; ./musl lan.example"
-	p.a.run(signalAgent, "STOP")
+	p.a.awaitStreams("10.0.0.1")
+	p.a.pauseAgent()
 	p.a.run(lan)
-	p.a.refuse("dig +tries=1 +time=1 b.mesh.internal")
+	p.a.await("dig +tries=1 +time=1 +short printer | grep -Fx 10.0.0.3")
+	p.a.everyProgramResolves("printer", "10.0.0.3")
+	p.a.run("./glibc large.example; RES_OPTIONS=use-vc ./glibc lan.example")
+	p.a.refuse("dig +tries=1 +time=1 b.mesh.internal || dig +tries=1 +time=1 +tcp b.mesh.internal")
 	p.noMeshNameLeft()
+	p.a.run(signalAgent, "CONT")
+	p.a.awaitStreams("10.0.0.1")
+	p.a.everyProgramResolves("b", p.b.meshAddress())
 	p.a.killAgent()
 	p.a.everyProgramResolves("printer", "10.0.0.3")
 	p.a.run("systemctl start meshlock-agent")
@@ -246,23 +277,53 @@ func TestP6AMemberCannotTakeOverTheShortNameOfAReplica(t *testing.T) {
 	a.run("dig +short printer | grep -Fx 10.0.0.3")
 }
 
-// Installing systemd-resolved replaces a machine's resolver, so this test takes the packages as files and installs them on a host of its own.
-func TestA5NamesResolveThroughSystemdResolved(t *testing.T) {
+// useResolved starts systemd-resolved on a, with some services for glibc's look-ups. Installing it replaces a machine's resolver,
+// so this takes the packages as files, and unpacks them on that host alone.
+func useResolved(t *testing.T, services string) *pair {
 	debs := os.Getenv("RESOLVED_DEBS")
-	if debs == "" {
+	if debs == "" && os.Getenv("CI") != "true" {
 		t.Skip("needs RESOLVED_DEBS, a folder with the files from `apt-get download systemd-resolved libnss-resolve`")
 	}
 	need(t, "dbus-daemon", "pkaction")
 	p := newNamedPair(t)
-	server := p.b.meshAddress()
-	p.a.run(`for deb in %s/*.deb; do dpkg --fsys-tarfile $deb | tar -xC / --keep-directory-symlink; done; systemd-sysusers
+	check(os.CopyFS(filepath.Join(p.a.dir, "debs"), os.DirFS(debs)))
+	p.a.run(`for deb in debs/*.deb; do dpkg --fsys-tarfile $deb | tar -xC / --keep-directory-symlink; done; systemd-sysusers
 		mkdir -p /run/dbus /run/systemd; dbus-daemon --system --fork
-		printf 'DNS=10.0.0.1\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\n' >>/etc/systemd/resolved.conf
+		printf 'DNS=10.0.0.1\nDomains=example\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\n' >>/etc/systemd/resolved.conf
 		ln -sf /run/systemd/resolve/stub-resolv.conf /etc/resolv.conf
-		echo 'hosts: files resolve [!UNAVAIL=return] dns' >/etc/nsswitch.conf
+		echo 'hosts: files %s' >/etc/nsswitch.conf
 		/usr/lib/polkit-1/polkitd >/run/meshlock-polkit.log 2>&1 &
-		/lib/systemd/systemd-resolved >/run/meshlock-resolved.log 2>&1 &`, debs)
+		/lib/systemd/systemd-resolved >/run/meshlock-resolved.log 2>&1 &`, services)
 	p.a.await(`status=$(meshlock status); echo "$status"; grep 'through systemd-resolved' <<<$status`)
+	p.a.awaitStreams("127.0.0.53")
+	return p
+}
+
+// takesNoOtherName has b call itself by a name that the LAN's resolver denies, and then by the short name of a host on the LAN.
+func (p *pair) takesNoOtherName() {
+	p.core.run("meshlock rename --yes b wpad.example")
+	p.a.await("./glibc wpad.example.mesh.internal")
+	p.a.refuse("./glibc wpad.example || RES_OPTIONS=ndots:5 %s=lookup %s wpad.example || dig +search +short wpad.example | grep 100", namesVariable, must(os.Executable()))
+	p.core.run("meshlock rename --yes wpad.example lan")
+	p.a.await("./glibc lan.mesh.internal")
+}
+
+func TestA5ResolvedsStubKeepsTheLANsNames(t *testing.T) {
+	p := useResolved(t, "dns")
+	p.a.everyProgramResolves("b", p.b.meshAddress())
+	p.a.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
+	p.takesNoOtherName()
+	p.a.everyProgramResolves("lan", "10.0.0.3")
+	p.a.refuse("grep mesh.internal /run/systemd/resolve/resolv.conf") // which containers copy
+	p.a.pauseAgent()
+	p.a.run("./musl lan; ./glibc lan")
+	p.a.await("dig +tries=1 +time=1 +tcp +short lan.example | grep -Fx 10.0.0.3")
+	p.noMeshNameLeft()
+}
+
+func TestA5NamesResolveThroughSystemdResolved(t *testing.T) {
+	p := useResolved(t, "resolve [!UNAVAIL=return] dns")
+	server := p.b.meshAddress()
 	p.a.await("./glibc b; grep mesh.internal /etc/resolv.conf")
 	contains(t, p.a.run("resolvectl status meshlock0"), "-DefaultRoute", "mesh.internal", "100.64.0.0")
 	for name, address := range map[string]string{"b.mesh.internal": server, "b": server, "lan.example": "10.0.0.3"} {
@@ -278,7 +339,8 @@ func TestA5NamesResolveThroughSystemdResolved(t *testing.T) {
 	p.a.everyProgramResolves("lan.example", "10.0.0.3")
 	p.a.run("systemctl start meshlock-agent")
 	p.a.await("./glibc b")
-	p.core.run("meshlock revoke --yes b")
-	p.a.await("dig @100.64.0.0 b.mesh.internal | grep NXDOMAIN")
-	contains(t, p.a.refuse("./glibc b.mesh.internal"), "no such name")
+	p.takesNoOtherName()
+	p.core.run("meshlock revoke --yes lan")
+	p.a.await("dig @100.64.0.0 lan.mesh.internal | grep NXDOMAIN")
+	contains(t, p.a.refuse("./glibc lan.mesh.internal"), "no such name")
 }

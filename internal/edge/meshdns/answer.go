@@ -99,6 +99,11 @@ func (s *Server) lookUp(ctx context.Context, q dns.Question, fromProgram bool) (
 		return s.pointerAt(ctx, q.Name, address), true
 	case before == 0 && len(labels) == 2:
 		return node{zone, startOf(q.Name), true}, true
+	case before == 2 && len(labels) == 4 && labels[1] == searchedLabel:
+		if found := s.find(ctx, labels[0]); found.Claimed {
+			return addressNode(zone, q.Name, found), true
+		}
+		return node{zone, nil, true}, true // the search goes on
 	case before > 0 && before == len(labels)-2:
 		return addressNode(zone, q.Name, s.find(ctx, strings.Join(labels[:before], "."))), true
 	case before >= 0: // a client has added a domain of its search list to a mesh name

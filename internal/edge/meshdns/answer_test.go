@@ -74,6 +74,10 @@ var questions = []struct {
 	{"wms.mesh.internal.corp.example.", dns.TypeA, dns.RcodeNameError, ""},
 	{`web1\.example.com.mesh.internal.`, dns.TypeA, dns.RcodeNameError, ""},
 	{"unsure.mesh.internal.", dns.TypeAAAA, dns.RcodeServerFailure, ""},
+	{"wms.short.mesh.internal.", dns.TypeA, dns.RcodeSuccess, "100.64.0.7"},
+	{"unsure.short.mesh.internal.", dns.TypeA, dns.RcodeServerFailure, ""},
+	{"printer.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
+	{"web1.example.com.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"WMS.", dns.TypeA, dns.RcodeSuccess, "100.64.0.7"},
 	{"wms.", dns.TypeAAAA, dns.RcodeSuccess, ""},
 	{"denied.", dns.TypeA, dns.RcodeNameError, ""},
@@ -152,7 +156,7 @@ func FuzzQuery(f *testing.F) {
 		}
 		labels, _ := CutDomain(name)
 		for _, record := range reply.Answer {
-			if _, is := record.(*dns.A); is && !strings.HasPrefix(labels, hashedPrefix) && !slices.Contains([]string{"wms", "web1.example.com", "com"}, labels) {
+			if _, is := record.(*dns.A); is && !strings.HasPrefix(labels, hashedPrefix) && !slices.Contains([]string{"wms", "web1.example.com", "com", "wms.short", "com.short"}, labels) {
 				t.Fatalf("a name that nobody has got the answer %s", record)
 			}
 		}
@@ -162,7 +166,7 @@ func FuzzQuery(f *testing.F) {
 // A DNS name that leads back to its own machine's hash is no other machine's, since the log keeps those hashes apart.
 func FuzzLabel(f *testing.F) {
 	label, _ := CutDomain(NameOf("Till 7"))
-	for _, name := range []string{"WMS", "Till 7", "till_7", "till.7", "a..b", "a.", "-a", "büro", "wpad", "a.mesh.internal", label, strings.ToUpper(label), strings.Repeat("a", 63)} {
+	for _, name := range []string{"WMS", "Till 7", "till_7", "till.7", "a..b", "a.", "-a", "büro", "wpad", "a.short", "a.mesh.internal", label, strings.ToUpper(label), strings.Repeat("a", 63)} {
 		f.Add(name)
 	}
 	f.Fuzz(func(t *testing.T, name string) {

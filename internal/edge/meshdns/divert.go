@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
@@ -29,12 +30,17 @@ func (s *Server) Divert() (*kernel.Diversion, error) {
 	// An answer must come from the address that its query came to. The host may lack either version of IP.
 	_ = ipv4.NewPacketConn(datagrams).SetControlMessage(ipv4.FlagDst, true)
 	_ = ipv6.NewPacketConn(datagrams).SetControlMessage(ipv6.FlagDst, true)
-	diversion, err := kernel.Divert(kernel.Diverted{Domain: Domain, Server: Address.Addr(),
-		UDP: sockets.AddrPort(datagrams.LocalAddr()).Port(), TCP: sockets.AddrPort(streams.Addr()).Port()})
+	what := kernel.Diverted{Domain: Domain, Server: Address.Addr(), UDP: sockets.AddrPort(datagrams.LocalAddr()).Port(), TCP: sockets.AddrPort(streams.Addr()).Port()}
+	pulse, err := s.dialer.Dial("udp", what.Pulse().String())
 	if err != nil {
 		return nil, errors.Join(err, datagrams.Close(), streams.Close())
 	}
-	s.sockets = append(s.sockets, datagrams, streams, diversion)
+	diversion, err := kernel.Divert(what)
+	if err != nil {
+		return nil, errors.Join(err, datagrams.Close(), streams.Close(), pulse.Close())
+	}
+	s.sockets = append(s.sockets, datagrams, streams, pulse, diversion)
+	go s.holdLease(pulse)
 	// A diverted query seems to come from the resolver that it was meant for.
 	meant := func(client net.Addr) []netip.AddrPort {
 		return []netip.AddrPort{netip.AddrPortFrom(sockets.AddrPort(client).Addr(), Address.Port())}
@@ -48,6 +54,18 @@ func (s *Server) Divert() (*kernel.Diversion, error) {
 		return datagram{room[:n], session.RemoteAddr(), func(answer []byte) (int, error) { return dns.WriteToSessionUDP(datagrams, answer, session) }}, nil
 	})
 	return diversion, nil
+}
+
+// holdLease shows the kernel that this process runs, until the server is closed.
+func (s *Server) holdLease(pulse net.Conn) {
+	const renewals = 5
+	for tick := time.Tick(kernel.Lease / renewals); s.ctx.Err() == nil; {
+		_, _ = pulse.Write([]byte{0}) // the kernel takes note, and refuses it
+		select {
+		case <-s.ctx.Done():
+		case <-tick:
+		}
+	}
 }
 
 // exempt keeps a socket's queries from being diverted. A process that may not do that has no diversion of its own.

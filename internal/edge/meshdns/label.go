@@ -22,6 +22,10 @@ import (
 // Domain holds the name of every machine.
 const Domain = "mesh.internal"
 
+// searchedLabel precedes the Domain in a host's search list, and only names of one label exist under it.
+// Resolvers add that list to any name, so with the bare Domain there a member could call itself bank.example.com.
+const searchedLabel = "short"
+
 // A name that DNS cannot carry is spelt as its hash, which is what the roster holds and the log keeps unique.
 // So is a name that looks like such a spelling, and so no machine can take another's DNS name.
 const hashedPrefix = "name-"
@@ -31,9 +35,10 @@ var (
 	hashedLabel = regexp.MustCompile(`^` + hashedPrefix + `[0-9a-f]{16}$`)
 )
 
-// spellsItself is false for the two names that hosts look up unasked, and that no member may take over.
+// spellsItself is also false for the two names that hosts look up unasked, and that no member may take over.
 func spellsItself(folded string) bool {
-	return len(folded) <= trust.MaxName && hostName.MatchString(folded) && !hashedLabel.MatchString(folded) && folded != "localhost" && folded != "wpad"
+	return len(folded) <= trust.MaxName && hostName.MatchString(folded) && !hashedLabel.MatchString(folded) &&
+		!strings.HasSuffix(folded, "."+searchedLabel) && folded != "localhost" && folded != "wpad"
 }
 
 // NameOf returns the DNS name of the machine with a name.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/godbus/dbus/v5"
 	"github.com/vishvananda/netlink"
@@ -57,7 +58,10 @@ func Register(ctx context.Context, device string, search bool) error {
 	}
 	var servers []linkServer
 	var domains []linkDomain
-	held, wanted := bus.Object(resolvedName, path), []linkDomain{{Domain, !search}}
+	held, wanted := bus.Object(resolvedName, path), []linkDomain{{Domain, true}}
+	if search {
+		wanted = append(wanted, linkDomain{searchedLabel + "." + Domain, false})
+	}
 	err = errors.Join(held.StoreProperty(resolvedName+".Link.DNS", &servers), held.StoreProperty(resolvedName+".Link.Domains", &domains))
 	if err != nil || len(servers) > 0 && slices.Equal(domains, wanted) {
 		return err
@@ -78,6 +82,18 @@ func Register(ctx context.Context, device string, search bool) error {
 		}
 	}
 	return nil
+}
+
+// CallsResolved reports whether the C library hands names to systemd-resolved without a packet, by the text of nsswitch.conf.
+// Short names then need its search list, which sends no name of one label to any server.
+func CallsResolved(nsswitch string) bool {
+	for line := range strings.Lines(nsswitch) {
+		line, _, _ = strings.Cut(line, "#")
+		if services, isHosts := strings.CutPrefix(strings.TrimSpace(line), "hosts:"); isHosts {
+			return slices.Contains(strings.Fields(services), "resolve")
+		}
+	}
+	return false
 }
 
 // sharesNetwork reports whether systemd-resolved runs in this process's network namespace. A container may be given its host's bus,

@@ -49,7 +49,7 @@ func (m *mockResolved) property(_, name string) (dbus.Variant, *dbus.Error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if name == "Domains" {
-		return dbus.MakeVariant([]linkDomain{{Domain, false}}), nil
+		return dbus.MakeVariant([]linkDomain{{Domain, true}, {"short." + Domain, false}}), nil
 	}
 	return dbus.MakeVariant(make([]linkServer, min(1, len(m.settings)))), nil
 }
@@ -76,7 +76,7 @@ func TestResolvedGetsOnlyTheDomain(t *testing.T) {
 	}, resolvedPath, resolvedName+".Manager"))
 	trusttest.Must(0, bus.ExportMethodTable(map[string]any{"Get": m.property}, "/link", "org.freedesktop.DBus.Properties"))
 	trusttest.Must(bus.RequestName(resolvedName, 0))
-	want := []string{"1 domains [{mesh.internal false}]", "1 default false", "1 dnssec no", "1 tls no", "1 servers [{2 [100 64 0 0]}]"}
+	want := []string{"1 domains [{mesh.internal true} {short.mesh.internal false}]", "1 default false", "1 dnssec no", "1 tls no", "1 servers [{2 [100 64 0 0]}]"}
 	for _, when := range []string{"at first", "once it has forgotten"} {
 		for range 2 {
 			trusttest.Must(0, Register(t.Context(), "lo", true))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +86,9 @@ func (n *nameService) follow(ctx context.Context, source nameSource, device stri
 		}
 		if n.tapped {
 			turn, cancel := context.WithTimeout(ctx, namesInterval)
-			n.unregistered.Store(new(meshdns.Register(turn, device, source.mayBeSearched(turn))))
+			// Every look-up that fails waits for a search list, and containers copy it. So it is used only where short names need it.
+			nsswitch, _ := os.ReadFile("/etc/nsswitch.conf") // musl has none
+			n.unregistered.Store(new(meshdns.Register(turn, device, n.diversion == nil || meshdns.CallsResolved(string(nsswitch)))))
 			cancel()
 		}
 		select {

@@ -55,12 +55,6 @@ func (s nameSource) needed(m *machine) (names []roster.NameHash) {
 	return names
 }
 
-// mayBeSearched is false while a search of the mesh's domain could hide, or fail for, a short name that the host needs.
-func (s nameSource) mayBeSearched(ctx context.Context) bool {
-	may, _ := lookAt(ctx, s.daemon, func(m *machine, done func(bool)) { done(m.agent.ServesNames() && len(s.needed(m)) == 0) })
-	return may
-}
-
 func (s nameSource) ByName(ctx context.Context, name roster.NameHash) meshdns.Finding {
 	found, err := lookAt(ctx, s.daemon, func(m *machine, done func(meshdns.Finding)) {
 		found := meshdns.Finding(m.agent.ByName(name))

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -19,8 +20,11 @@ import (
 // It swaps a packet's two addresses and replaces the port 53, and does the same to the answer. So the packets themselves
 // remember the resolver, and the host needs no connection tracking. Queries are turned after the host's firewall and answers
 // before it, so a firewall that does track connections sees an ordinary exchange with that resolver.
+// The host's NAT would redo its translations on a turned query. So a query is turned only to be routed to the loopback interface,
+// crosses that as it was, and is turned for good on arrival.
 //
-// The kernel picks datagrams by their names, so others never depend on this process. It cannot look into a stream.
+// The kernel picks datagrams by their names, so others never depend on this process. Streams and names of one label
+// may be anyone's, so they are taken only under a lease, which runs out when the process is frozen.
 
 // divertingTable is owned, and its name ends in a space, for the reasons that ownedTable's does.
 var divertingTable = &nftables.Table{Family: nftables.TableFamilyINet, Name: "meshlock-names "}
@@ -28,11 +32,20 @@ var divertingTable = &nftables.Table{Family: nftables.TableFamilyINet, Name: "me
 // Undiverted is the SO_PRIORITY of a socket whose queries go where they are sent. It takes CAP_NET_ADMIN, and no queue gives it a meaning.
 const Undiverted = 0x7411_0000
 
+// Lease is how long a datagram from an Undiverted socket to the Pulse shows that the process runs.
+// Programs ask again after this time.
+const Lease = 5 * time.Second
+
+// leases is a set that is empty unless the Lease lasts. Its key is one that all queries share, since nft cannot load a saved constant there.
+const leases = "leases"
+
 const (
 	dnsPort = 53
+	// turned is the priority of a query that is on its way to the process.
+	turned = Undiverted + 1
 	// These are offsets from the start of a UDP or TCP header.
 	sourcePortAt, destinationPortAt, dnsFlagsAt, questionAt = 0, 2, 10, 20
-	// deepestDomain is how far into a name the domain is looked for. No machine's name takes over half of that.
+	// deepestDomain is how far into a name the domain is looked for. No machine's name takes over half of that, which leaves room for a TCP header.
 	deepestDomain = 2 * (trust.MaxName + 1)
 )
 
@@ -49,6 +62,11 @@ type Diverted struct {
 	UDP, TCP uint16
 }
 
+// Pulse is where the process renews its Lease.
+func (d Diverted) Pulse() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), d.UDP)
+}
+
 // A Diversion lasts until Close, or until the process ends.
 type Diversion struct {
 	Diverted
@@ -63,14 +81,18 @@ func Divert(what Diverted) (*Diversion, error) {
 		return nil, err
 	}
 	d := &Diversion{Diverted: what, owner: o}
-	if err := d.write(d.chains()...); err != nil {
+	err = o.AddSet(&nftables.Set{Table: divertingTable, Name: leases, KeyType: nftables.TypePktType, Dynamic: true, HasTimeout: true}, nil)
+	if err == nil {
+		err = d.write(d.chains()...)
+	}
+	if err != nil {
 		d.Close()
 		return nil, err
 	}
 	return d, nil
 }
 
-// TakeStreams also diverts all TCP queries to these resolvers, in place of those of the last call.
+// TakeStreams also diverts all TCP queries to these resolvers while the Lease lasts, in place of those of the last call.
 func (d *Diversion) TakeStreams(resolvers []netip.Addr) error {
 	if slices.Equal(resolvers, d.resolvers) {
 		return nil
@@ -111,7 +133,15 @@ func (d *Diversion) chains() []chain {
 	hooked := func(name string, kind nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority, rules ...[]expr.Any) chain {
 		return chain{nftables.Chain{Name: name, Type: kind, Hooknum: hook, Priority: &priority}, rules}
 	}
-	var turn, turnBack, guard, queries [][]expr.Any
+	isOnLoopback := func(comparison expr.CmpOp) []expr.Any {
+		return []expr.Any{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Op: comparison, Register: 1, Data: paddedName("lo")}}
+	}
+	turn := [][]expr.Any{{&expr.Immediate{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, turned)}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1}}}
+	arrive := [][]expr.Any{slices.Concat(hasPriority(turned), isOnLoopback(expr.CmpOpEq), jumpTo("turn"))}
+	leaseKey := &expr.Meta{Key: expr.MetaKeyPKTTYPE, Register: 1}
+	renew := slices.Concat(hasPriority(Undiverted), isUDP(), hasPort(destinationPortAt, d.UDP), isFor(d.Pulse().Addr()),
+		[]expr.Any{leaseKey, &expr.Dynset{SrcRegKey: 1, SetName: leases, Operation: unix.NFT_DYNSET_OP_UPDATE, Timeout: Lease}}, decide(expr.VerdictDrop))
+	var unturn, turnBack, queries [][]expr.Any
 	for _, own := range []struct {
 		protocol byte
 		port     uint16
@@ -119,41 +149,67 @@ func (d *Diversion) chains() []chain {
 		is := isProtocol(expr.CmpOpEq, own.protocol)
 		for _, version := range ipVersions {
 			turn = append(turn, slices.Concat(is, version.turning(destinationPortAt, own.port)))
+			unturn = append(unturn, slices.Concat(is, version.turning(destinationPortAt, dnsPort)))
 			turnBack = append(turnBack, slices.Concat(is, hasPort(sourcePortAt, own.port), version.turning(sourcePortAt, dnsPort)))
 		}
-		fromOutside := []expr.Any{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: paddedName("lo")}}
-		guard = append(guard, slices.Concat(is, hasPort(destinationPortAt, own.port), fromOutside, decide(expr.VerdictDrop)))
+		arrive = append(arrive, slices.Concat(is, hasPort(destinationPortAt, own.port), isOnLoopback(expr.CmpOpNeq), decide(expr.VerdictDrop)))
 		queries = append(queries, slices.Concat(is, hasPort(destinationPortAt, dnsPort), jumpTo("queries")))
 	}
+	early := append(turnBack, renew)
 	for _, query := range queries {
-		turnBack = append(turnBack, append(isFor(dockerResolver), query...))
+		early = append(early, append(isFor(dockerResolver), query...))
 	}
-	exempt := []expr.Any{&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: 1}, &expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, Undiverted)}}
+	leased := []expr.Any{leaseKey, &expr.Lookup{SourceRegister: 1, SetName: leases}}
+	late := *nftables.ChainPrioritySELinuxLast + 10
 	return []chain{
-		plain("turn", turn...), plain("datagrams", d.nameRules()...), plain("streams"),
-		plain("queries", append(exempt, decide(expr.VerdictAccept)...), append(isFor(d.Server), decide(expr.VerdictAccept)...),
-			append(isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP), jumpTo("datagrams")...), append(isProtocol(expr.CmpOpEq, unix.IPPROTO_TCP), jumpTo("streams")...)),
-		hooked("early", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10, turnBack...),
-		hooked("late", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPrioritySELinuxLast+10, queries...),
-		hooked("guard", nftables.ChainTypeFilter, nftables.ChainHookInput, *nftables.ChainPriorityRaw, guard...),
+		plain("turn", turn...), plain("unturn", unturn...), plain("streams"),
+		plain("domain", picking(inDomain(d.Domain))...), plain("reverse", picking(inReverseZone())...), plain("short", picking(ofOneLabel())...),
+		plain("queries", append(hasPriority(Undiverted), decide(expr.VerdictAccept)...), append(isFor(d.Server), decide(expr.VerdictAccept)...),
+			slices.Concat(isProtocol(expr.CmpOpEq, unix.IPPROTO_TCP), leased, jumpTo("streams")),
+			jumpTo("domain"), // this resets any other stream that asks about the mesh
+			append(isUDP(), jumpTo("reverse")...), slices.Concat(isUDP(), leased, jumpTo("short"))),
+		hooked("early", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10, early...),
+		hooked("late", nftables.ChainTypeRoute, nftables.ChainHookOutput, late, queries...),
+		hooked("routed", nftables.ChainTypeFilter, nftables.ChainHookOutput, late+1, append(hasPriority(turned), jumpTo("unturn")...)),
+		hooked("arrive", nftables.ChainTypeFilter, nftables.ChainHookInput, late, arrive...),
 	}
 }
 
-// nameRules pick every datagram that may ask about the mesh, and few others. nftables compares only at fixed offsets.
-func (d *Diversion) nameRules() (rules [][]expr.Any) {
-	pick := func(match ...[]expr.Any) { rules = append(rules, append(slices.Concat(match...), jumpTo("turn")...)) }
+// picking turns the packets that have any of some matches. It takes many, since nftables compares only at fixed offsets.
+func picking(matches [][]expr.Any) (rules [][]expr.Any) {
+	for _, match := range matches {
+		rules = append(rules, append(match, jumpTo("turn")...))
+	}
+	return rules
+}
+
+func inDomain(domain string) (matches [][]expr.Any) {
 	for at := range uint32(deepestDomain) {
-		pick(hasLabels(questionAt+at, d.Domain))
+		matches = append(matches, hasLabels(questionAt+at, domain))
 	}
+	return matches
+}
+
+func inReverseZone() (matches [][]expr.Any) {
 	for at := uint32(len(".0.0.0")); at <= uint32(len(".255.255.255")); at++ {
-		pick(hasLabels(questionAt+at, "100.in-addr"))
+		matches = append(matches, hasLabels(questionAt+at, "100.in-addr"))
 	}
+	return matches
+}
+
+func ofOneLabel() (matches [][]expr.Any) {
 	// A program's query asks for recursion, and has one question. Port 53 may also carry what is no DNS.
 	fromProgram := hasMasked(dnsFlagsAt, []byte{0xf9, 0, 0xff, 0xff}, []byte{0x01, 0, 0, 1})
 	for length := byte(1); length <= trust.MaxName; length++ {
-		pick(hasBytes(questionAt, []byte{length}), hasBytes(questionAt+1+uint32(length), []byte{0}), fromProgram)
+		matches = append(matches, slices.Concat(hasBytes(questionAt, []byte{length}), hasBytes(questionAt+1+uint32(length), []byte{0}), fromProgram))
 	}
-	return rules
+	return matches
+}
+
+func isUDP() []expr.Any { return isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP) }
+
+func hasPriority(priority uint32) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: 1}, &expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, priority)}}
 }
 
 // hasLabels compares up to 15 bytes of a name, in either letter case.
