@@ -56,14 +56,30 @@ func (s *broadcasts) onNews(d trust.Denial) {
 	if s.hearing != nil { // parents that are alive would have brought it
 		s.doubt()
 	}
-	if s.stopped || s.config.Direct || !s.listed() || s.hearing == nil && !s.head || s.hearing != nil && s.hearing.Route != wire.ShoutAbroad {
+	// While a depot starts, all that is open is news.
+	if s.stopped || s.config.Direct || !s.listed() || s.env.Uptime() < s.started+answerTime {
 		return
 	}
-	// While a depot starts, many are heads for a moment, and all that is open is news to them.
-	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
-		return
+	switch {
+	case s.hearing != nil:
+		if s.hearing.Route == wire.ShoutAbroad {
+			s.plan(d)
+		}
+	case s.head && (s.chart.rank < feed.Roots || s.env.Uptime() >= s.headSince+detourTime): // many are heads for a moment
+		s.plan(d)
+	case s.doors.linked:
+		s.standBy(d)
 	}
-	s.plan(d)
+}
+
+// standBy has a door shout unless another machine does so first. While the tree grows back, a door may have a parent again
+// and the depot no head that shouts. In a run of denials a head's silence means nothing, so the door only spends its budget.
+func (s *broadcasts) standBy(d trust.Denial) {
+	if s.sent.TokensAt(s.clock()) > broadcastBurst/2 {
+		s.plan(d)
+	} else {
+		s.sent.AllowN(s.clock(), 1)
+	}
 }
 
 func (s *broadcasts) plan(d trust.Denial) {
@@ -107,15 +123,22 @@ func (s *broadcasts) send(planned *shout) {
 	if len(denials) == 0 {
 		return
 	}
-	mates := s.chart.members()
+	mates := s.chart.membersNow()
 	if len(mates) >= smallDepot { // a smaller one's machines have as many links outside as it would send datagrams
 		far := s.chart.abroad().broadcasts
 		for _, datagram := range s.datagrams(wire.ShoutAbroad, denials...) {
 			s.env.SendProbes(s.addresses(far[:min(len(far), len(mates))]), datagram)
 		}
 	}
-	first := min(len(mates), 2*feed.Roots) // which may be about to shout too
-	home := append(s.addresses(mates[:first]), s.unlinked(mates[first:])...)
+	var shouters, others []uint32 // the former may be about to shout too
+	for rank, slot := range mates {
+		if rank < wire.MaxDoors || s.doors.list != nil && slices.Contains(s.doors.list.Slots, slot) {
+			shouters = append(shouters, slot)
+		} else {
+			others = append(others, slot)
+		}
+	}
+	home := append(s.addresses(shouters), s.unlinked(others)...)
 	for _, datagram := range s.datagrams(wire.ShoutAtHome, denials...) {
 		s.env.SendProbes(home, datagram)
 	}

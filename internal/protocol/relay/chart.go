@@ -151,6 +151,12 @@ func (c *chart) members() []uint32 {
 	return c.mates
 }
 
+// membersNow is for a shout, since nothing else may reach a machine that a kept list lacks.
+func (c *chart) membersNow() []uint32 {
+	c.keepUntil = 0
+	return c.members()
+}
+
 func (c *chart) abroad() *abroad {
 	if now := c.env.Uptime(); c.others == nil || c.others.at != c.membership() && now >= c.others.keepUntil {
 		c.others = c.lookAbroad(c.members())

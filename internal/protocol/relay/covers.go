@@ -77,8 +77,7 @@ func (c *covers) shout() {
 	if len(denials) == 0 || c.stopped {
 		return
 	}
-	c.chart.keepUntil = 0 // nothing else would reach a newcomer
-	depot := c.addresses(c.chart.members())
+	depot := c.addresses(c.chart.membersNow())
 	for _, datagram := range c.datagrams(wire.ShoutAtHome, denials...) {
 		c.env.SendProbes(depot, datagram)
 	}

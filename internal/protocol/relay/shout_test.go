@@ -1,14 +1,18 @@
 package relay_test
 
 import (
+	"bytes"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -100,4 +104,38 @@ func TestAShoutFromAbroadIsPassedOnWithoutWaitingForTheLinksAgain(t *testing.T) 
 			f.t.Fatal("the depot has not heard")
 		}
 	})
+}
+
+// A large roster's list of a depot is kept for many seconds, and a root that has just caught up had made it from an old one.
+func TestARootShoutsToAMachineThatItsKeptListLacks(t *testing.T) {
+	f := layOut(t, 1, []depot{{size: 10}}, false)
+	var absent []*trusttest.Machine
+	for range 4000 {
+		absent = append(absent, f.network.NewMachine("elsewhere"))
+	}
+	for batch := range slices.Chunk(absent, trust.MaxItems) {
+		f.commit(f.replicas, f.network.Admit(0, batch...))
+	}
+	f.Run(10 * time.Second)
+	f.commit(f.replicas, f.network.Admit(0, f.network.NewMachine("elsewhere")))
+	f.expectHead("before", f.machines, 5*time.Second)
+	f.expectDenial(f.replicas[0], 8, time.Second)
+	f.Run(300 * time.Millisecond) // its shout makes the list
+
+	newcomer, shouts := f.network.NewMachine("0"), 0
+	f.commit(f.replicas, f.network.Admit(0, newcomer))
+	f.expectHead("after", f.machines[:1], 5*time.Second)
+	tag := wire.BroadcastTag(f.network.ID)
+	f.Add("newcomer", newcomer.Application.Address, newcomer.Identity.Public(), func(env node.Env) error {
+		env.AcceptProbes(func(_ netip.AddrPort, datagram []byte) {
+			if bytes.HasPrefix(datagram, tag[:]) {
+				shouts++
+			}
+		})
+		return nil
+	}).Restart()
+	f.expectDenial(f.replicas[0], 9, time.Second)
+	if f.Run(time.Second); shouts == 0 {
+		t.Fatal("nobody shouted to the newcomer")
+	}
 }
