@@ -2,6 +2,107 @@
 
 ## The question that needs separate hosts
 
-One host of 32 cores runs a fifth of the fleet, and its cores are shared by 250 machines each. It cannot say how long a revocation takes with all 40,000
+One host of 32 cores runs a fifth of the fleet, with 250 machines to a core. It cannot say how long a revocation takes with all 40,000
 running, whether `firm-peak` ends at that size, or what the slowest revocations and calls wait for when 300 depots call on six relays and one data centre.
-40,000 rosters need about 560 GiB, so the smallest cluster that answers this is 28 hosts of 8 cores and 32 GiB, with small hosts for the servers.
+40,000 rosters need about 560 GiB, so the smallest cluster that answers this is 28 hosts of 8 cores and 32 GiB.
+
+## Method
+
+The machines ran on those 28 virtual hosts. Each replica and each signer had a host of 2 cores, so that each signer had its own delay. Disks were in memory, and the hosts' clocks agreed within 2 to 6 ms.
+The hosts shared their hardware with other tenants, who took 2 to 9% of the cores' time on average and a quarter or more of the worst host's. Each figure is of one run, in milliseconds. The runs of `firm-peak` and `firm-flood` had `--profile`.
+
+```sh
+meshlab run scenarios/firm-day.json --out day --hosts 43 --listen :1900    # writes day/time.md
+```
+
+Each machine records from whom a denial first came, what the line did to it, and when it was verified, passed on, enforced and stored. The checker follows each sample
+back to the signer, so the parts add up to the sample. [record.md](../docs/record.md#where-the-time-went) defines them.
+
+**The limit** is the one-way delay that the scenario puts between each sample's signer and its machine. It leaves out three things:
+
+| Also unavoidable | Adds |
+|---|---|
+| Nine depots in ten are behind NAT, so the denial goes into a relay's site and out again | 8 ms |
+| [Signing, three or four hops, and verifying](roofline.md), on cores of their own | 1.5 ms |
+| In the lab alone, 179 machines share a core, and each needs at least 55 µs | 5 ms for the mean machine, and 10 for the last |
+
+A first call's limit is two round trips: WireGuard's handshake, and the payload with its reply.
+
+## The first table: before the new contact protocol
+
+This is commit 271bb7ed with the lab's two repairs below. `firm-day` kept every promise. `firm-peak` ended, for the first time at this size, and broke P6 in 16,063 of 230,030 checks.
+
+| Phase of a revocation | `firm-day`: half | 90% | 99% | last | `firm-peak`: half | 90% | 99% | last |
+|---|---|---|---|---|---|---|---|---|
+| **The limit** | **30** | **45** | **51** | **54** | **29** | **46** | **53** | **54** |
+| Signed and first sent | 2 | 4 | 8 | 8 | 5 | 35 | 35 | 35 |
+| Reached the depot | 48 | 66 | 80 | 142 | 64 | 126 | 199 | 452 |
+| Reached the machine | 64 | 100 | 177 | 518 | 101 | 245 | 503 | 10,478 |
+| Verified | 64 | 100 | 177 | 561 | 101 | 246 | 508 | 10,478 |
+| Tunnel closed | 64 | 100 | 177 | 561 | 101 | 247 | 520 | 10,478 |
+| **On disk (`enforced_ms`)** | **66** | **104** | **183** | **577** | **105** | **258** | **570** | **10,478** |
+| Sealed | 178 | 206 | 226 | 226 | 219 | 326 | 519 | 544 |
+| Sealed head stored | 2,286 | 3,967 | 4,543 | 5,079 | 2,327 | 4,370 | 8,815 | 22,626 |
+
+| Mean time spent on | `firm-day`: first 90% | last 1% | `firm-peak`: first 90% | last 1% |
+|---|---|---|---|---|
+| The network's delay | 35.5 | 43.2 | 35.0 | 37.5 |
+| The order, approvals and signing | 2.4 | 2.6 | 8.2 | 19.4 |
+| Computing | 0.3 | 2.0 | 0.7 | 25.5 |
+| Sending | 4.9 | 18.8 | 10.2 | 26.3 |
+| Disk, with its hand-overs between threads | 1.7 | 12.1 | 3.5 | 101.8 |
+| Waiting for a processor | 10.7 | 124.2 | 30.7 | 409.6 |
+| Waiting for the depot's line | 0.2 | 0.3 | 0.7 | 0.8 |
+| Waiting for a lost packet | 0.0 | 0.0 | 0.0 | 0.0 |
+| Waiting in the hosts' real sockets and network | 6.7 | 41.5 | 15.7 | 122.8 |
+| Waiting for a repair, a shout, a replica or the block | 0.0 | 4.9 | 7.5 | 221.1 |
+
+| First calls | `firm-day`: typical | slowest 1% | `firm-peak`: typical | slowest 1% |
+|---|---|---|---|---|
+| The limit | 135 | 296 | 121 | 283 |
+| Contact made | 138 | 1,163 | 269 | 8,512 |
+| Reply back | 268 | 1,459 | 521 | no reply in 10 s |
+
+**Why the last ones were last.**
+
+- In calm, a slower machine: for over 95% of the last 1% of revocations, other tenants were taking more than a tenth of a host on the path.
+- At the peak, the last 1% waited for the hosts' cores, which the replay of blocks filled. The very last were orphans of the power cut, whom no shout reached.
+- The slowest calls in calm had an end without UDP, 97 times in 100.
+- Late calls at the peak waited for the six relays, whose single loops were full from the first second. In the first run, three quarters of one relay's loop went on each call's handshake and
+  signatures, and a sixth on judging every circuit again at each denial. No uplink was full.
+
+## What was changed
+
+| Change | Measured alone |
+|---|---|
+| **Lab:** across hosts, a neighbour behind NAT saw the host's address. So parents took it for a stranger, and 85% of denials went down links instead of by datagram. | `firm-day` p50 88 to 66, and p99 407 to 183. The first cluster was also more crowded, so that overstates the gain. |
+| **Lab:** a machine's turn lasted while work was being posted, so a relay that was always called never handled its links or its disk. Busy machines now take no turns. | One relay stored a denial after 43 s, and broke P2. No later run did. This may be why `firm-peak` did not end on 0.9.1. |
+| One contact protocol, with the relays' cryptography off their loop (commit b54e178b, which has other changes too) | `firm-peak`: 16,063 late checks to 171, and `enforced_ms` p99 570 to 408. `firm-day`: calls' p99 1,459 to 1,037. |
+| A door shouts a denial unless a root has | 900 machines on one host, of which half lose power: the slowest took 5,493 ms before and 641 after. One run each. |
+| A root shouts to the depot as the roster now has it | A root that had just caught up kept its old list for 20 to 40 s, and so missed the same five machines of one depot in every shout. |
+
+**The orphans.** Two rules each left a denial to the other. A door did not shout once it was a head, or had a parent again, and a new head of a high rank did not shout for 3 s.
+About 5 s after a power cut, every door of a depot could be in one of those states while dozens of machines still had no parent.
+Doors now plan the root's shout too, later and at random, and the root's shout calls that off. In a run of denials they stand down, since a root then shouts only some.
+
+## Where it breaks
+
+`firm-flood` is `firm-day` with 20 revocations a second for 30 s, on the first table's commit. The signers' tickets run out, so later revocations carry several approvals.
+
+| | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| Reached the depot | 162 | 1,430 | 4,735 | 13,312 |
+| `enforced_ms` | 1,868 | 14,516 | 35,357 | 55,738 |
+| Sealed | 10,322 | 17,318 | 19,726 | 19,874 |
+
+It broke P2 in 860,560 of 23 million checks, and P6 in 4,445 of 15,612. P1 and P3 held, and every machine ended at the head.
+
+- The hosts' cores were full, and 42% of their time went on signatures. That is the lab's limit: it is 0.4% of a core for each machine.
+- Shouts made it worse. They took 13% of the time, since each is verified alone, and they overtake a tree that is only slow.
+- Sealing fell 10 to 20 s behind, and up to 54 uplinks filled. Neither has been traced, and a real fleet might show both.
+
+## Wrong guesses
+
+- Thin lines and lost packets were expected to make the tail. Together they are under 2 ms of it.
+- The first table blamed repairs for 21 ms of an ordinary sample. That was the lab's fault with addresses, which had also been in every earlier run on separate hosts.
+- The simulation did not show the orphans until its replica was switched off, since a new head there has the denial from a replica at once.
