@@ -3,7 +3,9 @@ package upgrade
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,4 +110,49 @@ func (s *site) absentNames(count int) (names []string) {
 		names = append(names, m.Name)
 	}
 	return names
+}
+
+// An agent of 0.9.1 keeps an approved revocation until its machine has gone, and passes it on, so no dismissal could end that.
+func TestUP5AnOrderThatAnOldAgentHoldsIsNotDismissed(t *testing.T) {
+	f := newFleet(t).mix()
+	holder, guest := f.named("leeds2")[0], f.guest(f.Signers[0], "leeds", true)
+	admitted, names := f.status(guest.Node).Agent.Machine.Admitted, append(f.absentNames(budget), guest.Name)
+	f.expectHead(admitted, f.Signers...)
+	order := f.proposeFor("revoke", names...)
+	file := filepath.Join(t.TempDir(), "order")
+	f.must(os.WriteFile(file, []byte(f.run(f.Signers[0], "proposal", "export", order)), 0o600))
+
+	others := slices.DeleteFunc(f.running(), func(m *machine) bool { return m == holder })
+	f.stop(others...)
+	absent := slices.Concat(f.Replicas, f.Signers[:4], []*localnet.Node{guest.Node})
+	for _, node := range absent {
+		node.Kill()
+	}
+	f.exits(5, f.Signers[4], "approve", file, "--yes", "--timeout", "1s")
+	f.must(holder.Await(f.ctx, "told of the order", func(s control.Status) bool { return s.Denials > 0 }))
+	f.stop(holder)
+	f.Signers[4].Kill()
+
+	f.must(localnet.Each(absent, func(node *localnet.Node) error { return node.Start() }))
+	f.start(others...)
+	f.must(localnet.Each(f.Signers[:4], func(node *localnet.Node) error {
+		return node.Await(f.ctx, "ready", func(s control.Status) bool { return s.Ready })
+	}))
+	f.approve(f.Signers[1], f.propose(f.Signers[0], "policy", "set", "--budget", "7"))
+	f.must(f.Signers[4].Start())
+	f.start(holder)
+	f.expectHead(f.status(f.Signers[0]).Height, f.Signers[4], guest.Node)
+	f.must(f.refuses(holder.Node, guest.address))
+
+	if message := f.exits(3, f.Signers[4], "proposal", "dismiss", "--yes"); !strings.Contains(message, "--end-old-agents") {
+		t.Errorf("the refusal does not name the cause: %s", message)
+	}
+	f.approve(f.Signers[1], f.proposeFor("revoke", names...))
+	f.approve(f.Signers[1], f.proposeFor("reinstate", guest.Name))
+	ctx, cancel := context.WithTimeout(f.ctx, check.Reach)
+	defer cancel()
+	f.must(guest.Await(ctx, "back", func(s control.Status) bool { return s.Ready && s.Agent.Machine.Admitted > admitted }))
+	f.expectHead(f.status(guest.Node).Height, f.Signers...)
+	f.run(holder.Node, "ping", guest.address.String())
+	f.expectNoAlarm()
 }

@@ -41,6 +41,8 @@ func (p *Proposal) Add(action trust.Action, machines ...trust.Credential) error 
 	switch {
 	case !p.mandated() && (!isChange || len(change.Burn) > 0 || change.Dismiss):
 		return ErrNeedsSwitch
+	case isChange && change.Dismiss && !p.Summary().Extension.Settings.OldAgentsEnded:
+		return trust.ErrOldAgents
 	case len(p.Parts) == trust.MaxActions || p.countMachines()+len(machines) > MaxMachines:
 		return fmt.Errorf("%w: a proposal can name %d machines", trust.ErrMalformed, MaxMachines)
 	}

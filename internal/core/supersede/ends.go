@@ -96,17 +96,18 @@ func (d *departures) mayPredate(k *trust.Credential, host roster.Host) bool {
 	return host <= after.LastHost() && (!theirs.Occupied() || theirs.HostIn(k.Slot) > host)
 }
 
-// Ends returns, by slot, the live machines that the rival is stricter with.
+// Ends returns, by slot, the live machines that the rival is stricter with. A log that still supports
+// agents of 0.9.1 can hold no suspension, so it revokes such a machine, which approvers can undo.
 func Ends(live, rival *trust.State, directory *trust.Directory, parting Parting) (ends []trust.HealEnd) {
 	d := departuresOf(live, rival, parting)
 	for slot := range live.Roster.Depots() {
-		k := directory.Slot(slot)
-		if d.ends(k, directory.Registry.WasReinstated(k.Identity)) {
+		k, entry := directory.Slot(slot), live.Roster.Entry(slot)
+		standing, suspended := d.suspends(entry)
+		if d.ends(k, directory.Registry.WasReinstated(k.Identity)) || suspended && !live.Settings().OldAgentsEnded {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
 			continue
 		}
-		entry := live.Roster.Entry(slot)
-		if standing, stricter := d.suspends(entry); stricter {
+		if suspended {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Standing: standing})
 		}
 		if tags := d.untags(entry); tags != "" {

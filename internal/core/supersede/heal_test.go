@@ -270,3 +270,33 @@ func TestAPermitThatWasLoggedAfterTheForkEndsOnlyIfItMayBeOlderThanTheRecords(t 
 		}
 	}
 }
+
+// An agent of 0.9.1 can read no page with a suspension, and so would miss this heal's revocations and every later one.
+func TestAHealRevokesWhatItCannotSuspendWhileOldAgentsRun(t *testing.T) {
+	var live, lost branch
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5, trusttest.ThirdRules)
+		b.machines = b.Enrol(0, "oslo", 4)
+		b.Commit(b.Switch())
+		b.BeginRun("switched")
+	}
+	live.BeginRun("restored")
+	endOldAgents := func(s *trust.Settings) { s.OldAgentsEnded = true }
+	lost.Commit(lost.Set(endOldAgents))
+	revoke(lost, lost.machines[0])
+	suspend(lost, lost.machines[1])
+	was := live.Credential(live.machines[1])
+
+	suspension := &trust.Heal{Ends: []trust.HealEnd{{Machine: was.Target().Ref(), Standing: lost.State.Roster.Entry(was.Slot).Standing}}}
+	if _, err := live.Propose(live.VoteFor(suspension)); !errors.Is(err, trust.ErrOldAgents) {
+		t.Errorf("a heal that suspends gives %v", err)
+	}
+	if live.heal(t, lost.State); live.stateOf(live.machines[0]) != revoked || live.stateOf(live.machines[1]) != revoked || live.State.Summary.Machines != 2 {
+		t.Fatal("the heal does not revoke just the two machines")
+	}
+	live.Commit(live.Set(endOldAgents))
+	live.heal(t, lost.State)
+	if live.Commit(live.Reinstate(2, was)); !live.State.Supersedes(&lost.State.Trail) || live.stateOf(live.machines[1]) != member {
+		t.Error("the rival is not superseded, or the machine cannot come back")
+	}
+}

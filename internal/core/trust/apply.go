@@ -55,7 +55,7 @@ func (s *Summary) checkVersion(u *Update) error {
 	switch isNew := u.Kind >= KindHold || u.Hashed || u.Warrant != nil; {
 	case authority.Policy.Rules > Rules, u.Kind > KindRestore && !authority.HasRecords(), isNew && !authority.HasTickets():
 		return ErrUnknownRule
-	case !s.Extension.Settings.OldAgentsEnded && (u.Kind == KindAmend || u.Kind == KindAmendment || slices.ContainsFunc(u.Admissions, Admission.tagged)):
+	case !s.Extension.Settings.OldAgentsEnded && u.misleadsOldAgents():
 		return ErrOldAgents
 	case !authority.HasTickets():
 		return nil
@@ -87,12 +87,7 @@ func (r *run) authorize(u *Update) error {
 		return r.authorizeChange(u)
 	case KindHold:
 		return r.authorizeHold(u.Hold)
-	case KindOrder:
-		if u.Revocation.Suspend && !r.summary.Extension.Settings.OldAgentsEnded {
-			return ErrOldAgents
-		}
-		return r.authorizeApprovals(u)
-	case KindResumption, KindReinstate, KindAmendment:
+	case KindOrder, KindResumption, KindReinstate, KindAmendment:
 		return r.authorizeApprovals(u)
 	case KindReturn:
 		return r.authorizeReturn(u)

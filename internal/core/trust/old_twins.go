@@ -5,6 +5,23 @@ import "slices"
 // While a network supports agents of 0.9.1, each denial carries a twin: the same statement as an OldDenial.
 // This file has all that the rules do for those agents.
 
+// misleadsOldAgents reports whether such an agent would answer wrongly after an update. It can read no page with a suspension
+// or a tag, and it keeps an approved revocation through any dismissal. CheckHold refuses a hold that suspends.
+func (u *Update) misleadsOldAgents() bool {
+	switch u.Kind {
+	case KindAmend, KindAmendment:
+		return true
+	case KindOrder:
+		return u.Revocation.Suspend
+	case KindChange:
+		return u.Change != nil && u.Change.Dismiss
+	case KindHeal:
+		return u.Heal != nil && slices.ContainsFunc(u.Heal.Ends, func(e HealEnd) bool { return e.Does() != KindRevoke })
+	default:
+		return slices.ContainsFunc(u.Admissions, Admission.tagged)
+	}
+}
+
 // ticketMark is set in the date of a hold's twin, which no agent of 0.9.1 reads, and the rest of that is the hold's ticket.
 // So the log spends the same ticket whichever form reaches it first.
 const ticketMark = 1 << 62

@@ -67,6 +67,7 @@ func TestTagsAndRulesWaitForTheEndOfOldAgents(t *testing.T) {
 	refused(t, n, "rules", n.SetRules(nil, "rules"), trust.ErrOldAgents)
 	refused(t, n, "tags", n.SetRules([]trust.Tag{{Name: "till"}}, ""), trust.ErrOldAgents)
 	refused(t, n, "a rename", n.Amend(0, n.Relabel(m, "other", "")), trust.ErrOldAgents)
+	refused(t, n, "a dismissal", n.Change(func(c *trust.Change) { c.Dismiss = true }), trust.ErrOldAgents)
 	refused(t, n, "an approved move", n.Amendment(n.Relabel(m, "", "rome")), trust.ErrOldAgents)
 	n.Commit(n.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
 	n.Commit(n.SetRules([]trust.Tag{{Name: "till"}}, "rules"))

@@ -92,7 +92,7 @@ var classes = []struct {
 	{trust.ErrBudgetSpent, control.NeedsApprovals, ""},
 	{trust.ErrRelay, control.NeedsApprovals, ""},
 	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
-	{trust.ErrOldAgents, control.Refused, "upgrade the agents that `meshlock fleet` counts as old, and approve `meshlock policy set --end-old-agents`; until then, revoke"},
+	{trust.ErrOldAgents, control.Refused, "upgrade the agents that `meshlock fleet` counts as old, and approve `meshlock policy set --end-old-agents`; until then, `revoke` shuts a machine out, and `reinstate` lets a revoked one back in"},
 	{trust.ErrNameTaken, control.Refused, "revoke the machine that has it, or pass another --name to a machine that joins"},
 	{trust.ErrUnknownTag, control.Invalid, "`meshlock rules tags` lists the tags"},
 	{trust.ErrTagNotGranted, control.Refused, "`meshlock rules tags` says which signers may; if none may, let the machine join without the tag, and propose it with `meshlock tag`"},
