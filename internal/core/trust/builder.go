@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // A Builder makes the block that follows a state. It applies every rule, those
@@ -17,9 +18,12 @@ type Builder struct {
 	directory *Directory
 	// verifier is nil if signatures are left pending for the caller.
 	verifier *Verifier
-	entries  []Entry
-	annex    Annex
-	size     int
+	// recall is set in a leader's, and claimed in a voter's: the outcomes that the block gives the update being added.
+	recall  func(name string) roster.Tags
+	claimed []Outcome
+	entries []Entry
+	annex   Annex
+	size    int
 }
 
 // NewBuilder starts a block on a state and that state's directory. With a nil
@@ -144,6 +148,9 @@ func (b *Builder) checkTakenBack(u *Update) error {
 // decide applies the directory's rules to an item, and then everyone's.
 func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
+	if b.leaderRecalls(u, item) {
+		return Outcome{Refusal: ErrNameHadTags}
+	}
 	switch u.Kind {
 	case KindRelease, KindReturn:
 	case KindWithdraw:
@@ -260,6 +267,7 @@ func CheckProposal(parent *State, directory *Directory, v *Verifier, block *Bloc
 		return nil, fmt.Errorf("annex of block %d: %w", block.Header.Height, err)
 	}
 	for i := range entries {
+		b.claimed = entries[i].Outcomes
 		if _, err := b.Add(&entries[i].Update); err != nil {
 			return nil, fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, err)
 		}

@@ -12,6 +12,9 @@ import (
 // A token must carry them too, since its holder chooses the name. Approvers can give any free name, by an Amendment.
 //
 // This is a rule of the directory: voters check it, and machines leave it to the seal.
+//
+// After a recovery, servers differ in the names that they remember. The leader then refuses by its own memory too,
+// and voters take its word for such a refusal. It could as well have left the update out.
 
 // Freed is what a Registry keeps of a machine with tags that has gone, or been renamed. It is the Record of an Effect, and of no update.
 type Freed struct {
@@ -93,8 +96,28 @@ func (s *Settings) MayTakeName(signer SignerID, a *Admission, kept roster.Tags) 
 	return kept == "" || s.Ungranted(signer, kept) == "" && (a.Token == PublicKey{} || a.Tags.Contains(kept))
 }
 
+// Recall has a leader's builder go by the tags that names had kept before a recovery too.
+func (b *Builder) Recall(tagsOfName func(name string) roster.Tags) { b.recall = tagsOfName }
+
+func (b *Builder) mayHaveForgottenNames() bool {
+	return b.run.summary.Recovered() > 0 && len(b.run.summary.Extension.Settings.Tags) > 0
+}
+
+func (b *Builder) tagsOfName(name string) roster.Tags {
+	tags := b.directory.Registry.TagsOfName(name)
+	if tags == "" && b.recall != nil && b.mayHaveForgottenNames() {
+		return b.recall(name)
+	}
+	return tags
+}
+
+// leaderRecalls reports whether the block that a voter checks refuses an item for a name that the voter may have forgotten.
+func (b *Builder) leaderRecalls(u *Update, item int) bool {
+	return item < len(b.claimed) && b.claimed[item].Refusal == ErrNameHadTags && (u.Kind == KindAdmit || u.Kind == KindAmend) && b.mayHaveForgottenNames()
+}
+
 func (b *Builder) refusesName(signer SignerID, a *Admission) Refusal {
-	if !b.run.summary.Extension.Settings.MayTakeName(signer, a, b.directory.Registry.TagsOfName(a.Name)) {
+	if !b.run.summary.Extension.Settings.MayTakeName(signer, a, b.tagsOfName(a.Name)) {
 		return ErrNameHadTags
 	}
 	return 0
@@ -107,7 +130,7 @@ func (b *Builder) refusesRename(u *Update, m *Amend) Refusal {
 	switch holder := b.directory.holderOfName(m.Name); {
 	case holder != nil && holder.Slot != m.Machine.Slot:
 		return ErrNameTaken
-	case holder == nil && u.Kind == KindAmend && !b.run.mayGrant(u.Signer, b.directory.Registry.TagsOfName(m.Name)):
+	case holder == nil && u.Kind == KindAmend && !b.run.mayGrant(u.Signer, b.tagsOfName(m.Name)):
 		return ErrNameHadTags
 	}
 	return 0

@@ -1,6 +1,7 @@
 package trust_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -147,6 +148,44 @@ func TestANameKeepsTheTagsOfItsLastMachine(t *testing.T) {
 	n.Commit(n.Amendment(n.State.NewAmend(n.Credential(rebuilt).Target(), n.Tags("payroll"), trust.Label{Name: "server"})))
 	wantTags(t, n, "rebuilt", rebuilt, "payroll")
 	gate(t, n, "rebuilt", n.Directory.ByName("server"), nil)
+}
+
+// takeName has a leader build a block in which signer 0, which is no granter, takes a name in both ways, and has a voter check it.
+func takeName(t *testing.T, n *trusttest.Network, name string, recall func(string) roster.Tags) (refusals []trust.Refusal) {
+	t.Helper()
+	renamed := n.Enrol(0, "oslo", 1)[0]
+	for _, u := range []trust.Update{n.Admit(0, named(n, name)), n.Amend(0, n.Relabel(renamed, name, ""))} {
+		leader := trust.NewBuilder(n.State, n.Directory, n.Verifier)
+		leader.Recall(recall)
+		refusals = append(refusals, trusttest.Must(leader.Add(&u))[0].Refusal)
+		if _, err := trust.CheckProposal(n.State, n.Directory, n.Verifier, &leader.Finish(1).Block); err != nil {
+			t.Errorf("a voter refuses the block: %v", err)
+		}
+	}
+	return refusals
+}
+
+func TestALeaderKeepsANameFromAThiefAfterARecoveryIfItRemembersItsTags(t *testing.T) {
+	n := tagged(1)
+	n.Commit(n.Revoke(2, admitTagged(n, 1, "server", "wms")))
+	remembers, forgot := n.Directory.Registry.TagsOfName, func(string) roster.Tags { return "" }
+	n.Commit(n.Recover())
+	if got := takeName(t, n, "server", remembers); !slices.Equal(got, []trust.Refusal{trust.ErrNameHadTags, trust.ErrNameHadTags}) {
+		t.Errorf("a leader that remembers the name gives %v", got)
+	}
+	if got := takeName(t, n, "server", forgot); !slices.Equal(got, []trust.Refusal{0, 0}) {
+		t.Errorf("a leader that knows of no such name gives %v", got)
+	}
+}
+
+func TestNoLeaderInventsANamesTagsBeforeARecovery(t *testing.T) {
+	n := tagged(1)
+	n.Commit(n.Revoke(2, admitTagged(n, 1, "server", "wms")))
+	block := trusttest.Must(n.Propose(n.Admit(0, named(n, "server")))).Block
+	n.Directory.Registry = trust.Registry{} // as if the name had never had tags
+	if _, err := trust.CheckProposal(n.State, n.Directory, n.Verifier, &block); !errors.Is(err, trust.ErrWrongState) {
+		t.Errorf("a voter takes the leader's word: %v", err)
+	}
 }
 
 func TestOneSignerLetsBackOnlyMachinesWhoseTagsItMayGrant(t *testing.T) {

@@ -80,7 +80,7 @@ func TaggingAtEnd(m Machine, records []*trust.Logged) (tags trust.Tagging) {
 	return tags
 }
 
-// TagsOfName returns the tags that a name has kept. Voters go by the records since the latest recovery, and this by earlier ones too.
+// TagsOfName returns the tags that a name has kept. The directory has only the records since the latest recovery, and this goes by earlier ones too.
 func (l *Ledger) TagsOfName(name string) roster.Tags {
 	if tags := l.directory.Registry.TagsOfName(name); tags != "" || len(l.freedEarlier) == 0 {
 		return tags

@@ -234,6 +234,9 @@ func (g *reign) build() {
 		return
 	}
 	k := packing{head: g.head(), denials: denials, waits: g.awaitsLearners, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
+	if !g.loading() {
+		k.builder.Recall(g.ledger.TagsOfName)
+	}
 	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
 		return
