@@ -46,11 +46,7 @@ func wasRemoved(trail *trust.Trail, linkKey trust.PublicKey) bool {
 // branchAlarms name the other branches of the log that machines are on, until the log has superseded them.
 func branchAlarms(f *feed.Feed) (alarms []string) {
 	live := &f.State().Trail
-	for _, rival := range f.Rivals() {
-		parting := f.PartingOf(rival)
-		if parting.Certain == rival.Height() {
-			continue // it is a head of this log
-		}
+	for _, rival := range f.Branches() {
 		remedy := "The signers carry over its revocations and supersede it, with no approval"
 		changes := supersede.Unrepeated(live, &rival.Trail)
 		if !supersede.Convinces(live.Authority(), live.Authority().ActiveIDs(), rival.Authority()) {
@@ -64,7 +60,7 @@ func branchAlarms(f *feed.Feed) (alarms []string) {
 			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
 		}
 		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s. "+
-			"Every token, permit and open proposal from before the fork ends", rival.Height(), parting.Likely, remedy))
+			"Every token, permit and open proposal from before the fork ends", rival.Height(), f.PartingOf(rival).Likely, remedy))
 	}
 	if height, sealers := f.Foreign(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that too few of the current signers have sealed: %s. It is not superseded. "+

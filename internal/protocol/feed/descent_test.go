@@ -25,8 +25,21 @@ func oneRun(t *testing.T) (live, lost *world) {
 
 // replica returns a server that has a replica's key, and the whole log in a ledger.
 func (w *world) replica() *feedtest.Node {
-	log := trusttest.Must(ledger.Open(kvtest.NewMemory(), w.Genesis, new(trust.Verifier)))
-	for i := range w.Blocks {
+	return w.replicaOn(trusttest.Must(ledger.Open(kvtest.NewMemory(), w.Genesis, new(trust.Verifier))))
+}
+
+// recoveredReplica seals a recovery, and returns a server that has lost every block before it.
+func (w *world) recoveredReplica() *feedtest.Node {
+	log, order := trusttest.Must(ledger.Open(kvtest.NewMemory(), w.Genesis, new(trust.Verifier))), w.Recover()
+	if err := log.Cross(w.State, &order); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Commit(order)
+	return w.replicaOn(log)
+}
+
+func (w *world) replicaOn(log *ledger.Ledger) *feedtest.Node {
+	for i := int(log.State().Height()); i < len(w.Blocks); i++ {
 		next, applied, err := log.State().Replay(new(trust.Verifier), w.Blocks[i:i+1])
 		if err := errors.Join(err, log.Append(next, applied)); err != nil {
 			w.t.Fatal(err)
@@ -122,6 +135,26 @@ func TestARecoveryEndsAnAnchorThatShutsNobodyOut(t *testing.T) {
 		live.Commit(live.Recover())
 		if live.offer(machine); (machine.Feed.Anchor() != nil) != suspect {
 			t.Errorf("an anchor that shuts a machine out: %t; kept: %t", suspect, !suspect)
+		}
+	}
+}
+
+// A resumption makes a true descendant look like another branch, and after a recovery no server can prove that it is none.
+func TestAnAnchorFromBeforeARecoveryIsHealedAndIsABranchOnlyIfItIsKnownToBe(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		live, lost := restored(t)
+		left := map[bool]*world{false: live, true: lost}[forked]
+		left.Commit(left.Suspension(1, 0, left.machines[2]).Update(nil))
+		anchor := left.State
+		if !forked {
+			live.Commit(live.Resume(1, live.machines[2]))
+		}
+		live.rotate(400)
+		server := live.recoveredReplica()
+		live.add(anchor).Link(server, feed.Upstream)
+		live.Run(time.Minute)
+		if live.requireRival(server, anchor); (len(server.Feed.Branches()) > 0) != forked {
+			t.Errorf("the anchor is of another branch: %t, and is called one: %t", forked, !forked)
 		}
 	}
 }

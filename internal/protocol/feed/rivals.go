@@ -86,6 +86,17 @@ func (r *rivals) Rivals() []*trust.State {
 	return r.held
 }
 
+// Branches returns those of the Rivals that are known to be of another branch. The rest are heads that machines have kept, and
+// that may be the log's own, from before a recovery. A heal names those too, and ends whatever they had ended.
+func (r *rivals) Branches() []*trust.State {
+	return slices.DeleteFunc(slices.Clone(r.Rivals()), func(rival *trust.State) bool { return r.seemsOwn(&rival.Trail) })
+}
+
+func (r *rivals) seemsOwn(trail *trust.Trail) bool {
+	standing := r.Standing(trail)
+	return standing == supersede.Ancestor || standing == supersede.Unknown && trail.Precedes(&r.State().Trail)
+}
+
 // PartingOf says where one of the Rivals left the log.
 func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
 	return supersede.PartingOf(&r.State().Trail, &rival.Trail, r.Standing(&rival.Trail))
@@ -93,7 +104,7 @@ func (r *rivals) PartingOf(rival *trust.State) supersede.Parting {
 
 // Forked reports whether the node holds evidence of a fork that its head has not superseded. A superseded branch
 // explains a rival block at any of its heights, unless a machine has shown a head that the log has yet to name.
-func (f *Feed) Forked() bool { return f.Witness.Forked() || f.Fork() != nil && len(f.Rivals()) > 0 }
+func (f *Feed) Forked() bool { return f.Witness.Forked() || f.Fork() != nil && len(f.Branches()) > 0 }
 
 // Foreign returns the height of a rival head that this server will not supersede, or 0. Too few of the current
 // signers vouch for that head, so a thief may have made it up, to have machines revoked.
@@ -218,7 +229,7 @@ func (r *rivals) has(p *peer, head trust.Hash) bool {
 func (r *rivals) fetch(p *peer, trail trust.Trail) {
 	now := r.env.Uptime()
 	if own, _ := r.ownHead(trail.Height()); own != trail.Head() && !supersede.Credible(&r.State().Trail, &trail) {
-		if len(supersede.Sealers(&r.State().Trail, &trail)) > 0 {
+		if len(supersede.Sealers(&r.State().Trail, &trail)) > 0 && !r.seemsOwn(&trail) {
 			r.foreign = &trail
 		}
 		return
@@ -264,8 +275,8 @@ func (r *rivals) hold(rival *trust.State) {
 	if slices.ContainsFunc(r.Rivals(), func(held *trust.State) bool { return rival.Precedes(&held.Trail) }) {
 		return
 	}
-	if parting := r.PartingOf(rival); parting.Certain < rival.Height() {
-		r.env.Log().Warn("a machine is on another branch of the log", "height", rival.Height(), "shared", parting.Likely)
+	if !r.seemsOwn(&rival.Trail) {
+		r.env.Log().Warn("a machine is on another branch of the log", "height", rival.Height(), "shared", r.PartingOf(rival).Likely)
 	}
 	r.held = append(slices.DeleteFunc(r.held, func(held *trust.State) bool { return held.Precedes(&rival.Trail) }), rival)
 	slices.SortFunc(r.held, func(a, b *trust.State) int {
