@@ -108,3 +108,57 @@ func (v View) TagsInRemoval(change *trust.Change) (lines []string) {
 	}
 	return lines
 }
+
+// LabelsInRemoval names the machines that a stolen key may have renamed or moved after its cut-off. The removal leaves them
+// so, since the roster does not keep the earlier name or depot.
+func (v View) LabelsInRemoval(change *trust.Change) (lines []string) {
+	for _, id := range v.head.Authority().NewHandOvers(&change.Authority) {
+		handOver := change.Authority.HandOver(id)
+		for slot := range v.head.Roster.Depots() {
+			if !handOver.Stolen || v.head.Roster.Entry(slot).Binding.Amended <= handOver.CutOff.Height {
+				continue
+			}
+			k := v.Ledger.InSlot(slot)
+			switch was, known := v.labelBefore(k.Credential, id, handOver.CutOff.Height); {
+			case !known:
+				lines = append(lines, fmt.Sprintf("CHECK %q of depot %q: lost blocks hide who renamed or moved it after the cut-off, and it stays so.", k.Name, k.Depot))
+			case was != k.Label():
+				lines = append(lines, fmt.Sprintf("LEAVE %q in depot %q, though it was %q of depot %q until the stolen key changed that. Undo that afterwards, with `meshlock rename` or `meshlock move`.",
+					k.Name, k.Depot, was.Name, was.Depot))
+			}
+		}
+	}
+	return lines
+}
+
+// labelBefore returns a machine's label before the first rename or move by a signer above a height, or else its present one.
+func (v View) labelBefore(k *trust.Credential, by trust.SignerID, height uint64) (_ trust.Label, known bool) {
+	was := k.Label()
+	for k.Relabelled > height {
+		block, err := v.Ledger.Decoded(k.Relabelled)
+		if err != nil {
+			return was, false
+		}
+		old, u := relabelling(block, k.Slot)
+		if old == nil {
+			return was, false
+		}
+		if k = old; u.Kind == trust.KindAmend && u.Signer == by {
+			was = old.Label()
+		}
+	}
+	return was, true
+}
+
+// relabelling returns the update by which a block renamed or moved a slot's machine, and the credential that it replaced.
+func relabelling(block *trust.Applied, slot uint32) (*trust.Credential, *trust.Update) {
+	for i := range block.Entries {
+		e := &block.Entries[i]
+		for _, o := range e.Outcomes {
+			if e.Update.Amendment != nil && o.Refusal == 0 && o.Old != nil && o.Old.Slot == slot {
+				return o.Old, &e.Update
+			}
+		}
+	}
+	return nil, nil
+}
