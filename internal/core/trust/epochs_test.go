@@ -99,6 +99,19 @@ func TestEveryEpochIsKeptWhileOldAgentsRun(t *testing.T) {
 	}
 }
 
+// An agent of 0.9.1 pins every change. A proof that has dropped the change looks like that of a branch which never had it.
+func TestNoProofReachesAnOldAgentsPinFromAfterTheEndOfItsSupport(t *testing.T) {
+	n := trusttest.New(1, 4)
+	refill(n, 1)
+	pin := trust.Pin{Height: n.State.Height(), Epoch: n.State.EpochAfter(), Opening: n.State.Opened().Header.Hash()}
+	for later := 1; later <= 9; later++ {
+		refill(n, 1)
+		if restored := trusttest.Must(trust.Restore(n.Verifier, n.ID, n.State.Snapshot(), nil)); restored.Reaches(pin) != (later < 8) {
+			t.Errorf("%d changes later, the proof reaches the pin: %t", later, later >= 8)
+		}
+	}
+}
+
 func TestAShortProofFollowsSignersThatAreAllReplacedAndNoThief(t *testing.T) {
 	n := trusttest.New(1, 12)
 	for id := range trust.SignerID(24) {
