@@ -84,7 +84,7 @@ func (r *Replica) admit(arrivals []arrival) {
 			r.turnAway(a.waiter, err)
 		case r.refusesDenial(a):
 		case r.attach(a): // it came twice in this slice
-		case !r.limiter.allowAuthor(r.env.Uptime(), a.update):
+		case !r.limiter.allowUpdate(r.env.Uptime(), a.update, r.head(), r.ledger.Directory()):
 			r.pushBack(a.waiter, "its author is sending updates too fast")
 		case r.addToPool(a) != nil:
 			r.attach(a)

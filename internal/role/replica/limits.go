@@ -41,11 +41,12 @@ type limiter struct {
 	authors   map[author]*rate.Limiter
 }
 
-// An author is one sequence of one signer, one machine, or one address.
+// An author is one sequence or the hoard of one signer, one machine, or one address.
 type author struct {
 	laneID
 	machine trust.Target
 	address netip.Addr
+	hoard   bool
 }
 
 func newLimiter(l Limits) *limiter {
