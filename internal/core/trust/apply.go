@@ -21,10 +21,7 @@ type run struct {
 	effects []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
-	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
-	voidDenial bool
-	// enoughApprovals says that the revocation which was opened last has the approvals of enough current signers.
-	enoughApprovals bool
+	oldRun
 }
 
 func (s *State) run() *run {
@@ -135,9 +132,7 @@ func (r *run) authorizeSequenced(u *Update) error {
 		return ErrWrongPredecessor
 	}
 	r.pending = append(r.pending, bySigner(signer.SigningKey, u.statement(r.network), u.Signature))
-	if len(u.Approvals) > 0 {
-		r.pending, _ = r.summary.Authority.approved(r.pending, RevokeStatement(r.network, u.Targets), u.Approvals)
-	}
+	r.addOldApprovals(u)
 	return nil
 }
 
@@ -200,10 +195,8 @@ func (r *run) open(u *Update) {
 		r.openHeal(u.Heal)
 	case KindHold:
 		r.spendTicket(u.Hold.Signer, u.Hold.Ticket)
-	case KindDenial:
-		r.chargeDenial(u.Denial)
-	case KindRevoke:
-		_, r.enoughApprovals = r.summary.Authority.approved(nil, nil, u.Approvals)
+	case KindRevoke, KindDenial:
+		r.openOldRevocation(u)
 	case KindChange:
 		r.change(u)
 	}
@@ -269,25 +262,23 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return r.heal(u.Heal, item, o)
 	case KindBind:
 		return r.bind(u.Bound)
+	case KindRevoke, KindDenial:
+		return r.oldRevocation(u, item, o.Old)
 	case KindRelease:
-		r.endDenials(u.Release.Signer, u.Release.Before)
-		r.effects = append(r.effects, Effect{Kind: KindRelease})
-		return 0
+		return r.release(u.Release)
 	}
 	if u.Kind.IsRecord() {
 		return r.record(u)
 	}
-	if o.Old == nil || !r.names(u, item, o.Old) {
+	if o.Old == nil || u.target(item) != o.Old.Target() {
 		return ErrNoSuchMachine
 	}
-	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() && (!u.Revokes() || r.summary.Recovered() == 0) {
+	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() {
 		return ErrNotCurrent
 	}
 	switch u.Kind {
 	case KindRotate:
 		return r.rotate(o.Old, u.Claim)
-	case KindRevoke, KindDenial:
-		return r.revoke(u, o.Old)
 	case KindLeave:
 		r.vacate(KindLeave, o.Old)
 		return 0
@@ -296,17 +287,6 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return ErrTagNotGranted
 	}
 	return r.revouch(o.Old, &u.revouches()[item])
-}
-
-// names lets a revocation go by a roster entry, under the rules that a recovery brings.
-// A sealed denial revokes whichever machine nodes block for it, even one that the log knows only by its stand-in.
-// If the log refused such denials, a thief could fill the leader's room with them and never spend its budget.
-func (r *run) names(u *Update, item int, k *Credential) bool {
-	if u.Kind == KindDenial {
-		return u.target(item).MayName(k.Target())
-	}
-	byEntry := u.Kind == KindRevoke && r.summary.Recovered() > 0
-	return u.target(item) == k.Target() || byEntry && u.target(item).Names(k.Target())
 }
 
 // target returns the machine that an item acts on.
@@ -384,24 +364,6 @@ func (r *run) rotate(old *Credential, claim Claim) Refusal {
 	rotated := *old
 	rotated.Claim = claim
 	r.replace(Effect{Kind: KindRotate, Old: old, New: &rotated})
-	return 0
-}
-
-func (r *run) revoke(u *Update, old *Credential) Refusal {
-	if u.Kind == KindRevoke && len(u.Approvals) > 0 {
-		if !r.enoughApprovals {
-			return ErrTooFewApprovals
-		}
-	} else if r.summary.Extension.Settings.IsRelay(old.Target()) {
-		return ErrRelay
-	} else if u.Kind == KindDenial {
-		if r.voidDenial {
-			return ErrBudgetSpent
-		}
-	} else if refusal := r.spend(u.Signer); refusal != 0 {
-		return refusal
-	}
-	r.vacate(KindRevoke, old)
 	return 0
 }
 

@@ -27,4 +27,5 @@
 // admission, and an [Amendment] changes them, its name or its depot.
 //
 // The files whose names begin with "old" have the rules of versions 1 to 3, by which earlier blocks replay.
+// They are frozen: a change to what they accept would strand a stored log.
 package trust

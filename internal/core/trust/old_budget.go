@@ -151,3 +151,9 @@ func (r *run) authorizeRelease(u *Update) error {
 	}
 	return r.authorizeApprovals(u)
 }
+
+func (r *run) release(l *Release) Refusal {
+	r.endDenials(l.Signer, l.Before)
+	r.effects = append(r.effects, Effect{Kind: KindRelease})
+	return 0
+}
