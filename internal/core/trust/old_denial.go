@@ -48,11 +48,6 @@ func NewDenialIn(epoch uint32, network Hash, signer SignerID, signingKey Private
 	return d
 }
 
-// NewDenial is NewDenialIn the first epoch, which every node has reached.
-func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *OldDenial {
-	return NewDenialIn(0, network, signer, signingKey, target, issued)
-}
-
 // Pardon reports whether d is a pardon that 0.5.0 approved.
 func (d *OldDenial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
 

@@ -27,7 +27,7 @@ func TestAStoredPardonLiftsOnlyTheNoticeThatItNames(t *testing.T) {
 	for i := range targets {
 		carried = append(carried, &trust.OldDenial{Kind: trust.DenyCarried, Signer: 1, Targets: targets[i : i+1], Round: 2})
 	}
-	honest := trust.NewDenial(n.ID, 1, n.Signers[1].Signing, targets[0], 1)
+	honest := trust.NewDenialIn(0, n.ID, 1, n.Signers[1].Signing, targets[0], 1)
 	stored = append(slices.Clone(carried), honest,
 		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[:1], Round: 2},
 		&trust.OldDenial{Kind: laterPardon, Signer: 1, Targets: targets[1:2], Round: 1},
@@ -41,10 +41,10 @@ func TestAStoredFloodKeepsItsEarliestBudget(t *testing.T) {
 	n, targets := oldNetwork(9)
 	var flood, honest []trust.Denial
 	for i, target := range targets {
-		flood = append(flood, trust.NewDenial(n.ID, 1, n.Signers[1].Signing, target, uint64(99-i)))
+		flood = append(flood, trust.NewDenialIn(0, n.ID, 1, n.Signers[1].Signing, target, uint64(99-i)))
 	}
 	for _, target := range targets[:3] {
-		honest = append(honest, trust.NewDenial(n.ID, 2, n.Signers[2].Signing, target, 1))
+		honest = append(honest, trust.NewDenialIn(0, n.ID, 2, n.Signers[2].Signing, target, 1))
 	}
 	if kept := notices.Sift(slices.Concat(flood, honest), &n.State.Sight); !slices.Equal(kept, slices.Concat(flood[7:], honest)) {
 		t.Errorf("it keeps %d denials", len(kept))

@@ -11,7 +11,7 @@ func TestG3DenialsComeBackInTheOrderOfTheirArrival(t *testing.T) {
 	n := history(1, 0)
 	l, db := filled(t, n, 10)
 	deny := func(issued uint64) trust.Denial {
-		return trust.NewDenial(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), issued)
+		return trust.NewDenialIn(0, n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), issued)
 	}
 	// These two are stored as 0.8.0 did, with no number.
 	old := []trust.Denial{deny(98), deny(99)}

@@ -249,7 +249,7 @@ func TestOpenRefusesAnotherNetworksStore(t *testing.T) {
 func TestDenialsOutlastACrashAndNoneGoesMissingUnnoticed(t *testing.T) {
 	n := history(1, 0)
 	l, db := filled(t, n, 10)
-	kept, settled := trust.NewDenial(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), 1), &trust.Disablement{Secret: n.Secret}
+	kept, settled := trust.NewDenialIn(0, n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), 1), &trust.Disablement{Secret: n.Secret}
 	if err := errors.Join(l.KeepDenials(settled, nil), l.KeepDenials(kept, nil), l.KeepDenials(nil, []trust.Hash{settled.ID()})); err != nil {
 		t.Fatal(err)
 	}
