@@ -74,14 +74,6 @@ func (v *View) Unknown(target trust.Target) error {
 	return fmt.Errorf("machine %s: %w", target.Identity, trust.ErrNoSuchMachine)
 }
 
-// BestCredential returns the last real credential that the signer has had for an occupied slot, or else the stand-in.
-func (v *View) BestCredential(slot uint32) *trust.Credential {
-	if k := v.Ledger.Known(slot); k != nil {
-		return k
-	}
-	return v.Ledger.Directory().Slot(slot)
-}
-
 // Retargeted returns a copy of some targets, each as a function names it.
 func Retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []trust.Target {
 	targets = slices.Clone(targets)
