@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [The blocklist, and the model of version 4](blocklist.md)
 - [Four commands, one workflow](suspend-and-reinstate-commands.md)
 - [Upgrading to version 4](upgrade-to-version-4.md)
+- [The last wrong answers on the authority's side](last-wrong-answers.md)
 - [Switching to version 3, and knowing each node's release](upgrade-and-switch.md). Its unasked switch is replaced by an approved one.
 - [The order of an upgrade from 0.6.0](upgrade-order.md). Replaced by [upgrade-and-switch](upgrade-and-switch.md).
 - [Addresses and depots are in the sealed roster](roster-addresses.md)

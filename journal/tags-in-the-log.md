@@ -35,7 +35,7 @@ One amended machine widens its whole page. With one in every page, a snapshot gr
 
 ## What is left
 
-- Voters forget at a recovery which tags a free name has had. Honest signers still go by their own logs. The shelved recovery carried up to 100,000 names. That was left out, because a thief that takes such a name does not get its tags.
+- Voters forget at a recovery which tags a free name has had. Honest signers still go by their own logs, and [so does the leader](last-wrong-answers.md). The shelved recovery carried up to 100,000 names. That was left out, because a thief that takes such a name does not get its tags.
 - Evidence has the rules in its checkpoint, even for a reader that holds them. Its sender cannot know that the reader still has that epoch's.
 - A signer that restarts forgets an unsealed amendment. If it then spends all its tickets on holds, the amendment can end the last hold, which raises `lapsed`.
 
@@ -48,7 +48,7 @@ One amended machine widens its whole page. With one in every page, a snapshot gr
 
 **What a thief can make servers keep (W30).** Replicas allowed each signer 2,000,000 keys and then 10 a second, which has no end, and a lying replica allowed any number.
 The state now counts each signer's keys, admissions and records since its last refill, and the rate is deleted. Counting only live tokens would need expiry, and so a clock in the rules.
-Issuing stops at half of the bound, so an honest signer gets an alarm and then a clear error, long before its closures are refused. A network that has yet to switch to version 4 has only the rates for each second.
+Issuing stops at half of the bound, so an honest signer gets an alarm and then a clear error, long before its closures are refused. A network that has yet to switch to version 4 keeps the rate.
 
 **A newcomer revoked by a heal (W20).** After a recovery a machine's height of admission is lost, and the rival may have forgotten who had its address. The two heads then did not say whether it joined before the fork.
 Addresses go out in order and branches part where a run begins, so the state now keeps the last address before each of its 32 latest runs, in 1 to 4 bytes each. A height in every binding would cost 5 bytes for each machine, and say no more.
