@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wave"
+	"meshlock/internal/sim"
 )
 
 func nothing() {}
@@ -125,6 +126,25 @@ func TestV3ANewContactWaitsForAPageThatIsOnItsWay(t *testing.T) {
 		f.require(m.tunnel.known.at(out.slot()) < f.newest().height, "the script: %s has the page already", m.Name)
 		f.Network.Delay = 150 * time.Millisecond
 		f.haunt(m, *out.tunnel.own, f.chronicle.states[0])
+		f.require(!f.RunUntil(talkTime, func() bool { return m.passes(out.slot()) }), "V3: %s did not wait for the page", m.Name)
+		f.mustKnow(m, out.slot(), f.newest().height)
+		f.Network = calm
+	})
+}
+
+func TestV3ACallInDatagramsWaitsForAPageThatIsOnItsWay(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		m, out := f.machines[0], f.machines[4]
+		f.island(out)
+		f.lieTo(f.machines, f.nodes(), noWholeHead)
+		f.leapAtRest(func() { f.commitRevocation(0, out) })
+		f.mustKnow(m, m.slot(), f.newest().height)
+		f.run(5 * time.Second)
+		f.require(m.tunnel.known.at(out.slot()) < f.newest().height, "the script: %s has the page already", m.Name)
+		f.Heal()
+		f.Partition([]*sim.Node{out.Node}, slices.DeleteFunc(f.nodes(), func(n *sim.Node) bool { return n == m.Node || n == out.Node }))
+		f.Network.Delay = 150 * time.Millisecond
+		f.send(out, m)
 		f.require(!f.RunUntil(talkTime, func() bool { return m.passes(out.slot()) }), "V3: %s did not wait for the page", m.Name)
 		f.mustKnow(m, out.slot(), f.newest().height)
 		f.Network = calm

@@ -85,6 +85,7 @@ var mutants = []struct {
 	{"an older page replaces a newer", directed("V[245]"), "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contactcheck.go", "err == nil && !a.knowsLately(credential.Slot)", "false"}}},
+	{"a Call waits for no page", directed("V3ACallInDatagrams"), "V3: .* did not wait", []edit{{"role/agent/meeting.go", "waited >= contactLinger", "waited >= 0"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
 		{"role/agent/self.go", "max(a.keys.floor, a.kept.journal.Owed().Height, a.loss.confirmed, joined)", "0 * joined"},
 	}},
