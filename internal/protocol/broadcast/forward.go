@@ -2,8 +2,10 @@ package broadcast
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
@@ -115,6 +117,19 @@ func (b *Board) owe(p *neighbour.Peer, d trust.Denial) {
 		b.repairDue = true
 		b.table.Env.After(node.Jitter(b.table.Env, repairAfter, 2*repairAfter), b.repair)
 	}
+}
+
+// forgive spares a relay or a replica the repair of a denial that it has brought. Every depot's roots would send one.
+func (b *Board) forgive(p *neighbour.Peer, d trust.Denial) {
+	if p == nil || len(b.links.Of(p).owed) == 0 || !b.table.InAuthority(p) && !b.isRelay(p) {
+		return
+	}
+	l := b.links.Of(p) // one that has sent one of two forms may lack the other
+	l.owed = slices.DeleteFunc(l.owed, func(owed trust.Denial) bool { return owed.ID() == d.ID() && len(blocklist.Forms(owed)) == 1 })
+}
+
+func (b *Board) isRelay(p *neighbour.Peer) bool {
+	return slices.ContainsFunc(b.table.Sight().Settings().Relays, func(r trust.Relay) bool { return r.Machine.Identity == p.Link.Peer() })
 }
 
 // repair sends what is owed, even if it has been sealed meanwhile: its block may wait for a wave.

@@ -46,6 +46,7 @@ func (b *Board) takeDenial(from *neighbour.Peer, d trust.Denial) error {
 		b.noteShared(from, d, news)
 	}
 	if !news {
+		b.forgive(from, d)
 		b.decline(from, d, err)
 		return err
 	}

@@ -73,9 +73,6 @@ func (pl *puller) claimOf(p *peer) fetch.Claim[*peer] {
 		Source: p, Way: pl.wayOf(p), Preferred: pl.preferred(p), Since: max(p.aheadSince, p.askedAt), Failures: p.failures, Delivered: p.delivered,
 		Dear: p.jump != nil && p.jump.blocks > 0 || pl.evidence != nil && far(own, p.Height),
 	}
-	if c.Way == fetch.Standby {
-		c.RoundTrip = pl.freeTrip(p)
-	}
 	c.AskedAt, c.Asked = pl.owes(p)
 	c.NotBefore = max(p.restUntil, p.pullAt, pl.graceEnd(p, c.Way))
 	if far(own, p.Height) {
@@ -96,7 +93,6 @@ func (pl *puller) graceEnd(p *peer, way fetch.Way) time.Duration {
 	own := pl.State().Height()
 	many := p.Height > own+waveBlocks/2 && slices.ContainsFunc(pl.peers, func(up *peer) bool { return up.Marked && pl.leadsUp(up) })
 	if many || p.largeUpTo > own && !far(own, p.Height) {
-		pl.WatchDepot()
 		return max(p.aheadSince, pl.fillAt) + pl.standbyGrace(p, p.luck)
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
@@ -127,9 +123,6 @@ func (pl *puller) AwaitWave(height uint64) time.Duration { return pl.waves.Await
 // would otherwise fetch the same, and a busy peer would serve it to each of its callers.
 func (pl *puller) leftToTree(p *peer) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
-	if p.Contact && pl.crosses(p) && pl.BehindDownload(p.Link.RoundTrip()) && now < p.since+fetch.Limit-fetch.Patience {
-		return true
-	}
 	if !p.Patient && (p.Ahead == 0 || p.InTree() || !p.hurried) {
 		return false
 	}
@@ -142,6 +135,6 @@ func (pl *puller) leftToTree(p *peer) bool {
 		})
 	}
 	few := p.quick && p.Height <= own+smallGap
-	until := p.aheadSince + scaled(wave.TreeFirst, 1+p.luck) + pl.RankWait() + pl.plan.Slack
+	until := p.aheadSince + scaled(wave.TreeFirst, 1+p.luck) + pl.plan.Slack
 	return p.Patient && !few && now < until && slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.Follow != 0 && source.Marked })
 }

@@ -308,13 +308,6 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 	sc.send(p, wire.Encode(&wire.AskFront{After: sight.Height(), Wants: roster.Wants(slots, sight.Parts()...)}))
 }
 
-// AskProof asks the other end of a contact for one slot's page.
-func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p != nil && !sc.owesFront(p) {
-		sc.askFor(p, []uint32{slot})
-	}
-}
-
 // Asking reports whether the other end of a link owes an answer to that.
 func (st *station) Asking(link node.Link) bool {
 	p := st.byLink[link]
@@ -364,6 +357,9 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 		p.misses++
 	} else {
 		p.misses, p.nextAskAt = 0, 0
+	}
+	if sc.leavesLine(p) { // pages take at most half of the download's time
+		p.nextAskAt = max(p.nextAskAt, now+(now-asked.at))
 	}
 	if at := now + fillYields*(now-asked.at); at < sc.fillAt {
 		sc.fillAt = at

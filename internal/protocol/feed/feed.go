@@ -107,6 +107,7 @@ type Feed struct {
 	guide
 	scout
 	rivals
+	permits
 	attesting attesting
 	watchers  []func()
 	furthest  *trust.State
@@ -121,7 +122,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	st := &station{env: env, verifier: verifier, store: store, config: config, startedAt: env.Uptime(), byLink: map[node.Link]*peer{}}
 	_, machine := store.(Jumper)
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
-	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}}
+	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}, permits: permits{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon, forget: f.forgetDisowned}
 	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
@@ -131,7 +132,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		ShowBranch: func(p *neighbour.Peer) { st.showBranch(st.byLink[p.Link]) }, Disowned: f.disowns,
 	})
 	st.forks = f.Witness
-	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout}
+	f.puller = puller{station: st, head: f, waves: f.pacer, freshness: f.Freshness, witness: f.Witness, scout: &f.scout, permits: &f.permits}
 	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
@@ -182,6 +183,7 @@ func (f *Feed) Detach(link node.Link) {
 		return
 	}
 	delete(f.byLink, link)
+	f.noteSupplier(p)
 	f.noteVisitor(p, false)
 	f.peers[f.table.Remove(&p.Peer)] = f.peers[len(f.peers)-1]
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
@@ -218,6 +220,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.pacer.Handle(&f.hear(link).Peer, m)
 	case *wire.Watch:
 		f.onWatch(f.hear(link))
+	case *wire.AskPermit:
+		f.onAskPermit(f.hear(link), m)
+	case *wire.Permit:
+		f.onPermit(f.hear(link), m)
 	case *wire.Seek:
 		f.onSeek(f.hear(link), m)
 	case *wire.SharedChunk:

@@ -22,8 +22,8 @@ type jump struct {
 }
 
 // Jumping reports whether the roster of a verified newer head is arriving, or is about to be asked for.
-func (pl *puller) Jumping() bool {
-	return pl.env.Uptime() < pl.fillAt || slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.blocks > 0 })
+func (st *station) Jumping() bool {
+	return st.env.Uptime() < st.fillAt || slices.ContainsFunc(st.peers, func(p *peer) bool { return p.jump != nil && p.jump.blocks > 0 })
 }
 
 // fillFromDepot asks one machine of the depot for the roster behind evidence, even if that has begun to come over the uplink.

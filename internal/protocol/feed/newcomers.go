@@ -31,9 +31,9 @@ func (sc *scout) SeekNewcomer(slot uint32) {
 	}
 }
 
-// mayListNewcomer leaves a peer that is far ahead to seek.
+// mayListNewcomer leaves a peer that is far ahead to seek, and the uplink to the roots.
 func (sc *scout) mayListNewcomer(p *peer, slot uint32) bool {
-	ahead := sc.preferred(p) && !p.Contact && p.Claim() > sc.Sight().At(slot).Height()
+	ahead := sc.preferred(p) && !p.Contact && (!sc.crosses(p) || sc.plan.Rank == 0 || !sc.hasParent()) && p.Claim() > sc.Sight().At(slot).Height()
 	return !sc.leaps(p.Claim()) && (ahead || p.Follow != 0 && sc.leadsUp(p))
 }
 

@@ -103,8 +103,6 @@ func (pl *puller) onPiece(p *peer, piece *wire.Piece) {
 		pl.offerFailed(arrival.Offer, err)
 	} else if arrival.Chunk != nil && arrival.Offer.Crossing() {
 		pl.shareChunk(p, arrival.Chunk)
-	} else if len(piece.Bytes) == 0 { // the answer to a probe
-		pl.pullSoon()
 	}
 	pl.pump()
 }
@@ -135,7 +133,7 @@ func (pl *puller) pump() {
 	}
 	pl.shareOffers()
 	if slices.ContainsFunc(pl.plan.Offers(), func(o *offer) bool { return o.Way == fetch.Standby }) {
-		pl.WatchDepot()
+		pl.watchDepot()
 	}
 	if len(pl.plan.Offers()) > 0 {
 		pl.wakeAt(wake)

@@ -32,6 +32,7 @@ type puller struct {
 	freshness *monitor.Freshness
 	witness   *monitor.Witness
 	scout     *scout
+	permits   *permits
 
 	// guess is the State's roster with what an unfinished jump has fetched. It proves nothing.
 	guess roster.Roster
@@ -57,6 +58,8 @@ type pull struct {
 	askedAfter uint64
 	// offer is the peer's answer, if that is an object which has yet to be completed.
 	offer *offer
+	// permitUntil is how long the uplink's owner lets the machine ask it once.
+	permitUntil time.Duration
 	// leadsUntil is how long a source that has completed an object counts as if it were followed, so that it is asked for the next.
 	leadsUntil time.Duration
 	// offeredFalsely is set once a stranger's object has not been the denial that its manifest named.
@@ -135,12 +138,32 @@ func (pl *puller) pull() {
 	}
 	chosen, wake := pl.plan.Choose(now, claims)
 	if chosen != nil {
-		pl.askForMore(chosen.Source)
+		pl.followUp(chosen)
 	}
 	pl.pump()
 	if len(claims) > 0 {
 		pl.wakeAt(wake)
 	}
+}
+
+// followUp asks a source for its head. One outside the depot takes a permit, unless the machine follows it,
+// has dialled it for a few blocks, or has waited until its trial.
+func (pl *puller) followUp(c *fetch.Claim[*peer]) {
+	p, now := c.Source, pl.env.Uptime()
+	dialledForIt := p.Chosen && !p.Patient && !p.Spare && p.Height <= pl.State().Height()+waveBlocks
+	if c.Way != fetch.Standby || p.Follow != 0 || dialledForIt || now < p.permitUntil || pl.plan.TrialDue(now, c) {
+		p.permitUntil = 0
+		pl.askForMore(p)
+		return
+	}
+	pl.watchDepot()
+	p.pullAt = now + fetch.Patience/2 // in case of a refusal
+	pl.permits.AskPermit(wire.ToFetch, func(granted bool) {
+		if granted {
+			p.pullAt, p.permitUntil = 0, pl.env.Uptime()+fetch.Patience
+		}
+		pl.pullSoon()
+	})
 }
 
 // review gives up what a peer has failed to send in time, and ends its claim once this node has caught up.

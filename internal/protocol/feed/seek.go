@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/neighbour"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -37,6 +38,25 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	f.push(func(p *neighbour.Peer) bool { return p == &from.Peer })
 	if !f.isServer() {
 		f.SeekEntry(m.Slot, m.Height)
+	}
+}
+
+// AskProof asks the other end of a contact for one slot's page. If the page would only stand in for blocks that the depot
+// is getting, it takes a permit. Pages for each of a late depot's contacts would leave no room for those blocks.
+func (f *Feed) AskProof(link node.Link, slot uint32) {
+	p := f.byLink[link]
+	ask := func(granted bool) {
+		if granted && p.Attached() && !f.owesFront(p) {
+			f.askFor(p, []uint32{slot})
+		}
+	}
+	switch {
+	case p == nil || f.owesFront(p):
+	case f.plan.Rank == 0 || !f.hasParent() || !f.crosses(p) || f.leaps(p.Claim()):
+		ask(true)
+	default:
+		f.SeekEntry(slot, p.Claim())
+		f.AskPermit(wire.ToProve, ask)
 	}
 }
 

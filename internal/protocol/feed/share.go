@@ -37,8 +37,8 @@ type sharing struct {
 // leadsUp reports whether a peer is this machine's parent, or the parent's twin.
 func (st *station) leadsUp(p *peer) bool { return p.Chosen && p.Standing() && !st.crosses(p) }
 
-// WatchDepot asks the machines above this one to share what is crossing the uplink. Downloading knows of nothing else.
-func (st *station) WatchDepot() {
+// watchDepot asks the machines above this one to share what is crossing the uplink.
+func (st *station) watchDepot() {
 	now := st.env.Uptime()
 	for _, p := range st.peers {
 		if now >= p.watchAgainAt && st.leadsUp(p) {
@@ -51,7 +51,7 @@ func (st *station) WatchDepot() {
 func (pl *puller) onWatch(p *peer) {
 	if !pl.isServer() && (!pl.crosses(p) || p.Lazy) {
 		p.watchesUntil = pl.env.Uptime() + fetch.Limit
-		pl.WatchDepot()
+		pl.watchDepot()
 		pl.shareOffers()
 	}
 }

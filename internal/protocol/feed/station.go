@@ -82,6 +82,8 @@ type peer struct {
 	servedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
+	// ignoresAsking is set while it has left a wire.AskPermit unanswered.
+	ignoresAsking bool
 
 	sharing
 	standby

@@ -13,8 +13,6 @@ const (
 	longestGrace = fetch.Patience - fetch.Hedge/2
 	// A source that failed is left alone for a time that doubles between these.
 	minRest, maxRest = 250 * time.Millisecond, 8 * time.Second
-	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.
-	FirstRanks, rankStep = 16, time.Second
 	// A round trip has stood in a queue if it takes longPath, and longQueue more than is usual.
 	longPath, longQueue = 350 * time.Millisecond, 250 * time.Millisecond
 	// One of fullTrip has met a full router, through which a stream gets about one packet in that time.

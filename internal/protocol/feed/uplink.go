@@ -21,9 +21,11 @@ func (st *station) needsOver(d time.Duration) bool {
 }
 
 // Supplied reports whether a newer head is on its way, so that a new link would bring it no sooner.
-// A source that this node chose and has only just asked counts, and for longer while this node's host is overloaded.
-func (st *station) Supplied() bool {
-	return st.Downloading() || st.backlogged() || slices.ContainsFunc(st.peers, func(p *peer) bool {
+func (st *station) Supplied() bool { return st.Downloading() || st.awaitsAnswer() }
+
+// awaitsAnswer reports whether a source that this node chose has only just been asked, or its answer waits for the processor.
+func (st *station) awaitsAnswer() bool {
+	return st.backlogged() || slices.ContainsFunc(st.peers, func(p *peer) bool {
 		heardAt, owes := st.owes(p)
 		return owes && p.failures == 0 && st.preferred(p) && st.env.Uptime()-heardAt < fetch.Hedge+st.plan.Slack
 	})
@@ -87,12 +89,6 @@ func (st *station) yields(p *peer) bool {
 	return p.Contact && st.env.Uptime()-p.since < fetch.Limit && st.crosses(p) && st.Queued(p.Link) && st.Downloading()
 }
 
-// BehindDownload reports whether a contact's round trip suggests that it queues on the line with a download of the depot's.
-// A late depot has many contacts that are ahead. If each were asked for the head too, that download would never end.
-func (st *station) BehindDownload(roundTrip time.Duration) bool {
-	return roundTrip >= longPath && st.Downloading()
-}
-
 // Choked reports whether a link has met a full router, and a page would only stand in for the blocks between two heights.
 // The page would take the line from the download that ends the need for all pages.
 func (st *station) Choked(link node.Link, from, to uint64) bool {
@@ -117,14 +113,6 @@ func (st *station) wayOf(p *peer) fetch.Way {
 
 // preferred reports whether a peer is more than someone who dialled this node.
 func (st *station) preferred(p *peer) bool { return p.Chosen || st.inAuthority(p) }
-
-// RankWait is how much longer than the first of its depot this machine gives the tree.
-func (st *station) RankWait() (wait time.Duration) {
-	for rank := st.plan.Rank; rank >= FirstRanks; rank /= 8 {
-		wait += rankStep
-	}
-	return wait
-}
 
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + fetch.Limit }

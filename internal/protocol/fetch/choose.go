@@ -10,10 +10,10 @@ import (
 // A Claim is a source's word that it has a newer head. Asking it brings a few blocks, checkpoints or an Offer.
 type Claim[S comparable] struct {
 	Source S
-	// Way, Preferred, RoundTrip, Since and NotBefore are as in an Offer.
-	Way                         Way
-	Preferred                   bool
-	RoundTrip, Since, NotBefore time.Duration
+	// Way, Preferred, Since and NotBefore are as in an Offer.
+	Way              Way
+	Preferred        bool
+	Since, NotBefore time.Duration
 	// Failures counts the source's bad answers since its last good one, and Delivered the heads that it has brought.
 	Failures, Delivered int
 
@@ -59,12 +59,16 @@ func (s *Scheduler[S]) Choose(now time.Duration, claims []Claim[S]) (chosen *Cla
 		case c.Asked:
 		case at > now:
 			wake = earlier(wake, at)
-		case c.Way == Standby && !s.mayJoin(now, c.Source, c.RoundTrip, c.Since):
 		case chosen == nil || c.compare(chosen) < 0:
 			chosen = c
 		}
 	}
 	return chosen, wake
+}
+
+// TrialDue reports whether a claim has waited for so long that it is followed up whatever the rest of the depot does.
+func (s *Scheduler[S]) TrialDue(now time.Duration, c *Claim[S]) bool {
+	return now >= s.trialAt(c.Since)
 }
 
 // compare sorts the better source first.

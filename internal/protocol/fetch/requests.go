@@ -32,7 +32,7 @@ func (s *Scheduler[S]) Next(now time.Duration) (requests []Request[S], wake time
 		if !o.running() {
 			if at := s.startsAt(o); at > now {
 				wake = earlier(wake, at)
-			} else if o.Way != Standby || s.mayJoin(now, o.Source, o.RoundTrip, o.Since) {
+			} else {
 				s.start(now, o)
 			}
 		}
@@ -125,7 +125,7 @@ type Arrival[S comparable] struct {
 // Receive takes the answer to a request. After an error, the caller drops the Arrival's offer.
 func (s *Scheduler[S]) Receive(now time.Duration, from S, piece *wire.Piece) (Arrival[S], error) {
 	st := s.streams[from]
-	if s.takeProbe(now, from, piece.Tag) || st == nil {
+	if st == nil {
 		return Arrival[S]{}, nil
 	}
 	if at := slices.IndexFunc(st.asked, func(a ask[S]) bool { return a.tag == piece.Tag }); at != 0 {

@@ -18,20 +18,16 @@ type Scheduler[S comparable] struct {
 	Slack time.Duration
 
 	// offers are sorted by class, and within a class the best source is first.
-	offers   []*Offer[S]
-	parts    map[partKey]*part
-	goals    map[wire.ObjectName]*goal
-	streams  map[S]*stream[S]
-	probes   map[S]*probe
-	probedAt time.Duration
+	offers  []*Offer[S]
+	parts   map[partKey]*part
+	goals   map[wire.ObjectName]*goal
+	streams map[S]*stream[S]
 	// unsent are the requests that Next has yet to return, and tag is that of the last.
 	unsent []Request[S]
 	tag    uint32
 
 	// lineUntil is, for each class, how long chunks of that class or a more urgent one keep Standby sources waiting.
 	lineUntil [wire.ClassPages + 1]time.Duration
-	// fullUntil does the same after a probe has found the uplink full.
-	fullUntil time.Duration
 	// startedAt is when a source outside the depot was last started, and busySince when the uplink last stopped being idle.
 	startedAt, busySince time.Duration
 	pace                 pace
@@ -127,7 +123,6 @@ func (s *Scheduler[S]) Forget(source S) {
 		}
 	}
 	delete(s.streams, source)
-	delete(s.probes, source)
 }
 
 // Advanced follows a new head, here or at a parent, once the offers that it has overtaken are dropped.
@@ -154,14 +149,13 @@ func (s *Scheduler[S]) sweep(now time.Duration, swept func(wire.Class) bool) {
 			}
 		}
 	}
-	s.fullUntil = min(s.fullUntil, now+Patience/2+s.Slack)
 	for class, until := range s.lineUntil {
 		s.lineUntil[class] = min(until, now+Patience/2+s.Slack)
 	}
 }
 
 // eager reports whether this machine is a head, and all that it lacks is small. On a line that loses packets any one connection can
-// stall for many seconds, and a second stream of a small object costs little. So it starts sooner, and is neither probed nor raced.
+// stall for many seconds, and a second stream of a small object costs little. So it starts sooner, and is not raced.
 func (s *Scheduler[S]) eager() bool { return s.Rank == 0 && s.allSmall() }
 
 // allSmall reports whether another copy of any open object would cost little. Machines that are not heads are many, so their limit is lower.
@@ -203,7 +197,7 @@ func (s *Scheduler[S]) heldUntil(name wire.ObjectName, class wire.Class, way Way
 		}
 	}
 	if way == Standby {
-		until = max(until, s.lineUntil[class], s.fullUntil, s.denialsFirstUntil(class))
+		until = max(until, s.lineUntil[class], s.denialsFirstUntil(class))
 	}
 	return until
 }
@@ -340,9 +334,16 @@ func (s *Scheduler[S]) Owes(source S) (heardAt time.Duration, owes bool) {
 }
 
 // Downloading reports whether verified chunks are crossing the uplink, or the first of a sealed head's are due.
+// On a full line, those of a shared manifest may take long.
 func (s *Scheduler[S]) Downloading(now time.Duration) bool {
 	head := s.goals[headGoal]
-	return now < max(s.lineUntil[wire.ClassPages], s.fullUntil) || head != nil && (now < head.until || head.shared && now < head.sharedAt+Limit)
+	return s.Moving(now) || head != nil && head.shared && now < head.sharedAt+Limit
+}
+
+// Moving is Downloading without that allowance: no chunk is overdue.
+func (s *Scheduler[S]) Moving(now time.Duration) bool {
+	head := s.goals[headGoal]
+	return now < s.lineUntil[wire.ClassPages] || head != nil && now < head.until
 }
 
 // Left returns how long the rest of an offer will take at the uplink's present pace.

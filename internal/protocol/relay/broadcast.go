@@ -25,6 +25,8 @@ type broadcasts struct {
 	latest *shout
 	// hearing is the broadcast that the feed is being given.
 	hearing *wire.Broadcast
+	// awaiting is set while a parent has time to repeat a denial.
+	awaiting bool
 	// covers is a door's part.
 	covers covers
 	// sent and refused bound the work that a run of denials, or of forged broadcasts, can cause.
@@ -55,6 +57,8 @@ func (s *broadcasts) datagrams(route wire.Route, denials ...trust.Denial) [][]by
 func (s *broadcasts) onNews(d trust.Denial) {
 	if s.hearing != nil { // parents that are alive would have brought it
 		s.doubt()
+	} else {
+		s.awaitRepeat()
 	}
 	// While a depot starts, all that is open is news.
 	if s.stopped || s.config.Direct || !s.listed() || s.env.Uptime() < s.started+answerTime {
@@ -80,6 +84,23 @@ func (s *broadcasts) standBy(d trust.Denial) {
 	} else {
 		s.sent.AllowN(s.clock(), 1)
 	}
+}
+
+// awaitRepeat follows a denial that may have come from a twin or a stranger. A parent that is alive soon repeats it on its link.
+// So each denial shows a dead parent, and the next need not depend on one source.
+func (s *broadcasts) awaitRepeat() {
+	if s.awaiting {
+		return
+	}
+	s.awaiting = true
+	wait := hedge + s.slack
+	s.env.After(wait, func() {
+		s.awaiting = false
+		if t := s.source(); t != nil && t.near && t.link.Silence() > wait+moment {
+			t.challenge()
+			s.repairIn(0)
+		}
+	})
 }
 
 func (s *broadcasts) plan(d trust.Denial) {

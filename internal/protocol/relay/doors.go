@@ -214,27 +214,25 @@ func (d *doors) tellChildren() {
 	if d.list == nil {
 		return
 	}
-	for _, link := range d.children() {
+	for _, link := range d.feed.Dependants() {
 		last, told := d.told[link]
 		due := told || len(d.list.Slots) < wire.MaxDoors || len(d.below[link].slots) > 0
-		if due && (!told || last.ShutIn != d.list.ShutIn || !slices.Equal(last.Slots, d.list.Slots)) {
+		if due && (!told || last.ShutIn != d.list.ShutIn || !slices.Equal(last.Slots, d.list.Slots)) && d.isChild(link) {
 			d.told[link] = *d.list
 			node.Send(link, d.list)
 		}
 	}
 }
 
-// children returns the links that higher machines of the depot keep to this one.
-func (r *Relay) children() []node.Link {
-	return slices.DeleteFunc(r.feed.Dependants(), func(link node.Link) bool {
-		slot, member := access.Member(link)
-		return !member || slot <= r.config.Slot || r.feed.Sight().Entry(slot).Depot != r.depot
-	})
+// isChild reports whether a standing link is from a higher machine of the depot.
+func (r *Relay) isChild(link node.Link) bool {
+	slot, member := access.Member(link)
+	return member && slot > r.config.Slot && r.feed.Sight().Entry(slot).Depot == r.depot
 }
 
 // reported takes a child's word.
 func (d *doors) reported(child node.Link, m *wire.DoorsBelow) {
-	if !slices.Contains(d.children(), child) {
+	if !slices.Contains(d.feed.Dependants(), child) || !d.isChild(child) {
 		return
 	}
 	if !slices.Equal(d.below[child].slots, m.Slots) {

@@ -38,8 +38,8 @@ type hails struct {
 type hail struct {
 	address netip.AddrPort
 	depot   roster.Depot
-	// at is when the peer was pinged, and visitAt the earliest that it is visited.
-	at, visitAt time.Duration
+	// at is when the peer was pinged.
+	at time.Duration
 	// ahead and behind say what answers to that ping have shown. Each is acted on once, since anyone can forge them.
 	ahead, behind bool
 	// Until it has answered, it may be one that cannot be dialled. Quick says that it has within pingTime.
@@ -106,7 +106,7 @@ func (s *hails) compare(h *hail, theirs wire.SyncSummary) {
 		h.ahead = true
 		s.pings.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: true, quick: h.quick}, mate: h.depot == s.depot}, theirs)
 	case behind && !h.behind:
-		if h.behind, h.visitAt = true, s.env.Uptime()+s.feed.RankWait(); !slices.Contains(s.waiting, h) {
+		if h.behind = true; !slices.Contains(s.waiting, h) {
 			s.waiting = append(s.waiting, h)
 		}
 		if s.timer == nil {
@@ -125,7 +125,7 @@ func (s *hails) visit() {
 		}
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(h *hail) bool {
-		due := h.behind && s.env.Uptime() >= h.visitAt // one that has been pinged again keeps its place
+		due := h.behind // one that has been pinged again keeps its place
 		most, mostToDepot := maxVisits, maxVisitsToDepot
 		if !h.answered { // it leaves places for those that have
 			most, mostToDepot = most/2, mostToDepot-1

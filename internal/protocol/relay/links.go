@@ -36,6 +36,8 @@ type candidate struct {
 	patient, quick bool
 	// origin is set for a lead of the search.
 	origin Origin
+	// permitted marks a lead that needs no permit of the uplink's owner.
+	permitted bool
 	// question, if set, is sent in place of starting the feed.
 	question wire.Message
 }
@@ -285,7 +287,7 @@ func (l *Links) Patience() time.Duration {
 // doubt asks every link for a sign of life, because news has come another way.
 func (l *Links) doubt() {
 	for _, t := range l.ties {
-		t.ping()
+		t.challenge()
 	}
 	l.repairIn(0)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/roster"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 )
 
@@ -102,11 +101,11 @@ func (s *search) pursue(need Need) {
 	}
 	pause := min(max(moment, how.patience, (now-u.since)/2), longRest/2)
 	u.due = now + node.Jitter(r.env, pause, pause*3/2) + r.slack
-	if need != answers && r.feed.Supplied() && need != Signers || how.replicas && !r.mayLeave() {
+	if need != answers && r.feed.Supplied() && need != Signers {
 		return
 	}
 	if how.replicas {
-		s.guessReplicas(Waiting)
+		s.guessReplicas(Waiting, false)
 	}
 	for range how.anywhere {
 		s.guess(Waiting, 0)
@@ -119,14 +118,16 @@ func (s *search) pursue(need Need) {
 // guess lists a random machine to which there is no link yet: of one depot, unless that is 0.
 func (s *search) guess(why Origin, depot roster.Depot) {
 	r := s.relay
-	if slot, found := r.drawUnless(depot, s.lists); found && (depot == r.depot || !r.feed.Yielding()) {
-		s.add(candidate{address: r.feed.State().Roster.Entry(slot).Address.String()}, why, 0, nil)
+	if slot, found := r.drawUnless(depot, s.lists); found {
+		entry := r.feed.State().Roster.Entry(slot)
+		s.add(candidate{address: entry.Address.String(), permitted: entry.Depot == r.depot}, why, 0, nil)
 	}
 }
 
-func (s *search) guessReplicas(why Origin) {
+func (s *search) guessReplicas(why Origin, permitted bool) {
 	for _, replica := range s.relay.replicas(int(s.relay.depot), 0) {
 		if s.relay.find(replica.address) == nil {
+			replica.permitted = permitted
 			s.add(replica, why, 0, nil)
 		}
 	}
@@ -159,9 +160,9 @@ func (s *search) knockAtReplica() {
 
 // guessWhileStale is a round for a machine whose heads have stopped, where datagrams may be blocked. Roots try another replica. So do a few more
 // of each depot if the replicas answer no ping, and a few of the fleet, which is all of one so small that every other machine may be stuck.
-func (s *search) guessWhileStale() {
+func (s *search) guessWhileStale(outside bool) {
 	r := s.relay
-	leaves := r.mayLeave() && r.among(firstRanks)
+	leaves := outside && r.among(firstRanks)
 	if leaves {
 		s.guess(routine, 0)
 	}
@@ -173,8 +174,11 @@ func (s *search) guessWhileStale() {
 	if machines > 0 {
 		drawn = r.head && r.rootAsks() || r.env.Rand().IntN(machines) < staleAskers
 	}
-	if machines > 0 && r.pings.wantsReplica() || leaves && (drawn || r.feed.Starved()) {
+	switch {
+	case leaves && (drawn || r.feed.Starved()):
 		s.add(r.otherReplica(), routine, 0, nil)
+	case outside && machines > 0 && !r.head:
+		s.add(r.otherReplica(), routine, pingTime, r.pings.wantsReplica)
 	}
 }
 
@@ -198,17 +202,19 @@ const (
 	staleDepots = 512
 	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
 	staleAskers = 16
-	// doubters is how many ranks of a depot look outside it while it downloads.
-	doubters = 2
 )
 
 // among reports whether the machine goes outside its depot this time. Roots and the first n ranks do,
 // and later ranks the more seldom the later they are, so that a depot of any size sends few.
 func (r *Relay) among(n int) bool { return r.head || r.env.Rand().IntN(r.chart.rank+1) < n }
 
-// mayLeave reports whether a late machine may dial out. While its depot is downloading, that only slows the line.
-func (r *Relay) mayLeave() bool {
-	return !r.feed.Downloading() || !r.feed.Yielding() && r.among(doubters)
-}
+// firstRanks of a depot are the quickest to look outside it.
+const firstRanks = 16
 
-const firstRanks = feed.FirstRanks
+// rankWait is how much longer than those the machine gives the tree. A root that is only slow answers no question about permits either.
+func (r *Relay) rankWait() (wait time.Duration) {
+	for rank := r.chart.rank; rank >= firstRanks && !r.head; rank /= 8 {
+		wait += hedge
+	}
+	return wait
+}

@@ -48,6 +48,8 @@ type pings struct {
 	stranger                   netip.AddrPort
 	claimed                    uint64
 	strangerDue, neighboursDue time.Duration
+	// mayHail is the last answer to a machine that was cut off.
+	mayHail bool
 	// round counts the ticks.
 	round int
 }
@@ -68,42 +70,47 @@ func (r *Relay) startPings() {
 // clock is the uptime as a limiter wants it.
 func (r *Relay) clock() time.Time { return time.Time{}.Add(r.env.Uptime()) }
 
-// tick is one round of pings. It also gives the search its routine leads.
+// tick begins a round of pings. A machine that seems to be late sends many, and so needs a permit unless it has the rank of a door.
 func (g *pings) tick() {
 	if g.stopped {
 		return
 	}
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
 	g.round++
-	if g.calm() && g.round%calmRounds != 0 {
+	switch {
+	case !g.calm() && g.chart.rank >= wire.MaxDoors:
+		g.askPermit(wire.ToPing, g.look)
+	case !g.calm() || g.round%calmRounds == 0:
+		g.look(!g.feed.Yielding())
+	default:
 		g.partners = nil
 		g.watchForCutOff()
+	}
+}
+
+// look is one round, which keeps to the depot unless it may go outside. It also gives the search its routine leads.
+func (g *pings) look(outside bool) {
+	if g.stopped {
 		return
 	}
 	if !g.heardBack && g.claimed > g.feed.State().Height() && g.feed.AwaitWave(g.claimed) == 0 { // a flood of forged claims may be drowning the answers
 		g.search.guess(routine, 0)
 		g.search.guess(routine, 0)
 	}
-	if g.feed.Overdue() || g.feed.Age() > beaconEvery && !g.feed.Waves().WaitsForTurns() {
-		g.watchDepot()
+	if outside {
+		g.pingPartners()
+	} else {
+		g.pingMate()
 	}
-	g.pingPartners()
 	g.watchForCutOff()
 	g.pingNeighbours()
-	if now := g.env.Uptime(); g.head && g.feed.Dragging() && now >= g.reliefDue { // its sources may all be slow
+	if now := g.env.Uptime(); g.head && !g.shutIn() && g.feed.Dragging() && now >= g.reliefDue { // its sources may all be slow
 		g.reliefDue = now + longRest
-		g.search.guessReplicas(routine)
+		g.search.guessReplicas(routine, true)
 	}
 	if g.round > 1 && (g.feed.Stale() || g.feed.Starved() || g.placing.stuck()) {
 		g.tryStranger()
-		g.search.guessWhileStale()
-	}
-}
-
-// watchDepot asks to see the depot's downloads, unless the machine is late only for want of processor time. It would get every block twice.
-func (g *pings) watchDepot() {
-	if g.slack <= crowdedSlack && (!g.feed.Supplied() || g.feed.Downloading()) {
-		g.feed.WatchDepot()
+		g.search.guessWhileStale(outside)
 	}
 }
 
@@ -114,22 +121,15 @@ func (g *pings) calm() bool {
 }
 
 // wantsReplica reports whether a stale machine is to dial a replica because none answers its pings.
-// The first ranks do so each time, and any machine that nobody answers does once in a while.
+// The first ranks do so each time, and any other machine does once in a while.
 func (g *pings) wantsReplica() bool {
 	now := g.env.Uptime()
-	if g.head || now-g.replicaHeardAt <= feed.StaleAfter || g.feed.Downloading() {
-		return false
-	}
-	if !g.among(smallDepot) && (now < g.lastResortDue || g.heardBack) {
-		return false
-	}
-	g.lastResortDue = now + longRest
-	return true
+	return g.feed.Stale() && now-g.replicaHeardAt > feed.StaleAfter && (now >= g.lastResortDue || g.among(smallDepot))
 }
 
 // tryStranger is for a machine that is stale, or has traffic waiting.
 func (g *pings) tryStranger() {
-	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (g.search.urged(entry) || g.feed.Stale() && g.mayLeave()) {
+	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (g.search.urged(entry) || g.feed.Stale()) {
 		g.strangerDue = now + 2*dialGap
 		g.search.add(candidate{address: g.stranger.String(), beat: machineBeat}, hearsay, 0, nil)
 		g.stranger = netip.AddrPort{}
@@ -182,17 +182,21 @@ func (g *pings) pingPartners() {
 	if g.feed.State().Height() == 0 {
 		return
 	}
-	if lonely && g.feed.Dated() || overdue && !g.feed.Downloading() {
+	if lonely && g.feed.Dated() || overdue {
 		g.pingReplica()
 	}
 	// A live tunnel makes no new contact, and either of its ends may be all that the other can reach.
-	if met := g.feed.Met(); !g.feed.Downloading() && len(met) > 0 {
+	if met := g.feed.Met(); len(met) > 0 {
 		g.metTurn++
 		g.pingMachine(met[g.metTurn%len(met)], false)
-	} else if overdue && g.feed.Downloading() { // by its parent's word, which others of the depot may not bear out
-		if slot, found := g.draw(g.depot); found {
-			g.pingMachine(slot, false)
-		}
+	}
+}
+
+// pingMate starts a round without a permit. The refusal is a parent's word, which others of the depot may not bear out.
+func (g *pings) pingMate() {
+	g.partners, g.claimed = g.partners[:0], 0
+	if slot, found := g.draw(g.depot); found {
+		g.pingMachine(slot, false)
 	}
 }
 
@@ -215,12 +219,12 @@ func (g *pings) pingPartner(p partner) {
 }
 
 // stranded reports whether the machine's heads are overdue, and it knows of no way in which they might come.
-func (g *pings) stranded() bool { return g.cutOff() && !g.heardBack }
+func (g *pings) stranded() bool { return g.mayHail && g.cutOff() && !g.heardBack }
 
 // cutOff is stranded, though other machines may answer. They may be of its own depot, and as late.
 // A replica's answer counts only until the head is stale: that replica may be cut off too, or take no links, or lie.
 func (g *pings) cutOff() bool {
-	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && (g.feed.Stale() || g.env.Uptime()-g.replicaHeardAt > 2*pingEvery)
+	return g.feed.State().Height() > 0 && g.feed.Overdue() && (g.feed.Stale() || g.env.Uptime()-g.replicaHeardAt > 2*pingEvery)
 }
 
 // watchForCutOff looks now, and again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.
@@ -240,10 +244,12 @@ func (g *pings) testCutOff() {
 		g.config.CutOff(false)
 		return
 	}
-	if !slices.ContainsFunc(g.partners, partner.replica) {
-		g.pingReplica()
-	}
-	g.env.After(pingTime, func() { g.config.CutOff(!g.stopped && g.cutOff()) })
+	g.askPermit(wire.ToHail, func(granted bool) {
+		if g.mayHail = granted; granted && !g.stopped && !slices.ContainsFunc(g.partners, partner.replica) {
+			g.pingReplica()
+		}
+		g.env.After(pingTime, func() { g.config.CutOff(granted && !g.stopped && g.cutOff()) })
+	})
 }
 
 func (g *pings) pingReplica() {
@@ -383,13 +389,9 @@ func (g *pings) compare(p partner, theirs wire.SyncSummary) {
 		g.feed.Waves().TakeTurn()
 		wait = wave.TreeFirst
 	}
-	g.env.After(wait-moment, func() {
-		if hasMore() {
-			g.watchDepot() // which may be downloading it
-		}
-	})
-	g.search.add(p.candidate, routine, wait+g.feed.RankWait()+g.Patience(), func() bool {
-		if !hasMore() || !p.mate && !g.mayLeave() || g.count((*tie).followsOnTrial) >= maxTrials {
+	p.permitted = p.mate
+	g.search.add(p.candidate, routine, wait+g.rankWait()+g.Patience(), func() bool {
+		if !hasMore() || g.count((*tie).followsOnTrial) >= maxTrials {
 			return false
 		}
 		g.doubt()

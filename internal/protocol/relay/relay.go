@@ -13,6 +13,7 @@
 //	broadcast.go          datagrams that carry a denial past the dead
 //	doors.go, served.go   the machines through which a depot hears the outside, and the other end of their links
 //	relays.go, rings.go   links to the named relays, and a ring's way to the callee
+//	crowd.go              many machines of a depot that are denied at once
 //	oldparents.go         what parents of 0.9.1 ask
 //	placing.go            asking the replicas for a place, without a roster
 //	survey.go             counting answers after a start
@@ -79,6 +80,7 @@ type Relay struct {
 	doors      doors
 	rings      rings
 	search     search
+	crowd      crowd
 	survey     *survey // nil unless it has just started or woken
 
 	// served are the links that doors of other depots keep to this machine.
@@ -124,6 +126,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	f.Watch(r.advanced)
 	f.PollDoors(r.Doors)
 	f.WatchDenials(func(d trust.Denial) {
+		r.countCrowd()
 		if r.denyAtDoors(d); !r.stopped && r.chart.noteDenial() {
 			r.repairIn(0)
 		}
@@ -215,6 +218,9 @@ func (r *Relay) choose() {
 	}
 	up := r.keepParents(parents)
 	r.feed.SetTop(r.head && up == 0)
+	if r.head && !r.reached(r.turnOutside()) {
+		return
+	}
 	if r.feed.SetRank(r.chart.rank); r.head {
 		r.feed.SetRank(0)
 		r.keepOutside(up)

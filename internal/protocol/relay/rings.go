@@ -45,10 +45,10 @@ func (s *rings) review() {
 	if len(s.feed.Sight().Settings().Relays) == 0 {
 		return
 	}
-	children := s.children()
-	maps.DeleteFunc(s.parents, func(link node.Link, _ bool) bool { return !slices.Contains(children, link) })
+	dependants := s.feed.Dependants()
+	maps.DeleteFunc(s.parents, func(link node.Link, _ bool) bool { return !slices.Contains(dependants, link) || !s.isChild(link) })
 	for _, t := range s.ties {
-		report := wire.RingReport{Parent: len(children) > 0, Relayed: t.deputed && len(s.doors.subtree()) > 0}
+		report := wire.RingReport{Parent: slices.ContainsFunc(dependants, s.isChild), Relayed: t.deputed && len(s.doors.subtree()) > 0}
 		if t.below > 0 && t.answered && report != t.reported {
 			t.reported = report
 			node.Send(t.link, &report)

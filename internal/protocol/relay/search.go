@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A search finds sources beyond the standing links. It is the only part of a machine that dials to look for news.
@@ -19,6 +20,7 @@ import (
 //
 // Invariants:
 //   - Every dial takes one token from the budget, and leaves the reserve of its origin.
+//   - A dial that may leave the depot also takes a permit from the owner of the uplink: see feed/permits.go.
 //   - No lead is dialled while maxHandshakes are under way. On an overloaded host or line, more would finish no sooner.
 //   - Hearsay can fill only maxHearsay places of the list, and its handshakes hold up no other lead.
 type search struct {
@@ -120,12 +122,30 @@ func (s *search) step() {
 		switch {
 		case now < l.due:
 			s.leads = append(s.leads, l)
-		case l.useful != nil && !l.useful(), s.handshakes(l.origin) >= maxHandshakes:
-		case r.Afford(l.origin):
-			r.try(l.candidate)
+		case l.useful != nil && !l.useful(), !s.hasRoomFor(l.origin):
+		case l.permitted:
+			s.dial(l.candidate)
+		default:
+			r.askPermit(wire.ToDial, func(granted bool) {
+				if granted {
+					s.dial(l.candidate)
+				}
+			})
 		}
 	}
 	s.plan()
+}
+
+func (s *search) hasRoomFor(why Origin) bool {
+	return s.handshakes(why) < maxHandshakes && s.budget.TokensAt(s.relay.clock()) >= float64(why)+1
+}
+
+func (s *search) dial(to candidate) {
+	if s.hasRoomFor(to.origin) && s.relay.Afford(to.origin) {
+		if s.relay.try(to); to.replica() {
+			s.relay.pings.lastResortDue = s.relay.env.Uptime() + longRest
+		}
+	}
 }
 
 // handshakes counts the dials that have been taken, and are making progress.

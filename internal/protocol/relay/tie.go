@@ -98,7 +98,14 @@ func (t *tie) expected() time.Duration {
 	case t.use == followed:
 		return t.heard() + min(time.Duration(t.beat)*2*time.Second, beaconEvery) + time.Second/2 + t.links.slack
 	}
-	return t.heard() + spareQuiet + pingTime + t.links.slack
+	return t.heard() + t.quietLimit() + pingTime + t.links.slack
+}
+
+func (t *tie) quietLimit() time.Duration {
+	if t.use == quiet {
+		return doorQuiet
+	}
+	return spareQuiet
 }
 
 func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
@@ -108,7 +115,7 @@ func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadli
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
 func (t *tie) watch() {
 	l := t.links
-	if (t.use == spare || t.use == quiet) && l.reached(t.heard()+spareQuiet) {
+	if (t.use == spare || t.use == quiet) && l.reached(t.heard()+t.quietLimit()) {
 		t.ping()
 	}
 	if _, introduced := access.Member(t.link); t.use == quiet && !t.answered && introduced && l.reached(t.overdue()+l.slack) {
@@ -127,8 +134,16 @@ func (t *tie) watch() {
 
 // ping asks for a sign of life, unless there has just been one, or one is owed.
 func (t *tie) ping() {
-	if t.answered && t.link.Silence() >= pingTime && t.pingedAt <= t.heard() && t.sendPing() {
-		t.pingedAt = t.links.env.Uptime()
+	if t.link.Silence() >= pingTime {
+		t.challenge()
+	}
+}
+
+// challenge is ping for a link that has failed to bring news. Its last sign of life proves nothing, since it may have died just after.
+func (t *tie) challenge() {
+	now := t.links.env.Uptime()
+	if t.answered && t.pingedAt <= t.heard() && now-t.pingedAt >= pingTime && t.sendPing() {
+		t.pingedAt = now
 	}
 }
 

@@ -10,6 +10,8 @@ const (
 	machineBeat = 6
 	// A spare carries a mark with each wave, so it is asked for a sign of life only in a quiet network.
 	spareQuiet = 25 * time.Second
+	// A door's quiet link is one of many, and is also tested when another door closes.
+	doorQuiet = 2 * spareQuiet
 	// A hidden depot's first root asks one relay sooner, which costs about 15 MB a day.
 	relayQuiet = 3 * time.Second
 	// A link that is asked for one is dead after pingTime without it, which allows for a WAN and a lost packet.

@@ -24,6 +24,12 @@ const (
 	ToPing Outing = iota
 	// ToDial is one link.
 	ToDial
+	// ToHail asks the machine's peers whether they have more. Any that has may dial.
+	ToHail
+	// ToFetch asks a node outside for its newer head, on a link that is open.
+	ToFetch
+	// ToProve asks a peer for one page of the roster.
+	ToProve
 	// Outings counts them.
 	Outings
 )

@@ -12,6 +12,8 @@ import (
 const (
 	// A revoked machine asks about every comebackPause, which costs no more than the pings of an idle link.
 	comebackPause = 1500 * time.Millisecond
+	// The machines of a depot that were revoked together ask once in crowdPause between them, or they would fill a thin uplink.
+	crowdPause = 250 * time.Millisecond
 	// After comebackTurn questions it hangs up and turns to the next replica, since one may be behind or lying.
 	comebackTurn = 20
 )
@@ -36,8 +38,18 @@ type comeback struct {
 // start follows the erasure of the machine's node keys, and each start after that.
 func (c *comeback) start() {
 	if keys := c.agent.keys; keys.credential != nil && !keys.cloned && !keys.yielded && c.call == nil && c.timer == nil {
-		c.ask()
+		c.timer = c.agent.env.After(node.Jitter(c.agent.env, 0, c.pause()-comebackPause+1), func() {
+			c.timer = nil
+			c.ask()
+		})
 	}
+}
+
+func (c *comeback) pause() time.Duration {
+	if c.agent.relay == nil {
+		return comebackPause
+	}
+	return max(comebackPause, time.Duration(c.agent.relay.Crowd())*crowdPause)
 }
 
 func (c *comeback) ask() {
@@ -48,7 +60,7 @@ func (c *comeback) ask() {
 			return false
 		}
 		c.call = nil
-		later(a.env, &c.timer, comebackPause, c.ask)
+		later(a.env, &c.timer, c.pause(), c.ask)
 		c.pace()
 		c.take(found.Credential)
 		return true

@@ -24,34 +24,45 @@ func (a *Agent) compare(s *meet.Session) {
 	level := theirs.Height == own.Height
 	otherDenials := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials
 	otherBranch := level && theirs.Head != own.Head || theirs.Forked && !own.Forked
-	cutOff := (a.relay.Source() == nil || a.feed.Overdue()) && !a.catchingUp()
-	queued := theirs.Height > own.Height && a.feed.BehindDownload(s.RoundTrip)
-	if otherBranch || cutOff && !queued && (otherDenials || theirs.Height > own.Height) {
+	cutOff := a.relay.Source() == nil || a.feed.Overdue()
+	lacksHead := func() bool { return a.feed.SyncSummary().Height < theirs.Height }
+	unchanged := func() bool { return a.feed.SyncSummary() == own }
+	if otherBranch {
 		a.linkToCompare(s)
+	} else if cutOff && (otherDenials || theirs.Height > own.Height) {
+		a.compareAfter(0, s, unchanged)
 	}
 	switch {
 	case theirs.Height > own.Height:
-		wait := max(contactLinger, a.feed.AwaitWave(theirs.Height)) + a.relay.Patience()
-		if queued {
-			wait = fetch.Limit
-		}
-		a.env.After(wait, func() {
-			if a.feed.SyncSummary().Height < theirs.Height && !a.catchingUp() && (otherDenials || !a.feed.Downloading()) {
-				a.linkToCompare(s)
-			}
-		})
+		a.compareAfter(max(contactLinger, a.feed.AwaitWave(theirs.Height))+a.relay.Patience(), s, lacksHead)
 	// The denials of an end that is behind, or that has fewer, are most likely ones that this machine has had.
 	case otherBranch, level && otherDenials && int(s.Theirs.Denials) >= a.denials.Len():
-		a.env.After(contactLinger, func() {
-			if a.feed.SyncSummary() == own {
-				a.linkToCompare(s)
-			}
-		})
+		a.compareAfter(contactLinger, s, unchanged)
 	}
 }
 
-// catchingUp reports whether the machine is behind only for want of processor time, of which another link would take more.
-func (a *Agent) catchingUp() bool { return a.feed.Supplied() && !a.feed.Downloading() }
+// compareAfter asks for a link after a wait, if the machine still lacks something then. A peer in another depot takes a permit.
+// The wait doubles while that is refused, or while a newer head is on its way.
+func (a *Agent) compareAfter(wait time.Duration, s *meet.Session, lacks func() bool) {
+	answer := func(granted bool) {
+		if granted {
+			a.linkToCompare(s)
+		} else if wait > 0 && wait < fetch.Limit/2 {
+			a.compareAfter(2*wait, s, lacks)
+		}
+	}
+	a.env.After(wait, func() {
+		switch {
+		case !lacks():
+		case a.feed.Supplied():
+			answer(false)
+		case a.head.Entry(s.Theirs.Credential.Slot).Depot == a.head.Entry(a.ownSlot()).Depot:
+			answer(true)
+		default:
+			a.feed.AskPermit(wire.ToDial, answer)
+		}
+	})
+}
 
 // linkToCompare opens a link to a session's peer, or asks the peer to.
 func (a *Agent) linkToCompare(s *meet.Session) {

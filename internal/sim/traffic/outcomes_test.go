@@ -27,6 +27,8 @@ type depotRun struct {
 
 	began           time.Duration
 	earlier, dialed int
+	// looked is the last height of the log that holdsThousand has read, and sealed the first that has none of the thousand.
+	looked, sealed uint64
 	// known lists the limits that docs/known-issues.md says this case can miss.
 	known []string
 }
@@ -100,6 +102,19 @@ func (r *depotRun) holds(height uint64) bool {
 	return !slices.ContainsFunc(r.members, func(m *machine) bool { return !m.Paused() && m.agent.State().Height() < height })
 }
 
+// holdsThousand reports whether every running member has all the blocks that revokeThousand has led to.
+func (r *depotRun) holdsThousand() bool {
+	if head := r.issuer.Ledger().State(); r.sealed == 0 && head.Height() > r.looked {
+		r.looked, r.sealed = head.Height(), head.Height()
+		for slot := uint32(runMembers); slot < runMembers+1000; slot++ {
+			if head.Roster.Entry(slot).Occupied() {
+				r.sealed = 0
+			}
+		}
+	}
+	return r.sealed > 0 && r.holds(r.sealed)
+}
+
 // revokeThousand returns one of the targets, and the bytes of all.
 func (r *depotRun) revokeThousand() (last trust.Target, bytes int) {
 	var slots []uint32
@@ -145,14 +160,14 @@ func TestOutcomeOfABurstOfRevocations(t *testing.T) {
 			enforced := r.Elapsed() - r.began
 
 			var slowest time.Duration
-			for i := 0; i < lone && !r.holds(before+1); i++ {
+			for i := 0; i < lone && !r.holdsThousand(); i++ {
 				target, began := r.network.Directory.Slot(uint32(runMembers+1000+i)).Target(), r.Elapsed()
 				r.issuers[i].Revoke([]trust.Target{target}, func(ledger.Receipt, error) {})
 				r.RunUntil(time.Minute, func() bool { return r.blocks(target) })
 				slowest = max(slowest, r.Elapsed()-began)
-				r.RunUntil(time.Second, func() bool { return r.holds(before + 1) })
+				r.RunUntil(time.Second, func() bool { return r.holdsThousand() })
 			}
-			r.RunUntil(3*time.Minute, func() bool { return r.holds(before + 1) })
+			r.RunUntil(3*time.Minute, func() bool { return r.holdsThousand() })
 
 			t.Logf("the burst was enforced after %v, of which its bytes need %v; the slowest single revocation took %v", enforced, r.timeFor(denialBytes), slowest)
 			// The approvals and the announcement take three round trips on any line.
@@ -185,7 +200,7 @@ func TestOutcomeOfAFaultInMidDownload(t *testing.T) {
 			_, denialBytes := r.revokeThousand()
 			r.Run(2*time.Second + time.Duration(r.Rand().Int64N(int64(8*time.Second))))
 			c.fault(r)
-			r.RunUntil(3*time.Minute, func() bool { return r.holds(before + 1) })
+			r.RunUntil(3*time.Minute, func() bool { return r.holdsThousand() })
 			bytes := denialBytes + r.sealedSince(before)
 			r.judge(bytes, r.timeFor(bytes)*3/2+c.costs, 8)
 		})
@@ -205,7 +220,7 @@ func TestOutcomeOfTwoRootsThatDrip(t *testing.T) {
 		r.members = r.members[2:]
 		before := r.issuer.Ledger().State().Height()
 		_, denialBytes := r.revokeThousand()
-		r.RunUntil(4*time.Minute, func() bool { return r.holds(before + 1) })
+		r.RunUntil(4*time.Minute, func() bool { return r.holdsThousand() })
 		took, limit := r.Elapsed()-r.began, r.timeFor(denialBytes+r.sealedSince(before))*3/2+20*time.Second
 		t.Logf("the block took %v, and the limit is %v", took, limit)
 		r.expect("drip", took.Seconds(), limit.Seconds())
@@ -218,7 +233,6 @@ func TestOutcomeOfADepotThatWasAway(t *testing.T) {
 	for _, rate := range []int{thin, thin / 5} {
 		eachOutcomeSeed(t, fmt.Sprint(rate), nil, func(t *simtest.Trial) {
 			r := newDepotRun(t, 4000, 600)
-			r.known = []string{"dials"}
 			r.begin(rate)
 			newest := r.network.State
 			r.RunUntil(3*time.Minute, func() bool { return r.holds(newest.Height()) })
