@@ -7,8 +7,8 @@
 //
 // Many machines of a depot may have a source outside it, and they share one thin uplink. The top of the depot's
 // tree starts at once, and passes each verified chunk to the machines that stand by. They wait for as long as
-// chunks arrive, and no message can make them wait otherwise. When the chunks stop, package feed lets one of them
-// start at a time. Now and then one starts although chunks do arrive, in case the first source only drips.
+// chunks arrive, and no message can make them wait otherwise. When the chunks stop, those machines start in the
+// order of their ranks, if package feed has a permit for that. Now and then one starts although chunks do arrive, in case the first source only drips.
 // A later stream begins elsewhere in the object, so that little crosses twice, and a stream that is outpaced stops.
 //
 //	choose.go     which source to ask for a newer head

@@ -151,7 +151,7 @@ func TestOutcomeOfABurstOfRevocations(t *testing.T) {
 	for _, rate := range []int{thin, thin / 5, thin / 10} {
 		eachOutcomeSeed(t, fmt.Sprint(rate), nil, func(t *simtest.Trial) {
 			r := newDepotRun(t, 1000+lone, 0)
-			r.known = map[int][]string{thin / 5: {"burst", "single", "deadline", "dials"}, thin / 10: {"burst", "single", "deadline", "copies", "dials"}}[rate]
+			r.known = map[int][]string{thin / 5: {"single", "deadline", "dials"}, thin / 10: {"single", "deadline", "dials"}}[rate]
 			r.settle()
 			r.begin(rate)
 			before := r.issuer.Ledger().State().Height()
