@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
-// On a full line any one stream stalls for seconds, and every contact is ahead.
-func TestTheContactsOfADepotWhoseDownloadStallsBringOneMoreCopyAtMost(t *testing.T) {
-	w := newWorld(t, 3)
+// stalledRoot has leaves whose root has begun a download and lost its source, and a distant machine that has the head.
+func stalledRoot(t *testing.T) (w *world, leaves []*feedtest.Node, other *feedtest.Node) {
+	w = newWorld(t, 3)
 	replica, root, leaves := w.depotBelow(40)
-	other := w.source()
+	other = w.source()
 	other.Uplink = &sim.Uplink{BytesPerSecond: 30_000}
 	for rank, leaf := range leaves {
 		leaf.Feed.SetRank(100 + rank)
@@ -25,6 +26,22 @@ func TestTheContactsOfADepotWhoseDownloadStallsBringOneMoreCopyAtMost(t *testing
 	w.offer(other)
 	w.await("the root's download", time.Second, root.Feed.Downloading)
 	w.Cut(replica.Node, root.Node)
+	return w, leaves, other
+}
+
+// A machine needs that permit to compare denials with a peer.
+func TestARootThatStallsHoldsNoComparisonBack(t *testing.T) {
+	w, leaves, _ := stalledRoot(t)
+	leaves[0].Feed.WatchDepot()
+	w.Run(10 * time.Second)
+	if _, total := w.askForDials(leaves[:1], 1); total != 1 || !leaves[0].Feed.Downloading() {
+		t.Errorf("after 10 s the leaf has %d permits, and knows of the download: %v", total, leaves[0].Feed.Downloading())
+	}
+}
+
+// On a full line any one stream stalls for seconds, and every contact is ahead.
+func TestTheContactsOfADepotWhoseDownloadStallsBringOneMoreCopyAtMost(t *testing.T) {
+	w, leaves, other := stalledRoot(t)
 	size, crossed := len(w.Blocks[len(w.Blocks)-1].Body), 0
 	w.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
 		if piece, is := m.(*wire.Piece); is && from == other.Node {

@@ -42,7 +42,7 @@ func (a *Agent) compare(s *meet.Session) {
 }
 
 // compareAfter asks for a link after a wait, if the machine still lacks something then. A peer in another depot takes a permit.
-// The wait doubles while that is refused, or while a newer head is on its way.
+// The wait doubles while that is refused, or while the machine is behind only for want of processor time.
 func (a *Agent) compareAfter(wait time.Duration, s *meet.Session, lacks func() bool) {
 	answer := func(granted bool) {
 		if granted {
@@ -54,7 +54,7 @@ func (a *Agent) compareAfter(wait time.Duration, s *meet.Session, lacks func() b
 	a.env.After(wait, func() {
 		switch {
 		case !lacks():
-		case a.feed.Supplied():
+		case a.feed.Supplied() && !a.feed.Downloading():
 			answer(false)
 		case a.head.Entry(s.Theirs.Credential.Slot).Depot == a.head.Entry(a.ownSlot()).Depot:
 			answer(true)
