@@ -47,4 +47,5 @@ In the NAT matrix, an end without UDP gets its first reply in 6.2 round trips on
 - A link seemed harmless for a caller that waits for a reason, as `ping` does. But the lab and the proxies wait in the same way for every call, and `ping` has its own trials.
 - Doubling the pause up to 2 s made calls late into a depot that had changed its line. A circuit had rung every second. The pause now stays at 0.8 s until the call is 3 s old.
 - A callee without UDP was to use a link only for Answers. Its Declines were then lost, and its caller never learnt that it should dial.
+- Links after silence had hidden three cases, which took 6 to 13 s without them: a callee whose UDP works only outwards, one without UDP that a single live relay rings, and one that drops Calls while the relays are down. The first two now get a ring that says to answer on a link.
 - Waiting for a page until the deadline broke the rule that a contact waits a second for one, and then goes by the entry that it has.

@@ -20,6 +20,8 @@ const (
 	bridgeLife = 3 * circuit.KeepAlive
 	// maxUnproved bounds the datagrams for an end that has not yet shown that it gets what is sent to its address.
 	maxUnproved = 16
+	// ringAgain is set in the ticket of a bridge's last ring, which the depot would otherwise drop as a copy.
+	ringAgain = 1 << 63
 )
 
 // A bridge is a circuit between two ends that made their contact in datagrams. It rings
@@ -60,7 +62,7 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	b.caller = x.callerIn(r.Credential.Slot)
 	b.caller.circuits++
 	for greeting.TagOfTicket(b.ticket) == 0 || x.unanswered[greeting.TagOfTicket(b.ticket)] != nil || x.bridges[b.ticket] != nil {
-		b.ticket = x.draw()
+		b.ticket = x.draw() &^ ringAgain
 	}
 	x.bridges[b.ticket], b.timer = b, x.env.After(joinWithin, b.expire)
 	x.unanswered[greeting.TagOfTicket(b.ticket)] = b
@@ -107,7 +109,7 @@ func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
 }
 
 // overdue follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
-func (b *bridge) overdue(ring wire.Ringer) {
+func (b *bridge) overdue(ring *wire.DatagramRing) {
 	x, callee := b.exchange, b.request.Callee
 	b.reply(greeting.Ringing())
 	wait := x.allowance(callee)
@@ -119,13 +121,20 @@ func (b *bridge) overdue(ring wire.Ringer) {
 
 // insist rings at every door. An agent of 0.9.1 that has no UDP answers only on a circuit, so the caller is
 // then sent to one if the callee's depot has links to the relay, and yet has sent it no datagram.
-func (b *bridge) insist(ring wire.Ringer) {
+func (b *bridge) insist(ring *wire.DatagramRing) {
 	x, callee := b.exchange, b.request.Callee
 	x.ringAtDoors(ring)
 	b.rungAt = x.env.Uptime()
 	b.unlessAnswered(x.answerTime(callee, 1), func() {
 		if !x.hasUDP(callee) && !x.cfg.Feed.Sight().Settings().OldAgentsEnded {
 			b.reply(&greeting.Reply{})
+		}
+	})
+	b.unlessAnswered(longestAnswer, func() {
+		if !x.hasUDP(callee) { // the callee may have answered, and have yet to find out that it has no UDP
+			again := *ring
+			again.Ticket, again.Call = ring.Ticket|ringAgain, greeting.Hinted(ring.Call, greeting.DepotOnLinks)
+			x.ringAtDoors(&again)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func (x *Exchange) serve(h *heldRequest) bool {
 	if len(x.ports) == 0 || x.cfg.Own() == nil || x.requests.has(h.id) || h.end.way.carrier != nil && h.end.way.carrier.over {
 		return false
 	}
-	if b := x.bridges[r.Ticket]; b != nil && !b.joined() && b.request.Callee == r.Credential.Slot {
+	if b := x.bridges[r.Ticket&^ringAgain]; b != nil && !b.joined() && b.request.Callee == r.Credential.Slot {
 		b.answered(h.end, r.Datagram)
 	} else if r.Ticket != 0 || !x.beginBridge(h.end, r) {
 		return false

@@ -121,7 +121,8 @@ func (m *Meetings) serve(in arrival, busy bool) {
 func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool) {
 	r, hints := in.ring, greeting.HintsOf(in.call)
 	linksOnly := hints&greeting.LinksOnly != 0
-	onLink := linksOnly || hints&greeting.DepotOnLinks != 0 || m.LacksUDP()
+	deaf := hints&greeting.Unconfirmed != 0 && !m.hadUDPSince(m.Uptime()-longestLead) // by UDP its Answer would win again
+	onLink := linksOnly || deaf || hints&greeting.DepotOnLinks != 0 || m.LacksUDP()
 	var link *relayLink
 	switch {
 	case a != nil && (onLink || m.doubtsUDP(len(a.rings))):
@@ -130,7 +131,7 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 		link = m.linkTo(in.relay)
 	}
 	request := m.seal(in.relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
-	if !linksOnly {
+	if !linksOnly && !deaf {
 		m.request(in.relay, request, nil)
 	}
 	if link != nil {

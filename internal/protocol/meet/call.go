@@ -37,7 +37,7 @@ type Callee struct {
 	Sought bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
-	// Hurry, if set, is called when the Call's Lead has been cut short.
+	// Hurry is called when the Call has a reason for a link, or its Lead has been cut short. A Call for Keep needs none.
 	Hurry func()
 	// Done is called once, unless the Call is cancelled. The session is nil if the Call has failed.
 	Done func(*Session)
@@ -140,6 +140,11 @@ func (c *Call) Yield() {
 	}
 }
 
+// Alone reports whether nothing at all has answered the Call, not even a relay.
+func (c *Call) Alone() bool {
+	return c.Unheard() && !c.route.hasUDP && !slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.link != nil && a.link.link != nil })
+}
+
 // Unheard reports whether the Call was made, and has had no answer. Word that a relay is ringing is none.
 func (c *Call) Unheard() bool { return c != nil && !c.heard }
 
@@ -203,8 +208,11 @@ func (c *Call) resend() {
 	switch {
 	case late && (c.callee.Keep || c.referred || m.soleWay() && c.state == confirming):
 		return
+	case late && c.state == confirming && c.session.second:
+		c.referred = true
+		c.callee.Hurry()
+		return
 	case late && c.state == confirming:
-		c.referred = c.session.second
 		c.begin()
 		return
 	case late || c.state == confirming || c.callee.Keep || m.mayResend(): // a peer without UDP must not use up the copies of other calls

@@ -39,9 +39,13 @@ type udpRecord struct {
 
 func (m *Meetings) noteUDP() { m.udp = udpRecord{worksUntil: m.Uptime() + circuit.UDPProofLife} }
 
+func (m *Meetings) hadUDPSince(uptime time.Duration) bool {
+	return m.udp.worksUntil >= uptime+circuit.UDPProofLife
+}
+
 // noteNoUDP follows a contact that began at an uptime, and that a link has carried.
 func (m *Meetings) noteNoUDP(began time.Duration) {
-	if m.udp.worksUntil < began+circuit.UDPProofLife {
+	if !m.hadUDPSince(began) {
 		m.udp = udpRecord{lacksUntil: m.Uptime() + circuit.UDPProofLife}
 	}
 }

@@ -139,6 +139,8 @@ func (c *Call) ask(relay trust.Relay, link *relayLink) {
 	_, _ = io.ReadFull(c.m.Entropy(), next.key[:]) // it never fails
 	if c.callee.LinksOnly {
 		call = greeting.Hinted(call, greeting.LinksOnly)
+	} else if c.session != nil && c.confirm != nil {
+		call = greeting.Hinted(call, greeting.Unconfirmed)
 	}
 	request := c.m.seal(relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: call})
 	if request == nil {

@@ -62,11 +62,11 @@ func (w *want) callFirst() {
 
 // mayLink reports whether a link could do more than the want's call, whose deadline has come. After mere silence it would only add to the load that
 // has made the call slow. But a link may be the only way to an agent of 0.9.1.
-// Without relays nothing can ring a callee whose firewall drops Calls, so a link is then the last resort.
+// Without a live relay nothing can ring a callee whose firewall drops Calls, so a link is then the last resort.
 func (w *want) mayLink() bool {
 	settings := w.agent.head.Settings()
 	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !settings.OldAgentsEnded ||
-		len(settings.Relays) == 0 && w.agent.env.Uptime()-w.began >= 2*searchAfter
+		(len(settings.Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins

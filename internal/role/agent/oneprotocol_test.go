@@ -171,7 +171,9 @@ func TestARelayThatFreezesBeforeTheConfirmCostsOneMoreHandshake(t *testing.T) {
 		}
 		return true
 	}
-	w.flows(a, b, 2500*time.Millisecond, "relayed")
+	if gap := w.stream(a, b, 6*time.Second); gap > 2500*time.Millisecond {
+		t.Errorf("no reply for %v", gap)
+	}
 	w.wantNoContactOnLinks()
 }
 
@@ -231,4 +233,43 @@ func TestARushAtARelayDelaysNoAnswerAndItsCallersHearOfIt(t *testing.T) {
 	if servedBeforeAnswer == 0 || servedBeforeAnswer > rush/10 || receipts < rush*9/10 {
 		t.Errorf("the answer waited for %d calls, and %d of %d callers had a receipt", servedBeforeAnswer, receipts, rush)
 	}
+}
+
+func TestACalleeWhoseUDPWorksOnlyOutwardsIsReached(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 77, 2)
+	router := netip.AddrFrom4([4]byte{192, 0, 2, 200})
+	a, b := w.inner("leeds", "easy"), w.depot("york", 3, sim.NewNAT(router))[2]
+	w.passes = func(_ *site, to netip.AddrPort, _ []byte) bool { return to.Addr() != router }
+	if gap := w.stream(a, b, 10*time.Second); gap > 2500*time.Millisecond {
+		t.Errorf("no reply for %v", gap)
+	}
+	w.wantNoContactOnLinks()
+}
+
+func TestACalleeWithoutUDPIsReachedThroughTheOneRelayThatRingsIt(t *testing.T) {
+	t.Parallel()
+	for live := range 4 {
+		t.Run(fmt.Sprint(live), func(t *testing.T) {
+			w := newWAN(t, 78, 4)
+			a, b := w.inner("leeds", "no UDP"), w.inner("york", "no UDP")
+			for _, relay := range slices.Delete(slices.Clone(w.relays), live, live+1) {
+				relay.m.node.Pause()
+			}
+			if gap := w.stream(a, b, 15*time.Second); gap > 4500*time.Millisecond {
+				t.Errorf("no reply for %v", gap)
+			}
+		})
+	}
+}
+
+func TestACalleeThatDropsCallsIsReachedWithTheRelaysDown(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 79, 2)
+	a, b := w.leaf("leeds", "public"), w.leaf("york", "public")
+	for _, relay := range w.relays {
+		relay.m.node.PowerOff()
+	}
+	w.passes = func(_ *site, _ netip.AddrPort, datagram []byte) bool { return lane.TypeOf(datagram) != lane.Call }
+	w.flows(a, b, 4*time.Second, "direct")
 }

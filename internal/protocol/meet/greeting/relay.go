@@ -103,6 +103,8 @@ const (
 	CallerOnLink
 	// LinksOnly is the caller's wish that no UDP be used.
 	LinksOnly
+	// Unconfirmed says that the caller's last Confirm got no reply. The callee's UDP may work only outwards.
+	Unconfirmed
 )
 
 // HintsOf returns a Call's hints.
