@@ -12,6 +12,8 @@
 
 **Cost.** Four wake-ups a second, until the socket has been quiet for three minutes. A stall of 0.75 s for want of a processor also holds packets for 0.25 s.
 
-**Left.** A freeze under 0.75 s may go unnoticed. Packets that come by TLS, or to a socket that is bound to one address, are not held.
+**Left.** A freeze under 0.75 s may go unnoticed. Packets that come to a socket that is bound to one address are not held.
 
-**Tests.** `TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence`; `connections/late-packets-pass-after-a-freeze`.
+**Packets that come by TLS** were left out at first. They lost the race to a lone revocation in 10 freezes of 10, and won it in 6 of 12 behind ten other revocations. They are now held by the same timer.
+
+**Tests.** `TestAPacketFromTheEndOfAFreezeIsHeldButNoneAfterSilence`; `connections/late-packets-pass-after-a-freeze`, `connections/packets-by-tls-pass-after-a-freeze`.

@@ -142,11 +142,12 @@ func (table *pathTable) identify(datagram []byte, from conn.Endpoint) (int, conn
 	return 0, from
 }
 
-// takeDelivered returns datagrams that came on links, if any wait.
+// takeDelivered returns datagrams that came on links, if any wait. They may have waited out a freeze there.
 func (b *pathBind) takeDelivered(datagrams [][]byte, sizes []int, from []conn.Endpoint) (n int) {
 	if len(b.unread.datagrams) == 0 {
 		select {
 		case b.unread = <-b.delivered:
+			b.awaitNews()
 		default:
 		}
 	}

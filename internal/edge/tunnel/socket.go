@@ -246,6 +246,6 @@ func (b *systemBind) opened() sockets.PacketConn {
 	return nil
 }
 
-func (b *systemBind) awaitNews() { time.Sleep(b.thaw.sendDelay(time.Now())) }
+func (b *systemBind) awaitNews() { time.Sleep(b.thaw.delayUnstamped(time.Now())) }
 
 func (b *systemBind) BatchSize() int { return conn.IdealBatchSize }

@@ -14,8 +14,8 @@ const shortestFreeze, newsFirst, pulseEvery = 500 * time.Millisecond, 250 * time
 // A thaw notices a freeze by the kernel's stamp on the oldest datagram, or by a late pulse if the socket was quiet for most of it.
 // The pulse stops once nothing has been read or sent for longer than a session lasts.
 type thaw struct {
-	mu                            sync.Mutex
-	lastRead, lastSent, holdUntil time.Time
+	mu                                 sync.Mutex
+	lastRead, lastUnstamped, holdUntil time.Time
 	// pulseDue is zero while there is no pulse.
 	pulseDue time.Time
 }
@@ -33,12 +33,12 @@ func (t *thaw) delay(arrived, now time.Time) (hold time.Duration) {
 	return hold
 }
 
-// sendDelay returns how long to hold packets that the machine's programs have sent.
-func (t *thaw) sendDelay(now time.Time) time.Duration {
+// delayUnstamped returns how long to hold packets that the machine's programs have sent, or that came on a link.
+func (t *thaw) delayUnstamped(now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.checkPulse(now)
-	t.lastSent = now
+	t.lastUnstamped = now
 	return max(0, t.holdUntil.Sub(now))
 }
 
@@ -62,7 +62,7 @@ func (t *thaw) pulse() {
 	now := time.Now()
 	t.checkPulse(now)
 	t.pulseDue = time.Time{}
-	if min(now.Sub(t.lastRead), now.Sub(t.lastSent)) < device.RejectAfterTime {
+	if min(now.Sub(t.lastRead), now.Sub(t.lastUnstamped)) < device.RejectAfterTime {
 		t.planPulse(now)
 	}
 }
