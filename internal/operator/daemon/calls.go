@@ -140,6 +140,7 @@ var classes = []struct {
 	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
 	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},
 	{agent.ErrDeparted, control.Refused, "`meshlock join` with a new token gives it a new identity"},
+	{agent.ErrSuspended, control.Refused, "`meshlock resume` on a signer ends that"},
 	{agent.ErrCloned, control.Refused, "`meshlock rotate` takes the identity back; `meshlock prepare-image` avoids clones"},
 	{agent.ErrNotReady, control.Unavailable, "`meshlock status` says what it waits for"},
 }

@@ -17,6 +17,9 @@ type TurnedAwayError struct {
 }
 
 func (e *TurnedAwayError) Error() string {
+	if e.Refusal == 0 {
+		return fmt.Sprintf("the peer takes no call at height %d, and says of itself: %q", e.Height, e.Reason)
+	}
 	return fmt.Sprintf("the peer refuses this machine at height %d: %q", e.Height, e.Reason)
 }
 
