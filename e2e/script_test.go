@@ -37,11 +37,22 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"meshlock/e2e/harness"
+	"meshlock/e2e/short"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/localnet"
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	short.Only(
+		"TestDemoNeedsNoRootNorToolchainAndLeavesNothing",
+		"TestDailyOperation",
+		"TestTheGuideToAccessRules",
+		"TestEveryCommandIsTestedTimedAndDocumented",
+		"TestImportsRunTowardTheCore",
+		"TestPagesNameRealTestsAndFiles",
+	)
+	os.Exit(harness.Main(m))
+}
 
 type session struct {
 	ctx     context.Context

@@ -13,7 +13,6 @@ import (
 )
 
 func TestARunWithLossADataCentreAndTrafficRelays(t *testing.T) {
-	skipIfShort(t)
 	firm, err := os.ReadFile("testdata/firm.json")
 	path, out := filepath.Join(t.TempDir(), "public.json"), t.TempDir()
 	public := regexp.MustCompile(`"nat": \{.*?\},`).ReplaceAll(firm, nil)
@@ -55,7 +54,6 @@ func expectHops(t *testing.T, rec *record.Record, r report.Report) {
 
 // Every pair must connect. That a relayed call can take over P6's 5 s while relays fail is an expected failure.
 func TestBehindNATEveryPairConnects(t *testing.T) {
-	skipIfShort(t)
 	out := t.TempDir()
 	run := meshlab(t, "run", "testdata/firm.json", "--out", out)
 	output, _ := run.CombinedOutput()
@@ -86,7 +84,6 @@ func TestBehindNATEveryPairConnects(t *testing.T) {
 }
 
 func TestP7ARunWithAccessRules(t *testing.T) {
-	skipIfShort(t)
 	out := t.TempDir()
 	expectExit(t, 0, "run", "testdata/rules.json", "--out", out)
 	if r, raw := readReport(t, out); r.Rules.Count < int64(r.Machines) || r.Promises["P7"].Checked == 0 {

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/short"
 	"meshlock/e2e/turn"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
@@ -28,6 +29,7 @@ var bin string
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	short.None(m)
 	code, err := withPrograms(m.Run)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -62,13 +64,6 @@ func expectExit(t *testing.T, want int, args ...string) string {
 		t.Fatalf("meshlab %s exited with %d, want %d:\n%s", strings.Join(args, " "), got, want, output)
 	}
 	return string(output)
-}
-
-// skipIfShort leaves one whole run to -short, since each takes over half a minute of real time.
-func skipIfShort(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a further lab run")
-	}
 }
 
 func readReport(t *testing.T, dir string) (r report.Report, raw []byte) {
@@ -114,13 +109,11 @@ func TestARunPassesAndItsRecordAloneGivesTheSameReport(t *testing.T) {
 }
 
 func TestAReplicaCanBeRolledBackToAWipedDisk(t *testing.T) {
-	skipIfShort(t)
 	expectExit(t, 0, "run", "testdata/wiped-rollback.json", "--out", t.TempDir())
 }
 
 // One event fits a signer's tickets, and the other takes approvals.
 func TestSuspendedMachinesAreShutOutAndComeBack(t *testing.T) {
-	skipIfShort(t)
 	out := t.TempDir()
 	expectExit(t, 0, "run", "testdata/suspensions.json", "--out", out)
 	if r, raw := readReport(t, out); r.Resume.Count != 3+17 || r.Enforced.Count == 0 {
@@ -129,7 +122,6 @@ func TestSuspendedMachinesAreShutOutAndComeBack(t *testing.T) {
 }
 
 func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
-	skipIfShort(t)
 	out := t.TempDir()
 	expectExit(t, 0, "run", "testdata/ailing.json", "--out", out)
 	// No seal is made in less than the round trip between two servers.
@@ -140,7 +132,6 @@ func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
 }
 
 func TestARunAcrossHosts(t *testing.T) {
-	skipIfShort(t)
 	// Addresses of this process's own keep it clear of other runs on the host.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+os.Getpid()/256%63, os.Getpid()%256)
 	conductor, dir := net.JoinHostPort(subnet+"100", "1900"), t.TempDir()

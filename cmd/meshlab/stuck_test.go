@@ -12,7 +12,6 @@ import (
 )
 
 func TestAStoppedWorkerIsNamedAndProfiledAndFailsTheRun(t *testing.T) {
-	skipIfShort(t)
 	out := t.TempDir()
 	run := meshlab(t, "run", "testdata/small.json", "--out", out, "--disk", "memory", "--patience", lab.LeastPatience.String())
 	progress := startUntilReady(t, run)

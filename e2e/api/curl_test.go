@@ -19,6 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"meshlock/e2e/harness"
+	"meshlock/e2e/short"
 	"meshlock/internal/operator/api"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
@@ -26,7 +27,10 @@ import (
 
 const apiPort = 7414
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	short.Only("TestCurlAndAPermitEnrolRevokeConfirmAndReadTheEvents")
+	os.Exit(harness.Main(m))
+}
 
 // A firm is a network whose first signer serves the API.
 type firm struct {

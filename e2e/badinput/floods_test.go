@@ -78,7 +78,6 @@ const rosterRequests = "requests for every entry"
 
 // Floods take every core that they can get, so they run one at a time.
 func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
-	skipFloodIfShort(t)
 	for name := range floods {
 		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, floodLinks, false) })
 	}
@@ -88,7 +87,6 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 
 // Each address has allowances of its own, which must not add up.
 func TestRevocationsGetThroughFloodsFromManyAddresses(t *testing.T) {
-	skipFloodIfShort(t)
 	for name, addresses := range map[string]int{"rival blocks": 256, "padded denials": 256, "forged denials": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
 		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, addresses, true) })
 	}
@@ -120,7 +118,6 @@ func floodEveryNode(t *testing.T, name string, links int, spread bool) {
 }
 
 func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
-	skipFloodIfShort(t)
 	w := newTarget(t)
 	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
 	for _, l := range w.listeners(t) {
@@ -143,10 +140,4 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 	}
 	w.stillWorks(t)
 	w.unharmed(t)
-}
-
-func skipFloodIfShort(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a flood needs the whole host")
-	}
 }

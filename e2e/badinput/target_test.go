@@ -18,6 +18,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/drive"
+	"meshlock/e2e/short"
 	"meshlock/e2e/turn"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -40,6 +41,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	short.None(m)
 	turn.TakeAll() // for the floods
 	os.Exit(harness.Main(m))
 }

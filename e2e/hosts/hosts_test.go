@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/short"
 	"meshlock/e2e/turn"
 	"meshlock/internal/sim/simtest"
 )
@@ -37,6 +38,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(serverVariable) != "" {
 		serve()
 	}
+	short.None(m)
 	var err error
 	if scratch, err = os.MkdirTemp("", "meshlock-hosts-"); err != nil {
 		panic(err)

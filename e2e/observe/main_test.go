@@ -5,6 +5,10 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
+	"meshlock/e2e/short"
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	short.None(m)
+	os.Exit(harness.Main(m))
+}

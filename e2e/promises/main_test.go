@@ -8,14 +8,15 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/drive"
+	"meshlock/e2e/short"
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	short.None(m)
+	os.Exit(harness.Main(m))
+}
 
 func TestOneRoundOfEveryFaultBreaksNoPromise(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a round takes minutes of real time")
-	}
 	config := drive.Config{Binary: harness.Binary, Dir: t.TempDir(), Seed: 1, Residents: 3, Guests: 2}
 	if err := drive.Run(t.Context(), config); err != nil {
 		t.Fatal(err)

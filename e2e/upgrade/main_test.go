@@ -20,6 +20,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
+	"meshlock/e2e/short"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -34,7 +35,10 @@ const budget = 64
 // patience only turns a hang into a failure. The longest test takes about two minutes.
 const patience = 6 * time.Minute
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	short.None(m)
+	os.Exit(harness.Main(m))
+}
 
 // previous is the one older release that runs beside this one.
 const previous = "0.9.1"

@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/sim/simtest"
 )
 
 var (
@@ -193,6 +194,9 @@ func starts(s *setting) (worlds []*world) {
 
 func TestEveryShortRunKeepsTheProperties(t *testing.T) {
 	depth := *modelSteps
+	if testing.Short() {
+		depth--
+	}
 	for name, s := range settings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -224,7 +228,7 @@ func TestEveryShortRunKeepsTheProperties(t *testing.T) {
 }
 
 func TestLongRandomRunsKeepTheProperties(t *testing.T) {
-	runs := *modelRuns
+	runs := simtest.Seeds(*modelRuns)
 	for name, s := range settings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

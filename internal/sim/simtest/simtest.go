@@ -24,10 +24,10 @@ func Parallel(tb testing.TB) {
 	t.Parallel()
 }
 
-// Seeds is how many seeds a test runs: all of them, or under -short a fifth, but at least two.
+// Seeds is how many seeds a test runs: all of them, or under -short at most three.
 func Seeds(all uint64) uint64 {
 	if testing.Short() {
-		return min(all, max(2, all/5))
+		return min(all, 3)
 	}
 	return all
 }
