@@ -174,6 +174,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A second look at G7](check-addresses-and-names.md)
 - [Review of the tests that changed since 0.8.0](review-of-changed-tests.md)
 - [A second reading of the tests that 0.10.0 changed](changed-tests-0.10.md)
+- [The README's tests in ten minutes](short-tests.md)
 
 ## Measurements
 
