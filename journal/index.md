@@ -8,6 +8,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [What meshlock takes from Tailscale's key authority](tka.md)
 - [Version 4 of the rules](rules-version-4.md)
 - [Version 3 of the rules](rules-version-3.md). Its budgets, releases, discards and notes are replaced by version 4.
+- [Tags, amendments and access rules in the log](tags-in-the-log.md)
 - [The blocklist, and the model of version 4](blocklist.md)
 - [Four commands, one workflow](suspend-and-reinstate-commands.md)
 - [Upgrading to version 4](upgrade-to-version-4.md)
@@ -187,6 +188,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [What 0.10.0 costs on an ordinary day](cost-of-0.10.md)
 - [The roofline of a revocation, and the measured floor](roofline.md)
 - [Where the time goes, with 40,000 machines on separate hosts](where-the-time-goes.md)
+- [The commands' times, as last measured](times-of-commands.md)
 - [400,000 machines on 241 hosts: one run that broke P6, and half of another](tenfold-on-hosts.md)
 - [Receipts: what each kind needs, and one rule for leaving a replica](receipts.md)
 - [Signers that restart](signers-that-restart.md)
@@ -196,6 +198,5 @@ Each entry records one design decision: the problem, the options and what failed
 - [New replicas are learners first](learners.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [A contact stays in datagrams](one-contact-protocol.md)
-- [Tags, amendments and access rules in the log](tags-in-the-log.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Verified names, and how queries reach the agent](verified-names.md)
