@@ -75,4 +75,6 @@ So the aim of a tenth is met for the processor under load, just missed for bytes
 - **The slowest enforcement in `peak`** is at leaves whose parent has died. They had no head for 14 s, and took a few denials only with the block. Why they passed those over was not traced, and the denials' rules have since changed.
 - **In `frozen-roots`,** p99 is 160 to 250 ms while only the doors work. It rises to 750 ms when whole depots dial new parents, which fills the 8 cores.
 - **`depots-reconnect`,** with 1,200 running, had 3 late calls of 17,322. For the 9 s after the cut depots return, the median call takes about 1 s, against 5 ms before. That suggests a lack of processor time, but no profile was taken, and the full scenario was not run.
+- **A call to a machine that joins while both roots are frozen** takes 11 to 12 s on real processes, against 0.8 s with live roots. The caller seeks the entry up a tree that has no top, and quiet links carry none.
+  A denial at the same time cuts that to 1.4 to 6.4 s, since it has every machine test its parent. Having only the caller test its own gained nothing in four runs, probably because its next parent follows the same roots. The test would have to go up the tree with the `Seek`.
 - A poll reaches the doors and the machines below them, and the rest of a depot with dead roots only once the tree is repaired.
