@@ -49,3 +49,4 @@ In the NAT matrix, an end without UDP gets its first reply in 6.2 round trips on
 - A callee without UDP was to use a link only for Answers. Its Declines were then lost, and its caller never learnt that it should dial.
 - Links after silence had hidden three cases, which took 6 to 13 s without them: a callee whose UDP works only outwards, one without UDP that a single live relay rings, and one that drops Calls while the relays are down. The first two now get a ring that says to answer on a link.
 - Waiting for a page until the deadline broke the rule that a contact waits a second for one, and then goes by the entry that it has.
+- A call that no relay had answered by its deadline was taken to have none, and dialled directly first. It may only have got no copies. Beside relays of 0.9.1, a caller without UDP then took up to 5.7 s at a round trip of 50 ms. It now takes 2.5 s at most, since only 3 s of silence counts.

@@ -62,11 +62,14 @@ func (w *want) callFirst() {
 
 // mayLink reports whether a link could do more than the want's call, whose deadline has come. After mere silence it would only add to the load that
 // has made the call slow. But a link may be the only way to an agent of 0.9.1.
-// Without a live relay nothing can ring a callee whose firewall drops Calls, so a link is then the last resort.
 func (w *want) mayLink() bool {
-	settings := w.agent.head.Settings()
-	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !settings.OldAgentsEnded ||
-		(len(settings.Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
+	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !w.agent.head.Settings().OldAgentsEnded || w.lacksRelays()
+}
+
+// lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.
+// A shorter silence shows nothing, since the machine's other calls may have used up its copies.
+func (w *want) lacksRelays() bool {
+	return (len(w.agent.head.Settings().Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins

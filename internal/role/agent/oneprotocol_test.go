@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/wave"
@@ -272,4 +273,17 @@ func TestACalleeThatDropsCallsIsReachedWithTheRelaysDown(t *testing.T) {
 	}
 	w.passes = func(_ *site, _ netip.AddrPort, datagram []byte) bool { return lane.TypeOf(datagram) != lane.Call }
 	w.flows(a, b, 4*time.Second, "direct")
+}
+
+func TestACallThatGotNoCopiesStillTriesTheRelaysBeforeADirectLink(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 80, 2, trusttest.ThirdRules) // with agents of 0.9.1, a link follows the deadline
+	a, b := w.inner("leeds", "no UDP"), w.leaf("york", "public")
+	for _, off := range w.hidden("hull", 12) { // their calls use up the copies
+		off.m.node.PowerOff()
+		a.sendPacket(off)
+	}
+	if gap := w.stream(a, b, 10*time.Second); gap > 3*time.Second {
+		t.Errorf("no reply for %v", gap)
+	}
 }

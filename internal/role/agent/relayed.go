@@ -236,7 +236,7 @@ func (w *want) lacksDirectUDP() bool {
 	if p != nil && (a.unheard(p) || lane.IsStandIn(p.Endpoint)) {
 		return true
 	}
-	return (w.call.Unheard() && !w.call.Alone() || p == nil && a.meetings.LacksUDP()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
+	return (w.call.Unheard() && !w.lacksRelays() || p == nil && a.meetings.LacksUDP()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 }
 
 // pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.

@@ -49,8 +49,8 @@ type site struct {
 	listening []uint16
 }
 
-func newWAN(t *testing.T, seed uint64, relays int) *wan {
-	w := &wan{fleet: newFleet(t, seed, 0)}
+func newWAN(t *testing.T, seed uint64, relays int, edits ...func(*trust.Authority)) *wan {
+	w := &wan{fleet: newFleetOf(t, seed, 4, 0, edits...)}
 	w.world.Network = sim.Network{Delay: oneWay}
 	w.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
