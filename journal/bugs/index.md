@@ -733,3 +733,4 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [whole-K64: `fleet` called a depot silent that reached only other depots](bug-whole-K64-fleet-misses-a-depot.md)
 - [A briefly paused machine took a revoked peer's queued packets](bug-whole-lead-1-paused-machine-answers-revoked-peer.md)
 - [`token withdraw --depot` succeeded for a depot that never existed](bug-withdrawal-for-a-mistyped-depot.md)
+- [A revocation missed the machines of a lost branch](bug-a-ticket-that-a-lost-branch-spent.md)

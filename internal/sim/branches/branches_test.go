@@ -264,19 +264,37 @@ func TestG5ADenialReachesBothBranches(t *testing.T) {
 			w.change(proposal.Edit{Budget: new(uint32(9))}) // which keeps the branches apart
 			w.work(c.holders, c.victims[:1], w.random.IntN(8))
 		}, func() { w.work(c.others, c.victims[:1], 1+w.random.IntN(8)) })
-		w.Run(20 * time.Second)
-		for _, replica := range w.servers[:3] {
-			replica.PowerOff()
-		}
-		w.signers[0].signer.Revoke([]trust.Target{c.victims[1].target}, func(ledger.Receipt, error) {})
-		w.await(func() error {
-			for _, m := range slices.Concat(c.holders, c.others) {
-				if m.agent.Status().Denials == 0 {
-					return fmt.Errorf("%s lacks the denial", m.Name)
-				}
+		w.denyOnBothBranches(c)
+	})
+}
+
+func TestG5ADenialTakesNoTicketThatTheLostBranchHasSpent(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		w.fork(c, func() {
+			w.change(proposal.Edit{Budget: new(uint32(9))})
+			w.finish("a revocation", func(done func(error)) {
+				w.signers[0].signer.Revoke([]trust.Target{c.victims[0].target}, func(_ ledger.Receipt, err error) { done(err) })
+			})
+		}, func() { w.rotate(c.others[0]) })
+		w.denyOnBothBranches(c)
+	})
+}
+
+// denyOnBothBranches has a signer revoke a machine with the replicas down, and waits until all machines enforce that.
+func (w *world) denyOnBothBranches(c cast) {
+	w.Run(20 * time.Second)
+	for _, replica := range w.servers[:3] {
+		replica.PowerOff()
+	}
+	w.signers[0].signer.Revoke([]trust.Target{c.victims[1].target}, func(ledger.Receipt, error) {})
+	w.await(func() error {
+		for _, m := range slices.Concat(c.holders, c.others) {
+			if m.agent.Status().Denials == 0 {
+				return fmt.Errorf("%s lacks the denial", m.Name)
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }
 

@@ -153,9 +153,7 @@ func (r *Revoker) signHolds(id trust.SignerID, machines []trust.Target, request 
 	signed, reason := request.Motive.Salted(r.view.Env.Entropy())
 	defer r.cfg.Reasons.Keep(reason)
 	for _, machine := range machines {
-		// The newest tickets may be unknown to machines that lag. A random one of the others is unlikely to be one that a restored disk has forgotten using.
-		at := r.view.Env.Rand().IntN((len(free) + 1) / 2)
-		hold := &trust.Hold{Signer: id, Ticket: free[at], Machine: machine.Ref(), Suspend: request.Suspend, Motive: signed}
+		hold := &trust.Hold{Signer: id, Ticket: r.chooseTicket(id, free), Machine: machine.Ref(), Suspend: request.Suspend, Motive: signed}
 		hold.Signature, hold.Twin = r.cfg.Key.Sign(hold.Statement(head.Network)), r.twinOf(hold, machine)
 		if reason != nil { // it goes first, since a leader builds a block as soon as it has the hold
 			r.sending = append(r.sending, sending{hold.ID(), r.cfg.Outbox.Submit(hold.Update(reason))})
@@ -164,7 +162,7 @@ func (r *Revoker) signHolds(id trust.SignerID, machines []trust.Target, request 
 			r.sendReasons()
 			return fmt.Errorf("%w: %w", trust.ErrBudgetSpent, err)
 		}
-		free = slices.Delete(free, at, at+1)
+		free = slices.DeleteFunc(free, func(ticket trust.Ticket) bool { return ticket == hold.Ticket })
 	}
 	return nil
 }

@@ -55,6 +55,19 @@ func (r *Revoker) freeTickets(id trust.SignerID) []trust.Ticket {
 	})
 }
 
+// chooseTicket picks one of the free tickets that as many machines as possible will take a hold on. Machines on another branch
+// take only one that is unspent there, and machines that lag may not know the newest. A random one of the
+// others is unlikely to be one that a restored disk has forgotten using.
+func (r *Revoker) chooseTicket(id trust.SignerID, free []trust.Ticket) trust.Ticket {
+	for _, rival := range r.view.Feed.Rivals() {
+		theirs := rival.Summary.Tickets(id)
+		if shared := slices.DeleteFunc(slices.Clone(free), func(ticket trust.Ticket) bool { return !theirs.Has(ticket) }); len(shared) > 0 {
+			free = shared
+		}
+	}
+	return free[r.view.Env.Rand().IntN((len(free)+1)/2)]
+}
+
 // Budget returns how many more machines the signer may block alone.
 func (r *Revoker) Budget() int {
 	id, err := r.view.ID()
