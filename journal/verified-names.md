@@ -40,6 +40,20 @@ Each was shown on real processes, and has a test in `e2e/hosts/names_test.go`.
 
 A watchdog that only queries arm would need no timer, but it would take a slow resolver for a frozen agent, and so leak names.
 
+## What the table costs
+
+One TCP stream between two TUN agents, on three cores of a host with a load of 140. Each build had nine runs of 1.5 GB, in three alternating rounds.
+
+| Build | Median Mbit/s | Range |
+|---|---|---|
+| Before names | 2,117 | 1,848 to 2,256 |
+| The first table | 2,066 | 1,819 to 2,191 |
+| With the lease and the turn on arrival | 1,893 | 1,718 to 2,519 |
+| The same with `--dns off` | 2,183 | 1,917 to 2,283 |
+
+The ranges overlap, so a quiet host must settle whether the cost is as high as a tenth. A datagram on loopback, which passes all four hooks, took about 0.5 µs more than its 4.2.
+Comparing ports before protocols gained nothing that showed through the noise, and was dropped.
+
 ## Short names
 
 A query for `wms.corp.example` does not say whether a person typed that or a search list made it. Denying it would break the LAN's own name for the same host, so the search list goes first.
