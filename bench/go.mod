@@ -14,7 +14,10 @@ require (
 	tailscale.com v1.102.5
 )
 
-require golang.org/x/mod v0.43.0 // indirect
+require (
+	github.com/tailscale/hujson v0.0.0-20260727124030-b80ff77dac4f // indirect
+	golang.org/x/mod v0.43.0 // indirect
+)
 
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect
