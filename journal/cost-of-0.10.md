@@ -97,3 +97,7 @@ That shows which functions are large, and no small difference. The rows overlap.
 2. Trace the 5 ms that came with doors. A depot now gets a denial by more ways, so a root may send its copies before it has served its own machines. Count the copies that each machine handles, and let a root skip a link that has brought the denial.
 3. Time c76a388b against version 4 at full length, to check the estimate for p99.
 4. Remember a link's depot, which `station.mate` and `Relay.children` read from the roster at each call. Run `doors.review` only when a report, a link or a head has changed. Each would save at most about 1%.
+
+## The lab or the product?
+
+Does `firm-peak-fifth` have more late calls in the newer lab alone (acd2fb9f), and how many has it now? That needs one quiet host of 32 cores.
