@@ -100,4 +100,23 @@ That shows which functions are large, and no small difference. The rows overlap.
 
 ## The lab or the product?
 
-Does `firm-peak-fifth` have more late calls in the newer lab alone (acd2fb9f), and how many has it now? That needs one quiet host of 32 cores.
+**The four reserved cores do not explain the slower ordinary day.** Three builds ran `firm-day-fifth` in turn on one VM of 32 cores. In every round but the second of 0.9.1, the cores waited over 100 s for the hardware.
+The newer build is the tree of 0157a4cb before it was rebased, with access rules, the one contact protocol and the lab's tracing. No call was late.
+
+| Build | `enforced_ms` p50 | p99 | `cpu_ms` |
+|---|---|---|---|
+| 0.9.1, in its own lab | 72, 61, 63 | 206, 102, 107 | 43.7, 39.1, 40.2 |
+| The newer, with 28 cores for the workers | 84, 79, 71 | 222, 159, 127 | 56.9, 54.5, 52.2 |
+| The same with all 32 | 79, 74, 96 | 209, 158, 315 | 54.5, 53.0, 60.6 |
+
+A machine uses about 35% more processor time than on 0.9.1, of which the estimate above gives 15 points to the lab. [Taken apart](where-the-time-goes.md), an ordinary sample waits 19 to 28 ms for a processor and
+under 1 ms for anything that the protocol decides. So the product's share is processor time, which 250 machines to a core turn into delay.
+
+**At the peak, the lab accounts for few late calls.** Two builds ran `firm-peak-fifth` alternately on another VM, whose cores waited 120 to 340 s in each run.
+
+| Build | `enforced_ms` p99 | max | Late checks | `cpu_ms` |
+|---|---|---|---|---|
+| acd2fb9f: the newer lab, before doors | 590, 499 | 20,742; 14,950 | 301, 149 | 232, 227 |
+| d4a072a6 | 560, 750 | 2,357; 2,140 | 256, 258 | 249, 255 |
+
+0.9.1 had 87 to 211 in its own lab. So the 284 to 810 of f5f44d45 were mostly the product's, and the later changes have taken most of that back. Two runs on different VMs make this likely, and not certain.

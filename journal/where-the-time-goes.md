@@ -8,8 +8,9 @@ running, whether `firm-peak` ends at that size, or what the slowest revocations 
 
 ## Method
 
-The machines ran on those 28 virtual hosts. Each replica and each signer had a host of 2 cores, so that each signer had its own delay. Disks were in memory, and the hosts' clocks agreed within 2 to 6 ms.
-The hosts shared their hardware with other tenants, who took 2 to 9% of the cores' time on average and a quarter or more of the worst host's. Each figure is of one run, in milliseconds. The runs of `firm-peak` and `firm-flood` had `--profile`.
+The machines ran on those 28 virtual hosts. Each replica and each signer had a host of 2 cores, so that each signer had its own delay. Disks were in memory, and the hosts' clocks agreed within 2 to 7 ms.
+The hosts shared their hardware with other tenants, who took between 3 and 19% of the cores' time, and up to a third of the worst host's. **That lengthens the tails, so compare only runs with a like share.**
+Each figure is of one run, in milliseconds. `firm-flood` and the first three runs of `firm-peak` had `--profile`.
 
 ```sh
 meshlab run scenarios/firm-day.json --out day --hosts 43 --listen :1900    # writes day/time.md
@@ -30,7 +31,7 @@ A first call's limit is two round trips: WireGuard's handshake, and the payload 
 
 ## The first table: before the new contact protocol
 
-This is commit 271bb7ed with the lab's two repairs below. `firm-day` kept every promise. `firm-peak` ended, for the first time at this size, and broke P6 in 16,063 of 230,030 checks.
+This is commit 271bb7ed with the lab's two repairs below. Other tenants took about 4%. `firm-day` kept every promise. `firm-peak` ended, for the first time at this size, and broke P6 in 16,063 of 230,030 checks.
 
 | Phase of a revocation | `firm-day`: half | 90% | 99% | last | `firm-peak`: half | 90% | 99% | last |
 |---|---|---|---|---|---|---|---|---|
@@ -66,7 +67,7 @@ This is commit 271bb7ed with the lab's two repairs below. `firm-day` kept every 
 **Why the last ones were last.**
 
 - In calm, a slower machine: for over 95% of the last 1% of revocations, other tenants were taking more than a tenth of a host on the path.
-- At the peak, the last 1% waited for the hosts' cores, which the replay of blocks filled. The very last were orphans of the power cut, whom no shout reached.
+- At the peak, the last 1% waited for the hosts' cores, of which the replay of blocks took a fifth. The very last were orphans of the power cut, whom no shout reached.
 - The slowest calls in calm had an end without UDP, 97 times in 100.
 - Late calls at the peak waited for the six relays, whose single loops were full from the first second. In the first run, three quarters of one relay's loop went on each call's handshake and
   signatures, and a sixth on judging every circuit again at each denial. No uplink was full.
@@ -78,12 +79,84 @@ This is commit 271bb7ed with the lab's two repairs below. `firm-day` kept every 
 | **Lab:** across hosts, a neighbour behind NAT saw the host's address. So parents took it for a stranger, and 85% of denials went down links instead of by datagram. | `firm-day` p50 88 to 66, and p99 407 to 183. The first cluster was also more crowded, so that overstates the gain. |
 | **Lab:** a machine's turn lasted while work was being posted, so a relay that was always called never handled its links or its disk. Busy machines now take no turns. | One relay stored a denial after 43 s, and broke P2. No later run did. This may be why `firm-peak` did not end on 0.9.1. |
 | One contact protocol, with the relays' cryptography off their loop (commit b54e178b, which has other changes too) | `firm-peak`: 16,063 late checks to 171, and `enforced_ms` p99 570 to 408. `firm-day`: calls' p99 1,459 to 1,037. |
-| A door shouts a denial unless a root has | 900 machines on one host, of which half lose power: the slowest took 5,493 ms before and 641 after. One run each. |
+| A door shouts a denial unless a root has | 900 machines on one busy host, of which half lose power: the slowest took 5,493 ms before and 641 after, in one run each. With the next change, `firm-peak`'s slowest went from 19,890 to 4,772, and was no longer an orphan. |
 | A root shouts to the depot as the roster now has it | A root that had just caught up kept its old list for 20 to 40 s, and so missed the same five machines of one depot in every shout. |
 
 **The orphans.** Two rules each left a denial to the other. A door did not shout once it was a head, or had a parent again, and a new head of a high rank did not shout for 3 s.
 About 5 s after a power cut, every door of a depot could be in one of those states while dozens of machines still had no parent.
 Doors now plan the root's shout too, later and at random, and the root's shout calls that off. In a run of denials they stand down, since a root then shouts only some.
+
+## The second table: commit 70e51624
+
+**Other tenants took 17% of the cores' time in `firm-day` and 13% in `firm-peak`,** three to four times as much as in the first table. Both runs failed.
+`firm-day` broke P6 in 7 of 30,054 checks. `firm-peak` broke P6 in 2,115 of 230,461, and P2 twice.
+
+| Phase of a revocation | `firm-day`: half | 90% | 99% | last | `firm-peak`: half | 90% | 99% | last |
+|---|---|---|---|---|---|---|---|---|
+| **The limit** | **30** | **45** | **51** | **54** | **29** | **46** | **53** | **54** |
+| Signed and first sent | 5 | 14 | 50 | 50 | 6 | 59 | 59 | 59 |
+| Reached the depot | 54 | 76 | 119 | 311 | 67 | 132 | 211 | 454 |
+| Reached the machine | 77 | 148 | 382 | 2,839 | 116 | 311 | 1,088 | 8,303 |
+| Verified | 77 | 148 | 383 | 2,839 | 116 | 312 | 1,094 | 8,335 |
+| Tunnel closed | 77 | 149 | 383 | 2,839 | 116 | 314 | 1,128 | 8,335 |
+| **On disk (`enforced_ms`)** | **80** | **153** | **397** | **3,058** | **120** | **332** | **1,237** | **8,430** |
+| Sealed | 210 | 256 | 400 | 400 | 226 | 331 | 458 | 482 |
+| Sealed head stored | 2,302 | 4,037 | 4,723 | 12,247 | 2,429 | 4,866 | 20,103 | 58,524 |
+
+| Mean time spent on | `firm-day`: first 90% | last 1% | `firm-peak`: first 90% | last 1% |
+|---|---|---|---|---|
+| The network's delay | 36.2 | 36.4 | 35.9 | 36.4 |
+| The order, approvals and signing | 7.4 | 6.6 | 12.1 | 33.4 |
+| Computing | 0.4 | 1.8 | 0.7 | 35.6 |
+| Sending | 6.0 | 68.4 | 12.8 | 49.2 |
+| Disk, with its hand-overs between threads | 2.1 | 32.4 | 4.4 | 125.1 |
+| Waiting for a processor | 17.3 | 290.6 | 38.4 | 792.1 |
+| Waiting for the depot's line | 0.2 | 0.5 | 0.9 | 5.4 |
+| Waiting for a lost packet | 0.0 | 0.0 | 0.0 | 0.0 |
+| Waiting in the hosts' real sockets and network | 8.7 | 116.9 | 19.4 | 260.2 |
+| Waiting for a repair, a shout, a replica or the block | 0.2 | 19.0 | 5.9 | 1,004.5 |
+
+| First calls | `firm-day`: typical | slowest 1% | `firm-peak`: typical | slowest 1% |
+|---|---|---|---|---|
+| The limit | 135 | 296 | 120 | 283 |
+| Contact made | 155 | 880 | 220 | 2,918 |
+| Reply back | 298 | 1,250 | 417 | 4,329 |
+
+**Why the last ones were last.**
+
+- In calm, a slower machine. Other tenants were slowing a host for over 99% of the last 0.1% of revocations. The six slowest calls all had an end in depots 42 to 45, at about the same time.
+- At the peak, a third of the last 1% came by a shout, and most of the rest waited on slowed hosts. The six slowest were due between 60 and 78 s, when no fault was in force.
+- **One large depot's line stayed full.** Depot 1, with 1,150 machines, had a queue of over 100 ms for 56 s between 11 and 102 s, and two of its machines took over 60 s to recover from the power cut.
+  Its host had lost 22% of its time. In the two runs before, no line was full for over 18 s. What filled it has not been traced, and a slow host should not be enough.
+
+### Every run with the lab repaired
+
+| Scenario | Commit | Other tenants | `enforced_ms` p50 | p99 | max | First calls, p99 | Late checks |
+|---|---|---|---|---|---|---|---|
+| `firm-day` | 271bb7ed | 4% | 66 | 183 | 577 | 1,459 | none |
+| | b54e178b | 9% | 69 | 181 | 363 | 1,037 | none |
+| | 70e51624 | 17% | 80 | 397 | 3,058 | 1,250 | 7 |
+| `firm-peak` | 271bb7ed | 4% | 105 | 570 | 10,478 | over 10,000 | 16,063 |
+| | b54e178b | 6% | 94 | 408 | 19,890 | 1,887 | 171 |
+| | d4a072a6 | 8% | 98 | 477 | 4,772 | 2,367 | 793 |
+| | 70e51624 | 13% | 120 | 1,237 | 8,430 | 4,329 | 2,115, and P2 twice |
+| `firm-rules` | b54e178b | 7% | 70 | 215 | 652 | 887 | none |
+| | 70e51624 | 18% | 82 | 314 | 842 | 1,066 | none |
+
+Every run of `firm-peak` also lacks samples, since 2 to 18 transfers had not begun at their revocation. A change of rules took 1,658 and 1,701 ms at p99.
+Late calls rose with the other tenants' share and with the commit, so these runs cannot say which is the cause.
+
+## What stands in the way of twice the limit
+
+Twice the limit is 60 ms at the median and 102 at p99. The best calm runs had 66 and 181.
+
+| In the way | Measurement |
+|---|---|
+| The lab's shared cores | In the first table's calm run, waiting for a processor and for the hosts' sockets was 17 ms of an ordinary sample's 62, and 166 of the slowest 1%'s 249. The denial reached the depots by 80 ms at p99. |
+| A machine's work for one denial, which that wait multiplies by 179 | About 200 µs in a profile of the peak. The signature takes 45, and the lab's own memory disk up to 30. The rest is spread over decoding, the gate, two stored copies and sending on. |
+| The detour through a relay | The network's delay is 35.5 ms of an ordinary sample, against 29 for the direct path. |
+| A depot whose tree is broken waits for a shout | 0.25 to 0.8 s. |
+| Some orphans still get no shout | On d4a072a6, up to 15 machines of a large depot missed one denial for over 2 s, 7 s after the power cut. They may have linked to the root between its datagram and its shout, which leaves out those with links. |
 
 ## Where it breaks
 
@@ -103,6 +176,6 @@ It broke P2 in 860,560 of 23 million checks, and P6 in 4,445 of 15,612. P1 and P
 
 ## Wrong guesses
 
-- Thin lines and lost packets were expected to make the tail. Together they are under 2 ms of it.
+- Thin lines and lost packets were expected to make the tail. Together they are 1 to 5 ms of the slowest 1%.
 - The first table blamed repairs for 21 ms of an ordinary sample. That was the lab's fault with addresses, which had also been in every earlier run on separate hosts.
 - The simulation did not show the orphans until its replica was switched off, since a new head there has the denial from a replica at once.
