@@ -2,6 +2,7 @@ package sim
 
 import (
 	"meshlock/internal/protocol/fetch"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -13,12 +14,17 @@ func (l *link) passes(message wire.Message) bool {
 	if intercept == nil {
 		return true
 	}
+	l.world.sender = l.other.process
+	defer func() { l.world.sender = nil }()
 	if door, is := message.(*wire.Door); is && !l.world.passesDenials(from, to, door.Denials) {
 		return false
 	}
 	whole := standIn(message)
 	return intercept(from, to, message) && (whole == nil || intercept(from, to, whole))
 }
+
+// Sender returns the run of a node that sent the frame which Intercept is being shown. That run may have ended since. It is nil for a datagram.
+func (w *World) Sender() node.Env { return w.sender }
 
 // standIn returns that whole message without its contents, or the ring without its signature, or nil.
 func standIn(message wire.Message) wire.Message {

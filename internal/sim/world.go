@@ -28,6 +28,7 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -51,6 +52,7 @@ type World struct {
 	// Dialled is told of each dial as it is made, whatever comes of it.
 	Dialled func(from *Node, address string)
 
+	sender    node.Env
 	rand      *rand.Rand
 	now       time.Duration
 	queue     eventQueue

@@ -30,6 +30,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -72,6 +73,8 @@ type fleet struct {
 	// scripted counts the holds that scripts have signed with each signer's key.
 	scripted map[trust.SignerID]int
 	libels   uint64 // how many holds the thief has signed
+	// libelsOf has those that each run of a machine has passed on.
+	libelsOf map[node.Env]map[trust.Hash]bool
 	// censors may change each message, and drop it by returning true.
 	censors []*censor
 

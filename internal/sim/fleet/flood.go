@@ -58,9 +58,13 @@ func (f *fleet) hearDenials(from *sim.Node, message wire.Message) {
 	if h == nil || m == nil || f.libels == 0 || h.Signer != thief {
 		return
 	}
-	m.tunnel.libels[h.ID()] = true
-	if tickets := int(f.newest().purses[thief].next); len(m.tunnel.libels) > tickets {
-		f.fail("VR2: %s has passed on %d holds of a signer that has had %d tickets", m.Name, len(m.tunnel.libels), tickets)
+	passed := m.tunnel.libels
+	if earlier := f.libelsOf[f.Sender()]; earlier != nil { // a frame can outlast its run
+		passed = earlier
+	}
+	passed[h.ID()] = true
+	if tickets := int(f.newest().purses[thief].next); len(passed) > tickets {
+		f.fail("VR2: %s has passed on %d holds of a signer that has had %d tickets", m.Name, len(passed), tickets)
 	}
 }
 

@@ -99,6 +99,10 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	}
 	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}, known: m.kept.clone(), libels: map[trust.Hash]bool{}}
 	m.tunnel = t
+	if f.libelsOf == nil {
+		f.libelsOf = map[node.Env]map[trust.Hash]bool{}
+	}
+	f.libelsOf[m.Env()] = t.libels
 	t.socket = m.OpenSocket(t.Port(), func(from netip.AddrPort, datagram []byte) {
 		t.events.Datagram(lane.Origin{From: from}, datagram, func() {})
 	})
