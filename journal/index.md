@@ -90,6 +90,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A full uplink stayed full](full-uplink.md)
 - [A depot on 1 Mbit/s](thin-uplinks.md)
 - [One owner for each depot's uplink](uplink-owner.md)
+- [A waiting call goes past frozen roots](past-frozen-roots.md)
 - [A busy depot's uplink collapsed, twice](wan-collapse.md)
 - [How long word may hold a machine](word-of-a-download.md) (replaced by the next)
 - [One way to fetch: progress is proved](one-way-to-fetch.md)

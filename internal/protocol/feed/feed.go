@@ -113,6 +113,8 @@ type Feed struct {
 	furthest  *trust.State
 	// seekAgainAt is when the next wire.Seek may be sent.
 	seekAgainAt time.Duration
+	// seeking is set by OnSeek.
+	seeking func()
 	// pingAnswers is a server's.
 	pingAnswers *rate.Limiter
 }

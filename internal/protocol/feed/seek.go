@@ -25,11 +25,22 @@ func (f *Feed) SeekEntry(slot uint32, height uint64) {
 	f.Seek()
 	f.SeekNewcomer(slot)
 	source, now := f.supplier(), f.env.Uptime()
-	if source != nil && now >= f.seekAgainAt {
-		f.seekAgainAt = now + seekEvery
-		f.send(source, wire.Encode(&wire.Seek{Slot: slot, Height: height}))
+	if now < f.seekAgainAt {
+		return
+	}
+	f.seekAgainAt = now + seekEvery
+	for _, p := range f.peers {
+		if p == source || p.Follow != 0 && p.far && f.inDepot(p) { // the latter is on trial, perhaps for a parent that has frozen
+			f.send(p, wire.Encode(&wire.Seek{Slot: slot, Height: height}))
+		}
+	}
+	if f.seeking != nil {
+		f.seeking()
 	}
 }
+
+// OnSeek sets the one function that is called whenever the node passes such word up, or has nobody to pass it to.
+func (f *Feed) OnSeek(seeking func()) { f.seeking = seeking }
 
 func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	if from.Follower == 0 {

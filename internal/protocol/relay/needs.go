@@ -18,6 +18,8 @@ const (
 	answers Need = iota
 	// entry is the roster's entry for a machine to which traffic waits: see Hurry.
 	entry
+	// bypass is a way past a parent that does not answer while traffic waits: see bypass.go.
+	bypass
 	// AnyHead is for a machine that may be far behind.
 	AnyHead
 	// OwnBlock is the block that holds the machine's own update.
@@ -44,6 +46,7 @@ type pursuit struct {
 
 var pursuits = [needs]pursuit{
 	answers:         {anywhere: 2, nearby: 1}, // its own depot may be all that it can reach
+	bypass:          {patience: moment},
 	AnyHead:         {anywhere: 3},
 	OwnBlock:        {patience: hedge, anywhere: 2, replicas: true},
 	OwnBlockInCrowd: {patience: crowdedHedge * 3 / 2, anywhere: 2, replicas: true},
@@ -103,6 +106,9 @@ func (s *search) pursue(need Need) {
 	u.due = now + node.Jitter(r.env, pause, pause*3/2) + r.slack
 	if need != answers && r.feed.Supplied() && need != Signers {
 		return
+	}
+	if need == bypass {
+		s.passParent()
 	}
 	if how.replicas {
 		s.guessReplicas(Waiting, false)

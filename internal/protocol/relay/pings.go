@@ -56,8 +56,8 @@ type pings struct {
 
 type partner struct {
 	candidate
-	// drawn marks one that stands for the whole fleet, and mate one of this depot.
-	drawn, mate bool
+	// drawn marks one that stands for the whole fleet, and mate one of this depot. A door is to be followed if it answers.
+	drawn, mate, door bool
 }
 
 func (r *Relay) startPings() {
@@ -349,7 +349,9 @@ func (g *pings) take(from netip.AddrPort, probe *wire.Probe) {
 		}
 	case probe.Answer && asked >= 0 && probe.Head != [8]byte{}:
 		p := g.partners[asked]
-		if g.compare(p, probe.SyncSummary); p.replica() {
+		if p.door {
+			g.search.add(p.candidate, Waiting, 0, func() bool { return g.needsDoor(p.address) })
+		} else if g.compare(p, probe.SyncSummary); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
 			g.laggard = from

@@ -8,6 +8,7 @@
 //	links.go, tie.go      the repair loop, for machines and signers
 //	relay.go, chart.go    which links a machine wants
 //	search.go, needs.go   the one search for other sources, and what makes it urgent
+//	bypass.go             the way past a frozen parent, for traffic that waits
 //	pings.go, calls.go    datagrams, which show whom to dial
 //	hails.go              peers of which one is cut off
 //	broadcast.go          datagrams that carry a denial past the dead
@@ -125,6 +126,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.startBroadcasts()
 	f.Watch(r.advanced)
 	f.PollDoors(r.Doors)
+	f.OnSeek(r.awaitEntry)
 	f.WatchDenials(func(d trust.Denial) {
 		r.countCrowd()
 		if r.denyAtDoors(d); !r.stopped && r.chart.noteDenial() {

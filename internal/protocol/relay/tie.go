@@ -41,6 +41,8 @@ type tie struct {
 	wanted bool
 	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.
 	since, hedge, pingedAt time.Duration
+	// askedAt is when it was last asked for a sign of life that has no deadline.
+	askedAt time.Duration
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int
@@ -142,10 +144,19 @@ func (t *tie) ping() {
 // challenge is ping for a link that has failed to bring news. Its last sign of life proves nothing, since it may have died just after.
 func (t *tie) challenge() {
 	now := t.links.env.Uptime()
-	if t.answered && t.pingedAt <= t.heard() && now-t.pingedAt >= pingTime && t.sendPing() {
+	if t.answered && t.pingedAt <= t.heard() && now-t.pingedAt >= pingTime && (t.owes() || t.sendPing()) {
 		t.pingedAt = now
 	}
 }
+
+// ask is challenge without a deadline, so silence has the link replaced no sooner.
+func (t *tie) ask() {
+	if now := t.links.env.Uptime(); t.answered && !t.owes() && now-t.askedAt >= pingTime && t.sendPing() {
+		t.askedAt = now
+	}
+}
+
+func (t *tie) owes() bool { return max(t.pingedAt, t.askedAt) > t.heard() }
 
 func (t *tie) sendPing() bool {
 	if t.use != quiet {

@@ -295,7 +295,7 @@ func (w *want) dial() bool {
 		a.noteWaiting()
 		if a.relay != nil {
 			a.relay.Hurry()
-			a.feed.SeekNewcomer(w.slot)
+			a.feed.SeekEntry(w.slot, a.head.Height()+1)
 		}
 	} else if w.vacant {
 		w.problem = nil

@@ -79,7 +79,14 @@ func (w *wan) name(relays ...*site) {
 	w.world.Run(3 * time.Second)
 }
 
-func (w *wan) depot(name string, count int, nat *sim.NAT) (added []*site) {
+func (w *wan) depot(name string, count int, nat *sim.NAT) []*site {
+	added := w.start(name, count, nat)
+	w.world.Run(8 * time.Second)
+	return added
+}
+
+// start is depot without the time to settle.
+func (w *wan) start(name string, count int, nat *sim.NAT) (added []*site) {
 	keys := w.net.Enrol(0, name, count)
 	w.publish()
 	for _, k := range keys {
@@ -94,7 +101,6 @@ func (w *wan) depot(name string, count int, nat *sim.NAT) (added []*site) {
 		s.m.node.Restart()
 		added = append(added, s)
 	}
-	w.world.Run(8 * time.Second)
 	return added
 }
 
