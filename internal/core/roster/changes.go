@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 
 	"meshlock/internal/core/codec"
 )
@@ -89,30 +90,44 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 	if r.slots < old.slots || int(r.slots-old.slots) > limit {
 		return nil, false
 	}
-	room, oldRoom, blank := make([]byte, 0, MaxPageBytes), make([]byte, 0, MaxPageBytes), make([]byte, emptyShape.bytes())
 	for index := range r.Pages() {
-		before, oldShape := blank, emptyShape
+		oldShape := emptyShape
 		if index < old.Pages() {
-			if r.PageHash(index) == old.PageHash(index) && (index+1)*PageSlots <= old.slots {
-				continue
-			}
-			before, oldShape = old.page(index, oldRoom), old.shape(index)
+			oldShape = old.shape(index)
 		}
-		page, shape := r.page(index, room), r.shape(index)
-		if shape.base != oldShape.base {
+		if r.shape(index).base != oldShape.base {
 			return nil, false
 		}
-		for slot := index * PageSlots; slot < min((index+1)*PageSlots, r.slots); slot++ {
-			is, was := shape.cells(page, slot), oldShape.cells(before, slot)
-			if slot >= old.slots || !is.equal(was) {
-				changes = append(changes, Change{slot, is.read()})
-			}
-		}
-		if len(changes) > limit {
+	}
+	for change := range r.Differing(old) {
+		if changes = append(changes, change); len(changes) > limit {
 			return nil, false
 		}
 	}
 	return changes, true
+}
+
+// Differing yields r's entry of each slot that another roster lacks or has other bytes for, lowest slot first. It decodes only those.
+func (r Roster) Differing(old Roster) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		room, oldRoom, blank := make([]byte, 0, MaxPageBytes), make([]byte, 0, MaxPageBytes), make([]byte, emptyShape.bytes())
+		for index := range r.Pages() {
+			before, oldShape := blank, emptyShape
+			if index < old.Pages() {
+				if r.PageHash(index) == old.PageHash(index) && (index+1)*PageSlots <= old.slots {
+					continue
+				}
+				before, oldShape = old.page(index, oldRoom), old.shape(index)
+			}
+			page, shape := r.page(index, room), r.shape(index)
+			for slot := index * PageSlots; slot < min((index+1)*PageSlots, r.slots); slot++ {
+				is, was := shape.cells(page, slot), oldShape.cells(before, slot)
+				if (slot >= old.slots || !is.equal(was)) && !yield(Change{slot, is.read()}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // equal reports whether two slots hold the same entry. It decodes their bindings only if the pages differ in shape.

@@ -75,6 +75,29 @@ func TestChangesLeadFromAnOlderRosterToANewerOne(t *testing.T) {
 	}
 }
 
+// Either roster may be the larger, since a machine can jump to another branch.
+func TestDifferingLeavesOutNoEntryThatDiffers(t *testing.T) {
+	for seed := range uint64(40) {
+		r, mixed := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
+		old := edited(r, roster.Roster{}, 0, 1+r.IntN(2000), mixed)
+		next := edited(r, old, r.IntN(200), r.IntN(2)*r.IntN(300), mixed)
+		if seed%4 >= 2 {
+			old, next = next, old
+		}
+		found := map[uint32]roster.Entry{}
+		for change := range next.Differing(old) {
+			found[change.Slot] = change.Entry
+		}
+		for slot := range next.Slots() {
+			entry, listed := found[slot]
+			differs := slot >= old.Slots() || next.Entry(slot) != old.Entry(slot)
+			if listed && entry != next.Entry(slot) || differs && !listed || listed && !differs && !mixed {
+				t.Fatalf("seed %d: slot %d differs: %t; it is listed: %t", seed, slot, differs, listed)
+			}
+		}
+	}
+}
+
 func TestChangesCannotLeaveAGapOrPassTheEnd(t *testing.T) {
 	old := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 10, false)
 	for slot, limit := range map[uint32]uint32{10: 10, 11: 20, 1 << 31: 1<<32 - 1} {

@@ -121,8 +121,11 @@ func Ends(live, rival *trust.State, directory *trust.Directory, parting Parting)
 // credentials, can tell no more. It may be true of a descendant, since approvers can let a machine back in.
 func Revives(earlier, later *trust.State) bool {
 	last := earlier.Summary.LastHost()
-	for slot := range later.Roster.Depots() {
-		was, is := earlier.Roster.Entry(slot), later.Roster.Entry(slot)
+	for change := range later.Roster.Differing(earlier.Roster) {
+		slot, was, is := change.Slot, earlier.Roster.Entry(change.Slot), change.Entry
+		if !is.Occupied() {
+			continue
+		}
 		if same := was.Occupied() && was.Occupant == is.Occupant; !same && is.HostIn(slot) <= last || same && was.Standing.Suspended() && !is.Standing.Suspended() {
 			return true
 		} else if same && was.Binding.Amended > 0 && (!was.Binding.Tags.Contains(is.Binding.Tags) || was.Depot != is.Depot) {
