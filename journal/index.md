@@ -197,6 +197,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [The clone alarm without a clone](false-clone-alarm.md)
 - [A wait states only what it observed, and machines tell the servers their sites and clone alarms](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
+- [Depots that return make calls late, and permits turn some into refusals](depots-that-return.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [A contact stays in datagrams](one-contact-protocol.md)
 - [The file of access rules, its tests and its preview](access-rules.md)

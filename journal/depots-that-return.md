@@ -1,0 +1,50 @@
+# Depots that return make calls late, and permits turn some into refusals
+
+`depots-reconnect` had 3,879 late calls of 109,591 on d4a072a6, and 29,278 machine-seconds locked out. 0.9.1 had 2,643 late calls.
+**That is traced here on a smaller fleet, and is not fixed.** The full scenario was not run again.
+
+## Method
+
+`depots-reconnect` with 1,000 machines running, a history of 42,000, 125 calls and 8 rotations a second, and 58 s of load.
+Three depots, with 358 machines, are cut from 1 s to 41 s. The signers' removals stay. The lies and the concurrent signers go, since the fault shows without them.
+
+Each run had four cores of a busy host, and got 2 to 3 of them. So it was shorter of processor time than the full scenario, and its workers were often starved even with no cut.
+**The same code gave from 34 to 316 late calls as the host's load changed.** Only runs that were side by side can be compared, and each was made once.
+
+## What happens
+
+1. **Most of the locked-out time is waiting.** `lockout_machine_s` adds up refused exchanges and late ones alike. On 70e51624, 88 exchanges were refused, and 340 broke P6.
+2. **The processors run out.** At the return each cut machine jumps, the rotations that it had held back are sealed, and the whole fleet replays them. Calls between depots that were never cut take 1 to 2 s too.
+   The median returning machine had its first evidence after 2 to 4 s, and its whole roster after 23 s. With no cut, no call was late. Nor was one after a cut with a roster of 10,000, and 800 machines on eight cores.
+3. **The refusals are real, and nearly all come from the end that is behind.** That is mostly a machine that was never cut, whose heads now come 8 to 20 s late. Its peer has just rotated.
+   The call falls back on a link, where one page would settle it. But that page takes a permit, of which a depot gets one a second, and none while its owner has blocks to verify.
+   In one run 652 requests of 930 were turned down, 603 of them with no download in sight. After 4 s the contact refuses: "the credential is not the current one for its slot".
+   0.9.1 asked for the page at once. A machine that is over 256 blocks behind still does, so the jump matters only for what it costs.
+
+`TestADepotWhoseTreeIsLateRefusesNoPeerThatHasRotated` shows the third with a free line and no lack of processor time.
+
+## What was changed
+
+`supersede.Revives` decoded every entry of both rosters after each jump. That took 5.0 s for 439 jumps, of 6.7 s for taking their rosters.
+It now reads only the entries that differ, and took 0.3 s in all. Its answer is the same. Its effect on late calls is lost in the noise.
+
+## What was tried, and left out
+
+| Side by side | Broke P6 | Refused |
+|---|---|---|
+| Permits, against none for a page | 190, 68 | 25, 6 |
+| Permits, against a *head start*: none once the link is 1 s old, unless the depot shows a download | 76, 99 | 16, 23 |
+| The head start, against that and none on a link whose handshake met no queue | 34, 24 | 6, 2 |
+| Permits, against the head start, in a `backlog-then-burst` of 1,000 machines on 2 Mbit/s | 161, 153 | 17, 10 |
+
+The head start passes the simulated test, with the last call at 3.6 s, and breaks no other. **It gained nothing in the lab.** It needs a timer, and a starved machine's timers are late:
+39 of its 40 refusals from behind were made with the page asked for and not yet come. On the thin line the slowest sealed revocation took 39 s, against 25 s.
+
+No permit at all is what filled thin lines [before](uplink-owner.md).
+
+## What to try next
+
+- Let a permit ration only a line that shows a queue, as in the third row. It needs no timer, but has not been tried on a thin line or against the simulated tests.
+- A contact should not refuse while the page that it has asked for is on its way. A machine that is behind should say that it is not ready, and not that the credential is wrong.
+- Spread the rotations that a depot has held back, which all fall due at its return. What they cost was not measured alone.
+- Report refusals and waits as two figures.
