@@ -1,7 +1,7 @@
 # Depots that return make calls late, and permits turn some into refusals
 
 `depots-reconnect` had 3,879 late calls of 109,591 on d4a072a6, and 29,278 machine-seconds locked out. 0.9.1 had 2,643 late calls.
-**That is traced here on a smaller fleet, and is not fixed.** The full scenario was not run again.
+**That is traced here on a smaller fleet, and only the refusals that permits added are mended.** The full scenario was not run again.
 
 ## Method
 
@@ -27,6 +27,9 @@ Each run had four cores of a busy host, and got 2 to 3 of them. So it was shorte
 
 `supersede.Revives` decoded every entry of both rosters after each jump. That took 5.0 s for 439 jumps, of 6.7 s for taking their rosters.
 It now reads only the entries that differ, and took 0.3 s in all. Its answer is the same. Its effect on late calls is lost in the noise.
+
+A page now takes a permit only while the depot shows a download. That is close to "none" in the first row below, and `TestADepotWhoseTreeIsLateRefusesNoPeerThatHasRotated` must now pass.
+It may give back some of the gain on thin lines. Refusing a legitimate peer, which 0.9.1 did not do there, is worse than a late call. The simulated tests of thin lines pass unchanged.
 
 ## What was tried, and left out
 

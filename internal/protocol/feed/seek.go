@@ -53,7 +53,8 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 }
 
 // AskProof asks the other end of a contact for one slot's page. If the page would only stand in for blocks that the depot
-// is getting, it takes a permit. Pages for each of a late depot's contacts would leave no room for those blocks.
+// is downloading, it takes a permit, since pages for each of the depot's contacts would leave no room for those blocks.
+// Otherwise it takes none: without the page, the machine would refuse a legitimate peer.
 func (f *Feed) AskProof(link node.Link, slot uint32) {
 	p := f.byLink[link]
 	ask := func(granted bool) {
@@ -63,7 +64,7 @@ func (f *Feed) AskProof(link node.Link, slot uint32) {
 	}
 	switch {
 	case p == nil || f.owesFront(p):
-	case f.plan.Rank == 0 || !f.hasParent() || !f.crosses(p) || f.leaps(p.Claim()):
+	case f.plan.Rank == 0 || !f.hasParent() || !f.crosses(p) || f.leaps(p.Claim()) || !f.Downloading():
 		ask(true)
 	default:
 		f.SeekEntry(slot, p.Claim())

@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
-	"meshlock/internal/sim/simtest"
 )
 
 // The depot's line is free, and its tree is late, as when its upper machines are short of processor time.
@@ -37,11 +36,11 @@ func TestADepotWhoseTreeIsLateRefusesNoPeerThatHasRotated(t *testing.T) {
 			if late == "callees" {
 				from, to = to, from
 			}
-			waiting, fails := len(from), simtest.ExpectedFailure(t)
+			waiting := len(from)
 			for i, s := range from {
 				s.m.Reach(to[i].address, func(_ agent.Peer, err error) {
 					if waiting--; err != nil {
-						fails("call %d: %v", i, err)
+						t.Errorf("call %d: %v", i, err)
 					}
 				})
 			}
