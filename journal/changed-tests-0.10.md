@@ -68,3 +68,44 @@ The lab's checker also replays tickets, warrants, cancels and suspensions, and e
 
 A test that is deleted with a mechanism often holds a second property in its first steps. A test that passes untouched can lose its fault when a message shrinks.
 Both regressions were in a window, a gap or the time before a switch, that the new design's own tests did not visit.
+
+## Changes after that reading
+
+Another reader judged all of these but the row of `e2e/outside`. The verdicts are model-labelled.
+
+| Test | Change |
+|---|---|
+| sim/fleet, the list of what must occur | As strict. After it failed: it asks for a hold, where it asked for a sealed denial, which version 4 lacks. |
+| sim/fleet, V6 with a cut budget | As strict. After it failed: its set-up restores a budget of at least two, since a hold always spends its ticket. |
+| `TestEveryEpochIsKeptWhileOldAgentsRun` | Stricter on the pin. **Weaker** on size, as its fix needs. |
+| `TestVotersThatHoldAKeysRemoval…` | As strict |
+| The census's tests of sites | **Slightly weaker:** they moved to the bulletins, and the case of a damaged store has no successor. |
+| `TestALargeRevocationCrossesAThinUplink…` | After it failed. It required that no block had come after 1.5 s, but a smaller order is sealed sooner, and in several blocks: it passed on 2 runs of 8, before and after the bulletins. It now requires that the order comes before its first block, and that a single revocation at 1.5 s overtakes the last. Twelve seeds passed. Stricter for the order, and **weaker** for the single revocation, which had to beat the first block. It still allows about five copies of an order. |
+| `e2e/outside` | Sorted by area and renamed. Three set-ups that failed now and then were mended, and no assertion changed. Their causes are likely, not proved. |
+| `e2e/promises` | 27 new checks. **Three are too wide:** a slow disk excuses the alarm about an unfinished write, any server's fault excuses a `gap` alarm, and `unsealed` is taken on its own words outside the idle spell. `list` may be refused at any time after a loss. Its guard against a hang went from 5 to 10 minutes, for the longer load. |
+
+Two more were loosened by their authors. The races of D6 changed after seeds failed, and one of their checks was restored. `TestFewMachinesDialRelays…` now counts only the machines beyond a depot's eight doors.
+
+The three wide excuses of `e2e/promises`, and that of `list`, have since been made exact.
+
+## With access rules, names, contacts and the uplink's owner
+
+Each verdict is by a reader who did not make the change, unless the row says otherwise.
+
+| Test | Change | Verdict |
+|---|---|---|
+| e2e `G1…`, `G2ASignerThatIsShownAnOldHead…` | After it failed. A `join` that the test holds back had 30 s from its start, across the test's own set-up. It now has 30 s from its release. | **Slightly weaker** on time; the same outcome is required. |
+| The script `wait_ends_no_token` | After it failed. It had to catch a state that lasts a second, on a host where a start took four. A paused machine now makes that state last 8 s. | The same assertions. **No second reader.** |
+| sim/fleet, VR2's count of holds | After it failed. A frame from before a restart was charged to the new run. It is now charged to the run that sent it. | As strict |
+| The script `suspend` | `approve` of a resumption whose machine has gone must exit with 3. | Stricter |
+| `e2e/promises` | Each alarm needs a recorded cause, and `list` is never refused. A freeze or a recorded stall of the host may now explain a stuck write. | Stricter but for that. Only the removed excuses were read by another. |
+| `AContactOnAFullLineLeavesTheHead…` | Replaced by `TheContactsOfADepotWhoseDownloadStalls…`, which allows one more copy and drops the hold of 10 s | **Slightly weaker** |
+| `ARootThatStallsHoldsNoComparisonBack` | It was an expected failure. It must now pass, but checks a permit and not a comparison. | **Slightly weaker** |
+| `ARelayThatFreezesBeforeTheConfirm…` | It no longer checks the path. | **Weaker** |
+| traffic `Outcome…` | They wait for all blocks, and have fewer excuses. | Stricter |
+| The tests of knocks, and `OneSlowCallee…` | Deleted or replaced with their mechanism. Five others have a new trigger and the same limits. | As strict |
+| `login-page-at-a-machines-address`, `MO5…` | A login page at a machine's address now opens only on request. | **Weaker** on opening pages, and stricter on leaks |
+| `TheKeysThatAThiefMakesServersKeep…`, `ANewcomerStays…` | Expected failures that must now pass | Stricter |
+| `FuzzDiscards` | Deleted with its unused reader | No second reader |
+| The tests of names that their tester extended | More is asserted, and one expects other domains. | No second reader |
+| The lab's case for `thinner-link` | Marked as fixed after one run | No second reader |
