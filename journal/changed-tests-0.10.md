@@ -95,7 +95,8 @@ Each verdict is by a reader who did not make the change, unless the row says oth
 | Test | Change | Verdict |
 |---|---|---|
 | e2e `G1…`, `G2ASignerThatIsShownAnOldHead…` | After it failed. A `join` that the test holds back had 30 s from its start, across the test's own set-up. It now has 30 s from its release. | **Slightly weaker** on time; the same outcome is required. |
-| The script `wait_ends_no_token` | After it failed. It had to catch a state that lasts a second, on a host where a start took four. A paused machine now makes that state last 8 s. | The same assertions. **No second reader.** |
+| The script `wait_ends_no_token` | After it failed. It had to catch a state that lasts a second, on a host where a start took four. A paused machine now makes that state last 8 s. | As strict. That restart no longer has a machine that is dead. |
+| The case `slow-host-makes-a-dead-permit` | After it failed. Its set-up was to give a quorum 11 s, but a query waits for only three quarters of its timeout, so it gave 8.75. The quorum takes 8.3 to 8.8 s, and 8.3 to 8.6 on 0.9.1, in eight runs each. It now gives 10 s, the limit that `APauseOfSignersCostsSeconds…` sets for that wait. | The test was wrong, and its set-up is now **weaker**, by 1.25 s. The assertion is the same. |
 | sim/fleet, VR2's count of holds | After it failed. A frame from before a restart was charged to the new run. It is now charged to the run that sent it. | As strict |
 | The script `suspend` | `approve` of a resumption whose machine has gone must exit with 3. | Stricter |
 | `e2e/promises` | Each alarm needs a recorded cause, and `list` is never refused. A freeze or a recorded stall of the host may now explain a stuck write. | Stricter but for that. Only the removed excuses were read by another. |
@@ -107,5 +108,5 @@ Each verdict is by a reader who did not make the change, unless the row says oth
 | `login-page-at-a-machines-address`, `MO5…` | A login page at a machine's address now opens only on request. | **Weaker** on opening pages, and stricter on leaks |
 | `TheKeysThatAThiefMakesServersKeep…`, `ANewcomerStays…` | Expected failures that must now pass | Stricter |
 | `FuzzDiscards` | Deleted with its unused reader | No second reader |
-| The tests of names that their tester extended | More is asserted, and one expects other domains. | No second reader |
+| The tests of names that their tester extended | More is asserted, and one expects other domains. The revoked name is now one that was just renamed, and the frozen agent's timing is slightly easier. | Stricter on the whole |
 | The lab's case for `thinner-link` | Marked as fixed after one run | No second reader |
