@@ -18,11 +18,26 @@
 
 ## Figures
 
-[Performance](../docs/performance.md) has the current figures.
+Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on separate hosts](where-the-time-goes.md) give every run, with its commit. No run broke P1, P3, P4, P5 or P7.
+
+| Target | Measured: p99; max | 0.9.1 | |
+|---|---|---|---|
+| `firm-day-fifth` no slower | 122 to 128; 185 to 244 | 95 to 97; 107 to 116 | **Missed** |
+| `firm-peak-fifth`: 300; 1,000; none late | 428 to 503; 1,154 to 1,913; 104 to 278 late | 331 to 380; 14,000 or more; 119 to 200 late | **Missed** |
+| `power-cut`: 250; 1,000 | 65; 129 | 63; 9,970 | Met |
+| `frozen-roots`: 250; 1,000 | 457; 552 | 10,953; 15,049 | **p99 missed** |
+| `depots-reconnect`: 500; 1,500; none late | 722 and 799; 7,598 and 12,419; 3,879 and 4,705 late | 871; 4,022; 2,643 late | **Missed, and worse** |
+| The `-quarter` scenarios keep every promise | They do. Two of the five are slower at p99. | | Met |
+| `firm-day`, 40,000: 120; 500 | 181 to 397; 363 to 3,058; late calls in one run of three | 133; 484 | **Missed** |
+| `firm-peak`, 40,000: 250; 1,000; none late | At best 408; 19,890; 171 late. It had 16,063 late before the new contacts. Slow hosts make it far worse. | No result | **Missed** |
+| `firm-rules-fifth`: every promise, `rules_ms` 500 | 91, 56 and 4 late; `rules_ms` 1,312 to 1,391 | | **Missed** |
+| The filter under 3% of a stream | 1.4% of the processor time; the throughput's noise is over 3% | | Met by the profile |
+| A name in 100 µs among 400,000 | 14 to 24 µs at the median, and up to 244 at p99 | | Met at the median |
 
 ## Open, worst first
 
-- **The peak at full size breaks P6, and once broke P2.** In that run one large depot's line stayed full for 56 s. What filled it is not traced.
+- **The peak at full size breaks P6, and on slow hosts P2.** A large depot's line fills with the relays' rings for repeated calls, which were half of its bytes in one run. That is not fixed.
+- **`firm-rules-fifth` has late calls after its load stops,** on the last code. It is not traced. That scenario did not run on this hardware before the last two changes to calls, so they are not cleared of it.
 - **Depots that return from a long cut** make thousands of calls late, and a machine that is behind can then refuse a legitimate peer. [That is traced](depots-that-return.md). The part that permits added is mended, and the rest is not.
 - **A revocation is slower than on 0.9.1 in calm,** and a machine uses about a third more processor time in the lab. In `large-depots`, one machine got two denials only by the block, after 11.6 s.
 - **Overload (DL4)** is built only for calls and relays. 20 revocations a second break P2 in the lab. DL5 is not built.
