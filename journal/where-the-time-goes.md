@@ -146,6 +146,11 @@ Doors now plan the root's shout too, later and at random, and the root's shout c
 Every run of `firm-peak` also lacks samples, since 2 to 18 transfers had not begun at their revocation. A change of rules took 1,658 and 1,701 ms at p99.
 Late calls rose with the other tenants' share and with the commit, so these runs cannot say which is the cause.
 
+## The commit, or the hosts?
+
+Those three runs of `firm-peak` were on three sets of hosts. Did the permits for the uplink (7f3146e6) make the calls late, or did the other tenants? And what filled depot 1's line?
+Only runs in turn on one set of hosts can tell. A fifth of the fleet has no depot of that size, so this needs the same 43 hosts.
+
 ## What stands in the way of twice the limit
 
 Twice the limit is 60 ms at the median and 102 at p99. The best calm runs had 66 and 181.
