@@ -127,9 +127,9 @@ Doors now plan the root's shout too, later and at random, and the root's shout c
 - In calm, a slower machine. Other tenants were slowing a host for over 99% of the last 0.1% of revocations. The six slowest calls all had an end in depots 42 to 45, at about the same time.
 - At the peak, a third of the last 1% came by a shout, and most of the rest waited on slowed hosts. The six slowest were due between 60 and 78 s, when no fault was in force.
 - **One large depot's line stayed full.** Depot 1, with 1,150 machines, had a queue of over 100 ms for 56 s between 11 and 102 s, and two of its machines took over 60 s to recover from the power cut.
-  Its host had lost 22% of its time. In the two runs before, no line was full for over 18 s. What filled it has not been traced, and a slow host should not be enough.
+  Its host had lost 22% of its time. In the two runs before, no line was full for over 18 s. [A later run](#the-commit-or-the-hosts) found rings filling it.
 
-### Every run with the lab repaired
+### The runs so far with the lab repaired
 
 | Scenario | Commit | Other tenants | `enforced_ms` p50 | p99 | max | First calls, p99 | Late checks |
 |---|---|---|---|---|---|---|---|
@@ -149,7 +149,47 @@ Late calls rose with the other tenants' share and with the commit, so these runs
 ## The commit, or the hosts?
 
 Those three runs of `firm-peak` were on three sets of hosts. Did the permits for the uplink (7f3146e6) make the calls late, or did the other tenants? And what filled depot 1's line?
-Only runs in turn on one set of hosts can tell. A fifth of the fleet has no depot of that size, so this needs the same 43 hosts.
+Only runs in turn on one set of hosts can tell. A fifth of the fleet has no depot of that size, so this needs 43 hosts again.
+
+These are all the runs on a fourth set, in order. b54e178b has no permits. b9655450 has them, but a page needs one only while its depot downloads.
+After the third run, five of the most crowded hosts were swapped for new ones. That did not last: two runs later another host was as bad.
+
+| Scenario | Commit | Other tenants | Of the worst host | `enforced_ms` p50 | p99 | max | First calls, p99 | Late checks | Breaches of P2 | Longest full downlink, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `firm-peak` | b54e178b | 16% | 74% | 119 | 34,046 | 123,601 | no reply | 13,478 | 1,179,715 | 17, depot 1 |
+| | b9655450 | 17% | 73% | 110 | 19,350 | 100,336 | no reply | 8,953 | 928,877 | 9, depot 17 |
+| | 70e51624, counting bytes | 13% | 57% | 114 | 6,079 | 69,206 | no reply | 5,164 | 265,188 | 20, depot 1 |
+| | b54e178b | 12% | 46% | 108 | 550 | 5,575 | 2,533 | 588 | none | 0.4, depot 0 |
+| | b9655450 | 14% | 68% | 119 | 16,196 | 94,372 | no reply | 9,957 | 619,153 | 31, depot 38 |
+| | b54e178b | 13% | 68% | 126 | 30,573 | 117,506 | no reply | 24,154 | 1,045,396 | 36, depot 11 |
+| `firm-day` | b9655450 | 14% | 61% | 73 | 285 | 744 | 1,088 | none | none | none |
+
+`firm-day` passed. Every run of `firm-peak` failed, and had 5 to 20 gaps in its record; those listed were transfers that had not begun. None broke P1, P3, P4, P5 or P7, and every machine ended at the head.
+A line is full for the pulses in which any process's part of it has a queue of over 100 ms. By that count the earlier three runs had 9, 26 and 41 s, where the section above says 56 for the last.
+
+**What they show.**
+
+- **The hosts alone can cause all that was seen.** Without permits, one commit had from 171 to 24,154 late checks, broke P2, and filled a line for 36 s.
+- **The worst host matters more than the mean.** In the earlier three runs it lost 29, 24 and 41%. Each run in which it lost over half broke P2 hundreds of thousands of times.
+  Calls with an end on such a host were 6 to 12% of the load, and 49 to 93% of those that took over 5 s.
+- Among calls with neither end on a host that lost 30%, those over 5 s were 0.44, 0.45 and 6.7% on b54e178b, 0.35 and 0.49% on b9655450, and 0.33% on 70e51624. These include calls that P6 excuses. The 6.7% is not traced.
+
+**What they do not show.** The hosts changed from one run to the next by more than the commits can differ, so a smaller cost or gain of the permits would be hidden.
+b9655450 never had a run on quiet hosts, so nothing shows that it keeps P2 at this peak. Nor do the runs say whether a real fleet, with a processor for each machine, would fall behind in this way.
+
+**Rings filled depot 1's line.** A throwaway build of 70e51624 counted what came down the four largest depots' lines. Depot 1's carries 12.5 MB in 10 s.
+
+| MB in the 10 s from | 0 s | 10 s | 20 s | 30 s | 40 s | 50 s | 60 s |
+|---|---|---|---|---|---|---|---|
+| All | 7.8 | 11.9 | 9.9 | 7.8 | 4.4 | 2.9 | 3.4 |
+| `SignedRing` from relays | 1.8 | 3.7 | 4.9 | 2.8 | 1.1 | 0.2 | 0.4 |
+| `DatagramRing` from relays | 2.0 | 1.9 | 1.1 | 1.6 | 0.7 | 0.5 | 0.6 |
+| WireGuard's data packets | 1.0 | 1.8 | 1.1 | 1.1 | 0.6 | 0.5 | 0.5 |
+| All streams from replicas | 0.4 | 0.4 | 0.1 | 0.1 | 0.3 | 0.1 | 0.1 |
+
+Rings, of about 700 bytes each, were 53% of the bytes between 10 and 30 s, and blocks and pages were a small part. The load is steady, so the likely cause is that calls to slow machines are rung again and again.
+That is inferred, and this is not the run that first showed the full line.
+The lab also splits a line among the processes that hold the depot, by their machines. In that first run the longest queues, of up to 515 ms, were on a part with 68 machines and 0.6 Mbit/s. The large parts stayed under 180 ms.
 
 ## What stands in the way of twice the limit
 
