@@ -28,15 +28,15 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 | `frozen-roots`: 250; 1,000 | 457; 552 | 10,953; 15,049 | **p99 missed** |
 | `depots-reconnect`: 500; 1,500; none late | 722 and 799; 7,598 and 12,419; 3,879 and 4,705 late | 871; 4,022; 2,643 late | **Missed, and worse** |
 | The `-quarter` scenarios keep every promise | They do. Two of the five are slower at p99. | | Met |
-| `firm-day`, 40,000: 120; 500 | 181 to 397; 363 to 3,058; late calls in one run of three | 133; 484 | **Missed** |
-| `firm-peak`, 40,000: 250; 1,000; none late | At best 408; 19,890; 171 late. It had 16,063 late before the new contacts. Slow hosts make it far worse. | No result | **Missed** |
+| `firm-day`, 40,000: 120; 500 | 181 to 397; 363 to 3,058; late calls in one run of four | 133; 484 | **Missed** |
+| `firm-peak`, 40,000: 250; 1,000; none late | At best 408; 19,890; 171 late. It had 16,063 late before the new contacts. The last code, on crowded hosts, had 8,953 and 9,957 late, and broke P2. | No result | **Missed** |
 | `firm-rules-fifth`: every promise, `rules_ms` 500 | 91, 56 and 4 late; `rules_ms` 1,312 to 1,391 | | **Missed** |
 | The filter under 3% of a stream | 1.4% of the processor time; the throughput's noise is over 3% | | Met by the profile |
 | A name in 100 µs among 400,000 | 14 to 24 µs at the median, and up to 244 at p99 | | Met at the median |
 
 ## Open, worst first
 
-- **The peak at full size breaks P6, and on slow hosts P2.** A large depot's line fills with the relays' rings for repeated calls, which were half of its bytes in one run. That is not fixed.
+- **The peak at full size breaks P6 in every run, and P2 on crowded hosts.** The last code broke P2 in both of its runs, in which other tenants took two thirds of one host. So did an earlier commit on such hosts, and the last code has not run on quiet ones. The relays' rings can fill a large depot's line: they were half of its bytes in one run.
 - **`firm-rules-fifth` has late calls after its load stops,** on the last code. It is not traced. That scenario did not run on this hardware before the last two changes to calls, so they are not cleared of it.
 - **Depots that return from a long cut** make thousands of calls late, and a machine that is behind can then refuse a legitimate peer. [That is traced](depots-that-return.md). The part that permits added is mended, and the rest is not.
 - **A revocation is slower than on 0.9.1 in calm,** and a machine uses about a third more processor time in the lab. In `large-depots`, one machine got two denials only by the block, after 11.6 s.
@@ -53,12 +53,14 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 
 ## Checks
 
+- No single run of CI has passed on this release. That on b38d2d75, which has the last change to Go code, passed every stage but for one outside case of 800, whose set-up gave a wait less time than it stated.
 - The full run of CI on 70e51624, beside other work, failed only the script `wait_ends_no_token`, which had to catch a state that lasts a second. Before that, one failed on a `backup` whose store the test wiped, with the wrong exit code.
 - Testers who had not written what they tried found 4 faults in access rules, 5 in names and 7 in contacts, all now fixed. No forbidden traffic passed between agents of this release. Permits and sheets with tags were not tried by them.
 - The last changes had no tester: the way past frozen roots, the permit for a page, the choice of a ticket, and the wait for a backup.
 - The judge found no breach of P7 or A1 to A5 on six seeds, in userspace only. It has wrong clocks, lost writes and a fork again, outside CI's round, and still no NAT. It was not run with new seeds after the last changes.
 - A full `go test` stalls the disk for seconds as it begins. That is the likely cause of two failures of tests with real processes, and it is not proved.
 - The long fuzzing was last run on 0.5.0, and the soak on 0.9.1. New decoders had a minute or so. No random schedule of the lab has run with access rules.
+- The shortened pages of the manual were not checked against the list of its promises.
 - The scripts five, stricter, rolling, streams and rotation-cuts need the deleted judges, and do not run.
 - relink-4 is an expected failure that passes on a busy host.
 
