@@ -51,3 +51,5 @@ No permit at all is what filled thin lines [before](uplink-owner.md).
 - A contact should not refuse while the page that it has asked for is on its way. A machine that is behind should say that it is not ready, and not that the credential is wrong.
 - Spread the rotations that a depot has held back, which all fall due at its return. What they cost was not measured alone.
 - Report refusals and waits as two figures.
+
+The code of the head start is in [a patch](trials/head-start-for-a-page.patch).

@@ -53,7 +53,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 
 ## Checks
 
-- No single run of CI has passed on this release. That on b38d2d75, which has the last change to Go code, passed every stage but for one outside case of 800, whose set-up gave a wait less time than it stated.
+- No single run of CI has passed on this release. That on b38d2d75, which has the last change to Go code, passed every stage but for one outside case of 800, whose set-up gave a wait less time than it stated. With that mended, all 800 passed.
 - The full run of CI on 70e51624, beside other work, failed only the script `wait_ends_no_token`, which had to catch a state that lasts a second. Before that, one failed on a `backup` whose store the test wiped, with the wrong exit code.
 - Testers who had not written what they tried found 4 faults in access rules, 5 in names and 7 in contacts, all now fixed. No forbidden traffic passed between agents of this release. Permits and sheets with tags were not tried by them.
 - The last changes had no tester: the way past frozen roots, the permit for a page, the choice of a ticket, and the wait for a backup.

@@ -57,3 +57,5 @@ The late calls of `full-uplink` and `thin-link` were due while their bursts fill
 - A machine still catches up in several requests, and doors keep no more blocks than other machines.
 - An order still crosses five times: in two datagrams from each of two signers, and once as a download. That is 15 kB for 1,000 machines, beside blocks of 230 kB.
 - Doors cost less in three ways, none of which was timed. A root repeats no denial to a relay that has brought it, quiet links are pinged half as often, and the repair loop no longer looks up every child.
+
+The code of the contact that waits for a permit is in [a patch](trials/contact-waits-for-a-permit.patch).
