@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/core/trust"
@@ -65,30 +64,20 @@ func (s *siege) image(name string) (rollBack func()) {
 	}
 }
 
-// joinWith starts a new machine, and gives the outcome of its join. The command outlasts whatever the test does meanwhile.
+// joinWith starts a new machine, and gives the outcome of its join.
 func (s *siege) joinWith(token, name string) <-chan error {
 	node, outcome := s.NewNode(home.Agent, name), make(chan error, 1)
 	s.start(name)
 	go func() {
-		_, err := node.Run(s.ctx, token, "join", "--name", name, "--timeout", harness.Patience.String())
+		_, err := node.Run(s.ctx, token, "join", "--name", name)
 		outcome <- err
 	}()
 	return outcome
 }
 
-// awaitOutcome gives a command that nothing holds back any more as long as a command waits by default.
-func awaitOutcome(outcome <-chan error) error {
-	select {
-	case err := <-outcome:
-		return err
-	case <-time.After(30 * time.Second):
-		return errors.New("no answer in 30 s")
-	}
-}
-
 func (s *siege) wantWithdrawn(outcome <-chan error) {
 	s.t.Helper()
-	if err := awaitOutcome(outcome); err == nil || !strings.Contains(err.Error(), "withdrawn") {
+	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "withdrawn") {
 		s.t.Errorf("got %v, want a refusal because of the withdrawal", err)
 	}
 }
@@ -169,7 +158,7 @@ func TestG1WhatTheCoordinatorDelaysOrRepeatsRevivesNoTokenAndEndsNoLaterOne(t *t
 	s.wantWithdrawn(fetched)
 	f.repeat(submits())
 	s.must("signer3", "token", "withdraw", "--depot", "york") // this is sealed after that signer's late closure
-	if err := awaitOutcome(s.joinWith(later.Secret, "till")); err != nil {
+	if err := <-s.joinWith(later.Secret, "till"); err != nil {
 		t.Errorf("a later token has ended: %v", err)
 	}
 }

@@ -94,9 +94,9 @@ Each verdict is by a reader who did not make the change, unless the row says oth
 
 | Test | Change | Verdict |
 |---|---|---|
-| e2e `G1…`, `G2ASignerThatIsShownAnOldHead…` | After it failed. A `join` that the test holds back had 30 s from its start, across the test's own set-up. It now has 30 s from its release. | **Slightly weaker** on time; the same outcome is required. |
+| e2e `G1…`, `G2ASignerThatIsShownAnOldHead…` | After `G1…` failed once under load, a held `join` got 30 s from its release and not from its start. | Weaker, so **put back.** The slow starts that made it fail are not traced. |
 | The script `wait_ends_no_token` | After it failed. It had to catch a state that lasts a second, on a host where a start took four. A paused machine now makes that state last 8 s. | As strict. That restart no longer has a machine that is dead. |
-| The case `slow-host-makes-a-dead-permit` | After it failed. Its set-up was to give a quorum 11 s, but a query waits for only three quarters of its timeout, so it gave 8.75. The quorum takes 8.3 to 8.8 s, and 8.3 to 8.6 on 0.9.1, in eight runs each. It now gives 10 s, the limit that `APauseOfSignersCostsSeconds…` sets for that wait. | The test was wrong, and its set-up is now **weaker**, by 1.25 s. The assertion is the same. |
+| The case `slow-host-makes-a-dead-permit` | It states 11 s for a quorum's return, but allows 8.75, since a query waits for three quarters of its timeout. The quorum takes 8.3 to 8.8 s, and 8.3 to 8.6 on 0.9.1, in eight runs each. After it failed, it got 10 s. | Weaker, so **put back.** The wait is not shorter yet, so the case can fail again. |
 | sim/fleet, VR2's count of holds | After it failed. A frame from before a restart was charged to the new run. It is now charged to the run that sent it. | As strict |
 | The script `suspend` | `approve` of a resumption whose machine has gone must exit with 3. | Stricter |
 | `e2e/promises` | Each alarm needs a recorded cause, and `list` is never refused. A freeze or a recorded stall of the host may now explain a stuck write. | Stricter but for that. Only the removed excuses were read by another. |

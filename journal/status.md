@@ -49,13 +49,13 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 - **After a recovery,** only 16 digits of an `unknown` machine's identity are its own.
 - **Sizes.** An order for 1,000 machines is about 6 kB and crosses a thin line about five times, and its block still carries their credentials. Reinstating 1,000 machines of one depot can take six minutes.
 - **Not built:** busy servers, handhelds, machines that end by themselves, 400,000 machines, and the platforms.
-- **Size of the product:** 125,200 lines, from 107,600. The authority's side is 6% longer without its new features, where it was to be shorter. The manual has 55,600 words, from 75,100, against an aim of 30,000.
+- **Size of the product:** about 126,800 lines, from 107,600. The authority's side is 6% longer without its new features, where it was to be shorter. The manual has 56,100 words, from 75,100, against an aim of 30,000.
 
 ## Checks
 
-- No single run of CI has passed on this release. That on b38d2d75, which has the last change to Go code, passed every stage but for one outside case of 800, whose set-up gave a wait less time than it stated. With that mended, all 800 passed.
+- No single run of CI has passed on this release. That on b38d2d75, which has the last change to Go code, passed every stage but for one outside case of 800, whose set-up gave a wait less time than it stated. That case is unchanged, and **can fail again** until signers return sooner after a leap of their clocks. All 800 passed in a run in which it had 1.25 s more. CI has not run on the final commit, and its last run took some packages' results from the cache.
 - The full run of CI on 70e51624, beside other work, failed only the script `wait_ends_no_token`, which had to catch a state that lasts a second. Before that, one failed on a `backup` whose store the test wiped, with the wrong exit code.
-- Testers who had not written what they tried found 4 faults in access rules, 5 in names and 7 in contacts, all now fixed. No forbidden traffic passed between agents of this release. Permits and sheets with tags were not tried by them.
+- Testers who had not written what they tried found 4 faults in access rules, 5 in names and 7 in contacts, which are fixed, but for what the list above says of old agents. One failed call at a site that drops large datagrams did not repeat. No forbidden traffic passed between agents of this release. Permits and sheets with tags were not tried by them.
 - The last changes had no tester: the way past frozen roots, the permit for a page, the choice of a ticket, and the wait for a backup.
 - The judge found no breach of P7 or A1 to A5 on six seeds, in userspace only. It has wrong clocks, lost writes and a fork again, outside CI's round, and still no NAT. It was not run with new seeds after the last changes.
 - A full `go test` stalls the disk for seconds as it begins. That is the likely cause of two failures of tests with real processes, and it is not proved.
