@@ -72,7 +72,7 @@ func (f *fleet) relays(sources map[record.MachineID]worker.Upstream, count int) 
 	dependants := f.countDependants(sources)
 	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
 		_, runs := sources[m.id]
-		return !runs || slices.Contains(f.trafficRelays, m)
+		return !runs || m.isHandheld() || slices.Contains(f.trafficRelays, m)
 	})
 	slices.SortStableFunc(running, func(a, b *machine) int { return dependants[b] - dependants[a] })
 	round, taken := map[*machine]int{}, map[int]int{}
@@ -84,7 +84,7 @@ func (f *fleet) relays(sources map[record.MachineID]worker.Upstream, count int) 
 		return cmp.Or(round[a]-round[b], len(f.byDepot[b.depot])-len(f.byDepot[a.depot]), a.depot-b.depot)
 	})
 	for _, m := range f.machines[:f.drawable] { // if too few run, the rest are struck once they do
-		if _, runs := sources[m.id]; !runs {
+		if _, runs := sources[m.id]; !runs || m.isHandheld() {
 			running = append(running, m)
 		}
 	}

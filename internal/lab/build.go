@@ -250,7 +250,7 @@ func (c *conductor) workerSetup() worker.Setup {
 		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == scenario.RealDisk, SharePages: c.setup.SharedPages,
 		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
 		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: s.OutboundOnlyDepots(),
-		Uncapped: s.Fleet.Sites() - s.Fleet.Depots, NATs: c.fleet.nats, ReplicaDelays: map[netip.AddrPort]time.Duration{},
+		Uncapped: s.Fleet.Sites() - s.Fleet.Depots, NATs: c.fleet.nats, Handhelds: c.fleet.homesOfHandhelds(), ReplicaDelays: map[netip.AddrPort]time.Duration{},
 	}
 	sites := c.serverSites()
 	for _, id := range c.replicaIDs() {
@@ -262,7 +262,7 @@ func (c *conductor) workerSetup() worker.Setup {
 		site := sites[id] // signers that share an address all get the longest delay, so that no sample is too good
 		setup.SignerDelays[site.Address] = max(setup.SignerDelays[site.Address], site.Delay)
 	}
-	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
+	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 || len(setup.Handhelds) > 0 || s.Fleet.NAT != (scenario.NATShares{}) {
 		for _, m := range c.fleet.machines {
 			setup.Places = append(setup.Places, m.place())
 		}

@@ -44,6 +44,8 @@ func (c *conductor) planEvent(o occasion) error {
 		c.planCrash(o)
 	case scenario.FreezeMachines, scenario.SlowDisks, scenario.FullDisks:
 		c.planByWho(o)
+	case scenario.Roam:
+		c.planRoam(o)
 	case scenario.CloneMachines:
 		return c.planClones(o)
 	case scenario.SkewClocks:

@@ -16,9 +16,10 @@ import (
 // A machine is what the conductor knows of one machine.
 type machine struct {
 	// Fixed by the plan.
-	id     record.MachineID
-	depot  int
-	worker int
+	id record.MachineID
+	// home is its depot in the roster, and depot is the site where it stands. Only a handheld's differ.
+	home, depot int
+	worker      int
 	// address is the one that it knows as its own. Behind NAT its sockets lie at another, and else at the same.
 	address, socket netip.AddrPort
 	behind          scenario.Behind
@@ -36,15 +37,20 @@ type machine struct {
 }
 
 func (m *machine) place() worker.Place {
-	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address, Socket: m.socket, Relaying: m.relaying}
+	return worker.Place{ID: m.id, Depot: m.depot, Address: m.address, Socket: m.socket, Relaying: m.relaying, Handheld: m.isHandheld()}
 }
 
-// source is the address that replicas see its streams come from. A NAT's outside address cannot leave its host.
-func (m *machine) source() netip.Addr {
-	if m.address != m.socket && m.socket.Addr().IsLoopback() {
-		return netem.OutsideAddress(m.depot)
+func (m *machine) isHandheld() bool { return m.depot != m.home }
+
+// sources are the addresses that replicas may see its streams come from. A NAT's outside address cannot leave its host.
+func (m *machine) sources() []netip.Addr {
+	switch {
+	case m.address == m.socket || !m.socket.Addr().IsLoopback():
+		return []netip.Addr{m.socket.Addr()}
+	case m.isHandheld():
+		return netem.OutsideAddresses(m.depot)
 	}
-	return m.socket.Addr()
+	return []netip.Addr{netem.OutsideAddress(m.depot)}
 }
 
 // A fleet is every machine of the run, by its ID. The first are those of the
@@ -55,12 +61,14 @@ type fleet struct {
 	// The first founders are drawable: events pick among them. The data centre follows, and then the trafficRelays.
 	drawable      int
 	trafficRelays []*machine
+	handhelds     []*machine
 	// depots counts the sites that are depots. The lists by depot go on with the other sites.
 	depots int
 	nats   []scenario.NAT
 	// sizes counts the members of each site, switched off or not, and the newcomers that are planned there.
 	sizes        []int
-	byDepot      [][]*machine // empty for a depot that is switched off
+	byDepot      [][]*machine // those that stand there: none in a depot that is switched off
+	byHome       [][]*machine // the same with each depot's handhelds
 	outboundOnly []bool       // by depot
 	// Skewed picks rank the founders in an order of their own for each purpose.
 	peers, rotators ranking
@@ -86,7 +94,7 @@ func newFleet(s *scenario.Scenario, depots []int) *fleet {
 	drawable := relaysFrom - s.Fleet.DataCentre
 	f := &fleet{
 		founders: n, drawable: drawable, depots: s.Fleet.Depots, nats: s.NATs(), sizes: s.Fleet.SiteSizes(),
-		outboundOnly: make([]bool, sites), byDepot: make([][]*machine, sites), cuts: make([]int, sites),
+		outboundOnly: make([]bool, sites), byDepot: make([][]*machine, sites), byHome: make([][]*machine, sites), cuts: make([]int, sites),
 		peers:      ranking{scenario.NewZipf(n, s.Load.PeerSkew), scenario.Rand(s.Seed, "peer ranks").Perm(n)},
 		rotators:   ranking{scenario.NewZipf(n, s.Load.RotationSkew), scenario.Rand(s.Seed, "rotation ranks").Perm(n)},
 		unreserved: scenario.Rand(s.Seed, "victims").Perm(drawable),
@@ -99,14 +107,32 @@ func newFleet(s *scenario.Scenario, depots []int) *fleet {
 	}
 	slices.SortStableFunc(f.peers.order, func(a, b int) int { return rank(a) - rank(b) })
 	for id, depot := range depots {
-		m := &machine{id: record.MachineID(id), depot: depot, inUse: true}
-		f.machines, f.byDepot[depot] = append(f.machines, m), append(f.byDepot[depot], m)
+		m := &machine{id: record.MachineID(id), home: depot, depot: depot, inUse: true}
+		if n := len(f.byHome[depot]); depot < f.depots && s.Fleet.HandheldsAmong(n+1) > s.Fleet.HandheldsAmong(n) {
+			m.depot, f.handhelds = f.addCarrier(), append(f.handhelds, m)
+		}
+		f.machines, f.byHome[depot], f.byDepot[m.depot] = append(f.machines, m), append(f.byHome[depot], m), append(f.byDepot[m.depot], m)
 	}
 	f.trafficRelays = slices.Clone(f.machines[relaysFrom:])
 	for _, depot := range s.OutboundOnlyDepots() {
 		f.outboundOnly[depot] = true
 	}
 	return f
+}
+
+// addCarrier adds the site of a handheld.
+func (f *fleet) addCarrier() (site int) {
+	f.nats, f.outboundOnly = append(f.nats, scenario.RandomNAT), append(f.outboundOnly, false)
+	f.byDepot, f.cuts = append(f.byDepot, nil), append(f.cuts, 0)
+	return len(f.nats) - 1
+}
+
+// homesOfHandhelds lists their depots in the order of their sites.
+func (f *fleet) homesOfHandhelds() (homes []int) {
+	for _, m := range f.handhelds {
+		homes = append(homes, m.home)
+	}
+	return homes
 }
 
 // contacts shares out the two ends of so many exchanges among the founders, as the load would.
@@ -120,7 +146,7 @@ func (f *fleet) contacts(exchanges float64) []float64 {
 
 // drawDepots lists the depots that run, in a random order.
 func (f *fleet) drawDepots(random *rand.Rand) []int {
-	return slices.DeleteFunc(random.Perm(f.depots), func(depot int) bool { return len(f.byDepot[depot]) == 0 })
+	return slices.DeleteFunc(random.Perm(f.depots), func(depot int) bool { return len(f.byHome[depot]) == 0 })
 }
 
 // canDial reports whether no firewall keeps one machine from another. A NAT does not count: the product has to get through it.

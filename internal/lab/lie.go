@@ -71,7 +71,7 @@ func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip
 	}
 	var picked, spare []*machine
 	for _, depot := range depots {
-		if members := c.fleet.byDepot[depot]; len(picked)+len(members) <= o.Machines {
+		if members := c.fleet.byHome[depot]; len(picked)+len(members) <= o.Machines {
 			picked = append(picked, members...)
 		} else if spare == nil {
 			spare = members
@@ -79,10 +79,12 @@ func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip
 	}
 	chosen := map[netip.Addr]bool{}
 	for _, m := range append(picked, spare[:o.Machines-len(picked)]...) {
-		chosen[m.source()] = true
+		for _, source := range m.sources() {
+			chosen[source] = true
+		}
 	}
 	for _, m := range c.fleet.machines[:c.fleet.founders] {
-		if chosen[m.source()] {
+		if chosen[m.sources()[0]] {
 			victims = append(victims, m)
 		}
 	}

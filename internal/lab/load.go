@@ -43,7 +43,7 @@ func (c *conductor) planLoad() error {
 
 // newcomer plans a machine in the depot and the process of another.
 func (c *conductor) newcomer(beside *machine) (*machine, error) {
-	m := &machine{id: record.MachineID(len(c.fleet.machines)), depot: beside.depot, tag: beside.tag, worker: beside.worker}
+	m := &machine{id: record.MachineID(len(c.fleet.machines)), home: beside.home, depot: beside.home, tag: beside.tag, worker: beside.worker}
 	c.fleet.machines = append(c.fleet.machines, m)
 	c.fleet.sizes[m.depot]++
 	return m, c.giveAddress(m, c.fleet.sizes[m.depot]-1)

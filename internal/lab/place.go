@@ -64,7 +64,7 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 		most = max(most, c.layout.MachinesOn(place.Host))
 		for _, m := range c.fleet.machines[place.First:place.End] {
 			m.worker = w
-			if err := c.giveAddress(m, c.booted[m.id]-sort.SearchInts(everyDepot, m.depot)); err != nil {
+			if err := c.giveAddress(m, c.booted[m.id]-sort.SearchInts(everyDepot, m.home)); err != nil {
 				return err
 			}
 		}
@@ -92,6 +92,10 @@ func (c *conductor) giveAddress(m *machine, n int) (err error) {
 		m.relaying = netip.AddrPortFrom(m.socket.Addr(), spare.Port())
 	}
 	if m.address = m.socket; c.fleet.nats[m.depot] == scenario.NoNAT {
+		return err
+	}
+	if m.isHandheld() {
+		m.address = netem.HandheldAddress(m.depot)
 		return err
 	}
 	if n >= netem.MostHidden {
@@ -164,7 +168,7 @@ func (c *conductor) serverSites() map[servers.ID]servers.Site {
 // delays lists what the scenario's network puts on the way out of each site and each signer.
 func (c *conductor) delays() (delays record.Delays) {
 	s, sites := c.scenario, c.serverSites()
-	network := netem.Config{Seed: s.Seed, Depots: s.Fleet.Depots, Uncapped: s.Fleet.Sites() - s.Fleet.Depots, Network: s.Network}
+	network := netem.Config{Seed: s.Seed, Depots: s.Fleet.Depots, Uncapped: s.Fleet.Sites() - s.Fleet.Depots, Network: s.Network, Handhelds: c.fleet.homesOfHandhelds()}
 	for _, delay := range network.Delays() {
 		delays.Depots = append(delays.Depots, delay.Microseconds())
 	}

@@ -21,13 +21,13 @@ func (c *conductor) withWitnesses(f func() error) (err error) {
 	var hosts []*host.Host
 	heard := map[int]bool{}
 	for _, m := range c.fleet.members(func(m *machine) bool { return m.behind == 0 }) {
-		heard[m.depot] = true
+		heard[m.home] = true
 	}
 	for _, m := range c.fleet.machines[:c.fleet.founders] {
-		if len(heard) < witnessDepots && !heard[m.depot] && err == nil {
+		if len(heard) < witnessDepots && !heard[m.home] && err == nil {
 			var h *host.Host
 			if h, err = c.startWitness(&c.history.Machines[m.id]); h != nil {
-				hosts, heard[m.depot] = append(hosts, h), true
+				hosts, heard[m.home] = append(hosts, h), true
 			}
 		}
 	}

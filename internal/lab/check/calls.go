@@ -71,6 +71,9 @@ func (c *checker) accountForCalls(load *strain) report.Job {
 
 func (c *checker) pathBetween(nats []scenario.NAT, from, to *machine) string {
 	natOf := func(m *machine) scenario.NAT {
+		if m.Handheld {
+			return scenario.RandomNAT
+		}
 		if m.Depot < 0 || m.Depot >= len(nats) {
 			return scenario.NoNAT
 		}

@@ -92,18 +92,22 @@ func (c *checker) enforcementStart(u *update, r *revocation) record.Time {
 // enforcements are samples of enforced_ms, each also split into the network's delay and the rest.
 type enforcements struct {
 	whole, path, excess samples
+	// wired and mobile split whole by the kind of machine.
+	wired, mobile samples
 	// excluded counts the machines that gave none because they were catching up.
 	excluded int64
 }
 
 func newEnforcements() enforcements {
-	return enforcements{whole: newSamples(), path: newSamples(), excess: newSamples()}
+	return enforcements{whole: newSamples(), path: newSamples(), excess: newSamples(), wired: newSamples(), mobile: newSamples()}
 }
 
 func (e *enforcements) merge(other enforcements) {
 	e.whole.merge(other.whole)
 	e.path.merge(other.path)
 	e.excess.merge(other.excess)
+	e.wired.merge(other.wired)
+	e.mobile.merge(other.mobile)
 	e.excluded += other.excluded
 }
 
@@ -142,6 +146,11 @@ func (c *checker) sampleEnforcement(u *update) enforcements {
 	taken.excluded = c.eachEnforcement(r, start, func(m *machine, at record.Time) {
 		delay := c.pathDelay(u, m)
 		taken.whole.add(start, at)
+		if m.Handheld {
+			taken.mobile.add(start, at)
+		} else {
+			taken.wired.add(start, at)
+		}
 		taken.path.add(0, delay)
 		taken.excess.add(start+delay, at)
 	})

@@ -203,6 +203,18 @@ func TestAFrozenMachineIsStoppedAndThenCatchesUp(t *testing.T) {
 	}
 }
 
+func TestAHandheldIsExcusedForOneSecondAfterItRoams(t *testing.T) {
+	for roamed, samples := range map[float64]int64{3.5: 0, 2.5: 1} {
+		f := newFixture()
+		f.Machines[remote].Handheld = true
+		f.fault(scenario.Event{Do: scenario.Roam, Count: 1}, record.Fault{Start: at(roamed), End: at(roamed), Machines: []record.MachineID{remote}})
+		f.delay(remote, rotateHeight, 5.2)
+		r := mustPass(t, f)
+		expectLatency(t, "wired", r.WiredEnforced, 4, 100)
+		expectLatency(t, "mobile", r.MobileEnforced, samples, float64(samples)*1200)
+	}
+}
+
 func TestARestartMayForgetWhatWasOnlyEnforced(t *testing.T) {
 	f := newFixture()
 	f.denyEverywhere(4.02, 0)

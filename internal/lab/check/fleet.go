@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )
+
+// roamExcuse is how long a handheld has to be connected again after it has roamed.
+const roamExcuse = time.Second
 
 // fleet is the record arranged by machine.
 type fleet struct {
@@ -40,6 +44,8 @@ type machine struct {
 	struck spans
 	// faulted is the same, but ends with the event and not with the boot that follows.
 	faulted spans
+	// roaming is when it had just changed its addresses. No time for catching up follows.
+	roaming spans
 	// absent is when it was not a connected, legitimate machine.
 	absent spans
 	// behind is when it was catching up, or had yet to start doing so.
@@ -217,6 +223,10 @@ func (c *checker) noteFault(f record.Fault) {
 			extend(&m.faulted)
 			extend(&m.struck)
 			extend(&m.frozen)
+		case scenario.Roam:
+			during.to = f.End.Add(roamExcuse)
+			extend(&m.faulted)
+			extend(&m.roaming)
 		case scenario.SlowDisks:
 			extend(&m.badDisk)
 		case scenario.FullDisks:
@@ -253,7 +263,7 @@ func (c *checker) findAbsences() {
 			m.behind = append(m.behind, span{s.to, m.holds(c.sealedBy(s.to))})
 		}
 		m.behind = m.behind.merged()
-		m.absent = slices.Concat(m.absent, m.struck, m.suspended, m.behind).merged()
+		m.absent = slices.Concat(m.absent, m.struck, m.suspended, m.roaming, m.behind).merged()
 	}
 }
 

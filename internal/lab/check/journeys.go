@@ -221,7 +221,7 @@ func (c *checker) siteDelay(m *machine) record.Time { return delayOf(c.run.Delay
 
 func (c *checker) isTrafficRelay(m *machine) bool {
 	fleet := c.run.Scenario.Fleet
-	return fleet.TrafficRelays > 0 && m.Depot >= fleet.Sites()-fleet.TrafficRelays
+	return fleet.TrafficRelays > 0 && !m.Handheld && m.Depot >= fleet.Sites()-fleet.TrafficRelays
 }
 
 // circumstances names how the denial entered m's depot, and what else stood in its way.

@@ -50,6 +50,7 @@ func (c *checker) checkSpread() {
 	c.report.Timeline = slices.DeleteFunc(c.report.Timeline, func(p report.Point) bool { return p.Count+p.Enforced.Count == 0 })
 	c.report.Update, c.report.Revocation = updates.summary(), revocations.summary()
 	c.report.Enforced = report.Enforced{Latency: allEnforced.whole.summary(), Excluded: allEnforced.excluded}
+	c.report.WiredEnforced, c.report.MobileEnforced = allEnforced.wired.summary(), allEnforced.mobile.summary()
 	c.report.Path, c.report.Excess = allEnforced.path.summary(), allEnforced.excess.summary()
 	c.report.LoneEnforced, c.report.RevocationOutsideOutage = lone.summary(), outsideOutage.summary()
 }

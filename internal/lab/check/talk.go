@@ -1,8 +1,10 @@
 package check
 
 import (
+	"net/netip"
 	"slices"
 
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )
@@ -79,13 +81,20 @@ func (c *checker) countPaths() {
 		}
 	}
 	for _, d := range replies {
-		peer := c.machine(d.From.Machine).Tunnel
-		if d.Via.IsValid() && d.Via.Addr() == peer.Addr() && (peer.Port() == 0 || d.Via.Port() == peer.Port()) {
+		if c.machine(d.From.Machine).sendsFrom(d.Via) {
 			c.report.Paths.Direct++
 		} else {
 			c.report.Paths.Relayed++
 		}
 	}
+}
+
+// sendsFrom reports whether other sites see m's WireGuard datagrams come from an address.
+func (m *machine) sendsFrom(via netip.AddrPort) bool {
+	if m.Handheld {
+		return slices.Contains(netem.OutsideAddresses(m.Depot), via.Addr())
+	}
+	return via.IsValid() && via.Addr() == m.Tunnel.Addr() && (m.Tunnel.Port() == 0 || via.Port() == m.Tunnel.Port())
 }
 
 // judgeExchange returns the time for which the exchange was refused, which may be empty.
@@ -117,7 +126,7 @@ func (c *checker) legitimate(m *machine, t record.Time) bool {
 // apart is when two machines could not reach each other, or no longer had the
 // right to. A cut does not part two machines of one depot.
 func (c *checker) apart(a, b *machine) spans {
-	apart := slices.Concat(a.stopped(), b.stopped(), a.suspended, b.suspended, spans{{min(a.dismissed, b.dismissed), never}})
+	apart := slices.Concat(a.stopped(), b.stopped(), a.suspended, b.suspended, a.roaming, b.roaming, spans{{min(a.dismissed, b.dismissed), never}})
 	for _, f := range c.Faults {
 		if c.event(f).Do == scenario.CutDepots && a.Depot != b.Depot &&
 			(slices.Contains(f.Depots, a.Depot) || slices.Contains(f.Depots, b.Depot)) {

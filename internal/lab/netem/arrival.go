@@ -53,7 +53,7 @@ func (a *arrivals) noter(socket net.Conn) func(Arrival) {
 // LastArrival returns the latest chunk of a stream, or the latest datagram that starts with Config.Timed, from an
 // address outside the depot. It finds none if several other addresses have been heard since.
 func (m *Machine) LastArrival(from netip.AddrPort, stream bool) (_ Arrival, found bool) {
-	a := &m.network.arrivals
+	a := m.network.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i := range a.origins {
@@ -66,5 +66,5 @@ func (m *Machine) LastArrival(from netip.AddrPort, stream bool) (_ Arrival, foun
 
 // Backlogs returns how long a packet would now wait for a depot's uplink, and for its downlink.
 func (s *Site) Backlogs(depot int) (up, down time.Duration) {
-	return max(0, s.depots[depot].up.backlog()), max(0, s.depots[depot].down.backlog())
+	return max(0, s.depots[depot].line.up.backlog()), max(0, s.depots[depot].line.down.backlog())
 }

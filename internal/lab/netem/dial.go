@@ -27,7 +27,7 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (
 	// Both kinds of address behind NAT are loopback ones, so the other end really sees the right one.
 	seen := source
 	if n.nat != nil && n.crosses(target) {
-		seen = n.nat.outside
+		n, source, seen = n.attachedNow(source)
 	}
 	conn, err := n.connect(ctx, seen, address, target)
 	if err == nil && n.nat != nil {
@@ -65,7 +65,7 @@ func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
 		return true
 	}
 	far := n.site.depots[index]
-	return !far.outboundOnly && far.down.await(time.Now().Add(2*far.down.delay), stop)
+	return !far.outboundOnly && far.line.down.await(time.Now().Add(2*far.line.down.delay), stop)
 }
 
 // dialled tells a machine where the stream comes from. The dialling end acts out the losses of both directions.
@@ -74,7 +74,7 @@ func (n *network) dialled(conn net.Conn, source netip.Addr, target netip.AddrPor
 	case n.crosses(target):
 		beyond := n.site.config.ServerDelays[target]
 		if far := n.site.config.DepotOf(target); far >= 0 {
-			beyond = n.site.depots[far].down.delay
+			beyond = n.site.depots[far].line.down.delay
 			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
 		}
 		conn = n.shape(conn, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)

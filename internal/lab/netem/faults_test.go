@@ -114,7 +114,7 @@ func TestAnOutboundOnlyDepotLetsInOnlyAnswers(t *testing.T) {
 }
 
 func TestManyStreamsCannotOverfillALane(t *testing.T) {
-	l := &twoDepots(&scenario.Network{RTT: []float64{0, 0}, DepotMbit: 8}).depots[0].up
+	l := &twoDepots(&scenario.Network{RTT: []float64{0, 0}, DepotMbit: 8}).depots[0].line.up
 	var streams sync.WaitGroup
 	for range 500 { // 1 s of the lane
 		streams.Go(func() {

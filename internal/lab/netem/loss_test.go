@@ -125,8 +125,8 @@ func TestTheSitesBeyondTheDepotsHaveNoCapAndTheLowestDelay(t *testing.T) {
 		t.Errorf("the delays are %v, want %v", config.Delays(), want)
 	}
 	for index, d := range NewSite(config).depots {
-		if capped := d.up.bytesPerSecond+d.down.bytesPerSecond > 0; capped != (index < 5) || d.down.delay != config.Delays()[index] {
-			t.Errorf("site %d has a delay of %v, and a cap: %v", index, d.down.delay, capped)
+		if capped := d.line.up.bytesPerSecond+d.line.down.bytesPerSecond > 0; capped != (index < 5) || d.line.down.delay != config.Delays()[index] {
+			t.Errorf("site %d has a delay of %v, and a cap: %v", index, d.line.down.delay, capped)
 		}
 	}
 }

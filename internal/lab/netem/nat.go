@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/lab/scenario"
@@ -31,9 +32,9 @@ const (
 	firstOutsidePort, outsidePorts = 1024, 1<<16 - 1024
 	// MostHidden is how many machines fit behind one NAT.
 	MostHidden = outsidePorts / 4
-	// portsBytes is the size of the outside ports, source and destination, that go in front of a
+	// portsBytes is the size of the outside ports and then the attachments, source and destination, that go in front of a
 	// datagram between two machines if either is behind NAT. So processes share no state.
-	portsBytes = 4
+	portsBytes = 6
 )
 
 // InsideAddress is the address of a depot's nth machine behind NAT.
@@ -45,10 +46,12 @@ func InsideAddress(n int) netip.AddrPort {
 func OutsideAddress(depot int) netip.Addr { return nthOf(outsideRange, depot) }
 
 func nthOf(addresses netip.Prefix, n int) netip.Addr {
-	ip := addresses.Addr().As4()
-	binary.BigEndian.PutUint32(ip[:], binary.BigEndian.Uint32(ip[:])+1+uint32(n))
+	var ip [4]byte
+	binary.BigEndian.PutUint32(ip[:], numberOf(addresses.Addr())+1+uint32(n))
 	return netip.AddrFrom4(ip)
 }
+
+func numberOf(ip netip.Addr) uint32 { return binary.BigEndian.Uint32(ip.AsSlice()) }
 
 // Hidden is one address of a machine behind NAT, and the real one at which its sockets lie.
 type Hidden struct {
@@ -58,8 +61,8 @@ type Hidden struct {
 
 // A nat is the router of one depot.
 type nat struct {
-	kind    scenario.NAT
-	outside netip.Addr
+	kind     scenario.NAT
+	attached atomic.Pointer[attachment]
 	// sockets is in the same order in every process. Of every len(sockets) outside ports, each socket owns one.
 	sockets []*hiddenSocket
 	inside  map[netip.AddrPort]*hiddenSocket
@@ -83,11 +86,12 @@ type mapping struct {
 }
 
 func (s *Site) buildNATs() {
-	s.hidden, s.routers = map[netip.AddrPort]*hiddenSocket{}, map[netip.Addr]*nat{}
+	s.hidden, s.routers = map[netip.AddrPort]*hiddenSocket{}, map[int]*nat{}
 	for index, kind := range s.config.NATs {
 		if kind != scenario.NoNAT {
-			router := &nat{kind: kind, outside: OutsideAddress(index), inside: map[netip.AddrPort]*hiddenSocket{}}
-			s.depots[index].nat, s.routers[router.outside] = router, router
+			router := &nat{kind: kind, inside: map[netip.AddrPort]*hiddenSocket{}}
+			router.attached.Store(new(attachment))
+			s.depots[index].nat, s.routers[index] = router, router
 		}
 	}
 	for _, hidden := range s.config.Hidden {
@@ -152,29 +156,30 @@ func (n *network) locate(address netip.AddrPort) (_ netip.AddrPort, found bool) 
 	case n.nat != nil && n.nat.inside[address] != nil:
 		return n.nat.inside[address].Real, true
 	default:
-		return address, !privateRange.Contains(ip) && !outsideRange.Contains(ip) && n.site.hidden[address] == nil
+		return address, !privateRange.Contains(ip) && !carrierRange.Contains(ip) && !outsideRange.Contains(ip) && n.site.hidden[address] == nil
 	}
 }
 
 // translatesOut returns the real destination of a datagram that c sends, and the bytes to send there, unless no router would pass it.
 func (c *packetConn) translatesOut(packet []byte, to netip.AddrPort, now time.Time) (_ []byte, actual netip.AddrPort, passes bool) {
-	n, source := c.network, uint16(0)
+	n, source, ownTurn := c.network, uint16(0), uint8(0)
 	actual, found := n.locate(to)
 	if found && !n.crosses(actual) {
 		return packet, actual, true
 	}
+	farSite, farTurn, behindNAT := siteBehind(to.Addr())
 	if c.hidden != nil {
-		if n.nat.kind == scenario.NoUDP || to.Addr() == n.nat.outside { // there is no hairpin
+		if n.nat.kind == scenario.NoUDP || behindNAT && farSite == n.index { // there is no hairpin
 			return nil, actual, false
 		}
-		source = c.hidden.mapTo(to, now)
+		source, ownTurn = c.hidden.mapTo(to, now), n.nat.attached.Load().turn
 	}
-	if far := n.site.routers[to.Addr()]; far != nil && len(far.sockets) > 0 && to.Port() >= firstOutsidePort {
+	if far := n.site.routers[farSite]; behindNAT && far != nil && len(far.sockets) > 0 && to.Port() >= firstOutsidePort {
 		actual, found = far.sockets[int(to.Port()-firstOutsidePort)%len(far.sockets)].Real, true
 	}
 	if found && c.carriesPorts(actual) {
 		ports := binary.BigEndian.AppendUint16(make([]byte, 0, portsBytes+len(packet)), source)
-		packet = append(binary.BigEndian.AppendUint16(ports, to.Port()), packet...)
+		packet = append(append(binary.BigEndian.AppendUint16(ports, to.Port()), ownTurn, farTurn), packet...)
 	}
 	return packet, actual, found
 }
@@ -193,7 +198,10 @@ func (c *packetConn) translatesIn(d datagram, now time.Time) (_ datagram, passes
 			return d, false
 		}
 		if far := c.network.site.hidden[d.from]; far != nil {
-			d.from = netip.AddrPortFrom(far.nat.outside, binary.BigEndian.Uint16(d.data))
+			d.from = netip.AddrPortFrom(outsideAt(far.Depot, d.data[4]), binary.BigEndian.Uint16(d.data))
+		}
+		if c.hidden != nil && c.hidden.nat.attached.Load().turn != d.data[5] {
+			return d, false
 		}
 		port, d.data = binary.BigEndian.Uint16(d.data[2:]), d.data[portsBytes:]
 	}

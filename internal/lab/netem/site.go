@@ -25,6 +25,8 @@ type Config struct {
 	Depots int
 	// Uncapped counts the further sites, numbered after the depots, that have no cap and the lowest delay.
 	Uncapped int
+	// Handhelds gives the depot of each handheld. Their sites are numbered last.
+	Handhelds []int
 	// Network is nil for no delay and no cap.
 	Network *scenario.Network
 	// Cuts must be set if Cut will be called.
@@ -54,18 +56,21 @@ type Site struct {
 	config Config
 	depots []*depot
 	loss   float64
-	// hidden goes by real addresses, and routers by outside ones.
+	// hidden goes by real addresses, and routers by site.
 	hidden  map[netip.AddrPort]*hiddenSocket
-	routers map[netip.Addr]*nat
+	routers map[int]*nat
 }
 
 type depot struct {
 	gate         gate
-	up, down     lane
+	line         lanes
+	handheld     bool
 	received     atomic.Uint64
 	outboundOnly bool
 	nat          *nat // nil if it has none
 }
+
+type lanes struct{ up, down lane }
 
 // NewSite builds the depots' links.
 func NewSite(config Config) *Site {
@@ -74,15 +79,16 @@ func NewSite(config Config) *Site {
 		site.loss = config.Network.Loss
 	}
 	for index, delay := range config.Delays() {
-		d := new(depot)
-		d.up.gates, d.down.gates = []*gate{&d.gate}, []*gate{&d.gate}
-		d.up.delay, d.down.delay = delay, delay
+		d := &depot{handheld: index >= config.Depots+config.Uncapped}
+		up, down := &d.line.up, &d.line.down
+		up.gates, down.gates = []*gate{&d.gate}, []*gate{&d.gate}
+		up.delay, down.delay = delay, delay
 		if n := config.Network; n != nil && index < config.Depots {
-			d.up.bytesPerSecond = n.DepotMbit * 1e6 / 8
+			up.bytesPerSecond = n.DepotMbit * 1e6 / 8
 			if config.Share != nil {
-				d.up.bytesPerSecond *= config.Share(index)
+				up.bytesPerSecond *= config.Share(index)
 			}
-			d.down.bytesPerSecond = d.up.bytesPerSecond
+			down.bytesPerSecond = up.bytesPerSecond
 		}
 		site.depots = append(site.depots, d)
 	}
@@ -96,15 +102,15 @@ func NewSite(config Config) *Site {
 // Delays gives each site's delay, each way, to everything outside it.
 func (c Config) Delays() []time.Duration {
 	delays, random := make([]time.Duration, c.Depots+c.Uncapped), scenario.Rand(c.Seed, "round trips")
-	if c.Network == nil {
-		return delays
-	}
-	for index := range delays {
+	for index := 0; index < len(delays) && c.Network != nil; index++ {
 		rtt := c.Network.RTT
 		if index >= c.Depots {
 			rtt = []float64{rtt[0], rtt[0]}
 		}
 		delays[index] = DrawDelay(random, rtt)
+	}
+	for _, depot := range c.Handhelds {
+		delays = append(delays, delays[depot]+carrierDelay)
 	}
 	return delays
 }
@@ -132,14 +138,15 @@ func (s *Site) Received() uint64 {
 func (s *Site) Network(depot int) sockets.Network { return s.network(depot) }
 
 func (s *Site) network(depot int) *network {
-	return &network{site: s, index: depot, depot: s.depots[depot]}
+	return &network{site: s, index: depot, depot: s.depots[depot], lanes: &s.depots[depot].line, arrivals: new(arrivals)}
 }
 
 type network struct {
 	site  *Site
 	index int
 	*depot
-	arrivals arrivals
+	*lanes
+	arrivals *arrivals
 }
 
 // shaping is false if sockets are only counted.

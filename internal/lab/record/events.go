@@ -127,6 +127,8 @@ type Machine struct {
 	Address netip.AddrPort `json:"address,omitzero"`
 	// Tunnel is the source that other sites see on its WireGuard datagrams. Behind NAT the port is 0, which stands for any.
 	Tunnel netip.AddrPort `json:"tunnel,omitzero"`
+	// Handheld is set if it roams. Depot is then a site of its own, and the addresses are its first.
+	Handheld bool `json:"handheld,omitempty"`
 	// Lagging is set if the scenario started it behind the head.
 	Lagging bool `json:"lagging,omitempty"`
 }

@@ -33,6 +33,9 @@ type Report struct {
 
 	// Enforced is the headline: until a machine has shut a revoked peer out, sealed or not.
 	Enforced Enforced `json:"enforced_ms"`
+	// WiredEnforced and MobileEnforced split those samples between the other machines and the handhelds.
+	WiredEnforced  Latency `json:"wired_enforced_ms"`
+	MobileEnforced Latency `json:"mobile_enforced_ms"`
 	// Path is the network's own delay for each of those samples, and Excess the sample less that delay.
 	Path   Latency `json:"path_ms"`
 	Excess Latency `json:"excess_ms"`
@@ -175,6 +178,7 @@ type namedLatency struct {
 func (r *Report) latencies() []namedLatency {
 	return []namedLatency{
 		{"revocation enforced", r.Enforced.Latency}, {"the network's part of that", r.Path}, {"the excess over the network", r.Excess},
+		{"enforced, wired machines", r.WiredEnforced}, {"enforced, handhelds", r.MobileEnforced},
 		{"enforced, one at a time", r.LoneEnforced}, {"enforced, the run's first", r.FirstEnforced}, {"revocation sealed and stored", r.Revocation},
 		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
 		{"update", r.Update}, {"receipt", r.Ack}, {"receipt of a revocation", r.RevocationAck},

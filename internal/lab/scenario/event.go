@@ -37,6 +37,7 @@ const (
 	Lie               Action = "lie"
 	Intruders         Action = "intruders"
 	Disable           Action = "disable"
+	Roam              Action = "roam"
 	ChangeRules       Action = "change_rules"
 )
 
@@ -89,6 +90,7 @@ var arguments = map[Action][]string{
 	Lie:               {"mode", "machines", "for_s"},
 	Intruders:         {"count"},
 	Disable:           {"secret"},
+	Roam:              {"count"},
 	ChangeRules:       {"count"},
 }
 

@@ -34,6 +34,9 @@ func Random(seed int64, machines int) *Scenario {
 	if seed >= firstSeedWithRules {
 		d.drawRules()
 	}
+	if seed >= firstSeedWithHandhelds {
+		d.drawHandhelds()
+	}
 	slices.SortStableFunc(d.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return d.Scenario
 }
@@ -81,8 +84,16 @@ func (d *draft) drawSites(random *rand.Rand) {
 	}
 }
 
-// firstSeedWithRules lets the lower seeds keep the schedules on which earlier results rest.
-const firstSeedWithRules = 400
+// These let the lower seeds keep the schedules on which earlier results rest.
+const firstSeedWithRules, firstSeedWithHandhelds = 400, 480
+
+// drawHandhelds gives half of the schedules handhelds, relays for them, and one change of their addresses.
+func (d *draft) drawHandhelds() {
+	if d.random.IntN(2) == 0 {
+		d.Fleet.Roaming, d.Fleet.TrafficRelays = d.tenths(0.1, 0.5), 3
+		d.Events = append(d.Events, Event{At: Seconds(d.tenths(1, float64(d.Duration)-2)), Do: Roam, Count: d.between(1, d.handhelds())})
+	}
+}
 
 // drawRules gives half of the schedules access rules, and one change of them.
 func (d *draft) drawRules() {

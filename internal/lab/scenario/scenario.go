@@ -58,6 +58,8 @@ type Fleet struct {
 	TrafficRelays int `json:"traffic_relays,omitempty"`
 	// Tags gives the network access rules, and each machine one of that many tags.
 	Tags int `json:"tags,omitempty"`
+	// Roaming is the share of each depot's machines that are handhelds, each alone behind a carrier's NAT.
+	Roaming float64 `json:"roaming,omitempty"`
 }
 
 // Lag starts a share of the machines behind the head.

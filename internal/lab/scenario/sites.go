@@ -9,6 +9,10 @@ import (
 
 // A fleet's machines stand in numbered sites. The depots come first, then the data centre if there
 // is one, and then one site for each traffic relay. Machines are numbered in the order of their sites.
+// A handheld is numbered with its depot, but stands in a site of its own, after all of those.
+
+// MaxSites is how many sites the lab has addresses for, those of handhelds included.
+const MaxSites = 1<<17 - 1
 
 // NATShares gives the share of the depots that is behind each kind of NAT.
 type NATShares struct {
@@ -80,6 +84,18 @@ func (s *Scenario) RunningSizes() ([]int, error) {
 		return nil, fmt.Errorf("fleet.running is %d, but the depots of at most a quarter of that hold only %d machines: add depots", wanted, wanted-left)
 	}
 	return running, nil
+}
+
+// HandheldsAmong counts the handhelds among a depot's first so many machines.
+func (f Fleet) HandheldsAmong(machines int) int { return int(float64(machines)*f.Roaming + 1e-9) }
+
+// handhelds counts those that run.
+func (s *Scenario) handhelds() (count int) {
+	sizes, _ := s.RunningSizes() // a fleet that cannot run has none
+	for _, size := range sizes[:min(len(sizes), s.Fleet.Depots)] {
+		count += s.Fleet.HandheldsAmong(size)
+	}
+	return count
 }
 
 // OutboundOnlyDepots draws the depots that cannot be dialled from outside.

@@ -86,6 +86,10 @@ func (f Fleet) validate(p *problems) {
 	within(p, "fleet.signer_skew", f.SignerSkew, 0, maxSkew)
 	within(p, "fleet.history", f.History, 0, maxHistory)
 	within(p, "fleet.outbound_only", f.OutboundOnly, 0, 1)
+	within(p, "fleet.roaming", f.Roaming, 0, 1)
+	if f.Roaming > 0 || f.NAT != (NATShares{}) {
+		within(p, "the number of sites and handhelds", f.Sites()+f.HandheldsAmong(cmp.Or(f.Running, f.Machines)), 1, MaxSites)
+	}
 	if f.Running != 0 {
 		within(p, "fleet.running", f.Running, 2, f.Machines)
 	}
@@ -203,6 +207,8 @@ func (s *Scenario) mostOf(e Event) int {
 	switch e.Do {
 	case KillSigners, WipeSigners, RollbackSigners:
 		return s.Fleet.Signers
+	case Roam:
+		return s.handhelds()
 	case CutDepots:
 		return s.Fleet.Depots
 	case BurstJoins, Intruders:

@@ -161,12 +161,12 @@ func (m *machine) boot() error {
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, err)
 	}
 	network, log := l.sockets, w.log.With("machine", m.ID)
-	l.endpoint, err = w.newEndpoint(tunnel.Config{Listen: layout.Second(m.Address), Network: network, IdleAfter: idleAfter, Log: log}, l.describe)
+	l.endpoint, err = w.newEndpoint(tunnel.Config{Listen: layout.Second(m.listen()), Network: network, IdleAfter: idleAfter, Log: log}, l.describe)
 	if err != nil {
 		return fmt.Errorf("machine %d: %w", m.ID, err)
 	}
 	clock := func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
-	if l.host, err = host.New(host.Config{Key: identity, Listen: m.Address.String(), Network: network, Clock: clock, Log: log}); err != nil {
+	if l.host, err = host.New(host.Config{Key: identity, Listen: m.listen().String(), Network: network, Clock: clock, Log: log}); err != nil {
 		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.endpoint.Close()))
 	}
 	l.fuse.onBlow = func() { l.host.Fail(disktest.ErrPowerOff) }
@@ -188,7 +188,10 @@ func (l *life) startAgent() (err error) {
 	l.env.tracer.tag = wire.BroadcastTag(w.network)
 	config := agent.Config{
 		Disk: l.fuse, Volatile: l.volatile, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l},
-		Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+		Address: l.listen(), Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+	}
+	if len(w.setup.Handhelds) > 0 {
+		l.showUnderlay(&config)
 	}
 	if l.Relaying.IsValid() {
 		l.forwarder = forwarder.New(l.host)

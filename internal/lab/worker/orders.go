@@ -54,6 +54,9 @@ const (
 	// Sources returns the Upstream of each running member.
 	Sources = remote.Order[remote.None, map[record.MachineID]Upstream]("Worker.Sources")
 
+	// Roam gives handhelds new addresses.
+	Roam = remote.Order[[]record.MachineID, remote.None]("Worker.Roam")
+
 	Clone   = remote.Order[Cloning, remote.None]("Worker.Clone")
 	Skew    = remote.Order[Skewing, remote.None]("Worker.Skew")
 	Cut     = remote.Order[Cutting, remote.None]("Worker.Cut")
@@ -84,8 +87,10 @@ type Setup struct {
 
 	// Uncapped counts the sites beyond the depots.
 	Depots, Uncapped int
-	Network          *scenario.Network
-	Cuts             bool
+	// Handhelds gives the depot of each handheld, in the order of their sites.
+	Handhelds []int
+	Network   *scenario.Network
+	Cuts      bool
 	// OutboundOnly lists the depots that cannot be dialled, and Replicas the replicas' addresses.
 	OutboundOnly []int
 	Replicas     []netip.AddrPort
@@ -108,6 +113,8 @@ type Place struct {
 	Address, Socket netip.AddrPort
 	// Relaying is set for a traffic relay, to the address at which the log names it.
 	Relaying netip.AddrPort
+	// Handheld says that Depot is a site of its own, and that Address is only its first.
+	Handheld bool
 }
 
 // tunnelSeen is where other sites see the machine's WireGuard datagrams come from. Behind NAT the port is not fixed.

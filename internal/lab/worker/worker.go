@@ -138,13 +138,13 @@ func newSite(setup Setup, network trust.Hash) *netem.Site {
 		}
 		if place.Address != place.Socket {
 			hidden = append(hidden,
-				netem.Hidden{Depot: place.Depot, Inside: place.Address, Real: place.Socket},
-				netem.Hidden{Depot: place.Depot, Inside: layout.Second(place.Address), Real: layout.Second(place.Socket)})
+				netem.Hidden{Depot: place.Depot, Inside: place.listen(), Real: place.Socket},
+				netem.Hidden{Depot: place.Depot, Inside: layout.Second(place.listen()), Real: layout.Second(place.Socket)})
 		}
 	}
 	return netem.NewSite(netem.Config{
 		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
-		Uncapped: setup.Uncapped, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays, SignerDelays: setup.SignerDelays,
+		Uncapped: setup.Uncapped, Handhelds: setup.Handhelds, NATs: setup.NATs, Hidden: hidden, ServerDelays: setup.ReplicaDelays, SignerDelays: setup.SignerDelays,
 		Timed: ofDenials[:],
 		DepotOf: func(address netip.AddrPort) int {
 			if depot, found := depots[address]; found {
@@ -199,7 +199,7 @@ func inParallel[T any](w *Worker, items []T, f func(T) error) error {
 // add introduces a machine, which has no power yet.
 func (w *Worker) add(place Place, about record.Machine, d disk.Disk) *machine {
 	about.ID, about.Depot, about.Tunnel = place.ID, place.Depot, place.tunnelSeen()
-	about.Worker, about.Address = w.number, place.Address
+	about.Worker, about.Address, about.Handheld = w.number, place.Address, place.Handheld
 	w.record.Add(about)
 	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, run: disktest.NewMemory(), cuts: 1}
 	m.net = w.site.Machine(place.Depot)
