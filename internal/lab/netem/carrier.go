@@ -12,7 +12,7 @@ import (
 const (
 	// carrierDelay is how much further away a handheld is than its depot, each way.
 	carrierDelay = 20 * time.Millisecond
-	// The addresses of a site's attachments are scenario.MaxSites apart.
+	// The public addresses of a site's attachments are scenario.MaxSites apart.
 	attachments = 8
 )
 
@@ -20,7 +20,13 @@ var carrierRange = netip.MustParsePrefix("127.208.0.0/12")
 
 // HandheldAddress is where the handheld of a site is until it first roams.
 func HandheldAddress(site int) netip.AddrPort {
-	return netip.AddrPortFrom(nthOf(carrierRange, site), insidePort)
+	return netip.AddrPortFrom(privateAddress(site, 0), insidePort)
+}
+
+// privateAddress gives neighbouring sites different /24s, so that the handhelds of a depot do not seem to share a local network.
+func privateAddress(site int, turn uint8) netip.Addr {
+	subnets := 1 << (24 - carrierRange.Bits())
+	return nthOf(carrierRange, (site+int(turn)*subnets/attachments)%subnets<<8)
 }
 
 // OutsideAddresses lists all at which the world may see the handheld of a site.
@@ -65,10 +71,8 @@ func (m *Machine) Roam() {
 }
 
 // Address is the private address that a handheld has now.
-func (m *Machine) Address() netip.Addr { return m.network.privateAt(m.network.nat.attached.Load()) }
-
-func (n *network) privateAt(a *attachment) netip.Addr {
-	return nthOf(carrierRange, n.index+int(a.turn)*scenario.MaxSites)
+func (m *Machine) Address() netip.Addr {
+	return privateAddress(m.network.index, m.network.nat.attached.Load().turn)
 }
 
 // attachedNow returns the network as one stream sees it, whose lanes a handheld's next move cuts for good, and that stream's source.
@@ -82,5 +86,5 @@ func (n *network) attachedNow(source netip.Addr) (_ *network, inside, outside ne
 	lanes.up.delay, lanes.down.delay = n.up.delay, n.down.delay
 	bound := *n
 	bound.lanes = lanes
-	return &bound, n.privateAt(a), outsideAt(n.index, a.turn)
+	return &bound, privateAddress(n.index, a.turn), outsideAt(n.index, a.turn)
 }
