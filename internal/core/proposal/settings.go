@@ -15,7 +15,7 @@ func (p *Proposal) checkSettings() error {
 	switch {
 	case next == nil:
 		return nil
-	case next.ExpireAfter != current.ExpireAfter:
+	case next.ExpireAfter != current.ExpireAfter || next.ExpireRate != current.ExpireRate:
 		return fmt.Errorf("%w: this release enforces no expiry", trust.ErrBadSettings)
 	case len(next.Tags) > len(current.Tags) && !next.OldAgentsEnded:
 		return trust.ErrOldAgents
@@ -44,9 +44,12 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 	switch next.ExpireAfter {
 	case old.ExpireAfter:
 	case 0:
-		d.add("Stop revoking machines that are silent.")
+		d.add("Stop suspending machines that stay away.")
 	default:
-		d.add("Revoke each machine that has been silent for %s.", describeSeconds(next.ExpireAfter))
+		d.add("Suspend each machine that has been silent for %s, and revoke it after as long again.", describeSeconds(next.ExpireAfter))
+	}
+	if next.ExpireRate != old.ExpireRate {
+		d.add("Let up to %d%% of a depot be suspended in a day for staying away.", cmp.Or(next.ExpireRate, trust.DefaultExpireRate))
 	}
 }
 

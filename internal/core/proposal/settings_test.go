@@ -16,7 +16,7 @@ func TestApproversAreToldOfEachSetting(t *testing.T) {
 	every := reflect.ValueOf(trust.Settings{
 		Binds: true, OldAgentsEnded: true, FixedReturns: true, ReturnsPerDay: 3, Reserved: []netip.Prefix{netip.MustParsePrefix("100.64.9.0/24")},
 		Relays: []trust.Relay{{Addresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7411")}}},
-		Tags:   []trust.Tag{{Name: "till", Granters: []trust.SignerID{0, 60}}}, AccessRules: trust.Hash{1}, ExpireAfter: 86400,
+		Tags:   []trust.Tag{{Name: "till", Granters: []trust.SignerID{0, 60}}}, AccessRules: trust.Hash{1}, ExpireAfter: 86400, ExpireRate: 20,
 	})
 	told := DescribeChange(&before, &trust.Change{Authority: before.Authority.Next(), Settings: new(trust.Settings)})
 	for i := range every.NumField() {

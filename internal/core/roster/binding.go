@@ -32,6 +32,7 @@ type Binding struct {
 	// Amended is the height at which the machine was last retagged, renamed or moved, or 0.
 	Amended uint64
 	Grants  Grants
+	Term    Term
 }
 
 // A NameHash stands for a machine's name. The log gives no two machines the same.
@@ -61,7 +62,7 @@ const (
 	vouchAt       = identityAt + len(Binding{}.Identity)
 	nameAt        = vouchAt + len(Binding{}.Vouch)
 	tagsAt        = nameAt + len(NameHash{})
-	widestBinding = tagsAt + (1+MaxTags)*grantBytes
+	widestBinding = tagsAt + (notes+MaxTags)*grantBytes
 )
 
 // bindingWidths are the sizes that a page's binding cells can have: none, or room for a tail of 0, 2, 4, 8, 18 or 32 bytes, or for any.

@@ -33,11 +33,15 @@ func packGrants(grants ...Grant) Grants {
 	return Grants(packed)
 }
 
+func unpackGrant(packed []byte) Grant {
+	word := binary.BigEndian.Uint64(packed)
+	return Grant{uint16(word>>(giverBits+heightBits)) % (1 << tagBits), uint16(word>>heightBits) % (1 << giverBits), word % (1 << heightBits)}
+}
+
 // All unpacks the grants.
 func (g Grants) All() (all []Grant) {
 	for ; len(g) >= grantBytes; g = g[grantBytes:] {
-		word := binary.BigEndian.Uint64([]byte(g[:grantBytes]))
-		all = append(all, Grant{uint16(word>>(giverBits+heightBits)) % (1 << tagBits), uint16(word>>heightBits) % (1 << giverBits), word % (1 << heightBits)})
+		all = append(all, unpackGrant([]byte(g[:grantBytes])))
 	}
 	return all
 }
@@ -87,24 +91,42 @@ func (b Binding) Regranted(grants Grants) Binding {
 	return b
 }
 
-// tail returns the end of the binding's cell. If the machine has been amended, that begins with the
-// height, in the form of a grant of no tag, and the grants. Then come the tags that have no grant.
+// A note is a number of a binding that is packed as a grant of no tag. Its giver says which number it is.
+const (
+	noteAmended = iota
+	noteUntil
+	noteIdle
+	notes
+)
+
+// tail returns the end of the binding's cell: each note that is not zero, the grants, and the tags that have no grant.
 func (b Binding) tail() string {
-	if b.Amended == 0 {
+	if b.Amended == 0 && b.Term == (Term{}) {
 		return string(b.Tags)
 	}
-	return string(packGrants(Grant{Tag: TagNumbers, Height: b.Amended})+b.Grants) + string(b.Tags.Without(b.Grants.Tags(anyGrant)))
+	var packed Grants
+	for note, number := range [notes]uint64{noteAmended: b.Amended, noteUntil: b.Term.Until, noteIdle: uint64(b.Term.Idle)} {
+		if number > 0 {
+			packed += packGrants(Grant{TagNumbers, uint16(note), number})
+		}
+	}
+	if b.Amended == 0 {
+		return string(packed) + string(b.Tags)
+	}
+	return string(packed+b.Grants) + string(b.Tags.Without(b.Grants.Tags(anyGrant)))
 }
 
 // setTail is the inverse of tail.
 func (b *Binding) setTail(padded []byte) {
-	end := 0
-	for end+grantBytes <= len(padded) && padded[end]&grantMark != 0 {
-		end += grantBytes
+	var numbers [notes]uint64
+	grantsAt, end := 0, 0
+	for ; end+grantBytes <= len(padded) && padded[end]&grantMark != 0; end += grantBytes {
+		if g := unpackGrant(padded[end:]); end == grantsAt && g.Tag == TagNumbers && g.Giver < notes {
+			numbers[g.Giver], grantsAt = g.Height, end+grantBytes
+		}
 	}
-	b.Tags, b.Grants, b.Amended = readTags(padded[end:]), "", 0
-	if end > 0 {
-		b.Amended, b.Grants = Grants(padded[:grantBytes]).All()[0].Height, Grants(padded[grantBytes:end])
+	b.Amended, b.Term = numbers[noteAmended], Term{numbers[noteUntil], uint32(numbers[noteIdle])}
+	if b.Tags, b.Grants = readTags(padded[end:]), Grants(padded[grantsAt:end]); b.Grants != "" {
 		b.Tags = b.Tags.With(b.Grants.Tags(anyGrant))
 	}
 }

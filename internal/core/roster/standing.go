@@ -14,11 +14,17 @@ type Holder uint16
 // Approvers holds a suspension that no single signer may end.
 const Approvers Holder = math.MaxUint16
 
+// Idleness holds the suspension of a machine that has stayed away, which any signer may end.
+const Idleness = Approvers - 1
+
 // HeldBy returns the holder that stands for a signer.
 func HeldBy(signer uint16) Holder { return Holder(signer) + 1 }
 
 // Signer returns the one signer that may end the suspension, if there is one.
-func (h Holder) Signer() (signer uint16, single bool) { return uint16(h) - 1, h != 0 && h != Approvers }
+func (h Holder) Signer() (signer uint16, single bool) { return uint16(h) - 1, h != 0 && h < Idleness }
+
+// Yields reports whether a signer may end the suspension alone.
+func (h Holder) Yields(signer uint16) bool { return h == HeldBy(signer) || h == Idleness }
 
 // A Standing says whether a machine is suspended, and counts its suspensions. It is zero until the first.
 // A statement names a count, so it acts once, and a head shows whether it has. The counts wrap around.

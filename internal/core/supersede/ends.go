@@ -67,6 +67,9 @@ func (d *departures) ends(k *trust.Credential, reinstated bool) bool {
 func (d *departures) suspends(live roster.Entry) (_ roster.Standing, stricter bool) {
 	slot, member := d.members[live.Binding.Identity]
 	ours, theirs := live.Standing, d.rival.Roster.Entry(slot).Standing
+	if theirs.Holder == roster.Idleness && ours.Suspended() {
+		return theirs, false // whoever may resume it here may there too
+	}
 	takenOver := ours.Holder == roster.Approvers && ours.After(theirs)
 	return theirs, member && theirs.Suspended() && (theirs.After(ours) || d.parting.Fresh && !takenOver)
 }

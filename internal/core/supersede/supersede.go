@@ -149,4 +149,5 @@ var parts = []part{
 	}},
 	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
 	{"set the expiry to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.ExpireAfter) }},
+	{"set the rate of expiry to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.ExpireRate) }},
 }

@@ -88,6 +88,8 @@ func (r *run) authorize(u *Update) error {
 		return r.authorizeApprovals(u)
 	case KindReturn:
 		return r.authorizeReturn(u)
+	case KindEnd:
+		return r.authorizeEnd(u)
 	case KindRestore:
 		if u.Credential == nil || u.Recovered == 0 || u.Recovered != r.summary.Recovered() {
 			return ErrWrongEpoch
@@ -250,6 +252,8 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return r.amend(u, &u.Amendment.Machines[item], o)
 	case KindReturn:
 		return r.returnTicket(u.Return.Signer)
+	case KindEnd:
+		return r.end(u, item, o)
 	case KindWithdraw:
 		r.hoard(u.Signer, 1)
 		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
@@ -321,7 +325,7 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
 	r.hoard(signer, 1)
-	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, Tagging{Tags: a.Tags})
+	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, Tagging{Tags: a.Tags, Term: a.Term})
 	return 0
 }
 
@@ -342,9 +346,9 @@ func (r *run) enter(e Effect, tags Tagging) {
 	r.summary.Machines++
 	r.summary.Tallies[e.New.Voucher].LastVouch = r.height
 	r.replace(e)
-	if tags.Tags != "" {
+	if tags.any() {
 		entry := r.roster.Entry(e.New.Slot)
-		entry.Binding.Tags = tags.Tags
+		entry.Binding.Tags, entry.Binding.Term = tags.Tags, tags.Term
 		entry.Binding = entry.Binding.Regranted(tags.Grants)
 		r.summary.Extension.Amended = max(r.summary.Extension.Amended, entry.Binding.Amended)
 		r.roster.Set(e.New.Slot, entry)
@@ -394,7 +398,7 @@ func (r *run) replace(e Effect) {
 	if r.binds() && (e.Kind != KindRotate || !entry.Binding.Bound()) {
 		had := entry.Binding
 		entry.Binding = e.New.binding()
-		entry.Binding.Tags, entry.Binding.Amended, entry.Binding.Grants = had.Tags, had.Amended, had.Grants
+		entry.Binding.Tags, entry.Binding.Amended, entry.Binding.Grants, entry.Binding.Term = had.Tags, had.Amended, had.Grants, had.Term
 	}
 	r.roster.Set(e.New.Slot, entry)
 	r.effects = append(r.effects, e)

@@ -108,7 +108,7 @@ func (r *run) bind(bound []Bound) Refusal {
 	slots := make([]uint32, len(bound))
 	for i, b := range bound {
 		entry := r.roster.Entry(b.Slot)
-		if !r.binds() || !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || b.Amended != 0 || slices.Contains(slots[:i], b.Slot) {
+		if !r.binds() || !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || taggingOf(b.Binding).any() || b.Amended != 0 || slices.Contains(slots[:i], b.Slot) {
 			return ErrNotCurrent
 		}
 		slots[i] = b.Slot

@@ -81,7 +81,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 		return nil, ErrBadSignature
 	}
 	// An update that uses up no number or ticket, and changes nothing if its items are refused, stays out of the block then.
-	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind || u.Warrant != nil && u.Kind != KindChange
+	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind || u.Kind == KindEnd || u.Warrant != nil && u.Kind != KindChange
 	b.run.open(u)
 	outcomes := make([]Outcome, u.Items())
 	for item := range outcomes {
@@ -155,7 +155,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	case KindRelease, KindReturn:
 	case KindWithdraw:
 		o.Refusal = b.refusesWithdrawal(u.Signer, u.Tokens[item])
-	case KindHold, KindOrder, KindResume, KindResumption, KindHeal:
+	case KindHold, KindOrder, KindResume, KindResumption, KindHeal, KindEnd:
 		if ref, names := u.Ref(item); names {
 			o = b.directory.outcomeFor(ref)
 		}

@@ -23,6 +23,8 @@
 // approvals of a [Mandate], which count in one epoch. A [Denial] is either of those
 // on its way to the log, and nodes enforce it before it is sealed.
 //
+// A quorum's ballots on an [Ending] end machines whose time is up, or that stay away.
+//
 // Approvers set the tags, their granters and the access rules, in the [Settings]. A machine gets its tags at its
 // admission, and an [Amendment] changes them, its name or its depot.
 //

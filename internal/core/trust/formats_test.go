@@ -14,6 +14,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 )
@@ -154,6 +155,11 @@ func samplesOfVersion4() map[string]codec.Value {
 	commit("amend", n.Amend(0, n.Relabel(till, "till-7", "bergen")))
 	commit("approved amend", n.Amendment(n.Retag(till, n.Tags("till", "payroll"))))
 	all["4 relabelled credential"], all["4 checkpoint with rules"] = n.Credential(till), &n.State.Checkpoint
+	guest := n.NewMachine("oslo")
+	commit("tokens with a life", n.Record(0, &trust.TokenBatch{Tokens: []trust.TokenTerms{{Key: trust.PublicKey{2}, Uses: 1}}, Life: trust.Life{MemberFor: 1, Idle: 2, Name: "till", Replaces: revoked.Target()}}))
+	commit("admission with a term", n.AdmitFor(0, roster.Term{Until: 2e9, Idle: 600}, guest))
+	all["4 binding with a term"] = new(n.State.Roster.Entry(n.Credential(guest).Slot).Binding)
+	commit("end", n.End(trust.CauseIdle, guest))
 	all["4 amended binding"] = new(n.State.Roster.Entry(n.Credential(till).Slot).Binding)
 	return all
 }

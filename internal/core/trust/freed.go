@@ -16,23 +16,29 @@ import (
 // After a recovery, servers differ in the names that they remember. The leader then refuses by its own memory too,
 // and voters take its word for such a refusal. It could as well have left the update out.
 
-// Freed is what a Registry keeps of a machine with tags that has gone, or been renamed. It is the Record of an Effect, and of no update.
+// Freed is what a Registry keeps of a machine with tags or a term that has gone, or been renamed. It is the Record of an Effect, and of no update.
 type Freed struct {
 	Machine Ref
 	Name    roster.NameHash
 	Tagging
 }
 
-// A Tagging is the tags with which a machine went, and which signers had given them.
+// A Tagging is the tags with which a machine went, which signers had given them, and its term.
 type Tagging struct {
 	Tags   roster.Tags
 	Grants roster.Grants
+	Term   roster.Term
 }
+
+func taggingOf(b roster.Binding) Tagging { return Tagging{b.Tags, b.Grants, b.Term} }
+
+func (t Tagging) any() bool { return t.Tags != "" || t.Term != roster.Term{} }
 
 // Code implements codec.Value.
 func (t *Tagging) Code(c *codec.Coder) {
 	t.Tags.Code(c)
 	t.Grants.Code(c)
+	t.Term.Code(c)
 }
 
 // HonouredBy returns the tags, less those that a stolen signer gave after its cut-off.
@@ -50,12 +56,12 @@ func (f *Freed) Code(c *codec.Coder) {
 	f.Tagging.Code(c)
 }
 
-// freed returns the record of a binding's name, or nil if it has no tags.
+// freed returns the record of a binding's name, or nil if it has no tags and no term.
 func (r *run) freed(machine Ref, b roster.Binding) *Logged {
-	if b.Tags == "" {
+	if !taggingOf(b).any() {
 		return nil
 	}
-	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, Tagging{b.Tags, b.Grants}}}
+	return &Logged{Height: r.height, Record: &Freed{machine, b.Name, taggingOf(b)}}
 }
 
 // FreedBetween returns the records that two heads show the blocks between them to have had, for a server that lacks those blocks.

@@ -185,7 +185,11 @@ func (r *run) heal(h *Heal, item int, o Outcome) Refusal {
 		entry.Standing.Times = end.Standing.Times
 		r.roster.Set(old.Slot, entry)
 	}
-	r.suspend(old, roster.Approvers)
+	if end.Standing.Holder == roster.Idleness {
+		r.suspend(old, roster.Idleness)
+	} else {
+		r.suspend(old, roster.Approvers)
+	}
 	return 0
 }
 

@@ -107,6 +107,23 @@ type TokenBatch struct {
 	Tags []TagID
 	// Migrated marks tokens that were issued before version 3. They are older than every Closure.
 	Migrated bool
+	Life     Life
+}
+
+// The flags of a TokenBatch. Version 3 of the rules has only the first.
+const (
+	batchMigrated uint8 = 1 << iota
+	batchHasLife
+)
+
+func (b *TokenBatch) flags() (flags uint8) {
+	if b.Migrated {
+		flags |= batchMigrated
+	}
+	if b.Life != (Life{}) {
+		flags |= batchHasLife
+	}
+	return flags
 }
 
 // Kind implements Record.
@@ -118,7 +135,16 @@ func (b *TokenBatch) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Issued)
 	b.Permit.Code(c)
 	codeTags(c, &b.Tags)
-	c.Bool(&b.Migrated)
+	flags := b.flags()
+	if codec.Uint(c, &flags); c.Decoding() {
+		b.Migrated = flags&batchMigrated != 0
+	}
+	if flags&batchHasLife != 0 {
+		b.Life.Code(c)
+	}
+	if flags != b.flags() {
+		c.Reject("flags that the batch does not bear out")
+	}
 }
 
 // Scope is a set of things that a permit's holder may do.

@@ -71,6 +71,7 @@ const (
 	ErrTokenNeedsDepot
 	ErrAmendedSince
 	ErrHoardFull
+	ErrTokenName
 )
 
 var reasons = [...]string{
@@ -137,6 +138,7 @@ var reasons = [...]string{
 	ErrTokenNeedsDepot:    "the token must name its depot, since access rules can depend on the depot of its machines",
 	ErrAmendedSince:       "the machine has been retagged, renamed or moved since",
 	ErrHoardFull:          "the signer has made servers keep as many keys as one signer may; `meshlock signer refill` lets it go on",
+	ErrTokenName:          "the token replaces a machine, and admits only one of that name",
 }
 
 func (r Refusal) Error() string {

@@ -70,7 +70,9 @@ func (g *Registry) Add(l *Logged) {
 		g.reinstated[record.Identity] = max(g.reinstated[record.Identity], l.Height)
 		g.reinstatements++
 	case *Freed:
-		g.freed[record.Name] = record.Tags
+		if record.Tags != "" {
+			g.freed[record.Name] = record.Tags
+		}
 	case *Discard:
 		by := approver{l.Signer, record.Statement}
 		g.discards[by] = append(g.discards[by], record.Approval)
@@ -145,7 +147,7 @@ func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admiss
 	case g.Closed(t):
 		return ErrTokenWithdrawn
 	}
-	return 0
+	return t.refusesLife(admission)
 }
 
 // Discards counts the approvals of a statement that a signer has taken back. That is the generation of its next one.

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// A reinstatement is a new admission of a revoked identity, with its old name, tags and mesh address. Every earlier statement names
+// A reinstatement is a new admission of a revoked identity, with its old name, tags, term and mesh address. Every earlier statement names
 // the old admission, and so is dead. The new credential has a node key that nobody holds and a claim that nobody signed, so
 // it passes no gate. The machine finds it by its identity and rotates, which is a fresh signature and a new key.
 // Until then the entry keeps the name and the address, and a revocation ends it like any other.
@@ -129,6 +129,8 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return ErrMalformed
 	case !r.summary.Extension.Settings.HasTags(m.Tags):
 		return ErrUnknownTag
+	case m.Term != roster.Term{} && !r.summary.Extension.Settings.OldAgentsEnded:
+		return ErrOldAgents
 	case reserved:
 		return ErrAddressTaken
 	case r.summary.Authority.Active(m.Voucher) == nil:
@@ -138,6 +140,6 @@ func (r *run) reinstate(m *Returning, o Outcome) Refusal {
 		return refusal
 	}
 	logged := &Logged{Height: r.height, Signer: m.Voucher, Record: &Reinstated{m.Identity, m.Ended}}
-	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged}, Tagging{m.HonouredBy(&r.summary.Authority), m.Grants})
+	r.enter(Effect{Kind: KindReinstate, New: m.credential(r.height, o.Slot), Logged: logged}, Tagging{m.HonouredBy(&r.summary.Authority), m.Grants, m.Term})
 	return 0
 }

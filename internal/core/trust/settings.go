@@ -34,8 +34,7 @@ type Settings struct {
 	Tags []Tag
 	// AccessRules is the ObjectHash of the access rules, or zero if there have never been any. Use SetAccess.
 	AccessRules Hash
-	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
-	// Only signers read it.
+	// ExpireAfter is the seconds of silence after which voters suspend a machine as idle, or 0 for never.
 	ExpireAfter uint64
 
 	// The fields from here on need version 4 of the rules.
@@ -45,6 +44,8 @@ type Settings struct {
 	// ReturnsPerDay is how many spent tickets come back to a signer in a day, if FixedReturns is set. Otherwise a budget does.
 	FixedReturns  bool
 	ReturnsPerDay uint32
+	// ExpireRate is the percentage of a depot that ExpireAfter may suspend in a day, or 0 for the default. Only voters read it.
+	ExpireRate uint8
 	// access is what AccessRules is the hash of.
 	access string
 }
@@ -53,6 +54,7 @@ func (s *Settings) codeTickets(c *codec.Coder) {
 	c.Bool(&s.OldAgentsEnded)
 	c.Bool(&s.FixedReturns)
 	codec.Uint(c, &s.ReturnsPerDay)
+	codec.Uint(c, &s.ExpireRate)
 }
 
 func (s *Settings) codeWhole(c *codec.Coder) {
@@ -213,9 +215,9 @@ func (k *Change) CheckSettings(current *Summary) error {
 	case !current.Authority.HasTickets() && (k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0):
 		// The old formats of a recovery and of a removal's denial have no room for settings.
 		return ErrMalformed
-	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0):
+	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0 || k.Settings.ExpireRate > 0):
 		return ErrUnknownRule
-	case current.Authority.HasTickets() && len(k.Settings.Tags) > len(now.Tags) && !k.Settings.OldAgentsEnded:
+	case current.Authority.HasTickets() && (len(k.Settings.Tags) > len(now.Tags) || k.Settings.ExpireAfter > now.ExpireAfter) && !k.Settings.OldAgentsEnded:
 		return ErrOldAgents
 	}
 	return now.CheckSuccessor(k.Settings)

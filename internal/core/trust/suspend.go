@@ -6,7 +6,7 @@ import (
 )
 
 // A suspended machine keeps its entry, its credential, its name and its address, and passes no gate. It is not gone, so a
-// revocation of it stays in force through every resumption. One signer may end only a suspension that is its own alone.
+// revocation of it stays in force through every resumption. One signer may end only a suspension that is its own alone, or one for idleness.
 
 // A Revocation is an approved action that revokes or suspends machines.
 type Revocation struct {
@@ -112,7 +112,7 @@ func (r *run) resume(u *Update, item int, o Outcome) Refusal {
 		return ErrNothingToDo
 	case standing.Times != u.Resumption.Machines[item].Count:
 		return ErrSuspendedAgain
-	case u.Kind == KindResume && standing.Holder != roster.HeldBy(uint16(u.Signer)):
+	case u.Kind == KindResume && !standing.Holder.Yields(uint16(u.Signer)):
 		return ErrTooFewApprovals
 	case u.Kind == KindResume && !r.mayGrant(u.Signer, entry.Binding.Tags):
 		return ErrTagNotGranted

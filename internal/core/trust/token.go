@@ -93,7 +93,9 @@ type Token struct {
 	Pin          Pin
 	Coordinators []Coordinator
 	Grant        Grant
-	seed         *[32]byte
+	// Name is the only one that the token admits, or empty. The token's record decides, and this tells the machine.
+	Name string
+	seed *[32]byte
 }
 
 // NewToken issues a token whose key comes from a fresh random seed. The grant
@@ -101,7 +103,7 @@ type Token struct {
 func (t *Trail) NewToken(signingKey PrivateKey, seed [32]byte, grant Grant) *Token {
 	grant.Key = NewKey(seed).Public()
 	grant.Signature = signingKey.Sign(grant.statement(t.Network, t.beginnings()[0]))
-	return &Token{t.Network, t.Pin(), t.Authority().Coordinators, grant, &seed}
+	return &Token{t.Network, t.Pin(), t.Authority().Coordinators, grant, "", &seed}
 }
 
 // Code implements codec.Value. The encoding is secret.
@@ -116,6 +118,16 @@ func (t *Token) Code(c *codec.Coder) {
 	c.Fixed(t.seed[:])
 }
 
+// codeText adds the Name, which a machine that stores its token has taken already.
+func (t *Token) codeText(c *codec.Coder) {
+	if t.Code(c); c.AtEnd() || !c.Decoding() && t.Name == "" {
+		return
+	}
+	if c.String(&t.Name, MaxName); t.Name == "" {
+		c.Reject("an empty name is left out")
+	}
+}
+
 const (
 	tokenPrefix   = "meshlock-token-1-"
 	checksumBytes = 4
@@ -123,7 +135,7 @@ const (
 
 // Reveal returns the token as the secret text that ParseToken reads.
 func (t *Token) Reveal() string {
-	data := codec.Encode(t)
+	data := codec.Encode(codec.Func(t.codeText))
 	sum := sha256.Sum256(data)
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(append(data, sum[:checksumBytes]...))
 }
@@ -145,7 +157,7 @@ func ParseToken(text string) (*Token, error) {
 		return nil, damaged
 	}
 	var t Token
-	if err := codec.Decode(data, &t); err != nil {
+	if err := codec.Decode(data, codec.Func(t.codeText)); err != nil {
 		return nil, fmt.Errorf("join token: %w", err)
 	}
 	if len(t.Coordinators) == 0 {

@@ -61,6 +61,8 @@ const (
 	KindAmendment
 	// KindFreed is only the kind of a Record in an Effect.
 	KindFreed
+	// KindEnd holds an Ending. Its effects are revocations or suspensions.
+	KindEnd
 )
 
 // newForm is added to an encoded kind that version 3 had, if the update has a Warrant or is Hashed.
@@ -71,7 +73,7 @@ func (k Kind) String() string {
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
 		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal", "sought",
-		"amend", "approved-amend", "freed",
+		"amend", "approved-amend", "freed", "end",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -145,7 +147,9 @@ type Update struct {
 	Amendment     *Amendment     // amend, approved amend
 	Return        *TicketReturn  // return, which has only Votes
 	Votes         []Vote
-	Heal          *Heal // heal, which has its own votes
+	Heal          *Heal   // heal, which has its own votes
+	Ending        *Ending // end, which has only Ballots
+	Ballots       []Ballot
 	// Reason is the text of the update's Motive, or nil. Nobody signs it, and the update's Hash leaves it out.
 	Reason *Reason
 
@@ -193,6 +197,9 @@ func (u *Update) codeSigned(c *codec.Coder) {
 	case KindReturn:
 		filled(&u.Return).Code(c)
 		CodeVotes(c, &u.Votes)
+	case KindEnd:
+		filled(&u.Ending).Code(c)
+		codec.List(c, &u.Ballots, MaxActiveSigners)
 	case KindAdmit:
 		codec.List(c, &u.Admissions, MaxItems)
 	case KindRotate:
@@ -265,6 +272,8 @@ func (u *Update) Items() int {
 		return len(u.revouches())
 	case KindHeal:
 		return u.Heal.Items()
+	case KindEnd:
+		return len(u.Ending.Machines)
 	case KindWithdraw:
 		return len(u.Tokens)
 	case KindOrder:
@@ -294,6 +303,8 @@ func (u *Update) Ref(item int) (_ Ref, names bool) {
 		return u.Hold.Machine, true
 	case KindOrder:
 		return u.Revocation.Ref(item), true
+	case KindEnd:
+		return u.Ending.Ref(item), true
 	case KindResume, KindResumption:
 		return u.Resumption.Ref(item), true
 	case KindAmend, KindAmendment:
@@ -315,6 +326,8 @@ func (u *Update) Ends(item int) bool {
 		return !u.Hold.Suspend
 	case KindOrder:
 		return !u.Revocation.Suspend
+	case KindEnd:
+		return u.Ending.Cause.Does() == KindRevoke
 	case KindHeal:
 		return item < len(u.Heal.Ends) && u.Heal.Ends[item].Does() == KindRevoke
 	default:
@@ -370,8 +383,9 @@ type Admission struct {
 	// They are zero for a machine that was signed by hand.
 	Token     PublicKey
 	TokenUses uint32
-	// Tags are those of the token, if there is one.
+	// Tags and Term follow from the token, if there is one.
 	Tags roster.Tags
+	Term roster.Term
 }
 
 // Code implements codec.Value.
@@ -379,15 +393,17 @@ func (a *Admission) Code(c *codec.Coder) {
 	a.Application.Code(c)
 	a.Vouch.Code(c)
 	a.Token.Code(c)
-	if tagged := codeMarked(c, &a.TokenUses, a.tagged()); !tagged {
+	if extended := codeMarked(c, &a.TokenUses, a.extended()); !extended {
 		return
 	}
-	if a.Tags.Code(c); a.Tags == "" {
-		c.Reject("an empty set of tags is left out")
+	a.Tags.Code(c)
+	if a.Term.Code(c); !a.extended() {
+		c.Reject("no tags and no term are left out")
 	}
 }
 
-func (a Admission) tagged() bool { return a.Tags != "" }
+// extended reports whether the admission has more than one of 0.9.1 can.
+func (a Admission) extended() bool { return a.Tags != "" || a.Term != roster.Term{} }
 
 // Credential returns what the machine holds once it is admitted.
 func (a *Admission) Credential(voucher SignerID, height uint64, slot uint32) *Credential {

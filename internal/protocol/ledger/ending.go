@@ -23,6 +23,8 @@ func Did(u *trust.Update, item int) trust.Kind {
 			return trust.KindWithdraw
 		}
 		return u.Heal.Ends[item].Does()
+	case trust.KindEnd:
+		return u.Ending.Cause.Does()
 	case trust.KindAmendment:
 		return trust.KindAmend
 	case trust.KindResumption:

@@ -55,7 +55,7 @@ func (d *Loaded) loadRecords(r reader, _ *trust.State) error {
 		d.records = append(d.records, record)
 		if record.Height > d.began {
 			d.directory.Registry.Add(record)
-		} else if freed, is := record.Record.(*trust.Freed); is {
+		} else if freed, is := record.Record.(*trust.Freed); is && freed.Tags != "" {
 			d.freedEarlier[freed.Name] = freed.Tags
 		}
 		return nil

@@ -43,7 +43,7 @@ func laneOf(u *trust.Update) laneID {
 		return laneID{classVouch, u.Signer}
 	case u.Kind == trust.KindChange:
 		return laneID{class: classChange}
-	case u.Warrant != nil, u.Kind == trust.KindReturn, u.Kind == trust.KindHeal:
+	case u.Warrant != nil, u.Kind == trust.KindReturn, u.Kind == trust.KindEnd, u.Kind == trust.KindHeal:
 		return laneID{class: classApproved}
 	default:
 		return laneID{class: classMachine}

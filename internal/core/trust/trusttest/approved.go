@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -69,6 +70,29 @@ func (n *Network) Reinstate(voucher trust.SignerID, revoked ...*trust.Credential
 		action.Machines = append(action.Machines, trust.NewReturning(k, n.lastTags[k.Identity], voucher, n.Signers[voucher].Signing.Sign(k.Subject.VouchStatement(n.ID))))
 	}
 	return n.Approved(action)
+}
+
+// End has a quorum end machines, which must be in the order of their slots.
+func (n *Network) End(cause trust.Cause, machines ...*Machine) trust.Update {
+	var slots []uint32
+	for _, m := range machines {
+		slots = append(slots, n.Credential(m).Slot)
+	}
+	ending, ballots := n.State.NewEnding(cause, slots), []trust.Ballot(nil)
+	all := ending.NewBallot(0, func(int) bool { return true })
+	for _, vote := range n.Quorum(ending.Statement(n.ID, &n.State.Summary, &all)) {
+		ballots = append(ballots, trust.Ballot{Ends: all.Ends, Vote: vote})
+	}
+	return trust.NewEnd(ending, ballots)
+}
+
+// AdmitFor is Admit for machines that have a term.
+func (n *Network) AdmitFor(signer trust.SignerID, term roster.Term, machines ...*Machine) trust.Update {
+	u := n.Admit(signer, machines...)
+	for i := range u.Admissions {
+		u.Admissions[i].Term = term
+	}
+	return n.Sign(signer, u)
 }
 
 // Return returns the update that gives a signer one ticket back.
