@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -97,11 +98,13 @@ type answer struct {
 	body   []byte
 }
 
-// try makes one request, which is a POST if it has a body.
+// try makes one request, which is a POST if it has a body, unless the arguments make it a DELETE.
 func (c *caller) try(path, body string, args ...string) answer {
 	method := "get"
 	if body != "" {
 		method, args = "post", append(args, "-d", body)
+	} else if slices.Contains(args, "DELETE") {
+		method = "delete"
 	}
 	out, err := c.curl(path, append(args, "-w", "%{http_code}")...).CombinedOutput()
 	if err != nil {
@@ -159,6 +162,7 @@ func conforms(method, path string, a answer) error {
 	forbidUnspecified("", document)
 	path, _, _ = strings.Cut(path, "?")
 	path = regexp.MustCompile(`^(/v1/\w+)/.*`).ReplaceAllString(path, "$1/{machine}")
+	path = strings.Replace(path, "tokens/{machine}", "tokens/{id}", 1)
 	media := map[bool]string{false: "json", true: "x-ndjson"}[path == "/v1/events"]
 	pointer := fmt.Sprintf("/paths/%s/%s/responses/%d/content/application~1%s/schema", strings.ReplaceAll(path, "/", "~1"), method, a.status, media)
 	if a.status >= 400 {
@@ -188,7 +192,7 @@ func forbidUnspecified(name string, node any) {
 	for key, child := range object {
 		forbidUnspecified(key, child)
 	}
-	partOfOthers := name == "Machine" || name == "Vantage"
+	partOfOthers := name == "Machine" || name == "Vantage" || name == "Tally"
 	if object["properties"] != nil && !partOfOthers || object["$ref"] == "#/components/schemas/Machine" {
 		object["unevaluatedProperties"] = false
 	}

@@ -76,7 +76,7 @@ var hostForm = regexp.MustCompile(`^[\w.:%-]*$`)
 
 // CheckBindings fails for a setting that no host could listen on.
 func (c Config) CheckBindings() error {
-	return cmp.Or(checkBinding("listen", c.Listen), checkBinding("metrics", c.Metrics), checkBinding("api", c.API))
+	return cmp.Or(checkBinding("listen", c.Listen), checkBinding("metrics", c.Metrics), checkBinding("api", c.API), checkBinding("api_listen", c.APIListen))
 }
 
 func checkBinding(setting, address string) error {

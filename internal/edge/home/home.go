@@ -79,6 +79,8 @@ type Config struct {
 	// with the certificate chain and the key that it uses in place of its own.
 	API            string `json:"api,omitempty"`
 	APICertificate string `json:"api_certificate,omitempty"`
+	// APIListen is the host:port on which it listens for that, if callers reach it through a proxy or a published port.
+	APIListen string `json:"api_listen,omitempty"`
 	// Metrics is the host:port that serves /metrics, /healthz and /readyz, if any.
 	Metrics string `json:"metrics,omitempty"`
 	// Coordinators are the replicas to use when all of those in the log are gone.

@@ -120,7 +120,7 @@ func (c *call) readBody(into any) error {
 // The signer may have caught up during the call, so a reading or a refusal is given only if the permit still stands.
 func (c *call) answer(status int, result any, failure error) error {
 	refused := failure != nil && statusOf[control.AsError(failure).Code] < http.StatusInternalServerError
-	if refused || c.r.Method != http.MethodPost {
+	if refused || c.r.Method != http.MethodPost && c.r.Method != http.MethodDelete {
 		if _, err := c.server.checkPermit(c.r.Context(), c.permit.Key); err != nil {
 			return err
 		}
@@ -136,5 +136,5 @@ func (c *call) record(what string, err error, details ...any) {
 	if err != nil {
 		details = append(details, "error", err.Error())
 	}
-	c.server.log.Info(what, append(details, "permit", c.permit.Label, "from", c.r.RemoteAddr)...)
+	c.server.log.Info(what, slices.Concat(details, []any{"permit", c.permit.Label}, originOf(c.r))...)
 }

@@ -29,6 +29,7 @@ func (s *eventStream) write(events []control.Event) error {
 	allowWrite(s.w)
 	if s.written.IsZero() {
 		s.w.Header().Set("Content-Type", "application/x-ndjson")
+		s.w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	} else if len(events) == 0 {
 		_ = s.lines.WriteByte('\n') // Flush reports a failure
 	}

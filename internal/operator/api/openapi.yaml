@@ -34,6 +34,28 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the tokens that still work, in the order of their IDs. Without the scope read, those are only the ones that the permit fetched.
+      security: [{permit: [read]}, {permit: [tokens]}]
+      parameters:
+        - {name: all, in: query, description: "Also list those that have ended.", schema: {type: boolean}}
+        - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page, with no secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+                  next: {$ref: "#/components/schemas/Key"}
+        default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: issueToken
       summary: Issue a join token. This needs a quorum of signers.
@@ -60,6 +82,37 @@ paths:
         "200":
           description: The token, which the log has.
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/tokens/{id}:
+    delete:
+      operationId: withdrawToken
+      summary: Withdraw a token. Its machines stay. Without the scope withdraw, the permit must have fetched it. This needs a quorum of signers.
+      security: [{permit: [withdraw]}, {permit: [tokens]}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The token admits no more machines, and the log has saved that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/fleet:
+    get:
+      operationId: showFleet
+      summary: Ask every machine how it is, as `meshlock fleet` does. A permit that is limited to depots may not.
+      security: [{permit: [read]}]
+      parameters:
+        - {name: depot, in: query, schema: {type: string}}
+        - {name: all, in: query, description: "Also list the machines that are current and well.", schema: {type: boolean}}
+        - {name: cached, in: query, description: "Give the last answers at once, without asking again.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/local"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The answers that came in time.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Fleet"}}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/machines:
@@ -312,6 +365,7 @@ components:
             code: {type: string, enum: [invalid, unauthenticated, forbidden, not_found, refused, needs_approvals, failed, unavailable]}
             message: {type: string}
             hint: {type: string}
+            awaits: {type: string, enum: [blocks, clone_alarms], description: "What the signer lacks, and expects to get by itself."}
             effect:
               description: |
                 How far a revocation or suspension had come, if that is known. None: this request did nothing. Signed: no other node is known to have the denial.
@@ -329,7 +383,7 @@ components:
         own: {type: boolean}
         height: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
-        scopes: {type: array, items: {type: string, enum: [tokens, read, revoke, suspend]}}
+        scopes: {type: array, items: {type: string, enum: [tokens, read, revoke, suspend, withdraw]}}
         depots: {$ref: "#/components/schemas/Texts"}
         depot: {type: string, description: "The first of its depots."}
         tags: {$ref: "#/components/schemas/Texts", description: "Those of every token that it fetches."}
@@ -341,10 +395,12 @@ components:
 
     Token:
       type: object
-      required: [id, token, uses, used, expires, state]
+      required: [id, uses, used, expires, state]
       properties:
         id: {$ref: "#/components/schemas/Key"}
-        token: {type: string, description: "The secret that `meshlock join` takes."}
+        token: {type: string, description: "The secret that `meshlock join` takes. Only the answer to POST has it."}
+        issuer: {type: string}
+        issued_at_height: {type: integer}
         label: {type: string}
         depot: {type: string}
         tags: {$ref: "#/components/schemas/Texts", description: "Those that its machines get."}
@@ -494,6 +550,43 @@ components:
         unconfirmed: {$ref: "#/components/schemas/Reports"}
         seconds: {type: number}
 
+    Tally:
+      type: object
+      required: [machines, confirmed, behind, silent, unreached, shut_out, unasked, troubled]
+      properties:
+        machines: {type: integer}
+        confirmed: {type: integer}
+        behind: {type: integer}
+        silent: {type: integer}
+        unreached: {type: integer}
+        shut_out: {type: integer}
+        unasked: {type: integer}
+        troubled: {type: integer, description: "The machines that report a condition."}
+
+    Fleet:
+      allOf: [{$ref: "#/components/schemas/Tally"}]
+      required: [verified_height, confirmed_height, polled]
+      properties:
+        verified_height: {type: integer}
+        confirmed_height: {type: integer, description: "The height that a confirmed machine has reached."}
+        polled: {type: boolean}
+        answers_since: {$ref: "#/components/schemas/Time"}
+        suspended: {type: integer}
+        reported_conditions: {type: object, additionalProperties: {type: integer}}
+        reported_releases: {type: object, additionalProperties: {type: integer}}
+        depots:
+          type: array
+          items:
+            allOf: [{$ref: "#/components/schemas/Tally"}]
+            properties:
+              depot: {type: string}
+              short_of_relays: {type: boolean}
+        listed: {$ref: "#/components/schemas/Reports"}
+        unlisted: {type: integer}
+        unsealed_revocations: {type: array, items: {type: object}, description: "Revocations that some nodes enforce and the log lacks."}
+        unnamed_holders: {type: integer}
+        rules_report_only: {type: boolean}
+
     Reports:
       type: array
       items:
@@ -503,7 +596,7 @@ components:
           name: {type: string}
           depot: {type: string}
           identity: {$ref: "#/components/schemas/Key"}
-          answer: {type: string, enum: [behind, silent, unreached, unasked]}
+          answer: {type: string, enum: [confirmed, behind, silent, unreached, shut-out, unasked]}
           direct_call: {type: string, enum: [answered, refused, unanswered]}
           refused: {type: string, enum: [cut-off, blocked, reinstated]}
           reported_height: {type: integer}

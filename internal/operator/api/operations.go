@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	_ "embed"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -38,6 +38,9 @@ var (
 		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
 		{"GET /v1/permit", nil, nil, (*call).showPermit},
 		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
+		{"GET /v1/tokens", []string{control.ScopeRead, control.ScopeTokens}, []string{"all", "after", "limit", "local", "timeout"}, (*call).listTokens},
+		{"DELETE /v1/tokens/{id}", []string{control.ScopeWithdraw, control.ScopeTokens}, []string{"timeout"}, (*call).withdrawToken},
+		{"GET /v1/fleet", reads, []string{"depot", "all", "cached", "local", "timeout"}, (*call).showFleet},
 		{"GET /v1/machines", reads, []string{"name", "depot", "tag", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
 		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
@@ -54,6 +57,7 @@ var (
 
 const (
 	defaultPage, maxPage = 1000, 100_000
+	maxTokenPage         = 10_000
 	maxIdempotencyKey    = 200
 )
 
@@ -64,24 +68,6 @@ func (c *call) specification() error {
 }
 
 func (c *call) showPermit() error { return c.answer(http.StatusOK, c.permit, nil) }
-
-func (c *call) issueToken() error {
-	body := struct {
-		Depot   string `json:"depot"`
-		Uses    uint32 `json:"uses"`
-		Seconds uint32 `json:"lifetime_seconds"`
-	}{Uses: 1}
-	if err := c.readBody(&body); err != nil {
-		return err
-	}
-	key := c.r.Header.Get("Idempotency-Key")
-	if key == "" || len(key) > maxIdempotencyKey || !utf8.ValidString(key) {
-		return invalid("send an Idempotency-Key header of at most %d bytes of UTF-8: a new one for each token, and the same one for each retry", maxIdempotencyKey)
-	}
-	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
-	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
-	return c.answer(http.StatusOK, token, err)
-}
 
 // machinePage is part of a listing, in the order of identities.
 type machinePage struct {
@@ -139,6 +125,22 @@ func (c *call) showRules() error {
 	}
 	current, err := c.service.Rules(c.r.Context())
 	return c.answer(http.StatusOK, current, err)
+}
+
+func (c *call) showFleet() error {
+	if len(c.permit.Depots) > 0 {
+		return control.Errorf(control.Forbidden, "a permit that is limited to depots cannot poll the fleet")
+	}
+	all, badAll := c.flag("all")
+	cached, badCached := c.flag("cached")
+	if err := cmp.Or(badAll, badCached); err != nil {
+		return err
+	} else if err := c.requireCurrent(); err != nil {
+		return err
+	}
+	query := control.FleetQuery{Depot: selection.Composed(c.query.Get("depot")), All: all, Limit: math.MaxInt32}
+	fleet, err := c.service.Fleet(c.r.Context(), query, cached)
+	return c.answer(http.StatusOK, fleet, err)
 }
 
 // A proposal is what a permit may know of one. It lacks the proposal's file, which holds signers' approvals.

@@ -52,15 +52,16 @@ var statusOf = map[control.Code]int{
 }
 
 type server struct {
-	signer *control.Client
-	log    *slog.Logger
+	signer   *control.Client
+	log      *slog.Logger
+	refusals *refusalLog
 }
 
 type connKey struct{}
 
 // Serve answers on a TCP listener until stop is called. Signer should be a local client of the signer's control server.
 func Serve(listener net.Listener, certificate func() *tls.Certificate, signer *control.Client, log *slog.Logger) (stop func()) {
-	s, mux := &server{signer: signer, log: log}, http.NewServeMux()
+	s, mux := &server{signer: signer, log: log, refusals: newRefusalLog(log)}, http.NewServeMux()
 	for _, op := range operations {
 		mux.Handle(op.pattern, s.handler(op))
 	}
@@ -72,6 +73,7 @@ func Serve(listener net.Listener, certificate func() *tls.Certificate, signer *c
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Connection", "close") // until a permit has been shown
 			if headerBytes(r) > maxHeaderBytes {
+				s.refusals.note(r, http.StatusRequestHeaderFieldsTooLarge, "")
 				w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 				return
 			}
@@ -118,22 +120,23 @@ func (s *server) handler(op operation) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if err := s.serve(op, w, r); err != nil {
-			failure := control.AsError(err)
-			if failure.Code == unauthenticated {
-				w.Header().Set("WWW-Authenticate", "Bearer")
-			}
-			writeJSON(w, statusOf[failure.Code], failureBody{failure})
+		held, err := s.authenticate(r) // nothing of a stranger's request is read beyond its headers
+		if err == nil {
+			err = s.serve(op, held, w, r)
 		}
+		if err == nil {
+			return
+		}
+		failure := control.AsError(err)
+		if failure.Code == unauthenticated {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		s.refusals.note(r, statusOf[failure.Code], held.Label)
+		writeJSON(w, statusOf[failure.Code], failureBody{failure})
 	})
 }
 
-// serve reads nothing of a stranger's request beyond its headers.
-func (s *server) serve(op operation, w http.ResponseWriter, r *http.Request) error {
-	held, err := s.authenticate(r)
-	if err != nil {
-		return err
-	}
+func (s *server) serve(op operation, held control.Permit, w http.ResponseWriter, r *http.Request) error {
 	r.Context().Value(connKey{}).(*visitor).welcome()
 	w.Header().Del("Connection")
 	if len(op.scopes) > 0 && !slices.ContainsFunc(op.scopes, func(scope string) bool { return slices.Contains(held.Scopes, scope) }) {

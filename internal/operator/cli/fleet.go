@@ -39,9 +39,6 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 			if err != nil {
 				return err
 			}
-			if query.Depot != "" && fleet.Machines+fleet.Suspended == 0 {
-				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
-			}
 			if err := a.addTrial(&fleet, query, cached); err != nil {
 				a.note("The machines could not be asked what the access rules would refuse: %v", err)
 			}

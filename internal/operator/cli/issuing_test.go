@@ -75,6 +75,7 @@ func TestASignerOfAnotherReleaseIsToBeRestartedAndAnotherRoleIsAMistake(t *testi
 
 func TestATokenWaitsForASignerThatIsBehindAndIsNeverAskedForTwiceOtherwise(t *testing.T) {
 	behind := control.Errorf(control.Unavailable, "%v", fmt.Errorf("%w: it is looking for blocks", signer.ErrBehind))
+	behind.Awaits = control.AwaitsBlocks
 	for refusal, want := range map[error]int{behind: 0, control.Errorf(control.Unavailable, "the disk has not answered"): 5} {
 		var asked atomic.Int32
 		run := standIn(t, home.Signer, func(server *control.Server) {
@@ -100,7 +101,7 @@ func TestAnApprovalWaitsForASignerThatFetchesCloneAlarms(t *testing.T) {
 		answer(server, control.ReviewRoute, control.Review{ID: "2dfe97a3", Missing: 2})
 		control.Handle(server, control.ApproveRoute, func(context.Context, string) (control.Review, error) {
 			if asked.Add(1) <= 3 {
-				return control.Review{}, control.Errorf(control.Unavailable, control.FetchingAlarms)
+				return control.Review{}, control.FetchingAlarms()
 			}
 			return control.Review{ID: "2dfe97a3", Missing: 1}, nil
 		})

@@ -83,7 +83,7 @@ prints the same permit, so a script can ask again for an answer that it lost.`,
 		return a.print(made, func() { a.say("%s", made.Secret) })
 	})
 	flags := cmd.Flags()
-	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read, revoke and suspend (which also resumes, and proposes reinstatements)")
+	flags.StringSliceVar(&terms.Scopes, "may", []string{control.ScopeTokens}, "its `scopes`: any of tokens, read, revoke, suspend (which also resumes, and proposes reinstatements) and withdraw (any token)")
 	flags.StringArrayVar(&terms.Depots, "depot", nil, "a `depot` to which it is limited (repeatable)")
 	tagsFlag(cmd, &terms.Tags, "tag", "give the machines of its tokens these `tags`")
 	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")

@@ -108,7 +108,7 @@ func (a *app) readCards(paths []string, role home.Role) ([]home.Card, error) {
 
 func (a *app) signerRun() *cobra.Command {
 	var flags runFlags
-	var passphraseFile, provision, api, certificate string
+	var passphraseFile, provision, api, apiListen, certificate string
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run a signer until it is stopped",
@@ -124,8 +124,11 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 			}
 			options.Config.Listen = cmp.Or(provision, options.Config.Listen)
 			options.Config.API, options.Config.APICertificate = cmp.Or(api, options.Config.API), cmp.Or(certificate, options.Config.APICertificate)
+			options.Config.APIListen = cmp.Or(apiListen, options.Config.APIListen)
 			if certificate != "" && options.Config.API == "" {
 				return invalid("--api-certificate goes with --api")
+			} else if options.Config.APIListen != "" && options.Config.API == "" {
+				return invalid("--api-listen goes with --api")
 			}
 			keys, err := a.serviceKeys(options.Dir, passphraseFile, systemCredentials)
 			if err != nil {
@@ -138,6 +141,7 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 	passphraseFlag(cmd, &passphraseFile)
 	cmd.Flags().StringVar(&provision, "permit-listen", "", "issue tokens to the holders of permits, on this `host:port`")
 	cmd.Flags().StringVar(&api, "api", "", "serve the HTTP API to the holders of permits, at this `host:port` (default: \"api\" in config.json, if set)")
+	cmd.Flags().StringVar(&apiListen, "api-listen", "", "listen for the API on this `host:port`, if --api names a proxy or a published port")
 	cmd.Flags().StringVar(&certificate, "api-certificate", "", "a PEM `file` with the API's certificate chain and key (default: a certificate of the signer's own)")
 	return cmd
 }

@@ -68,4 +68,6 @@ type Return struct {
 }
 
 // FetchingAlarms is the refusal of a reinstatement by a signer whose link has just opened. Nothing was signed, so ask again.
-const FetchingAlarms = "this signer is still fetching the machines' clone alarms"
+func FetchingAlarms() *Error {
+	return &Error{Code: Unavailable, Message: "this signer is still fetching the machines' clone alarms", Hint: "try again shortly", Awaits: AwaitsCloneAlarms}
+}

@@ -51,7 +51,18 @@ type Error struct {
 	Message string `json:"message"`
 	Hint    string `json:"hint,omitempty"`
 	Effect  Effect `json:"effect,omitempty"`
+	// Awaits is set if the signer did nothing, and expects to get what it lacks by itself.
+	Awaits Awaited `json:"awaits,omitempty"`
 }
+
+// Awaited is something that a signer lacks for a short while.
+type Awaited string
+
+// The things that a signer may await.
+const (
+	AwaitsBlocks      Awaited = "blocks"
+	AwaitsCloneAlarms Awaited = "clone_alarms"
+)
 
 func (e *Error) Error() string { return e.Message }
 

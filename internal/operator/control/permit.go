@@ -52,10 +52,12 @@ const (
 	ScopeRevoke = "revoke"
 	// ScopeSuspend covers suspending, resuming and proposing a reinstatement.
 	ScopeSuspend = "suspend"
+	// ScopeWithdraw covers the tokens of others too. ScopeTokens covers only those that the permit fetched.
+	ScopeWithdraw = "withdraw"
 )
 
 // scopeNames are in the order of the bits of a trust.Scope.
-var scopeNames = []string{ScopeTokens, ScopeRead, ScopeRevoke, ScopeSuspend}
+var scopeNames = []string{ScopeTokens, ScopeRead, ScopeRevoke, ScopeSuspend, ScopeWithdraw}
 
 // ScopeNames spells out a set of scopes.
 func ScopeNames(scopes trust.Scope) (names []string) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -23,7 +25,7 @@ func openAPI(s *supervisor[signerRole], sealing trust.PrivateKey) (_ *control.AP
 	if err != nil {
 		return nil, nil, control.Errorf(control.Invalid, "the API's certificate: %v", err)
 	}
-	listener, err := net.Listen("tcp", permitListener(s.Config.API, net.LookupIP))
+	listener, err := listenForAPI(s.Config)
 	if err != nil {
 		return nil, nil, fmt.Errorf("the API: %w", err)
 	}
@@ -42,6 +44,19 @@ func openAPI(s *supervisor[signerRole], sealing trust.PrivateKey) (_ *control.AP
 		return api.Serve(listener, served.Load, local, s.Log)
 	}
 	return &control.API{URL: "https://" + s.Config.API + "/v1", Certificate: pinned}, func() { stopFollowing(); listener.Close() }, nil
+}
+
+// listenForAPI takes an address that the host lacks for one that is published to it, and listens on that port of every interface.
+func listenForAPI(config home.Config) (net.Listener, error) {
+	if config.APIListen != "" {
+		return net.Listen("tcp", config.APIListen)
+	}
+	listener, err := net.Listen("tcp", permitListener(config.API, net.LookupIP))
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		_, port, _ := net.SplitHostPort(config.API) // Listen has read it
+		return net.Listen("tcp", ":"+port)
+	}
+	return listener, err
 }
 
 // apiCertificate also returns the text that callers pin, unless the operator has supplied the certificate.

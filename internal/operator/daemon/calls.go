@@ -156,6 +156,8 @@ func classify(err error) error {
 			failure := &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
 			if errors.Is(err, proposal.ErrNeedsSwitch) { // it is a refusal, although a repeat will work later
 				failure.Effect = control.EffectNone
+			} else if errors.Is(err, signer.ErrBehind) {
+				failure.Awaits = control.AwaitsBlocks
 			}
 			return failure
 		}

@@ -60,7 +60,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 // refuseClones keeps a machine from its reinstatement if the signer has heard of a copy of it.
 func refuseClones(role *signer.Signer, machines []trust.Target) error {
 	if len(machines) > 0 && role.Bulletins().Fetching() {
-		return control.Errorf(control.Unavailable, control.FetchingAlarms).WithHint("try again shortly")
+		return control.FetchingAlarms()
 	}
 	for _, machine := range machines {
 		if role.Bulletins().CloneAlarm(machine.Identity) && role.Ledger().Directory().ByIdentity(machine.Identity) == nil {

@@ -19,6 +19,10 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.TokenListRoute, func(k signerRole, _ control.None) ([]control.Token, error) {
 		return describeTokens(authorityOf(k), k.role.Book().Tokens()), nil
 	})
+	handle(server, s, control.TokenSelectRoute, func(k signerRole, q control.TokenQuery) ([]control.Token, error) {
+		page, err := k.role.Book().SelectTokens(admit.TokenQuery(q))
+		return describeTokens(authorityOf(k), page), err
+	})
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]control.Token, error) {
 		return describeTokens(authorityOf(k), k.role.Book().FindTokens(name)[0]), nil
 	})

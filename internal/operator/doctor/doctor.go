@@ -66,11 +66,15 @@ func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Findin
 }
 
 func (e *exam) checkProcess(ctx context.Context) {
-	switch status, err := control.Dial(string(e.dir)).Status(ctx); {
+	process := control.Dial(string(e.dir))
+	switch status, err := process.Status(ctx); {
 	case err == nil:
 		e.authority, e.override = status.Authority, status.Coordinators
 		e.checkFilesAgainst(&status)
 		e.checkStatus(&status)
+		if status.Signer != nil && status.Ready {
+			e.checkPermits(ctx, process)
+		}
 	case ctx.Err() != nil:
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
 	case e.dir.IsHeld():

@@ -13,7 +13,7 @@ import (
 // maxSkew is well above the age of a fresh block or beacon, against which a clock is judged.
 const maxSkew = time.Minute
 
-// renewalTime is the notice that an operator gets of a certificate's end.
+// renewalTime is the notice that an operator gets of the end of a certificate or a permit.
 const renewalTime = 14 * 24 * time.Hour
 
 func (e *exam) checkStatus(s *control.Status) {

@@ -18,6 +18,14 @@ const (
 
 // Fleet asks every machine how it is, and holds the answers to the node's head. If cached is set it sums up the last answers instead.
 func (s Service) Fleet(ctx context.Context, query control.FleetQuery, cached bool) (control.Fleet, error) {
+	fleet, err := s.askFleet(ctx, query, cached)
+	if err == nil && query.Depot != "" && fleet.Machines+fleet.Suspended == 0 {
+		return control.Fleet{}, control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
+	}
+	return fleet, err
+}
+
+func (s Service) askFleet(ctx context.Context, query control.FleetQuery, cached bool) (control.Fleet, error) {
 	status, err := s.RunningStatus(ctx)
 	if err != nil {
 		return control.Fleet{}, err

@@ -96,7 +96,7 @@ func statesOf(machines []control.Machine) string {
 // refuseReturns finds what would stop a reinstatement, and names the suspensions that it ends, before anyone is asked to confirm it.
 func (r *run) refuseReturns(ctx context.Context) error {
 	for some := range slices.Chunk(control.Targets(r.result.Machines), trust.MaxItems) {
-		review, err := callPast(ctx, r.service, control.FetchingAlarms, control.PreviewRoute, r.Act.Draft(some, control.Motive{}))
+		review, err := callPast(ctx, r.service, control.AwaitsCloneAlarms, control.PreviewRoute, r.Act.Draft(some, control.Motive{}))
 		if err != nil {
 			return err
 		}

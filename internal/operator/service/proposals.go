@@ -17,7 +17,7 @@ func (s Service) Proposals(ctx context.Context) ([]control.Review, error) {
 
 // Approve has the signer approve a proposal, given as its text.
 func (s Service) Approve(ctx context.Context, text string) (control.Review, error) {
-	return callPast(ctx, s, control.FetchingAlarms, control.ApproveRoute, text)
+	return callPast(ctx, s, control.AwaitsCloneAlarms, control.ApproveRoute, text)
 }
 
 // Settle waits for the receipt of a proposal that has all its approvals, or is done.

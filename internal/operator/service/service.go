@@ -14,7 +14,6 @@ package service
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"meshlock/internal/operator/control"
@@ -45,11 +44,11 @@ func call[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], r
 	return route.Call(ctx, s.Node, request)
 }
 
-// callPast asks again, within the timeout, while the signer is unavailable for one passing reason.
-func callPast[Q, R any](ctx context.Context, s Service, reason string, route control.Route[Q, R], request Q) (reply R, err error) {
+// callPast asks again, within the timeout, while the signer awaits one thing.
+func callPast[Q, R any](ctx context.Context, s Service, awaited control.Awaited, route control.Route[Q, R], request Q) (reply R, err error) {
 	_ = s.Poll(ctx, "the signer to catch up", func() (bool, error) { // its last refusal says more
 		reply, err = call(ctx, s, route, request)
-		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), reason), nil
+		return err == nil || control.AsError(err).Awaits != awaited, nil
 	})
 	return reply, err
 }

@@ -113,7 +113,7 @@ func (r *run) actTogether(ctx context.Context) error {
 	// All are approved before any is waited for, or an outage would keep the later ones from going out as denials.
 	batches, reviews, done := slices.Collect(slices.Chunk(targets, trust.MaxItems)), []control.Review{}, 0
 	for _, batch := range batches {
-		review, err := callPast(ctx, s, control.FetchingAlarms, control.ProposeRoute, r.Act.Draft(batch, r.Motive))
+		review, err := callPast(ctx, s, control.AwaitsCloneAlarms, control.ProposeRoute, r.Act.Draft(batch, r.Motive))
 		if err != nil {
 			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
 		}

@@ -10,7 +10,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
-	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
 )
 
@@ -47,6 +46,29 @@ func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (con
 	return callOnceCaughtUp(ctx, s, control.FetchRoute, wanted)
 }
 
+// SelectTokens lists some of the recorded tokens, within the caller's depots.
+func (s Service) SelectTokens(ctx context.Context, query control.TokenQuery) ([]control.Token, error) {
+	query.Depots = s.Depots
+	return call(ctx, s, control.TokenSelectRoute, query)
+}
+
+// WithdrawToken ends the one token that a query names by its ID, and returns it once the log has saved that. Catch up first.
+func (s Service) WithdrawToken(ctx context.Context, query control.TokenQuery) (control.Token, error) {
+	query.All, query.Limit = true, 1
+	found, err := s.SelectTokens(ctx, query)
+	switch {
+	case err != nil:
+		return control.Token{}, err
+	case len(found) == 0 || found[0].ID != query.ID:
+		return control.Token{}, control.Errorf(control.NotFound, "no token that the permit may withdraw has that ID")
+	case found[0].State == control.TokenWithdrawn:
+		return found[0], s.AwaitSaved(ctx)
+	}
+	_, err = call(ctx, s, control.WithdrawRoute, control.Withdrawal{IDs: []trust.PublicKey{query.ID}})
+	found[0].State = control.TokenWithdrawn
+	return found[0], err
+}
+
 // CreatePermit returns the permit once the log has it.
 func (s Service) CreatePermit(ctx context.Context, wanted control.NewPermit) (control.CreatedPermit, error) {
 	return callOnceCaughtUp(ctx, s, control.PermitCreateRoute, wanted)
@@ -54,5 +76,5 @@ func (s Service) CreatePermit(ctx context.Context, wanted control.NewPermit) (co
 
 // callOnceCaughtUp asks again, within the timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.
 func callOnceCaughtUp[Q, R any](ctx context.Context, s Service, route control.Route[Q, R], request Q) (R, error) {
-	return callPast(ctx, s, signer.ErrBehind.Error(), route, request)
+	return callPast(ctx, s, control.AwaitsBlocks, route, request)
 }
