@@ -12,7 +12,6 @@ import (
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/wire"
 )
 
 const (
@@ -32,10 +31,10 @@ type bridge struct {
 	request  *greeting.Request
 	caller   *caller
 	// ends has the caller's and then the callee's, which is unset until the bridge is joined.
-	ends [2]bridgeEnd
-	// rungAt is when the callee was last rung.
-	rungAt, until time.Duration
-	timer         node.Timer
+	ends  [2]bridgeEnd
+	ring  *sentRing
+	until time.Duration
+	timer node.Timer
 	// reached says that the callee has spoken, and putOff that it has asked the caller to wait.
 	reached, putOff bool
 }
@@ -68,18 +67,8 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	x.unanswered[greeting.TagOfTicket(b.ticket)] = b
 	b.enter(end)
 	x.noteWay(r.Credential.Slot, end.way)
-	var hints greeting.Hints
-	if end.way.carrier != nil {
-		hints |= greeting.CallerOnLink
-	}
-	if x.onLinks(r.Callee) {
-		hints |= greeting.DepotOnLinks
-	}
-	own := x.cfg.Own()
-	ring := &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: r.Callee, Ticket: b.ticket}, Name: own.Name, From: end.way.origin.From, Call: greeting.Hinted(r.Datagram, hints)}
-	if x.ring(ring) {
-		b.rungAt = x.env.Uptime()
-		b.unlessAnswered(x.answerTime(r.Callee, 1), func() { b.overdue(ring) })
+	if b.ring = x.ring(b.ringFor(b.ticket, 0)); b.ring != nil {
+		b.unlessAnswered(x.answerTime(r.Callee, 1), b.overdue)
 	} else {
 		b.reply(&greeting.Reply{})
 		b.close()
@@ -108,23 +97,22 @@ func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
 	})
 }
 
-// overdue follows a ring that the tree has not got answered. The caller learns that its datagrams get through, and so waits.
-func (b *bridge) overdue(ring *wire.DatagramRing) {
+// overdue follows a ring that has had no answer. The caller learns that its datagrams get through, and so waits.
+func (b *bridge) overdue() {
 	x, callee := b.exchange, b.request.Callee
 	b.reply(greeting.Ringing())
 	wait := x.allowance(callee)
 	if x.onLinks(callee) {
 		wait += x.answerTime(callee, dialTrips-1)
 	}
-	b.unlessAnswered(wait, func() { b.insist(ring) })
+	b.unlessAnswered(wait, b.insist)
 }
 
-// insist rings at every door. An agent of 0.9.1 that has no UDP answers only on a circuit, so the caller is
+// insist repeats the ring. An agent of 0.9.1 that has no UDP answers only on a circuit, so the caller is
 // then sent to one if the callee's depot has links to the relay, and yet has sent it no datagram.
-func (b *bridge) insist(ring *wire.DatagramRing) {
+func (b *bridge) insist() {
 	x, callee := b.exchange, b.request.Callee
-	x.ringAtDoors(ring)
-	b.rungAt = x.env.Uptime()
+	b.ring.repeat()
 	b.unlessAnswered(x.answerTime(callee, 1), func() {
 		if !x.hasUDP(callee) && !x.cfg.Feed.Sight().Settings().OldAgentsEnded {
 			b.reply(&greeting.Reply{})
@@ -132,11 +120,20 @@ func (b *bridge) insist(ring *wire.DatagramRing) {
 	})
 	b.unlessAnswered(longestAnswer, func() {
 		if !x.hasUDP(callee) { // the callee may have answered, and have yet to find out that it has no UDP
-			again := *ring
-			again.Ticket, again.Call = ring.Ticket|ringAgain, greeting.Hinted(ring.Call, greeting.DepotOnLinks)
-			x.ringAtDoors(&again)
+			b.ringOnLinks()
 		}
 	})
+}
+
+// ringOnLinks tells the callee to answer on a link.
+func (b *bridge) ringOnLinks() {
+	x := b.exchange
+	if x.cfg.Own() == nil {
+		return
+	}
+	if again := x.ring(b.ringFor(b.ticket|ringAgain, greeting.DepotOnLinks)); again != nil {
+		b.unlessAnswered(x.answerTime(b.request.Callee, dialTrips), again.repeat)
+	}
 }
 
 func (b *bridge) joined() bool { return b.ends[1].gate != nil }
@@ -149,7 +146,7 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	if callee.gate() != nil {
 		response = nil
 	} else if x.noteWay(b.request.Callee, callee.way); !b.reached && callee.way.carrier == nil {
-		x.noteAnswer(b.request.Callee, x.env.Uptime()-b.rungAt)
+		b.ring.answered()
 	}
 	if b.reached = true; lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})

@@ -21,6 +21,8 @@ type depotRecord struct {
 	udpUntil, linksUntil time.Duration
 	// lateness is how much longer than answerTime its answers have taken, on average, until lateUntil.
 	lateness, lateUntil time.Duration
+	// repeatsUntil is how long the rings that were repeated in vain count against it.
+	repeatsUntil time.Duration
 }
 
 func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Entry(slot).Depot }
@@ -50,6 +52,22 @@ func (x *Exchange) noteAnswer(callee uint32, took time.Duration) {
 	record := x.depots[x.depotOf(callee)]
 	record.lateness = (x.lateness(callee) + max(0, took-x.answerTime(callee, 1))) / 2
 	record.lateUntil = x.env.Uptime() + latenessLife
+	x.depots[x.depotOf(callee)] = record
+}
+
+// chargeRepeat takes one repeat from the allowance of a callee's depot, if any is left.
+func (x *Exchange) chargeRepeat(callee uint32) bool {
+	record, now := x.depots[x.depotOf(callee)], x.env.Uptime()
+	if record.repeatsUntil = max(record.repeatsUntil, now) + repeatEvery; record.repeatsUntil-now > repeatBurst*repeatEvery {
+		return false
+	}
+	x.depots[x.depotOf(callee)] = record
+	return true
+}
+
+func (x *Exchange) refundRepeat(callee uint32) {
+	record := x.depots[x.depotOf(callee)]
+	record.repeatsUntil -= repeatEvery
 	x.depots[x.depotOf(callee)] = record
 }
 

@@ -1,12 +1,12 @@
 package exchange
 
 import (
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/wire"
 )
 
 // indexLife is how long a doorIndex is used, so that no call costs a walk over every standing link.
@@ -17,6 +17,8 @@ const indexLife = 100 * time.Millisecond
 type doorIndex struct {
 	byDepot map[roster.Depot][]door
 	until   time.Duration
+	// owed has, for a link that has been rung, when it was first rung after its last word.
+	owed map[node.Link]time.Duration
 }
 
 type door struct {
@@ -28,15 +30,19 @@ type door struct {
 
 func (x *Exchange) doorsOf(depot roster.Depot) []door {
 	if now := x.env.Uptime(); now >= x.doors.until {
-		x.doors = doorIndex{map[roster.Depot][]door{}, now + indexLife}
-		x.index(x.cfg.Feed.Dependants(), true)
-		x.index(x.cfg.Doors(), false)
+		owed := x.doors.owed
+		x.doors = doorIndex{map[roster.Depot][]door{}, now + indexLife, map[node.Link]time.Duration{}}
+		x.index(x.cfg.Feed.Dependants(), true, owed)
+		x.index(x.cfg.Doors(), false, owed)
 	}
 	return x.doors.byDepot[depot]
 }
 
-func (x *Exchange) index(links []node.Link, root bool) {
+func (x *Exchange) index(links []node.Link, root bool, owed map[node.Link]time.Duration) {
 	for _, link := range links {
+		if since, owes := owed[link]; owes {
+			x.doors.owed[link] = since
+		}
 		if slot, proved := access.Member(link); proved {
 			home := x.cfg.Feed.Sight().Entry(slot).Depot
 			x.doors.byDepot[home] = append(x.doors.byDepot[home], door{slot, link, root})
@@ -44,36 +50,49 @@ func (x *Exchange) index(links []node.Link, root bool) {
 	}
 }
 
-// ring tells a callee of a call by way of its depot's roots and tree, which is cheapest. It reports whether there was any way to.
-func (x *Exchange) ring(ring wire.Ringer) (sent bool) {
-	callee := ring.Route().Callee
-	switch {
-	case x.cfg.Own() == nil || x.cfg.Feed.Blocklist().BlocksSlot(callee):
-		return false
-	case !x.cfg.Feed.Sight().Entry(callee).Occupied():
-		return true // it may be newer than the head, so the next ring tries again
-	}
-	return x.send(ring, callee, false) || x.ringAtDoors(ring)
+// doorsTo returns the doors of a callee's depot that no denial names.
+func (x *Exchange) doorsTo(callee uint32) []door {
+	return slices.DeleteFunc(slices.Clone(x.doorsOf(x.depotOf(callee))), func(d door) bool { return x.cfg.Feed.Blocklist().BlocksSlot(d.slot) })
 }
 
-// ringAtDoors signs a ring, so that every door can take it straight to the callee.
-func (x *Exchange) ringAtDoors(ring wire.Ringer) (sent bool) {
-	signed := &wire.SignedRing{Ringer: ring}
-	signed.Signature = x.cfg.Identity.Sign(signed.Statement(x.cfg.Feed.Sight().Network))
-	return x.send(signed, ring.Route().Callee, true)
+// firstDoors returns where a ring enters a callee's depot, and whether it needs a signature there. That is the callee's own link,
+// or else one door. The roots share the rings, since they also have the tree, and the other doors do while no root answers.
+func (x *Exchange) firstDoors(callee uint32) (doors []door, signed bool) {
+	all, wait := x.doorsTo(callee), x.answerTime(callee, 1)+x.allowance(callee)
+	live := those(all, func(d door) bool { return !x.owesWord(d.link, wait) })
+	if own := those(live, func(d door) bool { return d.slot == callee }); len(own) > 0 {
+		return own, false
+	}
+	isRoot := func(d door) bool { return d.root }
+	if roots := those(all, isRoot); len(roots) > 0 && !x.cfg.Feed.Sight().Settings().OldAgentsEnded {
+		return roots, false // agents of 0.9.1 skip a signed ring
+	}
+	if roots := those(live, isRoot); len(roots) > 0 {
+		live = roots
+	}
+	if len(live) == 0 {
+		return all, true
+	}
+	return live[x.draw()%uint64(len(live)):][:1], true
 }
 
-func (x *Exchange) send(ring wire.Message, callee uint32, toAll bool) (sent bool) {
-	depot, frame := x.depotOf(callee), wire.Encode(ring)
-	if own := x.cfg.Own(); own != nil && x.depotOf(own.Slot) == depot {
-		x.cfg.Rung(ring)
-		sent = true
+func those(doors []door, fits func(door) bool) []door {
+	return slices.DeleteFunc(slices.Clone(doors), func(d door) bool { return !fits(d) })
+}
+
+func (x *Exchange) heardSince(link node.Link, uptime time.Duration) bool {
+	return link.Silence() < x.env.Uptime()-uptime
+}
+
+// expectWord comes before a ring is sent on a link.
+func (x *Exchange) expectWord(link node.Link) {
+	if since, owes := x.doors.owed[link]; !owes || x.heardSince(link, since) {
+		x.doors.owed[link] = x.env.Uptime()
 	}
-	for _, d := range x.doorsOf(depot) {
-		if (d.root || toAll) && !x.cfg.Feed.Blocklist().BlocksSlot(d.slot) {
-			d.link.Send(frame)
-			sent = true
-		}
-	}
-	return sent
+}
+
+// owesWord reports whether a link has left a ring unacknowledged for some time.
+func (x *Exchange) owesWord(link node.Link, wait time.Duration) bool {
+	since, owes := x.doors.owed[link]
+	return owes && x.env.Uptime()-since >= wait && !x.heardSince(link, since)
 }

@@ -11,6 +11,7 @@
 //	carrier.go    the link of a machine without UDP
 //	line.go       one end of a circuit that carries a link
 //	forwarder.go  what the sockets hand over
+//	rings.go      how often to ring
 //	doors.go      where to ring
 //	depots.go     how long to wait for an answer
 package exchange

@@ -150,13 +150,14 @@ func (l *line) ring() {
 	if own := x.cfg.Own(); own != nil {
 		ring.Relay = own.Slot
 	}
-	if !x.ring(ring) {
+	sent := x.ring(ring)
+	if sent == nil {
 		l.decline(wire.NoWayToCallee)
 		return
 	}
 	x.env.After(x.answerTime(ring.Callee, dialTrips)+x.allowance(ring.Callee), func() {
 		if l.state == ringing {
-			x.ringAtDoors(ring)
+			sent.repeat()
 		}
 	})
 }

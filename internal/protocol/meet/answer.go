@@ -85,7 +85,7 @@ func (m *Meetings) forgetAnswers() {
 
 // Rung takes a Call that a relay has brought.
 func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
-	if r.Ticket != 0 && len(r.Call) == greeting.CallSize {
+	if r.Ticket != 0 && greeting.IsCall(r.Call) {
 		m.called(arrival{call: r.Call, at: m.Uptime(), ring: r, relay: relay})
 	}
 }

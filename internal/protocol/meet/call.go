@@ -106,6 +106,7 @@ func (c *Call) begin() {
 		}
 	}
 	c.state, c.route, c.called = calling, route{}, m.cfg.Head().Entry(slot).Fingerprint
+	m.party.CallsOldAgents = !m.cfg.Head().Settings().OldAgentsEnded
 	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint, Since: m.since}, c.called)
 	c.began, c.sentAt, c.deadline = now, now, now+c.lead()
 	m.calls[greeting.IDOf(c.outgoing.Call)] = c

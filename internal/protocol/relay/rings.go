@@ -17,15 +17,17 @@ import (
 const (
 	// A machine passes a ring on once in ringLife, although it may come from both parents. It is shorter than a relay's pause between rings.
 	ringLife = 500 * time.Millisecond
-	// One link may bring ringRate rings a second, after the first ringBurst.
-	ringRate, ringBurst = 1000, 2000
+	// One link may bring ringRate rings a second, after the first ringBurst. That is more than one relay can make.
+	ringRate, ringBurst = 8000, 2000
+	// forgedRate is how many bad signatures are checked in a second.
+	forgedRate = 1000
 )
 
 // rings is the way from a relay to a machine that is called. A ring enters the depot at a door, and goes down the tree.
 // Ranks alone do not say where that leads, so each machine tells its parents whether others hang from it.
 // A parent that is no door gets the ring from below.
 //
-// The tree may be dead. So a relay that gets no answer signs the ring, and each door then sends that straight to the callee too.
+// The tree may be dead. So a relay signs the ring, and the door sends that straight to the callee too.
 type rings struct {
 	*Relay
 	seen recent[wire.Ring]
@@ -37,7 +39,7 @@ type rings struct {
 
 func newRings(r *Relay) rings {
 	return rings{Relay: r, seen: recent[wire.Ring]{life: ringLife}, parents: map[node.Link]bool{},
-		fromBelow: rate.NewLimiter(ringRate, ringBurst), forged: rate.NewLimiter(ringRate, answerBurst)}
+		fromBelow: rate.NewLimiter(ringRate, ringBurst), forged: rate.NewLimiter(forgedRate, answerBurst)}
 }
 
 // review is a part of the repair loop.
@@ -61,6 +63,7 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Door:
 		return r.serveDoor(link)
+	case *wire.RingTaken: // the relay goes by the link's silence
 	case *wire.DoorsBelow:
 		r.doors.reported(link, m)
 	case *wire.RingReport:
@@ -100,6 +103,9 @@ func (s *rings) rung(from *tie, message wire.Message) {
 	}
 	if _, member := access.Member(from.link); member && s.allows(from.rings) {
 		s.take(message, from.below == 0)
+		if from.below == 0 {
+			node.Send(from.link, new(wire.RingTaken))
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	kindSignedRing
 )
 
+const kindRingTaken Kind = 113
+
 // MaxDoors is how many doors a depot wants.
 const MaxDoors = 8
 
@@ -21,6 +23,7 @@ func init() {
 	define[DoorsBelow](64)
 	define[Doors](64)
 	define[SignedRing](1 << 10)
+	define[RingTaken](8)
 }
 
 // Door is the message of a link that a door keeps to the outside, and that carries no heads. The door sends an
@@ -79,6 +82,15 @@ func (m *SignedRing) codeRinger(c *codec.Coder) {
 	}
 	m.Ringer.Code(c)
 }
+
+// RingTaken tells a relay that a ring has entered the depot, so that the relay need not try the other doors.
+type RingTaken struct{}
+
+// Code implements codec.Value.
+func (*RingTaken) Code(*codec.Coder) {}
+
+// Kind implements Message.
+func (*RingTaken) Kind() Kind { return kindRingTaken }
 
 // RingTag returns the bytes that come before a SignedRing in a datagram.
 func RingTag(network trust.Hash) [4]byte { return [4]byte(network[20:]) }

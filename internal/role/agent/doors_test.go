@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/broadcast"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/node"
@@ -262,12 +263,12 @@ func TestDoorsWorkBesideOlderRelaysAndRoots(t *testing.T) {
 	t.Parallel()
 	for _, older := range []string{"relays", "roots"} {
 		t.Run(older, func(t *testing.T) {
-			w := newWAN(t, 6, 2)
+			w := newWAN(t, 6, 2, trusttest.ThirdRules)
 			leeds, york := w.hidden("leeds", 3), w.hidden("york", 12)
 			old := map[string][]*sim.Node{"relays": nodesOf(w.relays...), "roots": nodesOf(york[:2]...)}[older]
 			w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 				switch m.(type) {
-				case *wire.Door, *wire.Doors, *wire.DoorsBelow, *wire.SignedRing:
+				case *wire.Door, *wire.Doors, *wire.DoorsBelow, *wire.SignedRing, *wire.RingTaken:
 					return !slices.Contains(old, from) && !slices.Contains(old, to)
 				}
 				return true

@@ -22,11 +22,11 @@ func TestColdPairsMeetInDatagramsWithTheCoordinatorDead(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		caller, callee, path string
-		// legs counts the trips of a datagram until both gates have passed. The step from a root to its leaf is one.
+		// legs counts the trips of a datagram until both gates have passed. The callee is a door, so it is rung on its own link.
 		legs time.Duration
 	}{
-		{"public", "public", "direct", 3}, {"random", "public", "direct", 3}, {"public", "random", "direct", 5},
-		{"easy", "easy", "direct", 6}, {"easy", "random", "relayed", 7}, {"random", "random", "relayed", 7},
+		{"public", "public", "direct", 3}, {"random", "public", "direct", 3}, {"public", "random", "direct", 4},
+		{"easy", "easy", "direct", 5}, {"easy", "random", "relayed", 6}, {"random", "random", "relayed", 6},
 	} {
 		t.Run(c.caller+" to "+c.callee, func(t *testing.T) {
 			w := newWAN(t, 1, 2)

@@ -72,6 +72,8 @@ type Party struct {
 	Identity trust.PrivateKey
 	Verifier *trust.Verifier
 	Entropy  io.Reader
+	// CallsOldAgents has Calls encrypt their padding, as agents of 0.9.1 need. A ring then has to carry it.
+	CallsOldAgents bool
 }
 
 func (p *Party) statement(purpose string, transcript, body []byte) trust.Statement {

@@ -54,15 +54,23 @@ func (h *handshake) run(t testing.TB) {
 func TestNoByteOfAHandshakeCanChange(t *testing.T) {
 	h := shake(t)
 	decline := h.callee.ReadCall(h.outgoing.Call, calleePrint).Decline(Busy)
+	h.caller.CallsOldAgents = true
+	old := h.caller.Call(Caller{}, calleePrint)
+	if len(Unpadded(old.Call)) != CallSize || len(Unpadded(h.outgoing.Call)) != unpaddedSize {
+		t.Error("a ring must carry the padding only if it is encrypted")
+	}
+	opensCall := func(d []byte) bool { return h.callee.ReadCall(d, calleePrint) != nil }
 	for name, c := range map[string]struct {
 		datagram []byte
 		from     int // the bytes before it only say where the datagram goes
 		opens    func([]byte) bool
 	}{
-		"call":    {h.outgoing.Call, headerSize, func(d []byte) bool { return h.callee.ReadCall(d, calleePrint) != nil }},
-		"decline": {decline, 0, func(d []byte) bool { return h.outgoing.ReadDecline(d) != 0 }},
-		"answer":  {h.answer, headerSize + idSize, func(d []byte) bool { g, _ := h.outgoing.ReadAnswer(d); return g != nil }},
-		"confirm": {h.confirm, headerSize + idSize, func(d []byte) bool { return h.far.ReadConfirm(d) != nil }},
+		"call":                {h.outgoing.Call, headerSize, func(d []byte) bool { return len(d) != unpaddedSize && opensCall(d) }},
+		"call in a ring":      {Unpadded(h.outgoing.Call), headerSize, opensCall},
+		"call for old agents": {old.Call, headerSize, opensCall},
+		"decline":             {decline, 0, func(d []byte) bool { return h.outgoing.ReadDecline(d) != 0 }},
+		"answer":              {h.answer, headerSize + idSize, func(d []byte) bool { g, _ := h.outgoing.ReadAnswer(d); return g != nil }},
+		"confirm":             {h.confirm, headerSize + idSize, func(d []byte) bool { return h.far.ReadConfirm(d) != nil }},
 	} {
 		for i := c.from; i < len(c.datagram); i++ {
 			changed := slices.Clone(c.datagram)

@@ -1,6 +1,7 @@
 package greeting
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"encoding/binary"
 	"slices"
@@ -12,8 +13,23 @@ import (
 	"meshlock/internal/protocol/circuit/lane"
 )
 
-// CallSize is the length of every Call. No Answer is longer.
-const CallSize = 640
+// CallSize is the length of a Call with its padding of zeros. No Answer is longer, so a forged source gains nothing.
+// A ring comes from a relay, and leaves the padding out.
+const CallSize, unpaddedSize = 640, headerSize + keySize + callerSize + 8 + macSize
+
+// Unpadded returns a Call as a ring brings it.
+func Unpadded(call []byte) []byte {
+	var zeros [CallSize - unpaddedSize]byte
+	if len(call) == CallSize && bytes.HasSuffix(call, zeros[:]) {
+		return call[:unpaddedSize]
+	}
+	return call
+}
+
+// IsCall reports whether a datagram has the form of a Call, with or without its padding.
+func IsCall(datagram []byte) bool {
+	return lane.TypeOf(datagram) == lane.Call && (len(datagram) == CallSize || len(datagram) == unpaddedSize)
+}
 
 const callerSize, declineSize = 4 + 16, headerSize + idSize + 1 + macSize
 
@@ -68,19 +84,25 @@ type Outgoing struct {
 	own    ephemeral
 	caller Caller
 	callee [16]byte
+	// size is that of the Call without the padding that lies outside its encryption.
+	size int
 }
 
 // Call begins a handshake with the machine whose credential has a fingerprint.
 func (p *Party) Call(caller Caller, callee [16]byte) *Outgoing {
-	o := &Outgoing{party: p, own: p.newEphemeral(), caller: caller, callee: callee}
-	_, o.Call = o.write()
+	o := &Outgoing{party: p, own: p.newEphemeral(), caller: caller, callee: callee, size: unpaddedSize}
+	if p.CallsOldAgents {
+		o.size = CallSize
+	}
+	_, call := o.write()
+	o.Call = append(call, make([]byte, CallSize-o.size)...)
 	return o
 }
 
 // write gives the same Call each time. Each Answer is read in a state of its own, so a false one spoils nothing.
 func (o *Outgoing) write() (*noise.HandshakeState, []byte) {
 	state := o.party.begin(&o.own, noise.Config{Pattern: noise.HandshakeNN, Initiator: true, PresharedKey: o.party.keyFor("call key", o.callee)[:]})
-	payload := make([]byte, CallSize-headerSize-keySize-macSize)
+	payload := make([]byte, o.size-headerSize-keySize-macSize)
 	binary.BigEndian.PutUint32(payload, o.caller.Slot)
 	copy(payload[4:], o.caller.Fingerprint[:])
 	binary.BigEndian.PutUint64(payload[callerSize:], o.caller.Since)
@@ -126,12 +148,12 @@ type Incoming struct {
 
 // ReadCall returns nil unless a datagram is a Call for the credential that has a fingerprint.
 func (p *Party) ReadCall(datagram []byte, own [16]byte) *Incoming {
-	if len(datagram) != CallSize || lane.TypeOf(datagram) != lane.Call {
+	if !IsCall(datagram) {
 		return nil
 	}
 	in := &Incoming{ID: IDOf(datagram), party: p, callee: own}
 	in.state = p.begin(&in.own, noise.Config{Pattern: noise.HandshakeNN, PresharedKey: p.keyFor("call key", own)[:]})
-	payload, _, _, err := in.state.ReadMessage(nil, datagram[headerSize:])
+	payload, _, _, err := in.state.ReadMessage(nil, Unpadded(datagram)[headerSize:])
 	if err != nil {
 		return nil
 	}

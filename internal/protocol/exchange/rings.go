@@ -1,0 +1,106 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A ring that a door has taken is repeated at all doors once in repeatEvery for each depot, after the first repeatBurst.
+// Its callee is nearly always slow or switched off, and more rings would only fill the depot's line.
+const repeatEvery, repeatBurst = 500 * time.Millisecond, 16
+
+// A sentRing is one ring on its way to a callee. It enters the depot at one door, and at all of them only if that brings no answer.
+type sentRing struct {
+	exchange *Exchange
+	ring     wire.Ringer
+	// It was last sent at an uptime, and first on these links.
+	at    time.Duration
+	links []node.Link
+	// charged says that its repeat has counted against the depot's allowance.
+	charged bool
+}
+
+// ring tells a callee of a call. It returns nil if there is no way to.
+func (x *Exchange) ring(ring wire.Ringer) *sentRing {
+	r, callee := &sentRing{exchange: x, ring: ring, at: x.env.Uptime()}, ring.Route().Callee
+	switch {
+	case x.cfg.Own() == nil || x.cfg.Feed.Blocklist().BlocksSlot(callee):
+		return nil
+	case !x.cfg.Feed.Sight().Entry(callee).Occupied():
+		return r // it may be newer than the head, so the repeat tries again
+	}
+	doors, signed := x.firstDoors(callee)
+	if r.links = r.send(doors, signed); len(r.links) == 0 && !x.atHome(callee) {
+		return nil
+	}
+	return r
+}
+
+// taken reports whether a door that got the ring has spoken since. Each door acknowledges its rings.
+func (r *sentRing) taken() bool {
+	return slices.ContainsFunc(r.links, func(link node.Link) bool { return r.exchange.heardSince(link, r.at) })
+}
+
+// repeat sends the ring to every door, unless the depot has taken it and has had its share of repeats.
+func (r *sentRing) repeat() {
+	x, callee := r.exchange, r.ring.Route().Callee
+	if r.taken() {
+		if r.charged = x.chargeRepeat(callee); !r.charged {
+			return
+		}
+	}
+	r.at = x.env.Uptime()
+	r.send(x.doorsTo(callee), true)
+}
+
+// answered follows the callee's first word by UDP. A repeat that is answered at once was needed, and costs the depot's allowance nothing.
+func (r *sentRing) answered() {
+	x, callee := r.exchange, r.ring.Route().Callee
+	took := x.env.Uptime() - r.at
+	if x.noteAnswer(callee, took); r.charged && took <= x.answerTime(callee, 1) {
+		x.refundRepeat(callee)
+	}
+}
+
+// send returns the links that got the ring. A signature lets a door take the ring straight to the callee, whatever has become of the tree.
+func (r *sentRing) send(doors []door, signed bool) (links []node.Link) {
+	x, message := r.exchange, wire.Message(r.ring)
+	if signed {
+		s := &wire.SignedRing{Ringer: r.ring}
+		s.Signature = x.cfg.Identity.Sign(s.Statement(x.cfg.Feed.Sight().Network))
+		message = s
+	}
+	if x.atHome(r.ring.Route().Callee) {
+		x.cfg.Rung(message)
+	}
+	frame := wire.Encode(message)
+	for _, d := range doors {
+		x.expectWord(d.link)
+		d.link.Send(frame)
+		links = append(links, d.link)
+	}
+	return links
+}
+
+func (x *Exchange) atHome(callee uint32) bool {
+	own := x.cfg.Own()
+	return own != nil && x.depotOf(own.Slot) == x.depotOf(callee)
+}
+
+// ringFor returns the ring that brings a caller's Call.
+func (b *bridge) ringFor(ticket uint64, hints greeting.Hints) *wire.DatagramRing {
+	x, caller, callee := b.exchange, b.ends[0].way, b.request.Callee
+	if caller.carrier != nil {
+		hints |= greeting.CallerOnLink
+	}
+	if x.onLinks(callee) {
+		hints |= greeting.DepotOnLinks
+	}
+	own := x.cfg.Own()
+	return &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: callee, Ticket: ticket}, Name: own.Name, From: caller.origin.From,
+		Call: greeting.Hinted(greeting.Unpadded(b.request.Datagram), hints)}
+}
