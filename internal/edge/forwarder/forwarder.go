@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,9 @@ import (
 
 const (
 	// maxOutgoing bounds the batches that Send lets wait for the socket.
-	maxOutgoing = 1024
+	maxOutgoing = 4096
+	// A port has a socket for each processor, and maxSockets at most.
+	maxSockets = 8
 	// readPause follows a failure to read.
 	readPause = 10 * time.Millisecond
 )
@@ -51,13 +54,8 @@ type Forwarder struct {
 
 type udpPort struct {
 	number   uint16
-	socket   *tunnel.BatchSocket
-	outgoing chan batch
-}
-
-type batch struct {
-	to        lane.Origin
-	datagrams [][]byte
+	sockets  []*tunnel.BatchSocket
+	outgoing chan tunnel.Run
 }
 
 // New returns a Forwarder that has no port open.
@@ -90,19 +88,27 @@ func (f *Forwarder) Open(ports []uint16, events lane.Events) (err error) {
 }
 
 func (f *Forwarder) openUDP(address netip.AddrPort, events lane.Events) error {
-	socket, err := tunnel.OpenBatchSocket(f.Network, address)
+	opened, err := tunnel.OpenBatchSockets(f.Network, address, min(runtime.GOMAXPROCS(0), maxSockets))
 	if err != nil {
 		return fmt.Errorf("UDP port %d: %w", address.Port(), err)
 	}
-	port := &udpPort{address.Port(), socket, make(chan batch, maxOutgoing)}
-	f.udp = port
-	go f.read(socket, events)
-	go func() {
-		for b := range port.outgoing {
-			_ = socket.Send(b.to, b.datagrams) // as if they were lost
-		}
-	}()
+	f.udp = &udpPort{address.Port(), opened, make(chan tunnel.Run, maxOutgoing)}
+	for _, socket := range opened {
+		go f.read(socket, events)
+	}
+	go f.udp.write()
 	return nil
+}
+
+// write sends what Send has queued, all that waits in one batch.
+func (p *udpPort) write() {
+	for first := range p.outgoing {
+		runs := []tunnel.Run{first}
+		for range len(p.outgoing) {
+			runs = append(runs, <-p.outgoing)
+		}
+		p.sockets[0].Send(runs)
+	}
 }
 
 func (f *Forwarder) closeAllBut(ports []uint16) {
@@ -113,7 +119,9 @@ func (f *Forwarder) closeAllBut(ports []uint16) {
 		}
 	}
 	if f.udp != nil && slices.Index(ports, f.udp.number) != 0 {
-		f.udp.socket.Close()
+		for _, socket := range f.udp.sockets {
+			socket.Close()
+		}
 		close(f.udp.outgoing)
 		f.udp = nil
 	}
@@ -147,7 +155,7 @@ func (f *Forwarder) Send(to lane.Origin, datagrams [][]byte) {
 	defer f.control.Unlock()
 	if f.udp != nil {
 		select {
-		case f.udp.outgoing <- batch{to, datagrams}:
+		case f.udp.outgoing <- tunnel.Run{To: to, Datagrams: datagrams}:
 		default:
 		}
 	}
@@ -156,7 +164,8 @@ func (f *Forwarder) Send(to lane.Origin, datagrams [][]byte) {
 func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
 	var datagrams [][]byte
 	var origins []lane.Origin
-	send := func(to lane.Origin, run [][]byte) { _ = socket.Send(to, run) } // as if they were lost
+	var runs []tunnel.Run
+	send := func(to lane.Origin, run [][]byte) { runs = append(runs, tunnel.Run{To: to, Datagrams: run}) }
 	for {
 		var err error
 		datagrams, origins, err = socket.Receive(datagrams, origins)
@@ -165,7 +174,9 @@ func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
 		} else if err != nil {
 			time.Sleep(readPause)
 		}
+		runs = runs[:0]
 		f.forward(datagrams, origins, events, send)
+		socket.Send(runs)
 	}
 }
 

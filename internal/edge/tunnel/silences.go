@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"meshlock/internal/protocol/circuit/lane"
 )
 
 const (
@@ -27,19 +29,32 @@ type silence struct {
 	first, last time.Time // of the datagrams sent
 }
 
-func (s *silences) heard(from netip.AddrPort) {
+func (s *silences) heard(origins []lane.Origin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.of, from)
+	for i, origin := range origins {
+		if i == 0 || origin != origins[i-1] {
+			delete(s.of, origin.From)
+		}
+	}
 }
 
-func (s *silences) sending(to netip.AddrPort, now time.Time) *ration {
+// sending returns the ration of each run.
+func (s *silences) sending(runs []Run, now time.Time) []*ration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now.Sub(s.swept) >= lull {
 		s.swept = now
 		maps.DeleteFunc(s.of, func(_ netip.AddrPort, q *silence) bool { return now.Sub(q.last) >= lull })
 	}
+	rations := make([]*ration, len(runs))
+	for i, run := range runs {
+		rations[i] = s.rationOf(run.To.From, now)
+	}
+	return rations
+}
+
+func (s *silences) rationOf(to netip.AddrPort, now time.Time) *ration {
 	q := s.of[to]
 	if q == nil || now.Sub(q.last) >= lull {
 		q = &silence{first: now}

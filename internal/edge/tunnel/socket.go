@@ -46,18 +46,25 @@ type systemBind struct {
 }
 
 func (b *systemBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneSocket) }}
+	socket, err := listenEverywhere(port, tuneSocket)
+	if err != nil {
+		return nil, 0, err
+	}
+	b.socket.Store(socket)
+	return []conn.ReceiveFunc{newTrainReader(socket, &b.thaw, trainsAtOnce).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
+}
+
+func listenEverywhere(port uint16, prepare func(fd uintptr)) (*net.UDPConn, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return raw.Control(prepare) }}
 	// For "udp", package net would go by the addresses that the host had when the process first looked.
 	opened, err := config.ListenPacket(context.Background(), "udp6", ":"+strconv.Itoa(int(port)))
 	if errors.Is(err, unix.EAFNOSUPPORT) {
 		opened, err = config.ListenPacket(context.Background(), "udp4", ":"+strconv.Itoa(int(port)))
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	socket := opened.(*net.UDPConn)
-	b.socket.Store(socket)
-	return []conn.ReceiveFunc{newTrainReader(socket, &b.thaw).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
+	return opened.(*net.UDPConn), nil
 }
 
 // tuneSocket ignores failures: the socket may have one IP version only, and the agent no privilege.
@@ -89,8 +96,8 @@ type trainReader struct {
 	arrived time.Time
 }
 
-func newTrainReader(socket *net.UDPConn, thaw *thaw) *trainReader {
-	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, trainsAtOnce), thaw: thaw}
+func newTrainReader(socket *net.UDPConn, thaw *thaw, atOnce int) *trainReader {
+	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, atOnce), thaw: thaw}
 	for i := range r.room {
 		r.room[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 192)}
 	}

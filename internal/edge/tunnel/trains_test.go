@@ -1,8 +1,10 @@
 package tunnel_test
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,11 +21,13 @@ func TestDeadNeighboursDoNotStallARelaysSocket(t *testing.T) {
 	var relay *tunnel.BatchSocket
 	var live *net.UDPConn
 	in.do(func() {
-		relay, live = must(tunnel.OpenBatchSocket(nil, netip.AddrPort{})), must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(10, 9, 0, 1)}))
+		relay, live = must(tunnel.OpenBatchSockets(nil, netip.AddrPort{}, 1))[0], must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(10, 9, 0, 1)}))
 	})
 	defer relay.Close()
 	defer live.Close()
-	send := func(to netip.AddrPort) { _ = relay.Send(lane.Origin{From: to}, [][]byte{make([]byte, 1000)}) }
+	send := func(to netip.AddrPort) {
+		relay.Send([]tunnel.Run{{To: lane.Origin{From: to}, Datagrams: [][]byte{make([]byte, 1000)}}})
+	}
 	sendToTheDead := func() {
 		for n := range byte(4) {
 			send(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, 2 + n}), 9))
@@ -40,4 +44,54 @@ func TestDeadNeighboursDoNotStallARelaysSocket(t *testing.T) {
 		send(live.LocalAddr().(*net.UDPAddr).AddrPort())
 		_, _ = live.Read(make([]byte, 1000))
 	})
+}
+
+func TestARelaysSocketsShareAPortAndSendPastARunThatFails(t *testing.T) {
+	t.Parallel()
+	in := newNamespace(t)
+	in.sh("ip link set lo up")
+	relay, ends := []*tunnel.BatchSocket(nil), make([]*net.UDPConn, 32)
+	port := netip.MustParseAddrPort("0.0.0.0:7413")
+	in.do(func() {
+		relay = must(tunnel.OpenBatchSockets(nil, port, 2))
+		if _, err := tunnel.OpenBatchSockets(nil, port, 2); err == nil {
+			t.Error("a second relay has opened the same port")
+		}
+		for i := range ends {
+			ends[i] = must(net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, byte(2+i%2)), Port: 7413}))
+		}
+	})
+	heard, used := make(chan lane.Origin), make([]atomic.Bool, 2)
+	for i, socket := range relay {
+		defer socket.Close()
+		go func() {
+			for _, origins, err := socket.Receive(nil, nil); err == nil; _, origins, err = socket.Receive(nil, nil) {
+				for _, origin := range origins {
+					used[i].Store(true)
+					heard <- origin
+				}
+			}
+		}()
+	}
+	sent := [][]byte{[]byte("one"), []byte("two"), []byte("three")}
+	var runs []tunnel.Run
+	returns(t, func() {
+		for _, end := range ends {
+			must(end.Write([]byte("hello")))
+			runs = append(runs, tunnel.Run{To: <-heard, Datagrams: sent}, tunnel.Run{To: lane.Origin{From: netip.MustParseAddrPort("192.0.2.1:9")}, Datagrams: sent})
+		}
+		relay[0].Send(runs)
+		for _, end := range ends { // each takes datagrams only from the address that it has called
+			for _, want := range sent {
+				got := make([]byte, 100)
+				if got = got[:must(end.Read(got))]; !bytes.Equal(got, want) {
+					t.Errorf("got %q in place of %q", got, want)
+				}
+			}
+			end.Close()
+		}
+	})
+	if !used[0].Load() || !used[1].Load() {
+		t.Error("one socket got all senders")
+	}
 }
