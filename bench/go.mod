@@ -4,13 +4,13 @@ go 1.26.6
 
 require (
 	github.com/flynn/noise v1.1.0
+	github.com/tailscale/wireguard-go v0.0.0-20261204003109-5d2f71d36889
 	go.etcd.io/etcd/api/v3 v3.7.5
 	go.etcd.io/etcd/client/pkg/v3 v3.7.5
 	go.etcd.io/etcd/client/v3 v3.7.5
 	go.etcd.io/etcd/server/v3 v3.7.5
 	go.uber.org/zap v1.27.1
 	golang.org/x/sync v0.25.0
-	golang.zx2c4.com/wireguard v0.0.0-20261024220952-b3bc704ef0ee
 	google.golang.org/grpc v1.83.2
 	meshlock v0.0.0
 	tailscale.com v1.102.5

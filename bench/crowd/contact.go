@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit/lane"

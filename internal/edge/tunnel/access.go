@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tailscale/wireguard-go/tun"
+
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel/filter"
@@ -242,13 +244,13 @@ func (t *Tunnel) screenHeld(r *route, now time.Time) {
 }
 
 // screenQueued empties those of WireGuard's next packets that terms have forbidden since they passed, as after a freeze.
-func (t *Tunnel) screenQueued(buffers [][]byte, sizes []int, offset int) {
+func (t *Tunnel) screenQueued(slab []byte, packets []tun.ReadPacket) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i, buffer := range buffers {
-		packet := buffer[offset:][:sizes[i]]
+	for i, place := range packets {
+		packet := slab[place.Offset:][:place.Size]
 		if r := t.routes[destination(packet)]; r != nil && r.admitted && ownEcho(packet) == nil && !t.filterOf(r).StillPasses(packet) {
-			sizes[i] = 0
+			packets[i].Size = 0
 		}
 	}
 }

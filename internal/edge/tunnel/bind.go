@@ -8,18 +8,22 @@ import (
 	"sync"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/device"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 )
 
 // readPause follows a failure to read. Only closing ends a reader, or the machine would be deaf for good.
 const readPause = 10 * time.Millisecond
 
+// A receiveFunc waits for datagrams, and gives each one a buffer, a size and a sender. A size may be zero.
+type receiveFunc func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (n int, err error)
+
 // A transport is the part of a conn.Bind that has the socket.
 type transport interface {
-	Open(port uint16) ([]conn.ReceiveFunc, uint16, error)
+	Open(port uint16) ([]receiveFunc, uint16, error)
 	send(datagrams [][]byte, to conn.Endpoint, within *ration) error
 	Close() error
 	BatchSize() int
@@ -35,26 +39,51 @@ type watchedBind struct {
 	transport
 	tunnel *Tunnel
 	outbox *outbox
+	peers  *locations
 }
+
+// longestBatch is one train. Each peer keeps two lists of that length.
+const longestBatch = trainLength - 1
+
+func (b watchedBind) BatchSize() int { return min(longestBatch, b.transport.BatchSize()) }
 
 func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	receivers, port, err := b.transport.Open(port)
-	for i, receive := range receivers {
-		receivers[i] = func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
-			n, err := receive(datagrams, sizes, from)
-			if err != nil && !errors.Is(err, net.ErrClosed) {
-				time.Sleep(readPause)
-				return 0, nil
-			}
-			for j := range n {
-				if sizes[j] > 0 && !b.passes(datagrams[j][:sizes[j]], from[j]) {
-					sizes[j] = 0
-				}
-			}
-			return n, err
-		}
+	var watched []conn.ReceiveFunc
+	for _, receive := range receivers {
+		watched = append(watched, b.watch(receive))
 	}
-	return receivers, port, err
+	return watched, port, err
+}
+
+// watch gives each datagram an equal part of WireGuard's slab.
+func (b watchedBind) watch(receive receiveFunc) conn.ReceiveFunc {
+	batch := b.BatchSize()
+	datagrams, sizes, from := make([][]byte, batch), make([]int, batch), make([]conn.Endpoint, batch)
+	return func(slab []byte, packets []conn.ReceivedPacket) (passed int, err error) {
+		room := len(slab) / batch
+		for i := range datagrams {
+			datagrams[i] = slab[i*room:][:room]
+		}
+		n, err := receive(datagrams, sizes, from)
+		if err != nil && !errors.Is(err, net.ErrClosed) {
+			time.Sleep(readPause)
+			return 0, nil
+		}
+		var last *sender
+		for i := range n {
+			datagram := datagrams[i][:sizes[i]]
+			if len(datagram) < device.MinMessageSize || !b.passes(datagram, from[i]) {
+				continue
+			}
+			if last == nil || last.endpoint != from[i] || datagram[0] != device.MessageTransportType {
+				last = b.peers.senderOf(datagram, from[i])
+			}
+			packets[passed] = conn.ReceivedPacket{Offset: i * room, Size: len(datagram), Endpoint: last}
+			passed++
+		}
+		return passed, err
+	}
 }
 
 func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
@@ -69,13 +98,22 @@ func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 	return true
 }
 
-func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
+// Send takes the labels off WireGuard's own list, which it uses no further.
+func (b watchedBind) Send(datagrams [][]byte, peer conn.Endpoint, offset int) error {
 	if len(datagrams) == 0 {
+		return nil
+	}
+	last := labelOf(datagrams[len(datagrams)-1])
+	for i := range datagrams {
+		datagrams[i] = datagrams[i][offset:]
+	}
+	to := resolve(peer, datagrams[0])
+	if to == nil {
 		return nil
 	}
 	var within *ration
 	if carriesPacket(datagrams[0]) { // a batch is for one peer
-		r := b.tunnel.letOut(datagrams[len(datagrams)-1])
+		r := b.tunnel.letOut(last)
 		if r == nil {
 			return nil
 		}
@@ -116,9 +154,15 @@ func (b watchedBind) sendHandshake(datagram []byte, to conn.Endpoint) error {
 	return b.send([][]byte{datagram}, to, nil)
 }
 
-func (watchedBind) ParseEndpoint(text string) (conn.Endpoint, error) {
-	address, err := netip.ParseAddrPort(text)
-	return &endpoint{to: address}, err
+// ParseEndpoint is how a peer gets its location. The text is the peer's key.
+func (b watchedBind) ParseEndpoint(text string) (conn.Endpoint, error) {
+	var key device.NoisePublicKey
+	if err := key.FromHex(text); err != nil {
+		return nil, err
+	} else if l := b.peers.of(trust.NodeKey(key)); l != nil {
+		return l, nil
+	}
+	return nil, errors.New("no peer has that key")
 }
 
 func (watchedBind) SetMark(uint32) error { return nil }
@@ -136,7 +180,7 @@ type plainBind struct {
 	socket sockets.PacketConn
 }
 
-func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+func (b *plainBind) Open(port uint16) ([]receiveFunc, uint16, error) {
 	socket, err := b.network.ListenPacket(netip.AddrPortFrom(b.ip, port))
 	if err != nil {
 		return nil, 0, err
@@ -155,7 +199,7 @@ func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 		sizes[0], from[0] = n, &endpoint{to: sockets.Unmap(sender)}
 		return 1, nil
 	}
-	return []conn.ReceiveFunc{receive}, port, nil
+	return []receiveFunc{receive}, port, nil
 }
 
 func (b *plainBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) error {

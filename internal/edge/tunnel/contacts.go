@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/protocol/circuit/lane"
 )

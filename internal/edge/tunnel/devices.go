@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.zx2c4.com/wireguard/tun"
+	"github.com/tailscale/wireguard-go/tun"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
@@ -44,19 +44,12 @@ func (d tunDevice) Start(send func(packets [][]byte)) {
 }
 
 func (d tunDevice) read(send func(packets [][]byte)) {
-	// Each buffer fits any packet, because an administrator may raise the MTU.
-	// Pages that no packet reaches take no memory.
-	const room, offset = 1 << 16, 16
-	count := d.BatchSize()
-	memory := make([]byte, count*(room+offset))
-	buffers, packets, sizes := make([][]byte, count), make([][]byte, count), make([]int, count)
-	for i := range buffers {
-		buffers[i] = memory[i*(room+offset):][:room+offset]
-	}
+	// The slab fits the longest packet in the smallest segments, with their headers.
+	slab, places, packets := make([]byte, 1<<17), make([]tun.ReadPacket, d.BatchSize()), make([][]byte, d.BatchSize())
 	for failed := false; ; {
-		n, err := d.Read(buffers, sizes, offset)
-		for i := range n {
-			packets[i] = buffers[i][offset:][:sizes[i]]
+		n, err := d.Read(slab, places)
+		for i, place := range places[:n] {
+			packets[i] = slab[place.Offset:][:place.Size]
 		}
 		if n > 0 {
 			send(packets[:n])

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -10,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
-	"golang.zx2c4.com/wireguard/tun"
+	"github.com/tailscale/wireguard-go/device"
+	"github.com/tailscale/wireguard-go/tun"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
@@ -19,6 +18,10 @@ import (
 
 // lingerFor is how long WireGuard runs on after its last peer has gone.
 const lingerFor = 2 * time.Second
+
+// These count WireGuard's batches, each of which may hold on to 128 KiB. Every peer pays 8 bytes for each place in its queues.
+// When an inbound queue is full, datagrams wait in the socket. Staged batches wait for a handshake.
+const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 64, 32, 1024, 64
 
 // An engine is one run of WireGuard. It is also the tun.Device that WireGuard
 // sees, so that the machine's Device outlives it.
@@ -28,6 +31,7 @@ type engine struct {
 	bind      transport
 	socket    sendControl // nil if the Network's sockets have none
 	outbox    outbox
+	peers     locations
 	events    chan tun.Event
 }
 
@@ -63,12 +67,12 @@ func (t *Tunnel) startEngine() error {
 		e.bind = &systemBind{source: t.source, pace: pace{buffer: sendBuffer}}
 	}
 	e.bind = t.withPaths(e.bind)
-	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t, &e.outbox}, &device.Logger{
+	e.wireguard = device.NewDevice(e, e.watched(), &device.Logger{
 		Verbosef: device.DiscardLogf,
 		Errorf: func(format string, args ...any) {
 			t.config.Log.Debug("WireGuard error", "error", fmt.Sprintf(format, args...))
 		},
-	})
+	}, device.WithQueueInboundSize(inboundQueue), device.WithPeerQueueInboundSize(peerInboundQueue), device.WithPeerQueueOutboundSize(peerOutboundQueue), device.WithQueueStagedSize(stagedQueue))
 	t.freePort()
 	if err := e.start(t.private, t.Port()); err != nil {
 		e.wireguard.Close()
@@ -82,6 +86,8 @@ func (t *Tunnel) startEngine() error {
 	t.engine = e
 	return nil
 }
+
+func (e *engine) watched() watchedBind { return watchedBind{e.bind, e.tunnel, &e.outbox, &e.peers} }
 
 func (e *engine) start(private [32]byte, port uint16) error {
 	if err := e.setKey(private); err != nil {
@@ -148,8 +154,8 @@ func (e *engine) setKey(private [32]byte) error {
 }
 
 func (e *engine) addPeer(peer Peer) error {
-	endpoint := netip.AddrPortFrom(peer.Endpoint.Addr().WithZone(""), peer.Endpoint.Port()) // a zone is free text
-	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%s\nallowed_ip=%s/32\n", peer.Key, endpoint, peer.Address))
+	e.peers.add(peer.Key, netip.AddrPortFrom(peer.Endpoint.Addr().WithZone(""), peer.Endpoint.Port()))
+	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%[1]s\nallowed_ip=%s/32\n", peer.Key, peer.Address))
 }
 
 // preparePeer makes a record that has no address and does not run, so that addPeer is quick.
@@ -160,11 +166,11 @@ func (e *engine) preparePeer(key trust.NodeKey) {
 // detachPeer leaves a peer nowhere to send to. Stop waits for its goroutines,
 // and unlike WireGuard's RemovePeer holds no lock that other peers need.
 func (e *engine) detachPeer(key trust.NodeKey) (stop func()) {
+	e.peers.remove(key)
 	peer := e.wireguard.LookupPeer(device.NoisePublicKey(key))
 	if peer == nil {
 		return func() {}
 	}
-	peer.SetEndpointFromPacket(nil)
 	return peer.Stop
 }
 
@@ -174,34 +180,29 @@ func (e *engine) removePeer(key trust.NodeKey) { e.wireguard.RemovePeer(device.N
 func (e *engine) dropSession(key trust.NodeKey) (initiate func()) {
 	peer := e.wireguard.LookupPeer(device.NoisePublicKey(key))
 	peer.ExpireCurrentKeypairs()
-	peer.FlushStagedPackets()
+	peer.FlushStagedPackets(0)
 	return func() { _ = peer.SendHandshakeInitiation(false) } // WireGuard logs it and retries
 }
 
 // respond answers an initiation if it is a current peer's.
 func (e *engine) respond(to *initiation) {
-	var message device.MessageInitiation
-	if _, err := binary.Decode(to.datagram, binary.LittleEndian, &message); err != nil {
-		return
-	}
-	if peer := e.wireguard.ConsumeMessageInitiation(&message); peer != nil {
-		peer.SetEndpointFromPacket(to.from)
-		_ = peer.SendHandshakeResponse() // WireGuard logs it, and the peer tries again
+	if peer := e.wireguard.ConsumeMessageInitiation(parseInitiation(to.datagram), e.peers.senderOf(to.datagram, to.from)); peer != nil {
+		_ = peer.SendHandshakeResponse(false) // WireGuard logs it, and the peer tries again
 	}
 }
 
 func (e *engine) resend(datagram []byte, to netip.AddrPort) {
-	watchedBind{e.bind, e.tunnel, &e.outbox}.sendFirst(datagram, &endpoint{to: to})
+	e.watched().sendFirst(datagram, &endpoint{to: to})
 }
 
 // Read is where packets wait after a freeze. No lock that a removal needs is held here, and letOut has yet to check them.
-func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
-	n, err := e.outbox.pop(buffers, sizes, offset)
+func (e *engine) Read(slab []byte, packets []tun.ReadPacket) (int, error) {
+	n, err := e.outbox.pop(slab, packets)
 	if n > 0 {
 		e.bind.awaitNews()
 	}
 	if n > 0 && e.outbox.isOutdated() {
-		e.tunnel.screenQueued(buffers[:n], sizes, offset)
+		e.tunnel.screenQueued(slab, packets[:n])
 	}
 	return n, err
 }
@@ -227,7 +228,7 @@ func (e *engine) File() *os.File           { return nil }
 func (e *engine) MTU() (int, error)        { return MTU, nil }
 func (e *engine) Name() (string, error)    { return "meshlock", nil }
 func (e *engine) Events() <-chan tun.Event { return e.events }
-func (e *engine) BatchSize() int           { return e.bind.BatchSize() }
+func (e *engine) BatchSize() int           { return e.watched().BatchSize() }
 
 // Status returns WireGuard's state in the text of its configuration protocol,
 // as wg(8) reads it. That includes the private node key.

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -13,7 +12,7 @@ func (t *Tunnel) Overfill(address netip.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	packet, _ := newPacket(t.address, address, header.UDPProtocolNumber, 1000)
-	t.enqueue(t.routes[address], slices.Repeat([][]byte{packet}, 2*device.QueueOutboundSize)...)
+	t.enqueue(t.routes[address], slices.Repeat([][]byte{packet}, 2*peerOutboundQueue)...)
 }
 
 // StallReader stops WireGuard's reader at the end of its next buffer, until it is released.

@@ -1,12 +1,13 @@
 package tunnel_test
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
 	"testing"
 
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
@@ -118,6 +119,7 @@ type tap struct {
 	initiations []string // distinct ones
 	holding     bool
 	held        []func()
+	diverted    netip.AddrPort
 }
 
 type tappedConn struct {
@@ -135,6 +137,7 @@ func (c tappedConn) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.datagrams++
+	to = cmp.Or(w.diverted, to)
 	if datagram[0] == device.MessageInitiationType && !slices.Contains(w.initiations, string(datagram)) {
 		w.initiations = append(w.initiations, string(datagram))
 	}
@@ -150,6 +153,13 @@ func (w *tap) counts() (datagrams, initiations int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.datagrams, len(w.initiations)
+}
+
+// divert sends all that follows to one address.
+func (w *tap) divert(to netip.AddrPort) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.diverted = to
 }
 
 func (w *tap) hasSent() bool {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.zx2c4.com/wireguard/tun/netstack"
+	"github.com/tailscale/wireguard-go/tun/netstack"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"pgregory.net/rapid"
 

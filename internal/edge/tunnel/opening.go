@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/device"
 )
 
 // WireGuard waits five seconds before it retries a handshake. Between peers

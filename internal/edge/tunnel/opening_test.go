@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel/tunneltest"

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tailscale/wireguard-go/device"
+	"github.com/tailscale/wireguard-go/tun"
 )
 
 const (
@@ -99,17 +102,18 @@ func (o *outbox) outdate() {
 
 func (o *outbox) isOutdated() bool { return o.outdated.Load() > 0 }
 
-func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {
+// pop packs packets into a slab, as a tun.Reader does. WireGuard copies a few small ones out, and so keeps no slab for them.
+func (o *outbox) pop(slab []byte, packets []tun.ReadPacket) (int, error) {
 	if len(o.rest) == 0 && !o.swap() {
 		return 0, os.ErrClosed
 	}
 	n := 0
-	for ; n < len(buffers) && len(o.rest) > 0; n++ {
+	for at := tun.ReadPacketSpacing; n < len(packets) && len(o.rest) > 0; n++ { // a whole batch of the longest fits
 		const head = 2 + 4
 		packet := o.rest[head:][:binary.LittleEndian.Uint16(o.rest)]
-		sizes[n] = copy(buffers[n][offset:], packet)
-		label{destination(packet), binary.LittleEndian.Uint32(o.rest[2:])}.putIn(buffers[n])
-		o.rest = o.rest[head+len(packet):]
+		packets[n] = tun.ReadPacket{Offset: at, Size: copy(slab[at:], packet)}
+		label{destination(packet), binary.LittleEndian.Uint32(o.rest[2:])}.putIn(slab[at-device.MessageTransportHeaderSize-labelSize:])
+		o.rest, at = o.rest[head+len(packet):], at+len(packet)+tun.ReadPacketSpacing
 	}
 	return n, nil
 }

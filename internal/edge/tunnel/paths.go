@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/protocol/circuit/lane"
 )
@@ -98,7 +98,7 @@ func (t *Tunnel) withPaths(under transport) *pathBind {
 	return &pathBind{transport: under, tunnel: t, table: &t.paths, delivered: make(chan delivery, maxDelivered)}
 }
 
-func (b *pathBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+func (b *pathBind) Open(port uint16) ([]receiveFunc, uint16, error) {
 	receivers, port, err := b.transport.Open(port)
 	if err != nil {
 		return nil, 0, err

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/device"
 
 	"meshlock/internal/core/trust"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tailscale/wireguard-go/device"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/device"
 
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
@@ -134,7 +134,7 @@ func TestRemovalDoesNotWaitForAFloodedUplink(t *testing.T) {
 	t.Parallel()
 	a, b, c, j := newHub(t, nil)
 	sent := flood(a, b)
-	edgetest.Eventually(t, "the queues are full", func() bool { return sent.Load() > device.QueueOutboundSize && a.Backlogged() })
+	edgetest.Eventually(t, "the queues are full", func() bool { return sent.Load() > device.DefaultQueueOutboundSize && a.Backlogged() })
 	returns(t, func() { a.RemovePeer(b.Peer.Address) })
 	exchange(a, c)
 	j.end()

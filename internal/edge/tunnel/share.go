@@ -3,16 +3,15 @@ package tunnel
 import (
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/conn"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // All peers share WireGuard's one reader and one socket. These limits keep a peer that is flooded, or dead, from filling either.
 const (
-	// The reader waits, with everyone's packets, when one peer has device.QueueOutboundSize batches queued.
-	maxQueued = device.QueueOutboundSize - 64
-	// Any peer may have minQueued packets in WireGuard, and all together maxExcess more. Each takes a buffer of 64 KiB.
+	// The reader waits, with everyone's packets, when one peer has peerOutboundQueue batches queued.
+	maxQueued = peerOutboundQueue - 64
+	// Any peer may have minQueued packets in WireGuard, and all together maxExcess more.
 	minQueued, maxExcess = 32, 2 * maxQueued
 	// A socket that is fuller than backedUp may be why a peer has not answered.
 	backedUp = 7.0 / 16

@@ -14,9 +14,9 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tailscale/wireguard-go/conn"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/conn"
 
 	"meshlock/internal/edge/sockets"
 )
@@ -45,13 +45,13 @@ type systemBind struct {
 	shrunk atomic.Int64
 }
 
-func (b *systemBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+func (b *systemBind) Open(port uint16) ([]receiveFunc, uint16, error) {
 	socket, err := listenEverywhere(port, tuneSocket)
 	if err != nil {
 		return nil, 0, err
 	}
 	b.socket.Store(socket)
-	return []conn.ReceiveFunc{newTrainReader(socket, &b.thaw, trainsAtOnce).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
+	return []receiveFunc{newTrainReader(socket, &b.thaw, trainsAtOnce).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
 }
 
 func listenEverywhere(port uint16, prepare func(fd uintptr)) (*net.UDPConn, error) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tailscale/wireguard-go/tun"
+	"github.com/tailscale/wireguard-go/tun/tuntest"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/tun"
-	"golang.zx2c4.com/wireguard/tun/tuntest"
 
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
@@ -118,11 +118,11 @@ type faultyTUN struct {
 	reads atomic.Int64
 }
 
-func (d *faultyTUN) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
+func (d *faultyTUN) Read(slab []byte, packets []tun.ReadPacket) (int, error) {
 	if d.reads.Add(1) <= 20 {
 		return 0, errors.New("a packet that makes no sense")
 	}
-	return d.Device.Read(buffers, sizes, offset)
+	return d.Device.Read(slab, packets)
 }
 
 func TestNoErrorButClosingEndsTheDevicesReader(t *testing.T) {

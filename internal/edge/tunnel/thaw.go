@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
+	"github.com/tailscale/wireguard-go/device"
 )
 
 // A process that was frozen finds packets from and for its peers waiting beside any revocation of those peers. The packets are quicker

@@ -6,7 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
+	"github.com/tailscale/wireguard-go/conn"
+	"github.com/tailscale/wireguard-go/tun"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/edgetest"
@@ -67,7 +68,7 @@ func TestPacketsThatProgramsSentDuringAFreezeGiveWayToNews(t *testing.T) {
 		send := func() (held time.Duration) {
 			began := time.Now()
 			e.outbox.push([][]byte{echoRequest(trust.HostAddress(1), trust.HostAddress(2), 0)}, 0)
-			_, _ = e.Read([][]byte{make([]byte, 1<<16)}, []int{0}, 16)
+			_, _ = e.Read(make([]byte, 1<<16), make([]tun.ReadPacket, 1))
 			return time.Since(began)
 		}
 		for _, silence := range []time.Duration{0, 3 * time.Second, time.Hour} {

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/tailscale/wireguard-go/conn"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/conn"
 
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/circuit/lane"
@@ -20,7 +20,7 @@ const relayTrainsAtOnce = 64
 // Send and Close may be called from anywhere, and Receive from one goroutine.
 type BatchSocket struct {
 	bind    transport
-	receive conn.ReceiveFunc
+	receive receiveFunc
 	buffers [][]byte
 	sizes   []int
 	from    []conn.Endpoint
@@ -80,7 +80,7 @@ func systemBatchSocket(socket *net.UDPConn, shared *silences) *BatchSocket {
 	return s
 }
 
-func newBatchSocket(bind transport, receive conn.ReceiveFunc, shared *silences) *BatchSocket {
+func newBatchSocket(bind transport, receive receiveFunc, shared *silences) *BatchSocket {
 	const room = 2048 // for one datagram
 	if socket, can := bind.opened().(sendControl); can {
 		_ = socket.SetWriteBuffer(sendBuffer) // it fails only if closed

@@ -6,9 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
-
-	"meshlock/internal/edge/sockets"
+	"github.com/tailscale/wireguard-go/device"
 )
 
 // sendBuffer bounds what the kernel queues for the uplink, which no removal can
@@ -34,33 +32,32 @@ func (e *engine) interrupt(on bool) {
 	e.outbox.hurry(on)
 }
 
-// A datagram does not show whom it is for, since peers roam. But WireGuard
-// encrypts in place, so a label can lie in the packet's buffer, past the longest datagram.
+// WireGuard encrypts in place, and leaves some bytes before each datagram to its bind. A packet's label lies there.
 type label struct {
 	to     netip.Addr
 	number uint32 // in that peer's share
 }
 
+const labelSize = device.MessageEncapsulatingTransportSize
+
 func (l label) putIn(buffer []byte) {
-	copy(buffer[sockets.MaxDatagram:], l.to.AsSlice())
-	binary.LittleEndian.PutUint32(buffer[sockets.MaxDatagram+net.IPv4len:], l.number)
+	*(*[net.IPv4len]byte)(buffer) = l.to.As4()
+	binary.LittleEndian.PutUint32(buffer[net.IPv4len:labelSize], l.number)
 }
 
-func labelOf(datagram []byte) label {
-	tail := datagram[sockets.MaxDatagram:cap(datagram)]
-	return label{netip.AddrFrom4([4]byte(tail)), binary.LittleEndian.Uint32(tail[net.IPv4len:])}
+func labelOf(buffer []byte) label {
+	return label{netip.AddrFrom4([4]byte(buffer)), binary.LittleEndian.Uint32(buffer[net.IPv4len:])}
 }
 
 func carriesPacket(datagram []byte) bool {
 	return datagram[0] == device.MessageTransportType && len(datagram) > device.MessageKeepaliveSize
 }
 
-// letOut is the packet-level check on what WireGuard has encrypted for one peer, given the last of it.
+// letOut is the packet-level check on what WireGuard has encrypted for one peer, given the last packet's label.
 // It returns the route of a current peer, whose passing the caller must release, or nil.
-func (t *Tunnel) letOut(last []byte) *route {
+func (t *Tunnel) letOut(l label) *route {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := labelOf(last)
 	if r := t.routes[l.to]; r != nil {
 		t.cameOut(r, l.number)
 	}

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.zx2c4.com/wireguard/ipc"
+	"github.com/tailscale/wireguard-go/ipc"
 
 	"meshlock/internal/edge/tunnel"
 )
