@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Narrow paths](narrow-paths.md)
 - [Which address a machine advertises](advertised-address.md)
 - [Relays for machines behind NAT](relays-for-nat.md)
+- [NAT64, and DNS names for relays](nat64-and-names-of-relays.md)
 - [A contact in datagrams, and the choice of path](contact-in-datagrams.md)
 - [A stream without losses](a-stream-without-losses.md)
 - [Naming the cause of a failed call](naming-the-cause-of-a-failed-call.md)

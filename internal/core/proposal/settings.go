@@ -66,7 +66,7 @@ func describeReturns(s *trust.Settings) string {
 
 func describeRelays(s *trust.Settings) (relays []string) {
 	for _, r := range s.Relays {
-		relays = append(relays, fmt.Sprintf("the machine with identity %s at %v", r.Machine.Identity, r.Addresses))
+		relays = append(relays, fmt.Sprintf("the machine with identity %s at %v", r.Machine.Identity, r.Places()))
 	}
 	return relays
 }

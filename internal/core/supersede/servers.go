@@ -44,7 +44,7 @@ var crews = []crew{
 	{"relay", "name the relays", func(s *trust.Summary) map[trust.PublicKey]string {
 		members := map[trust.PublicKey]string{}
 		for _, relay := range s.Extension.Settings.Relays {
-			members[relay.Machine.Identity] = fmt.Sprint(relay.Addresses)
+			members[relay.Machine.Identity] = fmt.Sprint(relay.Places())
 		}
 		return members
 	}},

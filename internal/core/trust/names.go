@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -51,3 +52,12 @@ func CheckAddress(address netip.AddrPort) error {
 	}
 	return nil
 }
+
+// MaxHostName is the longest DNS name, in bytes.
+const MaxHostName = 253
+
+// A last label that starts with a letter keeps a name from being read as an IP address.
+var hostName = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)*[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// IsHostName reports whether a text is a DNS name in lower case, with no final dot.
+func IsHostName(text string) bool { return len(text) <= MaxHostName && hostName.MatchString(text) }

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -55,6 +56,9 @@ func (s *Settings) codeTickets(c *codec.Coder) {
 	c.Bool(&s.FixedReturns)
 	codec.Uint(c, &s.ReturnsPerDay)
 	codec.Uint(c, &s.ExpireRate)
+	for i := range s.Relays {
+		c.String(&s.Relays[i].Host, MaxHostName)
+	}
 }
 
 func (s *Settings) codeWhole(c *codec.Coder) {
@@ -121,9 +125,24 @@ func (s *Settings) NamesRelay(machine Ref) bool {
 type Relay struct {
 	Machine   Target
 	Addresses []netip.AddrPort
+	// Host, if set, is a DNS name at which it has the same ports. It needs version 4 of the rules, and older agents do not see it.
+	Host string `json:",omitempty"`
 }
 
-// Code implements codec.Value.
+// Places lists each host:port at which it relays, those with its DNS name first.
+func (r *Relay) Places() (places []string) {
+	for _, address := range r.Addresses {
+		if place := fmt.Sprintf("%s:%d", r.Host, address.Port()); r.Host != "" && !slices.Contains(places, place) {
+			places = append(places, place)
+		}
+	}
+	for _, address := range r.Addresses {
+		places = append(places, address.String())
+	}
+	return places
+}
+
+// Code implements codec.Value for the fields that version 3 of the rules has.
 func (r *Relay) Code(c *codec.Coder) {
 	r.Machine.Code(c)
 	codec.ListOf(c, &r.Addresses, MaxRelayAddresses, (*codec.Coder).Address)
@@ -151,7 +170,7 @@ func (t *Tag) Code(c *codec.Coder) {
 func (s *Settings) CheckSuccessor(next *Settings) error {
 	encoded := codec.Encode(next)
 	switch {
-	case len(encoded) > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
+	case len(encoded)+next.hostBytes() > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
 		return ErrBadSettings.with("they are over a cap")
 	case s.Binds && !next.Binds, s.OldAgentsEnded && !next.OldAgentsEnded:
 		return ErrBadSettings.with("support for old agents cannot begin again")
@@ -177,11 +196,18 @@ func (s *Settings) CheckSuccessor(next *Settings) error {
 	return next.checkTags(s.Tags)
 }
 
+func (s *Settings) hostBytes() (total int) {
+	for _, relay := range s.Relays {
+		total += len(relay.Host)
+	}
+	return total
+}
+
 func (s *Settings) checkRelays() error {
 	named := map[uint32]bool{}
 	for _, relay := range s.Relays {
 		unusable := slices.ContainsFunc(relay.Addresses, func(a netip.AddrPort) bool { return CheckAddress(a) != nil })
-		if named[relay.Machine.Slot] || relay.Machine.StandsIn() || len(relay.Addresses) == 0 || unusable {
+		if named[relay.Machine.Slot] || relay.Machine.StandsIn() || len(relay.Addresses) == 0 || unusable || relay.Host != "" && !IsHostName(relay.Host) {
 			return ErrBadSettings.with("each relay must be a known machine, named once, with usable addresses")
 		}
 		named[relay.Machine.Slot] = true
@@ -215,7 +241,7 @@ func (k *Change) CheckSettings(current *Summary) error {
 	case !current.Authority.HasTickets() && (k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0):
 		// The old formats of a recovery and of a removal's denial have no room for settings.
 		return ErrMalformed
-	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0 || k.Settings.ExpireRate > 0):
+	case !current.Authority.HasTickets() && (k.Settings.OldAgentsEnded || k.Settings.FixedReturns || k.Settings.ReturnsPerDay > 0 || k.Settings.ExpireRate > 0 || k.Settings.hostBytes() > 0):
 		return ErrUnknownRule
 	case current.Authority.HasTickets() && (len(k.Settings.Tags) > len(now.Tags) || k.Settings.ExpireAfter > now.ExpireAfter) && !k.Settings.OldAgentsEnded:
 		return ErrOldAgents

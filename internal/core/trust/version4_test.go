@@ -313,3 +313,25 @@ func TestOneSignerCannotEmptyTheFleet(t *testing.T) {
 	refused(t, n, "or suspends it", n.Suspension(2, 0, ms[16]).Update(nil), trust.ErrRelay)
 	outcome(t, n, "approvers do", n.Order(ms[16:]...), nil)
 }
+
+func TestARelaysDNSNameIsApprovedAndKept(t *testing.T) {
+	n := trusttest.New(1, 4)
+	k := n.Credential(n.Enrol(0, "oslo", 1)[0])
+	at := func(host string) func(*trust.Settings) {
+		return func(s *trust.Settings) {
+			s.Relays = []trust.Relay{{Machine: k.Target(), Addresses: []netip.AddrPort{k.Address}, Host: host}}
+		}
+	}
+	for _, host := range []string{"Hub.example", "hub.example.", "hub\nexample", "203.0.113.9", "-hub"} {
+		refused(t, n, host, n.Set(at(host)), trust.ErrBadSettings)
+	}
+	n.Commit(n.Set(at("hub.example")))
+	var stored trust.Extension
+	if err := codec.Decode(codec.Encode(&replayed(t, n).Summary.Extension), &stored); err != nil || stored.Settings.Relays[0].Host != "hub.example" {
+		t.Errorf("a machine keeps the relays %v: %v", stored.Settings.Relays, err)
+	}
+
+	old := trusttest.New(1, 4, trusttest.ThirdRules)
+	k = old.Credential(old.Enrol(0, "oslo", 1)[0])
+	refused(t, old, "version 3 has no room for a name", old.Set(at("hub.example")), trust.ErrUnknownRule)
+}

@@ -77,7 +77,7 @@ func (a *answering) note(caller netip.AddrPort, control []byte) {
 	}
 	messages, _ := unix.ParseSocketControlMessage(control) // the kernel wrote them
 	for _, m := range messages {
-		if to, named := CalledAddress(m.Header, m.Data, caller.Addr()); named {
+		if to, named := CalledAddress(m.Header, m.Data, OnWire(caller).Addr()); named {
 			a.recent[caller] = call{to, now}
 		}
 	}
@@ -90,7 +90,7 @@ func (a *answering) controlFor(caller netip.AddrPort) []byte {
 	if !found {
 		last = a.older[caller]
 	}
-	if time.Since(last.at) >= answerWithin {
+	if time.Since(last.at) >= answerWithin || last.to.Is4() != OnWire(caller).Addr().Is4() {
 		return nil
 	}
 	return FromSource(last.to)
@@ -113,7 +113,7 @@ func (a *answering) TryReceive(packet []byte) (int, netip.AddrPort, bool) {
 }
 
 func (a *answering) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
-	control := a.controlFor(to)
+	control, to := a.controlFor(to), OnWire(to)
 	n, _, err := a.WriteMsgUDPAddrPort(packet, control, to)
 	if err != nil && control != nil && !errors.Is(err, net.ErrClosed) { // the host may have lost that address
 		return a.UDPConn.WriteToUDPAddrPort(packet, to)

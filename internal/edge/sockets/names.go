@@ -14,6 +14,8 @@ const (
 	headStart = 300 * time.Millisecond
 	// lookupLimit outlasts a resolver that goes through three name servers twice.
 	lookupLimit = time.Minute
+	// recallFor is how long Recall goes by a look-up, even one that failed, before it starts another.
+	recallFor = 2 * time.Second
 )
 
 // A directory looks names up on its own time, and remembers the answers. So a resolver that is slower than a
@@ -44,17 +46,35 @@ func Resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	return system.resolve(ctx, host)
 }
 
-func (d *directory) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+// Recall is Resolve for a caller that cannot wait, and will ask again. It returns nothing until a look-up has worked.
+func Recall(host string) []netip.Addr { return system.recall(host) }
+
+func (d *directory) recall(host string) (addresses []netip.Addr) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, ip := range d.askLocked(host, recallFor).addresses {
+		addresses = append(addresses, UnmapIP(ip))
+	}
+	return addresses
+}
+
+// askLocked starts a look-up, unless one is under way or the last began less than pause ago.
+func (d *directory) askLocked(host string, pause time.Duration) *entry {
 	e := d.names[host]
 	if e == nil {
 		e = new(entry)
 		d.names[host] = e
 	}
-	if e.answered == nil {
+	if e.answered == nil && time.Since(e.asked) >= pause {
 		e.answered, e.asked = make(chan struct{}), time.Now()
 		go d.refresh(host, e)
 	}
+	return e
+}
+
+func (d *directory) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	d.mu.Lock()
+	e := d.askLocked(host, 0)
 	answered := e.answered
 	var slow <-chan time.Time
 	if e.addresses != nil {
@@ -83,8 +103,6 @@ func (d *directory) refresh(host string, e *entry) {
 	defer d.mu.Unlock()
 	if e.err = err; err == nil {
 		e.addresses = addresses
-	} else if e.addresses == nil {
-		delete(d.names, host)
 	}
 	close(e.answered)
 	e.answered = nil

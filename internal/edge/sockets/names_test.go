@@ -79,3 +79,25 @@ func TestADeadAddressOfANameHidesNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestRecallNeverWaitsAndAsksSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := [][]netip.Addr{nil, {first}, {second}}
+		d := &directory{names: map[string]*entry{}, lookUp: func(context.Context, string) (found []netip.Addr, err error) {
+			if found, answers = answers[0], answers[1:]; found == nil {
+				err = errors.New("no name server answers")
+			}
+			return found, err
+		}}
+		var last []netip.Addr
+		for _, want := range slices.Clone(answers) {
+			stale := d.recall("hub.example")
+			synctest.Wait()
+			if got := d.recall("hub.example"); !slices.Equal(stale, last) || !slices.Equal(got, want) {
+				t.Fatalf("it recalled %v and then %v: want %v and then %v", stale, got, last, want)
+			}
+			last = want
+			time.Sleep(recallFor)
+		}
+	})
+}

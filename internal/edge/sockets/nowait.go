@@ -41,7 +41,7 @@ func TrySend(conn PacketConn, datagram []byte, to []netip.AddrPort) (done int) {
 func batchOf(datagram []byte, to []netip.AddrPort) []ipv4.Message {
 	messages, buffers := make([]ipv4.Message, len(to)), [][]byte{datagram}
 	for i, address := range to {
-		messages[i] = ipv4.Message{Buffers: buffers, Addr: net.UDPAddrFromAddrPort(address)}
+		messages[i] = ipv4.Message{Buffers: buffers, Addr: net.UDPAddrFromAddrPort(OnWire(address))}
 	}
 	return messages
 }

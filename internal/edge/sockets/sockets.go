@@ -81,6 +81,9 @@ func (OS) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn
 }
 
 func dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	if target, err := netip.ParseAddrPort(address); err == nil {
+		address = OnWire(target).String()
+	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: fitNarrowPaths}
 	if reaches(source, address) {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
@@ -118,9 +121,9 @@ func AddrPort(address net.Addr) netip.AddrPort {
 	return Unmap(converted)
 }
 
-// Unmap turns an IPv4 address that is mapped into IPv6 back into IPv4.
+// Unmap is UnmapIP with a port.
 func Unmap(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+	return netip.AddrPortFrom(UnmapIP(address.Addr()), address.Port())
 }
 
 // MaxOpen is how many sockets and other files the process may have open.

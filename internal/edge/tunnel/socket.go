@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -142,7 +143,7 @@ func (r *trainReader) take(train *ipv4.Message) {
 		case head.Level == unix.SOL_SOCKET && head.Type == unix.SO_TIMESTAMPNS_NEW && len(data) >= 16:
 			r.arrived = time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
 		default:
-			if source, named := sockets.CalledAddress(head, data, r.from.to.Addr()); named {
+			if source, named := sockets.CalledAddress(head, data, sockets.OnWire(r.from.to).Addr()); named {
 				r.from.source = source
 			}
 		}
@@ -151,9 +152,9 @@ func (r *trainReader) take(train *ipv4.Message) {
 
 func (b *systemBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) error {
 	peer := to.(*endpoint)
-	source := peer.SrcIP()
-	if !source.IsValid() && b.source.Is4() == peer.to.Addr().Is4() {
-		source = b.source
+	source, target := cmp.Or(peer.SrcIP(), b.source), sockets.OnWire(peer.to)
+	if source.Is4() != target.Addr().Is4() {
+		source = netip.Addr{}
 	}
 	limit := trainLength
 	if buffer := int(b.shrunk.Load()); buffer > 0 {
@@ -161,7 +162,7 @@ func (b *systemBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) 
 	}
 	for len(datagrams) > 0 {
 		n := nextTrain(datagrams, limit)
-		switch done, err := b.sendTrain(datagrams[:n], source, peer.to, within); {
+		switch done, err := b.sendTrain(datagrams[:n], source, target, within); {
 		case err == nil:
 			datagrams = datagrams[done:]
 		case errors.Is(err, net.ErrClosed), errors.Is(err, os.ErrDeadlineExceeded):

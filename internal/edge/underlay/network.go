@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -23,6 +24,8 @@ type Network struct {
 	sockets.OS
 	// OnMesh, if set, reports whether the host routes an address into the tunnel. Such an address is never dialled.
 	OnMesh func(netip.Addr) bool
+	// Translator, if set, keeps a dial from failing because the host has only just come to a network with NAT64.
+	Translator *Translator
 }
 
 // ErrInMeshRange is the failure to dial a machine whose own network has addresses of the mesh's range, as behind a carrier's NAT.
@@ -30,6 +33,14 @@ var ErrInMeshRange = errors.New("the address is in the range of a carrier's NAT,
 
 // Dial implements sockets.Network.
 func (n Network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	conn, err := n.dial(ctx, source, address)
+	if n.Translator != nil && errors.Is(err, syscall.ENETUNREACH) && n.Translator.catchUp(ctx) {
+		return n.dial(ctx, source, address)
+	}
+	return conn, err
+}
+
+func (n Network) dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	name, port, _ := net.SplitHostPort(address)
 	if ip, err := netip.ParseAddr(name); err == nil && n.OnMesh != nil && n.OnMesh(ip) {
 		return nil, ErrInMeshRange

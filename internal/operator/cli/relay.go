@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
 )
@@ -34,7 +36,7 @@ func (a *app) relayAdd() *cobra.Command {
 Once the change is sealed, the machine's agent opens each port for TCP, and the
 first for UDP too. Every site must be able to reach one of the addresses. A relay
 can delay or drop traffic and sees who calls whom, but cannot read or admit anything.`,
-		Example: "  meshlock relay add hub1\n  meshlock relay add hub2 --address 203.0.113.9:7413 --address 203.0.113.9:443",
+		Example: "  meshlock relay add hub1\n  meshlock relay add hub2 --address 203.0.113.9:7413 --address 203.0.113.9:443\n  meshlock relay add hub3 --address hub3.example.com:7413",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			m, err := a.findRelay("relay add", args[0], true)
@@ -44,42 +46,51 @@ can delay or drop traffic and sees who calls whom, but cannot read or admit anyt
 			if m.State != control.StateTrusted {
 				return control.Errorf(control.Refused, "%s cannot relay: it is %s", m.Name, m.State)
 			}
-			relay := trust.Relay{Machine: m.Target()}
-			if relay.Addresses, err = parseRelayAddresses(addresses, m.Address.Addr()); err != nil {
+			relay, err := parseRelayAddresses(addresses, m.Address.Addr())
+			if err != nil {
 				return err
 			}
+			relay.Machine = m.Target()
 			return a.propose(control.Draft{Edit: control.Edit{SetRelays: []trust.Relay{relay}}})
 		}),
 	}
 	cmd.Flags().StringSliceVar(&addresses, "address", nil,
-		fmt.Sprintf("an `ip:port` at which others reach it, or :port for its own IP address; up to %d (default :%d)", trust.MaxRelayAddresses, defaultRelayPort))
+		fmt.Sprintf("a `host:port` at which others reach it, with an IP address or a DNS name, or :port for its own IP address; up to %d (default :%d)", trust.MaxRelayAddresses, defaultRelayPort))
 	return a.withDryRun(cmd)
 }
 
-func parseRelayAddresses(texts []string, own netip.Addr) (addresses []netip.AddrPort, _ error) {
+// parseRelayAddresses returns a relay without its machine. A port that is given only with a DNS name goes with the machine's own IP address.
+func parseRelayAddresses(texts []string, own netip.Addr) (relay trust.Relay, _ error) {
 	if len(texts) == 0 {
-		return []netip.AddrPort{netip.AddrPortFrom(own, defaultRelayPort)}, nil
+		return trust.Relay{Addresses: []netip.AddrPort{netip.AddrPortFrom(own, defaultRelayPort)}}, nil
 	}
 	for _, text := range texts {
-		whole := text
-		if strings.HasPrefix(text, ":") {
-			whole = strings.TrimSuffix(netip.AddrPortFrom(own, 0).String(), ":0") + text
+		host, port, _ := net.SplitHostPort(text)
+		name := strings.TrimSuffix(trust.FoldName(host), ".")
+		named := trust.IsHostName(name)
+		if host == "" || named {
+			host = own.String()
 		}
-		address, err := netip.ParseAddrPort(whole)
+		address, err := netip.ParseAddrPort(net.JoinHostPort(host, port))
 		if err != nil || trust.CheckAddress(address) != nil {
-			return nil, invalid("--address %q is not an IP address and a port that others can dial", text).WithHint("for example 203.0.113.9:7413, or :443")
+			return relay, invalid("--address %q is not an IP address or a DNS name, and a port, that others can dial", text).WithHint("for example 203.0.113.9:7413, hub.example.com:7413, or :443")
 		}
-		if ip := address.Addr(); ip != own && trust.MeshPrefix.Contains(ip) {
-			return nil, invalid("--address %q is a mesh address, and a relay must be reached from outside the mesh", text).WithHint("give its public address, or :%d for its own", address.Port())
+		if _, inMesh := meshdns.CutDomain(name); inMesh || address.Addr() != own && trust.MeshPrefix.Contains(address.Addr()) {
+			return relay, invalid("--address %q is a mesh address, and a relay must be reached from outside the mesh", text).WithHint("give its public address, or :%d for its own", address.Port())
 		}
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
+		if named && cmp.Or(relay.Host, name) != name {
+			return relay, invalid("a relay can have only one DNS name, and --address gives %s and %s", relay.Host, name)
+		} else if named {
+			relay.Host = name
+		}
+		if !slices.Contains(relay.Addresses, address) {
+			relay.Addresses = append(relay.Addresses, address)
 		}
 	}
-	if len(addresses) > trust.MaxRelayAddresses {
-		return nil, invalid("a relay can have at most %d addresses", trust.MaxRelayAddresses)
+	if len(relay.Addresses) > trust.MaxRelayAddresses {
+		return relay, invalid("a relay can have at most %d addresses", trust.MaxRelayAddresses)
 	}
-	return addresses, nil
+	return relay, nil
 }
 
 func (a *app) findRelay(command, text string, takeReplacement bool) (control.Machine, error) {
@@ -165,7 +176,7 @@ func (a *app) relayList() *cobra.Command {
 			return a.print(listed, func() {
 				table := a.table("NAME", "STATE", "ADDRESSES", "IDENTITY")
 				for _, relay := range listed {
-					table.Row(cmp.Or(relay.Name, "-"), cmp.Or(relay.State, "-"), joinAddresses(relay.Addresses), relay.Identity)
+					table.Row(cmp.Or(relay.Name, "-"), cmp.Or(relay.State, "-"), relay.places(), relay.Identity)
 				}
 				table.Flush()
 			})
@@ -173,12 +184,9 @@ func (a *app) relayList() *cobra.Command {
 	})
 }
 
-func joinAddresses(addresses []netip.AddrPort) string {
-	texts := make([]string, len(addresses))
-	for i, address := range addresses {
-		texts[i] = address.String()
-	}
-	return strings.Join(texts, ",")
+func (r listedRelay) places() string {
+	named := trust.Relay{Addresses: r.Addresses, Host: r.Host}
+	return strings.Join(named.Places(), ",")
 }
 
 // describePath says how a ping went.

@@ -258,6 +258,8 @@ type Relaying struct {
 type Relay struct {
 	Identity  trust.PublicKey  `json:"identity"`
 	Addresses []netip.AddrPort `json:"addresses"`
+	// Host is a DNS name at which it has the same ports.
+	Host string `json:"host,omitempty"`
 	// Slot and Admitted tell its machine while that has a stand-in.
 	Slot     uint32 `json:"slot"`
 	Admitted uint64 `json:"admitted"`

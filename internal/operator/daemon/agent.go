@@ -65,7 +65,8 @@ type agentDaemon struct {
 	// memory stands in for a volatile directory, from one life to the next.
 	memory disk.Volatile
 	// last is the machine of a life that has ended, and has left its mesh open.
-	last atomic.Pointer[machine]
+	last       atomic.Pointer[machine]
+	translator *underlay.Translator
 }
 
 func newAgentDaemon(o Options) *agentDaemon {
@@ -79,6 +80,8 @@ func newAgentDaemon(o Options) *agentDaemon {
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
 	d := newAgentDaemon(o)
+	d.translator = underlay.Translate()
+	defer d.translator.Stop()
 	defer d.writing.release()
 	defer d.closeLastMesh()
 	return d.serve(ctx, func(server *control.Server) {
@@ -157,12 +160,12 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if barred {
 		go d.awaitPredecessor(living, m)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels}), Log: d.Log}, func() { end(); d.releaseMachine(m); detached.Close() }, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels, Translator: d.translator}), Log: d.Log}, func() { end(); d.releaseMachine(m); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(barred), Release: release(), Forwarder: m.forwarder,
-			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Local: localAddress(h.Address().Addr()),
+			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Recall: sockets.Recall, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())

@@ -39,12 +39,15 @@ func (d *agentDaemon) nameSource(plan *meshPlan) nameSource {
 	return s
 }
 
-// needed returns the short names by which the machine reaches its replicas. A member that took one over could cut it off.
+// needed returns the short names by which the machine reaches its replicas and relays. A member that took one over could cut it off.
 func (s nameSource) needed(m *machine) (names []roster.NameHash) {
 	addresses := slices.Clone(s.configured)
 	if head := m.agent.Head(); head != nil {
 		for _, replica := range head.Authority().Coordinators {
 			addresses = append(addresses, replica.Address)
+		}
+		for _, relay := range head.Settings().Relays {
+			addresses = append(addresses, relay.Places()[0])
 		}
 	}
 	for _, address := range addresses {

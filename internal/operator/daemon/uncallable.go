@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
@@ -33,11 +34,12 @@ func (m *machine) peerTroubles() []control.Trouble {
 	host, known := underlay.Survey()
 	four, six := host.Versions(own.MeshAddress())
 	either := !known || slices.ContainsFunc(state.Settings().Relays, hasBothVersions)
-	return caller{&m.plan, own.Slot, four || either, six || either}.troubles(state.Roster)
+	return caller{&m.plan, own.Slot, four || either || sockets.HasNAT64(), six || either}.troubles(state.Roster)
 }
 
+// hasBothVersions takes that for granted of a DNS name.
 func hasBothVersions(relay trust.Relay) bool {
-	return slices.ContainsFunc(relay.Addresses, func(at netip.AddrPort) bool { return at.Addr().Is4() != relay.Addresses[0].Addr().Is4() })
+	return relay.Host != "" || slices.ContainsFunc(relay.Addresses, func(at netip.AddrPort) bool { return at.Addr().Is4() != relay.Addresses[0].Addr().Is4() })
 }
 
 // A caller is this machine, with the IP versions in which it can call, by itself or through a relay.

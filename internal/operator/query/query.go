@@ -72,7 +72,7 @@ func Authority(state *trust.Sight) *control.Authority {
 		out.ReturnsPerDay = int(24 * time.Hour / interval)
 	}
 	for _, r := range state.Settings().Relays {
-		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses, Slot: r.Machine.Slot, Admitted: r.Machine.Admitted})
+		out.Relays = append(out.Relays, control.Relay{Identity: r.Machine.Identity, Addresses: r.Addresses, Host: r.Host, Slot: r.Machine.Slot, Admitted: r.Machine.Admitted})
 	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)

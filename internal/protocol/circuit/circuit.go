@@ -73,6 +73,8 @@ type Config struct {
 	Refused func(*trust.Credential)
 	// Local, if set, is an IP address at which the host reaches its own ports.
 	Local netip.Addr
+	// Recall, if set, returns at once what a DNS name was last found to mean, and has it looked up again if that is old.
+	Recall func(host string) []netip.Addr
 }
 
 // Ends holds a machine's ends of circuits. It is an Env whose Dial also takes an Address, and whose
@@ -93,7 +95,9 @@ type Ends struct {
 
 type record struct {
 	// worked is the address at which it last answered.
-	worked       netip.AddrPort
+	worked netip.AddrPort
+	// host is the DNS name that has been looked up for it.
+	host         string
 	shunnedUntil time.Duration
 	// answering has the tickets of the calls that this machine is on its way to take.
 	answering []uint64
@@ -148,6 +152,7 @@ func (s *Ends) Named(slot uint32) (trust.Relay, bool) {
 }
 
 func (s *Ends) fromHere(relay trust.Relay) trust.Relay {
+	relay = s.resolved(relay)
 	if own := s.cfg.Own(); own != nil && own.Target() == relay.Machine {
 		return alsoAt(relay, s.cfg.Local)
 	}
@@ -266,6 +271,7 @@ func (s *Ends) setPaths(slot uint32, ends []*end) {
 // Review follows a new head. It ends the circuits through relays that are no longer named.
 // If the machine has a new credential, each relay that has yet to join an end is sent that.
 func (s *Ends) Review() {
+	s.lookUpNewHosts()
 	own := s.cfg.Own()
 	unnamed := func(e *end) bool {
 		relay, _ := Named(s.cfg.Head(), e.relay.Machine.Slot)

@@ -34,8 +34,8 @@ func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 			continue
 		}
 		var list []candidate
-		for _, address := range relay.Addresses {
-			list = append(list, candidate{address: address.String(), relays: true, slot: slot})
+		for _, address := range relay.Places() {
+			list = append(list, candidate{address: address, relays: true, slot: slot})
 		}
 		if live, dialling := l.keep(list, 1, as, maxRest); len(live) > 0 {
 			linked++

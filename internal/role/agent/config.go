@@ -39,6 +39,8 @@ type Config struct {
 	OnMesh func(netip.Addr) bool
 	// Local, if set, is an IP address at which the host reaches its own ports. A relay behind NAT may not reach its public one.
 	Local netip.Addr
+	// Recall, if set, returns at once what a relay's DNS name was last found to mean, and has it looked up again if that is old.
+	Recall func(host string) []netip.Addr
 	// RelayLimit is the bytes a second that this machine relays for any one other, or zero for no limit.
 	RelayLimit int64
 	// Forwarder, if set, has the sockets on which the machine relays, should the log name it.

@@ -45,6 +45,7 @@ func (a *Agent) wrapCircuits() node.Env {
 		Lost:    a.lostCircuit,
 		Refused: a.shownByRelay,
 		Local:   a.cfg.Local,
+		Recall:  a.cfg.Recall,
 	})
 	return a.circuits
 }
