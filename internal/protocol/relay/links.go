@@ -353,10 +353,10 @@ func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.S
 
 // draw returns a random machine that has not been dialled: of one depot, unless that is 0.
 func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
-	return l.drawUnless(depot, func(string) bool { return false })
+	return l.drawUnless(depot, func(roster.Entry) bool { return false })
 }
 
-func (l *Links) drawUnless(depot roster.Depot, listed func(address string) bool) (slot uint32, found bool) {
+func (l *Links) drawUnless(depot roster.Depot, unfit func(roster.Entry) bool) (slot uint32, found bool) {
 	table := l.feed.Furthest().Roster
 	// A few draws nearly always do. The walk is for one depot, or a roster that is mostly vacant.
 	const draws = 8
@@ -365,7 +365,7 @@ func (l *Links) drawUnless(depot roster.Depot, listed func(address string) bool)
 			slot = l.env.Rand().Uint32N(table.Slots())
 		}
 		entry := table.Entry(slot)
-		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && !listed(entry.Address.String()) && l.find(entry.Address.String()) == nil {
+		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && !unfit(entry) && l.find(entry.Address.String()) == nil {
 			return slot, true
 		}
 	}

@@ -61,13 +61,27 @@ func (s signer) choose() {
 		if s.unheard() && s.now-s.searchBegan > answerTime {
 			dials = urgentDials
 		}
-		for range dials {
-			if slot, found := s.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
-				s.dialFar(slot)
-			}
-		}
+		s.dialMore(dials)
 	})
 	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), math.MaxInt, spare)
+}
+
+// dialMore draws only among machines that may be dialled now, or else a crowd of the others could hide the last one that runs.
+func (s signer) dialMore(dials int) {
+	full := map[roster.Depot]bool{}
+	unfit := func(e roster.Entry) bool { return full[e.Depot] || !s.rested(e.Address.String(), longRest) }
+	for dials > 0 {
+		slot, found := s.drawUnless(0, unfit)
+		if !found {
+			return
+		}
+		if depot := s.depotOf(slot); s.linksInto(depot) >= depotLinks {
+			full[depot] = true
+		} else {
+			s.dialFar(slot)
+			dials--
+		}
+	}
 }
 
 // unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.

@@ -58,3 +58,27 @@ func TestASignersDenialFindsTheFewMachinesThatRun(t *testing.T) {
 		}
 	})
 }
+
+// Depots behind NAT use the same private addresses, so one failed dial rules out many machines.
+func TestASignersDenialFindsTheLastMachineThatRunsAmongManyAtOneAddress(t *testing.T) {
+	f := layOut(t, 1, []depot{{size: 4}, {size: 4}}, false)
+	absent, address := make([]*trusttest.Machine, 1000), netip.MustParseAddrPort("192.168.1.1:7410")
+	for range 3 {
+		for i := range absent {
+			m := f.network.NewMachine("absent")
+			m.Application = trust.NewApplication(f.network.ID, m.Identity, m.Application.Name, "absent", m.Application.NodeKey, address)
+			absent[i] = m
+		}
+		f.commit(f.replicas, f.network.Admit(0, absent...))
+	}
+	f.expectHead("at the start", f.machines, 10*time.Second)
+	for _, n := range append(f.machines[:7:7], f.replicas...) {
+		n.Crash()
+	}
+	if err := f.addSigner().Feed.Deny(f.network.Deny(0, f.network.Credential(f.keys[0]).Target())); err != nil {
+		t.Fatal(err)
+	}
+	if !f.RunUntil(3*time.Second, func() bool { return f.machines[7].Feed.Blocklist().Len() > 0 }) {
+		t.Fatal("it has reached nobody")
+	}
+}
