@@ -18,7 +18,6 @@ import (
 
 // A Sealer is the part of the signer that votes.
 type Sealer interface {
-	CheckAwake()
 	Abreast() bool
 	CanVote() bool
 	WaitingFor() string
@@ -48,10 +47,7 @@ func Start(v *view.View, sealer Sealer, key trust.PrivateKey) *Monitor {
 	m := &Monitor{env: v.Env, view: v, sealer: sealer, key: key,
 		replicasSay: map[node.Link]*wire.Health{}, standby: map[node.Link]*wire.Standby{}, answered: map[trust.SignerID]time.Duration{}}
 	m.RenewNonce()
-	node.Every(m.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, func() {
-		sealer.CheckAwake()
-		m.Tell()
-	})
+	node.Every(m.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, m.Tell)
 	node.Every(m.env, ledger.ProbeInterval*3/4, ledger.ProbeInterval, v.Ledger.Probe)
 	return m
 }

@@ -108,7 +108,7 @@ func (se *Sealer) Start() error {
 	}
 	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.view.Verifier)
 	se.drawNonce()
-	se.CheckAwake()
+	se.watchClocks()
 	se.env.Post(se.callRoll)
 	se.startup.Begin()
 	se.checkFarewell()
