@@ -16,7 +16,8 @@ type protocol interface {
 	seal(packet []byte)
 	// open returns the IP packet in a datagram, if any.
 	open(datagram []byte) []byte
-	tick()
+	// tick reports whether the session is lost.
+	tick() (lost bool)
 }
 
 type caller struct {
@@ -36,6 +37,8 @@ type caller struct {
 	// due is when it first calls, next when it pings, and unanswered the first ping since the last reply.
 	due, next, unanswered time.Time
 	established           bool
+	// stalled is like unanswered, but lasts through new contacts.
+	stalled time.Time
 }
 
 func (c *caller) send(to netip.AddrPort, b []byte) {
@@ -98,7 +101,10 @@ func (c *caller) run() {
 		for c.unanswered.IsZero() || time.Since(c.unanswered) < silence || c.stream.Load() {
 			c.pingIfDue()
 			b := c.receive(time.Now().Add(min(5*time.Second, time.Until(c.next))))
-			if c.p.tick(); b != nil {
+			if c.p.tick() {
+				c.stalled = cmp.Or(c.stalled, time.Now())
+				break
+			} else if b != nil {
 				c.take(c.p.open(b))
 			}
 		}
@@ -111,7 +117,7 @@ func (c *caller) pingIfDue() {
 		return
 	}
 	if c.ping(); c.unanswered.IsZero() {
-		c.unanswered = now
+		c.unanswered, c.stalled = now, cmp.Or(c.stalled, now)
 	}
 	if *useTCP && !c.established {
 		c.tcp(syn, 1, 0)
@@ -155,6 +161,10 @@ func (c *caller) replied(sentAt time.Time) {
 	c.next = now.Add(cmp.Or(*every, time.Hour))
 	mu.Lock()
 	defer mu.Unlock()
+	if !c.stalled.IsZero() && c.servedIn != 0 {
+		longestStall = max(longestStall, now.Sub(c.stalled))
+	}
+	c.stalled = time.Time{}
 	trips = append(trips, now.Sub(sentAt).Seconds()*1e3)
 	if e := epoch.Load(); c.servedIn != e && !sentAt.Before(mark) {
 		if c.servedIn == 0 && *every > 0 { // spreads the pings

@@ -34,8 +34,8 @@ type attempt struct {
 }
 
 func (m *member) calleeFingerprint() [16]byte {
-	if rotated := fingerprint.Load(); rotated != nil {
-		return *rotated
+	if k := rotated.Load(); k != nil {
+		return k.Fingerprint()
 	}
 	return m.callee.Credential.Fingerprint()
 }

@@ -172,7 +172,9 @@ func (t *Tunnel) changeTerms(peers []Peer) {
 	if len(changed) == 0 {
 		return
 	}
-	t.engine.outbox.outdate()
+	for _, e := range t.engines() {
+		e.outbox.outdate()
+	}
 	t.guards.sweeps.add(func() {
 		for _, r := range changed {
 			t.sweep(r)

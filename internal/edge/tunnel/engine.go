@@ -23,16 +23,21 @@ const lingerFor = 2 * time.Second
 // When an inbound queue is full, datagrams wait in the socket. Staged batches wait for a handshake.
 const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 64, 32, 1024, 64
 
-// An engine is one run of WireGuard. It is also the tun.Device that WireGuard
+// An engine is one run of WireGuard, with one key. It is also the tun.Device that WireGuard
 // sees, so that the machine's Device outlives it.
 type engine struct {
 	tunnel    *Tunnel
 	wireguard *device.Device
 	bind      transport
-	socket    sendControl // nil if the Network's sockets have none
-	outbox    outbox
-	peers     locations
-	events    chan tun.Event
+	seat      *seat
+	// key is the one that it started with.
+	key trust.NodeKey
+	// retired says that none of its packets counts any more. It is under Tunnel.mu.
+	retired bool
+	socket  sendControl // nil if the Network's sockets have none
+	outbox  outbox
+	peers   locations
+	events  chan tun.Event
 }
 
 func (t *Tunnel) reservePort() (uint16, error) {
@@ -59,26 +64,19 @@ func (t *Tunnel) startEngine() error {
 	if t.engine != nil {
 		return nil
 	}
-	e := &engine{tunnel: t, events: make(chan tun.Event)}
-	e.outbox.init()
-	if t.config.Network != nil {
-		e.bind = &plainBind{network: t.config.Network, ip: t.config.Listen.Addr()}
-	} else {
-		e.bind = &systemBind{source: t.source, pace: pace{buffer: sendBuffer}}
-	}
-	e.bind = t.withPaths(e.bind)
-	e.wireguard = device.NewDevice(e, e.watched(), &device.Logger{
-		Verbosef: device.DiscardLogf,
-		Errorf: func(format string, args ...any) {
-			t.config.Log.Debug("WireGuard error", "error", fmt.Sprintf(format, args...))
-		},
-	}, device.WithQueueInboundSize(inboundQueue), device.WithPeerQueueInboundSize(peerInboundQueue), device.WithPeerQueueOutboundSize(peerOutboundQueue), device.WithQueueStagedSize(stagedQueue))
+	var e *engine
 	t.freePort()
-	if err := e.start(t.private, t.Port()); err != nil {
-		e.wireguard.Close()
+	shared, err := t.openSocket()
+	if err == nil {
+		if e, err = t.newEngine(shared, t.private, t.public); err != nil {
+			shared.Close()
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("cannot start WireGuard on UDP port %d: %w", t.Port(), err)
 	}
-	if e.socket, _ = e.bind.opened().(sendControl); e.socket != nil {
+	e.seat.takeOver()
+	if e.socket != nil {
 		_ = e.socket.SetWriteBuffer(sendBuffer) // it fails only if closed
 	}
 	t.mu.Lock()
@@ -87,22 +85,41 @@ func (t *Tunnel) startEngine() error {
 	return nil
 }
 
-func (e *engine) watched() watchedBind { return watchedBind{e.bind, e.tunnel, &e.outbox, &e.peers} }
+func (e *engine) watched() watchedBind { return watchedBind{e.seat, e.tunnel, &e.outbox, &e.peers} }
 
-func (e *engine) start(private [32]byte, port uint16) error {
-	if err := e.setKey(private); err != nil {
-		return err
+func (t *Tunnel) openSocket() (*sharedSocket, error) {
+	var under transport = &systemBind{source: t.source, pace: pace{buffer: sendBuffer}}
+	if t.config.Network != nil {
+		under = &plainBind{network: t.config.Network, ip: t.config.Listen.Addr()}
 	}
+	bind := t.withPaths(under)
 	// A child process keeps the old socket open between its fork and its exec.
 	for attempt := 1; ; attempt++ {
-		if err := e.wireguard.IpcSet(fmt.Sprintf("listen_port=%d\n", port)); err != nil {
-			return err
-		}
-		if err := e.wireguard.Up(); !errors.Is(err, syscall.EADDRINUSE) || attempt == 20 {
-			return err
+		receivers, _, err := bind.Open(t.Port())
+		if !errors.Is(err, syscall.EADDRINUSE) || attempt == 20 {
+			return &sharedSocket{pathBind: bind, receivers: receivers}, err
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
+}
+
+// newEngine runs WireGuard with a key. It gets no datagram until it is the socket's guest, or takes over.
+func (t *Tunnel) newEngine(shared *sharedSocket, private [32]byte, key trust.NodeKey) (*engine, error) {
+	e := &engine{tunnel: t, key: key, bind: shared.pathBind, events: make(chan tun.Event)}
+	e.seat = shared.newSeat(e, key)
+	e.socket, _ = shared.opened().(sendControl)
+	e.outbox.init()
+	e.wireguard = device.NewDevice(e, e.watched(), &device.Logger{
+		Verbosef: device.DiscardLogf,
+		Errorf: func(format string, args ...any) {
+			t.config.Log.Debug("WireGuard error", "error", fmt.Sprintf(format, args...))
+		},
+	}, device.WithQueueInboundSize(inboundQueue), device.WithPeerQueueInboundSize(peerInboundQueue), device.WithPeerQueueOutboundSize(peerOutboundQueue), device.WithQueueStagedSize(stagedQueue))
+	if err := errors.Join(e.setKey(private), e.wireguard.Up()); err != nil {
+		e.wireguard.Close()
+		return nil, err
+	}
+	return e, nil
 }
 
 func (t *Tunnel) stopEngineSoon() {
@@ -139,12 +156,14 @@ func returnBuffers() {
 }
 
 func (t *Tunnel) stopEngine() {
+	t.abortOverlap()
 	t.mu.Lock()
 	e := t.engine
 	t.engine = nil
 	t.mu.Unlock()
 	if e != nil {
 		e.interrupt(true)
+		e.bind.Close()
 		e.wireguard.Close()
 	}
 }
@@ -156,6 +175,12 @@ func (e *engine) setKey(private [32]byte) error {
 func (e *engine) addPeer(peer Peer) error {
 	e.peers.add(peer.Key, netip.AddrPortFrom(peer.Endpoint.Addr().WithZone(""), peer.Endpoint.Port()))
 	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%[1]s\nallowed_ip=%s/32\n", peer.Key, peer.Address))
+}
+
+// addStandby adds a key that has no mesh address, where a peer now is.
+func (e *engine) addStandby(key trust.NodeKey, beside *location) error {
+	e.peers.addBeside(key, beside)
+	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%[1]s\n", key))
 }
 
 // preparePeer makes a record that has no address and does not run, so that addPeer is quick.
@@ -179,6 +204,9 @@ func (e *engine) removePeer(key trust.NodeKey) { e.wireguard.RemovePeer(device.N
 // dropSession returns what starts a new one, which may wait for the socket.
 func (e *engine) dropSession(key trust.NodeKey) (initiate func()) {
 	peer := e.wireguard.LookupPeer(device.NoisePublicKey(key))
+	if peer == nil {
+		return func() {}
+	}
 	peer.ExpireCurrentKeypairs()
 	peer.FlushStagedPackets(0)
 	return func() { _ = peer.SendHandshakeInitiation(false) } // WireGuard logs it and retries
@@ -208,7 +236,7 @@ func (e *engine) Read(slab []byte, packets []tun.ReadPacket) (int, error) {
 }
 
 func (e *engine) Write(buffers [][]byte, offset int) (int, error) {
-	passed, r := e.tunnel.letIn(buffers, offset)
+	passed, r := e.tunnel.letIn(e, buffers, offset)
 	if r != nil {
 		defer r.passing.RUnlock()
 	}

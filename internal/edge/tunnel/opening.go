@@ -107,14 +107,14 @@ func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	}
 	last := r.first.theirs
 	if bytes.Equal(last, datagram) {
-		if e, response, to := t.engine, r.first.response, r.peer.Endpoint; response != nil && !r.first.repeating {
+		if e, response, to := r.engine, r.first.response, r.peer.Endpoint; response != nil && !r.first.repeating {
 			r.first.repeating = true
 			t.responses.add(func() { t.respondAgain(r, func() { e.resend(response, to) }) })
 		}
 		return true
 	}
 	r.first.theirs, r.first.response = slices.Clone(datagram), nil
-	if e, first := t.engine, (&initiation{r.first.theirs, from}); last == nil {
+	if e, first := r.engine, (&initiation{r.first.theirs, from}); last == nil {
 		t.responses.add(func() { e.respond(first) })
 	}
 	return last == nil
@@ -139,7 +139,7 @@ func (t *Tunnel) receivedResponse(from netip.AddrPort, datagram []byte) bool {
 		if bytes.Equal(r.response, datagram) {
 			return false
 		}
-		r.response = slices.Clone(datagram)
+		r.response, r.standbyAnswered = slices.Clone(datagram), true
 	}
 	t.noteResponse(from)
 	return true
@@ -177,7 +177,7 @@ func index(datagram []byte) []byte { return datagram[4:8] }
 
 // reviewOpening returns what to do for the first handshake, outside the lock.
 func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
-	first, engine, peer := &r.first, t.engine, r.peer
+	first, engine, peer := &r.first, r.engine, r.peer
 	switch {
 	case !first.restartAt.IsZero() && now.Before(first.restartAt):
 		t.wake(r, first.restartAt)
@@ -206,7 +206,7 @@ func (t *Tunnel) restartHandshake(r *route) {
 	t.control.Lock()
 	t.mu.Lock()
 	if t.peers[r.peer.Key] == r && r.heard.IsZero() {
-		initiate = t.engine.dropSession(r.peer.Key)
+		initiate = r.engine.dropSession(r.peer.Key)
 		t.cameOut(r, r.share.entered)
 		t.sendHeld(r, time.Now())
 	}

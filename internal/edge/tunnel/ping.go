@@ -133,11 +133,12 @@ func echo(from, to netip.Addr, kind header.ICMPv4Type, message []byte) []byte {
 
 // ownEcho returns nil unless a packet is a Tunnel's ping or its reply.
 func ownEcho(packet []byte) header.ICMPv4 {
-	if len(packet) != header.IPv4MinimumSize+echoSize {
+	size := len(packet) - header.IPv4MinimumSize
+	if size != echoSize && size != offerSize {
 		return nil
 	}
 	icmp := header.ICMPv4(bodyOf(packet, header.ICMPv4ProtocolNumber))
-	if len(icmp) != echoSize || !bytes.HasPrefix(icmp.Payload(), []byte(echoSummary)) {
+	if len(icmp) != size || size == offerSize && icmp.Ident() != offerIdent || !bytes.HasPrefix(icmp.Payload(), []byte(echoSummary)) {
 		return nil
 	}
 	return icmp
@@ -148,6 +149,12 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	icmp := ownEcho(packet)
 	if icmp == nil {
 		return false
+	}
+	if len(icmp) == offerSize {
+		if icmp.Type() == header.ICMPv4Echo {
+			t.reportOffer(r, offer(icmp))
+		}
+		return true
 	}
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])
 	if icmp.Type() == header.ICMPv4Echo {

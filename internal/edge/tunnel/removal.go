@@ -23,6 +23,7 @@ import (
 func (t *Tunnel) RemovePeer(address netip.Addr) {
 	t.control.Lock()
 	defer t.control.Unlock()
+	t.dropStandby(t.standby.byAddress[address])
 	t.removeAddress(address)
 }
 
@@ -39,16 +40,28 @@ func (t *Tunnel) removeAddress(address netip.Addr) {
 
 func (t *Tunnel) removePeer(r *route) {
 	t.expel(r)
+	t.tearDown(r)
+}
+
+// tearDown takes a route that passes no new packet out of WireGuard.
+func (t *Tunnel) tearDown(r *route) {
 	t.leaving.add(r.peer)
-	e := t.engine
-	stop := e.detachPeer(r.peer.Key)
+	e, engines := t.engine, t.engines()
+	var stops []func()
+	for _, e := range engines {
+		stops = append(stops, e.detachPeer(r.peer.Key))
+	}
 	if !r.passing.TryLock() {
-		e.interrupt(true)
+		for _, e := range engines {
+			e.interrupt(true)
+			defer e.interrupt(false)
+		}
 		r.passing.Lock()
-		e.interrupt(false)
 	}
 	go func() {
-		stop()
+		for _, stop := range stops {
+			stop()
+		}
 		t.endWait(e, r, false)
 	}()
 }
@@ -86,7 +99,9 @@ func (t *Tunnel) settle(r *route, prepared bool) (early *initiation) {
 		return nil
 	}
 	if !prepared || t.rekey || t.waiting.byKey[r.peer.Key] != r.peer {
-		t.engine.removePeer(r.peer.Key)
+		for _, e := range t.engines() {
+			e.removePeer(r.peer.Key)
+		}
 	}
 	t.leaving.remove(r.peer)
 	if err := t.resume(r.peer); err != nil {

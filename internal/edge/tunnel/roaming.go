@@ -55,15 +55,22 @@ type locations struct {
 	byKey map[trust.NodeKey]*location
 }
 
-func (s *locations) add(key trust.NodeKey, at netip.AddrPort) {
-	l := &location{key: key}
-	l.at.Store(&endpoint{to: at})
+func (s *locations) add(key trust.NodeKey, at netip.AddrPort) { s.place(key, &endpoint{to: at}) }
+
+// addBeside adds a key at the place to which another record of the same machine has followed it.
+func (s *locations) addBeside(key trust.NodeKey, other *location) { s.place(key, other.at.Load()) }
+
+// place leaves a key where it is, if it has a location.
+func (s *locations) place(key trust.NodeKey, at *endpoint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byKey == nil {
 		s.byKey = map[trust.NodeKey]*location{}
 	}
-	s.byKey[key] = l
+	if s.byKey[key] == nil {
+		s.byKey[key] = &location{key: key}
+		s.byKey[key].at.Store(at)
+	}
 }
 
 func (s *locations) remove(key trust.NodeKey) {

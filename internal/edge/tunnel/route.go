@@ -28,11 +28,19 @@ const (
 type route struct {
 	address netip.Addr
 
-	// Writing these four takes Tunnel.control too.
-	peer     Peer
-	added    time.Time
-	admitted bool // its packets may come in
-	ready    bool // WireGuard knows it, so packets may go out
+	// Writing these five takes Tunnel.control too.
+	peer        Peer
+	added       time.Time
+	admitted    bool // its packets may come in
+	ready       bool // WireGuard knows it, so packets may go out
+	changedOver bool // its session was on standby
+
+	// engine is the one that gets its packets, once it is admitted.
+	engine *engine
+	// offered is for this machine's next key. The others are for the peer's: see standby.go.
+	offered                       offered
+	offerReported                 time.Time
+	standbyAnswered, changingOver bool
 
 	// passing is read-locked from a packet-level check until the device or the
 	// socket has the packets. Removal locks it for good.
@@ -78,13 +86,18 @@ type route struct {
 
 // send takes the device's packets.
 func (t *Tunnel) send(packets [][]byte) {
-	if engine := t.route(packets); engine != nil {
-		engine.outbox.awaitRoom()
+	current, o := t.route(packets)
+	if o != nil {
+		o.older.outbox.awaitRoom()
+		o.newer.outbox.awaitRoom()
+	}
+	if current != nil {
+		current.outbox.awaitRoom()
 	}
 }
 
 // route queues or holds each packet, and never blocks.
-func (t *Tunnel) route(packets [][]byte) *engine {
+func (t *Tunnel) route(packets [][]byte) (*engine, *overlap) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
@@ -96,7 +109,7 @@ func (t *Tunnel) route(packets [][]byte) *engine {
 		t.routeTo(to, packets[:n], now)
 		packets = packets[n:]
 	}
-	return t.engine
+	return t.engine, t.overlap
 }
 
 func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
@@ -146,10 +159,13 @@ func (t *Tunnel) expectAnswer(r *route, now time.Time) {
 // letIn is the packet-level check on what WireGuard has decrypted, one peer's
 // packets at a time: they must come from a current peer and be for this machine.
 // It returns what the device should get, and any route whose passing the caller must release.
-func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route) {
+func (t *Tunnel) letIn(e *engine, buffers [][]byte, offset int) (passed [][]byte, r *route) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if e.retired {
+		return nil, nil
+	}
 	passed = buffers[:0]
 	for _, buffer := range buffers {
 		packet := buffer[offset:]
@@ -163,6 +179,7 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			if r = t.pass(source(packet)); r == nil {
 				continue
 			}
+			t.follow(r, e)
 			t.heardFrom(r, now)
 		}
 		if source(packet) != r.address {
@@ -232,7 +249,7 @@ func (t *Tunnel) admit(peer Peer) *route {
 	if r == nil {
 		r = t.newRoute(peer.Address)
 	}
-	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
+	r.peer, r.added, r.admitted, r.reported, r.engine = peer, time.Now(), true, time.Time{}, t.engine
 	r.roundTrip, r.measured, r.slept = peer.RoundTrip, r.added, t.slept(r.added)
 	t.setTerms(r, peer)
 	leave(&t.wanted, &r.inWanted)
@@ -269,11 +286,19 @@ func (t *Tunnel) expel(r *route) {
 	held := r.held
 	t.forget(r)
 	t.noteRemoval(r.address)
-	if len(held) == 0 || time.Since(r.sent) >= holdFor {
+	sent, reported := r.sent, time.Time{}
+	if time.Since(sent) >= holdFor {
+		held = nil
+	}
+	if r.changingOver { // a ping tells the peer which key to use, and the agent has no contact to make
+		sent, reported = time.Now(), time.Now()
+		held = append(held, echoRequest(t.address, r.address, 0))
+	}
+	if len(held) == 0 {
 		return
 	}
 	if next := t.want(r.address); next != nil {
-		next.sent = r.sent
+		next.sent, next.reported = sent, reported
 		t.hold(next, held)
 		t.wake(next, time.Now().Add(livelyFor))
 	}

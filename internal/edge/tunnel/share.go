@@ -52,7 +52,7 @@ func (t *Tunnel) pauseIfNearlyFull(r *route, limit int, packets [][]byte) {
 		return
 	}
 	if fullness(t.engine.bind.opened()) < backedUp {
-		t.engine.outbox.pause(r.address, resumeAt)
+		r.engine.outbox.pause(r.address, resumeAt)
 	}
 }
 
@@ -63,7 +63,7 @@ func (t *Tunnel) probe(r *route) {
 }
 
 func (t *Tunnel) enqueue(r *route, packets ...[]byte) {
-	t.engine.outbox.push(packets, r.share.entered)
+	r.engine.outbox.push(packets, r.share.entered)
 	t.setShare(r, share{r.share.entered + uint32(len(packets)), r.share.left})
 }
 
@@ -71,8 +71,8 @@ func (t *Tunnel) enqueue(r *route, packets ...[]byte) {
 func (t *Tunnel) cameOut(r *route, number uint32) {
 	if int(number-r.share.left) <= r.share.queued() {
 		t.setShare(r, share{r.share.entered, number})
-		if t.engine != nil {
-			t.engine.outbox.drained(r.address, r.share.queued())
+		if r.engine != nil {
+			r.engine.outbox.drained(r.address, r.share.queued())
 		}
 	}
 }

@@ -84,6 +84,8 @@ type Events struct {
 	Hailed func(address netip.Addr)
 	// Told brings what a peer has given to Tell.
 	Told func(address netip.Addr, word uint64)
+	// Offered brings the claim that a peer is about to submit: see StandBy.
+	Offered func(address netip.Addr, next trust.Claim)
 	// Datagram brings a datagram of a contact, which it may keep. Done must be called once that has been dealt with.
 	Datagram func(from lane.Origin, datagram []byte, done func())
 }
@@ -123,10 +125,13 @@ type Tunnel struct {
 	waiting  peerSet
 	rekey    bool
 	maxPeers int
+	// standby has the next keys of peers, with those peers' addresses.
+	standby peerSet
 
-	// Writing engine, address, public, closed, peers or leavingAt takes both locks.
+	// Writing engine, overlap, address, public, closed, peers or leavingAt takes both locks.
 	mu        sync.Mutex
 	engine    *engine
+	overlap   *overlap
 	address   netip.Addr
 	public    trust.NodeKey
 	closed    bool
@@ -164,6 +169,8 @@ type Tunnel struct {
 	paths              pathTable
 	anyOpening         atomic.Bool
 	responses, records backlog
+	// releases removes the records that an overlap leaves behind.
+	releases backlog
 
 	// These are for the datagrams of contacts. Unsent counts those that wait in sends.
 	intake atomic.Pointer[intake]
@@ -209,7 +216,7 @@ func New(config Config) (*Tunnel, error) {
 	t.began = time.Now()
 	t.beganByWall = t.began.Round(0)
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
-	t.sends.maxWorkers = 1
+	t.sends.maxWorkers, t.releases.maxWorkers = 1, 1
 	t.startGuards()
 	port, err := t.reservePort()
 	if err != nil {
@@ -235,7 +242,7 @@ func (t *Tunnel) SetEvents(events Events) {
 }
 
 // SetIdentity sets this machine's node key and mesh address. A change removes
-// every peer, since each must run the gate on the new key first.
+// every peer, since each must run the gate on the new key first. Announce and SwitchKey avoid that.
 func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	if !trust.MeshPrefix.Contains(address) {
 		return fmt.Errorf("%s is not a mesh address", address)
@@ -252,7 +259,11 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	if err != nil {
 		return err
 	}
+	t.abortOverlap()
 	t.waiting = peerSet{}
+	for _, next := range t.standby.byKey {
+		t.dropStandby(next)
+	}
 	for _, r := range t.peers {
 		t.removePeer(r)
 	}
@@ -283,7 +294,7 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	}
 	if known := t.peers[peer.Key]; known != nil {
 		same := known.peer.Address == peer.Address && known.peer.Endpoint == peer.Endpoint
-		if same && (!peer.Reset || time.Since(known.added) < resetGrace) {
+		if same && (!peer.Reset || t.isFresh(known)) {
 			t.changeTerms([]Peer{peer})
 			return nil
 		}
@@ -294,6 +305,7 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	} else {
 		t.makeRoom()
 	}
+	t.claimStandby(peer)
 	t.removeAddress(peer.Address)
 	t.waiting.add(peer)
 	if t.inRush() && !t.rekey && !t.leaving.clashes(peer) {
@@ -302,11 +314,22 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	return t.resume(peer)
 }
 
+// isFresh reports whether a contact has only just begun a peer's session, with this machine's present key.
+func (t *Tunnel) isFresh(r *route) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(r.added) < resetGrace && r.engine == t.engine && !r.changedOver
+}
+
 func (t *Tunnel) install(peer Peer) error {
 	if err := t.startEngine(); err != nil {
 		return err
 	}
 	r := t.admit(peer)
+	if next := t.standby.byKey[peer.Key]; next.Address.IsValid() {
+		t.standby.remove(next)
+		r.changedOver = true
+	}
 	if err := t.engine.addPeer(peer); err != nil {
 		t.removePeer(r)
 		return err

@@ -79,24 +79,43 @@ func newTappedTunnel(config tunnel.Config, now func() record.Time, receive func(
 }
 
 func (t *tappedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
+	return t.took(t.noteOwnKey(private, address), t.Tunnel.SetIdentity(private, address))
+}
+
+func (t *tappedTunnel) Announce(private [32]byte, claim trust.Claim, done func()) {
+	t.noteOwnKey(private, netip.Addr{})
+	t.Tunnel.Announce(private, claim, done)
+}
+
+func (t *tappedTunnel) noteOwnKey(private [32]byte, address netip.Addr) givenKey {
 	given := givenKey{agent.PublicNodeKey(private), address, t.now()}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.forgetOld()
 	t.ownKeys = withKey(t.ownKeys, given)
-	t.mu.Unlock()
-	return t.took(given, t.Tunnel.SetIdentity(private, address))
+	return given
 }
 
 func (t *tappedTunnel) AddPeer(peer tunnel.Peer) error {
+	return t.took(t.notePeerKey(peer), t.Tunnel.AddPeer(peer))
+}
+
+// StandBy does not know the peer's endpoint, so its key is found among those that are elsewhere.
+func (t *tappedTunnel) StandBy(address netip.Addr, key trust.NodeKey) bool {
+	t.notePeerKey(tunnel.Peer{Key: key, Address: address})
+	return t.Tunnel.StandBy(address, key)
+}
+
+func (t *tappedTunnel) notePeerKey(peer tunnel.Peer) givenKey {
 	given := givenKey{peer.Key, peer.Address, t.now()}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.forgetOld()
 	if t.peerKeys == nil { // most machines of a large fleet never have a peer
 		t.peerKeys, t.sessions = map[netip.AddrPort][]givenKey{}, map[uint32]noted[session]{}
 	}
 	t.peerKeys[peer.Endpoint] = withKey(t.peerKeys[peer.Endpoint], given)
-	t.mu.Unlock()
-	return t.took(given, t.Tunnel.AddPeer(peer))
+	return given
 }
 
 // took makes a key current, unless the tunnel has refused it.

@@ -48,7 +48,8 @@ type rotation struct {
 	healing  bool
 	lastMade time.Duration
 
-	rest keyRest
+	rest         keyRest
+	announcement announcement
 }
 
 // Rotate replaces the node key by one made after this call. It succeeds only on a
@@ -87,7 +88,7 @@ func (r *rotation) pursue() {
 	case r.wanted || !a.self.keyed && !a.keys.yielded:
 		r.makeKey()
 	}
-	if next := a.keys.submitted(); next != nil && r.call == nil && r.timer == nil && a.keys.isDurable(next) {
+	if next := a.keys.submitted(); next != nil && a.keys.isDurable(next) && r.announced(next) && r.call == nil && r.timer == nil {
 		r.submit(next.claim)
 	}
 }

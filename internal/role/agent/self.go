@@ -109,9 +109,11 @@ func (a *Agent) show(credential *trust.Credential) {
 	}
 	if old != nil && old.NodeKey != credential.NodeKey {
 		a.rotation.rest.switched(a.env.Uptime(), a.peers.Len() > 0)
-		// Peers would go on sending to the old key until this head reached them. Even one
-		// that an open contact lets in again is dialled, for it may have hung up.
-		a.redial(a.peers.Clear(errOwnKeyChanged))
+		// Peers that were not prepared would go on sending to the old key until this head reached them.
+		// Even one that an open contact lets in again is dialled, for it may have hung up.
+		if !a.rotation.keepsPeers(credential.NodeKey) {
+			a.redial(a.peers.Clear(errOwnKeyChanged))
+		}
 	}
 	if key != nil {
 		if err := a.cfg.Tunnel.SetIdentity(key.secret, credential.MeshAddress()); err != nil {

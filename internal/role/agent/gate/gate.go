@@ -7,6 +7,7 @@
 //	gate.go    the live peers
 //	review.go  which peers a new denial or head may affect
 //	access.go  the access rules and tags that apply to each peer
+//	nextkey.go peers that change their keys without a new contact
 //	former.go  machines that were peers, and may still have connections
 //
 // A revocation or a block names its slots, so the work does not grow with the number of peers.
@@ -58,6 +59,8 @@ type Live struct {
 	// Fruitless counts the contacts just before that one after which no packet came.
 	Fruitless int
 	terms     tunnel.Terms
+	// next is the claim that the peer has said it will rotate to.
+	next *trust.Claim
 }
 
 // A Tunnel carries traffic for exactly the peers that it is given.

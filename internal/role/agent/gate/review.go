@@ -65,6 +65,9 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 			p.Listed = p.Pass.ground == listed
 			return
 		}
+		if g.changeOver(v, p) {
+			return
+		}
 		g.Remove(p.Credential.Slot, err)
 		if ByDenial(err) {
 			denied = append(denied, p.Credential)
