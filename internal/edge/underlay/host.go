@@ -32,6 +32,15 @@ func Survey() (_ Host, known bool) {
 	return nil, false
 }
 
+// watchers has a pointer to each function that OnSurvey has been given.
+var watchers sync.Map
+
+// OnSurvey calls changed, on another goroutine, whenever Survey may have a new answer.
+func OnSurvey(changed func()) (stop func()) {
+	watchers.Store(&changed, nil)
+	return func() { watchers.Delete(&changed) }
+}
+
 // surveyed is kept up to date for the rest of the process's life.
 var surveyed = sync.OnceValue(func() *atomic.Pointer[Host] {
 	latest, first := new(atomic.Pointer[Host]), make(chan struct{})
@@ -41,6 +50,10 @@ var surveyed = sync.OnceValue(func() *atomic.Pointer[Host] {
 		host, err := listAddresses()
 		if err == nil {
 			latest.Store(&host)
+			watchers.Range(func(changed, _ any) bool {
+				(*changed.(*func()))()
+				return true
+			})
 		}
 		return err == nil
 	}, Addresses)

@@ -41,6 +41,7 @@ func (t Topic) Only(matters func(nl.Message) bool) Topic {
 var (
 	Addresses = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR, nil}
 	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_NEXTHOP-1), nil}
+	Routes6   = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV6_ROUTE, nil}
 	Firewall  = Topic{unix.NETLINK_NETFILTER, 1 << (unix.NFNLGRP_NFTABLES - 1), nil}
 )
 

@@ -14,7 +14,11 @@ import (
 // Roam answers the order of that name.
 func (w *Worker) Roam(ids []record.MachineID, _ *remote.None) error {
 	for _, id := range ids {
-		w.machine(id).net.Roam()
+		m := w.machine(id)
+		m.net.Roam()
+		if l := m.life.Load(); l != nil {
+			l.host.Post(func() { l.agent.NetworkChanged() })
+		}
 	}
 	return nil
 }

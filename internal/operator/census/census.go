@@ -350,4 +350,10 @@ func count(t *control.Tally, report *control.MachineReport) {
 	if len(report.Conditions) > 0 {
 		t.Troubled++
 	}
+	if report.Mobile {
+		t.Mobile++
+		if report.Answer == control.Silent || report.Answer == control.Unreached {
+			t.MobileUnanswered++
+		}
+	}
 }

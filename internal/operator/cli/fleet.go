@@ -78,6 +78,9 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	if fleet.Unreached > 0 {
 		a.say("                %d unreached: no answer came, and no direct call got through", fleet.Unreached)
 	}
+	if fleet.Mobile > 0 {
+		a.say("                %d mobile, away from their depots; %d of those gave no answer", fleet.Mobile, fleet.MobileUnanswered)
+	}
 	if fleet.ShutOut > 0 {
 		a.say("                %d shut out: up to date, but the others refuse them", fleet.ShutOut)
 	}
@@ -113,6 +116,9 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 		answer := m.Answer
 		if m.Refused != "" {
 			answer += " (" + m.Refused + ")"
+		}
+		if m.Mobile {
+			answer += " (mobile)"
 		}
 		if !m.Reported() {
 			table.Row(m.Name, m.Depot, answer, "-", "-", callFindings[m.Call])

@@ -110,7 +110,9 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("tunnels", r.Peers)
 		table.Row("names", namesText(r.Names))
 		links := fmt.Sprintf("follows %s, with %s", cmp.Or(r.Source, "nobody"), terminal.Count(r.Spares, "spare"))
-		if r.Reach == relay.DialsOutOnly {
+		if r.Mobile {
+			links += "; it is mobile, away from its depot"
+		} else if r.Reach == relay.DialsOutOnly {
 			links += "; it can only dial out"
 		}
 		table.Row("links", links)

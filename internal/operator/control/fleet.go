@@ -103,6 +103,9 @@ type Tally struct {
 	Unasked   int `json:"unasked"`
 	// Troubled machines report a condition, whether confirmed or behind.
 	Troubled int `json:"troubled"`
+	// Mobile machines last said that they are away from their depots. MobileUnanswered counts those of them that gave no report.
+	Mobile           int `json:"mobile"`
+	MobileUnanswered int `json:"mobile_unanswered"`
 }
 
 // Enforcing counts the machines that have all that the query asks for.

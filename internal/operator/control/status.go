@@ -162,6 +162,8 @@ type AgentStatus struct {
 	// UnloggedRefusals counts the refused connections that its log lacks, and UnloggedConnections those that its file of connections lacks.
 	UnloggedRefusals    uint64 `json:"unlogged_refusals,omitempty"`
 	UnloggedConnections uint64 `json:"unlogged_connections,omitempty"`
+	// Mobile says that the machine is away from its depot's site.
+	Mobile bool `json:"mobile,omitempty"`
 	// RelayLinks counts a door's live links to relays. ShortOfRelays is set if it can only dial out, and has fewer than two.
 	RelayLinks    int  `json:"relay_links,omitempty"`
 	ShortOfRelays bool `json:"short_of_relays,omitempty"`

@@ -163,12 +163,13 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: sockets.WithProxy(underlay.Network{OnMesh: plan.tunnels, Translator: d.translator}), Log: d.Log}, func() { end(); d.releaseMachine(m); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
+			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, Stationary: plan.advertise.IsValid(), OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(barred), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Recall: sockets.Recall, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
+			go watchNetwork(living, h, m.agent)
 		}
 		return m, err
 	})
@@ -215,6 +216,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Ready = member && !refused
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
 	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach
+	status.Agent.Mobile = own.Relay.Mobile
 	status.Agent.RelayLinks, status.Agent.ShortOfRelays = own.Relay.Relays, own.Relay.ShortOfRelays
 	status.Agent.Refused, status.Agent.KeyMade, status.Agent.Behind = own.Refused, own.KeyMade, own.Behind
 	for _, refusal := range own.Refusals {

@@ -84,6 +84,9 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 		troubles = append(troubles, m.mesh.visitor.latest.Load().troubles(m.agent.Status().Stale)...)
 	}
 	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, beyond(health.Gateways, m.mesh.dhcpServers.list(hostDHCPServers))...))...)
+	if m.agent.Status().Relay.Mobile { // it is called through relays, and not at its logged address
+		return troubles
+	}
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
 			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),

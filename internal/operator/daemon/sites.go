@@ -1,9 +1,12 @@
 package daemon
 
 import (
+	"context"
+
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 )
 
 // locateOn finds a machine's site off its loop, and calls back on the loop.
@@ -17,5 +20,18 @@ func locateOn(h *host.Host) func(found func(wire.Site)) {
 				_ = h.Do(func() { found(wire.Site{LAN: lan}) }) // it fails only once the role has ended
 			}
 		}()
+	}
+}
+
+// watchNetwork tells an agent of each change to the host's addresses and routes, until ctx ends.
+func watchNetwork(ctx context.Context, h *host.Host, a *agent.Agent) {
+	changed := func() { h.Post(a.NetworkChanged) }
+	context.AfterFunc(ctx, underlay.OnSurvey(changed))
+	stop, err := underlay.Watch(func() bool {
+		changed()
+		return true
+	}, underlay.Routes, underlay.Routes6)
+	if err == nil { // or else the agent finds out by its own timer
+		context.AfterFunc(ctx, stop)
 	}
 }

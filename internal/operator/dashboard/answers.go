@@ -7,9 +7,9 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-// isUnheard reports whether machines of a depot were polled, and none has answered.
+// isUnheard reports whether machines of a depot were polled, and none has answered. Mobile machines are often off.
 func isUnheard(depot control.DepotTally) bool {
-	return depot.Unanswered() > 0 && depot.Enforcing()+depot.Behind == 0
+	return depot.Unanswered() > depot.MobileUnanswered && depot.Enforcing()+depot.Behind == 0
 }
 
 // Unheard names the depots from which no machine has answered.

@@ -17,7 +17,7 @@ var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kin
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{
-		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}},
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.Pulse{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}},
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
@@ -44,7 +44,7 @@ var audiences = func() (table [256]audience) {
 // back in any case, but holding the request spares the work, and gets an answer from a later head.
 func isRequest(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.PullManifest, *wire.AskOwn, *wire.AskVouches, *wire.AskSources, *wire.Spare, *wire.Door, *wire.DialBack,
+	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.PullManifest, *wire.AskOwn, *wire.AskVouches, *wire.AskSources, *wire.Spare, *wire.Door, *wire.Pulse, *wire.DialBack,
 		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskBranch, *wire.AskSigners, *wire.SignedQuestion:
 		return true
 	}

@@ -86,7 +86,11 @@ func (x *Exchange) allowance(callee uint32) time.Duration {
 // answerTime returns how long a callee needs for an answer that takes some round trips. Any one link may have been opened in a crowd.
 func (x *Exchange) answerTime(callee uint32, trips time.Duration) time.Duration {
 	wait := longestAnswer
-	for _, d := range x.doorsOf(x.depotOf(callee)) {
+	doors := x.doorsOf(x.depotOf(callee))
+	if link := x.doors.mobile[callee]; link != nil {
+		doors = []door{{link: link}}
+	}
+	for _, d := range doors {
 		wait = min(wait, trips*d.link.RoundTrip()*5/4+answerSlack)
 	}
 	return wait

@@ -16,7 +16,9 @@ const indexLife = 100 * time.Millisecond
 // A door claims nothing, so it can neither attract another depot's calls nor keep a call from the other doors.
 type doorIndex struct {
 	byDepot map[roster.Depot][]door
-	until   time.Duration
+	// mobile has the links of mobile machines, which are nobody else's way in.
+	mobile map[uint32]node.Link
+	until  time.Duration
 	// owed has, for a link that has been rung, when it was first rung after its last word.
 	owed map[node.Link]time.Duration
 }
@@ -31,7 +33,7 @@ type door struct {
 func (x *Exchange) doorsOf(depot roster.Depot) []door {
 	if now := x.env.Uptime(); now >= x.doors.until {
 		owed := x.doors.owed
-		x.doors = doorIndex{map[roster.Depot][]door{}, now + indexLife, map[node.Link]time.Duration{}}
+		x.doors = doorIndex{map[roster.Depot][]door{}, map[uint32]node.Link{}, now + indexLife, map[node.Link]time.Duration{}}
 		x.index(x.cfg.Feed.Dependants(), true, owed)
 		x.index(x.cfg.Doors(), false, owed)
 	}
@@ -43,16 +45,22 @@ func (x *Exchange) index(links []node.Link, root bool, owed map[node.Link]time.D
 		if since, owes := owed[link]; owes {
 			x.doors.owed[link] = since
 		}
-		if slot, proved := access.Member(link); proved {
+		if slot, proved := access.Member(link); proved && x.cfg.Feed.Roams(link) {
+			x.doors.mobile[slot] = link
+		} else if proved {
 			home := x.cfg.Feed.Sight().Entry(slot).Depot
 			x.doors.byDepot[home] = append(x.doors.byDepot[home], door{slot, link, root})
 		}
 	}
 }
 
-// doorsTo returns the doors of a callee's depot that no denial names.
+// doorsTo returns the doors of a callee's depot that no denial names, and the callee's own link if it is mobile.
 func (x *Exchange) doorsTo(callee uint32) []door {
-	return slices.DeleteFunc(slices.Clone(x.doorsOf(x.depotOf(callee))), func(d door) bool { return x.cfg.Feed.Blocklist().BlocksSlot(d.slot) })
+	doors := those(x.doorsOf(x.depotOf(callee)), func(d door) bool { return !x.cfg.Feed.Blocklist().BlocksSlot(d.slot) })
+	if link := x.doors.mobile[callee]; link != nil {
+		doors = append(doors, door{slot: callee, link: link})
+	}
+	return doors
 }
 
 // firstDoors returns where a ring enters a callee's depot, and whether it needs a signature there. That is the callee's own link,

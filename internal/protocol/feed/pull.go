@@ -207,7 +207,7 @@ func (pl *puller) pullMode(p *peer) wire.PullMode {
 		return wire.PullBlocks
 	case p.unreadable:
 		return wire.PullCheckpoints
-	case pl.crosses(p):
+	case pl.crosses(p) && !pl.mobile:
 		return wire.PullChunks
 	default:
 		return wire.PullEither

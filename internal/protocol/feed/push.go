@@ -154,7 +154,7 @@ func (ps *pusher) keepFollowersAlive() {
 			continue
 		}
 		ps.adoptFollower(p, p.Follower)
-		if now-p.Sent > time.Duration(p.Follower)*time.Second-keepAliveTick {
+		if !p.Resting && now-p.Sent > time.Duration(p.Follower)*time.Second-keepAliveTick {
 			ps.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.Follow}))
 		}
 	}

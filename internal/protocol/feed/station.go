@@ -47,10 +47,12 @@ type station struct {
 
 	depot       roster.Depot
 	top, unsure bool
-	met         []uint32
-	visitors    int
-	peers       []*peer
-	byLink      map[node.Link]*peer
+	// mobile says that this machine is, and so has nobody to share a download with.
+	mobile   bool
+	met      []uint32
+	visitors int
+	peers    []*peer
+	byLink   map[node.Link]*peer
 	// table has the same peers, in the same order, as other packages see them.
 	table *neighbour.Table
 	// introduced follows the first mark that is sent on a link.
@@ -82,6 +84,8 @@ type peer struct {
 	servedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
+	// roams marks a mobile machine that keeps this link.
+	roams bool
 	// ignoresAsking is set while it has left a wire.AskPermit unanswered.
 	ignoresAsking bool
 

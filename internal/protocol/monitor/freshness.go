@@ -24,6 +24,8 @@ type Freshness struct {
 	skew    time.Duration
 	// attestedStart is the time at an uptime of zero, going by the latest beacon.
 	attestedStart time.Time
+	// resting says that heads and beacons come only when the node asks for them, and so come late.
+	resting bool
 }
 
 // NewFreshness counts a node's start as a sign of the signers.
@@ -41,7 +43,10 @@ func (f *Freshness) Age() time.Duration { return f.table.Env.Uptime() - f.freshA
 func (f *Freshness) Stale() bool { return f.Age() > StaleAfter }
 
 // Overdue reports whether a head or a beacon should have come by now.
-func (f *Freshness) Overdue() bool { return f.Age() > StaleAfter/2 }
+func (f *Freshness) Overdue() bool { return f.Stale() || f.Age() > StaleAfter/2 && !f.resting }
+
+// SetResting says whether the node is a mobile machine that asks for those only now and then.
+func (f *Freshness) SetResting(resting bool) { f.resting = resting }
 
 // Dated reports whether the last of those is far from the present by this node's clock, as it is if a source drips old heads.
 func (f *Freshness) Dated() bool {
@@ -68,6 +73,9 @@ func (f *Freshness) Attested() time.Time {
 // NoteClock takes the date of something that has just been made.
 func (f *Freshness) NoteClock(unixMilli uint64) {
 	date := time.UnixMilli(int64(unixMilli))
+	if f.resting && (f.table.Env.Now().Sub(date)-f.skew).Abs() < StaleAfter {
+		return
+	}
 	if attested := f.Attested(); attested.IsZero() || date.Sub(attested).Abs() <= dateLeeway {
 		f.skew = f.table.Env.Now().Sub(date)
 	}
@@ -91,7 +99,7 @@ func (f *Freshness) TakeBeacon(from *neighbour.Peer, b *trust.Beacon) error {
 	f.NoteClock(b.Time)
 	frame := wire.Encode(&wire.Fresh{Beacon: *b})
 	for _, p := range f.table.Peers() {
-		if p != from && p.Follower != 0 {
+		if p != from && p.Follower != 0 && !p.Resting {
 			f.table.Send(p, frame)
 		}
 	}

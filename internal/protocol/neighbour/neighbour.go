@@ -30,6 +30,8 @@ type Peer struct {
 	Contact bool
 	// Patient marks a link that leaves new denials and blocks to the standing links.
 	Patient bool
+	// Resting marks a mobile machine's link, which gets routine blocks and beacons only when it asks.
+	Resting bool
 	// Chosen marks a link that this node attached, as opposed to one on which somebody called it.
 	Chosen bool
 

@@ -61,7 +61,7 @@ func (s *broadcasts) onNews(d trust.Denial) {
 		s.awaitRepeat()
 	}
 	// While a depot starts, all that is open is news.
-	if s.stopped || s.config.Direct || !s.listed() || s.env.Uptime() < s.started+answerTime {
+	if s.stopped || s.config.Direct || s.Presence() == Mobile || !s.listed() || s.env.Uptime() < s.started+answerTime {
 		return
 	}
 	switch {

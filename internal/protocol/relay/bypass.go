@@ -32,7 +32,7 @@ func (t *tie) speaks() bool { return t.wanted && t.inFeed() && t.live() && !t.ow
 // unheard reports whether a machine that has had a place below the roots has nobody to take its word up, and no link of its own to the outside.
 func (r *Relay) unheard() bool {
 	leads := func(t *tie) bool { return t.speaks() && (t.use == followed || !t.near) }
-	return !r.stopped && r.wasLevel && r.chart.rank >= feed.Roots && r.count(leads) == 0
+	return !r.stopped && r.Presence() != Mobile && r.wasLevel && r.chart.rank >= feed.Roots && r.count(leads) == 0
 }
 
 // passParent is a round of the search. The first ranks stand in for doors in a depot that needs none.

@@ -47,7 +47,7 @@ func (c *covers) note(heard *wire.Broadcast) {
 func (c *covers) onNews(d trust.Denial) {
 	now := c.env.Uptime()
 	outside := c.bringing != nil && (c.bringing.relays || c.bringing.far) || c.fromSigner.has(d.ID(), now)
-	if !outside || c.stopped || c.head || c.config.Direct || !broadcast.ForDoors(d) {
+	if !outside || c.stopped || c.head || c.config.Direct || c.Presence() == Mobile || !broadcast.ForDoors(d) {
 		return
 	}
 	lower, listed := c.doors.place()

@@ -96,6 +96,10 @@ func (d *doors) review() {
 	d.tellChildren()
 }
 
+func newDoors(r *Relay) doors {
+	return doors{Relay: r, below: map[node.Link]doorReport{}, told: map[node.Link]wire.Doors{}}
+}
+
 // forget drops what is known of links that have ended, and the reports that have not been renewed.
 func (d *doors) forget() {
 	if len(d.below)+len(d.told) == 0 {

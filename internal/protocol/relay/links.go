@@ -73,6 +73,8 @@ type Links struct {
 	farAlive             int
 	// urgent, if set, reports whether that search is not to thin out.
 	urgent func() bool
+	// pulse asks a tie that roams for a sign of life.
+	pulse func(*tie)
 	// hostHas is Config.HostHas.
 	hostHas func(netip.Addr) bool
 

@@ -219,7 +219,7 @@ const firstRanks = 16
 
 // rankWait is how much longer than those the machine gives the tree. A root that is only slow answers no question about permits either.
 func (r *Relay) rankWait() (wait time.Duration) {
-	for rank := r.chart.rank; rank >= firstRanks && !r.head; rank /= 8 {
+	for rank := r.chart.rank; rank >= firstRanks && !r.head && r.Presence() != Mobile; rank /= 8 {
 		wait += hedge
 	}
 	return wait

@@ -78,6 +78,8 @@ func (g *pings) tick() {
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
 	g.round++
 	switch {
+	case g.mobility.quiet():
+		g.partners = nil
 	case !g.calm() && g.chart.rank >= wire.MaxDoors:
 		g.askPermit(wire.ToPing, g.look)
 	case !g.calm() || g.round%calmRounds == 0:
@@ -307,13 +309,17 @@ func (g *pings) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
 	var hint wire.HintProbe
+	var mate wire.MateProbe
 	network := g.feed.State().Network
+	mates := wire.MateTag(network)
 	switch tag, broadcast, hints, ring := wire.SourcesTag(network), wire.BroadcastTag(network), wire.HintTag(network), wire.RingTag(network); {
 	case g.stopped:
 	case bytes.HasPrefix(datagram, ring[:]):
 		g.rings.hear(datagram[len(ring):])
 	case bytes.HasPrefix(datagram, broadcast[:]):
 		g.broadcasts.hear(datagram)
+	case bytes.HasPrefix(datagram, mates[:]) && codec.Decode(datagram, &mate) == nil:
+		g.mobility.probed(from, &mate)
 	case bytes.HasPrefix(datagram, hints[:]) && codec.Decode(datagram, &hint) == nil:
 		if g.config.Hint != nil {
 			g.config.Hint(from, &hint)

@@ -14,6 +14,8 @@
 //	broadcast.go          datagrams that carry a denial past the dead
 //	doors.go, served.go   the machines through which a depot hears the outside, and the other end of their links
 //	relays.go, rings.go   links to the named relays, and a ring's way to the callee
+//	mobile.go, mates.go   a machine that is away from its depot's site
+//	bearings.go           the relays' end of its links
 //	crowd.go              many machines of a depot that are denied at once
 //	oldparents.go         what parents of 0.9.1 ask
 //	placing.go            asking the replicas for a place, without a roster
@@ -66,6 +68,13 @@ type Config struct {
 	CutOff func(bool)
 	// HostHas, if set, reports whether the host has an IP address now.
 	HostHas func(netip.Addr) bool
+	// Address is where the machine listens at first: see Relocate. Stationary says that it is never mobile.
+	Address    netip.AddrPort
+	Stationary bool
+	// Busy, if set, reports whether the machine has peers.
+	Busy func() bool
+	// Placed, if set, is called when the machine has found out where it is.
+	Placed func()
 }
 
 // A Relay keeps one machine's feed supplied.
@@ -82,6 +91,8 @@ type Relay struct {
 	rings      rings
 	search     search
 	crowd      crowd
+	mobility   mobility
+	guests     guests
 	survey     *survey // nil unless it has just started or woken
 
 	// served are the links that doors of other depots keep to this machine.
@@ -117,9 +128,12 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.Links = Links{env: env, feed: f, owner: r, hostHas: config.HostHas, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
 	r.hails, r.rings = hails{Relay: r, peers: map[uint32]*hail{}}, newRings(r)
-	r.doors = doors{Relay: r, below: map[node.Link]doorReport{}, told: map[node.Link]wire.Doors{}}
+	r.doors = newDoors(r)
+	r.mobility, r.guests = mobility{Relay: r, presence: Settled, address: config.Address}, guests{Relay: r, byKey: map[trust.PublicKey]*guest{}}
+	r.pulse = r.mobility.sendPulse
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
+	f.SetMobile(false, false)
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
 	r.placing.askGuide()
 	r.startPings()
@@ -149,12 +163,14 @@ func (r *Relay) Stop() {
 // Leave is Stop for a machine that will hear no more. Those that depend on it are hung up on, once they have its last head.
 func (r *Relay) Leave() {
 	r.Stop()
-	r.env.After(hedge, func() {
-		for _, link := range r.feed.Dependants() {
-			r.feed.Detach(link)
-			link.Close()
-		}
-	})
+	r.env.After(hedge, r.dismissDependants)
+}
+
+func (r *Relay) dismissDependants() {
+	for _, link := range r.feed.Dependants() {
+		r.feed.Detach(link)
+		link.Close()
+	}
 }
 
 // Status describes a machine's place in the overlay.
@@ -170,18 +186,20 @@ type Status struct {
 	ShortOfRelays bool
 	// Door says that the machine is one of those through which its depot hears the outside.
 	Door bool
+	// Mobile says that it is away from its depot's site.
+	Mobile bool
 }
 
 // Status returns the machine's place in the overlay.
 func (r *Relay) Status() Status {
 	source := r.source()
-	status := Status{Followers: r.feed.Followers(), Reach: r.reach, Door: r.doors.linked}
+	status := Status{Followers: r.feed.Followers(), Reach: r.reach, Door: r.doors.linked, Mobile: r.Presence() == Mobile}
 	if r.reach == Reachable { // that depot may be behind the same NAT
 		status.Reach = r.replicaSaid
 	}
 	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.use != quiet && t.live() })
 	status.Relays = r.count(func(t *tie) bool { return t.relays && t.wanted && t.live() })
-	status.ShortOfRelays = r.head && status.Reach == DialsOutOnly && status.Relays < 2
+	status.ShortOfRelays = r.head && !status.Mobile && status.Reach == DialsOutOnly && status.Relays < 2
 	if source != nil {
 		status.Source, status.FromReplica = source.address, source.replica()
 	}
@@ -214,23 +232,29 @@ func (r *Relay) advanced() {
 
 func (r *Relay) choose() {
 	r.feed.Twin([2]node.Link{})
+	if r.mobility.review() {
+		r.head = false
+		return
+	}
 	parents, known := r.parents()
 	if !known {
 		return
 	}
 	up := r.keepParents(parents)
 	r.feed.SetTop(r.head && up == 0)
-	if r.head && !r.reached(r.turnOutside()) {
+	if r.head && (!r.reached(r.turnOutside()) || r.mobility.sparesReplicas()) {
 		return
 	}
 	if r.feed.SetRank(r.chart.rank); r.head {
 		r.feed.SetRank(0)
 		r.keepOutside(up)
 	}
-	r.doors.review()
+	if r.Presence() != Mobile {
+		r.doors.review()
+	}
 	r.rings.review()
 	r.feed.Waves().Review()
-	if r.listed() {
+	if r.listed() && r.Presence() != Mobile {
 		r.call()
 		r.askToBeDialled()
 	}
@@ -400,9 +424,14 @@ func (r *Relay) received(from *tie, message wire.Message) {
 	case *wire.Door:
 		r.broadcasts.enter(from, m.Denials)
 	case *wire.Poll:
-		if from.use == quiet {
+		if from.use == quiet || from.roams {
 			r.feed.PollAtDoor(from.link, m)
 		}
+		if from.roams && r.mobility.gait == wire.Resting && m.Height > r.feed.State().Height() {
+			r.mobility.pulse()
+		}
+	case *wire.Bearings:
+		r.mobility.heard(from, m)
 	case *wire.Doors:
 		r.doors.heard(from, m)
 	case *wire.Depute:

@@ -13,11 +13,12 @@ import (
 
 func (r *Relay) rankedRelays() []trust.Relay { return circuit.Ranked(r.feed.Sight(), r.depot) }
 
-// keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It reports whether any relay can ring this node.
+// keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It follows no more than one.
+// It reports whether any relay can ring this node.
 func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 	maxRest := crowdedHedge
 	switch hasRelay := l.count(func(t *tie) bool { return t.relays && t.live() }) > 0; {
-	case as == spare && !hasRelay:
+	case as != quiet && !hasRelay:
 		maxRest = orphanRest // nobody may be able to call the depot meanwhile
 	case as == quiet && hasRelay:
 		maxRest = longRest
@@ -35,7 +36,10 @@ func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 		}
 		var list []candidate
 		for _, address := range relay.Places() {
-			list = append(list, candidate{address: address, relays: true, slot: slot})
+			list = append(list, candidate{address: address, beat: restingBeat, relays: true, slot: slot})
+		}
+		if as == followed && linked > 0 {
+			as = spare
 		}
 		if live, dialling := l.keep(list, 1, as, maxRest); len(live) > 0 {
 			linked++

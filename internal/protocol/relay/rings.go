@@ -64,6 +64,8 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	case *wire.Door:
 		return r.serveDoor(link)
 	case *wire.RingTaken: // the relay goes by the link's silence
+	case *wire.Pulse:
+		return r.guests.pulsed(link, m)
 	case *wire.DoorsBelow:
 		r.doors.reported(link, m)
 	case *wire.RingReport:
@@ -83,7 +85,10 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 // Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents,
 // a new child hears if doors are missing, and a head that follows another depot looks again at whether it needs a replica.
 func (r *Relay) Serves(link node.Link) bool {
-	r.Closed(link) // it is no longer a quiet one
+	if r.mobility.quiet() {
+		return false
+	}
+	r.unserve(link) // it is no longer a quiet one
 	untold := func(t *tie) bool { return t.below > 0 && t.answered && !t.reported.Parent }
 	detour := func(t *tie) bool { return t.far && t.use == followed }
 	_, toldOfDoors := r.doors.told[link]

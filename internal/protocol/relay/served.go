@@ -18,12 +18,17 @@ func (r *Relay) Doors() []node.Link { return r.served }
 
 // Closed forgets a link that another machine had opened.
 func (r *Relay) Closed(link node.Link) {
+	r.unserve(link)
+	r.guests.closed(link)
+}
+
+func (r *Relay) unserve(link node.Link) {
 	r.served = slices.DeleteFunc(r.served, func(other node.Link) bool { return other == link })
 }
 
 // serveDoor gives a sign of life. A machine has one such link, so its new one replaces any that it has lost without a word.
 func (r *Relay) serveDoor(link node.Link) bool {
-	if _, member := access.Member(link); !member {
+	if _, member := access.Member(link); !member || r.mobility.quiet() {
 		return false
 	}
 	if !slices.Contains(r.served, link) {

@@ -51,6 +51,7 @@ func (r *Relay) startAfresh(closes func(*tie) bool) {
 	}
 	clear(r.failures)
 	r.searchBegan, r.roundAt = r.env.Uptime(), 0
+	r.mobility.servedAt = r.env.Uptime()
 	r.repair()
 }
 
@@ -124,7 +125,7 @@ func (r *Relay) enough(answered []*tie, peer trust.PublicKey) bool {
 			machines++
 		}
 	}
-	return others >= 2 && independent || machines < len(answered) && machines+1 >= int(r.feed.State().Summary.Machines)
+	return others >= 2 && independent || r.mobility.surveyed(answered, others) || machines < len(answered) && machines+1 >= int(r.feed.State().Summary.Machines)
 }
 
 // collect notes the new answers, one for each key.

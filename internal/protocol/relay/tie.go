@@ -57,6 +57,8 @@ type tie struct {
 	reported   wire.RingReport
 	// deputed is set by a parent of 0.9.1, and neverQuiet for any other machine of 0.9.1.
 	deputed, neverQuiet bool
+	// roams marks a link to a relay that carries the machine's pulses.
+	roams bool
 }
 
 // put tells the other end what the link is for.
@@ -97,14 +99,14 @@ func (t *tie) expected() time.Duration {
 		return t.heard() + longRest
 	case t.pingedAt > t.heard():
 		return t.pingedAt + pingTime + t.links.slack
-	case t.use == followed:
+	case t.use == followed && !t.roams:
 		return t.heard() + min(time.Duration(t.beat)*2*time.Second, beaconEvery) + time.Second/2 + t.links.slack
 	}
 	return t.heard() + t.quietLimit() + pingTime + t.links.slack
 }
 
 func (t *tie) quietLimit() time.Duration {
-	if t.use == quiet {
+	if t.use == quiet || t.roams {
 		return doorQuiet
 	}
 	return spareQuiet
@@ -117,7 +119,7 @@ func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadli
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
 func (t *tie) watch() {
 	l := t.links
-	if (t.use == spare || t.use == quiet) && l.reached(t.heard()+t.quietLimit()) {
+	if (t.use == spare || t.use == quiet || t.roams) && l.reached(t.heard()+t.quietLimit()) {
 		t.ping()
 	}
 	if _, introduced := access.Member(t.link); t.use == quiet && !t.answered && introduced && l.reached(t.overdue()+l.slack) {
@@ -159,10 +161,14 @@ func (t *tie) ask() {
 func (t *tie) owes() bool { return max(t.pingedAt, t.askedAt) > t.heard() }
 
 func (t *tie) sendPing() bool {
-	if t.use != quiet {
+	switch {
+	case t.roams:
+		t.links.pulse(t)
+	case t.use == quiet:
+		node.Send(t.link, &wire.Door{})
+	default:
 		return t.links.feed.Ping(t.link)
 	}
-	node.Send(t.link, &wire.Door{})
 	return true
 }
 

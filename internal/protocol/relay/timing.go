@@ -75,6 +75,17 @@ const (
 	shoutAfter, shoutGap = 30 * time.Millisecond, 10 * time.Millisecond
 )
 
+// Mobile machines.
+const (
+	// A pulse leaves the radio 20 s of silence, and brings a head or a beacon before the last one is stale.
+	// Relays that withhold a block are found out one pulse and feed.StaleAfter later, which is within P2's minute.
+	pulseEvery = 23 * time.Second
+	// The pulses are the signs of life, so the beat that is asked of a relay is longer.
+	restingBeat = 60
+	// A machine that may be mobile gives its relays bearingsTime to say so, before it dials a replica.
+	bearingsTime = 1500 * time.Millisecond
+)
+
 // Datagrams.
 const (
 	// A ping and its answer every one or two pingEvery cost 2.5 MB a day.

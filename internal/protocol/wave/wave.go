@@ -87,7 +87,9 @@ func (w *Pacer) Released() trust.Head { return w.released }
 func (w *Pacer) Previous() uint64 { return w.previous }
 
 // Missed reports whether a peer lacks a wave that it should have been sent before the last.
-func (w *Pacer) Missed(p *neighbour.Peer) bool { return p.Height < w.previous && w.leaves[p] == nil }
+func (w *Pacer) Missed(p *neighbour.Peer) bool {
+	return p.Height < w.previous && w.leaves[p] == nil && !p.Resting
+}
 
 // Due returns the uptime at which the next wave may start.
 func (w *Pacer) Due() time.Duration { return w.quietUntil }
@@ -144,10 +146,15 @@ func (w *Pacer) release() {
 	}
 	w.previous = w.released.Height
 	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
-	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil })
+	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil && (w.urgent || !w.rests(p)) })
 	w.releaseToLeaves(w.urgent)
 	w.urgent = false
 	w.Review()
+}
+
+// rests reports whether a peer is to be left alone until it asks. One that falls far behind would have to skip blocks.
+func (w *Pacer) rests(p *neighbour.Peer) bool {
+	return p.Resting && (p.Follower == 0 || p.Height+4*blocksPerWave > w.released.Height)
 }
 
 // mayLead limits how often a server tells a machine of a head between waves. In a burst

@@ -35,3 +35,13 @@ func FuzzSignedRing(f *testing.F) {
 	f.Add(codec.Encode(&SignedRing{Ringer: &DatagramRing{Name: "hub", From: netip.MustParseAddrPort("192.0.2.1:9"), Call: make([]byte, 640)}}))
 	f.Fuzz(func(t *testing.T, body []byte) { checkOneEncoding(t, kindSignedRing, body) })
 }
+
+func FuzzMateProbe(f *testing.F) {
+	f.Add(codec.Encode(&MateProbe{Slot: 7, Answer: true}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var m MateProbe
+		if codec.Decode(data, &m) == nil && len(data) != len(codec.Encode(&MateProbe{Slot: m.Slot})) {
+			t.Fatalf("the answer to %x is not as long as the question", data)
+		}
+	})
+}

@@ -64,6 +64,7 @@ type Agent struct {
 	leaving      leaving
 	comeback     comeback
 	moving       moving
+	roaming      roaming
 	offer        offer
 	bulletins    bulletins
 	branchReport branchReport
@@ -117,6 +118,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	a.env = env
 	a.peers = a.newGate()
 	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent, a.comeback.agent = a, a, a, a, a
+	a.roaming.agent = a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
 	a.client = client.New(env, client.Config{
@@ -213,6 +215,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Verifier: a.verifier, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
 		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Heard: a.wake.noteRunning, HostHas: a.cfg.HostHas,
+		Address: a.roaming.start(), Stationary: a.cfg.Stationary, Busy: func() bool { return a.peers.Len() > 0 }, Placed: a.placed,
 	})
 }
 

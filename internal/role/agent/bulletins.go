@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/protocol/bulletin"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
@@ -64,11 +65,18 @@ func (b *bulletins) look() {
 	later(a.env, &b.looking, b.lookPause, b.look)
 	b.lookPause = min(2*b.lookPause, lastSiteLook)
 	joins := a.joining != nil
-	a.cfg.Locate(func(site wire.Site) {
+	tell := func(site wire.Site) {
 		if b.hasGone() {
 			b.site.Stop()
 		} else { // a machine that has a link to a replica anyway adds to no crowd
 			b.site.Tell(wire.Fact{Topic: wire.TopicSite, Site: site}, a.self.credential.NodeKey, joins || len(a.client.Links()) > 0)
 		}
-	})
+	}
+	switch {
+	case a.relay != nil && a.relay.Presence() == relay.Mobile: // the networks that it passes through are no news
+		tell(wire.Site{Mobile: true})
+	case a.relay == nil && b.site.Signed.Site.Mobile: // it has yet to look
+	case a.relay == nil || !a.moving.mayBeMobile():
+		a.cfg.Locate(tell)
+	}
 }

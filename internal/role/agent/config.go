@@ -27,6 +27,8 @@ type Config struct {
 	Usable func(ip netip.Addr, replicas []trust.Coordinator) netip.Addr
 	// HostHas, which goes with Usable, reports whether links from an IP address can still work.
 	HostHas func(netip.Addr) bool
+	// Stationary says that the operator has chosen Address, so the machine is never mobile.
+	Stationary bool
 	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
 	Conditions func() wire.Condition
 	// Locate, if set, finds the site that the machine tells the servers. It calls back on the agent's loop, or not at all if the site cannot be known just now.

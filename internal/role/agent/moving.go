@@ -18,6 +18,10 @@ const (
 	// A new address is logged once it has lasted for firstHold. Each one that is logged doubles that, until the address has been the same for
 	// calmAfter. So a link that keeps changing it costs a few blocks in all, and hints keep the machine findable.
 	firstHold, calmAfter = 2 * time.Second, time.Hour
+	// A mobile machine that has had one address for stayedFor logs it with its next key, since it may have moved for good.
+	stayedFor = 24 * time.Hour
+	// One that cannot tell whether it is mobile takes itself for settled once other nodes have served it for unsureFor.
+	unsureFor = 10 * time.Second
 )
 
 // moving keeps the machine findable when its address is not the one in the roster.
@@ -30,17 +34,19 @@ type moving struct {
 	probe        *client.Call
 	announcing   node.Timer
 	// heldSince is when held last changed, and logged counts the addresses that were logged since it was last calm.
-	heldSince  time.Duration
-	logged     int
-	deliveries map[delivery]*deliveryState
+	heldSince time.Duration
+	logged    int
+	// servedSince is when a machine that is unsure where it is last had no source.
+	servedSince time.Duration
+	deliveries  map[delivery]*deliveryState
 }
 
 // address is where the machine is now, as far as it knows.
 func (m *moving) address() netip.AddrPort {
 	a := m.agent
-	ip, port := a.cfg.Address.Addr().Unmap(), a.cfg.Address.Port()
-	if ip.IsValid() && !ip.IsUnspecified() {
-		return netip.AddrPortFrom(ip, port)
+	port := a.cfg.Address.Port()
+	if m.isNamed() {
+		return netip.AddrPortFrom(a.cfg.Address.Addr().Unmap(), port)
 	}
 	own := a.self.credential
 	if own == nil {
@@ -52,6 +58,21 @@ func (m *moving) address() netip.AddrPort {
 		}
 	}
 	return netip.AddrPort{}
+}
+
+// isNamed reports whether the machine's settings give its IP address.
+func (m *moving) isNamed() bool {
+	ip := m.agent.cfg.Address.Addr().Unmap()
+	return ip.IsValid() && !ip.IsUnspecified()
+}
+
+// toLog returns the address for a new key's claim, or nothing. A mobile machine keeps the one that it will come back to.
+func (m *moving) toLog() netip.AddrPort {
+	a := m.agent
+	if a.relay.Presence() == relay.Mobile && !m.isNamed() && a.env.Uptime()-m.heldSince < stayedFor {
+		return netip.AddrPort{}
+	}
+	return m.address()
 }
 
 func (m *moving) usable(ip netip.Addr) netip.Addr {
@@ -77,22 +98,22 @@ func (m *moving) addressOn(link node.Link) netip.AddrPort {
 // check notices that the machine has moved.
 func (m *moving) check() {
 	a := m.agent
-	if a.ready() != nil {
+	if a.self.credential == nil || a.self.gone {
+		return
+	}
+	m.lookForBetter()
+	if a.roaming.look(); a.ready() != nil {
 		return
 	}
 	m.leaveSecondAddress()
-	m.lookForBetter()
-	if was, now := m.held, m.address().Addr(); now != was {
+	if now := m.address().Addr(); now != m.held {
 		if a.env.Uptime()-m.heldSince >= calmAfter {
 			m.logged = 0
 		}
 		m.held, m.heldSince = now, a.env.Uptime()
-		if was.IsValid() && !m.usable(was).IsValid() {
-			a.env.Post(a.relay.Moved)
-		}
 	}
 	a.env.Post(a.relay.CloseStranded)
-	if m.address() == a.self.credential.Address {
+	if m.address() == a.self.credential.Address || m.mayBeMobile() {
 		return
 	}
 	if m.announcing == nil {
@@ -115,10 +136,20 @@ func (m *moving) check() {
 	}
 }
 
+// mayBeMobile reports whether the machine keeps its address to itself. Callers then find it through its relays.
+func (m *moving) mayBeMobile() bool {
+	a, now := m.agent, m.agent.env.Uptime()
+	presence := a.relay.Presence()
+	if presence != relay.Unsure || a.relay.Source() == nil {
+		m.servedSince = now
+	}
+	return presence == relay.Mobile || presence == relay.Unsure && now-m.servedSince < unsureFor
+}
+
 // isStable reports whether the machine's address is worth a block. One that its settings name always is.
 func (m *moving) isStable() bool {
 	a := m.agent
-	if ip := a.cfg.Address.Addr(); ip.IsValid() && !ip.IsUnspecified() {
+	if m.isNamed() {
 		return true
 	}
 	const mostDoublings = 11 // which passes calmAfter
@@ -151,7 +182,7 @@ func (m *moving) lookForBetter() {
 func (m *moving) announce() {
 	a := m.agent
 	own := a.self.credential
-	if a.ready() != nil || m.address() == own.Address {
+	if a.ready() != nil || m.address() == own.Address || m.mayBeMobile() {
 		return
 	}
 	later(a.env, &m.announcing, announceInterval, m.announce)

@@ -95,7 +95,7 @@ func (r *rotation) pursue() {
 
 func (r *rotation) makeKey() {
 	a := r.agent
-	own, address := a.keys.credential, a.moving.address()
+	own, address := a.keys.credential, a.moving.toLog()
 	if trust.CheckAddress(address) != nil {
 		address = own.Address
 	}

@@ -63,8 +63,7 @@ func (m *moving) leaveSecondAddress() {
 
 func (m *moving) secondDeliveries() (wanted []delivery) {
 	a, own := m.agent, m.agent.self.credential
-	named := a.cfg.Address.Addr().IsValid() && !a.cfg.Address.Addr().IsUnspecified()
-	if named || len(a.head.Settings().Relays) > 0 {
+	if m.isNamed() || len(a.head.Settings().Relays) > 0 {
 		return nil
 	}
 	version := netip.IPv4Unspecified()

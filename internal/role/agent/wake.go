@@ -62,6 +62,6 @@ func (w *wakeWatch) noteRunning() {
 // woke holds all traffic until others have said what the machine missed.
 func (a *Agent) woke() {
 	a.env.Log().Info("the machine has been asleep, and asks what it has missed")
-	a.relay.Survey(a.reconsider)
-	a.redial(a.peers.Clear(errWoken))
+	a.rejoin(a.peers.Clear(errWoken))
+	a.env.Post(a.NetworkChanged)
 }

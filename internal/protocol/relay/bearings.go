@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// guests is a relay's end of the links of machines that are mobile, or may be.
+//
+// A depot that has been renumbered looks like so many mobile machines, since none is where the roster says.
+// Only a relay sees that they share a line, so it tells them of each other.
+type guests struct {
+	*Relay
+	byKey map[trust.PublicKey]*guest
+	// depots is made from the links, and used until an uptime.
+	depots map[roster.Depot]*depotView
+	until  time.Duration
+}
+
+type guest struct {
+	link    node.Link
+	address netip.AddrPort
+	// knocking is set while the relay finds out whether it is dialable.
+	knocking, dialable bool
+}
+
+// A depotView has the public addresses from which a depot's doors come, and its guests' own addresses by their public ones.
+type depotView struct {
+	doors  []netip.Addr
+	guests map[netip.Addr][]netip.AddrPort
+}
+
+func lineOf(link node.Link) netip.Addr { return link.Remote().Addr().Unmap().WithZone("") }
+
+// pulsed answers a Pulse. A machine has one such link, so its new one replaces any that it has lost without a word.
+func (s *guests) pulsed(link node.Link, pulse *wire.Pulse) bool {
+	slot, member := access.Member(link)
+	if _, relays := circuit.Named(s.feed.Sight(), s.config.Slot); !member || !relays {
+		return member
+	}
+	g := s.byKey[link.Peer()]
+	if g != nil && g.link != link {
+		s.feed.Detach(g.link)
+		g.link.Close()
+	}
+	if g == nil || g.link != link {
+		g = &guest{link: link, address: pulse.Address}
+		s.byKey[link.Peer()] = g
+		s.knock(g, slot)
+	}
+	if pulse.Gait != wire.Asking {
+		s.feed.ServeMobile(link, pulse.Gait == wire.Resting)
+	}
+	s.answer(g, slot)
+	return true
+}
+
+// knock tries only the host that is asking. One that asks from another address is behind NAT.
+func (s *guests) knock(g *guest, slot uint32) {
+	if g.knocking = g.address.Addr() == lineOf(g.link) && trust.CheckAddress(g.address) == nil; g.knocking {
+		s.env.Knock(g.address.String(), func(listening bool) {
+			g.knocking, g.dialable = false, listening
+			s.answer(g, slot)
+		})
+	}
+}
+
+func (s *guests) answer(g *guest, slot uint32) {
+	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g, s.feed.Sight().Entry(slot).Depot)})
+}
+
+// matesOf leaves out the two or three machines that have met in a hotel, while their depot's doors are somewhere else.
+func (s *guests) matesOf(g *guest, depot roster.Depot) []netip.AddrPort {
+	view, line := s.view(depot), lineOf(g.link)
+	mates := view.guests[line]
+	if len(mates) < smallDepot && slices.ContainsFunc(view.doors, func(door netip.Addr) bool { return door != line }) {
+		return nil
+	}
+	mates = slices.DeleteFunc(slices.Clone(mates[:min(len(mates), wire.MaxNearMates+1)]), func(mate netip.AddrPort) bool { return mate == g.address })
+	return mates[:min(len(mates), wire.MaxNearMates)]
+}
+
+func (s *guests) view(depot roster.Depot) *depotView {
+	if now := s.env.Uptime(); now >= s.until {
+		s.depots, s.until = map[roster.Depot]*depotView{}, now+hedge
+		for _, link := range slices.Concat(s.feed.Dependants(), s.served) {
+			s.note(link)
+		}
+	}
+	return s.viewOf(depot)
+}
+
+func (s *guests) viewOf(depot roster.Depot) *depotView {
+	if s.depots[depot] == nil {
+		s.depots[depot] = &depotView{guests: map[netip.Addr][]netip.AddrPort{}}
+	}
+	return s.depots[depot]
+}
+
+// note passes over a link that has been silent for longer than any that is alive.
+func (s *guests) note(link node.Link) {
+	slot, member := access.Member(link)
+	if !member || link.Silence() > doorQuiet+pingTime {
+		return
+	}
+	view, line := s.viewOf(s.feed.Sight().Entry(slot).Depot), lineOf(link)
+	if g := s.byKey[link.Peer()]; g == nil {
+		view.doors = append(view.doors, line)
+	} else if g.link == link && trust.CheckAddress(g.address) == nil {
+		view.guests[line] = append(view.guests[line], g.address)
+	}
+}
+
+func (s *guests) closed(link node.Link) {
+	if g := s.byKey[link.Peer()]; g != nil && g.link == link {
+		delete(s.byKey, link.Peer())
+	}
+}

@@ -1,0 +1,264 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// mobileRelays is how many relays a mobile machine keeps links to.
+const mobileRelays = 2
+
+// A Presence says where a machine is.
+type Presence uint8
+
+// Only a new address leads back to Unsure.
+const (
+	// Unsure is a machine that is looking for its depot. It takes its place in the tree meanwhile.
+	Unsure Presence = iota
+	// Settled is a machine that is at a site of its depot, or can be dialled, or has no relay to turn to.
+	Settled
+	// Mobile is a machine that is alone behind a NAT or a firewall.
+	Mobile
+)
+
+// mobility finds out the machine's Presence, and keeps its links while it is mobile: it follows one relay, and another is its spare.
+//
+// Invariants:
+//   - Any one sign of a site settles the machine. It is mobile only on a relay's word, and while it finds no such sign.
+//   - A machine at its logged address, in a subnet with another of its depot, is settled without sending anything.
+//   - A mobile machine sends everything routine at one moment, its pulse, so that its radio can sleep in between.
+//   - A machine that has lost all its relays, or their news, looks for other sources as any other does.
+type mobility struct {
+	*Relay
+	presence Presence
+	// address is where the machine listens. It began to look for its depot from there at since.
+	address netip.AddrPort
+	since   time.Duration
+	// judged says that the machine has looked for its depot in the roster. Nearby are the addresses that it found.
+	judged bool
+	nearby []netip.AddrPort
+	// named are the mates of a relay's last Bearings, and hidden says that a relay has failed to dial the machine.
+	named  []netip.AddrPort
+	hidden bool
+
+	// nonce is in the MateProbes from this address. They have gone out rounds times, and next do at probeAt.
+	nonce   [8]byte
+	rounds  int
+	probeAt time.Duration
+
+	// gait is that of the last pulse, and the next is due at pulseAt. The machine stays awake until awakeUntil.
+	gait                wire.Gait
+	pulses              int
+	pulseAt, awakeUntil time.Duration
+	// servedAt is when the machine last had a relay, or began to dial them. widenAt is when a stale one may next try the others.
+	servedAt, widenAt time.Duration
+}
+
+// Presence returns where the machine is.
+func (r *Relay) Presence() Presence { return r.mobility.presence }
+
+// Relocate gives the machine's address, whenever that has changed. A mobile machine stays so until it finds its depot.
+func (r *Relay) Relocate(address netip.AddrPort) {
+	m, now := &r.mobility, r.env.Uptime()
+	presence := m.presence
+	if presence == Settled && m.applies() {
+		presence = Unsure
+	}
+	*m = mobility{Relay: r, presence: presence, address: address, since: now, servedAt: now, gait: m.gait, awakeUntil: m.awakeUntil}
+	r.repairIn(0)
+}
+
+// Stir is for a machine that is about to have traffic. Its relays pass on what they hold, and then every wave.
+func (r *Relay) Stir() {
+	m := &r.mobility
+	if m.awakeUntil = r.env.Uptime() + pulseEvery/2; m.gait == wire.Resting {
+		m.pulse()
+	}
+}
+
+// review is the first part of the repair loop. It reports whether the machine needs no other links.
+func (m *mobility) review() (enough bool) {
+	if m.presence == Settled && m.judged {
+		return false
+	}
+	if !m.applies() {
+		m.become(Settled)
+		m.judged = false
+		return false
+	}
+	if !m.judged {
+		m.since, m.servedAt = m.now, m.now
+		if m.presence == Settled {
+			m.presence = Unsure
+		}
+	}
+	if m.atSite() {
+		m.become(Settled)
+		return false
+	}
+	m.probe()
+	if m.presence == Unsure && m.rounds < 2 { // a mate answers before a relay is worth dialling
+		return false
+	}
+	if m.presence == Unsure && m.hidden && m.rounds > mateRounds {
+		m.become(Mobile)
+	}
+	served := m.keepLinks()
+	if served {
+		m.servedAt = m.now
+	}
+	if m.presence != Mobile {
+		return false
+	}
+	if m.reached(m.pulseAt) {
+		m.pulse()
+		m.reached(m.pulseAt)
+	}
+	m.widen()
+	return served || !m.reached(m.servedAt+detourTime+m.slack)
+}
+
+// applies reports whether the machine could be mobile at all. Agents of 0.9.1 would neither answer as mates nor serve as relays.
+func (m *mobility) applies() bool {
+	head := m.feed.Sight()
+	if m.config.Direct || m.config.Stationary || !head.Settings().OldAgentsEnded || len(head.Settings().Relays) == 0 || !m.listed() {
+		return false
+	}
+	_, relays := circuit.Named(head, m.config.Slot)
+	return !relays
+}
+
+// sparesReplicas reports whether a machine that has found no parent is to wait for its relays' word before it dials a replica.
+func (m *mobility) sparesReplicas() bool {
+	return m.presence == Unsure && m.count((*tie).supplies) == 0 && !m.reached(m.since+bearingsTime+m.slack)
+}
+
+func (m *mobility) become(next Presence) {
+	was := m.presence
+	if was == next {
+		return
+	}
+	if m.presence = next; next == Mobile {
+		m.env.Log().Info("this machine is away from its depot, and is mobile")
+		m.head, m.reach, m.replicaSaid, m.pulseAt = false, DialsOutOnly, DialsOutOnly, 0
+		m.doors = newDoors(m.Relay)
+		m.feed.Twin([2]node.Link{})
+		m.feed.Waves().Review()
+		m.feed.SetTop(true)
+		m.feed.SetRank(0)
+		m.dismissDependants()
+	} else if was == Mobile {
+		m.env.Log().Info("this machine is no longer mobile")
+		m.gait, m.knockDue = wire.Asking, m.knockIn(knockAfter)
+		m.feed.SetMobile(false, false)
+		m.chart.moved(0)
+		clear(m.failures)
+	}
+	for _, t := range slices.Clone(m.ties) {
+		if t.roams && next == Settled {
+			t.close() // a relay takes it for no door's
+		}
+	}
+	if m.config.Placed != nil && (was == Mobile || next == Mobile || m.rounds > 0) {
+		m.env.Post(m.config.Placed)
+	}
+}
+
+// keepLinks reports whether a relay serves the machine. It follows the best, unless it has another place meanwhile.
+func (m *mobility) keepLinks() (served bool) {
+	first := spare
+	if m.presence == Mobile {
+		first = followed
+	}
+	served = m.keepRelays(m.rankedRelays(), mobileRelays, first)
+	for _, t := range m.ties {
+		if t.relays && t.wanted && !t.roams {
+			t.roams = true
+			m.sendPulse(t)
+		}
+	}
+	return served
+}
+
+// pulse asks every relay at once.
+func (m *mobility) pulse() {
+	now := m.env.Uptime()
+	m.gait, m.pulseAt = wire.Resting, now+node.Jitter(m.env, pulseEvery-pingTime, pulseEvery)
+	if now < m.awakeUntil || m.config.Busy != nil && m.config.Busy() {
+		m.gait = wire.Awake
+	}
+	m.feed.SetMobile(true, m.gait == wire.Resting)
+	for _, t := range m.ties {
+		if t.roams {
+			if m.sendPulse(t); t.answered && !t.owes() {
+				t.pingedAt = now
+			}
+		}
+	}
+	if m.pulses++; m.rounds > mateRounds {
+		m.sendProbes()
+	}
+	m.repairIn(0)
+}
+
+func (m *mobility) sendPulse(t *tie) {
+	node.Send(t.link, &wire.Pulse{Gait: m.gait, Address: m.address})
+}
+
+// widen has a machine whose relays bring no news visit the other relays, and soon after that look further.
+func (m *mobility) widen() {
+	if !m.reached(m.now+feed.StaleAfter-m.feed.Age()+1) || !m.reached(m.widenAt) {
+		return
+	}
+	m.widenAt = m.now + longRest
+	for _, relay := range m.rankedRelays() {
+		linked := m.count(func(t *tie) bool { return t.relays && t.slot == relay.Machine.Slot }) > 0
+		if places := relay.Places(); !linked && len(places) > 0 {
+			m.search.add(candidate{address: places[0], beat: machineBeat}, routine, 0, m.feed.Stale)
+		}
+	}
+	m.env.After(hedge, func() {
+		if m.feed.Stale() {
+			m.pings.look(true)
+		}
+	})
+}
+
+// quiet reports whether the machine leaves it to its relays to bring news.
+func (m *mobility) quiet() bool { return m.presence == Mobile && !m.head && !m.feed.Stale() }
+
+// heard takes a relay's word.
+func (m *mobility) heard(from *tie, bearings *wire.Bearings) {
+	if !from.roams || m.presence == Settled {
+		return
+	}
+	fresh := !slices.Equal(m.named, bearings.Mates) && len(bearings.Mates) > 0
+	if fresh {
+		m.named = bearings.Mates
+		m.sendProbes()
+	}
+	if bearings.Dialable {
+		m.become(Settled)
+	} else if m.hidden || bearings.Pending {
+		return
+	}
+	m.hidden = true
+	m.repairIn(0)
+}
+
+// surveyed reports whether a mobile machine has heard from all the relays that it keeps, and from one that is not the peer.
+func (m *mobility) surveyed(answered []*tie, others int) bool {
+	relays := 0
+	for _, t := range answered {
+		if t.roams {
+			relays++
+		}
+	}
+	return m.presence == Mobile && others > 0 && relays >= min(mobileRelays, len(m.feed.Sight().Settings().Relays))
+}
