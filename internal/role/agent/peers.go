@@ -26,5 +26,6 @@ func (a *Agent) enforceBlocks(last *trust.Sight, applied []trust.Applied) {
 		a.peers.CarryOver(v, revouched)
 		a.exchange.CarryOver(revouched)
 	}
+	a.exchange.FollowRotations(applied)
 	a.enforce(gate.OfBlocks(applied, last, v))
 }
