@@ -121,6 +121,15 @@ func TestSuspendedMachinesAreShutOutAndComeBack(t *testing.T) {
 	}
 }
 
+// The server has enough callers to offer them its next key, and the checker holds each payload to P1.
+func TestCallersGoOnThroughAServersRotation(t *testing.T) {
+	out := t.TempDir()
+	expectExit(t, 0, "run", "testdata/disturbed.json", "--out", out)
+	if r, raw := readReport(t, out); r.Gap.Count != 30 {
+		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
+	}
+}
+
 func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
 	out := t.TempDir()
 	expectExit(t, 0, "run", "testdata/ailing.json", "--out", out)

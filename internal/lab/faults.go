@@ -46,6 +46,8 @@ func (c *conductor) planEvent(o occasion) error {
 		c.planByWho(o)
 	case scenario.Roam:
 		c.planRoam(o)
+	case scenario.DisturbServers:
+		c.planDisturbance(o)
 	case scenario.CloneMachines:
 		return c.planClones(o)
 	case scenario.SkewClocks:

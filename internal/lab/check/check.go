@@ -79,6 +79,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkRestarts()
 	c.checkLocks()
 	c.checkExchanges()
+	c.checkGaps()
 	c.checkRules()
 	c.checkComplete()
 	c.sampleLastPayloads()

@@ -239,11 +239,12 @@ type Purpose string
 
 // The purposes.
 const (
-	Load     Purpose = "load"
-	First    Purpose = "first"    // by a new key, after a join or a rotation
-	Transfer Purpose = "transfer" // the stream of a machine that is to be revoked or suspended
-	Resumed  Purpose = "resumed"  // by a machine whose suspension has just ended
-	Settle   Purpose = "settle"   // after settling, by a machine that a fault touched
+	Load      Purpose = "load"
+	First     Purpose = "first"     // by a new key, after a join or a rotation
+	Transfer  Purpose = "transfer"  // the stream of a machine that is to be revoked or suspended
+	Resumed   Purpose = "resumed"   // by a machine whose suspension has just ended
+	Settle    Purpose = "settle"    // after settling, by a machine that a fault touched
+	Disturbed Purpose = "disturbed" // a stream to a server that is to rotate or restart
 
 	Forbidden  Purpose = "forbidden"  // between machines that the access rules keep apart
 	Restricted Purpose = "restricted" // a stream that a change of rules is to forbid
@@ -266,6 +267,8 @@ type Exchange struct {
 	Problem string `json:"problem,omitempty"`
 	// Done is when the first reply came, or when the lab gave up.
 	Done Time `json:"done"`
+	// Ended is when a Disturbed stream stopped sending.
+	Ended Time `json:"ended,omitempty"`
 	// Error is why no reply came. It is empty if one did.
 	Error string `json:"error,omitempty"`
 	// RefusedAt is when either gate first turned the other machine away, if one did.

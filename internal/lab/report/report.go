@@ -50,6 +50,7 @@ type Report struct {
 	Ack                     Latency `json:"ack_ms"`
 	FirstExchange           Latency `json:"first_exchange_ms"`
 	Resume                  Latency `json:"resume_ms"`
+	Gap                     Latency `json:"gap_ms"`
 	Rules                   Latency `json:"rules_ms"`
 	Exchange                Latency `json:"exchange_ms"`
 	Recovery                Latency `json:"recovery_ms"`
@@ -184,7 +185,8 @@ func (r *Report) latencies() []namedLatency {
 		{"update", r.Update}, {"receipt", r.Ack}, {"receipt of a revocation", r.RevocationAck},
 		{"receipt of a rotation", r.RotationAck}, {"receipt of a join", r.JoinAck}, {"first exchange", r.FirstExchange},
 		{"access rules enforced and stored", r.Rules},
-		{"exchange after a resumption", r.Resume}, {"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
+		{"exchange after a resumption", r.Resume}, {"pause at a disturbed server", r.Gap},
+		{"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
 	}
 }
 

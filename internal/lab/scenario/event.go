@@ -38,10 +38,11 @@ const (
 	Intruders         Action = "intruders"
 	Disable           Action = "disable"
 	Roam              Action = "roam"
+	DisturbServers    Action = "disturb_servers"
 	ChangeRules       Action = "change_rules"
 )
 
-// The values of Event.Who, Event.During, Event.Mode and Event.Secret.
+// The values of Event.Who, Event.During, Event.How, Event.Mode and Event.Secret.
 const (
 	WhoMachines      = "machines"
 	WhoRelays        = "relays"
@@ -51,6 +52,9 @@ const (
 
 	DuringAny      = "any"
 	DuringRotation = "rotation"
+
+	HowRotate  = "rotate"
+	HowRestart = "restart"
 
 	Retire      = "retire"
 	Compromised = "compromised"
@@ -91,6 +95,7 @@ var arguments = map[Action][]string{
 	Intruders:         {"count"},
 	Disable:           {"secret"},
 	Roam:              {"count"},
+	DisturbServers:    {"count", "how", "callers"},
 	ChangeRules:       {"count"},
 }
 
@@ -111,6 +116,8 @@ type Event struct {
 	Signer      int     `json:"signer"`
 	Mode        string  `json:"mode"`
 	Machines    int     `json:"machines"`
+	How         string  `json:"how"`
+	Callers     int     `json:"callers"`
 	Secret      string  `json:"secret"`
 }
 

@@ -37,6 +37,9 @@ func Random(seed int64, machines int) *Scenario {
 	if seed >= firstSeedWithHandhelds {
 		d.drawHandhelds()
 	}
+	if seed >= firstSeedWithServers {
+		d.drawDisturbance()
+	}
 	slices.SortStableFunc(d.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return d.Scenario
 }
@@ -85,13 +88,21 @@ func (d *draft) drawSites(random *rand.Rand) {
 }
 
 // These let the lower seeds keep the schedules on which earlier results rest.
-const firstSeedWithRules, firstSeedWithHandhelds = 400, 480
+const firstSeedWithRules, firstSeedWithHandhelds, firstSeedWithServers = 400, 480, 490
 
 // drawHandhelds gives half of the schedules handhelds, relays for them, and one change of their addresses.
 func (d *draft) drawHandhelds() {
 	if d.random.IntN(2) == 0 {
 		d.Fleet.Roaming, d.Fleet.TrafficRelays = d.tenths(0.1, 0.5), 3
 		d.Events = append(d.Events, Event{At: Seconds(d.tenths(1, float64(d.Duration)-2)), Do: Roam, Count: d.between(1, d.handhelds())})
+	}
+}
+
+// drawDisturbance has the busiest peer rotate or restart in half of the schedules. Other events leave it enough callers.
+func (d *draft) drawDisturbance() {
+	if d.random.IntN(2) == 0 {
+		how := []string{HowRotate, HowRestart}[d.random.IntN(2)]
+		d.Events = append(d.Events, Event{At: Seconds(d.tenths(6, float64(d.Duration)-2)), Do: DisturbServers, Count: 1, How: how, Callers: d.between(1, max(1, min(d.Fleet.Drawable()/16, 200)))})
 	}
 }
 

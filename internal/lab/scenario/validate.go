@@ -176,6 +176,9 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 	case SlowDisks:
 		p.oneOf("who", e.Who, WhoMachines, WhoRelays, WhoSigners, WhoLeader)
 		within(p, "sync_ms", e.SyncMS, 0, maxSeconds*1000)
+	case DisturbServers:
+		p.oneOf("how", e.How, HowRotate, HowRestart)
+		within(p, "callers", e.Callers, 1, s.Fleet.Drawable()-1)
 	case SkewClocks:
 		within(p, "by_s", e.By, -maxClockS, maxClockS)
 	case ConcurrentSigners:

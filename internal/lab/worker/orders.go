@@ -42,6 +42,8 @@ const (
 	Exchange = remote.Order[Talk, remote.None]("Worker.Exchange")
 	// Transfer streams to a peer for as long as the peer answers.
 	Transfer = remote.Order[Stream, remote.None]("Worker.Transfer")
+	// KeepCalling streams to a peer until a set time, whether or not the peer answers.
+	KeepCalling = remote.Order[Stream, remote.None]("Worker.KeepCalling")
 	// Dismiss says that the machines' revocation or suspension is saved. They keep running.
 	Dismiss = remote.Order[[]record.MachineID, remote.None]("Worker.Dismiss")
 	// Resume says that their suspension is about to end.
