@@ -44,6 +44,7 @@ type canvass struct {
 	unserved int
 	// answers are passed on at each tick, since signers verify many faster than a few.
 	answers []wire.Report
+	queue   answerQueue
 }
 
 type askedAt struct {
@@ -63,7 +64,8 @@ func (r *Replica) starters() []trust.SignerID { return r.canvass.starters.List(r
 // signerStarting asks every machine when a signer begins to wait. A proof reaches the signers ahead of the word that none is owed.
 func (r *Replica) signerStarting(from *conn, m *wire.Starting) {
 	c, now, first := &r.canvass, r.env.Uptime(), len(r.starters()) == 0
-	if c.starters.Note(from.signer, m, now); first && !m.Over {
+	c.starters.Note(from.signer, m, now)
+	if first && !m.Over {
 		c.asked, c.settled = 0, 0
 		for _, to := range r.links.inOrder() {
 			r.askForHead(to)
@@ -122,8 +124,10 @@ func (r *Replica) noteForCanvass(from *conn, message wire.Message) {
 		delete(r.canvass.owing, from)
 	case *wire.Have:
 		first := !from.marked
-		if from.marked = true; first && len(r.starters()) > 0 {
-			if r.askForHead(from); len(r.canvass.owing) == 1 {
+		from.marked = true
+		if first && len(r.starters()) > 0 {
+			r.askForHead(from)
+			if len(r.canvass.owing) == 1 {
 				r.links.sendToSigners(&wire.Awaiting{Answers: true}, everySigner)
 			}
 		}
@@ -140,7 +144,9 @@ func (r *Replica) tickCanvass() {
 	for _, id := range slices.Sorted(maps.Keys(c.asking)) {
 		askers = append(askers, c.asking[id].nonce)
 	}
-	unserved := func(nonce trust.Hash) bool { return now >= c.until || !slices.Contains(c.askers, nonce) }
+	unserved := func(nonce trust.Hash) bool {
+		return now >= c.until && !r.allHaveAnswersToCome() || !slices.Contains(c.askers, nonce)
+	}
 	if r.loading() || !slices.ContainsFunc(askers, unserved) {
 		c.unserved = 0
 		return
@@ -191,12 +197,24 @@ func (r *Replica) gatherAnswers(from *conn, m *wire.Reports) {
 
 func (r *Replica) passAnswers() {
 	c := &r.canvass
-	if len(c.answers) == 0 {
-		return
+	if len(c.answers) > 0 {
+		c.queue.add(&wire.MachineAnswers{Askers: c.askers, Reports: c.answers}, int(r.head().Summary.Machines)+wire.MaxReports)
+		c.answers = nil
 	}
-	r.links.sendToSigners(&wire.MachineAnswers{Askers: c.askers, Reports: c.answers}, func(to *conn) bool {
-		asking, waits := c.asking[to.signer]
-		return waits && slices.Contains(c.askers, asking.nonce)
+	for _, to := range r.links.named {
+		if asking, waits := c.asking[to.signer]; waits && to.role == roleSigner {
+			to.answered = c.queue.send(to.link, asking.nonce, to.answered)
+		}
+	}
+	if len(c.asking) == 0 && len(r.starters()) == 0 {
+		c.queue.clear()
+	}
+}
+
+// allHaveAnswersToCome reports whether no signer that asks could use another poll yet.
+func (r *Replica) allHaveAnswersToCome() bool {
+	return !slices.ContainsFunc(r.links.named, func(to *conn) bool {
+		_, waits := r.canvass.asking[to.signer]
+		return waits && to.role == roleSigner && to.answered == r.canvass.queue.end()
 	})
-	c.answers = nil
 }

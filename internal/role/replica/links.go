@@ -47,6 +47,8 @@ type conn struct {
 	closed bool
 	opened time.Duration
 	polled [16]byte // the nonce of the last poll for signers that it was sent
+	// answered counts the parts of the canvass's answerQueue that a signer has had.
+	answered int
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
 	dialled *target
@@ -213,7 +215,8 @@ func (l *links) Opened(link node.Link) {
 	l.serial++
 	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks, opened: l.r.env.Uptime(), dialled: l.dialEnded(link)}
 	l.conns[link] = c
-	if l.name(c); c.role == roleStranger {
+	l.name(c)
+	if c.role == roleStranger {
 		l.r.pollMachine(c)
 	} else {
 		l.welcome(c)
