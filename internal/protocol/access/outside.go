@@ -160,23 +160,13 @@ func (l *link) provedSlot(head *trust.Sight) []uint32 {
 
 // HandOver sends a machine that knows the epochs up to a height the page by which it is judged here.
 // It may have missed its own rotation, or its end.
-//
-// One that claims a height only a little behind almost always has the page's bindings, which are half of its bytes. So a node that
-// has a whole head leaves them out. If they have changed after all, the machine takes that head from it instead.
 func HandOver(guarded node.Link, after, claimed uint64) {
-	const littleBehind = 256
 	l, ok := guarded.(*link)
 	if !ok {
 		return
 	}
 	head := l.guard.cfg.Head()
-	slots := l.provedSlot(head)
-	if slots == nil {
-		return
+	if slots := l.provedSlot(head); slots != nil {
+		node.Send(l.Link, feed.FrontFor(head, slots, after, claimed))
 	}
-	wants := roster.Wants(slots)
-	if claimed > 0 && claimed+littleBehind >= head.Height() && head.Known.Whole() {
-		wants[0].Bindings = roster.Wants(slots, head.Known)[0].Bindings
-	}
-	node.Send(l.Link, feed.FrontOf(head, &wire.AskFront{After: after, Wants: wants}))
 }

@@ -142,6 +142,20 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 	return &wire.Front{Checkpoints: CheckpointsAfter(&from.Trail, after).Checkpoints, Proof: from.Known.Prove(wants)}
 }
 
+// FrontFor proves some slots, unasked, to a machine that knows the epochs up to one height and claims another.
+//
+// One that is only a little behind almost always has the pages' bindings, which are half of their bytes. So a node that
+// has a whole head leaves them out. If they have changed after all, the machine asks, or takes that head instead.
+func FrontFor(sight *trust.Sight, slots []uint32, after, claimed uint64) *wire.Front {
+	wants := roster.Wants(slots)
+	if !far(claimed, sight.Height()) && sight.Known.Whole() {
+		for i, own := range roster.Wants(slots, sight.Known) {
+			wants[i].Bindings = own.Bindings
+		}
+	}
+	return FrontOf(sight, &wire.AskFront{After: after, Wants: wants})
+}
+
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 	front := new(wire.Front)

@@ -23,10 +23,9 @@ var allowances = [wire.Outings]struct {
 	every time.Duration
 	burst int
 }{
-	wire.ToPing:  {time.Second / 8, 64},
-	wire.ToDial:  {time.Second, 12},
-	wire.ToHail:  {time.Second, 12},
-	wire.ToProve: {time.Second, 4},
+	wire.ToPing: {time.Second / 8, 64},
+	wire.ToDial: {time.Second, 12},
+	wire.ToHail: {time.Second, 12},
 	// By the next, the first has chunks to show.
 	wire.ToFetch: {fetch.Patience, 1},
 }

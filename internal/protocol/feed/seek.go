@@ -52,23 +52,15 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	}
 }
 
-// AskProof asks the other end of a contact for one slot's page. If the page would only stand in for blocks that the depot
-// is downloading, it takes a permit, since pages for each of the depot's contacts would leave no room for those blocks.
-// Otherwise it takes none: without the page, the machine would refuse a legitimate peer.
+// AskProof asks the other end of a contact for one slot's page. It leaves that to the depot only if the link has stood in a queue
+// behind the depot's download, since pages for each of its contacts would leave no room for the blocks that end the need for them.
 func (f *Feed) AskProof(link node.Link, slot uint32) {
-	p := f.byLink[link]
-	ask := func(granted bool) {
-		if granted && p.Attached() && !f.owesFront(p) {
-			f.askFor(p, []uint32{slot})
-		}
-	}
-	switch {
+	switch p := f.byLink[link]; {
 	case p == nil || f.owesFront(p):
-	case f.plan.Rank == 0 || !f.hasParent() || !f.crosses(p) || f.leaps(p.Claim()) || !f.Downloading():
-		ask(true)
-	default:
+	case f.plan.Rank > 0 && f.hasParent() && f.crosses(p) && !f.leaps(p.Claim()) && f.Queued(link) && f.Downloading():
 		f.SeekEntry(slot, p.Claim())
-		f.AskPermit(wire.ToProve, ask)
+	default:
+		f.askFor(p, []uint32{slot})
 	}
 }
 

@@ -77,6 +77,8 @@ type Call struct {
 	timer                         node.Timer
 	// heard says that the callee or a relay has answered, and referred that one of them, or this machine's gate, has given a reason for a link.
 	heard, referred bool
+	// calleeBehind says that the callee has declined for want of this machine's credential.
+	calleeBehind bool
 }
 
 // Call begins a contact. It returns nil if this machine or the roster allows none.
@@ -133,6 +135,9 @@ func (c *Call) Lead() time.Duration {
 
 // Referred reports whether the Call has met something that datagrams do not settle, such as a refusal. Silence is no such thing.
 func (c *Call) Referred() bool { return c != nil && c.referred }
+
+// CalleeBehind reports whether the callee has said that its head lacks this machine's credential.
+func (c *Call) CalleeBehind() bool { return c != nil && c.calleeBehind }
 
 // Yield says that the owner has dialled a link. The Call sends no more copies, and still takes a late Answer.
 func (c *Call) Yield() {
@@ -272,7 +277,7 @@ func (c *Call) declined(reason greeting.Reason, direct bool) {
 	case reason == greeting.Behind, reason == 0 && c.m.cfg.Gate.CatchesUp(c.callee.Slot, 0):
 		// Whichever end is behind has until the deadline. The callee answers unasked, so copies only make up for a loss.
 		c.referred, c.route.trip = true, cmp.Or(c.route.trip, now-c.sentAt)
-		c.wait = max(c.wait, 2*resendAfter)
+		c.wait, c.calleeBehind = max(c.wait, 2*resendAfter), reason == greeting.Behind
 		c.timer.Stop()
 		c.timer = c.m.After(c.wait, c.resend)
 	default:

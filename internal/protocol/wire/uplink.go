@@ -28,8 +28,6 @@ const (
 	ToHail
 	// ToFetch asks a node outside for its newer head, on a link that is open.
 	ToFetch
-	// ToProve asks a peer for one page of the roster.
-	ToProve
 	// Outings counts them.
 	Outings
 )

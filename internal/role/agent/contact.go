@@ -132,6 +132,9 @@ func (c *contact) Opened(link node.Link) {
 	} else {
 		c.agent.feed.Attach(link, feed.Patient)
 	}
+	if c.greeted && c.want.call.CalleeBehind() {
+		c.proveOwn(c.agent.self.since - 1)
+	}
 	c.advance()
 }
 
@@ -210,7 +213,7 @@ func (c *contact) tick() {
 		c.agent.relay.AskLinks()
 	}
 	_, _, busy := c.agent.feed.Activity(c.link)
-	if busy = busy || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
+	if busy = busy || c.awaitsProof() || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -272,9 +275,7 @@ func (c *contact) heed(m *wire.TurnedAway) {
 	if p := c.peer(); p != nil {
 		a.peers.Remove(p.Credential.Slot, cause)
 	}
-	if c.want != nil && c.want.soleContact(c) {
-		c.want.end(cause)
-	}
+	c.endWant(cause, m.NotReady)
 }
 
 // answered reports whether anything has come from the other end, if only a part of its handshake.
@@ -314,7 +315,13 @@ func (c *contact) judge() {
 	if circuit.IsNested(c.link) { // its handshake has also waited for the circuit
 		peer.RoundTrip = min(peer.RoundTrip, c.dialTrip/2)
 	}
-	if peer.Pass, c.objection = c.check(credential); c.objection == nil {
+	peer.Pass, c.objection = c.check(credential)
+	if c.objection == nil && c.told && c.want != nil { // the answerer has taken this machine at its word, and removed it
+		c.theirs, c.told, c.heardAt = nil, false, a.env.Uptime()
+		c.greet()
+		return
+	}
+	if c.objection == nil {
 		c.objection = a.admitByLink(peer, c.link, c.want != nil)
 	}
 	if c.objection != nil {
@@ -334,6 +341,7 @@ func (c *contact) judge() {
 	a.feed.Admitted(c.link)
 	if c.want == nil {
 		c.keepUntil = a.env.Uptime() + contactPatience + contactLinger // the dialler hangs up when it is done, or says why not
+		c.proveOwn(c.theirs.Height)
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
@@ -372,6 +380,14 @@ func (c *contact) swapProofs() {
 	} else if ours > theirs && !choked && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true
 		access.HandOver(c.link, min(theirs, a.feed.Height(c.link)), theirs) // it may not have taken all that it was sent
+	}
+}
+
+// proveOwn brings a machine at some height the page that has this one's credential, if that is newer. On a line with a queue
+// the other end must ask, since only it knows whether its depot is downloading the blocks.
+func (c *contact) proveOwn(theirs uint64) {
+	if a := c.agent; theirs < a.self.since && !a.feed.Queued(c.link) {
+		node.Send(c.link, feed.FrontFor(a.head, []uint32{a.ownSlot()}, theirs, theirs))
 	}
 }
 

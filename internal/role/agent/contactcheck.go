@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -52,6 +53,9 @@ func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 	if err == nil && !a.knowsLately(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
 		return gate.Pass{}, errPageDue
 	}
+	if err != nil && c.mayHaveMissed(credential, err) {
+		err = &behindError{a.head.At(credential.Slot).Height(), c.theirs.Height}
+	}
 	if err == nil || !a.lockOff {
 		return given, err
 	}
@@ -67,6 +71,29 @@ func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 		})
 	}
 	return gate.Pass{}, err
+}
+
+// A behindError is no verdict. The other machine claims a newer head, which may have the credential that this one's lacks.
+type behindError struct{ ours, theirs uint64 }
+
+func (e *behindError) Error() string {
+	return fmt.Sprintf("this machine is not ready to judge that peer: it is at height %d, and waits for proof of the peer's credential at %d", e.ours, e.theirs)
+}
+
+func (*behindError) Unwrap() error { return ErrNotReady }
+
+// mayHaveMissed reports whether the gate's refusal may come only from blocks that the other machine claims and this one lacks:
+// a rotation, an admission or a resumption.
+func (c *contact) mayHaveMissed(credential *trust.Credential, refusal error) bool {
+	a := c.agent
+	byEntry := errors.Is(refusal, trust.ErrNotCurrent) || errors.Is(refusal, trust.ErrNoSuchMachine) || errors.Is(refusal, trust.ErrSuspended)
+	return byEntry && a.head.At(credential.Slot).Height() < c.theirs.Height && !a.head.Gone(credential.Target()) &&
+		a.denials.Refuses(credential) == nil && !errors.Is(a.head.CheckSignatures(a.verifier, credential), trust.ErrBadSignature)
+}
+
+// awaitsProof reports whether the page that will decide the contact has been asked for, and is on its way.
+func (c *contact) awaitsProof() bool {
+	return errors.As(c.objection, new(*behindError)) && c.agent.feed.Asking(c.link)
 }
 
 // hopeless reports whether no catching up, by either side, can lift the objection.
@@ -94,7 +121,12 @@ func (c *contact) refuse() {
 	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
 	node.Send(c.link, m)
 	a.refusals.add(a.env, a.cfg.Observer.PeerRefused, Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
-	if c.want != nil && c.want.soleContact(c) {
-		c.want.end(c.objection)
+	c.endWant(c.objection, m.NotReady)
+}
+
+// endWant gives a refusal to those that wait. An end that is not ready has refused nobody, so they wait on for the next contact.
+func (c *contact) endWant(cause error, notReady bool) {
+	if c.want != nil && !notReady && c.want.soleContact(c) {
+		c.want.end(cause)
 	}
 }

@@ -1,10 +1,12 @@
 package agent_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
@@ -46,5 +48,108 @@ func TestADepotWhoseTreeIsLateRefusesNoPeerThatHasRotated(t *testing.T) {
 			}
 			w.await(6*time.Second, "an answer to each call", func() bool { return waiting == 0 })
 		})
+	}
+}
+
+// lateCall has a machine miss a peer's rotation. Its depot brings it nothing, and the peer's pages only while `proofs` is set.
+type lateCall struct {
+	*wan
+	behind, ahead *site
+	proofs        bool
+	asked         int
+}
+
+func newLateCall(t *testing.T) *lateCall {
+	c := &lateCall{wan: newWAN(t, 1, 0)}
+	c.behind, c.ahead = c.depot("york", 12, nil)[11], c.depot("hull", 3, nil)[2]
+	c.keepFresh(10 * time.Second)
+	c.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.AskFront:
+			if from == c.behind.m.node && to == c.ahead.m.node {
+				c.asked++
+			}
+		case *wire.Front:
+			return to != c.behind.m.node || from == c.ahead.m.node && c.proofs
+		case *wire.Blocks, *wire.Checkpoints, *wire.Manifest:
+			return to != c.behind.m.node
+		}
+		return true
+	}
+	c.ahead.m.Rotate(func(_ agent.Rotation, err error) { must(err) })
+	c.world.Run(2 * time.Second)
+	if c.behind.m.atHead() {
+		t.Fatal("the machine is not behind")
+	}
+	return c
+}
+
+func eachWayLate(t *testing.T, test func(t *testing.T, c *lateCall, from, to *site)) {
+	t.Parallel()
+	t.Run("caller", func(t *testing.T) {
+		c := newLateCall(t)
+		test(t, c, c.behind, c.ahead)
+	})
+	t.Run("callee", func(t *testing.T) {
+		c := newLateCall(t)
+		test(t, c, c.ahead, c.behind)
+	})
+}
+
+func TestAMachineThatIsBehindSaysThatItIsNotReadyAndRefusesNoRotatedPeer(t *testing.T) {
+	eachWayLate(t, func(t *testing.T, c *lateCall, from, to *site) {
+		// Traffic keeps waiting, so that one contact outlasts its patience.
+		var last error
+		for range 12 {
+			from.m.Reach(to.address, func(_ agent.Peer, err error) {
+				if last = err; err == nil || errors.As(err, new(trust.Refusal)) {
+					t.Errorf("with no proof, the answer is %v", err)
+				}
+			})
+			c.world.Run(time.Second)
+		}
+		c.world.Run(5 * time.Second)
+		if from == c.behind && !errors.Is(last, agent.ErrNotReady) {
+			t.Errorf("the caller says %v", last)
+		}
+		c.proofs = true
+		c.await(30*time.Second, "the call", func() bool {
+			from.m.Reach(to.address, func(agent.Peer, error) {})
+			_, met := from.m.PeerAt(to.address)
+			return met
+		})
+	})
+}
+
+func TestAPeerThatIsAheadBringsTheProofOfItsCredential(t *testing.T) {
+	eachWayLate(t, func(t *testing.T, c *lateCall, from, to *site) {
+		c.proofs = true
+		met := false
+		from.m.Reach(to.address, func(_ agent.Peer, err error) { met = err == nil })
+		c.await(3*time.Second, "the call", func() bool { return met })
+		if c.asked > 0 {
+			t.Errorf("the machine that is behind had to ask %d times", c.asked)
+		}
+	})
+}
+
+func TestACallerWhoseProofComesAfterItHasSaidThatItIsNotReadyIsLetInAtBothEnds(t *testing.T) {
+	t.Parallel()
+	c := newLateCall(t)
+	pass := c.world.Intercept
+	c.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if away, is := m.(*wire.TurnedAway); is && away.NotReady {
+			c.proofs = true
+		}
+		return pass(from, to, m)
+	}
+	c.await(30*time.Second, "the call", func() bool {
+		c.behind.m.Reach(c.ahead.address, func(agent.Peer, error) {})
+		_, met := c.behind.m.PeerAt(c.ahead.address)
+		return met
+	})
+	c.world.Run(time.Second)
+	if _, met := c.ahead.m.PeerAt(c.behind.address); !met {
+		t.Error("the callee has no such peer")
 	}
 }
