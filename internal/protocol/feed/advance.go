@@ -62,6 +62,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.storeFailed(err)
 		return err
 	}
+	f.changes.note(last, next, applied)
 	f.moveAnchor(last, next, applied != nil)
 	f.Refresh()
 	if from != nil {

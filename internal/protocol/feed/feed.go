@@ -271,6 +271,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
 		f.onRevouched(f.hear(link), m)
+	case *wire.Changed:
+		f.onChanged(f.hear(link), m)
 	case *wire.AskVouches:
 		f.onAskVouches(f.hear(link), m)
 	case *wire.Vouches:

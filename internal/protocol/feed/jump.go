@@ -111,7 +111,9 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	}
 	j.blocks = trail.Height() - min(own.Height(), trail.Height())
 	j.table = pl.baseFor(&trail)
-	pl.continueJump(p)
+	if done := pl.takeChanges(p); !done {
+		pl.continueJump(p)
+	}
 }
 
 // mayStillReplay reports whether a source's checkpoint is turned down because another source may have the blocks, which this one lacks.

@@ -41,7 +41,7 @@ func TestPagesServeWhereEntriesAndRunsDoNot(t *testing.T) {
 	for name, pass := range map[string]func(wire.Message) bool{
 		"a missed entry or a wrong byte": func(m wire.Message) bool {
 			switch m := m.(type) {
-			case *wire.Changes:
+			case *wire.Changed:
 				m.Changes = m.Changes[4:]
 			case *wire.Run:
 				m.Bytes = append([]byte{^m.Bytes[0]}, m.Bytes[1:]...)

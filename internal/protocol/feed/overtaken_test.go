@@ -21,6 +21,8 @@ func TestPagesOfAHeadThatTheMachineHasPassedAreNeitherFetchedNorCalledAnotherBra
 	overtaken, pieces := false, 0
 	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
+		case *wire.Changed: // which would leave no page to fetch
+			return false
 		case *wire.PullManifest:
 			overtaken = true
 			w.rotate(1)

@@ -71,6 +71,8 @@ type pull struct {
 	// revouched came with its checkpoints. askedOwn is set while it owes an answer to AskOwn.
 	revouched []trust.Credential
 	askedOwn  bool
+	// changed came with its checkpoints too.
+	changed []roster.Change
 	// answersPosted counts the answers that wait for takeAnswer to handle them.
 	answersPosted int
 	// unreadable is set when its blocks would not replay, perhaps because they
@@ -187,11 +189,11 @@ func (pl *puller) review(p *peer) {
 // blocks for a server, or the start of a jump.
 func (pl *puller) sendsWhole(p *peer) bool {
 	chosen := p.Follow != 0 || p.asked && pl.preferred(p)
-	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && p.jump != nil)
+	return chosen && p.Link.Arriving() && p.Link.Silence() < fetch.Patience && (pl.isServer() || p.asked && (p.jump != nil || pl.leaps(p.Height)))
 }
 
 func (pl *puller) askForMore(p *peer) {
-	p.askedAfter = pl.State().Height()
+	p.askedAfter, p.changed = pl.State().Height(), nil
 	if p.parted && !pl.isServer() {
 		// The other branch may have opened epochs below this machine's height.
 		p.jump = &jump{trail: pl.State().Back(0)}
@@ -224,7 +226,7 @@ func (pl *puller) rest(p *peer) {
 	if p.offer != nil {
 		pl.dropOffer(p.offer)
 	}
-	p.asked, p.jump = false, nil
+	p.asked, p.jump, p.changed = false, nil, nil
 	pl.stopWaitingFor(p)
 	if p.Contact { // which may have a crowd of other callers
 		p.failures = max(p.failures, 2)

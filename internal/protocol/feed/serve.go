@@ -39,6 +39,7 @@ const (
 type server struct {
 	*station
 	revouchCache revouchCache
+	changes      changeLog
 
 	shelf                  fetch.Shelf
 	shelfTimer             node.Timer
@@ -132,7 +133,7 @@ func (sv *server) serveQueue() {
 		case sv.revouchesLoading():
 			sv.putOff(p, m)
 		default:
-			sv.sendCheckpoints(p, m.After)
+			sv.sendCheckpoints(p, m)
 		}
 	}
 	if len(sv.transfers) == 0 {
@@ -218,12 +219,12 @@ func (sv *server) resumeJumps() {
 	sv.serveQueue()
 }
 
-func (sv *server) sendCheckpoints(p *peer, after uint64) {
+func (sv *server) sendCheckpoints(p *peer, m *wire.Pull) {
 	p.pinned, p.leadsTo = sv.State(), sv.State().Height()
-	answer := CheckpointsAfter(&p.pinned.Trail, after)
+	answer := CheckpointsAfter(&p.pinned.Trail, m.After)
 	var frames wire.Frame
 	if !answer.More {
-		frames = sv.revouchedFor(p)
+		frames = append(sv.revouchedFor(p), sv.changesFor(m)...)
 	}
 	sv.send(p, append(frames, wire.Encode(answer)...))
 }

@@ -12,6 +12,7 @@ func init() {
 	define[Run](4 << 20)
 	define[PullChanges](PagesPerPull*roster.PageChecksumBytes + 16)
 	define[Changes](2 << 20)
+	define[Changed](MaxBody)
 }
 
 // PullRun asks for all of PagesPerPull pages, starting at First.
@@ -53,3 +54,16 @@ func (*Changes) Kind() Kind { return 17 }
 
 // Code implements codec.Value.
 func (m *Changes) Code(c *codec.Coder) { codec.List(c, &m.Changes, PagesPerPull*roster.PageSlots) }
+
+// MaxChanged is the most entries in a Changed, and LeastChangeBytes is less than any of them takes.
+const MaxChanged, LeastChangeBytes = 1 << 17, 20
+
+// Changed comes before the Checkpoints that answer a Pull. It holds the newest checkpoint's entries, by rising slot,
+// that the source knows to have changed above the height of the Pull.
+type Changed struct{ Changes []roster.Change }
+
+// Kind implements Message.
+func (*Changed) Kind() Kind { return 212 }
+
+// Code implements codec.Value.
+func (m *Changed) Code(c *codec.Coder) { codec.List(c, &m.Changes, MaxChanged) }

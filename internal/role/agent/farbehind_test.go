@@ -46,7 +46,7 @@ func (f *fleet) lastCatchesUpAfterRotating(depot []*machine) bool {
 	f.world.Isolate(peers[0].node, peers[1].node, peers[2].node)
 	f.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Blocks, *wire.Pages, *wire.Manifest:
+		case *wire.Blocks, *wire.Pages, *wire.Manifest, *wire.Changed:
 			return from != f.replica
 		}
 		return true

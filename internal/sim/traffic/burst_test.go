@@ -210,7 +210,7 @@ func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
 		}
 		b.join(joins)
 		b.Run(callLimit)
-		rosters := len(crossed["*wire.Run"]) + len(crossed["*wire.Pages"]) // the offer of a roster in chunks is shown as Pages
+		rosters := len(crossed["*wire.Run"]) + len(crossed["*wire.Changed"]) + len(crossed["*wire.Pages"]) // the offer of a roster in chunks is shown as Pages
 		t.Logf("the slowest join took %v; %d asked again, and %d rosters crossed", b.slowestJoin, askedAgain, rosters)
 		if b.pending > 0 || askedAgain > 0 || rosters > joins/10 {
 			t.Miss("that is too many, and %d are still waiting", b.pending)
