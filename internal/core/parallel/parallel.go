@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 // For calls step for each index below n, on all the cores.
@@ -20,13 +21,15 @@ func Each(jobs, together int, do func(job int) error) error {
 
 func run(n, workers int, step func(i int)) {
 	var group sync.WaitGroup
-	workers = max(workers, 1)
-	for first := range min(workers, n) {
-		group.Go(func() {
-			for i := first; i < n; i += workers {
-				step(i)
-			}
-		})
+	var taken atomic.Int64
+	work := func() {
+		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {
+			step(i)
+		}
 	}
+	for range min(workers, n) - 1 {
+		group.Go(work)
+	}
+	work() // so the caller does not wait for cores that are busy
 	group.Wait()
 }

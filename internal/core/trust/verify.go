@@ -29,7 +29,7 @@ type Verifier struct {
 	credulous bool
 }
 
-// Verify checks one signature.
+// Verify checks one signature. It keeps no table, so several calls may run at once.
 func (v *Verifier) Verify(key PublicKey, s Statement, signature Signature) bool {
 	return v.all([]signed{{key: key, statement: s, signature: signature}})
 }

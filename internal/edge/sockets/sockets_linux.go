@@ -19,6 +19,7 @@ func limitSegments(fd uintptr) {
 
 // MakeRoomForNeighbours is for a socket that sends small datagrams to a whole LAN. Linux charges it for
 // each that waits for a dead neighbour's hardware address, and by default some 200 would hold up the rest.
+// As few fit in the other direction, where a crowd of callers sends more in a moment.
 // It gets what the system allows, or with CAP_NET_ADMIN all that it asks for.
 func MakeRoomForNeighbours(socket PacketConn) {
 	conn, ok := socket.(syscall.Conn)
@@ -26,7 +27,7 @@ func MakeRoomForNeighbours(socket PacketConn) {
 		return
 	}
 	if raw, err := conn.SyscallConn(); err == nil {
-		for _, option := range []int{unix.SO_SNDBUF, unix.SO_SNDBUFFORCE} {
+		for _, option := range []int{unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, unix.SO_RCVBUF, unix.SO_RCVBUFFORCE} {
 			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, 2<<20) })
 		}
 	}

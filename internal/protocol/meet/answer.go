@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
@@ -64,7 +65,12 @@ func (s *answers) find(id greeting.ID) *answer {
 	return s.older[id]
 }
 
-func (m *Meetings) keep(a *answer) {
+func (s *answers) forget(id greeting.ID) {
+	delete(s.recent, id)
+	delete(s.older, id)
+}
+
+func (m *Meetings) keep(id greeting.ID, a *answer) {
 	s := &m.answers
 	if s.recent == nil {
 		if s.older == nil {
@@ -72,7 +78,7 @@ func (m *Meetings) keep(a *answer) {
 		}
 		s.recent = map[greeting.ID]*answer{}
 	}
-	s.recent[a.channel.ID] = a
+	s.recent[id] = a
 }
 
 func (m *Meetings) forgetAnswers() {
@@ -81,6 +87,7 @@ func (m *Meetings) forgetAnswers() {
 	if s.older != nil {
 		m.After(answerLife, m.forgetAnswers)
 	}
+	m.serveWaiting()
 }
 
 // Rung takes a Call that a relay has brought.
@@ -94,27 +101,49 @@ func (m *Meetings) called(in arrival) {
 	if m.cfg.Tunnel == nil || m.own == nil {
 		return
 	}
+	switch id := greeting.IDOf(in.call); {
+	case m.answers.find(id) != nil, m.sessions[id] != nil: // it is a copy, and costs no cryptography
+		m.serveCalls([]arrival{in})
+		return
+	case m.busy(): // opening all the copies of a rush could leave the machine no time to serve any
+		m.reply(in, m.party.Decline(m.fingerprint, id, greeting.Busy), nil, true)
+	}
+	m.enqueue(in)
 	m.serveWaiting()
-	busy := m.busy() && m.answers.find(greeting.IDOf(in.call)) == nil
-	if m.serve(in, busy); busy {
-		m.enqueue(in)
-		m.serveWaiting() // which sets the timer
+}
+
+// serveCalls decides on each Call, makes the new Answers on all the cores, and then replies.
+func (m *Meetings) serveCalls(calls []arrival) {
+	declines, answers := make([][]byte, len(calls)), make([]*answer, len(calls))
+	var arithmetic []func()
+	for i, in := range calls {
+		var write func()
+		if declines[i], answers[i], write = m.respond(in); write != nil {
+			arithmetic = append(arithmetic, write)
+		}
+	}
+	parallel.For(len(arithmetic), func(i int) { arithmetic[i]() })
+	for i, in := range calls {
+		switch a := answers[i]; {
+		case declines[i] != nil:
+			m.reply(in, declines[i], nil, false)
+		case a != nil && a.channel != nil:
+			m.reply(in, a.datagram, a, false)
+		case a != nil: // the caller's key is a weak one
+			m.answers.forget(greeting.IDOf(in.call))
+		}
 	}
 }
 
-func (m *Meetings) serve(in arrival, busy bool) {
-	defer m.charge(m.Uptime())
-	response, a := m.respond(in, busy)
-	switch {
-	case response == nil:
-	case in.ring != nil:
+func (m *Meetings) reply(in arrival, response []byte, a *answer, busy bool) {
+	if in.ring != nil {
 		m.answerRing(in, response, a, busy)
-	default:
-		if a != nil {
-			m.cfg.Tunnel.Listen()
-		}
-		m.SendProbe(in.from, response)
+		return
 	}
+	if a != nil {
+		m.cfg.Tunnel.Listen()
+	}
+	m.SendProbe(in.from, response)
 }
 
 // answerRing sends to the relay first, as a caller does. Further rings for one Call show that UDP has not carried the Answer.
@@ -148,17 +177,12 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 	a.rings = append(a.rings[max(0, len(a.rings)+1-maxRings):], rung)
 }
 
-// respond returns an Answer and its record, or a Decline, or nothing. Each copy of a Call gets the same Answer, and costs no cryptography.
-func (m *Meetings) respond(from arrival, busy bool) ([]byte, *answer) {
+// respond returns a Decline, or the record of an Answer, or nothing. Each copy of a Call gets the same record.
+// A new record is empty until write has run, which any goroutine may do.
+func (m *Meetings) respond(from arrival) (decline []byte, a *answer, write func()) {
 	id := greeting.IDOf(from.call)
-	if a := m.answers.find(id); a != nil {
-		return a.datagram, a
-	}
-	if m.sessions[id] != nil {
-		return nil, nil
-	}
-	if busy { // opening all the copies of a rush could leave the machine no time to serve any
-		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
+	if a := m.answers.find(id); a != nil || m.sessions[id] != nil {
+		return nil, a, nil
 	}
 	in := m.party.ReadCall(from.call, m.fingerprint)
 	outdated := in == nil && m.previous != [16]byte{}
@@ -168,90 +192,29 @@ func (m *Meetings) respond(from arrival, busy bool) ([]byte, *answer) {
 	switch {
 	case in == nil && (from.ring != nil || m.soleWay()):
 		// The Call is surely for this machine, and not for one with the same address behind another NAT. Its caller gets what a busy machine tells anybody.
-		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil
+		return m.party.Decline(m.fingerprint, id, greeting.Busy), nil, nil
 	case in == nil, m.confirming(in.Caller.Slot):
-		return nil, nil
+		return nil, nil, nil
 	}
 	own, waits := m.cfg.Gate.Greeting(), in.Caller.Since != 0
 	if own == nil || outdated && !waits {
-		return in.Decline(greeting.UseLink), nil
+		return in.Decline(greeting.UseLink), nil, nil
 	}
 	if !m.cfg.Gate.Expects(in.Caller, from.waited) {
 		if !waits || !m.cfg.Gate.CatchesUp(in.Caller.Slot, in.Caller.Since) {
-			return in.Decline(greeting.UseLink), nil
+			return in.Decline(greeting.UseLink), nil, nil
 		}
 		m.hold(from, in.Caller)
-		return in.Decline(greeting.Behind), nil
+		return in.Decline(greeting.Behind), nil, nil
 	}
-	a := &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime(), waited: from.waited}
-	a.datagram, a.channel = in.Answer(own)
-	if a.channel == nil {
-		return nil, nil
-	}
-	m.keep(a)
-	return a.datagram, a
+	a = &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime(), waited: from.waited}
+	m.keep(id, a)
+	answer := in.Prepare(own)
+	return nil, a, func() { a.datagram, a.channel = answer() }
 }
 
 // confirming reports whether this machine's own Confirm is on its way to a slot. A Call from there has crossed it.
 func (m *Meetings) confirming(slot uint32) bool {
 	c := m.calling[slot]
 	return c != nil && c.state == confirming && c.Lead() > 0
-}
-
-// supersedes reports whether a session stands against the Confirm of an answer. It does if it is the later contact.
-// If two calls have crossed and both have been confirmed, both ends keep that of the lower slot.
-// A peer that has accepted this machine's call has given up its own.
-func (s *Session) supersedes(a *answer) bool {
-	if s.Caller {
-		return s.began >= a.at && (s.accepted || s.m.own.Slot < a.caller)
-	}
-	return s.began > a.at
-}
-
-// confirmed lets a caller in if it passes the gate. An answer is spent by its first genuine Confirm.
-func (m *Meetings) confirmed(from way, confirm []byte) {
-	defer m.charge(m.Uptime())
-	a := m.answers.find(greeting.IDOf(confirm))
-	if a == nil {
-		return
-	}
-	tag := lane.TagOf(confirm)
-	rung, rang := ringFrom(a.rings, from.From)
-	if tag != 0 && !rang || tag == 0 && from.link != nil {
-		return
-	}
-	theirs := a.channel.ReadConfirm(confirm)
-	if theirs == nil || theirs.Credential.Slot != a.caller || !theirs.Relayed && tag != 0 {
-		return
-	}
-	if from.link == nil && theirs.Relayed {
-		m.noteUDP()
-	} else if from.link != nil && !rung.linksOnly {
-		m.noteNoUDP(a.at)
-	}
-	delete(m.answers.recent, a.channel.ID)
-	delete(m.answers.older, a.channel.ID)
-	old := m.bySlot[a.caller]
-	if old != nil && old.supersedes(a) {
-		return
-	}
-	s := m.newSession(theirs, a.channel, m.Uptime()-a.at)
-	s.Keep, s.began, s.rings, s.accepted = theirs.Keep, a.at, a.rings, true
-	if !theirs.Relayed {
-		s.Endpoint = from.From
-	} else if len(a.rings) > 0 {
-		s.candidate.From = a.rings[0].from
-	}
-	if old != nil {
-		s.record.failures = old.failed().failures
-	}
-	s.learn(from, tag)
-	admit := m.judge(theirs, a.at, a.waited)
-	if admit != nil && a.shown == m.fingerprint && admit(s) == nil {
-		s.acknowledge(from, tag)
-		return
-	}
-	refusal := a.channel.Note(greeting.Note{Kind: greeting.Refused})
-	tag.Mark(refusal)
-	m.send(from, refusal)
 }

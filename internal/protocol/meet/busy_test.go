@@ -12,7 +12,6 @@ import (
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/sim"
-	"meshlock/internal/sim/simtest"
 )
 
 // A slowCallee lets everyone in, and takes a millisecond of simulated time for each.
@@ -61,15 +60,15 @@ type lateEnv struct {
 func (e lateEnv) After(d time.Duration, f func()) node.Timer { return e.Env.After(d+e.by, f) }
 
 func TestAtThreeTimesItsLoadACalleeKeepsServingAndHasTheRestWait(t *testing.T) {
-	rushCallee(t, 0, t.Errorf)
+	rushCallee(t, 0)
 }
 
-// These callers call only once, so after the rush only the late timers serve the queue. That it drains slowly is an expected failure.
+// These callers call only once, so after the rush nothing but the queue itself keeps the callee at work.
 func TestACalleeWhoseTimersAreLateKeepsServing(t *testing.T) {
-	rushCallee(t, 500*time.Millisecond, simtest.ExpectedFailure(t))
+	rushCallee(t, 500*time.Millisecond)
 }
 
-func rushCallee(t *testing.T, timersLateBy time.Duration, leftOut func(format string, args ...any)) {
+func rushCallee(t *testing.T, timersLateBy time.Duration) {
 	const calls, fit = 3000, 1000
 	w, network := sim.NewWorld(1), trusttest.New(1, 4)
 	defer w.Close()
@@ -112,7 +111,7 @@ func rushCallee(t *testing.T, timersLateBy time.Duration, leftOut func(format st
 		t.Errorf("%d were served in time, and the machine's own work waited %v", served, ownWait)
 	}
 	if len(callee.admitted) != calls {
-		leftOut("%d of %d callers are in, and the rest wait until they call again", len(callee.admitted), calls)
+		t.Errorf("%d of %d callers are in, and the rest wait until they call again", len(callee.admitted), calls)
 	}
 	t.Logf("it served %d of the %d that fit", served, fit)
 }

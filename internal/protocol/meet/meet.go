@@ -11,7 +11,9 @@
 //	call.go         the caller's states, until it knows that it has been let in
 //	route.go        where the copies of a Call go
 //	answer.go       the callee, until the Confirm
-//	queue.go        the Calls that wait at a callee which is busy or behind
+//	confirm.go      the callee's verdict
+//	queue.go        the Calls and Confirms that wait at a busy callee
+//	held.go         the Calls that wait at a callee which is behind
 //	session.go      the paths to a peer
 //	relaylink.go    doing without UDP
 //	oldcircuits.go  moving a pair from a circuit to a session
@@ -105,6 +107,7 @@ type Meetings struct {
 
 	answers answers
 	queue   queue
+	behind  behind
 	// unread counts the datagrams that have been handed over, and wait behind the machine's other work.
 	unread atomic.Int32
 
@@ -149,15 +152,13 @@ func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
 }
 
 func (m *Meetings) takeInTurn(from way, datagram []byte, done func()) {
-	take := func() {
+	if lane.TypeOf(datagram) == lane.Confirm {
+		m.queue.confirms = append(m.queue.confirms, confirm{from, datagram, done})
+	} else {
 		m.take(from, datagram)
 		done()
 	}
-	if lane.TypeOf(datagram) == lane.Confirm {
-		m.inTurn(take)
-	} else {
-		take()
-	}
+	m.serveWaiting()
 }
 
 func (m *Meetings) take(from way, datagram []byte) {
@@ -167,10 +168,6 @@ func (m *Meetings) take(from way, datagram []byte) {
 	}
 	id := greeting.IDOf(datagram)
 	switch call, session := m.calls[id], m.sessions[id]; {
-	case kind == lane.Confirm && session == nil:
-		m.confirmed(from, datagram)
-	case kind == lane.Confirm && session.channel.IsConfirm(datagram):
-		session.acknowledge(from, lane.TagOf(datagram))
 	case kind == lane.Note && session != nil:
 		session.takeNote(from.Origin, datagram)
 	case call != nil:
@@ -200,7 +197,7 @@ func (m *Meetings) forCalls(visit func(*Call)) {
 
 // Review ends the paths through relays that are no longer named, and lets the contacts go on that have waited for the view to change.
 func (m *Meetings) Review() {
-	if !m.reviewing && len(m.calling)+len(m.queue.held) > 0 {
+	if !m.reviewing && len(m.calling)+len(m.behind.held) > 0 {
 		m.reviewing = true
 		m.Post(func() { // not in the middle of a change of head
 			m.reviewing = false

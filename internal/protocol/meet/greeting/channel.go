@@ -50,6 +50,7 @@ func (c *Channel) Confirm(own *Greeting) []byte {
 }
 
 // ReadConfirm returns nil unless the holder of the Greeting's identity key made the datagram for this handshake.
+// It changes nothing, so several may run at once.
 func (c *Channel) ReadConfirm(datagram []byte) *Greeting {
 	_, signed, genuine := c.open(lane.Confirm, datagram)
 	theirs := new(Greeting)

@@ -103,10 +103,17 @@ func (p *Party) verify(purpose string, transcript, signed []byte, value codec.Va
 // Noise's own would also take twice as long, since it derives the public key again for each shared secret.
 type ephemeral noise.DHKey
 
-func (p *Party) newEphemeral() ephemeral {
-	var private, public [keySize]byte
+func (p *Party) newEphemeral() ephemeral { return ephemeralOf(p.drawKey()) }
+
+func (p *Party) drawKey() *[keySize]byte {
+	private := new([keySize]byte)
 	_, _ = io.ReadFull(p.Entropy, private[:]) // it never fails
-	x25519.ScalarBaseMult(&public, &private)
+	return private
+}
+
+func ephemeralOf(private *[keySize]byte) ephemeral {
+	var public [keySize]byte
+	x25519.ScalarBaseMult(&public, private)
 	return ephemeral{Private: private[:], Public: public[:]}
 }
 

@@ -42,7 +42,7 @@ func shake(t testing.TB) (h handshake) {
 func (h *handshake) run(t testing.TB) {
 	h.outgoing = h.caller.Call(Caller{1, callerPrint, 7}, calleePrint)
 	in := h.callee.ReadCall(h.outgoing.Call, calleePrint)
-	h.answer, h.far = in.Answer(h.callees)
+	h.answer, h.far = in.Prepare(h.callees)()
 	var answered *Greeting
 	answered, h.near = h.outgoing.ReadAnswer(h.answer)
 	h.confirm = h.near.Confirm(h.callers)
@@ -93,12 +93,12 @@ func TestEachEndProvesItsIdentityKeyAfresh(t *testing.T) {
 	if g, _ := h.outgoing.ReadAnswer(old.answer); g != nil || h.far.ReadConfirm(old.confirm) != nil {
 		t.Error("a message of an earlier contact was taken")
 	}
-	stolen, _ := thief.ReadCall(h.outgoing.Call, calleePrint).Answer(h.callees)
+	stolen, _ := thief.ReadCall(h.outgoing.Call, calleePrint).Prepare(h.callees)()
 	if g, _ := h.outgoing.ReadAnswer(stolen); g != nil {
 		t.Error("a member answered with the callee's credential")
 	}
 	call := thief.Call(Caller{1, callerPrint, 7}, calleePrint)
-	answer, far := h.callee.ReadCall(call.Call, calleePrint).Answer(h.callees)
+	answer, far := h.callee.ReadCall(call.Call, calleePrint).Prepare(h.callees)()
 	_, near := call.ReadAnswer(answer)
 	_, signed, _ := old.far.open(lane.Confirm, old.confirm)
 	if far.ReadConfirm(near.Confirm(h.callers)) != nil || far.ReadConfirm(near.seal(lane.Confirm, ConfirmNumber, signed)) != nil {
@@ -128,7 +128,7 @@ func TestTheLargestAnswersAreNoLargerThanTheirQuestions(t *testing.T) {
 	k := &g.Credential
 	k.Name, k.Depot, k.Address, k.Generation, k.Slot, k.Fresh, k.Admitted, k.Vouched, k.Voucher = long, long, far, math.MaxUint32, 1<<22-3, 1<<22-2, math.MaxUint64, math.MaxUint64, 255
 	g.Address, g.Summary.Height, g.Denials = far, math.MaxUint64, math.MaxUint32
-	answer, _ := h.callee.ReadCall(h.outgoing.Call, calleePrint).Answer(g)
+	answer, _ := h.callee.ReadCall(h.outgoing.Call, calleePrint).Prepare(g)()
 	relay := h.callee.Identity.Public()
 	smallest := h.caller.SealRequest(&Request{Datagram: h.outgoing.Call}, relay)
 	largest := h.caller.SealRequest(&Request{Credential: *k, Callee: math.MaxUint32, Ticket: math.MaxUint64, Datagram: h.outgoing.Call}, relay)

@@ -164,9 +164,17 @@ func (p *Party) ReadCall(datagram []byte, own [16]byte) *Incoming {
 // Decline returns the datagram that declines the Call.
 func (in *Incoming) Decline(reason Reason) []byte { return in.party.Decline(in.callee, in.ID, reason) }
 
-// Answer may be called once. The channel is nil if the caller's ephemeral key is a weak one.
-func (in *Incoming) Answer(own *Greeting) ([]byte, *Channel) {
-	in.own = in.party.newEphemeral()
+// Prepare draws the Answer's key, and returns what does its arithmetic. Any goroutine may call that, once.
+// The channel is nil if the caller's ephemeral key is a weak one.
+func (in *Incoming) Prepare(own *Greeting) func() ([]byte, *Channel) {
+	private := in.party.drawKey()
+	return func() ([]byte, *Channel) {
+		in.own = ephemeralOf(private)
+		return in.answer(own)
+	}
+}
+
+func (in *Incoming) answer(own *Greeting) ([]byte, *Channel) {
 	signed := in.party.sign("answer", slices.Concat(in.state.ChannelBinding(), in.own.Public), own)
 	answer, theirs, ours, err := in.state.WriteMessage(append(header(lane.Answer, CallSize), in.ID[:]...), signed)
 	if err != nil {
