@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/tailscale/wireguard-go/device"
 )
 
 // Connections is a Device that knows its programs' connections. Neither method is called on a packet's path.
@@ -26,10 +28,12 @@ type prodder interface {
 // other: it keeps the peer and a NAT's mapping, finds out a restart, and asks for a peer that was removed.
 const (
 	keepEvery, quietFor = time.Second, 2500 * time.Millisecond
+	// While programs get nothing from a peer, the pause grows to a quarter of that time. The longest lets a radio sleep, and no NAT forgets so soon.
+	quietShare, longestQuiet = 4, 25 * time.Second
 	// An address that does not answer is pinged after a tenth of the time for which it has not.
 	longestKeepPause = time.Minute
-	// The device is asked every askEvery, and for at most a twentieth of the time.
-	askEvery, askShare = 3 * time.Second, 20
+	// The device is asked every askEvery, or less often if that takes over a routineShare of the time. With removals it gets one part in askShare.
+	askEvery, routineShare, askShare = 3 * time.Second, 200, 20
 	// streamAt is how many packets in a row, other than TCP's, count as a connection, until none has come for IdleAfter.
 	streamAt = 16
 	// A prod or its answer may be lost, so a new session brings this many, with pauses that double.
@@ -44,6 +48,8 @@ type kept struct {
 	// prodded is when its connections last were, and prods how often since that session began.
 	prodded time.Time
 	prods   int
+	// seen is the last look that found the connection.
+	seen time.Time
 }
 
 // isProdDue counts the prod if it is.
@@ -80,7 +86,7 @@ func (t *Tunnel) keep() {
 		}
 		if began := time.Now(); removal || !began.Before(due) {
 			open = t.connections.Connected()
-			due = began.Add(askEvery)
+			due = began.Add(min(max(askEvery, time.Since(began)*routineShare), longestQuiet))
 			t.prod(t.pingQuiet(open, removal))
 			if idle := t.isIdle(); idle && !resting {
 				resting = true
@@ -121,20 +127,22 @@ func (t *Tunnel) prod(addresses []netip.Addr) {
 func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, last := time.Now(), t.kept
+	if t.kept == nil {
+		t.kept = map[netip.Addr]kept{}
+	}
+	now := time.Now()
 	maps.DeleteFunc(t.streams, func(_ netip.Addr, seen time.Time) bool { return now.Sub(seen) >= t.config.IdleAfter })
-	t.kept = map[netip.Addr]kept{}
 	for _, address := range slices.AppendSeq(slices.Clip(open), maps.Keys(t.streams)) {
-		if _, done := t.kept[address]; done || !t.address.IsValid() {
+		k, known := t.kept[address]
+		if k.seen.Equal(now) || !t.address.IsValid() {
 			continue
 		}
-		k, known := last[address]
-		if !known {
+		if k.seen = now; !known {
 			k.heard = now.Add(-quietFor)
 		}
-		r := t.routes[address]
+		r, pause := t.routes[address], quietFor
 		if r != nil && !r.heard.IsZero() {
-			if k.heard = r.heard; k.session != r.added {
+			if k.heard, pause = r.heard, t.pingPause(r); k.session != r.added {
 				k.session, k.prodded, k.prods = r.added, time.Time{}, 0
 			}
 			if k.isProdDue(now) {
@@ -142,13 +150,43 @@ func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Add
 			}
 		}
 		quiet, busy := now.Sub(k.heard), r != nil && (removal || len(r.held) > 0)
-		if !busy && quiet >= quietFor && now.Sub(k.pinged) >= min(quiet/10, longestKeepPause) {
-			k.pinged = now
+		if !busy && quiet >= pause && now.Sub(k.pinged) >= min(quiet/10, longestKeepPause) {
+			if k.pinged = now; pause > device.KeepaliveTimeout {
+				r.keepAliveDue = true
+			}
 			t.routeTo(address, [][]byte{echoRequest(t.address, address, 0)}, now)
 		}
 		t.kept[address] = k
 	}
+	maps.DeleteFunc(t.kept, func(_ netip.Addr, k kept) bool { return !k.seen.Equal(now) })
 	return renewed
+}
+
+// pingPause is how long a peer that has been heard may be quiet.
+func (t *Tunnel) pingPause(r *route) time.Duration {
+	unused := min(r.heard.Sub(r.added), r.heard.Sub(r.delivered))
+	return max(quietFor, min(unused/quietShare, longestQuiet, t.config.IdleAfter/quietShare))
+}
+
+// PingEarly sends the rare pings now, while the machine's radio is awake for something else.
+// Called more often than longestQuiet, it leaves neither end a reason to wake the radio for a connection.
+func (t *Tunnel) PingEarly() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for address := range t.kept {
+		if r := t.routes[address]; r != nil && !r.heard.IsZero() && t.pingPause(r) > device.KeepaliveTimeout {
+			r.keepAliveDue = true
+			t.routeTo(address, [][]byte{echoRequest(t.address, address, 0)}, time.Now())
+		}
+	}
+}
+
+// keepAliveNow follows the reply to a ping. WireGuard would acknowledge that ten seconds later, and so halve the silence. It needs mu.
+func (r *route) keepAliveNow() {
+	if r.keepAliveDue {
+		r.keepAliveDue = false
+		go r.engine.sendKeepAlive(r.peer.Key)
+	}
 }
 
 // noteRemoval has a removed peer asked for at once, if a connection needs it.

@@ -21,7 +21,7 @@ const lingerFor = 2 * time.Second
 
 // These count WireGuard's batches, each of which may hold on to 128 KiB. Every peer pays 8 bytes for each place in its queues.
 // When an inbound queue is full, datagrams wait in the socket. Staged batches wait for a handshake.
-const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 64, 32, 1024, 64
+const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 64, 32, 511, 64
 
 // An engine is one run of WireGuard, with one key. It is also the tun.Device that WireGuard
 // sees, so that the machine's Device outlives it.
@@ -145,7 +145,7 @@ func (t *Tunnel) stopIdleEngine() {
 	}
 }
 
-// returnBuffers gives the system back the 25 MiB that batching took. An idle
+// returnBuffers gives the system back the buffers that batching took. An idle
 // process would not collect it for minutes. Pools and finalizers each keep it
 // alive through one more collection.
 func returnBuffers() {
@@ -210,6 +210,12 @@ func (e *engine) dropSession(key trust.NodeKey) (initiate func()) {
 	peer.ExpireCurrentKeypairs()
 	peer.FlushStagedPackets(0)
 	return func() { _ = peer.SendHandshakeInitiation(false) } // WireGuard logs it and retries
+}
+
+func (e *engine) sendKeepAlive(key trust.NodeKey) {
+	if peer := e.wireguard.LookupPeer(device.NoisePublicKey(key)); peer != nil {
+		peer.SendKeepalive()
+	}
 }
 
 // respond answers an initiation if it is a current peer's.

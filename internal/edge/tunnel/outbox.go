@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	outboxRoom  = 256 << 10 // above this a device waits
+	outboxRoom  = 192 << 10 // above this a device waits
 	outboxLimit = 4 << 20   // above this packets are dropped
 	// longestPause is for a processor that is taken away, or packets that WireGuard has dropped without a word.
 	longestPause = 20 * time.Millisecond

@@ -157,6 +157,9 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 		return true
 	}
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])
+	if icmp.Type() == header.ICMPv4EchoReply {
+		r.keepAliveNow()
+	}
 	if icmp.Type() == header.ICMPv4Echo {
 		if number == hailNumber {
 			t.reportHail(r)

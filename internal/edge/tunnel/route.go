@@ -69,6 +69,9 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
+	// delivered is when the device last got a packet from it. KeepAliveDue lasts from a ping after a long pause until the reply.
+	delivered    time.Time
+	keepAliveDue bool
 	// response is the peer's last response to a handshake.
 	response []byte
 	// hailed is when it was last hailed, and hailReported when a hail either way was last reported. Told is when a word of its was.
@@ -195,7 +198,7 @@ func (t *Tunnel) letIn(e *engine, buffers [][]byte, offset int) (passed [][]byte
 			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
 				t.noteStream(r, now)
 			}
-			passed = append(passed, buffer)
+			passed, r.delivered = append(passed, buffer), now
 		}
 	}
 	return passed, r

@@ -12,7 +12,7 @@ const (
 	// The reader waits, with everyone's packets, when one peer has peerOutboundQueue batches queued.
 	maxQueued = peerOutboundQueue - 64
 	// Any peer may have minQueued packets in WireGuard, and all together maxExcess more.
-	minQueued, maxExcess = 32, 2 * maxQueued
+	minQueued, maxExcess = 32, 2048
 	// A socket that is fuller than backedUp may be why a peer has not answered.
 	backedUp = 7.0 / 16
 )
