@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -76,8 +75,16 @@ func (e *Evidence) At(t time.Time, accused ...trust.SignerID) Span {
 // TimeOf returns the earliest time by which the stamps show that a height was sealed.
 func (e *Evidence) TimeOf(height uint64) (by time.Time, known bool) {
 	const never = 1 << 46 // milliseconds, which is two thousand years
-	first := sort.Search(never, func(t int) bool { return e.sealedBy(int64(t), nil) >= height })
-	return time.UnixMilli(int64(first)).UTC(), first < never
+	// This is sort.Search for times that an int may not hold.
+	first := int64(0)
+	for end := int64(never); first < end; {
+		if middle := (first + end) / 2; e.sealedBy(middle, nil) >= height {
+			end = middle
+		} else {
+			first = middle + 1
+		}
+	}
+	return time.UnixMilli(first).UTC(), first < never
 }
 
 // sealedBy returns the highest block that more signers than may lie held at a time. A stamp is no evidence
