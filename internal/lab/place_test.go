@@ -1,9 +1,15 @@
 package lab
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 func TestRostersSharePagesOnlyIfTheyDoNotFit(t *testing.T) {
-	const gibibyte, roster = 1 << 30, 40000
+	if strconv.IntSize < 64 {
+		t.Skip("no such heap fits")
+	}
+	gibibyte, roster := 1<<30, 40000
 	for _, c := range []struct {
 		machines, heapCap int
 		want              bool

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"math"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -189,7 +190,7 @@ func (a *Authority) TotalVotes() int {
 // Tolerance returns the votes that may lie without causing a fork.
 func (a *Authority) Tolerance() int {
 	if a.Policy.FixedTolerance {
-		return int(a.Policy.Tolerance)
+		return int(min(a.Policy.Tolerance, math.MaxInt32/4)) // so that a 32-bit machine refuses the same values
 	}
 	return (a.TotalVotes() - 1) / 3
 }

@@ -1,6 +1,8 @@
 package trust_test
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -187,5 +189,16 @@ func TestC7ACredentialDoesNotGrow(t *testing.T) {
 	gate(t, n, "the first credential", first, trust.ErrNotCurrent)
 	if before, after := len(codec.Encode(first)), len(codec.Encode(n.Credential(m))); after != before+1 {
 		t.Errorf("the credential went from %d to %d bytes, and only the generation may add one", before, after)
+	}
+}
+
+// .ci/arm runs this where an int has 32 bits.
+func TestAHugeToleranceIsRefusedOnEveryProcessor(t *testing.T) {
+	n := trusttest.New(1, 4)
+	for _, tolerance := range []uint32{math.MaxUint32/3 + 1, math.MaxInt32 + 1, math.MaxUint32} {
+		change := n.Change(func(k *trust.Change) {
+			k.Authority.Policy.FixedTolerance, k.Authority.Policy.Tolerance = true, tolerance
+		})
+		refused(t, n, fmt.Sprint("a tolerance of ", tolerance), change, trust.ErrBadAuthority)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	"meshlock/internal/protocol/node"
@@ -45,7 +46,7 @@ func (r *reader) nextChunk() error {
 	}
 	kind, number := head&(1<<chunkKindBits-1), int(head>>chunkKindBits)
 	switch {
-	case number <= 0:
+	case number <= 0 || head>>chunkKindBits > math.MaxInt32:
 		return errBadChunk
 	case kind == chunkOrdinary:
 		r.inChunk = number

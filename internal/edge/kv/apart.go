@@ -28,7 +28,7 @@ func (a *Apart) Get(key []byte) ([]byte, error) {
 		return a.Store.Get(key)
 	}
 	if data, _ := readStart(a.Path, maxApartBytes); len(data) >= lengthBytes {
-		if data, sound := verified(data, lengthBytes+int(binary.LittleEndian.Uint32(data))); sound {
+		if data, sound := verified(data, lengthBytes+int(min(binary.LittleEndian.Uint32(data), maxApartBytes))); sound {
 			return data[lengthBytes:], nil
 		}
 	}

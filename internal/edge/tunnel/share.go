@@ -69,7 +69,7 @@ func (t *Tunnel) enqueue(r *route, packets ...[]byte) {
 
 // cameOut ignores a number that was given for an earlier peer at the address.
 func (t *Tunnel) cameOut(r *route, number uint32) {
-	if int(number-r.share.left) <= r.share.queued() {
+	if number-r.share.left <= r.share.entered-r.share.left {
 		t.setShare(r, share{r.share.entered, number})
 		if r.engine != nil {
 			r.engine.outbox.drained(r.address, r.share.queued())

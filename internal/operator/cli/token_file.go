@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -147,7 +147,7 @@ func (f *tokenFile) find(name string) *tokenRow { return f.byName[trust.FoldName
 
 // put gives a token the row of its name, so that a search by name finds one token.
 func (f *tokenFile) put(t control.Token) {
-	cells := []string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}
+	cells := []string{t.Label, t.Depot, fmt.Sprint(t.Uses), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}
 	if earlier := f.find(t.Label); earlier != nil {
 		*earlier = tokenRow{cells: cells, added: earlier.added}
 	} else {

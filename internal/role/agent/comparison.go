@@ -36,7 +36,7 @@ func (a *Agent) compare(s *meet.Session) {
 	case theirs.Height > own.Height:
 		a.compareAfter(max(contactLinger, a.feed.AwaitWave(theirs.Height))+a.relay.Patience(), s, lacksHead)
 	// The denials of an end that is behind, or that has fewer, are most likely ones that this machine has had.
-	case otherBranch, level && otherDenials && int(s.Theirs.Denials) >= a.denials.Len():
+	case otherBranch, level && otherDenials && int64(s.Theirs.Denials) >= int64(a.denials.Len()):
 		a.compareAfter(contactLinger, s, unchanged)
 	}
 }

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -111,7 +112,7 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 		suspending = append(suspending, s.revoker.Fresh(revoke.Request{Machines: targets, Suspend: true})...)
 	}
 	unsealed := slices.Concat(targets, open, s.approver.AskedBy(why.Permit))
-	if within, err := s.counter.Within(why.Permit, unsealed, suspending, int(permit.RevocationsPerDay), now.Truncate(permitDay)); err != nil || within {
+	if within, err := s.counter.Within(why.Permit, unsealed, suspending, int(min(permit.RevocationsPerDay, math.MaxInt32)), now.Truncate(permitDay)); err != nil || within {
 		return err
 	}
 	return admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)

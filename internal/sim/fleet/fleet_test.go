@@ -238,7 +238,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // Any change to the simulator's draws can hide this case, so it says when it has not shown.
 func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testing.T) {
 	t.Parallel()
-	const seed = 3070412128
+	const seed uint64 = 3070412128
 	if err := Run(seed, nil).Err; err != nil {
 		t.Errorf("-replay %d: %v", seed, err)
 	}

@@ -74,7 +74,8 @@ func Unframe(data []byte) Record {
 		binary.BigEndian.Uint32(data[21:]) != crc32.Checksum(data[:21], castagnoli) {
 		return Record{}
 	}
-	r := Record{Kind: Kind(data[4]), Height: binary.BigEndian.Uint64(data[5:]), Size: HeaderSize + int(binary.BigEndian.Uint32(data[13:]))}
+	length := min(binary.BigEndian.Uint32(data[13:]), 1<<30) // longer than any file that is read, and safe in a 32-bit int
+	r := Record{Kind: Kind(data[4]), Height: binary.BigEndian.Uint64(data[5:]), Size: HeaderSize + int(length)}
 	if r.Whole = r.Size <= len(data) && binary.BigEndian.Uint32(data[17:]) == crc32.Checksum(data[HeaderSize:r.Size], castagnoli); r.Whole {
 		r.Body = data[HeaderSize:r.Size:r.Size]
 	}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ const leastBurst = 256 << 10
 func NewMeter(totals *Totals, limit int64) *Meter {
 	m := &Meter{totals: totals}
 	if limit > 0 {
-		m.limiter = rate.NewLimiter(rate.Limit(limit), max(int(limit/4), leastBurst))
+		m.limiter = rate.NewLimiter(rate.Limit(limit), int(min(max(limit/4, leastBurst), math.MaxInt32)))
 	}
 	return m
 }

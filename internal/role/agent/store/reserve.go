@@ -83,7 +83,7 @@ func (r *reserveRecord) body(snapshot ...[]byte) [][]byte {
 
 // decode keeps none of a body's memory, except in the snapshot that it returns.
 func (r *reserveRecord) decode(body []byte) (snapshot []byte, err error) {
-	if len(body) < 4 || int(binary.BigEndian.Uint32(body)) > len(body)-4 {
+	if len(body) < 4 || int64(binary.BigEndian.Uint32(body)) > int64(len(body)-4) {
 		return nil, ErrDamaged
 	}
 	end := 4 + int(binary.BigEndian.Uint32(body))
