@@ -39,9 +39,9 @@ func (b *Board) forward(a arrival) {
 	}
 	var frames denialFrames
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
-	for i := range peers {
+	for i := range 2 * len(peers) { // mobile machines come second, since whole depots wait behind the others
 		p := peers[(first+i)%len(peers)]
-		if p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !isRemoval(a.Denial) {
+		if p.Roams != (i >= len(peers)) || p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !isRemoval(a.Denial) {
 			continue
 		}
 		if p.Spare {

@@ -39,10 +39,12 @@ func (ps *pusher) Released() wire.SyncSummary {
 
 // push sends the chosen followers the blocks that they lack, if those are few,
 // and tells the other chosen peers of the head.
-func (ps *pusher) push(chosen func(*neighbour.Peer) bool) {
+func (ps *pusher) push(chosen func(*neighbour.Peer) bool) { ps.pushAmong(ps.peers, chosen) }
+
+func (ps *pusher) pushAmong(peers []*peer, chosen func(*neighbour.Peer) bool) {
 	height := ps.State().Height()
 	batches := map[uint64]*batch{}
-	for _, p := range ps.peers {
+	for _, p := range peers {
 		if p.Height >= height || p.admitted || ps.tooBusyFor(p) || ps.knowsItIsLate(p) || !chosen(&p.Peer) {
 			continue
 		}

@@ -17,14 +17,14 @@ func (f *Feed) ServeMobile(link node.Link, rests bool) {
 	if p.Resting && p.Follower != 0 && p.Height >= f.State().Height() {
 		f.SendBeacon(&p.Peer)
 	}
-	p.roams, p.Resting = true, rests
-	f.push(func(other *neighbour.Peer) bool { return other == &p.Peer })
+	f.pacer.Roams(&p.Peer, rests)
+	f.pushAmong([]*peer{p}, func(*neighbour.Peer) bool { return true })
 }
 
 // Roams reports whether a link is one that a mobile machine keeps to this node.
 func (st *station) Roams(link node.Link) bool {
 	p := st.byLink[link]
-	return p != nil && p.roams
+	return p != nil && p.Roams
 }
 
 // SetMobile says whether this machine is mobile, and whether its links rest.

@@ -84,8 +84,6 @@ type peer struct {
 	servedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
-	// roams marks a mobile machine that keeps this link.
-	roams bool
 	// ignoresAsking is set while it has left a wire.AskPermit unanswered.
 	ignoresAsking bool
 

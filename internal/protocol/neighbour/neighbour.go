@@ -30,8 +30,8 @@ type Peer struct {
 	Contact bool
 	// Patient marks a link that leaves new denials and blocks to the standing links.
 	Patient bool
-	// Resting marks a mobile machine's link, which gets routine blocks and beacons only when it asks.
-	Resting bool
+	// Roams marks a link that a mobile machine keeps. While it is Resting, it gets routine blocks and beacons only when it asks.
+	Roams, Resting bool
 	// Chosen marks a link that this node attached, as opposed to one on which somebody called it.
 	Chosen bool
 

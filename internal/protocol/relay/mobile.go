@@ -58,6 +58,8 @@ type mobility struct {
 	pulseAt, awakeUntil time.Duration
 	// servedAt is when the machine last had a relay, or began to dial them. widenAt is when a stale one may next try the others.
 	servedAt, widenAt time.Duration
+	// testAt is when a peer's silence may next have the links tested.
+	testAt time.Duration
 }
 
 // Presence returns where the machine is.
@@ -79,6 +81,15 @@ func (r *Relay) Stir() {
 	m := &r.mobility
 	if m.awakeUntil = r.env.Uptime() + pulseEvery/2; m.gait == wire.Resting {
 		m.pulse()
+	}
+}
+
+// TestWayOut follows a peer's silence. A mobile machine's carrier may have dropped its links too, which would not show until its next pulse.
+func (r *Relay) TestWayOut() {
+	if m, now := &r.mobility, r.env.Uptime(); m.presence == Mobile && now >= m.testAt {
+		m.testAt = now + answerTime
+		r.testRelays()
+		r.repairIn(0)
 	}
 }
 
@@ -148,10 +159,6 @@ func (m *mobility) become(next Presence) {
 		m.env.Log().Info("this machine is away from its depot, and is mobile")
 		m.head, m.reach, m.replicaSaid, m.pulseAt = false, DialsOutOnly, DialsOutOnly, 0
 		m.doors = newDoors(m.Relay)
-		m.feed.Twin([2]node.Link{})
-		m.feed.Waves().Review()
-		m.feed.SetTop(true)
-		m.feed.SetRank(0)
 		m.dismissDependants()
 	} else if was == Mobile {
 		m.env.Log().Info("this machine is no longer mobile")

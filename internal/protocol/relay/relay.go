@@ -234,6 +234,9 @@ func (r *Relay) choose() {
 	r.feed.Twin([2]node.Link{})
 	if r.mobility.review() {
 		r.head = false
+		r.feed.SetTop(true)
+		r.feed.SetRank(0)
+		r.feed.Waves().Review()
 		return
 	}
 	parents, known := r.parents()

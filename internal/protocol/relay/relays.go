@@ -55,7 +55,10 @@ func (r *Relay) watchRelays(firstDoor bool) {
 	switch source := r.source(); {
 	case r.shutIn():
 		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
-	case r.replicaSaid != Reachable && (firstDoor || r.count((*tie).leadsUp) == 0) && source != nil && source.replica():
+	case r.replicaSaid == Reachable || !firstDoor && r.count((*tie).leadsUp) > 0 || source == nil:
+	case source.far:
+		r.watchRelay(relayQuiet)
+	case source.replica():
 		// A relay that has lost power cannot tell the depot so. High ranks may be many on one line, and have a slower beat.
 		r.watchRelay(max(relayQuiet, time.Duration(source.beat)*time.Second))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/blocklist"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
@@ -39,6 +40,8 @@ type Pacer struct {
 	// push sends the head to the chosen peers that lack it.
 	push  func(chosen func(*neighbour.Peer) bool)
 	links neighbour.PerLink[lead]
+	// rested has the roster entry that each mobile machine had when it last asked.
+	rested neighbour.PerLink[roster.Entry]
 
 	// released is the head of the last wave, and previous the height of the one before.
 	released trust.Head
@@ -97,6 +100,7 @@ func (w *Pacer) Due() time.Duration { return w.quietUntil }
 // Forget drops what is known of a link that has ended.
 func (w *Pacer) Forget(p *neighbour.Peer) {
 	w.links.Forget(p)
+	w.rested.Forget(p)
 	delete(w.leaves, p)
 	delete(w.saidLeaf, p)
 }
@@ -150,11 +154,6 @@ func (w *Pacer) release() {
 	w.releaseToLeaves(w.urgent)
 	w.urgent = false
 	w.Review()
-}
-
-// rests reports whether a peer is to be left alone until it asks. One that falls far behind would have to skip blocks.
-func (w *Pacer) rests(p *neighbour.Peer) bool {
-	return p.Resting && (p.Follower == 0 || p.Height+4*blocksPerWave > w.released.Height)
 }
 
 // mayLead limits how often a server tells a machine of a head between waves. In a burst

@@ -174,3 +174,23 @@ func TestADepotsOnlyWayOutIsFoundAndRemembered(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallDepotThatFollowsAnotherStaysCallableWhenItChangesItsLine(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 14, 2)
+	for i := range 66 {
+		w.start(fmt.Sprint("centre-", i), 1, nil)
+	}
+	caller, shop := w.leaf("leeds", "easy"), w.hidden("shop", 1)[0]
+	for moment := range 4 {
+		w.keepFresh(40 * time.Second)
+		if shop.m.Status().Relay.FromReplica {
+			t.Fatal("it follows a replica")
+		}
+		w.world.Run(time.Duration(moment) * 800 * time.Millisecond)
+		shop.nat.ChangeLine()
+		if gap := w.stream(caller, shop, 10*time.Second); gap > 5*time.Second {
+			t.Errorf("no reply for %v", gap)
+		}
+	}
+}

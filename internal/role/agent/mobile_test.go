@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
 
@@ -374,5 +375,45 @@ func TestALaptopIsMobileAlthoughItCanDialItsPublicDepot(t *testing.T) {
 	laptop.roam()
 	if w.keepFresh(time.Minute); !laptop.isMobile() {
 		t.Errorf("its place is %+v", laptop.m.Status().Relay)
+	}
+}
+
+func TestAMobileMachineKeepsItsLoggedAddressThroughARotation(t *testing.T) {
+	w := newWAN(t, 12, 2)
+	van, york := w.driver(4)
+	home := van.credential().Address
+	for range 2 { // the first shows it the address from which it reaches a replica
+		w.rotate(van.m)
+	}
+	if van.credential().Address != home {
+		t.Errorf("it is logged at %v", van.credential().Address)
+	}
+	w.flows(york[9], van, 20*roundTrip, "relayed")
+}
+
+func TestARestingMobileMachineHearsOfItsOwnEnd(t *testing.T) {
+	w := newWAN(t, 13, 2)
+	van, _ := w.driver(4)
+	w.keepFresh(30 * time.Second)
+	for _, relay := range w.relays { // so that the block is no urgent one
+		must(relay.m.Deny(w.net.Revoke(0, van.m.keys).Hold))
+	}
+	w.commit(w.net.Revoke(0, van.m.keys))
+	w.await(2*time.Second, "its departure", func() bool { return van.m.Status().Standing == agent.StandingDeparted })
+}
+
+func TestAMobileMachineWithTrafficSoonNoticesThatItsCarrierHasDroppedItsLinks(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWAN(t, seed, 2)
+		caller := w.leaf("leeds", "random")
+		van, york := w.driver(4)
+		nat := w.carrier()
+		van.moveTo(nat, netip.MustParseAddr("10.200.0.2"))
+		w.flows(van, caller, 20*roundTrip, "relayed")
+		nat.ChangeLine()
+		w.stream(van, caller, 3*time.Second)
+		if took := w.timeDenial(w.relays, []*site{van}, york[2]); took > time.Second {
+			t.Errorf("a denial took %v", took)
+		}
 	}
 }

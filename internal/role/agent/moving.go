@@ -68,11 +68,13 @@ func (m *moving) isNamed() bool {
 
 // toLog returns the address for a new key's claim, or nothing. A mobile machine keeps the one that it will come back to.
 func (m *moving) toLog() netip.AddrPort {
-	a := m.agent
-	if a.relay.Presence() == relay.Mobile && !m.isNamed() && a.env.Uptime()-m.heldSince < stayedFor {
-		return netip.AddrPort{}
+	switch a := m.agent; {
+	case m.isNamed() || a.relay.Presence() != relay.Mobile:
+		return m.address()
+	case a.env.Uptime()-a.roaming.since >= stayedFor:
+		return a.roaming.address
 	}
-	return m.address()
+	return netip.AddrPort{}
 }
 
 func (m *moving) usable(ip netip.Addr) netip.Addr {

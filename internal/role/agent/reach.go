@@ -160,6 +160,7 @@ func (a *Agent) needed(host roster.Host) {
 	}
 	if w := a.room.bySlot[slot]; w != nil && a.peers.At(slot) != nil {
 		w.silentAt = a.env.Uptime()
+		a.relay.TestWayOut()
 	}
 }
 

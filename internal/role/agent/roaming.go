@@ -18,9 +18,9 @@ var errNewNetwork = errors.New("this machine's network has changed")
 // roaming notices that the machine has lost its network or has a new one. No peer outlasts that, since a revocation may have been missed.
 type roaming struct {
 	agent *Agent
-	// address is where the machine was at the last look. If the host has had no network since lostAt, only last is set.
+	// address is where the machine was at the last look, and has been since an uptime. If the host has had no network since lostAt, only last is set.
 	address, last netip.AddrPort
-	lostAt        time.Duration
+	since, lostAt time.Duration
 	// parted says that the peers were removed for the present outage, and peers lists them.
 	parted bool
 	peers  []roster.Host
@@ -47,7 +47,7 @@ func (r *roaming) here(hidden bool) netip.AddrPort {
 		return known
 	}
 	versions := []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()}
-	if r.address.Addr().Is6() {
+	if a.self.credential.Address.Addr().Is6() {
 		slices.Reverse(versions)
 	}
 	for _, version := range versions {
@@ -78,7 +78,9 @@ func (r *roaming) look() {
 			r.part()
 		}
 	case r.address != was:
-		a.relay.Relocate(r.address)
+		if a.relay.Relocate(r.address); r.address != r.last {
+			r.since = now
+		}
 		if left := r.last; r.parted || left.IsValid() && left != r.address && (mobile || !a.moving.usable(left.Addr()).IsValid()) {
 			r.part()
 			a.env.Post(r.rejoin)

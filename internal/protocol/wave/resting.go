@@ -1,0 +1,14 @@
+package wave
+
+import "meshlock/internal/protocol/neighbour"
+
+// Roams takes a mobile machine's word on whether its link is to rest.
+func (w *Pacer) Roams(p *neighbour.Peer, rests bool) {
+	p.Roams, p.Resting, *w.rested.Of(p) = true, rests, w.entryOf(p)
+}
+
+// rests reports whether a routine wave passes a peer by. It gets one that changes its own entry, since nobody serves
+// a machine after the block that ends it. Nor may it fall so far behind that it would have to skip blocks.
+func (w *Pacer) rests(p *neighbour.Peer) bool {
+	return p.Resting && (p.Follower == 0 || p.Height+4*blocksPerWave > w.released.Height && *w.rested.Of(p) == w.entryOf(p))
+}
