@@ -14,9 +14,11 @@ func (f *Feed) ServeMobile(link node.Link, rests bool) {
 	if p == nil {
 		return
 	}
-	if p.Resting && p.Follower != 0 && p.Height >= f.State().Height() {
+	now := f.env.Uptime()
+	if p.Resting && p.Follower != 0 && p.Height >= f.State().Height() && f.Age() <= now-p.pulsedAt {
 		f.SendBeacon(&p.Peer)
 	}
+	p.pulsedAt = now
 	f.pacer.Roams(&p.Peer, rests)
 	f.pushAmong([]*peer{p}, func(*neighbour.Peer) bool { return true })
 }

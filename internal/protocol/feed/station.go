@@ -84,6 +84,8 @@ type peer struct {
 	servedUntil time.Duration
 	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
 	toldUnsure, isUnsure bool
+	// pulsedAt is when a mobile machine last asked for what is held back.
+	pulsedAt time.Duration
 	// ignoresAsking is set while it has left a wire.AskPermit unanswered.
 	ignoresAsking bool
 

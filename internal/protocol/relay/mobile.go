@@ -131,6 +131,9 @@ func (m *mobility) review() (enough bool) {
 		m.pulse()
 		m.reached(m.pulseAt)
 	}
+	if m.count(func(t *tie) bool { return t.roams && t.live() }) < mobileRelays { // one silent fault would leave it deaf until its next pulse
+		m.watchRelay(machineBeat * time.Second)
+	}
 	m.widen()
 	return served || !m.reached(m.servedAt+detourTime+m.slack)
 }

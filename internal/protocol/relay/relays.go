@@ -56,7 +56,7 @@ func (r *Relay) watchRelays(firstDoor bool) {
 	case r.shutIn():
 		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
 	case r.replicaSaid == Reachable || !firstDoor && r.count((*tie).leadsUp) > 0 || source == nil:
-	case source.far:
+	case source.far: // whose beat is too slow to show a change of line
 		r.watchRelay(relayQuiet)
 	case source.replica():
 		// A relay that has lost power cannot tell the depot so. High ranks may be many on one line, and have a slower beat.
