@@ -101,11 +101,12 @@ func (c *caller) run() {
 		for c.unanswered.IsZero() || time.Since(c.unanswered) < silence || c.stream.Load() {
 			c.pingIfDue()
 			b := c.receive(time.Now().Add(min(5*time.Second, time.Until(c.next))))
+			if b != nil {
+				c.take(c.p.open(b))
+			}
 			if c.p.tick() {
 				c.stalled = cmp.Or(c.stalled, time.Now())
 				break
-			} else if b != nil {
-				c.take(c.p.open(b))
 			}
 		}
 	}

@@ -93,6 +93,9 @@ func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
 		return b.tunnel.receivedResponse(addressOf(from), datagram)
 	case len(datagram) == device.MessageCookieReplySize && datagram[0] == device.MessageCookieReplyType:
+		if b.tunnel.takeRecall(addressOf(from), datagram) {
+			return false
+		}
 		b.tunnel.receivedCookie(addressOf(from), datagram)
 	}
 	return true
@@ -119,6 +122,9 @@ func (b watchedBind) Send(datagrams [][]byte, peer conn.Endpoint, offset int) er
 		}
 		defer r.passing.RUnlock()
 		within = &r.ration
+		r.session.Store(sessionOf(datagrams[0]))
+	} else if isHandshake(datagrams[0]) {
+		b.tunnel.noteSession(datagrams[0])
 	}
 	if b.tunnel.anyOpening.Load() {
 		// If the session began while WireGuard was still taking the held packets, two of its goroutines would send them, in any order.

@@ -49,7 +49,10 @@ func (t *Tunnel) listen() *pathBind {
 // SendDatagram sends a datagram from WireGuard's socket, and listens for an answer. It keeps the datagram, and does not
 // wait for the network. Datagrams leave in order, and before the first handshake of any peer that is added later.
 func (t *Tunnel) SendDatagram(to lane.Origin, datagram []byte) {
-	b := t.listen()
+	t.sendSoon(t.listen(), to, datagram)
+}
+
+func (t *Tunnel) sendSoon(b *pathBind, to lane.Origin, datagram []byte) {
 	if b == nil || t.unsent.Load() >= maxContactsOut {
 		return
 	}

@@ -114,7 +114,8 @@ func (b *pathBind) Open(port uint16) ([]receiveFunc, uint16, error) {
 				return 0, nil
 			}
 			for j := range n {
-				if datagram := datagrams[j][:sizes[j]]; len(datagram) == 0 || datagram[0] != device.MessageTransportType && b.tunnel.takeContact(datagram, from[j]) {
+				if datagram := datagrams[j][:sizes[j]]; len(datagram) == 0 || datagram[0] != device.MessageTransportType && b.tunnel.takeContact(datagram, from[j]) ||
+					b.recallSender(datagram, from[j]) {
 					sizes[j] = 0
 				} else {
 					sizes[j], from[j] = b.table.identify(datagram, from[j])

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -41,6 +42,9 @@ type route struct {
 	offered                       offered
 	offerReported                 time.Time
 	standbyAnswered, changingOver bool
+
+	// session names the one in which its last packet left.
+	session atomic.Uint64
 
 	// passing is read-locked from a packet-level check until the device or the
 	// socket has the packets. Removal locks it for good.

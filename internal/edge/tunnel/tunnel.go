@@ -16,7 +16,6 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/netip"
 	"runtime"
@@ -86,6 +85,8 @@ type Events struct {
 	Told func(address netip.Addr, word uint64)
 	// Offered brings the claim that a peer is about to submit: see StandBy.
 	Offered func(address netip.Addr, next trust.Claim)
+	// Forgotten says that packets come for sessions of the machine's last Tunnel: see Recall.
+	Forgotten func()
 	// Datagram brings a datagram of a contact, which it may keep. Done must be called once that has been dealt with.
 	Datagram func(from lane.Origin, datagram []byte, done func())
 }
@@ -118,7 +119,7 @@ type Tunnel struct {
 	// on a packet's path.
 	control     sync.Mutex
 	private     [32]byte
-	reservation io.Closer // holds the port while WireGuard is stopped
+	reservation sockets.PacketConn // holds the port while WireGuard is stopped
 	linger      *time.Timer
 	leaving     peerSet // known to WireGuard and passing nothing: removed, or being prepared
 	// These wait for a teardown: peers that were added, and a change of key.
@@ -167,6 +168,7 @@ type Tunnel struct {
 	stirred chan struct{}
 
 	paths              pathTable
+	recalls            atomic.Pointer[recalls] // nil once the start is long past
 	anyOpening         atomic.Bool
 	responses, records backlog
 	// releases removes the records that an overlap leaves behind.
@@ -226,6 +228,7 @@ func New(config Config) (*Tunnel, error) {
 	if t.connections, _ = config.Device.(Connections); t.connections != nil {
 		go t.keep()
 	}
+	t.startRecalls(t.reservation)
 	config.Device.Start(t.send)
 	return t, nil
 }

@@ -131,7 +131,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	env.Accept(inbound{a})
 	cfg.Tunnel.SetEvents(tunnel.Events{
 		Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.Idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told,
-		Offered: a.offered, Datagram: a.takeDatagram,
+		Offered: a.offered, Forgotten: a.forgotten, Datagram: a.takeDatagram,
 	})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
