@@ -71,6 +71,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Ending every token for a depot](closing-a-depot.md). Replaced by [revoking-ends-no-token](revoking-ends-no-token.md).
 - [Revoking ends no token](revoking-ends-no-token.md)
 - [Tokens and permits are records in the log](tokens-and-permits-are-records.md)
+- [Tokens and permits at any signer](tokens-at-any-signer.md)
 - [Repeating a command that makes secrets](repeated-secrets.md)
 
 ## How changes reach machines

@@ -12,4 +12,4 @@
 
 **Cost.** A label is still one update, so tens of thousands need a longer `--timeout`. The signer goes on after a timeout.
 
-**Test.** `TestAWithdrawalMayHaveMoreLabelsThanTheQueueHasRoom`, `TestAWithdrawalThatFindsTheQueueFullIsSealedOnceThereIsRoom`, `TestAnotherSignersTokenIsListedAsLiveUntilItsWithdrawalIsSealed`, `tokens/many-labels-are-never-withdrawn`.
+**Test.** `TestAWithdrawalMayHaveMoreLabelsThanTheQueueHasRoom`, `TestAWithdrawalThatFindsTheQueueFullIsSealedOnceThereIsRoom`, `TestATokenThatOthersServeIsListedAsLiveUntilItsWithdrawalIsSealed`, `tokens/many-labels-are-never-withdrawn`.

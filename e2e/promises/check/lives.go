@@ -14,6 +14,7 @@ const forever = uint64(math.MaxUint64)
 // A machine is what the log says of one admission.
 type machine struct {
 	voucher int
+	backers []int
 	meshIP  string
 	// keys is indexed by generation. Heights of 0 mean never. The first key of a reinstated machine is empty.
 	keys []key
@@ -81,7 +82,7 @@ func (h *history) apply(u record.Update, height uint64) {
 		m := h.machines[effect.Machine].lifeAt(forever)
 		switch {
 		case m == nil && u.Kind == "admit":
-			h.machines[effect.Machine] = &machine{voucher: u.Signer, meshIP: effect.MeshIP, keys: []key{{effect.NodeKey, height}}}
+			h.machines[effect.Machine] = &machine{voucher: u.Signer, backers: effect.Backers, meshIP: effect.MeshIP, keys: []key{{effect.NodeKey, height}}}
 		case m != nil && m.gone != 0 && u.Kind == record.Reinstate:
 			m.next = &machine{voucher: -1, meshIP: effect.MeshIP, keys: []key{{"", height}}} // no workload removes a signer that reinstates
 		case m == nil || m.gone != 0: // once reports it
@@ -97,6 +98,14 @@ func (h *history) apply(u record.Update, height uint64) {
 	}
 }
 
+func (m *machine) cutOffBy(a *record.Authority) bool {
+	joinedAfter := func(signer int) bool {
+		cutOff, removed := a.CutOffs[signer]
+		return removed && m.admitted() > cutOff
+	}
+	return joinedAfter(m.voucher) || slices.ContainsFunc(m.backers, func(id int) bool { return slices.Contains(a.Stolen, id) && joinedAfter(id) })
+}
+
 // trusted reports whether a machine passes the gate at any height from one on. A later block that lets it back in counts
 // only if it had been built by a time. No workload re-vouches, so a machine that is cut off stays so.
 func (h *history) trusted(name string, from uint64, by record.Time) bool {
@@ -106,7 +115,7 @@ func (h *history) trusted(name string, from uint64, by record.Time) bool {
 		return false
 	}
 	for _, m := range first.lives() {
-		if cutOff, removed := h.authorityAt(from).CutOffs[m.voucher]; removed && m.admitted() > cutOff {
+		if m.cutOffBy(h.authorityAt(from)) {
 			continue
 		}
 		for _, span := range m.inside() {

@@ -71,6 +71,8 @@ type Effect struct {
 	NodeKey    string `json:"node_key,omitempty"`
 	// MeshIP is set by an admission and by a reinstatement.
 	MeshIP string `json:"mesh_ip,omitempty"`
+	// Backers are the other signers whose token or permit an admission rests on.
+	Backers []int `json:"backers,omitempty"`
 	// An admission and an amendment give all the Tags, by number, and any new Name and Depot.
 	Name  string   `json:"name,omitempty"`
 	Depot string   `json:"depot,omitempty"`
@@ -84,8 +86,10 @@ type Authority struct {
 	Signers []string `json:"signers"`
 	// CutOffs has the height of each removed signer's cut-off.
 	CutOffs map[int]uint64 `json:"cut_offs,omitempty"`
-	Secrets []string       `json:"secrets"`
-	Budget  int            `json:"budget"`
+	// Stolen lists those of them that were removed as stolen.
+	Stolen  []int    `json:"stolen,omitempty"`
+	Secrets []string `json:"secrets"`
+	Budget  int      `json:"budget"`
 }
 
 // Keys gives a set of keys one short form.
@@ -212,7 +216,7 @@ func effect(u *trust.Update, item int, outcome *trust.Outcome) (_ Effect, acted 
 	case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 	case u.Kind == trust.KindAdmit:
 		a, address := &u.Admissions[item], trust.HostAddress(cmp.Or(outcome.Fresh, roster.SlotHost(outcome.Slot)))
-		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String(), Depot: a.Depot, Tags: a.Tags.Numbers()}, true
+		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String(), Depot: a.Depot, Tags: a.Tags.Numbers(), Backers: numbers(a.Backers.IDs())}, true
 	case u.Kind == trust.KindReinstate:
 		m := &u.Reinstatement.Machines[item]
 		return Effect{Machine: m.Name, Slot: outcome.Slot, MeshIP: trust.HostAddress(m.Host).String()}, true
@@ -256,6 +260,9 @@ func authority(a *trust.Authority) *Authority {
 	for id, signer := range a.Signers {
 		if out.Signers = append(out.Signers, signer.Name); signer.HandOver != nil {
 			out.CutOffs[id] = signer.HandOver.CutOff.Height
+			if signer.HandOver.Stolen {
+				out.Stolen = append(out.Stolen, id)
+			}
 		} else {
 			keys = append(keys, signer.SigningKey.String(), signer.SealingKey.String())
 		}

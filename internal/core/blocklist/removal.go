@@ -80,12 +80,14 @@ func (r removal) ousts(l *List, at *trust.Sight, id trust.SignerID) *trust.HandO
 
 // cutsOff is the removal's verdict on a credential.
 func (r removal) cutsOff(l *List, k *trust.Credential) bool {
-	if r.change.Authority.HandOver(k.Voucher) == nil {
-		return false
-	}
-	// The gate may go by an entry from before the removal was sealed, and then the removal must still speak.
-	asked := r.ousts(l, cmp.Or(l.head.Showing(k), l.head.At(k.Slot)), k.Voucher)
-	return asked != nil && k.Vouched > asked.CutOff.Height && !r.change.Keeps(k.Target())
+	return k.RestsOnAny(func(id trust.SignerID) bool {
+		if r.change.Authority.HandOver(id) == nil {
+			return false
+		}
+		// The gate may go by an entry from before the removal was sealed, and then the removal must still speak.
+		asked := r.ousts(l, cmp.Or(l.head.Showing(k), l.head.At(k.Slot)), id)
+		return asked != nil && k.Vouched > asked.CutOff.Height && !r.change.Keeps(k.Target())
+	})
 }
 
 // HonouredTags returns the tags of a binding, less those that a stolen key gave after its cut-off, whether or not its removal is sealed.

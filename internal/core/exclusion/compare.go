@@ -74,11 +74,14 @@ func (e *exclusions) compare(stored *trust.State, next *trust.Sight, page uint32
 }
 
 func newCutOffs(stored *trust.State, next *trust.Sight) (cutOffs []cutOff) {
-	before := stored.Authority().Signers
 	for id, signer := range next.Authority().Signers {
 		is := signer.HandOver
-		if is != nil && (id >= len(before) || before[id].HandOver == nil || is.CutOff.Height < before[id].HandOver.CutOff.Height) {
-			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height, next.Height()})
+		if is == nil {
+			continue
+		}
+		was, backed := stored.Authority().HandOver(trust.SignerID(id)), is.Stolen && next.SharesTokens()
+		if was == nil || is.CutOff.Height < was.CutOff.Height || backed && !was.Stolen {
+			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height, next.Height(), backed})
 		}
 	}
 	return cutOffs

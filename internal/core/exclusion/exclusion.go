@@ -47,11 +47,19 @@ func (t *tag) Code(c *codec.Coder) { c.Fixed(t[:]) }
 type cutOff struct {
 	signer       trust.SignerID
 	height, upTo uint64
+	// backed says that it also ends the vouches that the signer backs.
+	backed bool
+}
+
+func (o cutOff) ends(k *trust.Credential) bool {
+	return (k.Voucher == o.signer || o.backed && k.RestsOn(o.signer)) && o.height < k.Vouched && k.Vouched <= o.upTo
 }
 
 // Code implements codec.Value.
 func (o *cutOff) Code(c *codec.Coder) {
-	codec.Uint(c, &o.signer)
+	if backed := trust.CodeMarked(c, &o.signer, o.backed); c.Decoding() {
+		o.backed = backed
+	}
 	codec.Uint(c, &o.height)
 	codec.Uint(c, &o.upTo)
 }
@@ -143,7 +151,7 @@ func (e *exclusions) denies(k *trust.Credential) error {
 	}
 	fingerprint := k.Fingerprint()
 	current := changed && e.tags[i] == tag(fingerprint[:])
-	cut := slices.ContainsFunc(e.cutOffs, func(o cutOff) bool { return k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= o.upTo })
+	cut := slices.ContainsFunc(e.cutOffs, func(o cutOff) bool { return o.ends(k) })
 	switch {
 	case changed && e.tags[i] == tag(k.NodeKey[:]), cut && !current && e.spared.has(k.Slot):
 	case cut:

@@ -56,7 +56,7 @@ func (s *Summary) checkVersion(u *Update) error {
 		return ErrOldAgents
 	case !authority.HasTickets():
 		return nil
-	case u.Kind == KindRevoke, u.Kind == KindDiscard, u.Kind == KindNote, u.Kind == KindRelease,
+	case u.Kind == KindRevoke, u.Kind == KindDiscard, u.Kind == KindNote, u.Kind == KindRelease, u.Kind == KindAdoption,
 		u.Kind == KindChange && u.Warrant == nil, u.Kind == KindDenial && s.Extension.Settings.OldAgentsEnded:
 		return ErrOldForm
 	}
@@ -313,8 +313,13 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	if !r.mayGrant(signer, a.Tags) {
 		return ErrTagNotGranted
 	}
-	if !r.summary.hasRoom(signer, 1, MaxHoard) {
-		return ErrHoardFull
+	payers := a.Backers.payers(signer)
+	for _, id := range payers {
+		if int(id) >= len(r.summary.Authority.Signers) {
+			return ErrNotSigner
+		} else if !r.summary.hasRoom(id, 1, MaxHoard) {
+			return ErrHoardFull
+		}
 	}
 	if refusal := r.checkSlot(slot); refusal != 0 {
 		return refusal
@@ -324,7 +329,9 @@ func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
 	}
 	admitted := a.Credential(signer, r.height, slot)
 	admitted.Fresh = o.Fresh
-	r.hoard(signer, 1)
+	for _, id := range payers {
+		r.hoard(id, 1)
+	}
 	r.enter(Effect{Kind: KindAdmit, New: admitted, Token: a.Token}, Tagging{Tags: a.Tags, Term: a.Term})
 	return 0
 }
@@ -378,8 +385,7 @@ func (r *run) revouch(old *Credential, item *Revouch) Refusal {
 	if r.summary.Authority.honours(old) == 0 {
 		return ErrVouchStillGood
 	}
-	vouched := *old
-	vouched.Vouched, vouched.Voucher, vouched.Vouch = r.height, item.Voucher, item.Vouch
+	vouched := old.Revouched(item, r.height)
 	r.summary.Tallies[item.Voucher].LastVouch = r.height
 	r.replace(Effect{Kind: KindRevouch, Old: old, New: &vouched})
 	return 0

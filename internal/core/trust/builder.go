@@ -103,6 +103,9 @@ func (b *Builder) authorizeItems(u *Update) error {
 		r.pending = append(r.pending,
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
+		if a.Backers != 0 { // or a thief could use up another's token, and have its machines blamed on that signer
+			r.pending = append(r.pending, signed{key: a.Token, statement: a.joinStatement(r.network), signature: a.Proof})
+		}
 	}
 	if err := b.checkTakenBack(u); err != nil {
 		return err
@@ -165,7 +168,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		o.Refusal = cmp.Or(o.Refusal, b.refusesRename(u, m))
 	case KindReinstate:
 		o = b.placeReturning(&u.Reinstatement.Machines[item])
-	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason, KindSought:
+	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote, KindCancel, KindReason, KindSought, KindAcceptance, KindCharge:
 		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u))
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)
@@ -199,30 +202,10 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 
 // refusesToken holds an admission to its token's record.
 func (b *Builder) refusesToken(signer SignerID, a *Admission) Refusal {
-	if a.Token == (PublicKey{}) || !b.run.summary.Authority.HasRecords() {
+	if a.Token == (PublicKey{}) && a.Backers == 0 || !b.run.summary.Authority.HasRecords() {
 		return 0
 	}
-	if t, recorded := b.directory.Registry.Token(a.Token); recorded && !b.run.mayGrant(t.Signer, a.Tags) {
-		return ErrTagNotGranted // an adopter gives no tag that the issuer may not
-	}
-	return b.directory.Registry.refusesToken(&b.run.summary.Authority, signer, a)
-}
-
-// refusesPermit keeps a fetch that was under way from outlasting its permit, and one signer from spending another's.
-func (b *Builder) refusesPermit(u *Update) Refusal {
-	batch, isBatch := u.Record.(*TokenBatch)
-	if !isBatch || batch.Permit == (PublicKey{}) {
-		return 0
-	}
-	switch permit := b.directory.Registry.Find(batch.Permit); {
-	case permit == nil || permit.Record.Kind() != KindPermit:
-		return ErrTokenUnrecorded
-	case !b.directory.Registry.Serves(&b.run.summary.Authority, u.Signer, permit):
-		return ErrNotSigner
-	case b.directory.Token(batch.Permit).Withdrawn:
-		return ErrTokenWithdrawn
-	}
-	return 0
+	return b.directory.Registry.refusesToken(&b.parent.Trail, signer, a)
 }
 
 // Finish ends the block. The time is in Unix milliseconds.

@@ -91,6 +91,7 @@ type Credential struct {
 	Admitted uint64
 	Vouched  uint64
 	Voucher  SignerID
+	Backers  Backers
 	Vouch    Signature
 	// Relabelled is the height of the machine's last rename or move, and First the name and depot with which it was admitted.
 	// Both are zero until then.
@@ -105,7 +106,7 @@ func (k *Credential) Code(c *codec.Coder) {
 	codeSlot(c, &k.Slot, &k.Fresh)
 	codec.Uint(c, &k.Admitted)
 	codec.Uint(c, &k.Vouched)
-	relabelled := codeMarked(c, &k.Voucher, k.Relabelled > 0)
+	relabelled := codeBacked(c, &k.Voucher, k.Relabelled > 0, &k.Backers)
 	if k.Vouch.Code(c); !relabelled {
 		return
 	}

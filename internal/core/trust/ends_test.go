@@ -118,9 +118,9 @@ func TestA6VotersHoldAnAdmissionToItsTokensLife(t *testing.T) {
 		{Until: 1101, Idle: 60}: trust.ErrTokenForged, {Idle: 60}: trust.ErrTokenForged, {Until: 1100}: trust.ErrTokenForged,
 	} {
 		a := trust.Admission{Application: m.Application, Token: key, TokenUses: 1, Term: term}
-		expect(t, "a term", n.Directory.Registry.CheckToken(n.State.Authority(), 0, &a), want)
+		expect(t, "a term", n.Directory.Registry.CheckToken(&n.State.Trail, 0, &a), want)
 		if a.Name = "other"; want == nil {
-			expect(t, "another name", n.Directory.Registry.CheckToken(n.State.Authority(), 0, &a), trust.ErrTokenName)
+			expect(t, "another name", n.Directory.Registry.CheckToken(&n.State.Trail, 0, &a), trust.ErrTokenName)
 		}
 	}
 }

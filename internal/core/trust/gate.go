@@ -68,12 +68,12 @@ func (s *State) Holds(t Target) bool { return t.occupies(s.Roster.Entry(t.Slot))
 func (a *Authority) Honours(k *Credential) error { return a.honours(k).Err() }
 
 // honours checks that a vouch is by a current signer, or within the cut-off of
-// a removed one.
+// a removed one, and within that of any stolen backer.
 func (a *Authority) honours(k *Credential) Refusal {
 	if int(k.Voucher) >= len(a.Signers) {
 		return ErrNotSigner
 	}
-	if handOver := a.Signers[k.Voucher].HandOver; handOver != nil && k.Vouched > handOver.CutOff.Height {
+	if a.CutsOff(k) {
 		return ErrVouchCutOff
 	}
 	return 0

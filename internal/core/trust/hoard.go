@@ -39,6 +39,8 @@ func (r *run) hoardRecord(id SignerID, record Record) Refusal {
 		return 0 // servers keep those on disk alone
 	case *TokenBatch:
 		count, limit = len(record.Tokens), MaxIssued
+	case *Charge:
+		count = 1 + len(record.Machines)
 	case *Permit:
 		count, limit = 1+len(record.Depots), MaxIssued
 	}

@@ -43,3 +43,33 @@ func (n *Note) Code(c *codec.Coder) {
 	c.String(&n.Actor, MaxActor)
 	n.Permit.Code(c)
 }
+
+// An Adoption says that its signer also admits machines on the tokens that another signer had recorded up to a height.
+// It is the adopter's own act, so a stolen signer's later tokens gain no honest vouch by it.
+type Adoption struct {
+	Issuer  SignerID
+	Through uint64
+}
+
+// Kind implements Record.
+func (*Adoption) Kind() Kind { return KindAdoption }
+
+// Code implements codec.Value.
+func (a *Adoption) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Issuer)
+	codec.Uint(c, &a.Through)
+}
+
+// servedInVersion3 reports whether a signer may act on a logged batch or permit, as its issuer or by an adoption.
+// What a stolen signer recorded after its cut-off serves nobody.
+func (g *Registry) servedInVersion3(a *Authority, signer SignerID, l *Logged) bool {
+	if handOver := a.HandOver(l.Signer); a.Active(signer) == nil || handOver.stolen() && l.Height > handOver.CutOff.Height {
+		return false
+	}
+	for ; g != nil; g = g.under {
+		if l.Height <= g.adopted[adopter{signer, l.Signer}] {
+			return true
+		}
+	}
+	return signer == l.Signer
+}

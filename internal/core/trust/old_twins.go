@@ -9,11 +9,11 @@ import "slices"
 // or a tag, and it keeps an approved revocation through any dismissal. CheckHold refuses a hold that suspends.
 func (u *Update) misleadsOldAgents() bool {
 	switch u.Kind {
-	case KindAmend, KindAmendment, KindEnd:
+	case KindAmend, KindAmendment, KindEnd, KindAcceptance, KindCharge:
 		return true
 	case KindTokens:
 		batch, _ := u.Record.(*TokenBatch)
-		return batch != nil && batch.Life != Life{}
+		return batch != nil && batch.flags()&^batchMigrated != 0
 	case KindOrder:
 		return u.Revocation.Suspend
 	case KindChange:
@@ -21,7 +21,7 @@ func (u *Update) misleadsOldAgents() bool {
 	case KindHeal:
 		return u.Heal != nil && slices.ContainsFunc(u.Heal.Ends, func(e HealEnd) bool { return e.Does() != KindRevoke })
 	default:
-		return slices.ContainsFunc(u.Admissions, Admission.extended)
+		return slices.ContainsFunc(u.Admissions, func(a Admission) bool { return a.extended() || a.Backers != 0 })
 	}
 }
 

@@ -11,6 +11,7 @@ const (
 	MaxLabel  = 200
 	MaxReason = 200
 	MaxActor  = 100
+	MaxOwner  = 100
 	// MaxPermitDepots counts depots.
 	MaxPermitDepots = 512
 )
@@ -46,6 +47,10 @@ func emptyRecord(k Kind) Record {
 		return new(Reason)
 	case KindSought:
 		return new(Sought)
+	case KindAcceptance:
+		return new(Acceptance)
+	case KindCharge:
+		return new(Charge)
 	case KindReinstate:
 		return new(Reinstated)
 	case KindFreed:
@@ -57,7 +62,7 @@ func emptyRecord(k Kind) Record {
 
 // IsRecord reports whether updates of the kind hold a Record.
 func (k Kind) IsRecord() bool {
-	return k >= KindTokens && k <= KindNote || k == KindCancel || k == KindReason || k == KindSought
+	return k >= KindTokens && k <= KindNote || k == KindCancel || k == KindReason || k == KindSought || k == KindAcceptance || k == KindCharge
 }
 
 func codeRecord(c *codec.Coder, kind Kind, r *Record) {
@@ -84,6 +89,8 @@ type TokenTerms struct {
 	Label string
 	// Expires is in Unix seconds. No rule of the log reads it.
 	Expires uint64
+	// Owner is whose its machines are, or empty. The batch encodes it.
+	Owner string
 }
 
 // Code implements codec.Value.
@@ -99,7 +106,7 @@ func (t *TokenTerms) Code(c *codec.Coder) {
 // so a spreadsheet with a label on every row costs machines one signature for each MaxItems tokens.
 type TokenBatch struct {
 	Tokens []TokenTerms
-	// Issued is in Unix seconds. No rule of the log reads it.
+	// Issued is in Unix seconds. It says on which day the tokens count against their permit.
 	Issued uint64
 	// Permit is the key of the permit that fetched the tokens, or zero.
 	Permit PublicKey
@@ -114,6 +121,7 @@ type TokenBatch struct {
 const (
 	batchMigrated uint8 = 1 << iota
 	batchHasLife
+	batchHasOwners
 )
 
 func (b *TokenBatch) flags() (flags uint8) {
@@ -122,6 +130,9 @@ func (b *TokenBatch) flags() (flags uint8) {
 	}
 	if b.Life != (Life{}) {
 		flags |= batchHasLife
+	}
+	if slices.ContainsFunc(b.Tokens, func(t TokenTerms) bool { return t.Owner != "" }) {
+		flags |= batchHasOwners
 	}
 	return flags
 }
@@ -142,6 +153,9 @@ func (b *TokenBatch) Code(c *codec.Coder) {
 	if flags&batchHasLife != 0 {
 		b.Life.Code(c)
 	}
+	for i := 0; flags&batchHasOwners != 0 && i < len(b.Tokens); i++ {
+		c.String(&b.Tokens[i].Owner, MaxOwner)
+	}
 	if flags != b.flags() {
 		c.Reject("flags that the batch does not bear out")
 	}
@@ -157,9 +171,11 @@ const (
 	ScopeRevoke
 	// ScopeSuspend covers suspending, resuming and proposing a reinstatement.
 	ScopeSuspend
+	// ScopeWithdraw covers withdrawing the tokens of others.
+	ScopeWithdraw
 )
 
-// A Permit records that its signer serves the holder of a key. A withdrawal of the key ends it.
+// A Permit records that signers serve the holder of a key. A withdrawal of the key ends it.
 type Permit struct {
 	Key PublicKey
 	// Label names the permit, and every token that it fetches.
@@ -207,22 +223,6 @@ func (k *Closure) Code(c *codec.Coder) {
 	c.String(&k.Depot, MaxName)
 	c.String(&k.Label, MaxLabel)
 	codec.Uint(c, &k.Through)
-}
-
-// An Adoption says that its signer also admits machines on the tokens that another signer had recorded up to a height.
-// It is the adopter's own act, so a stolen signer's later tokens gain no honest vouch by it.
-type Adoption struct {
-	Issuer  SignerID
-	Through uint64
-}
-
-// Kind implements Record.
-func (*Adoption) Kind() Kind { return KindAdoption }
-
-// Code implements codec.Value.
-func (a *Adoption) Code(c *codec.Coder) {
-	codec.Uint(c, &a.Issuer)
-	codec.Uint(c, &a.Through)
 }
 
 // Logged is a record with its place in the log. It never changes.

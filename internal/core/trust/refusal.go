@@ -72,6 +72,7 @@ const (
 	ErrAmendedSince
 	ErrHoardFull
 	ErrTokenName
+	ErrPermitSpent
 )
 
 var reasons = [...]string{
@@ -139,6 +140,7 @@ var reasons = [...]string{
 	ErrAmendedSince:       "the machine has been retagged, renamed or moved since",
 	ErrHoardFull:          "the signer has made servers keep as many keys as one signer may; `meshlock signer refill` lets it go on",
 	ErrTokenName:          "the token replaces a machine, and admits only one of that name",
+	ErrPermitSpent:        "that would be more than the permit allows in a day",
 }
 
 func (r Refusal) Error() string {

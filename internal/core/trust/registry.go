@@ -22,6 +22,7 @@ type Registry struct {
 	// reinstated has the height of each identity's latest reinstatement, and reinstatements counts them all.
 	reinstated     map[PublicKey]uint64
 	reinstatements uint64
+	permits        map[PublicKey]permitUse
 	// freed has the tags that names keep.
 	freed map[roster.NameHash]roster.Tags
 	// labelClosed is set once any label has a closure.
@@ -49,7 +50,9 @@ func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
 		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
 		g.cancels, g.reinstated, g.freed = map[approver]bool{}, map[PublicKey]uint64{}, map[roster.NameHash]roster.Tags{}
+		g.permits = map[PublicKey]permitUse{}
 	}
+	g.addUse(l)
 	switch record := l.Record.(type) {
 	case *TokenBatch:
 		for i := range record.Tokens {
@@ -113,35 +116,23 @@ func (g *Registry) Closed(t RecordedToken) bool {
 	return false
 }
 
-// Serves reports whether a signer may act on a logged batch or permit, as its issuer or by an adoption.
-// What a stolen signer recorded after its cut-off serves nobody.
-func (g *Registry) Serves(a *Authority, signer SignerID, l *Logged) bool {
-	if handOver := a.HandOver(l.Signer); a.Active(signer) == nil || handOver.stolen() && l.Height > handOver.CutOff.Height {
-		return false
-	}
-	for ; g != nil; g = g.under {
-		if l.Height <= g.adopted[adopter{signer, l.Signer}] {
-			return true
-		}
-	}
-	return signer == l.Signer
-}
-
 // CheckToken says why the records do not let a signer make an admission on its token, if so.
 // The Directory knows the token's uses and any withdrawal by key.
-func (g *Registry) CheckToken(a *Authority, signer SignerID, admission *Admission) error {
-	return g.refusesToken(a, signer, admission).Err()
+func (g *Registry) CheckToken(at *Trail, signer SignerID, admission *Admission) error {
+	return g.refusesToken(at, signer, admission).Err()
 }
 
-func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admission) Refusal {
+func (g *Registry) refusesToken(at *Trail, signer SignerID, admission *Admission) Refusal {
 	t, recorded := g.Token(admission.Token)
 	switch {
 	case !recorded:
 		return ErrTokenUnrecorded
 	case admission.TokenUses != t.Uses || admission.Tags != TagSet(t.Batch().Tags...):
 		return ErrTokenForged
-	case !g.Serves(a, signer, t.Logged):
-		return ErrNotSigner
+	case g.refusesAdmitter(at, signer, t) != 0:
+		return g.refusesAdmitter(at, signer, t)
+	case admission.Backers != g.Backers(at, signer, t):
+		return ErrTokenForged
 	case t.Depot != "" && FoldName(t.Depot) != FoldName(admission.Depot):
 		return ErrTokenDepot
 	case g.Closed(t):

@@ -1,10 +1,8 @@
 package trust
 
 import (
-	"math"
 	"slices"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 )
 
@@ -138,21 +136,6 @@ func (r *run) retag(slot uint32, tags roster.Tags) {
 	entry.Binding = entry.Binding.Retagged(tags, r.height)
 	r.roster.Set(slot, entry)
 	r.summary.Extension.Amended = r.height
-}
-
-// codeMarked codes a number of up to 32 bits, with a mark above it. A number without the mark keeps the bytes that it had in 0.9.1.
-func codeMarked[T ~uint16 | ~uint32](c *codec.Coder, number *T, marked bool) bool {
-	const mark = math.MaxUint32 + 1
-	both := uint64(*number)
-	if marked {
-		both += mark
-	}
-	if codec.Uint(c, &both); both >= 2*mark || uint64(T(both)) != both%mark {
-		c.Reject("a number is too large")
-	} else if c.Decoding() {
-		*number = T(both)
-	}
-	return both >= mark
 }
 
 // PairAt returns the checkpoint whose access rules apply between two members, and the binding of each. That is the older of the two

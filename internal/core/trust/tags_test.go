@@ -53,10 +53,9 @@ func TestAMachineGetsOnlyItsTokensTagsAndDepot(t *testing.T) {
 	outcome(t, n, "by hand, by no granter", n.AdmitTagged(0, n.Tags("wms"), n.NewMachine("oslo")), trust.ErrTagNotGranted)
 	outcome(t, n, "by hand, an unknown tag", n.AdmitTagged(0, roster.NewTags(9), n.NewMachine("oslo")), trust.ErrTagNotGranted)
 
-	n.Commit(n.Record(0, &trust.Adoption{Issuer: 1, Through: n.State.Height()}))
 	n.Commit(n.Set(func(s *trust.Settings) { s.Tags[0].Granters = []trust.SignerID{0} }))
 	outcome(t, n, "after the issuer has lost the grant", join(1, "oslo", "till"), trust.ErrTagNotGranted)
-	outcome(t, n, "by an adopter that has it", join(0, "oslo", "till"), trust.ErrTagNotGranted)
+	outcome(t, n, "by another signer that has it", join(0, "oslo", "till"), trust.ErrTagNotGranted)
 	mustReplay(t, n)
 }
 

@@ -20,7 +20,7 @@ type Grant struct {
 	Uses   uint32
 	// Depot is the only depot allowed, unless it is empty.
 	Depot string
-	// Expires is in Unix seconds. Only the issuer reads it.
+	// Expires is in Unix seconds. Only signers read it.
 	Expires   uint64
 	Signature Signature
 }
@@ -183,23 +183,32 @@ func (j *JoinRequest) Code(c *codec.Coder) {
 
 // Request signs an application with the token.
 func (t *Token) Request(a Application) JoinRequest {
-	return JoinRequest{t.Grant, a, NewKey(*t.seed).Sign(NewStatement("join", t.Network, &a))}
+	return JoinRequest{t.Grant, a, NewKey(*t.seed).Sign(a.joinStatement(t.Network))}
 }
 
+func (a *Application) joinStatement(network Hash) Statement { return NewStatement("join", network, a) }
+
 // CheckJoin verifies a request's signatures, form and depot. Its expiry is for
-// the issuer to check, and its use count for the Directory.
+// the signer to check, and its use count for the Directory.
 func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
 	if t.Authority().Active(j.Grant.Issuer) == nil {
 		return ErrNotSigner
 	}
-	if _, genuine := t.GrantedAfter(v, &j.Grant); !genuine || j.Grant.Key.Weak() ||
-		!v.Verify(j.Grant.Key, NewStatement("join", t.Network, &j.Application), j.Signature) {
+	if _, genuine := t.GrantedAfter(v, &j.Grant); !genuine {
+		return ErrTokenForged
+	}
+	return j.check(v, t.Network)
+}
+
+// check is CheckJoin for a grant that is known to be genuine.
+func (j *JoinRequest) check(v *Verifier, network Hash) error {
+	if j.Grant.Key.Weak() || !v.Verify(j.Grant.Key, j.Application.joinStatement(network), j.Signature) {
 		return ErrTokenForged
 	}
 	if j.Grant.Depot != "" && FoldName(j.Grant.Depot) != FoldName(j.Application.Depot) {
 		return ErrTokenDepot
 	}
-	return j.Application.Check(v, t.Network)
+	return j.Application.Check(v, network)
 }
 
 // IssuedBy reports whether a key is that of the token's issuer. It needs no head, so it tries each epoch that the grant may name.

@@ -63,6 +63,9 @@ const (
 	KindFreed
 	// KindEnd holds an Ending. Its effects are revocations or suspensions.
 	KindEnd
+	// KindAcceptance and KindCharge hold a Record.
+	KindAcceptance
+	KindCharge
 )
 
 // newForm is added to an encoded kind that version 3 had, if the update has a Warrant or is Hashed.
@@ -73,7 +76,7 @@ func (k Kind) String() string {
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
 		"bind", "reclaim", "hold", "order", "resume", "approved-resume", "reinstate", "return-ticket", "cancel", "reason", "suspend", "heal", "sought",
-		"amend", "approved-amend", "freed", "end",
+		"amend", "approved-amend", "freed", "end", "accept-permit", "charge-permit",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -94,9 +97,9 @@ const (
 // Sequence returns the stream of a kind that one signer numbers and signs.
 func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
-	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
+	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption, KindAcceptance:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason, KindSought, KindAmend:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote, KindResume, KindCancel, KindReason, KindSought, KindAmend, KindCharge:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -383,6 +386,9 @@ type Admission struct {
 	// They are zero for a machine that was signed by hand.
 	Token     PublicKey
 	TokenUses uint32
+	// Proof is the signature of the JoinRequest. It is there only with Backers.
+	Backers Backers
+	Proof   Signature
 	// Tags and Term follow from the token, if there is one.
 	Tags roster.Tags
 	Term roster.Term
@@ -393,7 +399,11 @@ func (a *Admission) Code(c *codec.Coder) {
 	a.Application.Code(c)
 	a.Vouch.Code(c)
 	a.Token.Code(c)
-	if extended := codeMarked(c, &a.TokenUses, a.extended()); !extended {
+	extended := codeBacked(c, &a.TokenUses, a.extended(), &a.Backers)
+	if a.Backers != 0 {
+		a.Proof.Code(c)
+	}
+	if !extended {
 		return
 	}
 	a.Tags.Code(c)
@@ -402,12 +412,12 @@ func (a *Admission) Code(c *codec.Coder) {
 	}
 }
 
-// extended reports whether the admission has more than one of 0.9.1 can.
+// extended reports whether the admission has tags or a term.
 func (a Admission) extended() bool { return a.Tags != "" || a.Term != roster.Term{} }
 
 // Credential returns what the machine holds once it is admitted.
 func (a *Admission) Credential(voucher SignerID, height uint64, slot uint32) *Credential {
-	return &Credential{Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: height, Vouched: height, Voucher: voucher, Vouch: a.Vouch}
+	return &Credential{Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: height, Vouched: height, Voucher: voucher, Backers: a.Backers, Vouch: a.Vouch}
 }
 
 // A Revouch is a new vouch for a machine whose old one was cut off. In a

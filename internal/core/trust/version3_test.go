@@ -66,7 +66,7 @@ func TestAClosureEndsTheTokensThatItNamesAndNoLaterOne(t *testing.T) {
 }
 
 func TestAPermitFetchesOnlyFromItsSignerAndUntilItIsWithdrawn(t *testing.T) {
-	n, permit := trusttest.New(1, 4), trust.PublicKey{9}
+	n, permit := trusttest.New(1, 4, trusttest.ThirdRules), trust.PublicKey{9}
 	fetch := func(signer trust.SignerID, key byte) trust.Update {
 		batch := trusttest.Batch(trust.PublicKey{key}, 5)
 		batch.Permit = permit
@@ -82,7 +82,7 @@ func TestAPermitFetchesOnlyFromItsSignerAndUntilItIsWithdrawn(t *testing.T) {
 }
 
 func TestOnlyAnAdopterAdmitsOnAnothersTokensAndNeverOnAThiefs(t *testing.T) {
-	n := trusttest.New(1, 5)
+	n := trusttest.New(1, 5, trusttest.ThirdRules)
 	for key := range byte(3) {
 		n.Commit(n.Record(0, trusttest.Batch(trust.PublicKey{key + 1}, 5)))
 	}

@@ -92,10 +92,11 @@ type version struct {
 	from, vouched uint64
 	key           trust.NodeKey
 	voucher       trust.SignerID
+	backers       trust.Backers
 }
 
 func (l *life) note(height uint64) {
-	l.versions = append(l.versions, version{height, l.current.Vouched, l.current.NodeKey, l.current.Voucher})
+	l.versions = append(l.versions, version{height, l.current.Vouched, l.current.NodeKey, l.current.Voucher, l.current.Backers})
 }
 
 // versionAt returns the index of the version at a height, or -1 before admission.
@@ -165,6 +166,11 @@ func (a *authority) canSealWithout(down map[int]bool) bool {
 
 // honours follows a vouch through hand-overs to a signer that is trusted.
 func (a *authority) honours(v version) bool {
+	for _, backer := range v.backers.IDs() {
+		if a.isRemoved(int(backer)) && a.signers[backer].HandOver.Stolen && v.vouched > a.signers[backer].HandOver.CutOff.Height {
+			return false
+		}
+	}
 	id := v.voucher
 	if int(id) >= len(a.signers) || a.isRemoved(int(id)) && v.vouched > a.signers[id].HandOver.CutOff.Height {
 		return false

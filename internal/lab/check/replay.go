@@ -152,7 +152,7 @@ func (m *model) authorize(u *trust.Update) bool {
 }
 
 // vouching lists the kinds of update that let machines in. A signer numbers them apart from its others.
-var vouching = []trust.Kind{trust.KindAdmit, trust.KindRevouch, trust.KindTokens, trust.KindPermit, trust.KindAdoption}
+var vouching = []trust.Kind{trust.KindAdmit, trust.KindRevouch, trust.KindTokens, trust.KindPermit, trust.KindAdoption, trust.KindAcceptance}
 
 // sequenced checks that a signer's update is signed, and is its next.
 func (m *model) sequenced(u *trust.Update) bool {
@@ -202,7 +202,7 @@ func (m *model) admit(signer trust.SignerID, a *trust.Admission, slot uint32) {
 		return
 	}
 	l := &life{current: trust.Credential{
-		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Vouch: a.Vouch,
+		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Backers: a.Backers, Vouch: a.Vouch,
 	}}
 	l.tags = m.granted(signer, a)
 	m.lives[a.Identity] = l
@@ -262,7 +262,7 @@ func (m *model) revouch(item trust.Revouch) {
 	if !m.authorityAt(m.height()).isActive(item.Voucher) {
 		m.unsignedf("a re-vouch by signer %d, who is not trusted", item.Voucher)
 	} else if l := m.member(record.Revouch, item.Machine); l != nil {
-		l.current.Vouched, l.current.Voucher, l.current.Vouch = m.height(), item.Voucher, item.Vouch
+		l.current.Vouched, l.current.Voucher, l.current.Vouch, l.current.Backers = m.height(), item.Voucher, item.Vouch, 0
 		m.changed(record.Revouch, l)
 	}
 }

@@ -381,6 +381,7 @@ components:
         label: {type: string}
         issuer: {type: string}
         own: {type: boolean}
+        accepted_by: {$ref: "#/components/schemas/Texts", description: "The signers other than its issuer at which it may revoke and suspend."}
         height: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
         scopes: {type: array, items: {type: string, enum: [tokens, read, revoke, suspend, withdraw]}}
@@ -561,6 +562,8 @@ components:
         unreached: {type: integer}
         shut_out: {type: integer}
         unasked: {type: integer}
+        mobile: {type: integer, description: "The machines that are away from their depots."}
+        mobile_unanswered: {type: integer}
         troubled: {type: integer, description: "The machines that report a condition."}
 
     Fleet:

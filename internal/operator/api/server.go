@@ -151,24 +151,37 @@ func (s *server) serve(op operation, held control.Permit, w http.ResponseWriter,
 
 // authenticate asks the signer each time, so a withdrawal takes effect at the next request.
 func (s *server) authenticate(r *http.Request) (control.Permit, error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	key, err := permit.ParseBearer(secret)
-	if err != nil || !strings.EqualFold(scheme, "Bearer") {
-		return control.Permit{}, control.Errorf(unauthenticated, "the request shows no permit").WithHint("send the Authorization line of the permit's file as a header")
+	secret, err := secretOf(r)
+	if err != nil {
+		return control.Permit{}, err
 	}
-	return s.checkPermit(r.Context(), key.Public())
+	return s.findPermit(r.Context(), control.AuthenticateRoute, secret.Public())
 }
 
-// checkPermit tells a stranger nothing about the signer's state.
+func secretOf(r *http.Request) (trust.PrivateKey, error) {
+	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	secret, err := permit.ParseBearer(text)
+	if err != nil || !strings.EqualFold(scheme, "Bearer") {
+		return secret, control.Errorf(unauthenticated, "the request shows no permit").WithHint("send the Authorization line of the permit's file as a header")
+	}
+	return secret, nil
+}
+
+// checkPermit judges a permit again during a call, by the signer's own head.
 func (s *server) checkPermit(ctx context.Context, key trust.PublicKey) (control.Permit, error) {
+	return s.findPermit(ctx, control.PermitCheckRoute, key)
+}
+
+// findPermit tells a stranger no more than whether the signer can judge permits.
+func (s *server) findPermit(ctx context.Context, route control.Route[trust.PublicKey, control.Permit], key trust.PublicKey) (control.Permit, error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	held, err := control.PermitCheckRoute.Call(ctx, s.signer, key)
+	held, err := route.Call(ctx, s.signer, key)
 	switch {
-	case control.Is(err, control.Unavailable):
+	case control.Is(err, control.Unavailable), control.Is(err, control.Refused): // a signer that was removed refuses, and another may not
 		return held, control.Errorf(control.Unavailable, "the signer cannot check permits until it has started and caught up with the log").WithEffect(control.EffectNone)
 	case err != nil:
-		return held, control.Errorf(unauthenticated, "no such permit: it has expired, was withdrawn, or is another signer's")
+		return held, control.Errorf(unauthenticated, "no such permit: it has expired or was withdrawn, or this signer does not serve it")
 	}
 	return held, nil
 }

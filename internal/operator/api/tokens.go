@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/permit"
 )
 
 func (c *call) issueToken() error {
@@ -23,7 +24,12 @@ func (c *call) issueToken() error {
 	if key == "" || len(key) > maxIdempotencyKey || !utf8.ValidString(key) {
 		return invalid("send an Idempotency-Key header of at most %d bytes of UTF-8: a new one for each token, and the same one for each retry", maxIdempotencyKey)
 	}
-	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
+	secret, err := secretOf(c.r)
+	if err != nil {
+		return err
+	}
+	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Seed: permit.TokenSeed(secret, key),
+		Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
 	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
 	return c.answer(http.StatusOK, token, err)
 }

@@ -237,6 +237,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 		p.pass()
 	}
 	effects, authority := block.Effects, &later.OpeningOf(block.Header.Epoch).Summary.Authority
+	epoch := later.Back(block.Header.Height - 1)
 	for i := range block.Entries {
 		u := &block.Entries[i].Update
 		p.Updates[query.KindOf(u)]++
@@ -257,7 +258,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if outcome.Refusal != 0 {
 				continue
 			}
-			if err := p.checkItem(authority, u, item); err != nil {
+			if err := p.checkItem(&epoch, u, item); err != nil {
 				return err
 			}
 			p.Machines.add(effects[0])
@@ -298,13 +299,13 @@ func (p *pass) checkCutOffs(before, after *trust.Authority) error {
 	return nil
 }
 
-func (p *pass) checkItem(authority *trust.Authority, u *trust.Update, item int) error {
+func (p *pass) checkItem(epoch *trust.Trail, u *trust.Update, item int) error {
 	if u.Kind == trust.KindAdmit {
 		a := &u.Admissions[item]
-		if err := p.directory.CheckAdmission(a); err != nil || a.Token == (trust.PublicKey{}) || !authority.HasRecords() {
+		if err := p.directory.CheckAdmission(a); err != nil || a.Token == (trust.PublicKey{}) || !epoch.Authority().HasRecords() {
 			return err
 		}
-		return p.directory.Registry.CheckToken(authority, u.Signer, a)
+		return p.directory.Registry.CheckToken(epoch, u.Signer, a)
 	}
 	if u.Kind == trust.KindReinstate {
 		return p.directory.CheckReturning(&u.Reinstatement.Machines[item])

@@ -78,7 +78,7 @@ func (a *app) listCommand() *cobra.Command {
 	tagsFlag(cmd, &q.Tags, "tag", "`tags` that they must all have")
 	flags.BoolVar(&q.Untagged, "untagged", false, "only those without tags")
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
-	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
+	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them, or issued their token or its permit")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left or any (default: all that are in the roster)")
 	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")

@@ -32,9 +32,9 @@ func (a *app) permitCommand() *cobra.Command {
 	return a.family(&cobra.Command{
 		Use:   "permit",
 		Short: "Let a program fetch tokens, read or revoke, with no login on a signer",
-		Long: `A permit lets its holder use one signer, within limits. By default it only fetches
-join tokens. Over the HTTP API it may also read, revoke and suspend.
-It never approves.
+		Long: `A permit lets its holder use any signer, within limits. By default it only fetches
+join tokens. Over the HTTP API it may also read. It may revoke and suspend at the
+signer that made it, and at those that have accepted it. It never approves.
 
   on the signer:    meshlock signer run --permit-listen signer1.example.com:7413
                     meshlock permit create imaging --depot leeds --per-day 200 > imaging.permit
@@ -44,7 +44,7 @@ It never approves.
                     meshlock permit create mdm --may read,revoke > mdm.permit
   anywhere:         grep ^Authorization mdm.permit > mdm.header
                     curl --cacert mdm.permit -H @mdm.header https://signer1.example.com:7414/v1/machines`,
-	}, (*app).permitCreate, (*app).permitList, (*app).permitWithdraw)
+	}, (*app).permitCreate, (*app).permitList, (*app).permitAccept, (*app).permitWithdraw)
 }
 
 type createdPermit struct {
@@ -165,7 +165,7 @@ func (a *app) createPermit(terms control.NewPermit, address string) (made create
 	}
 	if ports.API != nil {
 		made.API, made.Bearer = ports.API, permit.Bearer(key)
-		made.Secret += fmt.Sprintf("URL: %s\nAuthorization: Bearer %s\n%s", made.API.URL, made.Bearer, made.API.Certificate)
+		made.Secret += permit.APILines(made.API.URL, "Authorization: Bearer "+made.Bearer+"\n"+made.API.Certificate)
 	}
 	return made, nil
 }
@@ -246,6 +246,9 @@ func scopesText(p control.Permit) string {
 	}
 	if p.RevocationsPerDay > 0 {
 		text += fmt.Sprintf(" (%d a day)", p.RevocationsPerDay)
+	}
+	if len(p.AcceptedBy) > 0 {
+		text += ", accepted by " + strings.Join(p.AcceptedBy, " and ")
 	}
 	return text
 }

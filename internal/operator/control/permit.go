@@ -15,8 +15,12 @@ var (
 	PermitCreateRoute = Route[NewPermit, CreatedPermit]{Path: "/v1/permits/request"}
 	// PermitsWithdrawnRoute lists those whose withdrawal is in the log, oldest first.
 	PermitsWithdrawnRoute = Route[None, []Permit]{Path: "/v1/permits/withdrawn"}
-	// PermitCheckRoute finds a live permit of the signer's own, with no quorum asked.
+	// PermitCheckRoute finds a live permit that the signer serves, with no quorum asked.
 	PermitCheckRoute = Route[trust.PublicKey, Permit]{Path: "/v1/permits/check"}
+	// AuthenticateRoute is the same for a new request. It asks a quorum about another signer's permit.
+	AuthenticateRoute = Route[trust.PublicKey, Permit]{Path: "/v1/permits/authenticate"}
+	// PermitAcceptRoute lets another signer's permit revoke and suspend here.
+	PermitAcceptRoute = Route[trust.PublicKey, Receipt]{Path: "/v1/permits/accept"}
 	// FetchRoute issues a token on a permit.
 	FetchRoute = Route[TokenFetch, Token]{Path: "/v1/permits/fetch"}
 )
@@ -31,7 +35,7 @@ type CreatedPermit struct {
 
 // Permits are those that the log has not ended.
 type Permits struct {
-	// Listen is where this signer serves its own. Without it, it serves none.
+	// Listen is where this signer serves them. Without it, it serves none.
 	Listen string `json:"listen,omitempty"`
 	// API is set if this signer serves the HTTP API.
 	API     *API     `json:"api,omitempty"`
@@ -86,18 +90,22 @@ type TokenFetch struct {
 	Permit trust.PublicKey `json:"permit"`
 	// Idempotency is a key of the caller's choice. Requests with the same one get the same token.
 	Idempotency string `json:"idempotency,omitempty"`
-	Depot       string `json:"depot,omitempty"`
-	Uses        uint32 `json:"uses"`
+	// Seed is that of the token, which follows from Idempotency and the permit's secret.
+	Seed  trust.Hash `json:"seed,omitzero"`
+	Depot string     `json:"depot,omitempty"`
+	Uses  uint32     `json:"uses"`
 	// Seconds is the token's lifetime, or zero for the longest that the permit allows.
 	Seconds uint32 `json:"seconds,omitempty"`
 }
 
-// A Permit lets the holder of a key use one signer, within limits.
+// A Permit lets the holder of a key use the signers, within limits.
 type Permit struct {
 	Key trust.PublicKey `json:"key"`
-	// Issuer names the signer that serves it, and Own says that this is the signer that was asked.
+	// Issuer names the signer that made it, and Own says that this is the signer that was asked.
 	Issuer string `json:"issuer,omitempty"`
 	Own    bool   `json:"own,omitempty"`
+	// AcceptedBy names the other signers at which it may revoke and suspend.
+	AcceptedBy []string `json:"accepted_by,omitempty"`
 	// Label names the permit, and every token that it fetches.
 	Label  string   `json:"label"`
 	Scopes []string `json:"scopes,omitempty"`

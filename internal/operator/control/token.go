@@ -22,7 +22,7 @@ type Token struct {
 	ID trust.PublicKey `json:"id"`
 	// Secret is the token itself. It is given once, and the signer does not keep it.
 	Secret string `json:"token,omitempty"`
-	// Issuer names the signer that admits machines on it.
+	// Issuer names the signer that issued it.
 	Issuer  string    `json:"issuer,omitempty"`
 	Label   string    `json:"label,omitempty"`
 	Depot   string    `json:"depot,omitempty"`

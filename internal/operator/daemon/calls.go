@@ -110,6 +110,7 @@ var classes = []struct {
 	{signer.ErrTooFewUpgraded, control.Unavailable, "upgrade more of them; a signer hears of the others within 10 s"},
 	{proposal.ErrNeedsSwitch, control.Unavailable, "upgrade the servers, and approve `meshlock policy set --rules 4`"},
 	{signer.ErrUnsealed, control.Unavailable, "repeat the command once that is sealed"},
+	{signer.ErrUncharged, control.Unavailable, "repeat the request; `meshlock revoke` on a signer needs no quorum, and neither does a permit that no other signer has accepted"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrOverruled, control.Refused, "revoke again if the machines must stay out"},
@@ -154,7 +155,7 @@ func classify(err error) error {
 	for _, class := range classes {
 		if errors.Is(err, class.cause) {
 			failure := &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
-			if errors.Is(err, proposal.ErrNeedsSwitch) { // it is a refusal, although a repeat will work later
+			if errors.Is(err, proposal.ErrNeedsSwitch) || errors.Is(err, signer.ErrUncharged) { // it is a refusal, although a repeat will work later
 				failure.Effect = control.EffectNone
 			} else if errors.Is(err, signer.ErrBehind) {
 				failure.Awaits = control.AwaitsBlocks

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/operator/control"
@@ -80,6 +81,12 @@ func (d *permitDesk) routes(server *control.Server) {
 		p, err := k.role.Book().Permit(key)
 		return describePermit(k, p), err
 	})
+	handleLater(server, d.signer, control.AuthenticateRoute, func(k signerRole, key trust.PublicKey, done func(control.Permit, error)) {
+		k.role.Book().Authenticate(key, func(p admit.PermitInfo, err error) { done(describePermit(k, p), err) })
+	})
+	handleLater(server, d.signer, control.PermitAcceptRoute, func(k signerRole, key trust.PublicKey, done func(control.Receipt, error)) {
+		k.role.Book().Accept(key, receipting(k, done))
+	})
 }
 
 func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
@@ -88,6 +95,7 @@ func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
 		Scopes: control.ScopeNames(cmp.Or(p.Scopes, trust.ScopeTokens)), RevocationsPerDay: p.RevocationsPerDay,
 		PerDay: p.PerDay, TokenLifetime: p.TokenLifetime, Expires: p.Expires, Height: p.Height, Day: p.Day, Spent: p.Spent, Withdrawn: p.Withdrawn,
 	}
+	described.AcceptedBy = rules.SignerNames(authorityOf(k), p.Acceptors)
 	if len(p.Depots) > 0 {
 		described.Depot = p.Depots[0]
 	}
@@ -158,7 +166,7 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
 	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds}
 	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
-		k.role.Book().Fetch(asked.Permit, wanted, asked.Idempotency, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
+		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
 	})
 	if err != nil {
 		return control.Token{}, err

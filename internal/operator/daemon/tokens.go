@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -139,18 +138,18 @@ func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
 	}), nil
 }
 
-// endedBy lists the live tokens and permits of the signers that a proposal removes. A recovery ends them all.
+// endedBy lists the live tokens and permits that end with the signers that a proposal removes. A recovery ends them all.
 func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
 	if p.Change() == nil {
 		return ends
 	}
-	ended := func(issuer trust.SignerID) bool { return p.Recovers() || p.Change().Authority.Active(issuer) == nil }
-	if !slices.ContainsFunc(authorityOf(k).ActiveIDs(), ended) {
+	book, next := k.role.Book(), &p.Change().Authority
+	if !p.Recovers() && len(authorityOf(k).NewHandOvers(next)) == 0 {
 		return ends
 	}
-	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return ended(t.Issuer) })
-	for _, permit := range k.role.Book().Permits() {
-		if ended(permit.Issuer) && !permit.Withdrawn {
+	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return p.Recovers() || !book.TokenOutlasts(t, next) })
+	for _, permit := range book.Permits() {
+		if (p.Recovers() || !book.Outlasts(permit.Issuer, next)) && !permit.Withdrawn {
 			ends.PermitsEnded = append(ends.PermitsEnded, describePermit(k, permit))
 		}
 	}

@@ -1,6 +1,8 @@
 package permit
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"strings"
@@ -24,4 +26,12 @@ func ParseBearer(text string) (trust.PrivateKey, error) {
 		return trust.PrivateKey{}, errors.New("not the secret of a permit")
 	}
 	return trust.NewKey([32]byte(seed)), nil
+}
+
+// TokenSeed returns the seed of the token that a permit fetches with an idempotency key. So a retry gets the same token from any signer.
+func TokenSeed(secret trust.PrivateKey, idempotency string) trust.Hash {
+	seed := secret.Seed()
+	mac := hmac.New(sha256.New, seed[:])
+	mac.Write([]byte("meshlock/1 fetched token\x00" + idempotency))
+	return trust.Hash(mac.Sum(nil))
 }

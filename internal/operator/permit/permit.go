@@ -8,9 +8,11 @@
 package permit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"meshlock/internal/core/armor"
 	"meshlock/internal/core/codec"
@@ -31,6 +33,8 @@ type Permit struct {
 	// Signer is the permit port, and the key that must answer there.
 	Signer trust.Coordinator
 	Key    trust.PrivateKey
+	// Others are the permit ports of further signers.
+	Others []trust.Coordinator
 }
 
 type file struct {
@@ -50,24 +54,47 @@ func (p Permit) Reveal() string { return string(armor.Encode(label, &file{p.Sign
 func Parse(text []byte) (Permit, error) {
 	var f file
 	err := armor.Decode(text, label, &f)
-	return Permit{f.signer, trust.NewKey(f.seed)}, err
+	others, badLine := parsePorts(text)
+	return Permit{f.signer, trust.NewKey(f.seed), others}, cmp.Or(err, badLine)
 }
 
-// Fetch asks the permit's signer for a token.
+// Fetch asks the permit's signers in turn for a token, until one gives it. A refusal may be that of a signer which is retiring.
+// Each has an equal share of the time that is left.
 func (p Permit) Fetch(ctx context.Context, wanted wire.TokenWanted) (*trust.Token, error) {
+	var failures error
+	ports := append([]trust.Coordinator{p.Signer}, p.Others...)
+	for i, port := range ports {
+		turn, cancel := share(ctx, len(ports)-i)
+		token, err := p.fetchFrom(turn, port, wanted)
+		if cancel(); err == nil {
+			return token, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func share(ctx context.Context, among int) (context.Context, context.CancelFunc) {
+	if deadline, has := ctx.Deadline(); has {
+		return context.WithTimeout(ctx, time.Until(deadline)/time.Duration(among))
+	}
+	return context.WithCancel(ctx)
+}
+
+func (p Permit) fetchFrom(ctx context.Context, port trust.Coordinator, wanted wire.TokenWanted) (*trust.Token, error) {
 	h, err := host.New(host.Config{Network: sockets.WithProxy(sockets.OS{}), Key: p.Key})
 	if err != nil {
 		return nil, err
 	}
 	defer h.Stop()
 	answers := make(chan *wire.TokenIssued, 1)
-	h.Post(func() { node.Send(h.Dial(p.Signer.Address, p.Signer.Key, fetcher(answers)), &wanted) })
+	h.Post(func() { node.Send(h.Dial(port.Address, port.Key, fetcher(answers)), &wanted) })
 	select {
 	case <-ctx.Done():
-		return nil, fmt.Errorf("the signer at %s: %w", p.Signer.Address, ctx.Err())
+		return nil, fmt.Errorf("the signer at %s: %w", port.Address, ctx.Err())
 	case answer := <-answers:
 		if answer.Retry {
-			return nil, fmt.Errorf("the signer at %s: %s", p.Signer.Address, answer.Reason)
+			return nil, fmt.Errorf("the signer at %s: %s", port.Address, answer.Reason)
 		} else if answer.Token == "" {
 			return nil, fmt.Errorf("%w: %s", ErrRefused, answer.Reason)
 		}

@@ -50,12 +50,12 @@ func (v View) describeAll(found []ledger.Machine, state string) control.Machines
 	return machines
 }
 
-// voucherOf goes by a stand-in's earlier credential, unless that was cut off: only then can it have a new voucher.
-func (v View) voucherOf(m ledger.Machine, earlier *trust.Credential) (_ trust.SignerID, known bool) {
+// restsOn reports whether a signer has vouched for a machine or backs it. It goes by a stand-in's earlier credential, unless that was cut off: only then can it have a new voucher.
+func (v View) restsOn(signer trust.SignerID, m ledger.Machine, earlier *trust.Credential) (rests, known bool) {
 	if earlier != nil && v.head.Authority().Honours(earlier) == nil {
-		return earlier.Voucher, true
+		return earlier.RestsOn(signer), true
 	}
-	return m.Voucher, !m.StandsIn()
+	return m.RestsOn(signer), !m.StandsIn()
 }
 
 func isPattern(name string) bool { return strings.ContainsAny(name, "*?") }
@@ -106,7 +106,7 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		}
 		k := earlierOf(earlier, m)
 		if signer != nil {
-			if voucher, known := v.voucherOf(m, k); !known || voucher != *signer {
+			if rests, known := v.restsOn(*signer, m, k); !known || !rests {
 				return false
 			}
 		}

@@ -4,7 +4,6 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -117,10 +116,14 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 	}
 	if k.StandsIn() {
 		out.State, out.Voucher, out.Reason = control.StateUnknown, "", "it is in the roster, but its credential has not turned up since blocks were lost"
-	} else if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
+	} else if stolen, cutOff := a.CutOffBy(k); cutOff {
+		did := "vouched for it"
+		if stolen != k.Voucher {
+			did = "issued the token or permit on which it joined"
+		}
 		out.State = control.StateCutOff
-		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
-			out.Voucher, k.Vouched, a.Signers[k.Voucher].HandOver.CutOff.Height)
+		out.Reason = fmt.Sprintf("%s %s at height %d, and was removed with a cut-off at height %d",
+			SignerName(a, stolen), did, k.Vouched, a.Signers[stolen].HandOver.CutOff.Height)
 	} else if k.AwaitsKey() {
 		out.State, out.Reason = control.StateReinstated, fmt.Sprintf("it was reinstated at height %d, and has yet to come back with a new node key", k.Admitted)
 	}
@@ -195,6 +198,9 @@ func Chain(a *trust.Authority, k *trust.Credential) []string {
 	if k.Relabelled > 0 {
 		chain[1] = fmt.Sprintf("that identity is signed, as %s in %s, by %s (key %.16s), logged at height %d", k.First.Name, k.First.Depot, signer.Name, signer.SigningKey, k.Vouched)
 		chain = append(chain, fmt.Sprintf("the log gave it its present name and depot at height %d", k.Relabelled))
+	}
+	for _, id := range k.Backers.IDs() {
+		chain = append(chain, fmt.Sprintf("it joined on a token or permit of %s, whose cut-off would cover it too", SignerName(a, id)))
 	}
 	for signer.HandOver != nil {
 		successor := &a.Signers[signer.HandOver.Successor]

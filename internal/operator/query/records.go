@@ -40,6 +40,10 @@ func describeRecord(authority *trust.Authority, settings *trust.Settings, record
 		items = append(items, fmt.Sprintf("every token %s that was issued %s", subject, issued))
 	case *trust.Adoption:
 		items = append(items, fmt.Sprintf("the tokens that %s issued up to height %d", SignerName(authority, r.Issuer), r.Through))
+	case *trust.Acceptance:
+		items = append(items, fmt.Sprintf("permit %.16s may revoke and suspend here", r.Permit))
+	case *trust.Charge:
+		items = append(items, fmt.Sprintf("%d against the daily limit of permit %.16s", len(r.Machines), r.Permit))
 	case *trust.Cancel:
 		items = append(items, fmt.Sprintf("its approval of proposal %.16s", r.Mandate))
 	case *trust.Discard:

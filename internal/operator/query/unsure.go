@@ -64,9 +64,9 @@ func (v View) mayMatch(q control.Query, earlier map[uint32]*trust.Credential) fu
 	hasTags, _ := v.tagFilter(q)
 	return func(m ledger.Machine) bool {
 		k := earlierOf(earlier, m)
-		voucher, known := v.voucherOf(m, k)
+		rests, known := v.restsOn(signer, m, k)
 		return (q.Name == "" || mayHaveName(m, q.Name)) && (q.Key == "" || m.StandsIn()) &&
-			(q.Signer == "" || !known || voucher == signer) && v.mayBeIn(q.State, m, k) && (hasTags(m) || m.End != nil && m.End.Kind == ledger.EndLost)
+			(q.Signer == "" || !known || rests) && v.mayBeIn(q.State, m, k) && (hasTags(m) || m.End != nil && m.End.Kind == ledger.EndLost)
 	}
 }
 
@@ -74,7 +74,7 @@ func mayHaveName(m ledger.Machine, name string) bool {
 	return mayHaveAnyName(m) || m.Nameless() && isPattern(name) || m.HasName(name) || matchName(namePattern(name), m.Name)
 }
 
-// mayBeIn reports whether a machine has a state, or might be found to if no block were lost. Earlier is as for voucherOf.
+// mayBeIn reports whether a machine has a state, or might be found to if no block were lost. Earlier is as for restsOn.
 func (v View) mayBeIn(state string, m ledger.Machine, earlier *trust.Credential) bool {
 	switch {
 	case state == "" || state == control.StateAny:

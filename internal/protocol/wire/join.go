@@ -6,7 +6,7 @@ import (
 )
 
 // A machine sends Join to any replica, which passes it, under a tag of its own,
-// to the signer that issued the token, and passes the JoinReply back.
+// to the token's issuer or another signer, and passes the JoinReply back.
 const (
 	kindJoin Kind = 90 + iota
 	kindJoinReply

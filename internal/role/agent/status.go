@@ -211,7 +211,7 @@ func (a *Agent) standing() Standing {
 
 var errUnsealed = errors.New("a replica is linked, but has not had the request sealed; `meshlock doctor` on a signer says what is missing")
 
-var errIssuerSilent = errors.New("a replica answers, but the signer that issued the token has not admitted this machine; that signer may be down or busy")
+var errIssuerSilent = errors.New("a replica answers, but no signer has admitted this machine; the signer that issued the token, or too many of the others, may be down or busy")
 
 var errOwnUnknown = errors.New("its slot holds a credential that its disk lacks, and nobody has supplied that; " +
 	"if the servers lost it too, as in a recovery, the machine must be revoked and join again")

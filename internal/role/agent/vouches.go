@@ -56,6 +56,5 @@ func (a *Agent) renewals(old trust.Credential) []trust.Credential {
 		return nil
 	}
 	v := a.vouches.held[at]
-	old.Vouched, old.Voucher, old.Vouch = v.Height, v.Voucher, v.Vouch
-	return []trust.Credential{old}
+	return []trust.Credential{old.Revouched(&v.Revouch, v.Height)}
 }

@@ -102,6 +102,9 @@ func (r *Replica) tellHealth(to ...*conn) {
 func (r *Replica) heardHealth(from *conn, m *wire.Health) {
 	recovered := from.health.Unable && !m.Unable
 	from.health, from.healthAt = *m, r.env.Uptime()
+	if from.role == roleSigner && !m.Unable {
+		r.joins.noteWell(from.signer, from.healthAt)
+	}
 	if from.role == roleStranger {
 		r.links.noteStandby(from)
 	}

@@ -110,7 +110,7 @@ type Replica struct {
 func Start(env node.Env, cfg Config) (*Replica, error) {
 	r := &Replica{
 		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(), annexes: annexes{}, heals: healVotes{},
-		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
+		joins: joins{byTag: map[uint64]joinRoute{}, admitters: newAdmitters()}, lastBlock: env.Uptime() - routinePace,
 	}
 	open := ledger.Open
 	if cfg.Early {

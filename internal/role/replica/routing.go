@@ -22,18 +22,21 @@ const (
 type joins struct {
 	byTag   map[uint64]joinRoute
 	lastTag uint64
+	admitters
 }
 
 type joinRoute struct {
 	machine waiter
-	issuer  *conn
-	asked   time.Duration
+	signer  *conn
+	// issuer is that of the request's token.
+	issuer trust.SignerID
+	asked  time.Duration
 }
 
 // route returns the tag under which a signer is asked for a machine.
-func (j *joins) route(machine waiter, signer *conn, now time.Duration) uint64 {
+func (j *joins) route(machine waiter, signer *conn, issuer trust.SignerID, now time.Duration) uint64 {
 	j.lastTag++
-	j.byTag[j.lastTag] = joinRoute{machine, signer, now}
+	j.byTag[j.lastTag] = joinRoute{machine, signer, issuer, now}
 	return j.lastTag
 }
 
@@ -41,18 +44,15 @@ func (j *joins) expire(since time.Duration) {
 	maps.DeleteFunc(j.byTag, func(_ uint64, route joinRoute) bool { return route.asked < since })
 }
 
-// join passes a request to the signer that issued its token, who alone judges it.
+// join passes a request to a signer, who judges it.
 func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	if !r.affordable(w, 0) {
 		return
 	}
 	authority, id := r.head().Authority(), request.Grant.Issuer
-	var issuer *conn
-	if authority.Active(id) != nil {
-		issuer = r.links.linkTo(authority.Signers[id].SealingKey)
-	}
+	signer, served := r.admitterFor(&request.Grant)
 	var admitted *trust.Credential
-	if issuer == nil {
+	if signer == nil {
 		if !r.canSearch(w) {
 			return
 		}
@@ -61,14 +61,14 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	switch {
 	case admitted != nil && !admitted.StandsIn():
 		r.repeatAdmission(w, admitted)
-	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
+	case !served && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
 		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
-	case issuer == nil:
+	case signer == nil:
 		w.conn.send(&wire.JoinReply{Tag: w.tag})
-	case issuer.congested() || len(r.joins.byTag) >= maxJoins:
-		r.pushBack(w, "the signer that issued the token is busy")
+	case signer.congested() || len(r.joins.byTag) >= maxJoins:
+		r.pushBack(w, "the signer that admits on the token is busy")
 	default:
-		issuer.send(&wire.Join{Tag: r.joins.route(w, issuer, r.env.Uptime()), Request: *request})
+		signer.send(&wire.Join{Tag: r.joins.route(w, signer, id, r.env.Uptime()), Request: *request})
 	}
 }
 
@@ -80,7 +80,7 @@ func (r *Replica) askEnd(link node.Link, target trust.Target) {
 	}
 	for _, c := range r.links.named {
 		if c.role == roleSigner && !c.congested() && len(r.joins.byTag) < maxJoins {
-			c.send(&wire.AskEnd{Tag: r.joins.route(waiter{conn: machine}, c, r.env.Uptime()), Target: target})
+			c.send(&wire.AskEnd{Tag: r.joins.route(waiter{conn: machine}, c, trust.MaxSigners, r.env.Uptime()), Target: target})
 		}
 	}
 }
@@ -116,9 +116,9 @@ func (r *Replica) tellOwn(w waiter) {
 	w.conn.send(&wire.Reinstated{Found: wire.Found{Tag: w.tag, Credential: own}})
 }
 
-// passBack gives an issuer's message, whose tag it rewrites, to the machine that it was asked for.
+// passBack gives a signer's message, whose tag it rewrites, to the machine that it was asked for.
 func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
-	if route, found := r.joins.byTag[*tag]; found && route.issuer == from {
+	if route, found := r.joins.byTag[*tag]; found && route.signer == from {
 		if _, more := message.(*wire.Ended); !more {
 			delete(r.joins.byTag, *tag)
 		}
@@ -126,6 +126,8 @@ func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
 		route.machine.conn.send(message)
 		if reply, admits := message.(*wire.JoinReply); admits && reply.Credential != nil {
 			r.guide(route.machine.conn, reply.Credential)
+		} else if admits && reply.Retry() {
+			r.joins.noteDeclined(from, route.issuer, r.env.Uptime())
 		}
 	}
 }

@@ -82,14 +82,14 @@ func (a admitter) Vouch(admission *trust.Admission) trust.Signature {
 	return a.s.cfg.Signing.Sign(admission.VouchStatement(a.s.state().Network))
 }
 
-func (a admitter) Grant(terms trust.Grant, origin []byte) *trust.Token {
-	token := a.s.state().NewToken(a.s.cfg.Signing, a.tokenSeed(origin), terms)
+func (a admitter) Grant(terms trust.Grant, seed [32]byte) *trust.Token {
+	token := a.s.state().NewToken(a.s.cfg.Signing, seed, terms)
 	token.Coordinators = a.s.coordinators()
 	return token
 }
 
-// tokenSeed derives from the sealing key, so that the signing key can be on a device that only signs.
-func (a admitter) tokenSeed(origin []byte) [32]byte {
+// TokenSeed derives from the sealing key, so that the signing key can be on a device that only signs.
+func (a admitter) TokenSeed(origin []byte) [32]byte {
 	if origin == nil {
 		return trust.GenerateKey(a.s.env.Entropy()).Seed()
 	}
@@ -129,6 +129,7 @@ func (a admitter) Ready() bool                      { return a.s.sealer.Ready() 
 func (a admitter) RequireRecords() error            { return a.s.rollout.RequireRecords() }
 func (a admitter) MayVouch() error                  { return a.s.approver.MayVouch() }
 func (a admitter) Denies(k *trust.Credential) error { return a.s.Denials().Refuses(k) }
+func (a admitter) Suspects(id trust.SignerID) bool  { return a.s.approver.Suspects(id) }
 func (a admitter) Fatal(err error) error            { return a.s.view.Fatal(err) }
 func (a admitter) JudgingTime() (time.Time, error)  { return a.s.clock.Now() }
 

@@ -93,7 +93,7 @@ func (c *cluster) permit(signer int, label string, perDay uint32) *result[admit.
 
 func (c *cluster) fetch(signer int, holder trust.PublicKey) *result[admit.Fetched] {
 	r := expect[admit.Fetched](c)
-	c.signers[signer].Book().Fetch(holder, wire.TokenWanted{Uses: 1}, "", r.done)
+	c.signers[signer].Book().Fetch(holder, wire.TokenWanted{Uses: 1}, admit.Idempotency{}, r.done)
 	return r
 }
 

@@ -3,8 +3,6 @@ package signer
 import (
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -15,7 +13,6 @@ import (
 	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/revoke"
 	"meshlock/internal/role/signer/shelf"
-	"meshlock/internal/role/signer/view"
 )
 
 // This file has the commands that need more than one part.
@@ -37,27 +34,19 @@ func (s *Signer) Suspend(machines []trust.Target, why Motive, done func(ledger.R
 }
 
 func (s *Signer) block(act proposal.Act, request revoke.Request, done func(ledger.Receipt, error)) {
-	if err := s.checkMotive(act, request.Machines, request.Motive); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
-	s.revoker.Block(request, done)
+	s.ifPermitted(act, request.Machines, request.Motive, failing(done), func() { s.revoker.Block(request, done) })
 }
 
 // Resume ends suspensions that are this signer's alone, and fails with trust.ErrTooFewApprovals if any is not.
 func (s *Signer) Resume(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
-	if err := s.checkMotive(proposal.Resume, machines, why); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
-	s.revoker.Resume(machines, why, done)
+	s.ifPermitted(proposal.Resume, machines, why, failing(done), func() { s.revoker.Resume(machines, why, done) })
 }
 
 // Amend retags, renames or moves machines on the signer's own tickets. If it fails with trust.ErrTooFewApprovals
 // or trust.ErrBudgetSpent it has signed nothing, and a Draft with the same wishes will do.
 // A quorum confirms the head first, since a wish that looks fulfilled at an old head may not be.
 func (s *Signer) Amend(wishes []Wish, why Motive, done func(ledger.Receipt, error)) {
-	if err := s.checkMotive(proposal.Amend, nil, why); err != nil {
+	if _, err := s.checkMotive(proposal.Amend, nil, why); err != nil {
 		done(ledger.Receipt{}, err)
 		return
 	}
@@ -77,45 +66,7 @@ const amendPatience = 3 * time.Second
 
 // NoteLeft logs the request to revoke machines that had left, so that a late repeat spares the next holders of their names.
 func (s *Signer) NoteLeft(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
-	if err := s.checkMotive(proposal.Revoke, machines, why); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
-	s.revoker.NoteLeft(machines, why, done)
-}
-
-// permitDay is the span of a permit's daily limits.
-const permitDay = 24 * time.Hour
-
-// checkMotive holds a permit's request to its scopes, its depots and its daily count. It asks no quorum, since a revocation waits for nothing.
-func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) error {
-	if err := why.Check(); err != nil || why.Permit == (trust.PublicKey{}) {
-		return err
-	}
-	permit, err := s.book.Permit(why.Permit)
-	if err != nil {
-		return err
-	}
-	if targets = view.Retargeted(targets, s.view.Latest); act != proposal.Reinstate {
-		targets = s.view.Present(targets)
-	}
-	machines, err := s.ledger.Machines(targets)
-	if s.view.Fatal(err) != nil {
-		return err
-	}
-	if err := permit.May(act, machines); err != nil {
-		return err
-	}
-	now, _ := s.clock.Now()
-	open, suspending := s.revoker.AskedBy(why.Permit)
-	if act == proposal.Suspend {
-		suspending = append(suspending, s.revoker.Fresh(revoke.Request{Machines: targets, Suspend: true})...)
-	}
-	unsealed := slices.Concat(targets, open, s.approver.AskedBy(why.Permit))
-	if within, err := s.counter.Within(why.Permit, unsealed, suspending, int(min(permit.RevocationsPerDay, math.MaxInt32)), now.Truncate(permitDay)); err != nil || within {
-		return err
-	}
-	return admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)
+	s.ifPermitted(proposal.Revoke, machines, why, failing(done), func() { s.revoker.NoteLeft(machines, why, done) })
 }
 
 // Draft writes a proposal and does nothing with it.
@@ -143,16 +94,14 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 
 func (s *Signer) propose(d Draft, done func(*proposal.Proposal, error)) {
 	act, machines := d.Machines()
-	if err := s.checkMotive(act, machines, d.Motive); err != nil {
-		done(nil, err)
-		return
-	}
-	s.drafter.Write(d, func(p *proposal.Proposal, err error) {
-		var review Review
-		if err == nil {
-			review, err = s.approver.Approve(p)
-		}
-		done(review.Proposal, err)
+	s.ifPermitted(act, machines, d.Motive, failing(done), func() {
+		s.drafter.Write(d, func(p *proposal.Proposal, err error) {
+			var review Review
+			if err == nil {
+				review, err = s.approver.Approve(p)
+			}
+			done(review.Proposal, err)
+		})
 	})
 }
 
@@ -204,5 +153,5 @@ func (s *Signer) Disable(secret trust.Secret) error {
 
 // CreatePermit logs a permit whose secret follows from this signer's key.
 func (s *Signer) CreatePermit(request admit.PermitRequest, done func(admit.Created, ledger.Receipt, error)) {
-	s.book.CreatePermit(request, admitter{s}.tokenSeed, done)
+	s.book.CreatePermit(request, admitter{s}.TokenSeed, done)
 }

@@ -22,7 +22,7 @@ func TestAWithdrawalMayHaveMoreLabelsThanTheQueueHasRoom(t *testing.T) {
 	c.wantJoins(trust.ErrTokenWithdrawn, last)
 }
 
-func TestAnotherSignersTokenIsListedAsLiveUntilItsWithdrawalIsSealed(t *testing.T) {
+func TestATokenThatOthersServeIsListedAsLiveUntilItsWithdrawalIsSealed(t *testing.T) {
 	c := newCluster(t, 4)
 	spec := TokenSpec{Uses: 1, Label: "tills", Lifetime: time.Hour}
 	c.token(0, spec)
@@ -33,7 +33,7 @@ func TestAnotherSignersTokenIsListedAsLiveUntilItsWithdrawalIsSealed(t *testing.
 	s := c.signers[0]
 	ended := c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{byKey.Grant.Key}, Labels: []string{spec.Label}, Through: s.state().Height()})
 	live := func() []admit.TokenInfo { return s.Book().LiveTokens(func(*admit.TokenInfo) bool { return true }) }
-	if listed := live(); len(listed) != 2 || listed[0].Issuer == 0 || listed[1].Issuer == 0 {
+	if listed := live(); len(listed) != 3 {
 		t.Errorf("before the seal the live tokens are %+v", listed)
 	}
 	c.startReplicas()

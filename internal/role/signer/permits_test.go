@@ -69,11 +69,11 @@ func TestARepeatAfterACrashAtAnyMomentLogsOneTokenAndOneRevocation(t *testing.T)
 	}
 	for moment := range moments {
 		key := fmt.Sprint("request ", moment)
-		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, key, func(admit.Fetched, error) {})
+		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, admit.Idempotency{Key: key}, func(admit.Fetched, error) {})
 		crashAfter(moment)
 		again, twin := expect[admit.Fetched](c), expect[admit.Fetched](c)
-		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, key, again.done)
-		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, key, twin.done)
+		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, admit.Idempotency{Key: key}, again.done)
+		c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: 1}, admit.Idempotency{Key: key}, twin.done)
 		if again.must().Token.Grant != twin.must().Token.Grant {
 			t.Errorf("%s has two tokens", key)
 		}

@@ -141,7 +141,7 @@ func TestFetchesThatComeTogetherKeepToTheDailyLimit(t *testing.T) {
 		t.Errorf("%d fetches succeeded", len(granted))
 	}
 	c.settle()
-	c.want(c.fetch(1, p.Key).wait(), admit.ErrNoPermit)
+	c.want(c.fetch(1, p.Key).wait(), admit.ErrNotPermitted)
 	c.want(c.fetch(0, trust.PublicKey{1}).wait(), admit.ErrNoPermit)
 	if err := c.permit(0, "imaging", 1).wait(); err == nil {
 		t.Error("a signer has two permits with one label")

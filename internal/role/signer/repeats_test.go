@@ -15,7 +15,7 @@ import (
 
 func (c *cluster) fetchWithKey(permit trust.PublicKey, key string, uses uint32) *result[admit.Fetched] {
 	r := expect[admit.Fetched](c)
-	c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: uses}, key, r.done)
+	c.signers[0].Book().Fetch(permit, wire.TokenWanted{Uses: uses}, admit.Idempotency{Key: key}, r.done)
 	return r
 }
 

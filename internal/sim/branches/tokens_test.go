@@ -33,7 +33,7 @@ func (w *world) permit(s *server, label string) trust.PublicKey {
 
 func (w *world) fetch(s *server, permit trust.PublicKey) (refusal error) {
 	w.finish("a fetch", func(done func(error)) {
-		s.signer.Book().Fetch(permit, wire.TokenWanted{Uses: 1}, "", func(_ admit.Fetched, err error) {
+		s.signer.Book().Fetch(permit, wire.TokenWanted{Uses: 1}, admit.Idempotency{}, func(_ admit.Fetched, err error) {
 			refusal = err
 			done(nil)
 		})

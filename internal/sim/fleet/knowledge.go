@@ -168,10 +168,7 @@ func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
 func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
 	f := t.f
 	old, now := f.truthAt(earlier).slots[slot], f.truthAt(later).slots[slot]
-	cutOff := func(height uint64) bool {
-		handOver := f.truthAt(height).authority.Signers[old.voucher].HandOver
-		return handOver != nil && old.vouched > handOver.CutOff.Height
-	}
+	cutOff := func(height uint64) bool { return old.cutOffIn(f.truthAt(height).authority) }
 	if now.identity != old.identity || now == old || !cutOff(later) {
 		return false
 	}

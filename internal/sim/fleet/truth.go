@@ -30,6 +30,17 @@ type occupant struct {
 	vouched    uint64
 	admitted   uint64
 	suspended  bool
+	// issuer is that of its token, if another signer admitted it and none has vouched for it since.
+	issuer trust.Backers
+}
+
+func (o occupant) cutOffIn(a *trust.Authority) bool {
+	for i, id := range append([]trust.SignerID{o.voucher}, o.issuer.IDs()...) {
+		if h := a.Signers[id].HandOver; h != nil && (i == 0 || h.Stolen) && o.vouched > h.CutOff.Height {
+			return true
+		}
+	}
+	return false
 }
 
 // knowHistory takes the log from before the run.
@@ -92,7 +103,7 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		if _, taken := t.slots[slot]; taken || !slices.Contains(f.legitimate, a.Identity) {
 			f.fail("P1: %s was admitted to slot %d, unasked or over another machine", a.Name, slot)
 		}
-		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height, false}
+		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height, false, a.Backers}
 	case trust.KindRotate:
 		o, present := t.slots[u.Machine.Slot]
 		if !present && f.chronicle.extras[u.Machine.Identity] != nil {
@@ -152,7 +163,7 @@ func (t *truth) setSuspended(slot uint32, suspended bool) {
 
 func (t *truth) revouch(slot uint32, voucher trust.SignerID) {
 	if o, present := t.slots[slot]; present {
-		o.voucher, o.vouched = voucher, t.height
+		o.voucher, o.vouched, o.issuer = voucher, t.height, 0
 		t.slots[slot] = o
 	}
 }
@@ -170,6 +181,5 @@ func (t *truth) find(identity trust.PublicKey) (uint32, bool) {
 // trusts reports whether a node key may exchange traffic from a slot.
 func (t *truth) trusts(slot uint32, key trust.NodeKey) bool {
 	o, occupied := t.slots[slot]
-	handOver := t.authority.Signers[o.voucher].HandOver
-	return occupied && !o.suspended && o.key == key && key != trust.NodeKey{} && (handOver == nil || o.vouched <= handOver.CutOff.Height)
+	return occupied && !o.suspended && o.key == key && key != trust.NodeKey{} && !o.cutOffIn(t.authority)
 }

@@ -72,13 +72,15 @@ func (g *Gate) Terms(v View, peer *trust.Credential) (tunnel.Terms, error) {
 
 // knowsAt reports whether a machine's binding and depot count under a checkpoint's rules, although a later page may have proved them.
 // Approvers may have allowed a later tag or move only because they narrowed the rules too. A machine that
-// joined since then counts if its signer could already grant its tags.
+// joined since then counts if its signers could already grant its tags.
 func (v View) knowsAt(at *trust.Sight, k *trust.Credential, b roster.Binding) bool {
 	switch {
 	case b.Amended > at.Height():
 		return false
 	case k.Admitted > at.Height():
-		return b.Tags == "" || at.Settings().CheckGrant(k.Voucher, b.Tags) == nil
+		return b.Tags == "" || !k.RestsOnAny(func(id trust.SignerID) bool {
+			return (id == k.Voucher || at.Authority().HandOver(id) == nil) && at.Settings().CheckGrant(id, b.Tags) != nil
+		})
 	case b.Amended == 0 && v.Head.Known.Whole():
 		return true
 	}

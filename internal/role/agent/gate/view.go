@@ -94,7 +94,7 @@ func (v View) Rejudge(k *trust.Credential, last Pass) (Pass, error) {
 		if v.Head.Gone(k.Target()) || errors.Is(v.Excluded.Denies(v.Head.At(k.Slot), k), trust.ErrNoSuchMachine) {
 			return Pass{}, trust.ErrNoSuchMachine
 		}
-	case same && last.ground == signed && (next.epoch == last.epoch || v.Head.Authority().Active(k.Voucher) != nil):
+	case same && last.ground == signed && (next.epoch == last.epoch || v.Head.Authority().Active(k.Voucher) != nil && v.Head.Authority().Honours(k) == nil):
 	default:
 		if err := v.checkInFull(k); err != nil {
 			return Pass{}, err

@@ -79,7 +79,7 @@ func (d *Desk) answerAtOnce(a *applicant, stopped error) bool {
 	return err != nil
 }
 
-// checkToken gives an applicant its token's tags, and judges the token again, as the voters will.
+// checkToken gives an applicant its token's tags and backers, and judges the token again, as the voters will.
 func (d *Desk) checkToken(a *applicant) error {
 	if a.grant == nil {
 		return nil
@@ -88,8 +88,16 @@ func (d *Desk) checkToken(a *applicant) error {
 	if err := d.book.checkRecord(a.grant); err != nil || !authority.HasRecords() {
 		return err
 	}
+	id, _ := d.cfg.Signer.ID()                  // a signer without a number is refused elsewhere
+	token, _ := d.cfg.registry().Token(a.Token) // checkRecord has found it
+	if err := d.book.checkAdmitter(id, token); err != nil {
+		return err
+	}
 	a.Tags = d.cfg.tagsOf(a.Token)
-	return cmp.Or(d.cfg.registry().CheckToken(authority, a.grant.Issuer, &a.Admission), d.book.refusesTerms(a.grant.Issuer, a.Tags, a.grant.Depot).Err())
+	if a.Backers = d.cfg.registry().Backers(&d.cfg.head().Trail, id, token); a.Backers != 0 {
+		a.Proof = a.proof
+	}
+	return cmp.Or(d.cfg.registry().CheckToken(&d.cfg.head().Trail, id, &a.Admission), d.book.refusesDepot(a.Tags, a.grant.Depot).Err())
 }
 
 func (d *Desk) admitBatch(batch []*applicant) {

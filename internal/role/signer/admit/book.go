@@ -35,6 +35,8 @@ type Book struct {
 	caughtUp bool
 	// confirmed is set once a quorum has confirmed the head since the signer last caught up.
 	confirmed bool
+	// confirmedAt is the uptime of the last confirmation that a permit's holder, or a stranger, has caused.
+	confirmedAt time.Duration
 }
 
 // Open resumes the withdrawals that the signer had yet to seal. Old is what an earlier release kept outside the log.
@@ -133,15 +135,15 @@ func (b *Book) mayIssue() error {
 	return cmp.Or(b.cfg.Signer.MayIssue(), b.cfg.Signer.RequireRecords())
 }
 
-// issue logs one batch for each set of tags. Permit is the key of the permit that asked, or zero. Only a single token may have an origin.
-func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, done func([]*trust.Token, ledger.Receipt, error)) {
+// issue logs one batch for each set of tags. Permit is the key of the permit that asked, or zero. Only a single token may have its seed given.
+func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, seed *[32]byte, done func([]*trust.Token, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
 	var updates []trust.Update
 	batches, tokens := map[roster.Tags]*trust.TokenBatch{}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
 		now := b.cfg.now()
 		tags, err := b.cfg.grantable(spec.Tags)
-		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesTerms(id, tags, spec.Depot).Err()); err != nil {
+		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesDepot(tags, spec.Depot).Err()); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
@@ -150,7 +152,11 @@ func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, origin []byte, d
 			batch = &trust.TokenBatch{Permit: permit, Tags: trust.TagIDs(tags)}
 			batches[tags], updates = batch, append(updates, trust.NewRecord(batch))
 		}
-		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, origin)
+		secret := seed
+		if secret == nil {
+			secret = new(b.cfg.Signer.TokenSeed(nil))
+		}
+		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, *secret)
 		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
 	}
 	b.cfg.submitAll(updates, func(receipt ledger.Receipt, err error) {
@@ -173,7 +179,7 @@ func timeOf(seconds uint64) time.Time {
 	return time.Unix(int64(min(seconds, lastSecond)), 0).UTC()
 }
 
-// checkGrant says why one of this signer's verified grants admits nobody now, if so. The log counts its uses.
+// checkGrant says why a verified grant admits nobody now, if so. The log counts its uses.
 func (b *Book) checkGrant(grant *trust.Grant) error {
 	now, unsure := b.cfg.Signer.JudgingTime()
 	err := b.checkRecord(grant)

@@ -49,7 +49,9 @@ func NewDesk(book *Book) *Desk {
 // An applicant is a machine whose proofs the signer has verified.
 type applicant struct {
 	trust.Admission
-	grant   *trust.Grant // nil if it is signed by hand
+	grant *trust.Grant // nil if it is signed by hand
+	// proof is the token's signature of the application.
+	proof   trust.Signature
 	waiters []func(Admitted, error)
 }
 
@@ -87,7 +89,7 @@ func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application, tag
 	return d.cfg.Signer.Denies(k)
 }
 
-// Join admits a machine on one of this signer's tokens. An error that is no trust.Refusal asks the machine to try again.
+// Join admits a machine on a token. An error that is no trust.Refusal asks the machine to try again.
 func (d *Desk) Join(request *trust.JoinRequest, done func(Admitted, error)) {
 	if a := d.byIdentity[request.Application.Identity]; a != nil && a.Application == request.Application {
 		a.waiters = retry.Add(a.waiters, done) // a repeat, which is not worth verifying again
@@ -123,14 +125,17 @@ func (d *Desk) readInbox() {
 	}
 }
 
-// join checks a token and the machine's proof of its keys. Only the issuer admits on a token.
+// join checks a token and the machine's proof of its keys.
 func (d *Desk) join(request *trust.JoinRequest, done func(Admitted, error)) {
 	id, err := d.cfg.Signer.ID()
-	if err == nil && id != request.Grant.Issuer {
-		err = errors.New("the token is another signer's")
-	}
-	if err == nil {
+	switch token, recorded := d.cfg.registry().Token(request.Grant.Key); {
+	case err != nil:
+	case id == request.Grant.Issuer:
 		err = d.cfg.head().CheckJoin(d.cfg.Verifier, request)
+	case recorded && d.cfg.head().SharesTokens():
+		err = token.CheckJoin(d.cfg.Verifier, d.cfg.head().Network, request)
+	default:
+		err = errNotServed
 	}
 	if errors.Is(err, trust.ErrTokenForged) && !d.cfg.Signer.Ready() {
 		err = retry.ErrBehind // it may name a recovery that is yet to come
@@ -140,7 +145,7 @@ func (d *Desk) join(request *trust.JoinRequest, done func(Admitted, error)) {
 		return
 	}
 	grant := &request.Grant
-	fresh := &applicant{Admission: trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}, grant: grant}
+	fresh := &applicant{Admission: trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}, grant: grant, proof: request.Signature}
 	if d.cfg.Ledger.Directory().ByIdentity(fresh.Identity) != nil || d.byIdentity[fresh.Identity] != nil {
 		d.apply(fresh, nil, done)
 		return
@@ -159,7 +164,7 @@ func (d *Desk) judge(grant *trust.Grant, done func(error)) {
 		if err == nil {
 			err = d.book.checkGrant(grant)
 		}
-		if errors.Is(err, errMigrating) {
+		if errors.Is(err, errMigrating) && d.book.IsOwn(grant.Issuer) {
 			d.book.migrateShown(grant, done)
 			return
 		}

@@ -6,9 +6,12 @@
 // or empty disk loses nothing. Voters judge each admission by the same records, so an issuer that is behind, or an
 // admission that waited through an outage, cannot get a machine in on a token that has ended.
 //
-// A token ends in these ways only: it expires, its uses are spent, its issuer is removed, the log is recovered, or an
+// A token ends in these ways only: it expires, its uses are spent, its issuer is removed as stolen, the log is recovered, or an
 // update names its key, its label or its depot. A closure of a label or a depot carries the height up to which it
 // applies, so it ends no later token however late or often it is sealed. The heal of a fork ends tokens too.
+//
+// Once a network has no old agents, every signer serves every token and permit, also those of a signer that has retired.
+// The issuers then back the machine (trust.Backers). Only a signer that has accepted a permit revokes or suspends for it.
 //
 // The package holds no private key. It asks a Signer for the two signatures that it needs, and to submit its updates.
 // Like the signer, it is a reactor: every method must be called from the Env's callbacks, and calls done once.
@@ -43,8 +46,10 @@ type Signer interface {
 type Keys interface {
 	// Vouch signs for a machine that is to be admitted.
 	Vouch(a *trust.Admission) trust.Signature
-	// Grant makes a token with a new key, unless it is given an origin. The same origin gives the same key until the log is recovered.
-	Grant(terms trust.Grant, origin []byte) *trust.Token
+	// Grant makes the token whose key has a seed.
+	Grant(terms trust.Grant, seed [32]byte) *trust.Token
+	// TokenSeed is random, unless it is given an origin. The same origin gives the same seed until the log is recovered.
+	TokenSeed(origin []byte) [32]byte
 }
 
 // Outbox numbers, signs and submits updates until the ledger holds them.
@@ -67,6 +72,8 @@ type Standing interface {
 	// MayVouch and MayIssue say why the signer vouches for nobody, or why a new token would not work.
 	MayVouch() error
 	MayIssue() error
+	// Suspects reports whether a removal that is yet to be sealed takes a signer for stolen.
+	Suspects(id trust.SignerID) bool
 	// Denies says why a denial blocks a machine, if one does.
 	Denies(k *trust.Credential) error
 	// ConfirmHead calls done once the ledger holds every block that was sealed before the call.

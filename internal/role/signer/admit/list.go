@@ -123,7 +123,7 @@ func (b *Book) recorded() iter.Seq[trust.RecordedToken] {
 }
 
 func (b *Book) describeRecorded(token trust.RecordedToken, now time.Time) TokenInfo {
-	closed := b.cfg.registry().Closed(token) || b.endings.closures.Closed(token) && b.IsOwn(token.Signer)
+	closed := b.cfg.registry().Closed(token) || b.endings.closures.Closed(token) && b.servesAlone(token.Signer)
 	info := b.describe(token.Signer, token.TokenTerms, b.lapsed(token.Logged, token.Key) || closed, now)
 	if !token.Batch().Migrated {
 		info.Issued = token.Height
@@ -138,25 +138,32 @@ func (b *Book) lapsed(logged *trust.Logged, key trust.PublicKey) bool {
 }
 
 // describe judges a token. Ended says that something other than a withdrawal of its key has withdrawn it.
-// An unsealed withdrawal counts only for this signer's own tokens, since another issuer has yet to hear of it.
+// An unsealed withdrawal counts only for tokens that no other signer serves, since the others have yet to hear of it.
 func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, now time.Time) TokenInfo {
 	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
 	tags := b.cfg.tagsOf(t.Key)
+	token, recorded := b.cfg.registry().Token(t.Key)
 	info.Tags = b.cfg.head().Settings().TagNames(tags)
 	info.Used = b.cfg.Ledger.Directory().Token(t.Key).Uses
 	switch {
-	case ended, b.cfg.Ledger.Directory().Token(t.Key).Withdrawn, b.endings.keys[t.Key] && b.IsOwn(issuer):
+	case ended, b.cfg.Ledger.Directory().Token(t.Key).Withdrawn, b.endings.keys[t.Key] && b.servesAlone(issuer):
 		info.Refusal = trust.ErrTokenWithdrawn
 	case info.Used >= info.Uses:
 		info.Refusal = trust.ErrTokenUsedUp
 	case now.After(info.Expires):
 		info.Refusal = trust.ErrTokenExpired
+	case recorded:
+		info.Refusal = cmp.Or(b.refusesEverywhere(token), b.refusesDepot(tags, t.Depot))
 	case b.cfg.head().Authority().Active(issuer) == nil:
 		info.Refusal = trust.ErrNotSigner
 	default:
-		info.Refusal = b.refusesTerms(issuer, tags, t.Depot)
+		info.Refusal = b.refusesDepot(tags, t.Depot)
 	}
 	return info
+}
+
+func (b *Book) servesAlone(issuer trust.SignerID) bool {
+	return b.IsOwn(issuer) && !b.cfg.head().SharesTokens()
 }
 
 // An Issued is a token's grant, and the height of the head that the token pins.

@@ -20,7 +20,7 @@ const (
 	day        = 24 * time.Hour
 )
 
-// ErrNoPermit reports a permit that the signer never gave, or that has ended.
+// ErrNoPermit reports a permit that the signer does not serve, or that has ended.
 var ErrNoPermit = errors.New("no such permit: it was withdrawn, or is another signer's")
 
 // A PermitSpec gives the limits of a permit.
@@ -51,6 +51,9 @@ type PermitInfo struct {
 	Spending
 	// Withdrawn says that this signer refuses it, and has yet to seal that.
 	Withdrawn bool
+	// Acceptors are the signers other than its issuer at which it may revoke and suspend. Accepted says that it may at this one.
+	Acceptors []trust.SignerID
+	accepted  bool
 }
 
 func (p *PermitInfo) record(tags roster.Tags) *trust.Permit {
@@ -122,14 +125,15 @@ func (b *Book) Permits() []PermitInfo {
 
 func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) {
 	record, isPermit := logged.Record.(*trust.Permit)
-	if !isPermit || b.lapsed(logged, record.Key) || b.cfg.Ledger.Directory().Token(record.Key).Withdrawn || b.cfg.head().Authority().Active(logged.Signer) == nil {
+	if !isPermit || b.lapsed(logged, record.Key) || b.cfg.Ledger.Directory().Token(record.Key).Withdrawn || !b.cfg.head().Backs(logged.Signer) {
 		return PermitInfo{}, false
 	}
 	p := PermitInfo{Issuer: logged.Signer, Expires: timeOf(record.Expires), Height: logged.Height, Withdrawn: b.withdrawn(record.Key)}
 	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, Scopes: record.Scopes, Depots: record.Depots, PerDay: record.MachinesPerDay, RevocationsPerDay: record.RevocationsPerDay}
 	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
 	p.Tags = b.cfg.head().Settings().TagNames(trust.TagSet(record.Tags...))
-	p.Spending = b.indexPermits().spending[record.Key]
+	p.Spending, p.Acceptors = b.indexPermits().spending[record.Key], b.cfg.registry().Acceptors(record.Key)
+	p.accepted = b.IsOwn(p.Issuer) || slices.ContainsFunc(p.Acceptors, b.IsOwn)
 	return p, true
 }
 
@@ -158,31 +162,29 @@ type Fetched struct {
 	Since TokenInfo
 }
 
-// Fetch issues a token to the holder of one of this signer's permits. A quorum confirms the head first, so the daily
+// Fetch issues a token to the holder of a permit. A quorum confirms the head first, so the daily
 // limit counts every earlier token, and a fetch that cannot be sealed spends nothing.
-// Requests with the same idempotency key get the same token, unless that key is empty.
-func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, idempotency string, done func(Fetched, error)) {
+// Requests with the same idempotency key get the same token.
+func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, idempotency Idempotency, done func(Fetched, error)) {
 	fail := func(err error) { done(Fetched{}, err) }
-	// Only this signer makes its permits, so one confirmation shows all that are unknown, and strangers cause no more.
-	if _, err := b.ownPermit(holder); errors.Is(err, ErrNoPermit) && (b.confirmed || b.withdrawn(holder)) {
+	if _, err := b.servedPermit(holder); errors.Is(err, ErrNoPermit) && b.knowsNoPermit(holder) {
 		fail(err)
 		return
 	}
-	b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
+	b.confirm(func(err error) {
 		if err == nil {
-			b.confirmed = true
-			_, err = b.ownPermit(holder)
+			_, err = b.servedPermit(holder)
 		}
 		if err != nil {
 			fail(err)
 			return
 		}
-		b.whenTimeIsKnown(fail, func() { b.spend(holder, wanted, originOf(holder, idempotency), done) })
+		b.whenTimeIsKnown(fail, func() { b.spend(holder, wanted, b.seedOf(holder, idempotency), done) })
 	})
 }
 
-// ownPermit finds a permit that this signer serves, with the spending of its unsealed tokens.
-func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
+// servedPermit finds a permit that this signer serves, with the spending of its unsealed tokens.
+func (b *Book) servedPermit(holder trust.PublicKey) (PermitInfo, error) {
 	id, err := b.cfg.Signer.ID()
 	if err != nil {
 		return PermitInfo{}, err
@@ -194,8 +196,10 @@ func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
 		return PermitInfo{}, ErrNoPermit
 	}
 	p, stands := b.describePermit(logged)
-	if !stands || p.Withdrawn || p.Issuer != id {
+	if !stands || p.Withdrawn || p.Issuer != id && !b.cfg.head().SharesTokens() {
 		return PermitInfo{}, ErrNoPermit
+	} else if p.Issuer != id && b.cfg.Signer.Suspects(p.Issuer) {
+		return PermitInfo{}, NotPermitted("a proposal would remove the permit's issuer as stolen")
 	}
 	for _, u := range b.cfg.Signer.Unsealed() {
 		if batch, isBatch := u.Record.(*trust.TokenBatch); isBatch && batch.Permit == holder {
@@ -205,9 +209,9 @@ func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
 	return p, nil
 }
 
-func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []byte, done func(Fetched, error)) {
-	p, err := b.ownPermit(holder)
-	repeated := err == nil && b.repeat(&p, wanted, origin, done)
+func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, seed *[32]byte, done func(Fetched, error)) {
+	p, err := b.servedPermit(holder)
+	repeated := err == nil && b.repeat(&p, wanted, seed, done)
 	if repeated {
 		return
 	}
@@ -217,13 +221,15 @@ func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, origin []b
 		done(Fetched{}, err)
 		return
 	}
-	b.issue([]TokenSpec{spec}, holder, origin, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
+	b.issue([]TokenSpec{spec}, holder, seed, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
 		// The first answer is made as a repeat's is, so that the two are the same.
-		repeated := (err == nil || errors.Is(err, trust.ErrRecorded)) && b.repeat(&p, wanted, origin, done)
+		repeated := (err == nil || errors.Is(err, trust.ErrRecorded)) && b.repeat(&p, wanted, seed, done)
 		switch {
 		case repeated:
+		case errors.Is(err, trust.ErrPermitSpent):
+			done(Fetched{}, NotPermitted("the permit allows %d machines a day, and other requests have just taken those", p.PerDay))
 		case errors.Is(err, retry.ErrOvertaken):
-			b.spend(holder, wanted, origin, done)
+			b.spend(holder, wanted, seed, done)
 		case err != nil:
 			done(Fetched{}, err)
 		default:

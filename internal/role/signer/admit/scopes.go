@@ -27,14 +27,14 @@ func NotPermitted(format string, args ...any) error {
 
 const errExpired = notPermitted("the permit has expired")
 
-// Permit finds a live permit of this signer's, by the signer's own head and with no quorum asked.
+// Permit finds a live permit that this signer serves, by the signer's own head and with no quorum asked.
 // The signer must have caught up once since it started, or an old disk would revive a withdrawn permit.
 func (b *Book) Permit(holder trust.PublicKey) (PermitInfo, error) {
 	now, unsure := b.cfg.Signer.JudgingTime()
 	if unsure != nil || !b.caughtUp {
 		return PermitInfo{}, retry.ErrBehind
 	}
-	p, err := b.ownPermit(holder)
+	p, err := b.servedPermit(holder)
 	if err == nil && !now.Before(p.Expires) {
 		err = errExpired
 	}
@@ -49,6 +49,9 @@ func (p *PermitInfo) May(act proposal.Act, machines []ledger.Machine) error {
 	}
 	if p.scopes()&scope == 0 || act == proposal.Amend {
 		return NotPermitted("the permit may not %v", act)
+	}
+	if !p.accepted {
+		return NotPermitted("the permit may %v only at its issuer, and at signers on which `meshlock permit accept` has been run", act)
 	}
 	for _, m := range machines {
 		if len(p.Depots) > 0 && (m.Credential == nil || !slices.ContainsFunc(p.Depots, func(own string) bool { return SameDepot(own, m.Depot) })) {

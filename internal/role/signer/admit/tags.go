@@ -44,17 +44,14 @@ type depotUse struct {
 	relied bool
 }
 
-// refusesTerms says why the access rules let a signer's token with some tags and a depot, which may be empty, admit nobody.
-func (b *Book) refusesTerms(issuer trust.SignerID, tags roster.Tags, depot string) trust.Refusal {
+// refusesDepot says whether the access rules let a token with some tags admit nobody, because it names no depot.
+func (b *Book) refusesDepot(tags roster.Tags, depot string) trust.Refusal {
 	settings := b.cfg.head().Settings()
 	if b.depotUse.of != settings.AccessRules {
 		set, _ := rules.Decode(settings.Tags, settings.Access())
 		b.depotUse = depotUse{settings.AccessRules, set.ReadsDepotOf("")}
 	}
-	switch {
-	case tags != "" && settings.Ungranted(issuer, tags) != "":
-		return trust.ErrTagNotGranted
-	case depot == "" && (tags != "" || b.depotUse.relied):
+	if depot == "" && (tags != "" || b.depotUse.relied) {
 		return trust.ErrTokenNeedsDepot
 	}
 	return 0

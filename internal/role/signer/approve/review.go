@@ -9,7 +9,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/signer/shelf"
-	"meshlock/internal/role/signer/view"
 )
 
 // A Review is a verified proposal, and what this signer's log adds to it.
@@ -141,14 +140,12 @@ func (a *Approver) foretellHandOvers(r *Review, h *shelf.Held) {
 		switch k := a.view.Ledger.Known(held.Slot); {
 		case k == nil:
 			r.Unknown++
-		case !slices.Contains(removed, k.Voucher):
-			if slices.Contains(removed, successorOf(a.view.Head().Authority(), k)) {
-				r.Adopted++
+		case slices.ContainsFunc(removed, func(id trust.SignerID) bool { return change.Authority.CutsOffFor(id, k) }):
+			if !kept[k.Target()] {
+				r.ShutOut = append(r.ShutOut, k)
 			}
-		case !view.CutsOff(change.Authority.HandOver(k.Voucher), k):
+		case slices.Contains(removed, k.Voucher), slices.Contains(removed, successorOf(a.view.Head().Authority(), k)):
 			r.Adopted++
-		case !kept[k.Target()]:
-			r.ShutOut = append(r.ShutOut, k)
 		}
 	}
 }

@@ -45,6 +45,13 @@ func (a *Approver) MayVouch() error {
 	return nil
 }
 
+// Suspects reports whether an open proposal, or a denial in force, takes a signer's key for stolen.
+func (a *Approver) Suspects(id trust.SignerID) bool {
+	return a.view.Denials().Stolen(id) || slices.ContainsFunc(a.shelf.Listed(), func(h *shelf.Held) bool {
+		return slices.Contains(h.Removed(), id) && h.Change().Authority.HandOver(id).Stolen
+	})
+}
+
 // stopsAlone reports whether one signer's word stops this one. It stops only the first that it named, so
 // that a stolen key cannot halt enrolment. If it named each of several first, the lowest stays stopped.
 func (a *Approver) stopsAlone(proposer, id trust.SignerID) bool {

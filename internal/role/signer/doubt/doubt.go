@@ -70,7 +70,7 @@ func (l *List) doubted(wanted func(doubt) bool) []*trust.Credential {
 	var machines []trust.Target
 	for _, d := range l.doubts {
 		cutOff := l.view.IsCutOff(d.machine)
-		stillOut := !d.spared && cutOff && l.view.Ledger.Directory().Target(d.machine).Voucher == d.stolen
+		stillOut := !d.spared && cutOff && l.view.Ledger.Directory().Target(d.machine).RestsOn(d.stolen)
 		if wanted(d) && (stillOut || d.spared && !cutOff) {
 			machines = append(machines, d.machine)
 		}
@@ -160,11 +160,12 @@ func (l *List) NoteLostVouches(rival *trust.State) {
 	later := trust.Above(live.Epochs[1:], l.view.Feed.PartingOf(rival).Likely)
 	atFork := &live.Epochs[len(live.Epochs)-len(later)-1].Summary.Authority
 	for k := range l.view.Ledger.Credentials() {
-		if k.StandsIn() || int(k.Voucher) >= len(atFork.Signers) || !view.CutsOff(atFork.Signers[k.Voucher].HandOver, k) {
+		stolen, cutOff := atFork.CutOffBy(k)
+		if k.StandsIn() || !cutOff {
 			continue
 		}
 		if rival.Holds(k.Target()) && rival.Roster.Entry(k.Slot).Fingerprint != k.Fingerprint() {
-			l.keep(doubt{k.Target(), k.Voucher, false})
+			l.keep(doubt{k.Target(), stolen, false})
 		}
 	}
 }

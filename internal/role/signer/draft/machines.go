@@ -123,7 +123,7 @@ func (dr *Drafter) Revouches(targets []trust.Target, authority *trust.Authority)
 		} else if k.StandsIn() {
 			return nil, fmt.Errorf("%s: %w", dr.View.Ledger.InSlot(k.Slot).Name, ErrCredentialUnknown)
 		}
-		if !seen[target] && view.CutsOff(authority.Signers[k.Voucher].HandOver, k) {
+		if !seen[target] && authority.CutsOff(k) {
 			items = append(items, trust.Revouch{Machine: target, Voucher: id, Vouch: dr.Key.Sign(k.VouchStatement(dr.View.Head().Network))})
 		}
 		seen[target] = true

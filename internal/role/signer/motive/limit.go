@@ -1,6 +1,8 @@
 package motive
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -19,27 +21,62 @@ type Counter struct {
 	dayBegan uint64
 }
 
-// Within reports whether a permit has asked for no more than limit machines since a time. Unsealed are those that the log lacks,
-// and suspending are those of them on whose suspension a ticket is to be spent.
-func (c *Counter) Within(permit trust.PublicKey, unsealed, suspending []trust.Target, limit int, since time.Time) (bool, error) {
+// Asked is what a permit has asked for, besides what the log has sealed.
+type Asked struct {
+	Permit trust.PublicKey
+	// Signers are those at which it may act.
+	Signers []trust.SignerID
+	// Unsealed are the machines that the log lacks, and Suspending those of them on whose suspension a ticket is to be spent.
+	Unsealed, Suspending []trust.Target
+}
+
+// Charge returns all that a permit has asked for since a day began.
+func (c *Counter) Charge(asked Asked, since time.Time) (*trust.Charge, error) {
+	c.dayBegan = max(c.dayBegan, c.Stamps.FirstSince(since))
+	counts, err := c.counts(asked)
+	charge := &trust.Charge{Permit: asked.Permit, Time: uint64(max(0, since.Unix()))}
+	for machine, count := range counts {
+		charge.Machines = append(charge.Machines, trust.Charged{Identity: machine, Count: uint32(count)})
+	}
+	slices.SortFunc(charge.Machines, func(a, b trust.Charged) int { return bytes.Compare(a.Identity[:], b.Identity[:]) })
+	return charge, err
+}
+
+// Within reports whether a permit has asked for no more than limit machines since a time.
+func (c *Counter) Within(asked Asked, limit int, since time.Time) (bool, error) {
 	// Finding the day's first block takes some reading, and an earlier answer can only count too much.
 	if c.dayBegan > 0 {
-		if count, err := c.count(permit, unsealed, suspending); err != nil || count <= limit {
+		if count, err := c.count(asked); err != nil || count <= limit {
 			return err == nil, err
 		}
 	}
 	c.dayBegan = max(c.dayBegan, c.Stamps.FirstSince(since))
-	count, err := c.count(permit, unsealed, suspending)
+	count, err := c.count(asked)
 	return err == nil && count <= limit, err
 }
 
-func (c *Counter) count(permit trust.PublicKey, unsealed, suspending []trust.Target) (int, error) {
-	id, _ := c.View.Number()
-	all, err := c.View.Ledger.AskedBy(id, permit, c.dayBegan)
-	for _, t := range unsealed {
+func (c *Counter) count(asked Asked) (total int, _ error) {
+	counts, err := c.counts(asked)
+	for _, count := range counts {
+		total += count
+	}
+	return total, err
+}
+
+// counts says how often each machine counts, by the start of its identity.
+func (c *Counter) counts(request Asked) (map[[8]byte]int, error) {
+	var all []ledger.Asked
+	for _, id := range request.Signers {
+		sealed, err := c.View.Ledger.AskedBy(id, request.Permit, c.dayBegan)
+		if err != nil {
+			return nil, c.View.Fatal(err)
+		}
+		all = append(all, sealed...)
+	}
+	for _, t := range request.Unsealed {
 		all = append(all, ledger.Asked{Identity: t.Identity})
 	}
-	for _, t := range suspending {
+	for _, t := range request.Suspending {
 		all = append(all, ledger.Asked{Identity: t.Identity, Ticketed: true})
 	}
 	tickets := map[[8]byte]int{} // a stand-in shares that much with its machine
@@ -51,9 +88,8 @@ func (c *Counter) count(permit trust.PublicKey, unsealed, suspending []trust.Tar
 			tickets[machine] = spent
 		}
 	}
-	count := 0
-	for _, spent := range tickets {
-		count += max(1, spent)
+	for machine, spent := range tickets {
+		tickets[machine] = max(1, spent)
 	}
-	return count, c.View.Fatal(err)
+	return tickets, nil
 }

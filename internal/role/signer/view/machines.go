@@ -55,15 +55,10 @@ func (v *View) IsRelay(machine trust.Target) bool {
 	return v.Head().Settings().IsRelay(machine) || v.Feed.FurthestKnown().Settings().IsRelay(machine)
 }
 
-// CutsOff reports whether a hand-over, which may be nil, leaves out a credential of its signer.
-func CutsOff(h *trust.HandOver, k *trust.Credential) bool {
-	return h != nil && k.Vouched > h.CutOff.Height
-}
-
 // IsCutOff reports whether a machine is out because its voucher was removed as stolen.
 func (v *View) IsCutOff(target trust.Target) bool {
 	k := v.Ledger.Directory().Target(target)
-	return k != nil && !k.StandsIn() && CutsOff(v.Head().Authority().Signers[k.Voucher].HandOver, k)
+	return k != nil && !k.StandsIn() && v.Head().Authority().CutsOff(k)
 }
 
 // Unknown says why the directory lacks a target.

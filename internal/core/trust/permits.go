@@ -1,0 +1,200 @@
+package trust
+
+import (
+	"maps"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// Signers that share a permit see each other's requests only in the log, so the log keeps its daily limits.
+// It goes by the dates in the records, and reads no clock. A date that goes back earns no new day.
+
+const secondsPerDay = 24 * 60 * 60
+
+// An Acceptance lets another signer's permit revoke and suspend on this signer's tickets.
+// It takes an operator, or a thief could make a permit and spend every signer's tickets.
+type Acceptance struct{ Permit PublicKey }
+
+// Kind implements Record.
+func (*Acceptance) Kind() Kind { return KindAcceptance }
+
+// Code implements codec.Value.
+func (a *Acceptance) Code(c *codec.Coder) { a.Permit.Code(c) }
+
+// A Charge counts machines against the daily revocations of a permit that has an Acceptance. A signer acts for that permit only once
+// the log has taken the charge. Each machine counts as often as its greatest Count of the day says, so a repeat costs nothing.
+type Charge struct {
+	Permit PublicKey
+	// Time is in Unix seconds.
+	Time     uint64
+	Machines []Charged
+}
+
+// Charged is the start of a machine's identity, and how often it counts.
+type Charged struct {
+	Identity [8]byte
+	Count    uint32
+}
+
+// Code implements codec.Value.
+func (m *Charged) Code(c *codec.Coder) {
+	c.Fixed(m.Identity[:])
+	codec.Uint(c, &m.Count)
+}
+
+// Kind implements Record.
+func (*Charge) Kind() Kind { return KindCharge }
+
+// Code implements codec.Value.
+func (k *Charge) Code(c *codec.Coder) {
+	k.Permit.Code(c)
+	codec.Uint(c, &k.Time)
+	codec.List(c, &k.Machines, MaxItems)
+}
+
+// A permitUse is what the records say of one permit.
+type permitUse struct {
+	acceptors []SignerID
+	// admitted sums the uses of the tokens of tokenDay, and charged has the counts of chargeDay.
+	tokenDay, admitted uint64
+	chargeDay          uint64
+	charged            map[[8]byte]uint32
+}
+
+func (g *Registry) useOf(permit PublicKey) permitUse {
+	for ; g != nil; g = g.under {
+		if use, found := g.permits[permit]; found {
+			return use
+		}
+	}
+	return permitUse{}
+}
+
+// afterTokens and afterCharge leave the use as it is, since a layer below may hold it.
+func (u permitUse) afterTokens(b *TokenBatch) permitUse {
+	if day := b.Issued / secondsPerDay; day > u.tokenDay {
+		u.tokenDay, u.admitted = day, 0
+	}
+	for i := range b.Tokens {
+		u.admitted += uint64(b.Tokens[i].Uses)
+	}
+	return u
+}
+
+func (u permitUse) afterCharge(k *Charge) permitUse {
+	charged := map[[8]byte]uint32{}
+	maps.Copy(charged, u.chargedAt(k.Time))
+	for _, m := range k.Machines {
+		charged[m.Identity] = max(charged[m.Identity], m.Count)
+	}
+	u.chargeDay, u.charged = max(u.chargeDay, k.Time/secondsPerDay), charged
+	return u
+}
+
+func (u permitUse) chargedAt(time uint64) map[[8]byte]uint32 {
+	if time/secondsPerDay > u.chargeDay {
+		return nil
+	}
+	return u.charged
+}
+
+// addUse follows a record that may concern a permit.
+func (g *Registry) addUse(l *Logged) {
+	switch record := l.Record.(type) {
+	case *TokenBatch:
+		if record.Permit != (PublicKey{}) && !record.Migrated {
+			g.permits[record.Permit] = g.useOf(record.Permit).afterTokens(record)
+		}
+	case *Acceptance:
+		use := g.useOf(record.Permit)
+		use.acceptors = append(slices.Clip(use.acceptors), l.Signer)
+		g.permits[record.Permit] = use
+	case *Charge:
+		g.permits[record.Permit] = g.useOf(record.Permit).afterCharge(record)
+	}
+}
+
+// Acceptors lists the signers that have accepted a permit, removed ones too.
+func (g *Registry) Acceptors(permit PublicKey) []SignerID {
+	return slices.Clip(g.useOf(permit).acceptors)
+}
+
+// Uncharged returns those of a charge's machines that the log has yet to count as often.
+func (g *Registry) Uncharged(k *Charge) []Charged {
+	charged := g.useOf(k.Permit).chargedAt(k.Time)
+	return slices.DeleteFunc(slices.Clone(k.Machines), func(m Charged) bool { return m.Count <= charged[m.Identity] })
+}
+
+// Affords reports whether a charge keeps its permit within the day's revocations.
+func (g *Registry) Affords(k *Charge) bool {
+	var total uint64
+	for _, count := range g.useOf(k.Permit).afterCharge(k).charged {
+		total += uint64(count)
+	}
+	_, terms := g.permit(k.Permit)
+	return terms != nil && total <= uint64(terms.RevocationsPerDay)
+}
+
+// permit returns no terms if the key is no permit's.
+func (g *Registry) permit(key PublicKey) (*Logged, *Permit) {
+	logged := g.Find(key)
+	if logged == nil {
+		return nil, nil
+	}
+	terms, _ := logged.Record.(*Permit)
+	return logged, terms
+}
+
+// permitOf returns the key of the permit that a record draws on, if it does.
+func permitOf(r Record) (_ PublicKey, draws bool) {
+	switch record := r.(type) {
+	case *TokenBatch:
+		return record.Permit, record.Permit != PublicKey{}
+	case *Acceptance:
+		return record.Permit, true
+	case *Charge:
+		return record.Permit, true
+	}
+	return PublicKey{}, false
+}
+
+// refusesPermit keeps a request that was under way, or that a signer judged on an old head, from outlasting its permit or passing a limit.
+func (b *Builder) refusesPermit(u *Update) Refusal {
+	key, draws := permitOf(u.Record)
+	if !draws {
+		return 0
+	}
+	registry, at := &b.directory.Registry, &b.parent.Trail
+	logged, terms := registry.permit(key)
+	switch {
+	case terms == nil:
+		return ErrTokenUnrecorded
+	case !at.Authority().HasTickets() && !registry.servedInVersion3(at.Authority(), u.Signer, logged),
+		at.Authority().HasTickets() && (!at.Backs(logged.Signer) || !at.SharesTokens() && u.Signer != logged.Signer):
+		return ErrNotSigner
+	case b.directory.Token(key).Withdrawn:
+		return ErrTokenWithdrawn
+	case !at.SharesTokens():
+		return 0
+	}
+	accepted := u.Signer == logged.Signer || slices.Contains(registry.Acceptors(key), u.Signer)
+	switch record := u.Record.(type) {
+	case *TokenBatch:
+		if !record.Migrated && registry.useOf(key).afterTokens(record).admitted > uint64(terms.MachinesPerDay) {
+			return ErrPermitSpent
+		}
+		return at.refusesIssuer(logged.Signer, TagSet(record.Tags...))
+	case *Acceptance:
+		if accepted {
+			return ErrRecorded
+		}
+	case *Charge:
+		if !accepted {
+			return ErrNotSigner
+		} else if !registry.Affords(record) {
+			return ErrPermitSpent
+		}
+	}
+	return 0
+}
