@@ -170,15 +170,21 @@ func (t *Tunnel) pingPause(r *route) time.Duration {
 
 // PingEarly sends the rare pings now, while the machine's radio is awake for something else.
 // Called more often than longestQuiet, it leaves neither end a reason to wake the radio for a connection.
-func (t *Tunnel) PingEarly() {
+// It reports whether the pings are all that any peer has lately carried.
+func (t *Tunnel) PingEarly() (allQuiet bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	allQuiet = true
+	for _, r := range t.peers {
+		allQuiet = allQuiet && t.pingPause(r) > device.KeepaliveTimeout && time.Since(r.sent) > device.KeepaliveTimeout
+	}
 	for address := range t.kept {
 		if r := t.routes[address]; r != nil && !r.heard.IsZero() && t.pingPause(r) > device.KeepaliveTimeout {
 			r.keepAliveDue = true
 			t.routeTo(address, [][]byte{echoRequest(t.address, address, 0)}, time.Now())
 		}
 	}
+	return allQuiet
 }
 
 // keepAliveNow follows the reply to a ping. WireGuard would acknowledge that ten seconds later, and so halve the silence. It needs mu.

@@ -125,10 +125,15 @@ func TestASilentConnectionLetsTheRadioSleepAndKeepsItsNAT(t *testing.T) {
 		between("with early pings", 22*time.Second, 22*time.Second, func() {
 			for range 20 {
 				time.Sleep(22 * time.Second)
-				b.PingEarly()
+				if !b.PingEarly() {
+					t.Error("a silent connection counts as traffic")
+				}
 			}
 		})
 		exchange(a, b)
+		if b.PingEarly() {
+			t.Error("traffic counts as silence")
+		}
 		between("after traffic", 0, 4*time.Second, func() { time.Sleep(11 * time.Second) })
 		if len(a.silent)+len(a.idle)+len(b.silent)+len(b.idle) > 0 {
 			t.Error("a peer was taken for silent or idle")

@@ -553,7 +553,7 @@ components:
 
     Tally:
       type: object
-      required: [machines, confirmed, behind, silent, unreached, shut_out, unasked, troubled]
+      required: [machines, confirmed, behind, silent, unreached, shut_out, unasked, troubled, mobile, mobile_unanswered]
       properties:
         machines: {type: integer}
         confirmed: {type: integer}
@@ -565,6 +565,8 @@ components:
         mobile: {type: integer, description: "The machines that are away from their depots."}
         mobile_unanswered: {type: integer}
         troubled: {type: integer, description: "The machines that report a condition."}
+        mobile: {type: integer, description: "The machines that last said that they are away from their depots."}
+        mobile_unanswered: {type: integer, description: "Those of them that gave no report."}
 
     Fleet:
       allOf: [{$ref: "#/components/schemas/Tally"}]

@@ -200,7 +200,8 @@ func (m *mobility) keepLinks() (served bool) {
 func (m *mobility) pulse() {
 	now := m.env.Uptime()
 	m.gait, m.pulseAt = wire.Resting, now+node.Jitter(m.env, pulseEvery-pingTime, pulseEvery)
-	if now < m.awakeUntil || m.config.Busy != nil && m.config.Busy() {
+	busy := m.config.Pulse != nil && m.config.Pulse()
+	if busy || now < m.awakeUntil {
 		m.gait = wire.Awake
 	}
 	m.feed.SetMobile(true, m.gait == wire.Resting)

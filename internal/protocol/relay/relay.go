@@ -71,8 +71,8 @@ type Config struct {
 	// Address is where the machine listens at first: see Relocate. Stationary says that it is never mobile.
 	Address    netip.AddrPort
 	Stationary bool
-	// Busy, if set, reports whether the machine has peers.
-	Busy func() bool
+	// Pulse, if set, is called with each pulse of a mobile machine, and reports whether that has traffic.
+	Pulse func() (busy bool)
 	// Placed, if set, is called when the machine has found out where it is.
 	Placed func()
 }

@@ -33,6 +33,19 @@ func (a *Agent) NetworkChanged() {
 	}
 }
 
+// An earlyPinger is a Tunnel that can keep its silent connections while the radio is awake anyway.
+type earlyPinger interface {
+	PingEarly() (allQuiet bool)
+}
+
+// pulse reports whether a mobile machine has traffic.
+func (a *Agent) pulse() (busy bool) {
+	if tunnel, can := a.cfg.Tunnel.(earlyPinger); can {
+		return !tunnel.PingEarly()
+	}
+	return a.peers.Len() > 0
+}
+
 // placed follows the machine's finding out whether it is mobile.
 func (a *Agent) placed() {
 	a.moving.check()
