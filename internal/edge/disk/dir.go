@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -67,8 +68,20 @@ func (d Dir) write(name string, flags int, pieces [][]byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Join(pieces, nil))
-	return errors.Join(err, file.Close())
+	return errors.Join(writePieces(file, pieces), file.Close())
+}
+
+// writePieces makes one call for up to a MiB, and no copy of a whole roster.
+func writePieces(file *os.File, pieces [][]byte) error {
+	size := 1
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	buffered := bufio.NewWriterSize(file, min(size, 1<<20))
+	for _, piece := range pieces {
+		_, _ = buffered.Write(piece) // Flush returns any error
+	}
+	return buffered.Flush()
 }
 
 // Sync implements Disk.

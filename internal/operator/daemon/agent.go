@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,7 @@ type agentDaemon struct {
 	// last is the machine of a life that has ended, and has left its mesh open.
 	last       atomic.Pointer[machine]
 	translator *underlay.Translator
+	heap       heapPacer
 }
 
 func newAgentDaemon(o Options) *agentDaemon {
@@ -82,6 +84,7 @@ func RunAgent(ctx context.Context, o Options) error {
 	d := newAgentDaemon(o)
 	d.translator = underlay.Translate()
 	defer d.translator.Stop()
+	d.heap.start(ctx)
 	defer d.writing.release()
 	defer d.closeLastMesh()
 	return d.serve(ctx, func(server *control.Server) {
@@ -164,12 +167,13 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, Stationary: plan.advertise.IsValid(), OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(barred), Release: release(), Forwarder: m.forwarder,
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: d.heap.observe(m.mesh.observer(barred)), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Recall: sockets.Recall, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())
 			go watchNetwork(living, h, m.agent)
+			time.AfterFunc(startPatience, debug.FreeOSMemory) // the start has read the roster from two files
 		}
 		return m, err
 	})
