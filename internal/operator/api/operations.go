@@ -1,12 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed"
 	"math"
 	"net/http"
-	"slices"
 	"strings"
 
 	"meshlock/internal/core/trust"
@@ -86,27 +84,12 @@ func (c *call) listMachines() error {
 		return err
 	}
 	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
-		Tags: strings.FieldsFunc(c.query.Get("tag"), func(r rune) bool { return r == ',' })})
-	return c.answer(http.StatusOK, pageOf(list, after, limit), err)
-}
-
-func pageOf(list service.Listing, after trust.PublicKey, limit int) machinePage {
-	var later []*control.Machine
-	for i := range list.Machines {
-		if m := &list.Machines[i]; bytes.Compare(m.Identity[:], after[:]) > 0 {
-			later = append(later, m)
-		}
-	}
-	slices.SortFunc(later, func(a, b *control.Machine) int { return bytes.Compare(a.Identity[:], b.Identity[:]) })
+		Tags: strings.FieldsFunc(c.query.Get("tag"), func(r rune) bool { return r == ',' }), Page: control.Page{After: after, Limit: limit + 1, Depots: c.service.Depots}})
 	page := machinePage{Listing: list}
-	if len(later) > limit {
-		later, page.Next = later[:limit], later[limit-1].Identity
+	if len(list.Machines) > limit {
+		page.Machines, page.Next = list.Machines[:limit], list.Machines[limit-1].Identity
 	}
-	page.Machines = make(control.Machines, len(later))
-	for i, m := range later {
-		page.Machines[i] = *m
-	}
-	return page
+	return c.answer(http.StatusOK, page, err)
 }
 
 func (c *call) showMachine() error {

@@ -117,18 +117,31 @@ func (c *Census) missing(poll Poll, machines iter.Seq[*trust.Credential]) (chose
 		called time.Time
 		turn   int
 	}
+	sooner := func(a, b candidate) int { return cmp.Or(a.called.Compare(b.called), cmp.Compare(a.turn, b.turn)) }
+	// This runs on the server's loop, so it sorts no more than could still be chosen.
 	var candidates []candidate
+	var last *candidate
+	keepFirst := func() {
+		if slices.SortStableFunc(candidates, sooner); len(candidates) >= maxCalls {
+			candidates, last = candidates[:maxCalls], new(candidates[maxCalls-1])
+		}
+	}
 	turns := map[string]int{}
 	c.mu.Lock()
 	for k := range machines {
 		if latest := c.latest[k.Identity]; latest.asked.Before(poll.Asked) && k.Admitted <= poll.Height {
-			candidates = append(candidates, candidate{k, latest.call.begun, turns[k.Depot]})
+			if next := (candidate{k, latest.call.begun, turns[k.Depot]}); last == nil || sooner(next, *last) < 0 {
+				candidates = append(candidates, next)
+			}
 			turns[k.Depot]++
+		}
+		if len(candidates) == 2*maxCalls {
+			keepFirst()
 		}
 	}
 	c.mu.Unlock()
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(a.called.Compare(b.called), cmp.Compare(a.turn, b.turn)) })
-	for _, next := range candidates[:min(len(candidates), maxCalls)] {
+	keepFirst()
+	for _, next := range candidates {
 		chosen = append(chosen, next.Credential)
 	}
 	return chosen

@@ -50,6 +50,14 @@ type Query struct {
 	Issued uint64 `json:"issued,omitempty"`
 	// ByLabel says that the Tokens are those known to have some label. Any token whose label is not known may have it too.
 	ByLabel bool `json:"by_label,omitempty"`
+	Page    Page `json:"page,omitzero"`
+}
+
+// A Page, if it has a Limit, asks for the first machines above an identity, in the order of identities. Any Depots confine it.
+type Page struct {
+	After  trust.PublicKey `json:"after"`
+	Limit  int             `json:"limit"`
+	Depots []string        `json:"depots,omitempty"`
 }
 
 // LostAdmissions are those above some height that lie in lost blocks.

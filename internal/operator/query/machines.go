@@ -1,7 +1,11 @@
 package query
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -9,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
 )
 
 // Machines lists the machines that match. Those that have gone are included
@@ -28,6 +33,9 @@ func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
 			}
 			found, err = v.Ledger.AdmittedBy(func(token trust.PublicKey) bool { return wanted[token] }, found, earlier)
 		}
+		if q.Page.Limit > 0 {
+			return v.describePage(found, q.State, q.Page), err
+		}
 		return v.describeAll(found, q.State), err
 	}, nil
 }
@@ -41,13 +49,49 @@ func (v View) matching(q control.Query) (func() ([]ledger.Machine, error), error
 }
 
 func (v View) describeAll(found []ledger.Machine, state string) control.Machines {
-	machines := make(control.Machines, 0, len(found))
+	machines := control.Machines{}
+	if state == "" {
+		machines = slices.Grow(machines, len(found))
+	}
 	for _, m := range found {
-		if described := v.Describe(m); state == "" || state == control.StateAny || state == described.State {
+		if described := v.Describe(m); hasState(&described, state) {
 			machines = append(machines, described)
 		}
 	}
 	return machines
+}
+
+// describePage describes hardly more machines than the page holds.
+func (v View) describePage(found []ledger.Machine, state string, page control.Page) control.Machines {
+	type keyed struct {
+		start uint64
+		*ledger.Machine
+	}
+	later := make([]keyed, 0, len(found))
+	for i := range found {
+		m := &found[i]
+		seen := len(page.Depots) == 0 || slices.ContainsFunc(page.Depots, func(depot string) bool { return admit.SameDepot(depot, m.Depot) })
+		if seen && bytes.Compare(m.Identity[:], page.After[:]) > 0 {
+			later = append(later, keyed{binary.BigEndian.Uint64(m.Identity[:]), m})
+		}
+	}
+	slices.SortFunc(later, func(a, b keyed) int {
+		if a.start != b.start { // which spares nearly every comparison a look at two credentials
+			return cmp.Compare(a.start, b.start)
+		}
+		return bytes.Compare(a.Identity[:], b.Identity[:])
+	})
+	machines := control.Machines{}
+	for ; len(later) > 0 && len(machines) < page.Limit; later = later[1:] {
+		if described := v.Describe(*later[0].Machine); hasState(&described, state) {
+			machines = append(machines, described)
+		}
+	}
+	return machines
+}
+
+func hasState(m *control.Machine, state string) bool {
+	return state == "" || state == control.StateAny || state == m.State
 }
 
 // restsOn reports whether a signer has vouched for a machine or backs it. It goes by a stand-in's earlier credential, unless that was cut off: only then can it have a new voucher.
@@ -101,6 +145,9 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 	}
 	earlier, inDoubt := v.Ledger.Earlier(), v.shortFormInDoubt(q.Depot)
 	filter.Also = func(m ledger.Machine) bool {
+		if q.State == control.StateBlocked && !v.denials.Blocks(m.Target()) && v.denials.Refuses(m.Credential) == nil {
+			return false // the dashboard asks this at each refresh
+		}
 		if m.Nameless() && inDoubt() { // Unsure has it
 			return false
 		}

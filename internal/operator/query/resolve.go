@@ -176,7 +176,7 @@ func (v View) scan(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	w := newWanted(searches, v.Ledger.Earlier())
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.mayFit(m)) > 0 }})
+	find := v.Ledger.Search(ledger.Filter{Former: true, OnlyFormer: len(w.byStart) == 0, Also: func(m ledger.Machine) bool { return len(w.mayFit(m)) > 0 }})
 	return func() error {
 		found, err := find()
 		for _, m := range found {
@@ -204,12 +204,9 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	concerned := func(m ledger.Machine) []*search {
-		if m.End == nil {
-			return nil
-		}
 		return slices.Concat(named[m.NameHash()], byHost[m.Host()])
 	}
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
+	find := v.Ledger.Search(ledger.Filter{Former: true, OnlyFormer: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
 	return func() error {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last

@@ -27,6 +27,7 @@ func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
 	} else if !slices.ContainsFunc(q.Tokens, unused) { // uses are counted from the last recovery, which ended every earlier token
 		q.Issued = v.head.Height()
 	}
+	q.Page = control.Page{}
 	findSure, _ := v.Machines(q) // it has the same plan
 	findPossible := v.Ledger.Search(ledger.Filter{Depot: q.Depot, Former: filter.Former, Also: v.mayMatch(q, earlier)})
 	return func() (control.Machines, error) {

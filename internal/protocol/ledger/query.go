@@ -57,6 +57,8 @@ type Filter struct {
 	Former bool
 	// Past adds to those the ended admissions of machines that have since been reinstated.
 	Past bool
+	// OnlyFormer spares the pass over the current machines.
+	OnlyFormer bool
 	// Also is a further test, which several goroutines may call at once.
 	Also func(Machine) bool
 }
@@ -66,7 +68,7 @@ func (f *Filter) Matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
 	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
-		return (f.Former || m.End == nil) &&
+		return (f.Former || m.End == nil) && (!f.OnlyFormer || m.End != nil) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name) || m.StandsIn() && m.HasName(name)) &&
 			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
@@ -89,6 +91,9 @@ func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 			}
 			return found, err
 		}
+	}
+	if f.OnlyFormer {
+		return func() ([]Machine, error) { return l.former(head, f.Past, matches) }
 	}
 	candidates := l.candidates(f.Name)
 	return func() (current []Machine, _ error) {
