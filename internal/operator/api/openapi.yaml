@@ -562,8 +562,6 @@ components:
         unreached: {type: integer}
         shut_out: {type: integer}
         unasked: {type: integer}
-        mobile: {type: integer, description: "The machines that are away from their depots."}
-        mobile_unanswered: {type: integer}
         troubled: {type: integer, description: "The machines that report a condition."}
         mobile: {type: integer, description: "The machines that last said that they are away from their depots."}
         mobile_unanswered: {type: integer, description: "Those of them that gave no report."}

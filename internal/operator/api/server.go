@@ -65,6 +65,7 @@ func Serve(listener net.Listener, certificate func() *tls.Certificate, signer *c
 	for _, op := range operations {
 		mux.Handle(op.pattern, s.handler(op))
 	}
+	mux.Handle(commandsPattern, s.handler(operation{scopes: reads, serve: (*call).command}))
 	unknown := s.handler(operation{serve: func(c *call) error {
 		return control.Errorf(control.NotFound, "the API has no such method and path").WithHint("GET /v1/openapi.yaml lists them")
 	}})

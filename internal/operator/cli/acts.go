@@ -109,7 +109,7 @@ func (a *app) selectFor(f *actFlags, args []string) (*selection.Selection, error
 // carry leaves the whole workflow to the signer if it needs no person and no file, so that one call precedes the denial.
 func (a *app) carry(names []string, order service.Order) (control.Revocation, error) {
 	client := a.signer()
-	if a.yes && !a.dryRun && len(names) > 0 {
+	if a.yes && !a.dryRun && len(names) > 0 && !client.IsRemote() {
 		request := control.RevokeRequest{Act: order.Act, Machines: names, Motive: order.Motive, Timeout: a.timeout}
 		return control.RevokeWorkflow.Run(a.ctx, client, request, a.timeout, a.showProgress)
 	}

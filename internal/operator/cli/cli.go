@@ -35,6 +35,9 @@ type app struct {
 
 	// clients has one for each directory, so that a head which was confirmed binds the rest of the command.
 	clients map[string]*control.Client
+	// desk stands for every node, if the command was given a permitFile.
+	desk       *control.Client
+	permitFile string
 	// parsed is set once the command line has been accepted.
 	parsed bool
 	// printed is set once a result has been written.
@@ -140,6 +143,7 @@ To set it up:     meshlock init --help`,
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
+	a.withPermits(root)
 	guardFlags(root)
 	root.SetHelpCommandGroupID(groupUpkeep)
 	root.SetCompletionCommandGroupID(groupUpkeep)

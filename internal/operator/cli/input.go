@@ -52,6 +52,9 @@ func (a *app) dir(roles ...home.Role) home.Dir {
 }
 
 func (a *app) client(roles ...home.Role) *control.Client {
+	if a.desk != nil {
+		return a.desk
+	}
 	dir := string(a.dir(roles...))
 	if a.clients[dir] == nil {
 		a.clients[dir] = control.Dial(dir)

@@ -34,6 +34,8 @@ type Client struct {
 	isHeld func() bool
 	// local is set, in place of all the above, in a client from Server.Local.
 	local *Server
+	// url and bearer are set, in place of dir, in a client from DialRemote.
+	url, bearer string
 	// required is the height of Require.
 	required *atomic.Uint64
 }
@@ -97,11 +99,14 @@ func (c *Client) post(ctx context.Context, path string, request any) (io.ReadClo
 	if err != nil {
 		return nil, Errorf(Invalid, "bad request: %v", err)
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://meshlock"+path, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.target(path), bytes.NewReader(body))
 	if err != nil {
 		return nil, AsError(err)
 	}
 	post.Header.Set(requiredHeader, strconv.FormatUint(c.requiredFor(path), 10))
+	if c.IsRemote() {
+		post.Header.Set("Authorization", "Bearer "+c.bearer)
+	}
 	response, err := c.http.Do(post)
 	if err != nil {
 		return nil, c.explain(ctx, err)
@@ -110,6 +115,9 @@ func (c *Client) post(ctx context.Context, path string, request any) (io.ReadClo
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	if c.IsRemote() {
+		return nil, c.remoteFailure(response)
+	}
 	failure := new(Error)
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxReply)).Decode(failure); err != nil {
 		return nil, c.explain(ctx, err)
@@ -177,6 +185,8 @@ func (c *Client) explainNoSocket(ctx context.Context) *Error {
 
 func (c *Client) explain(ctx context.Context, err error) *Error {
 	switch {
+	case c.IsRemote() && ctx.Err() == nil:
+		return Errorf(Unavailable, "cannot reach the signer: %v", err).WithHint("it is safe to repeat the command")
 	case lacksSocket(err):
 		return c.explainNoSocket(ctx)
 	case errors.Is(err, fs.ErrPermission):

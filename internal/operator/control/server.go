@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"meshlock/internal/core/codec"
 )
 
 // Server answers calls on one directory's socket.
@@ -75,12 +73,12 @@ func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, 
 			fail(w, err)
 			return
 		}
-		// A write fails only if the caller has gone.
-		if binary, ok := binaryReply(&reply); ok {
-			_, _ = w.Write(codec.Encode(binary))
-		} else {
-			_ = json.NewEncoder(w).Encode(reply)
+		body, err := EncodeReply(reply)
+		if err != nil {
+			fail(w, err)
+			return
 		}
+		_, _ = w.Write(body) // it fails only if the caller has gone
 	})
 }
 

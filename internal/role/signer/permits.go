@@ -101,8 +101,8 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 	if act == proposal.Suspend {
 		suspending = append(suspending, s.revoker.Fresh(revoke.Request{Machines: targets, Suspend: true})...)
 	}
-	asked := motive.Asked{Permit: why.Permit, Signers: append([]trust.SignerID{permit.Issuer}, permit.Acceptors...),
-		Unsealed: slices.Concat(targets, open, s.approver.AskedBy(why.Permit)), Suspending: suspending}
+	signers := append([]trust.SignerID{permit.Issuer}, permit.Acceptors...)
+	asked := motive.Asked{Permit: why.Permit, Signers: signers, Unsealed: slices.Concat(targets, open, s.approver.AskedBy(why.Permit, signers)), Suspending: suspending}
 	spent := admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)
 	if len(permit.Acceptors) == 0 {
 		if within, err := s.counter.Within(asked, int(min(permit.RevocationsPerDay, math.MaxInt32)), now.Truncate(permitDay)); err != nil || within {

@@ -126,10 +126,10 @@ func (a *Approver) ReasonOf(digest trust.Hash) (*trust.Reason, time.Duration) {
 	return nil, 0
 }
 
-// AskedBy returns the machines of the open proposals that name a permit, and that this signer has approved.
-func (a *Approver) AskedBy(permit trust.PublicKey) (machines []trust.Target) {
+// AskedBy returns the machines of the open proposals that name a permit, and that one of its signers has approved.
+func (a *Approver) AskedBy(permit trust.PublicKey, signers []trust.SignerID) (machines []trust.Target) {
 	for _, h := range a.shelf.All() {
-		if h.Parts[0].Motive().Permit == permit && slices.ContainsFunc(h.Approvers(), a.view.IsOwn) {
+		if h.Parts[0].Motive().Permit == permit && slices.ContainsFunc(h.Approvers(), func(id trust.SignerID) bool { return slices.Contains(signers, id) }) {
 			for _, k := range h.Machines(h.Parts[0].Act()) {
 				machines = append(machines, k.Target())
 			}
