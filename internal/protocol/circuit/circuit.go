@@ -63,6 +63,7 @@ type Config struct {
 	Guarded func() node.Env
 	Feed    func() *feed.Feed
 	Head    func() *trust.Sight
+	Slot    func() uint32
 	// Own returns the machine's credential, or nil while it can take no call.
 	Own func() *trust.Credential
 	// Tunnel is nil if the machine's tunnel cannot use relays. It then makes and takes no call.
@@ -166,22 +167,23 @@ func (s *Ends) recordOf(relay uint32) *record {
 	return s.relays[relay]
 }
 
-// Toward returns the relays through which to call a machine, best first. The depot's first few
-// come no later than next, even if they have failed lately, since most of its doors link only to those.
+// Toward returns the relays through which to call a machine, best first. Each caller begins with one of its own, so that a server's callers
+// spread over all relays. The depot's first few come next, even if they have failed lately, since most of its doors link only to those.
 func (s *Ends) Toward(callee uint32) []trust.Relay {
 	head := s.cfg.Head()
 	if s.cfg.Tunnel == nil || len(head.Settings().Relays) == 0 || !head.Entry(callee).Occupied() {
 		return nil
 	}
 	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
+	if len(relays) == 0 {
+		return nil
+	}
 	shunned := func(r trust.Relay) time.Duration { return max(now, s.recordOf(r.Machine.Slot).shunnedUntil) }
 	byShun := func(a, b trust.Relay) int { return cmp.Compare(shunned(a), shunned(b)) }
-	first := min(len(relays), PerDepot)
+	lead, first := slices.MinFunc(From(relays, s.cfg.Slot()), byShun), min(len(relays), PerDepot)
 	slices.SortStableFunc(relays[:first], byShun)
 	slices.SortStableFunc(relays[first:], byShun)
-	if first < len(relays) && byShun(relays[first], relays[0]) < 0 {
-		relays = slices.Concat(relays[first:first+1], relays[:first], relays[first+1:])
-	}
+	relays = slices.Insert(slices.DeleteFunc(relays, func(r trust.Relay) bool { return r.Machine == lead.Machine }), 0, lead)
 	for i, relay := range relays {
 		relays[i] = s.fromHere(relay)
 	}

@@ -32,6 +32,12 @@ func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
 	return relays
 }
 
+// From returns a depot's ranked relays, at least one, in the order in which the machine in a slot prefers them.
+func From(ranked []trust.Relay, caller uint32) []trust.Relay {
+	own := caller % uint32(len(ranked))
+	return slices.Concat(ranked[own:], ranked[:own])
+}
+
 // located adds the relay's ports at its roster address, after those that the log names. The relay may have moved since,
 // and a machine behind the same NAT may not reach the public address. Whoever answers must prove the relay's key.
 func located(head *trust.Sight, relay trust.Relay) trust.Relay {

@@ -59,7 +59,7 @@ func (m *Meetings) mayResend() bool {
 }
 
 // sendCall sends one copy, to the relays first. Linux's NAT may otherwise give the two destinations different ports.
-// Once the depot's first relays have all been asked, a copy goes through two.
+// From the third on a copy goes through two, so that all of the depot's first relays have been asked by then.
 func (c *Call) sendCall() {
 	m, r, relays := c.m, &c.route, 1
 	if r.copies++; len(r.untried) == 0 {
@@ -69,7 +69,7 @@ func (c *Call) sendCall() {
 	switch {
 	case c.callee.LinksOnly, r.copies == 1 && !onlyRelays && c.looksDirect():
 		relays = 0
-	case r.copies > circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
+	case r.copies >= circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
 		relays = 2
 	}
 	for range min(relays, len(r.untried)) {

@@ -114,15 +114,15 @@ func TestAStreamOutlivesItsPath(t *testing.T) {
 		kind, before, after string
 		fault               func(w *wan, a, b *site)
 	}{
-		"the relay dies":    {"random", "relayed", "relayed", func(w *wan, _, b *site) { w.firstRelay(b).m.node.PowerOff() }},
-		"the relay freezes": {"random", "relayed", "relayed", func(w *wan, _, b *site) { w.firstRelay(b).m.node.Pause() }},
-		"the relay swallows traffic": {"random", "relayed", "relayed", func(w *wan, _, b *site) {
+		"the relay dies":    {"random", "relayed", "relayed", func(w *wan, a, b *site) { w.firstRelay(a, b).m.node.PowerOff() }},
+		"the relay freezes": {"random", "relayed", "relayed", func(w *wan, a, b *site) { w.firstRelay(a, b).m.node.Pause() }},
+		"the relay swallows traffic": {"random", "relayed", "relayed", func(w *wan, a, b *site) {
 			w.passes = func(from *site, _ netip.AddrPort, d []byte) bool {
-				return from != w.firstRelay(b) || !lane.IsWireGuard(d)
+				return from != w.firstRelay(a, b) || !lane.IsWireGuard(d)
 			}
 		}},
-		"the relay is removed": {"random", "relayed", "relayed", func(w *wan, _, b *site) {
-			w.name(slices.DeleteFunc(slices.Clone(w.relays), func(r *site) bool { return r == w.firstRelay(b) })...)
+		"the relay is removed": {"random", "relayed", "relayed", func(w *wan, a, b *site) {
+			w.name(slices.DeleteFunc(slices.Clone(w.relays), func(r *site) bool { return r == w.firstRelay(a, b) })...)
 		}},
 		"the callee restarts":   {"random", "relayed", "relayed", func(_ *wan, _, b *site) { b.m.node.Restart() }},
 		"a NAT forgets a relay": {"random", "relayed", "relayed", func(_ *wan, a, _ *site) { a.nat.Forget() }},

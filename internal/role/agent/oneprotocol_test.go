@@ -168,7 +168,7 @@ func TestARelayThatFreezesBeforeTheConfirmCostsOneMoreHandshake(t *testing.T) {
 	w.passes = func(_ *site, _ netip.AddrPort, datagram []byte) bool {
 		if lane.TypeOf(datagram) == lane.Confirm {
 			w.passes = nil
-			w.firstRelay(b).m.node.Pause()
+			w.firstRelay(a, b).m.node.Pause()
 		}
 		return true
 	}

@@ -40,6 +40,7 @@ func (a *Agent) wrapCircuits() node.Env {
 		Guarded: func() node.Env { return a.guard },
 		Feed:    func() *feed.Feed { return a.feed },
 		Head:    a.Head,
+		Slot:    a.ownSlot,
 		Own:     a.credentialIfWhole,
 		Tunnel:  tunnel,
 		Lost:    a.lostCircuit,

@@ -145,8 +145,8 @@ func (f *relayedFleet) via(from, to *machine) (via circuit.Via, relay *machine) 
 }
 
 // firstRelay returns the one through which a machine is called first.
-func (f *relayedFleet) firstRelay(callee *machine) *machine {
-	first := circuit.Ranked(&f.net.State.Sight, trust.DepotOf(f.net.Credential(callee.keys).Depot))[0]
+func (f *relayedFleet) firstRelay(caller, callee *machine) *machine {
+	first := circuit.From(circuit.Ranked(&f.net.State.Sight, trust.DepotOf(f.net.Credential(callee.keys).Depot)), f.net.Credential(caller.keys).Slot)[0]
 	return f.relays[slices.IndexFunc(f.relays, func(m *machine) bool { return m.node.Key == first.Machine.Identity })]
 }
 
@@ -271,7 +271,7 @@ func TestALyingRelayOnlyDelaysACall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newRelayedFleet(t, 6, 2)
 			a, york := f.hidden("leeds", 3)[2], f.hidden("york", 4)
-			b, bystander, liar := york[2], york[3], f.firstRelay(york[2])
+			b, bystander, liar := york[2], york[3], f.firstRelay(a, york[2])
 			var earlier []byte
 			f.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 				return from != liar.node && to != liar.node || lie(m, f.net.Credential(bystander.keys).Slot, &earlier)
@@ -314,7 +314,7 @@ func TestARelayCannotPoseAsTheCallee(t *testing.T) {
 		t.Run(fmt.Sprint(ownIdentity), func(t *testing.T) {
 			f := newRelayedFleet(t, 12, 2)
 			a, b := f.hidden("leeds", 1)[0], f.hidden("york", 1)[0]
-			liar := f.firstRelay(b)
+			liar := f.firstRelay(a, b)
 			fake := &impostor{own: *f.net.Credential(liar.keys), shown: *f.net.Credential(b.keys), inlets: map[node.Link]node.Inlet{}}
 			if ownIdentity {
 				fake.shown.Identity = liar.node.Key

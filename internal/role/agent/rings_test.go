@@ -84,3 +84,18 @@ func TestDoorsThatAcknowledgeRingsAndDropThemAreBypassed(t *testing.T) {
 		}
 	}
 }
+
+func TestAServersCallersSpreadOverAllRelays(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 84, 6)
+	callers, server := w.hidden("leeds", 24), w.inner("york", "random")
+	for _, caller := range callers {
+		w.flows(caller, server, 8*roundTrip, "relayed")
+		w.world.Run(roundTrip) // or the server would take the last packet for the next caller's
+	}
+	for i, relay := range w.relays {
+		if circuits := relay.m.Relaying().Circuits; circuits != len(callers)/len(w.relays) {
+			t.Errorf("relay %d has %d of the %d circuits", i, circuits, len(callers))
+		}
+	}
+}

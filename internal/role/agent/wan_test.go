@@ -260,6 +260,6 @@ func (w *wan) relayWith(identity trust.PublicKey) *site {
 }
 
 // firstRelay returns the one through which a machine is called first.
-func (w *wan) firstRelay(callee *site) *site {
-	return w.relayWith(circuit.Ranked(&w.net.State.Sight, trust.DepotOf(callee.credential().Depot))[0].Machine.Identity)
+func (w *wan) firstRelay(caller, callee *site) *site {
+	return w.relayWith(circuit.From(circuit.Ranked(&w.net.State.Sight, trust.DepotOf(callee.credential().Depot)), caller.credential().Slot)[0].Machine.Identity)
 }
