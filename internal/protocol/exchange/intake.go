@@ -1,6 +1,9 @@
 package exchange
 
 import (
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,6 +15,8 @@ import (
 const (
 	// openedAtOnce requests are opened in one piece of work. While more than that wait, a caller is told that its request has come.
 	openedAtOnce = 32
+	// leastShare is the fewest that are worth a processor of their own.
+	leastShare = 4
 	// A request is dropped unopened once it has waited for longestUnopened, or if maxUnopened newer ones wait. Its caller has turned to another relay.
 	longestUnopened, maxUnopened = 500 * time.Millisecond, 4096
 )
@@ -73,11 +78,7 @@ func (x *Exchange) openSome() {
 	}
 	opener := x.opener
 	x.intake.opening = true
-	x.env.Apart(func() {
-		for _, r := range batch {
-			r.opened = opener.Open(r.datagram)
-		}
-	}, func() {
+	x.env.Apart(func() { openAll(opener, batch) }, func() {
 		for _, r := range batch {
 			if !x.take(r) {
 				r.strays.ReserveN(x.clock(), 1)
@@ -86,6 +87,28 @@ func (x *Exchange) openSome() {
 		x.intake.opening = false
 		x.openSome()
 	})
+}
+
+// openAll shares a batch among the processors.
+func openAll(opener *greeting.Opener, batch []*sealedRequest) {
+	var group sync.WaitGroup
+	for share := range slices.Chunk(batch, max(leastShare, (len(batch)-1)/runtime.GOMAXPROCS(0)+1)) {
+		open := func() {
+			datagrams := make([][]byte, len(share))
+			for i, r := range share {
+				datagrams[i] = r.datagram
+			}
+			for i, opened := range opener.Open(datagrams...) {
+				share[i].opened = opened
+			}
+		}
+		if len(share) == len(batch) {
+			open()
+		} else {
+			group.Go(open)
+		}
+	}
+	group.Wait()
 }
 
 func (in *intake) next() (r *sealedRequest) {

@@ -92,11 +92,17 @@ func (p *Party) sign(purpose string, transcript []byte, value codec.Value) []byt
 
 // verify decodes what sign made. The signer's key is a part of the value.
 func (p *Party) verify(purpose string, transcript, signed []byte, value codec.Value, signer *trust.PublicKey) bool {
+	claim, decoded := p.unsign(purpose, transcript, signed, value, signer)
+	return decoded && p.Verifier.Verify(claim.Key, claim.Statement, claim.Signature)
+}
+
+// unsign is verify, but returns the signature unchecked.
+func (p *Party) unsign(purpose string, transcript, signed []byte, value codec.Value, signer *trust.PublicKey) (claim trust.SignedStatement, decoded bool) {
 	end := len(signed) - len(trust.Signature{})
 	if end < 0 || codec.Decode(signed[:end], value) != nil {
-		return false
+		return claim, false
 	}
-	return p.Verifier.Verify(*signer, p.statement(purpose, transcript, signed[:end]), trust.Signature(signed[end:]))
+	return trust.SignedStatement{Key: *signer, Statement: p.statement(purpose, transcript, signed[:end]), Signature: trust.Signature(signed[end:])}, true
 }
 
 // An ephemeral is Noise's X25519 with a key pair that was made beforehand, so that a signature can cover the pair.

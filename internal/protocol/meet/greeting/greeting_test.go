@@ -162,10 +162,12 @@ func TestARequestProvesItsSenderToOneRelay(t *testing.T) {
 	relay, _ := newParty(3)
 	request := &Request{Credential: h.callers.Credential, Callee: 2, Datagram: h.outgoing.Call}
 	sealed := h.caller.SealRequest(request, relay.Identity.Public())
-	if opened := relay.Opener().Open(sealed); opened == nil || !bytes.Equal(codec.Encode(opened), codec.Encode(request)) {
+	forged := h.callee.SealRequest(request, relay.Identity.Public())
+	opened := relay.Opener().Open(nil, forged, sealed, forged)
+	if opened[2] == nil || !bytes.Equal(codec.Encode(opened[2]), codec.Encode(request)) {
 		t.Errorf("the relay read %+v", opened)
 	}
-	if h.callee.Opener().Open(sealed) != nil || relay.Opener().Open(h.callee.SealRequest(request, relay.Identity.Public())) != nil {
+	if h.callee.Opener().Open(sealed)[0] != nil || opened[0] != nil || opened[1] != nil || opened[3] != nil {
 		t.Error("another relay read the request, or another machine made it")
 	}
 }

@@ -64,9 +64,10 @@ func IsReceipt(datagram []byte) bool {
 
 const receiptSize = 28
 
-// An Opener reads the requests for one relay. It shares nothing with its Party, so another goroutine may use it.
+// An Opener reads the requests for one relay. It is safe for concurrent use.
 type Opener struct {
 	party  *Party
+	relay  trust.PublicKey
 	static noise.DHKey
 }
 
@@ -74,21 +75,44 @@ type Opener struct {
 func (p *Party) Opener() *Opener {
 	seed, identity := p.Identity.Seed(), p.Identity.Public()
 	public, _ := x25519.EdPublicKeyToX25519(identity[:]) // a key that comes from a seed is valid
-	return &Opener{&Party{Network: p.Network, Identity: p.Identity, Verifier: new(trust.Verifier)}, noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), Public: public}}
+	return &Opener{&Party{Network: p.Network}, identity, noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), Public: public}}
 }
 
-// Open returns nil unless the holder of the Request's identity key made the datagram for this relay. It may be a replay.
-func (o *Opener) Open(datagram []byte) *Request {
+// Open returns a Request for each datagram, which is nil unless the holder of its identity key made it for this relay. It may be a replay.
+// The signatures are checked together, which halves their cost.
+func (o *Opener) Open(datagrams ...[]byte) []*Request {
+	requests, claims := make([]*Request, len(datagrams)), make([]trust.SignedStatement, 0, len(datagrams))
+	for i, datagram := range datagrams {
+		if r, claim := o.unseal(datagram); r != nil {
+			requests[i], claims = r, append(claims, claim)
+		}
+	}
+	good := new(trust.Verifier).VerifyEach(claims)
+	for i := range requests {
+		if requests[i] == nil {
+			continue
+		}
+		if !good[0] {
+			requests[i] = nil
+		}
+		good = good[1:]
+	}
+	return requests
+}
+
+// unseal returns a Request with its signature unchecked, or nil.
+func (o *Opener) unseal(datagram []byte) (*Request, trust.SignedStatement) {
 	if lane.TypeOf(datagram) != lane.Request {
-		return nil
+		return nil, trust.SignedStatement{}
 	}
 	state := o.party.begin(new(ephemeral), noise.Config{Pattern: noise.HandshakeN, StaticKeypair: o.static})
 	signed, _, _, err := state.ReadMessage(nil, datagram[headerSize:])
-	r, relay := new(Request), o.party.Identity.Public()
-	if err != nil || !o.party.verify("relay request", slices.Concat(relay[:], state.PeerEphemeral()), signed, r, &r.Credential.Identity) {
-		return nil
+	r := new(Request)
+	claim, decoded := o.party.unsign("relay request", slices.Concat(o.relay[:], state.PeerEphemeral()), signed, r, &r.Credential.Identity)
+	if err != nil || !decoded {
+		return nil, claim
 	}
-	return r
+	return r, claim
 }
 
 // Hints tell a callee how to answer a Call that a relay brings. They stand in the place of the Call's tag, where agents of 0.9.1 ignore them.
