@@ -7,9 +7,13 @@ import (
 
 // events brings the loop what the forwarder has no route for.
 func (x *Exchange) events() lane.Events {
-	requests := new(circuit.Queue) // of their own, so that forged ones crowd out no traffic
+	calls, answers := new(circuit.Queue), new(circuit.Queue) // of their own, so that a rush of calls crowds out neither answers nor traffic
 	return lane.Events{
 		Requested: func(origin lane.Origin, datagram []byte) {
+			requests := calls
+			if lane.TagOf(datagram) != 0 {
+				requests = answers
+			}
 			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(way{origin: origin}, copies[0], x.strays) })
 		},
 		Stranded: func(tag lane.Tag, datagrams [][]byte) {
