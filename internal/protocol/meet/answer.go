@@ -28,6 +28,9 @@ type answer struct {
 	shown      [16]byte
 	at, waited time.Duration
 	rings      []ring
+	// rounds counts the times that it has been sent to relays, and roundAt is the last. Rings that come in a bunch are one round.
+	rounds  int
+	roundAt time.Duration
 	// nextDialAt is when the last copy that left on a link has had its time.
 	nextDialAt time.Duration
 }
@@ -146,15 +149,19 @@ func (m *Meetings) reply(in arrival, response []byte, a *answer, busy bool) {
 	m.SendProbe(in.from, response)
 }
 
-// answerRing sends to the relay first, as a caller does. Further rings for one Call show that UDP has not carried the Answer.
+// answerRing sends to the relay first, as a caller does. Later rings for one Call show that UDP has not carried the Answer.
+// Those that have waited together for a slow machine show nothing.
 func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool) {
 	r, hints := in.ring, greeting.HintsOf(in.call)
 	linksOnly := hints&greeting.LinksOnly != 0
 	deaf := hints&greeting.Unconfirmed != 0 && !m.hadUDPSince(m.Uptime()-longestLead) // by UDP its Answer would win again
 	onLink := linksOnly || deaf || hints&greeting.DepotOnLinks != 0 || m.LacksUDP()
+	if a != nil && (a.rounds == 0 || m.Uptime()-a.roundAt >= resendAfter/2) {
+		a.rounds, a.roundAt = a.rounds+1, m.Uptime()
+	}
 	var link *relayLink
 	switch {
-	case a != nil && (onLink || m.doubtsUDP(len(a.rings))):
+	case a != nil && (onLink || m.doubtsUDP(a.rounds-1)):
 		link = m.linkInTurn(in.relay, &a.nextDialAt)
 	case a == nil && (onLink || !busy && greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
 		link = m.linkTo(in.relay)

@@ -99,3 +99,16 @@ func TestAServersCallersSpreadOverAllRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowCalleeDoesNotTakeTheRingsThatWaitedForALackOfUDP(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 85, 6)
+	a, b := w.inner("leeds", "easy"), w.inner("york", "easy")
+	w.stream(w.inner("hull", "easy"), b, time.Second)
+	b.m.node.Pause()
+	w.stream(a, b, 1200*time.Millisecond)
+	b.m.node.Resume()
+	if w.flows(a, b, 4*roundTrip, "direct"); w.linksToRelays(b) > 0 {
+		t.Error("the callee has dialled a relay")
+	}
+}
