@@ -27,6 +27,8 @@ type attempt struct {
 	replyKey [32]byte
 	// request is the Call in its envelope for the relay.
 	request []byte
+	// receipted says that the relay has sent something back.
+	receipted bool
 
 	began, next time.Time
 	wait        time.Duration
@@ -60,6 +62,9 @@ func (m *member) call() []byte {
 func (a *attempt) transmit() {
 	if *relayed { // an agent seals each copy afresh
 		a.request = a.party.SealRequest(&greeting.Request{Credential: a.m.Credential, Callee: a.callee.Credential.Slot, ReplyKey: a.replyKey, Datagram: a.outgoing.Call}, relayKey())
+		if a.receipted {
+			lane.MaxTag.Mark(a.request) // it needs no further receipt
+		}
 		a.send(relayAddress, a.request)
 	} else {
 		a.send(a.callee.Credential.Address, a.outgoing.Call)
@@ -72,6 +77,7 @@ func (a *attempt) transmit() {
 
 // take returns the Confirm if a datagram brings the Answer.
 func (a *attempt) take(b []byte) []byte {
+	a.receipted = a.receipted || lane.TypeOf(b) == lane.Reply
 	if lane.TypeOf(b) == 0 || greeting.IDOf(b) != greeting.IDOf(a.outgoing.Call) {
 		return nil
 	}

@@ -1,7 +1,7 @@
 // Package forwarder has a relay's sockets, and moves its datagrams.
 //
 // It decides nothing. Package exchange gives it a route for each tag, and it forwards the datagrams
-// that come with that tag from that route's address, in the batches in which they came. It answers
+// that come with that tag from that route's address, a batch at a time. It answers
 // no datagram itself, and keeps nothing about a sender without a route.
 package forwarder
 
@@ -164,8 +164,7 @@ func (f *Forwarder) Send(to lane.Origin, datagrams [][]byte) {
 func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
 	var datagrams [][]byte
 	var origins []lane.Origin
-	var runs []tunnel.Run
-	send := func(to lane.Origin, run [][]byte) { runs = append(runs, tunnel.Run{To: to, Datagrams: run}) }
+	var out gathering
 	for {
 		var err error
 		datagrams, origins, err = socket.Receive(datagrams, origins)
@@ -174,9 +173,8 @@ func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
 		} else if err != nil {
 			time.Sleep(readPause)
 		}
-		runs = runs[:0]
-		f.forward(datagrams, origins, events, send)
-		socket.Send(runs)
+		f.forward(datagrams, origins, events, out.add)
+		socket.Send(out.take())
 	}
 }
 

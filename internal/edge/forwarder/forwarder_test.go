@@ -3,9 +3,11 @@ package forwarder
 import (
 	"bytes"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/circuit/lane"
 )
 
@@ -55,4 +57,20 @@ func FuzzAStrangerGetsNothingForwarded(f *testing.F) {
 			lane.Events{Requested: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
 			func(lane.Origin, [][]byte) { t.Error("forwarded") })
 	})
+}
+
+func TestABatchIsGatheredByReceiverInOrder(t *testing.T) {
+	var g gathering
+	for round := range lane.Tag(2) { // the second reuses the first one's memory
+		g.add(callee, [][]byte{packet(round + 1)})
+		g.add(caller, [][]byte{packet(round + 2)})
+		g.add(callee, [][]byte{packet(round + 3), packet(round + 4)})
+		want := []tunnel.Run{
+			{To: callee, Datagrams: [][]byte{packet(round + 1), packet(round + 3), packet(round + 4)}},
+			{To: caller, Datagrams: [][]byte{packet(round + 2)}},
+		}
+		if got := g.take(); !reflect.DeepEqual(got, want) {
+			t.Errorf("round %d gave %v", round, got)
+		}
+	}
 }

@@ -60,7 +60,7 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	}
 	b.caller = x.callerIn(r.Credential.Slot)
 	b.caller.circuits++
-	for greeting.TagOfTicket(b.ticket) == 0 || x.unanswered[greeting.TagOfTicket(b.ticket)] != nil || x.bridges[b.ticket] != nil {
+	for !greeting.ShowsTicket(greeting.TagOfTicket(b.ticket)) || x.unanswered[greeting.TagOfTicket(b.ticket)] != nil || x.bridges[b.ticket] != nil {
 		b.ticket = x.draw() &^ ringAgain
 	}
 	x.bridges[b.ticket], b.timer = b, x.env.After(joinWithin, b.expire)

@@ -3,6 +3,7 @@ package exchange
 import (
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
 )
 
 // events brings the loop what the forwarder has no route for.
@@ -11,7 +12,7 @@ func (x *Exchange) events() lane.Events {
 	return lane.Events{
 		Requested: func(origin lane.Origin, datagram []byte) {
 			requests := calls
-			if lane.TagOf(datagram) != 0 {
+			if greeting.ShowsTicket(lane.TagOf(datagram)) {
 				requests = answers
 			}
 			requests.Post(x.env, [][]byte{datagram}, func(copies [][]byte) { x.requested(way{origin: origin}, copies[0], x.strays) })

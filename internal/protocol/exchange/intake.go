@@ -44,12 +44,13 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 	if !x.worthOpening(r) {
 		return
 	}
-	if lane.TagOf(datagram) != 0 {
+	tag := lane.TagOf(datagram)
+	if greeting.ShowsTicket(tag) {
 		in.answers = append(in.answers[max(0, len(in.answers)+1-maxUnopened):], r)
 	} else {
 		in.calls = append(in.calls[max(0, len(in.calls)+1-maxUnopened):], r)
 	}
-	if len(in.calls) > openedAtOnce && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
+	if tag == 0 && len(in.calls) > openedAtOnce && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
 	x.openSome()
@@ -58,7 +59,7 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 // worthOpening is false for a copy, and for an answer to a call that no longer rings.
 func (x *Exchange) worthOpening(r *sealedRequest) bool {
 	tag := lane.TagOf(r.datagram)
-	return len(x.ports) > 0 && x.cfg.Own() != nil && !x.requests.has(greeting.IDOf(r.datagram)) && (tag == 0 || x.unanswered[tag] != nil) &&
+	return len(x.ports) > 0 && x.cfg.Own() != nil && !x.requests.has(greeting.IDOf(r.datagram)) && (!greeting.ShowsTicket(tag) || x.unanswered[tag] != nil) &&
 		x.env.Uptime()-r.at < longestUnopened && r.strays.TokensAt(x.clock()) >= 1
 }
 

@@ -155,10 +155,12 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 	r, hints := in.ring, greeting.HintsOf(in.call)
 	linksOnly := hints&greeting.LinksOnly != 0
 	deaf := hints&greeting.Unconfirmed != 0 && !m.hadUDPSince(m.Uptime()-longestLead) // by UDP its Answer would win again
-	onLink := linksOnly || deaf || hints&greeting.DepotOnLinks != 0 || m.LacksUDP()
-	if a != nil && (a.rounds == 0 || m.Uptime()-a.roundAt >= resendAfter/2) {
+	bunched := a != nil && a.rounds > 0 && m.Uptime()-a.roundAt < resendAfter/4
+	if a != nil && !bunched {
 		a.rounds, a.roundAt = a.rounds+1, m.Uptime()
 	}
+	advised := hints&greeting.DepotOnLinks != 0 && !bunched && m.Uptime() >= m.udp.worksUntil // a relay may only have taken slowness for that
+	onLink := linksOnly || deaf || advised || m.LacksUDP()
 	var link *relayLink
 	switch {
 	case a != nil && (onLink || m.doubtsUDP(a.rounds-1)):

@@ -146,6 +146,9 @@ func (c *Call) ask(relay trust.Relay, link *relayLink) {
 	if request == nil {
 		return
 	}
+	if c.route.hasUDP {
+		greeting.NoReceipt.Mark(request)
+	}
 	if r := &c.route; len(r.asked) == maxAsked {
 		delete(c.m.calls, r.asked[0].id)
 		r.asked = r.asked[1:]

@@ -52,6 +52,12 @@ func (p *Party) SealRequest(r *Request, relay trust.PublicKey) []byte {
 // TagOfTicket returns the part of a ticket that a callee's Request shows in clear, by which a busy relay tells it from a caller's. Agents of 0.9.1 show none.
 func TagOfTicket(ticket uint64) lane.Tag { return lane.Tag(ticket) & lane.MaxTag }
 
+// NoReceipt is the tag of a Request whose caller already knows that its datagrams get through. No ticket has it.
+const NoReceipt = lane.MaxTag
+
+// ShowsTicket reports whether a Request's tag is a callee's.
+func ShowsTicket(tag lane.Tag) bool { return tag != 0 && tag != NoReceipt }
+
 // Receipt returns what a busy relay sends for a Request that it has yet to open. It proves only that datagrams get through.
 func Receipt(request []byte) []byte {
 	return append(header(lane.Reply, receiptSize), request[headerSize:receiptSize]...)
