@@ -32,5 +32,5 @@ func (st *station) Roams(link node.Link) bool {
 // SetMobile says whether this machine is mobile, and whether its links rest.
 func (f *Feed) SetMobile(mobile, rests bool) {
 	f.mobile = mobile
-	f.Freshness.SetResting(rests)
+	f.SetResting(rests)
 }

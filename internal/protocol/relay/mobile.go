@@ -73,6 +73,7 @@ func (r *Relay) Relocate(address netip.AddrPort) {
 		presence = Unsure
 	}
 	*m = mobility{Relay: r, presence: presence, address: address, since: now, servedAt: now, gait: m.gait, awakeUntil: m.awakeUntil}
+	m.closeLinks()
 	r.repairIn(0)
 }
 
@@ -170,14 +171,30 @@ func (m *mobility) become(next Presence) {
 		m.chart.moved(0)
 		clear(m.failures)
 	}
-	for _, t := range slices.Clone(m.ties) {
-		if t.roams && next == Settled {
-			t.close() // a relay takes it for no door's
-		}
+	if next == Settled {
+		m.closeLinks()
 	}
 	if m.config.Placed != nil && (was == Mobile || next == Mobile || m.rounds > 0) {
 		m.env.Post(m.config.Placed)
 	}
+}
+
+// closeLinks ends those that carry pulses. A relay judges such a link by its first, and never takes it for a door's.
+func (m *mobility) closeLinks() {
+	for _, t := range slices.Clone(m.ties) {
+		if t.roams {
+			t.close()
+		}
+	}
+}
+
+// refuses reports whether the machine is no source for one that has dialled it. One of its own depot has shown that it is at a site.
+func (m *mobility) refuses(link node.Link) bool {
+	if m.presence == Mobile && m.isChild(link) {
+		m.become(Settled)
+		m.repairIn(0)
+	}
+	return m.quiet()
 }
 
 // keepLinks reports whether a relay serves the machine. It follows the best, unless it has another place meanwhile.

@@ -85,7 +85,7 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 // Serves reports whether the machine at the other end of a link may keep that as a standing one. If so, a leaf tells its parents,
 // a new child hears if doors are missing, and a head that follows another depot looks again at whether it needs a replica.
 func (r *Relay) Serves(link node.Link) bool {
-	if r.mobility.quiet() {
+	if r.mobility.refuses(link) {
 		return false
 	}
 	r.unserve(link) // it is no longer a quiet one

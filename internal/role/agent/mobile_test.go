@@ -248,7 +248,13 @@ func TestTrafficGoesOnThroughTenChangesOfNetworkWithNoBlock(t *testing.T) {
 		server := w.leaf("centre", "public")
 		van, _ := w.driver(4)
 		w.stream(server, van, 3*time.Second)
-		height := w.net.State.Height()
+		height, dials := w.net.State.Height(), 0
+		w.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+			if _, first := m.(*wire.Introduce); first && from == van.m.node {
+				dials++
+			}
+			return true
+		}
 		for i := range 10 {
 			w.beacon(w.replica.Env().Now())
 			van.roam()
@@ -256,8 +262,8 @@ func TestTrafficGoesOnThroughTenChangesOfNetworkWithNoBlock(t *testing.T) {
 				t.Errorf("with %d relays, change %d stopped the traffic for %v", relays, i, gap)
 			}
 		}
-		if w.beat(time.Minute); w.net.State.Height() != height {
-			t.Errorf("%d blocks were sealed", w.net.State.Height()-height)
+		if w.beat(time.Minute); w.net.State.Height() != height || relays > 1 && dials > 20 {
+			t.Errorf("%d blocks were sealed, and it made %d links", w.net.State.Height()-height, dials)
 		}
 	}
 }
@@ -416,4 +422,22 @@ func TestAMobileMachineWithTrafficSoonNoticesThatItsCarrierHasDroppedItsLinks(t 
 			t.Errorf("a denial took %v", took)
 		}
 	}
+}
+
+func TestAMachineInASubnetOfItsOwnSettlesWhenItsDepotStarts(t *testing.T) {
+	w := newWAN(t, 15, 2)
+	york := w.hidden("york", 3)
+	first := york[0].unplug()
+	first.moveTo(first.nat, netip.MustParseAddr("10.50.1.1"))
+	w.await(time.Minute, "the address in the log", func() bool { return first.credential().Address == first.m.node.Address() })
+	w.keepFresh(10 * time.Second)
+	york[1].m.flush()
+	york[1].m.node.PowerOff()
+	york[2].m.node.PowerOff()
+	first.m.node.Restart()
+	if w.keepFresh(30 * time.Second); !first.isMobile() {
+		t.Fatal("the test needs it to guess wrongly")
+	}
+	york[1].m.node.Restart()
+	w.await(3*time.Second, "a door", first.m.isDoor)
 }

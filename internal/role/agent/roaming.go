@@ -91,14 +91,14 @@ func (r *roaming) look() {
 			r.part()
 		}
 	case r.address != was:
-		if a.relay.Relocate(r.address); r.address != r.last {
+		a.relay.Relocate(r.address)
+		if r.address != r.last {
 			r.since = now
 		}
 		if left := r.last; r.parted || left.IsValid() && left != r.address && (mobile || !a.moving.usable(left.Addr()).IsValid()) {
-			r.part()
-			a.env.Post(r.rejoin)
+			r.rejoin()
 		} else if r.lostAt > 0 {
-			a.env.Post(a.relay.Moved) // its dials have failed meanwhile
+			a.relay.Moved() // its dials have failed meanwhile
 		}
 	}
 	if r.address.IsValid() {
@@ -116,9 +116,6 @@ func (r *roaming) part() {
 
 func (r *roaming) rejoin() {
 	a := r.agent
-	if !r.parted {
-		return
-	}
 	a.env.Log().Info("the machine has a new network, and asks what it has missed", "address", r.address.Addr())
 	r.parted = false
 	a.relay.Moved()
