@@ -207,4 +207,5 @@ Each entry records one design decision: the problem, the options and what failed
 - [A contact stays in datagrams](one-contact-protocol.md)
 - [One ring for a call, and a relay on all its cores](rings-and-relays.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
+- [Machines that end by themselves](machines-that-end.md)
 - [Verified names, and how queries reach the agent](verified-names.md)

@@ -34,7 +34,7 @@ Nothing here was chosen by speed. The sizes are of encoded values.
 - Its block still carries each machine's credential, about 230 kB for 1,000, because readers of the log take names from there.
 - The old rules are in `core/trust/old_*.go`, and not in `migrate`. They share `run` with the new ones, and moving them would export its state.
 - No statement or block of version 4 holds a stand-in, but a server's directory still uses one for a machine whose credential is lost.
-- Ends by time have no formats yet. [Tags and access rules](tags-in-the-log.md) have an entry of their own.
+- [Ends](machines-that-end.md), and [tags and access rules](tags-in-the-log.md), have entries of their own.
 
 ## Wrong guesses
 

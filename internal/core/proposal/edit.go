@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -42,6 +43,9 @@ type Edit struct {
 
 	// ReturnsPerDay goes back to its default if negative.
 	ReturnsPerDay *int `json:"returns_per_day,omitempty"`
+	// ExpireAfter and ExpireRate are as in the settings.
+	ExpireAfter *uint64 `json:"expire_after_seconds,omitempty"`
+	ExpireRate  *uint8  `json:"expire_rate,omitempty"`
 	// EndOldAgents ends support for agents of 0.9.1.
 	EndOldAgents bool `json:"end_old_agents,omitempty"`
 	// Reserve and Unreserve add and remove ranges from which no new machine gets its mesh address.
@@ -158,6 +162,7 @@ func (e *Edit) ApplySettings(head *trust.Summary) *trust.Settings {
 	if e.ReturnsPerDay != nil {
 		next.FixedReturns, next.ReturnsPerDay = *e.ReturnsPerDay >= 0, uint32(min(max(0, *e.ReturnsPerDay), math.MaxInt32))
 	}
+	next.ExpireAfter, next.ExpireRate = *cmp.Or(e.ExpireAfter, &next.ExpireAfter), *cmp.Or(e.ExpireRate, &next.ExpireRate)
 	next.Reserved = slices.DeleteFunc(next.Reserved, func(p netip.Prefix) bool { return slices.Contains(e.Unreserve, p) })
 	for _, reserved := range e.Reserve {
 		if !slices.Contains(next.Reserved, reserved) {

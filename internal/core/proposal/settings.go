@@ -9,15 +9,18 @@ import (
 	"meshlock/internal/core/trust"
 )
 
+// LeastIdle is the fewest seconds of silence after which a machine can be made to end.
+const LeastIdle = 10
+
 // checkSettings refuses new settings that the log would not take, or that no node would act on.
 func (p *Proposal) checkSettings() error {
 	current, next := &p.Summary().Extension.Settings, p.Change().Settings
 	switch {
 	case next == nil:
 		return nil
-	case next.ExpireAfter != current.ExpireAfter || next.ExpireRate != current.ExpireRate:
-		return fmt.Errorf("%w: this release enforces no expiry", trust.ErrBadSettings)
-	case len(next.Tags) > len(current.Tags) && !next.OldAgentsEnded:
+	case next.ExpireAfter > 0 && next.ExpireAfter < LeastIdle, next.ExpireRate > 100:
+		return fmt.Errorf("%w: expiry takes at least %d seconds, and at most 100%% of a depot", trust.ErrBadSettings, LeastIdle)
+	case (len(next.Tags) > len(current.Tags) || next.ExpireAfter > current.ExpireAfter) && !next.OldAgentsEnded:
 		return trust.ErrOldAgents
 	}
 	return cmp.Or(p.Change().CheckSettings(p.Summary()), checkAccess(current, next))
@@ -46,7 +49,7 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 	case 0:
 		d.add("Stop suspending machines that stay away.")
 	default:
-		d.add("Suspend each machine that has been silent for %s, and revoke it after as long again.", describeSeconds(next.ExpireAfter))
+		d.add("Suspend each machine that has been silent for %s, and revoke it after as long again. Silence so far counts too: `meshlock list --idle` shows it.", describeSeconds(next.ExpireAfter))
 	}
 	if next.ExpireRate != old.ExpireRate {
 		d.add("Let up to %d%% of a depot be suspended in a day for staying away.", cmp.Or(next.ExpireRate, trust.DefaultExpireRate))
@@ -73,8 +76,13 @@ func describeRelays(s *trust.Settings) (relays []string) {
 
 func describeSeconds(seconds uint64) string {
 	const day = uint64(24 * time.Hour / time.Second)
-	if seconds%day == 0 {
+	switch {
+	case seconds == day:
+		return "a day"
+	case seconds%day == 0:
 		return fmt.Sprintf("%d days", seconds/day)
+	case seconds < day:
+		return fmt.Sprintf("LESS THAN A DAY (%v)", time.Duration(seconds)*time.Second)
 	}
-	return fmt.Sprintf("%d seconds", seconds)
+	return fmt.Sprintf("%d days and %v", seconds/day, time.Duration(seconds%day)*time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/roster"
 )
 
@@ -16,7 +17,9 @@ type run struct {
 	summary   Summary
 	authority Hash
 	// opened is the checkpoint that opened the epoch.
-	opened  *Checkpoint
+	opened *Checkpoint
+	// lineage is the parent block's.
+	lineage lineage.Lineage
 	roster  *roster.Draft
 	effects []Effect
 	// pending holds the signatures on which the changes so far rest.
@@ -35,7 +38,7 @@ func (r *run) begin(parent Hash) {
 	if extension := &r.summary.Extension; r.summary.Authority.HasTickets() {
 		extension.History = extension.History.Append(r.height, parent)
 	}
-	r.height, r.effects = r.height+1, nil
+	r.height, r.effects, r.lineage = r.height+1, nil, r.summary.Extension.Lineage
 	r.summary.beginTickets()
 }
 

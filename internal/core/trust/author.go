@@ -15,6 +15,8 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 			errs[i] = t.CheckApproved(v, u)
 		case u.Kind == KindReturn:
 			errs[i] = t.Authority().CheckQuorum(v, u.Return.Statement(t.Network), u.Votes)
+		case u.Kind == KindEnd:
+			errs[i] = v.check(t.Summary.ballots(nil, t.Network, u))
 		case u.Kind == KindRestore: // it has no author: see Directory.CheckRestoration
 		case u.Kind == KindBind: // only a leader makes one
 			errs[i] = ErrMalformed

@@ -124,40 +124,53 @@ func NewEnd(e *Ending, ballots []Ballot) Update {
 	return Update{Kind: KindEnd, Ending: e, Ballots: ballots}
 }
 
-// CheckEnding says why the block after this head could not hold an Ending, if so.
-func (t *Trail) CheckEnding(e *Ending) error { return e.fits(t.Height() + 1) }
+// fits reports whether the block at a height may hold the Ending.
+func (e *Ending) fits(height uint64) bool { return e.Seen < height && height-e.Seen <= endingLife }
 
-func (e *Ending) fits(height uint64) error {
-	if e.Seen >= height || height-e.Seen > endingLife {
-		return ErrNothingToDo
-	}
-	return nil
-}
-
-func (r *run) authorizeEnd(u *Update) error {
-	if err := u.Ending.fits(r.height); err != nil {
-		return err
-	}
-	authority, pending, weight := &r.summary.Authority, r.pending, 0
+// ballots adds the signatures of an end's ballots to those to be checked, if they are a quorum's.
+func (s *Summary) ballots(pending []signed, network Hash, u *Update) ([]signed, error) {
+	authority, weight := &s.Authority, 0
 	for i := range u.Ballots {
 		b := &u.Ballots[i]
 		if authority.Weight(b.Signer) == 0 || i > 0 && b.Signer <= u.Ballots[i-1].Signer {
-			return ErrNoQuorum
+			return nil, ErrNoQuorum
 		}
 		weight += authority.Weight(b.Signer)
-		pending = append(pending, bySigner(authority.Signers[b.Signer].SealingKey, u.Ending.Statement(r.network, &r.summary, b), b.Signature))
+		pending = append(pending, bySigner(authority.Signers[b.Signer].SealingKey, u.Ending.Statement(network, s, b), b.Signature))
 	}
 	if weight < authority.Quorum() {
-		return ErrNoQuorum
+		return nil, ErrNoQuorum
 	}
-	r.pending = pending
-	return nil
+	return pending, nil
 }
 
-// MayEnd reports whether the rules let an item of an Ending take effect at this head, if a quorum is for it.
+func (r *run) authorizeEnd(u *Update) error {
+	if !u.Ending.fits(r.height) {
+		return ErrNothingToDo
+	}
+	// The ballots go by the parent's run. In a quiet log the signers' starts wait for this very block.
+	voted := Summary{Authority: r.summary.Authority, Extension: Extension{Lineage: r.lineage}}
+	pending, err := voted.ballots(r.pending, r.network, u)
+	if err == nil {
+		r.pending = pending
+	}
+	return err
+}
+
+// EndsAny reports whether an end would take effect in the next block, if its signatures are good.
+func (s *State) EndsAny(u *Update) bool {
+	for item := range u.Ending.Machines {
+		if s.MayEnd(u.Ending, item) && s.Authority().Carried(u.Ballots, item) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayEnd reports whether the rules let an item of an Ending take effect in the next block, if a quorum is for it.
 func (s *State) MayEnd(e *Ending, item int) bool {
 	entry := s.Roster.Entry(e.Machines[item].Slot)
-	return e.Ref(item).In(entry) && e.refusal(s.Settings(), item, entry) == 0
+	return e.fits(s.Height()+1) && e.Ref(item).In(entry) && e.refusal(s.Settings(), item, entry) == 0
 }
 
 func (e *Ending) refusal(settings *Settings, item int, entry roster.Entry) Refusal {

@@ -61,7 +61,7 @@ func TestA6BallotsCannotBeKeptForLater(t *testing.T) {
 	n.Commit(n.Set(func(s *trust.Settings) { s.ExpireAfter *= 2 }))
 	proposing(t, n, "after a change of policy", idle, trust.ErrBadSignature)
 	idle = n.End(trust.CauseIdle, ms[1])
-	n.BeginRun("restored")
+	n.BeginRun("restarted", n.End(trust.CauseIdle, ms[2]))
 	proposing(t, n, "in another run", idle, trust.ErrBadSignature)
 	idle = n.End(trust.CauseIdle, ms[1])
 	for range 1024 {

@@ -78,6 +78,8 @@ paths:
                 depot: {type: string, description: "The only depot that it admits to. A permit for several depots must name one."}
                 uses: {type: integer, minimum: 1, default: 1}
                 lifetime_seconds: {type: integer, minimum: 0, description: "The default is the longest that the permit allows."}
+                member_for_seconds: {type: integer, minimum: 0, description: "Each of its machines is revoked this long after it has joined."}
+                ephemeral_seconds: {type: integer, minimum: 0, description: "Its machines leave when they stop, and end after this much silence, which is at least 10."}
       responses:
         "200":
           description: The token, which the log has.
@@ -128,6 +130,7 @@ paths:
           in: query
           description: By default, machines that have gone are listed only for a whole name.
           schema: {type: string, enum: [trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left, any]}
+        - {name: idle_seconds, in: query, description: "Only those that this signer has asked for in vain for that long. The call then takes a few seconds.", schema: {type: integer, minimum: 1}}
         - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}}
         - $ref: "#/components/parameters/local"
@@ -405,6 +408,9 @@ components:
         label: {type: string}
         depot: {type: string}
         tags: {$ref: "#/components/schemas/Texts", description: "Those that its machines get."}
+        member_for_seconds: {type: integer, description: "Each of its machines is revoked this long after it has joined."}
+        ephemeral_seconds: {type: integer, description: "Its machines leave when they stop, and end after this much silence."}
+        replaces: {type: string, description: "The machine that is revoked when it is used."}
         uses: {type: integer}
         used: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}
@@ -454,6 +460,16 @@ components:
         voucher: {type: string}
         vouched: {type: integer, description: "A height."}
         tags: {$ref: "#/components/schemas/Texts", description: "Those that it has, or had when it went."}
+        member_until: {$ref: "#/components/schemas/Time", description: "When the signers revoke it unasked."}
+        ephemeral_seconds: {type: integer, description: "It leaves when it stops, and ends after this much silence."}
+        last_seen:
+          description: What this signer has observed. Only one machine, or a list of the idle, has it.
+          type: object
+          required: [unheard_seconds, counted_seconds]
+          properties:
+            at: {$ref: "#/components/schemas/Time"}
+            unheard_seconds: {type: integer, description: "For how long the signer has since asked for it in vain."}
+            counted_seconds: {type: integer, description: "The part of that in which others of its site answered."}
         chain: {$ref: "#/components/schemas/Texts"}
         revoked: {$ref: "#/components/schemas/Decision"}
         suspended:
@@ -465,7 +481,8 @@ components:
             time: {$ref: "#/components/schemas/Time"}
             by: {$ref: "#/components/schemas/Texts"}
             note: {$ref: "#/components/schemas/Note"}
-            resumable_by: {type: string, description: "The signer that may resume it alone, if it may give its tags. Without one, that takes approvals."}
+            cause: {type: string, enum: [idle], description: "Set if nobody commanded it."}
+            resumable_by: {type: string, description: "The signer that may resume it alone, or `any signer`, if it may give its tags. Without one, that takes approvals."}
         cut_off: {type: boolean, description: "It has gone, and a stolen signer had vouched for it after its cut-off, so it cannot be reinstated."}
         suspending: {type: boolean, description: "It is blocked only by a suspension that is not sealed yet."}
         reinstatements:
@@ -485,6 +502,7 @@ components:
         time: {$ref: "#/components/schemas/Time", description: "By the coordinator's clock."}
         by: {$ref: "#/components/schemas/Texts"}
         note: {$ref: "#/components/schemas/Note"}
+        cause: {type: string, enum: [time, abandoned], description: "Set if nobody commanded it. `by` then names the voters."}
 
     Note:
       type: object
@@ -575,6 +593,7 @@ components:
         polled: {type: boolean}
         answers_since: {$ref: "#/components/schemas/Time"}
         suspended: {type: integer}
+        asking_to_come_back: {$ref: "#/components/schemas/Reports", description: "Machines that were suspended as idle, and run again."}
         reported_conditions: {type: object, additionalProperties: {type: integer}}
         reported_releases: {type: object, additionalProperties: {type: integer}}
         depots:

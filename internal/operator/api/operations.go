@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -39,7 +40,7 @@ var (
 		{"GET /v1/tokens", []string{control.ScopeRead, control.ScopeTokens}, []string{"all", "after", "limit", "local", "timeout"}, (*call).listTokens},
 		{"DELETE /v1/tokens/{id}", []string{control.ScopeWithdraw, control.ScopeTokens}, []string{"timeout"}, (*call).withdrawToken},
 		{"GET /v1/fleet", reads, []string{"depot", "all", "cached", "local", "timeout"}, (*call).showFleet},
-		{"GET /v1/machines", reads, []string{"name", "depot", "tag", "state", "after", "limit", "local", "timeout"}, (*call).listMachines},
+		{"GET /v1/machines", reads, []string{"name", "depot", "tag", "state", "idle_seconds", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
 		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
 		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, following(control.Revoke)},
@@ -77,13 +78,14 @@ type machinePage struct {
 func (c *call) listMachines() error {
 	var after trust.PublicKey
 	limit, err := c.number("limit", defaultPage, maxPage)
-	if err := cmp.Or(err, c.text("after", &after)); err != nil {
+	idle, badIdle := c.number("idle_seconds", 0, math.MaxInt32)
+	if err := cmp.Or(err, badIdle, c.text("after", &after)); err != nil {
 		return err
 	}
 	if err := c.requireCurrent(); err != nil {
 		return err
 	}
-	list, err := c.service.List(c.r.Context(), control.Query{Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
+	list, err := c.service.List(c.r.Context(), control.Query{Idle: time.Duration(idle) * time.Second, Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
 		Tags: strings.FieldsFunc(c.query.Get("tag"), func(r rune) bool { return r == ',' }), Page: control.Page{After: after, Limit: limit + 1, Depots: c.service.Depots}})
 	page := machinePage{Listing: list}
 	if len(list.Machines) > limit {

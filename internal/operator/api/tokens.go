@@ -13,9 +13,11 @@ import (
 
 func (c *call) issueToken() error {
 	body := struct {
-		Depot   string `json:"depot"`
-		Uses    uint32 `json:"uses"`
-		Seconds uint32 `json:"lifetime_seconds"`
+		Depot     string `json:"depot"`
+		Uses      uint32 `json:"uses"`
+		Seconds   uint32 `json:"lifetime_seconds"`
+		MemberFor uint32 `json:"member_for_seconds"`
+		Ephemeral uint32 `json:"ephemeral_seconds"`
 	}{Uses: 1}
 	if err := c.readBody(&body); err != nil {
 		return err
@@ -29,7 +31,7 @@ func (c *call) issueToken() error {
 		return err
 	}
 	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Seed: permit.TokenSeed(secret, key),
-		Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds})
+		Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds, MemberFor: body.MemberFor, Ephemeral: body.Ephemeral})
 	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
 	return c.answer(http.StatusOK, token, err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
@@ -12,6 +13,9 @@ import (
 func (r *Result) TagsOf(slot uint32) []string {
 	return r.stateAt.Settings().TagNames(r.stateAt.Roster.Entry(slot).Binding.Tags)
 }
+
+// TermOf returns the term of the machine in a slot at the chosen head.
+func (r *Result) TermOf(slot uint32) roster.Term { return r.stateAt.Roster.Entry(slot).Binding.Term }
 
 // Rules returns the access rules at the chosen head.
 func (r *Result) Rules() *rules.Set {

@@ -190,6 +190,8 @@ type Server struct {
 	Machines []*trust.Credential
 	// Refused gives the Refused of a machine's report.
 	Refused func(*trust.Credential) string
+	// Idle, if set, reports whether a machine is suspended for having stayed away.
+	Idle func(*trust.Credential) bool
 	// Denials is the digest of the open ones.
 	Denials [8]byte
 	// ReachesFleet says that answers can come back.
@@ -238,7 +240,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Answer == control.Unreached && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
-		if leavesOut(&fleet, &report, q) {
+		if leavesOut(&fleet, &report, q, func() bool { return s.Idle != nil && s.Idle(k) }) {
 			continue
 		}
 		if _, known := depots[depot]; !known {
@@ -273,9 +275,11 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 }
 
 // leavesOut reports whether no answer is wanted of a machine, and counts it if it is suspended.
-func leavesOut(fleet *control.Fleet, report *control.MachineReport, q control.FleetQuery) bool {
+func leavesOut(fleet *control.Fleet, report *control.MachineReport, q control.FleetQuery, idle func() bool) bool {
 	if report.Refused == control.StateSuspended {
-		fleet.Suspended++
+		if fleet.Suspended++; report.Reported() && q.Limit > 0 && idle() {
+			fleet.Returning = append(fleet.Returning, *report)
+		}
 		return true
 	}
 	return q.Denials && report.Refused == control.StateBlocked

@@ -299,7 +299,7 @@ func (q auditQuestion) report(r *audit.Result) (auditReport, error) {
 			continue
 		}
 		described := query.Credential(r.Authority, k)
-		described.Tags = r.TagsOf(k.Slot)
+		described.Tags, described.Term = r.TagsOf(k.Slot), control.TermOf(r.TermOf(k.Slot))
 		if earlier := r.Earlier[k.Slot]; earlier != nil {
 			described.Name, described.Depot = earlier.Name, earlier.Depot
 		}

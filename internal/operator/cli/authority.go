@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -240,6 +241,7 @@ func (a *app) policyCommand() *cobra.Command {
 	var policy policyFlags
 	var upgrade upgradeFlags
 	var ranges rangeFlags
+	var expiry expiryFlags
 	var returns string
 	set := &cobra.Command{
 		Use:   "set",
@@ -255,7 +257,7 @@ func (a *app) policyCommand() *cobra.Command {
 					return invalid("--returns-per-day takes a whole number or `default`, not %q", returns)
 				}
 			}
-			if err := a.editRanges(&edit, &ranges); err != nil {
+			if err := cmp.Or(expiry.edit(&edit), a.editRanges(&edit, &ranges)); err != nil {
 				return err
 			}
 			return a.setPolicy(edit, &upgrade)
@@ -264,8 +266,9 @@ func (a *app) policyCommand() *cobra.Command {
 	policy.bind(set)
 	upgrade.bind(set)
 	ranges.bind(set)
+	expiry.bind(set)
 	set.Flags().StringVar(&returns, "returns-per-day", "", "the `number` of spent tickets that come back to each signer in a day; 0 means none, and default means its budget")
-	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "returns-per-day", "reserve", "unreserve", "rules", "end-old-agents")
+	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "returns-per-day", "expire-after", "expire-rate", "reserve", "unreserve", "rules", "end-old-agents")
 	cmd := &cobra.Command{
 		Use:   "policy",
 		Short: "Show or change what it takes to seal, approve and revoke",
@@ -282,6 +285,7 @@ func (a *app) policyCommand() *cobra.Command {
 				table.Row("approvals", authority.Approvals, "signers approve a change")
 				table.Row("budget", authority.Budget, "machines that one signer may revoke or suspend alone")
 				table.Row("returns", authority.ReturnsPerDay, "spent tickets come back to each signer in a day")
+				expiryRow(table, authority)
 				for _, reserved := range authority.Reserved {
 					table.Row("reserved", reserved, "has no address for a new machine")
 				}

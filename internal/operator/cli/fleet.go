@@ -69,7 +69,7 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	if fleet.Suspended > 0 {
-		a.say("                and %d suspended, which cannot be asked", fleet.Suspended)
+		a.say("                and %d suspended", fleet.Suspended)
 	}
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
 	if fleet.Required < fleet.Height {
@@ -96,6 +96,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 		a.say("                %d on release %s", fleet.Releases[release], release)
 	}
 	a.printAnswers(fleet.Listed, fleet.Unlisted)
+	a.printReturning(fleet.Returning)
 	a.printUnsealed(fleet)
 	a.printTrial(fleet.Trial)
 }

@@ -55,6 +55,9 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
+	if token.Name != "" {
+		return invalid("the token replaces %q, so the copies of an image cannot share it", token.Name).WithHint("give it to `meshlock join` on that one machine")
+	}
 	who, err := flags.who(token.Grant.Depot)
 	if err != nil {
 		return err

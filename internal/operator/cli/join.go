@@ -70,6 +70,9 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
+	if flags.name = cmp.Or(flags.name, token.Name); token.Name != "" && trust.FoldName(composed(flags.name)) != trust.FoldName(token.Name) {
+		return invalid("the token replaces %q, and admits only a machine of that name", token.Name).WithHint("leave --name out")
+	}
 	var machine control.Machine
 	err = a.enrol(flags, token.Grant.Depot, func(who control.Enrolment) (err error) {
 		machine, err = call(a, a.agent(), control.JoinRoute, control.JoinRequest{Enrolment: who, Token: token.Reveal()})
@@ -90,6 +93,9 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 		for _, trouble := range status.Agent.Troubles {
 			a.note("Warning: %s. To mend it, %s.", trouble.Detail, trouble.Next)
 		}
+	}
+	if ends := machine.Ends(); ends != "" {
+		a.note("Its membership ends %s.", ends)
 	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,13 +28,14 @@ func init() { register(groupAnswers, (*app).listCommand, (*app).showCommand, (*a
 func (a *app) listCommand() *cobra.Command {
 	var q control.Query
 	var asCSV bool
+	var idle uint32
 	var token, tokenFile string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls", "machines"},
 		Short:   "List machines by name, depot, tag, key, signer, token or state (on a signer or replica)",
-		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
+		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --idle 30d\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			if asCSV && a.json {
@@ -52,7 +54,11 @@ func (a *app) listCommand() *cobra.Command {
 					return unlisted
 				}
 			}
-			list, err := a.service(a.ledger()).List(a.ctx, q)
+			client := a.ledger()
+			if q.Idle = time.Duration(idle) * time.Second; idle > 0 {
+				client = a.signer()
+			}
+			list, err := a.service(client).List(a.ctx, q)
 			if err != nil {
 				return err
 			}
@@ -63,6 +69,7 @@ func (a *app) listCommand() *cobra.Command {
 			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
 				defer a.noteUnheard(list.Vantage)
 			}
+			defer a.noteUnwitnessed(machines)
 			if asCSV {
 				return cmp.Or(printMachinesCSV(a.out, machines), incomplete)
 			}
@@ -82,6 +89,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, suspended, reinstated, unknown, revoked, left or any (default: all that are in the roster)")
 	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
+	flags.Var((*seconds)(&idle), "idle", "only those that this signer has asked for in vain for this long, such as 30d")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
 	cmd.MarkFlagsMutuallyExclusive("tag", "untagged")
@@ -156,9 +164,14 @@ func (a *app) selectTokens(q *control.Query, name, file string) error {
 
 func (a *app) printMachines(machines []control.Machine) {
 	tagged := slices.ContainsFunc(machines, func(m control.Machine) bool { return len(m.Tags) > 0 })
-	table := a.table(andCell(tagged, "TAGS", "NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")...)
+	ending := slices.ContainsFunc(machines, func(m control.Machine) bool { return m.Term != control.Term{} })
+	seen := slices.ContainsFunc(machines, func(m control.Machine) bool { return m.LastSeen != nil })
+	row := func(tags, ends, lastSeen string, cells ...any) []any {
+		return andCell(seen, lastSeen, andCell(ending, ends, andCell(tagged, tags, cells...)...)...)
+	}
+	table := a.table(row("TAGS", "ENDS", "LAST SEEN", "NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")...)
 	for _, m := range machines {
-		table.Row(andCell(tagged, tagsCell(m.Tags), m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))...)
+		table.Row(row(tagsCell(m.Tags), endsCell(m.Term), seenCell(&m), m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))...)
 	}
 	table.Flush()
 }
@@ -167,7 +180,7 @@ func printMachinesCSV(out io.Writer, machines control.Machines) error {
 	texts, err := encodeInParts(machines, machineRows)
 	if err == nil {
 		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
-			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason", "tags"}})
+			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason", "tags", "ends", "last seen"}})
 	}
 	if err != nil {
 		return err
@@ -180,7 +193,7 @@ func machineRows(machines control.Machines) ([]byte, error) {
 	for _, m := range machines {
 		row := []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
 			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()}
-		rows = append(rows, append(append(row, revokedCells(m.Revoked)...), tagsCell(m.Tags)))
+		rows = append(rows, append(append(row, revokedCells(m.Revoked)...), tagsCell(m.Tags), endsCell(m.Term), seenCell(&m)))
 	}
 	var text bytes.Buffer
 	err := sheet.Write(&text, rows)
@@ -228,6 +241,7 @@ func (a *app) showCommand() *cobra.Command {
 					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
 					table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
 				}
+				termRows(table, &m)
 				decisionRows(table, &m)
 				table.Flush()
 				a.printChain(&m, from.LockOff)

@@ -336,13 +336,14 @@ func (a *app) tokenFetch() *cobra.Command {
 	var permitFile string
 	var wanted wire.TokenWanted
 	var lifetime duration
+	var life control.Life
 	cmd := &cobra.Command{
 		Use:     "fetch --permit FILE",
 		Short:   "Get a token from a signer over the network, with a permit",
-		Args:    noSecretArgument,
+		Args:    noArgumentBut(&life),
 		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
-			if err := service.CheckTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
+			if err := service.CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)
 			}
 			text, err := a.readFile(permitFile)
@@ -355,7 +356,7 @@ func (a *app) tokenFetch() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
 			defer cancel()
-			wanted.Depot = composed(wanted.Depot)
+			wanted.Depot, wanted.MemberFor, wanted.Idle = composed(wanted.Depot), life.MemberFor, life.Ephemeral
 			wanted.Seconds = uint32(min((time.Duration(lifetime)+time.Second-1)/time.Second, 1<<31))
 			token, err := held.Fetch(ctx, wanted)
 			if errors.Is(err, permit.ErrRefused) {
@@ -363,7 +364,9 @@ func (a *app) tokenFetch() *cobra.Command {
 			} else if err != nil {
 				return control.Errorf(control.Unavailable, "%v", err)
 			}
-			return a.printToken(query.NewToken(token, ""))
+			described := query.NewToken(token, "")
+			described.Life = life
+			return a.printToken(described)
 		}),
 	}
 	flags := cmd.Flags()
@@ -371,6 +374,7 @@ func (a *app) tokenFetch() *cobra.Command {
 	flags.Uint32Var(&wanted.Uses, "uses", 1, "how many machines may join with it")
 	flags.StringVar(&wanted.Depot, "depot", "", "the only depot that they may join (default: the permit's)")
 	flags.Var(&lifetime, "expires", "how long it lasts (default: the longest that the permit allows)")
+	lifeFlags(cmd, &life)
 	cobra.CheckErr(cmd.MarkFlagRequired("permit"))
 	return cmd
 }

@@ -106,6 +106,7 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("machine", fmt.Sprintf("%s in %s, at %s", r.Machine.Name, r.Machine.Depot, r.Machine.MeshIP))
 		table.Row("identity", r.Machine.Identity)
 		table.Row("node key", fmt.Sprintf("%s (generation %d)", r.Machine.NodeKey, r.Machine.Generation))
+		termRows(table, r.Machine)
 		accessRows(table, r)
 		table.Row("tunnels", r.Peers)
 		table.Row("names", namesText(r.Names))

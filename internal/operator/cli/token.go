@@ -69,7 +69,7 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 
 func (a *app) tokenCreate() *cobra.Command {
 	var request control.TokenRequest
-	var csvFile, outFile string
+	var csvFile, outFile, replaces string
 	var ignored []string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
@@ -89,11 +89,16 @@ Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
 since removed.`,
-		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
-		Args:    noSecretArgument,
-		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "csv", "out") },
+		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv\n" +
+			"  meshlock token create --member-for 24h\n  meshlock token create --ephemeral 10m --uses 500\n  meshlock token create --replaces till-7",
+		Args:    noArgumentBut(&request.Life),
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "csv", "out", "replaces") },
 		RunE: a.run(func([]string) error {
-			request.Depot = composed(request.Depot)
+			if request.Depot = composed(request.Depot); replaces != "" {
+				if err := a.planReplacement(&request, replaces); err != nil {
+					return err
+				}
+			}
 			flags := request
 			if csvFile != "" {
 				flags.Tags = nil // the rows may give the depots
@@ -126,9 +131,12 @@ since removed.`,
 	}
 	tokenFlags(cmd, &request)
 	tagsFlag(cmd, &request.Tags, "tag", "give its machines these `tags`; it then needs a depot")
+	lifeFlags(cmd, &request.Life)
+	cmd.Flags().StringVar(&replaces, "replaces", "", "give its machine the name, depot and tags of this `machine`, which is revoked when the token is used")
 	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
 	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
 	cmd.Flags().StringArrayVar(&ignored, "ignore-column", nil, "with --csv, a `heading` that only looks like a limit on the tokens (repeatable)")
+	cmd.MarkFlagsMutuallyExclusive("replaces", "csv")
 	return a.withDryRun(cmd)
 }
 
@@ -136,6 +144,9 @@ func (a *app) printToken(token control.Token) error {
 	if !a.json {
 		a.note("Token %s admits %s until %s. On each, run `meshlock join` and paste it.",
 			short(token.ID), terminal.Count(token.Uses, "machine"), token.Expires.Format(time.RFC3339))
+	}
+	if !a.json && token.Life != (control.Life{}) {
+		a.note("Its terms: %s.", token.Terms())
 	}
 	return a.print(token, func() { a.say("%s", token.Secret) })
 }
@@ -173,9 +184,11 @@ func (a *app) tokenList() *cobra.Command {
 			}
 			return cmp.Or(a.print(tokens, func() {
 				tagged := slices.ContainsFunc(tokens, func(t control.Token) bool { return len(t.Tags) > 0 })
-				table := a.table(andCell(tagged, "TAGS", "ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")...)
+				ending := slices.ContainsFunc(tokens, func(t control.Token) bool { return t.Life != control.Life{} })
+				table := a.table(andCell(ending, "TERMS", andCell(tagged, "TAGS", "ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")...)...)
 				for _, t := range tokens {
-					table.Row(andCell(tagged, tagsCell(t.Tags), short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)...)
+					cells := andCell(tagged, tagsCell(t.Tags), short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
+					table.Row(andCell(ending, t.Terms(), cells...)...)
 				}
 				table.Flush()
 				if hidden := len(issued) - len(tokens); hidden > 0 {

@@ -115,6 +115,8 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			continue
 		case !slices.Equal(t.Tags, request.Tags):
 			return nil, 0, out.holdsAnother(request, "with other tags")
+		case t.Life != request.Life:
+			return nil, 0, out.holdsAnother(request, "whose machines have another end")
 		case earlier.outlasts(request):
 			return nil, 0, out.holdsAnother(request, "with a later expiry")
 		}

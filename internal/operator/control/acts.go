@@ -51,14 +51,14 @@ func (a Act) Draft(machines []trust.Target, motive Motive) Draft {
 // A Suspension is the latest one of a machine that is suspended. Its Decision is zero if lost blocks have that.
 type Suspension struct {
 	Decision
-	// Resumer names the signer that may resume the machine alone, if it may give its tags. It is empty if no signer may.
+	// Resumer names the signer that may resume the machine alone, if it may give its tags, or is AnySigner. It is empty if no signer may.
 	Resumer string `json:"resumable_by,omitempty"`
 }
 
 // Code implements codec.Value.
 func (s *Suspension) Code(c *codec.Coder) {
 	s.Decision.Code(c)
-	codeTexts(c, &s.Resumer)
+	codeTexts(c, &s.Resumer, &s.Cause)
 }
 
 // A Return is a revocation that approvers have undone. Either part is nil if lost blocks have it.

@@ -70,8 +70,9 @@ type Fleet struct {
 	// Required is the height that a confirmed machine has reached. The head may have moved on during the poll.
 	Required uint64 `json:"confirmed_height"`
 	Tally
-	// Suspended counts the machines that are. They cannot answer, and no other figure has them.
-	Suspended int `json:"suspended,omitempty"`
+	// Suspended counts the machines that are, and no other figure has them. Returning are those that were suspended as idle, and have answered.
+	Suspended int             `json:"suspended,omitempty"`
+	Returning []MachineReport `json:"asking_to_come_back,omitempty"`
 	// Conditions counts the machines that report each.
 	Conditions map[string]int `json:"reported_conditions"`
 	// Releases counts the machines that run each, of those that answered.

@@ -51,6 +51,8 @@ type Query struct {
 	// ByLabel says that the Tokens are those known to have some label. Any token whose label is not known may have it too.
 	ByLabel bool `json:"by_label,omitempty"`
 	Page    Page `json:"page,omitzero"`
+	// Idle asks a signer for the machines that it has not heard from for that long. It goes by IdleRoute.
+	Idle time.Duration `json:"-"`
 }
 
 // A Page, if it has a Limit, asks for the first machines above an identity, in the order of identities. Any Depots confine it.
@@ -106,6 +108,10 @@ type Machine struct {
 	Vouched    uint64          `json:"vouched"`
 	// Tags are those that it has, or had when it went.
 	Tags []string `json:"tags,omitempty"`
+	// Term is likewise.
+	Term
+	// LastSeen is set by a signer, for one machine or for a list of the idle.
+	LastSeen *Sighting `json:"last_seen,omitempty"`
 	// Revoked is set for a machine whose revocation the log has.
 	Revoked *Decision `json:"revoked,omitempty"`
 	// CutOff says that it has gone, and that a stolen signer had vouched for it after its cut-off.
@@ -136,7 +142,9 @@ func (list *Machines) Code(c *codec.Coder) {
 		(*list)[i].code(c)
 	}
 	// What later releases added comes last, and only if it is needed, so a command and a daemon of different releases can share a list.
-	hasMore := func(m Machine) bool { return m.Suspended != nil || m.Suspending || m.CutOff || len(m.Tags) > 0 }
+	hasMore := func(m Machine) bool {
+		return m.Suspended != nil || m.Suspending || m.CutOff || len(m.Tags) > 0 || m.Term != Term{} || m.Revoked != nil && m.Revoked.Cause != ""
+	}
 	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || hasMore(m) }) {
 		return
 	}
@@ -151,6 +159,10 @@ func (list *Machines) Code(c *codec.Coder) {
 		c.Bool(&(*list)[i].Suspending)
 		c.Bool(&(*list)[i].CutOff)
 		codeNames(c, &(*list)[i].Tags)
+		(*list)[i].codeTerm(c)
+		if revoked := (*list)[i].Revoked; revoked != nil {
+			codeTexts(c, &revoked.Cause)
+		}
 	}
 }
 

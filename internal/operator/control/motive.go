@@ -66,9 +66,11 @@ type Decision struct {
 	// By names the one signer that decided it, or all who approved. It is empty for what a heal carried over.
 	By   []string `json:"by"`
 	Note *Note    `json:"note,omitempty"`
+	// Cause is time, idle or abandoned if nobody commanded it. By then names the voters.
+	Cause string `json:"cause,omitempty"`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It leaves out the Cause, which 0.9.1 could not read.
 func (r *Decision) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Height)
 	codeTime(c, &r.Time)

@@ -96,6 +96,9 @@ type TokenFetch struct {
 	Uses  uint32     `json:"uses"`
 	// Seconds is the token's lifetime, or zero for the longest that the permit allows.
 	Seconds uint32 `json:"seconds,omitempty"`
+	// MemberFor and Ephemeral are as in a Life.
+	MemberFor uint32 `json:"member_for_seconds,omitempty"`
+	Ephemeral uint32 `json:"ephemeral_seconds,omitempty"`
 }
 
 // A Permit lets the holder of a key use the signers, within limits.

@@ -239,6 +239,9 @@ type Authority struct {
 	HasAccessRules bool `json:"has_access_rules,omitempty"`
 	// ReturnsPerDay is how many spent tickets come back to each signer in a day.
 	ReturnsPerDay int `json:"returns_per_day"`
+	// ExpireAfter is the seconds of silence that suspend a machine, or 0. ExpireRate is the percentage of a depot that they may suspend in a day.
+	ExpireAfter uint64 `json:"expire_after_seconds,omitempty"`
+	ExpireRate  uint8  `json:"expire_rate,omitempty"`
 	// Reserved are the ranges from which no new machine gets its mesh address.
 	Reserved []netip.Prefix `json:"reserved,omitempty"`
 	// Relays carry traffic for machines that cannot reach each other.

@@ -15,6 +15,14 @@ type TokenRequest struct {
 	Label string `json:"label,omitempty"`
 	// Tags are those that its machines get.
 	Tags []string `json:"tags,omitempty"`
+	Life
+	// Replaced is the admission of the machine that Replaces names.
+	Replaced trust.Target `json:"replaced,omitzero"`
+}
+
+// Logged returns the request's life as the log has it.
+func (r *TokenRequest) Logged() trust.Life {
+	return trust.Life{MemberFor: r.MemberFor, Idle: r.Ephemeral, Name: r.Replaces, Replaces: r.Replaced}
 }
 
 // Token is a join token.
@@ -31,6 +39,7 @@ type Token struct {
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
 	State   string    `json:"state"`
+	Life
 	// Issued is the height at which it was issued, if that is known.
 	Issued uint64 `json:"issued_at_height,omitempty"`
 }

@@ -69,6 +69,8 @@ type agentDaemon struct {
 	last       atomic.Pointer[machine]
 	translator *underlay.Translator
 	heap       heapPacer
+	// ephemeral is set while the machine is to leave when the agent is stopped.
+	ephemeral atomic.Bool
 }
 
 func newAgentDaemon(o Options) *agentDaemon {
@@ -87,6 +89,8 @@ func RunAgent(ctx context.Context, o Options) error {
 	d.heap.start(ctx)
 	defer d.writing.release()
 	defer d.closeLastMesh()
+	ctx, stop := d.afterParting(ctx)
+	defer stop()
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
 		control.Handle(server, control.ApplyRoute, d.apply)
@@ -167,7 +171,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		m.forwarder = forwarder.New(h)
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, HostHas: underlay.Has, Stationary: plan.advertise.IsValid(), OnMesh: plan.tunnels, Conditions: m.allConditions, Locate: locateOn(h),
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: d.heap.observe(m.mesh.observer(barred)), Release: release(), Forwarder: m.forwarder,
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: d.heap.observe(d.observer(m.mesh, barred)), Release: release(), Forwarder: m.forwarder,
 			RelayLimit: int64(d.settings.RelayLimit) * 1e6 / 8, Recall: sockets.Recall, Local: localAddress(h.Address().Addr()),
 		})
 		if store.Relax(); err == nil {
@@ -258,6 +262,7 @@ func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 		return control.Machine{}, cmp.Or(err, own.NoTraffic, agent.ErrNotReady)
 	}
 	described := query.Credential(a.Head().Authority(), own.Credential)
+	described.Term = control.TermOf(a.Term())
 	switch own.Standing {
 	case agent.StandingDeparted:
 		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/draft"
 )
 
 // await runs call as a callback of the role, and waits until it calls done.
@@ -104,6 +105,8 @@ var classes = []struct {
 	{trust.ErrTokenUsedUp, control.Refused, newToken},
 	{trust.ErrTokenWithdrawn, control.Refused, newToken},
 	{trust.ErrTokenUnrecorded, control.Refused, newToken},
+	{trust.ErrTokenName, control.Refused, "leave --name out"},
+	{draft.ErrTimeIsUp, control.Refused, "let it join with a new token"},
 	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
@@ -52,6 +53,7 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 				own.Sites, own.LacksSites = bulletins.Sites(), bulletins.Fetching()
 			}
 			head = view.Ledger.State()
+			own.Idle = func(k *trust.Credential) bool { return head.Roster.Entry(k.Slot).Standing.Holder == roster.Idleness }
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil
 		})

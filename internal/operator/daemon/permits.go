@@ -155,7 +155,7 @@ func (d *permitDesk) Received(link node.Link, message wire.Message) {
 func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), issuePatience)
 	defer cancel()
-	token, err := d.fetch(ctx, control.TokenFetch{Permit: holder, Depot: wanted.Depot, Uses: wanted.Uses, Seconds: wanted.Seconds})
+	token, err := d.fetch(ctx, control.TokenFetch{Permit: holder, Depot: wanted.Depot, Uses: wanted.Uses, Seconds: wanted.Seconds, MemberFor: wanted.MemberFor, Ephemeral: wanted.Idle})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = classify(signer.ErrBusy)
 	}
@@ -164,7 +164,7 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 
 // fetch serves both the permit port and the API.
 func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
-	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds}
+	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds, MemberFor: asked.MemberFor, Idle: asked.Ephemeral}
 	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
 		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
 	})
@@ -172,6 +172,7 @@ func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (contr
 		return control.Token{}, err
 	}
 	token := query.NewToken(fetched.Token, fetched.Label)
+	token.Life = query.LifeOf(fetched.Since.Life)
 	token.Used, token.State, token.Tags = fetched.Since.Used, tokenStates[fetched.Since.Refusal], fetched.Since.Tags
 	return token, nil
 }

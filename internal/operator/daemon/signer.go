@@ -84,6 +84,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		ledgerRoutes(server, s)
 		proposalRoutes(server, s)
 		tokenRoutes(server, s)
+		sightingRoutes(server, s)
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			k.role.Revouch(targets, receipting(k, done))
 		})

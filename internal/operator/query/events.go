@@ -68,13 +68,13 @@ func EventKinds() []string {
 
 // shownAs has the kinds of update that mean the same to an operator as another.
 var shownAs = map[trust.Kind]trust.Kind{
-	trust.KindDenial: trust.KindRevoke, trust.KindHold: trust.KindRevoke, trust.KindOrder: trust.KindRevoke,
+	trust.KindDenial: trust.KindRevoke, trust.KindHold: trust.KindRevoke, trust.KindOrder: trust.KindRevoke, trust.KindEnd: trust.KindRevoke,
 	trust.KindResumption: trust.KindResume, trust.KindAmendment: trust.KindAmend, trust.KindCancel: trust.KindDiscard, trust.KindReason: trust.KindNote, trust.KindSought: trust.KindNote,
 }
 
 // KindOf returns the kind under which an update is shown.
 func KindOf(u *trust.Update) trust.Kind {
-	if u.Kind == trust.KindHold || u.Kind == trust.KindOrder {
+	if u.Kind == trust.KindHold || u.Kind == trust.KindOrder || u.Kind == trust.KindEnd {
 		return ledger.Did(u, 0)
 	}
 	return cmp.Or(shownAs[u.Kind], u.Kind)
@@ -223,7 +223,7 @@ func (v View) machineEvents(height uint64, e *trust.Entry) (events []event, _ er
 		one := event{Event: control.Event{Kind: did.String(), By: by, Note: note}}
 		switch k = v.named(k); u.Kind {
 		case trust.KindAdmit:
-			one.Token, one.Detail = u.Admissions[item].Token, strings.TrimSpace(withTags(v.head.Settings(), u.Admissions[item].Tags))
+			one.Token, one.Detail = u.Admissions[item].Token, strings.TrimSpace(withTags(v.head.Settings(), u.Admissions[item].Tags)+withTerm(u.Admissions[item].Term))
 		case trust.KindAmend, trust.KindAmendment:
 			m, next := &u.Amendment.Machines[item], *k
 			one.was, one.Detail = k.Label(), k.Name+" gets "+proposal.DescribeAmend(v.head.Settings(), m)
@@ -235,6 +235,8 @@ func (v View) machineEvents(height uint64, e *trust.Entry) (events []event, _ er
 			one.By = []string{k.Name}
 		case trust.KindHeal:
 			one.Detail = carriedOver
+		case trust.KindEnd:
+			one.Detail = causes[u.Ending.Cause].why
 		case trust.KindReinstate:
 			one.Detail = "its revocation is undone"
 		}

@@ -105,7 +105,7 @@ func (v View) authors(e *trust.Entry) (names []string, proposer string) {
 	u := &e.Update
 	_, sequenced := u.Kind.Sequence()
 	switch {
-	case sequenced || len(u.Approvals) > 0 || u.Kind == trust.KindDenial || u.Kind == trust.KindHold:
+	case sequenced || len(u.Approvals) > 0 || u.Kind == trust.KindDenial || u.Kind == trust.KindHold || u.Kind == trust.KindEnd:
 		return v.scribe().deciders(u)
 	case u.Kind == trust.KindReclaim:
 		return []string{u.Credential.Name}, ""
@@ -119,7 +119,7 @@ func (v View) authors(e *trust.Entry) (names []string, proposer string) {
 func (v View) listMachines(entry *control.LogEntry, e *trust.Entry) {
 	u := &e.Update
 	for i, outcome := range e.Outcomes {
-		if u.Kind == trust.KindAdmit && migrate.IsProviso(&u.Admissions[i]) || ledger.Did(u, i) == trust.KindWithdraw {
+		if u.Kind == trust.KindAdmit && migrate.IsProviso(&u.Admissions[i]) || ledger.Did(u, i) == trust.KindWithdraw || u.Kind == trust.KindEnd && outcome.Refusal != 0 {
 			continue
 		} else if u.Kind == trust.KindRevouch && migrate.IsDrain(&u.Revouches[i]) && outcome.Refusal != 0 {
 			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
@@ -161,7 +161,7 @@ func (v View) named(k *trust.Credential) *trust.Credential {
 func (v View) describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch ref, named := u.Ref(item); {
 	case u.Kind == trust.KindAdmit:
-		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot) + withTags(v.head.Settings(), u.Admissions[item].Tags)
+		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot) + withTags(v.head.Settings(), u.Admissions[item].Tags) + withTerm(u.Admissions[item].Term)
 	case u.Kind == trust.KindReinstate:
 		return fmt.Sprintf("%s in %s", u.Reinstatement.Machines[item].Name, u.Reinstatement.Machines[item].Depot)
 	case u.Kind == trust.KindBind:
@@ -178,6 +178,8 @@ func (v View) describeItem(u *trust.Update, item int, old *trust.Credential) str
 		return old.Name + " gets " + proposal.DescribeAmend(v.head.Settings(), &u.Amendment.Machines[item])
 	case u.Kind == trust.KindHeal && ledger.Did(u, item) == trust.KindAmend:
 		return old.Name + " loses tags"
+	case u.Kind == trust.KindEnd:
+		return old.Name + ", because " + causes[u.Ending.Cause].why
 	case u.Kind == trust.KindRotate:
 		return fmt.Sprintf("%s to generation %d", old.Name, u.Claim.Generation)
 	case u.Kind == trust.KindHeal:

@@ -78,6 +78,8 @@ func (s Scribe) Who(act control.Act, u *trust.Update, height uint64) string {
 	switch names, proposer := s.deciders(u); {
 	case u.Kind == trust.KindHeal:
 		return fmt.Sprintf("it was %s on a lost branch of the log, and that was carried over at height %d", act.Done(), height)
+	case u.Kind == trust.KindEnd:
+		return whoEnded(act, u, height)
 	case proposer != "":
 		return fmt.Sprintf("it was %s at height %d, proposed by %s and approved by %s", act.Done(), height, proposer, strings.Join(names, ", "))
 	case len(u.Approvals) > 0:
@@ -119,7 +121,7 @@ func (s Scribe) Revoked(e *trust.Entry, height uint64, old notes.OnMachine) (who
 
 // Decision describes an update at a height. It leaves out the time.
 func (s Scribe) Decision(u *trust.Update, height uint64) *control.Decision {
-	return &control.Decision{Height: height, By: Deciders(s.Authority, u), Note: s.Note(u, height)}
+	return &control.Decision{Height: height, By: Deciders(s.Authority, u), Note: s.Note(u, height), Cause: causeOf(u)}
 }
 
 // dated gives a decision the date of its block.
@@ -164,6 +166,8 @@ func (s Scribe) Suspended(holder roster.Holder, e *trust.Entry, height uint64) (
 	}
 	if id, single := holder.Signer(); single && s.Authority.Active(trust.SignerID(id)) != nil {
 		suspension.Resumer = SignerName(s.Authority, trust.SignerID(id))
+	} else if holder == roster.Idleness {
+		suspension.Resumer = control.AnySigner
 	}
 	return who, suspension
 }

@@ -4,6 +4,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -66,6 +67,9 @@ func Authority(state *trust.Sight) *control.Authority {
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
 		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
 		HasAccessRules: len(state.Settings().Tags) > 0 || state.Settings().AccessRules != trust.Hash{},
+	}
+	if out.ExpireAfter = state.Settings().ExpireAfter; out.ExpireAfter > 0 {
+		out.ExpireRate = cmp.Or(state.Settings().ExpireRate, trust.DefaultExpireRate)
 	}
 	if interval, returning := state.Summary.ReturnInterval(); returning {
 		out.ReturnsPerDay = int(24 * time.Hour / interval)
@@ -135,6 +139,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	a := v.head.Authority()
 	out := Credential(a, m.Credential)
 	out.Tags = v.head.Settings().TagNames(v.tagsHeld(m))
+	out.Term = v.termOf(m)
 	out.CutOff = m.End != nil && out.State == control.StateCutOff
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:

@@ -25,7 +25,7 @@ func describeRecord(authority *trust.Authority, settings *trust.Settings, record
 		}
 		for i := range r.Tokens {
 			t := &r.Tokens[i]
-			items = append(items, fmt.Sprintf("%s for %s: %d at most, until %s%s", tokenName(t), depotsText(t.Depot)+withTags(settings, trust.TagSet(r.Tags...)), t.Uses, dateText(t.Expires), origin))
+			items = append(items, fmt.Sprintf("%s for %s: %d at most, until %s%s", tokenName(t), depotsText(t.Depot)+withTags(settings, trust.TagSet(r.Tags...)), t.Uses, dateText(t.Expires), withLife(r.Life)+origin))
 		}
 	case *trust.Permit:
 		items = append(items, fmt.Sprintf("%s for %s: %d a day, until %s", permitName(r), depotsText(r.Depots...)+withTags(settings, trust.TagSet(r.Tags...)), r.MachinesPerDay, dateText(r.Expires)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
 )
@@ -136,7 +137,13 @@ func (s Service) List(ctx context.Context, q control.Query) (list Listing, err e
 	if list.Vantage, err = s.vantage(ctx); err != nil {
 		return list, err
 	}
+	if q.Idle > 0 && q.Page.Limit > 0 {
+		q.Page.Limit = roster.MaxSlots // a page counts only the idle
+	}
 	list.Machines, err = call(ctx, s, control.MachinesRoute, q)
+	if err == nil && q.Idle > 0 {
+		list.Machines, err = s.keepIdle(ctx, list.Machines, q.Idle)
+	}
 	if err == nil && (q.Name+q.Depot+q.Key+q.Signer != "" || len(q.Tokens) > 0 || !slices.Contains(certainStates, q.State)) {
 		list.Unsure, err = call(ctx, s, control.UnsureRoute, q)
 	}
@@ -172,5 +179,6 @@ func (s Service) Show(ctx context.Context, text string) (Shown, error) {
 		return Shown{}, err
 	}
 	_, meaning := chosen.Meaning(text)
+	s.addSighting(ctx, &machines[0])
 	return Shown{machines[0], from, meaning.Doubt}, nil
 }

@@ -142,7 +142,7 @@ func (r *run) othersThatMay(ctx context.Context) (names []string) {
 	machines := r.result.Machines
 	if !r.Act.Blocks() {
 		resumer := func(m control.Machine) string { return cmp.Or(m.Suspended, new(control.Suspension)).Resumer }
-		if resumer(machines[0]) == "" || slices.ContainsFunc(machines, func(m control.Machine) bool { return resumer(m) != resumer(machines[0]) }) {
+		if resumer(machines[0]) == "" || resumer(machines[0]) == control.AnySigner || slices.ContainsFunc(machines, func(m control.Machine) bool { return resumer(m) != resumer(machines[0]) }) {
 			return nil
 		}
 		return []string{resumer(machines[0])}

@@ -29,7 +29,7 @@ func CheckTokenRequest(request control.TokenRequest) error {
 			return errors.New(strconv.Quote(text) + ": " + err.Error())
 		}
 	}
-	return nil
+	return admit.CheckLife(request.Logged(), request.Uses)
 }
 
 // IssueTokens returns the tokens once the log has them.
@@ -40,7 +40,8 @@ func (s Service) IssueTokens(ctx context.Context, requests []control.TokenReques
 // FetchToken issues a token on a permit.
 func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (control.Token, error) {
 	wanted.Depot = selection.Composed(wanted.Depot)
-	if err := CheckTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: time.Duration(max(wanted.Seconds, 1)) * time.Second}); err != nil {
+	life := control.Life{MemberFor: wanted.MemberFor, Ephemeral: wanted.Ephemeral}
+	if err := CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: time.Duration(max(wanted.Seconds, 1)) * time.Second}); err != nil {
 		return control.Token{}, control.Errorf(control.Invalid, "%v", err)
 	}
 	return callOnceCaughtUp(ctx, s, control.FetchRoute, wanted)

@@ -14,6 +14,7 @@ package access
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -50,6 +51,9 @@ type Config struct {
 	VotedOut func(*trust.Trail)
 	// Unproved says that Guard.Unproved has grown.
 	Unproved func()
+	// Roll gets the messages of roll calls, which travel on any link between readers. Parted tells of a link to a machine that has ended.
+	Roll   func(node.Link, wire.Message)
+	Parted func(slot uint32, silence time.Duration)
 }
 
 // A Register knows machines by their identities.

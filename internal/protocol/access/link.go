@@ -30,8 +30,8 @@ type link struct {
 	handler node.Handler
 	index   int
 
-	key                      trust.PublicKey // zero until it is known
-	dialled, closed, waiting bool
+	key                              trust.PublicKey // zero until it is known
+	dialled, opened, closed, waiting bool
 	// introduced says that this end has sent an Introduce, and met that the other has.
 	introduced, met bool
 	// shown is what the other end has shown, until that has made it a reader.
@@ -63,6 +63,9 @@ func (l *link) end() {
 	if !l.closed {
 		l.closed, l.requests, l.withheld = true, nil, nil
 		l.guard.forget(l)
+		if tell := l.guard.cfg.Parted; tell != nil && l.isMember() {
+			tell(l.standing.slot, l.Silence())
+		}
 	}
 }
 
@@ -250,7 +253,7 @@ type events link
 
 func (e *events) Opened(raw node.Link) {
 	l := (*link)(e)
-	l.key = raw.Peer()
+	l.key, l.opened = raw.Peer(), true
 	l.introduceDialler()
 	if l.reconsider(); !l.closed {
 		l.handler.Opened(l)
@@ -272,6 +275,11 @@ func (e *events) Received(_ node.Link, message wire.Message) {
 			l.takeEndVote(m.Vote)
 			return
 		}
+	case *wire.Summons, *wire.RollAnswers:
+		if l.standing.reader && l.guard.cfg.Roll != nil {
+			l.guard.cfg.Roll(l, m)
+		}
+		return
 	case *wire.Guests:
 		l.sponsor(m.Keys)
 		return

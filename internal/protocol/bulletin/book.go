@@ -97,6 +97,12 @@ func (b *Book) Sites() map[trust.PublicKey]wire.Site {
 	return sites
 }
 
+// Site returns one machine's, if it has told any.
+func (b *Book) Site(identity trust.PublicKey) (_ wire.Site, told bool) {
+	row, told := b.row(subject{identity, wire.TopicSite})
+	return row.Site, told
+}
+
 // CloneAlarm reports whether a machine has raised one that it has not cleared.
 func (b *Book) CloneAlarm(identity trust.PublicKey) bool {
 	row, _ := b.row(subject{identity, wire.TopicClone})

@@ -69,10 +69,13 @@ func (l *Ledger) Unexplained(digest trust.Hash) (heights []uint64, err error) {
 	return heights, err
 }
 
-// Deciders returns the signers on whose word an update acts: its one signer, or its approvers. A heal has none.
+// Deciders returns the signers on whose word an update acts: its one signer, its approvers, or the voters of an end. A heal has none.
 func Deciders(u *trust.Update) (ids []trust.SignerID) {
-	if len(u.Approvals) == 0 && u.Kind != trust.KindHeal {
+	if len(u.Approvals) == 0 && u.Kind != trust.KindHeal && u.Kind != trust.KindEnd {
 		return []trust.SignerID{u.Signer}
+	}
+	for _, ballot := range u.Ballots {
+		ids = append(ids, ballot.Signer)
 	}
 	for _, approval := range u.Approvals {
 		ids = append(ids, approval.Signer)

@@ -217,3 +217,6 @@ func (w *Pacer) takeTurn() {
 	w.serve(func(l *leaf) bool { return l.turn == w.turn })
 	w.planTurn()
 }
+
+// IsLeaf reports whether a peer has said that it is one.
+func (w *Pacer) IsLeaf(p *neighbour.Peer) bool { return w.leaves[p] != nil }

@@ -24,7 +24,12 @@ type TokenWanted struct {
 	Uses    uint32
 	Depot   string
 	Seconds uint32
+	// MemberFor and Idle are as in a trust.Life. A signer of 0.9.1 could not read them, so they are coded only if either is set.
+	MemberFor, Idle uint32
 }
+
+// Life returns that of the token.
+func (m *TokenWanted) Life() trust.Life { return trust.Life{MemberFor: m.MemberFor, Idle: m.Idle} }
 
 // Kind implements Message.
 func (*TokenWanted) Kind() Kind { return kindTokenWanted }
@@ -33,7 +38,13 @@ func (*TokenWanted) Kind() Kind { return kindTokenWanted }
 func (m *TokenWanted) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Uses)
 	c.String(&m.Depot, trust.MaxName)
-	codec.Uint(c, &m.Seconds)
+	if codec.Uint(c, &m.Seconds); c.AtEnd() || !c.Decoding() && m.Life() == (trust.Life{}) {
+		return
+	}
+	codec.Uint(c, &m.MemberFor)
+	if codec.Uint(c, &m.Idle); m.Life() == (trust.Life{}) {
+		c.Reject("an empty life is left out")
+	}
 }
 
 // TokenIssued holds a token's secret text, or the reason why there is none.

@@ -67,6 +67,7 @@ type Agent struct {
 	roaming      roaming
 	offer        offer
 	bulletins    bulletins
+	presence     presence
 	branchReport branchReport
 	anchor       anchorKeeper
 	await        await
@@ -116,6 +117,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	a.env = a.wrapCircuits()
 	env = a.guardLinks()
 	a.env = env
+	a.presence.init(a)
 	a.peers = a.newGate()
 	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent, a.comeback.agent = a, a, a, a, a
 	a.roaming.agent = a
@@ -259,6 +261,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	a.tellEnforced(last, applied)
 	a.locate(applied)
 	a.noteSuspension()
+	a.presence.review()
 	if a.head.Authority().Epoch != last.Authority().Epoch || last.Height() < a.keys.pin.Height {
 		a.client.SetCoordinators(a.coordinators())
 	}

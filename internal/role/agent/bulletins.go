@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -24,6 +25,8 @@ type bulletins struct {
 	site, clone bulletin.Teller
 	looking     node.Timer
 	lookPause   time.Duration
+	// found is what the last look has shown, which may have yet to be told.
+	found *wire.Site
 }
 
 type bulletinRecords [wire.Topics]bulletin.Record
@@ -57,6 +60,14 @@ func (b *bulletins) review() {
 	}
 }
 
+// here returns the machine's site, as far as it knows.
+func (b *bulletins) here() wire.Site {
+	if a := b.agent; a.relay != nil && a.relay.Presence() == relay.Mobile {
+		return wire.Site{Mobile: true}
+	}
+	return *cmp.Or(b.found, &b.site.Signed.Site)
+}
+
 func (b *bulletins) hasGone() bool { return b.agent.self.gone || b.agent.keys.departed }
 
 func (b *bulletins) look() {
@@ -66,7 +77,7 @@ func (b *bulletins) look() {
 	b.lookPause = min(2*b.lookPause, lastSiteLook)
 	joins := a.joining != nil
 	tell := func(site wire.Site) {
-		if b.hasGone() {
+		if b.found = &site; b.hasGone() {
 			b.site.Stop()
 		} else { // a machine that has a link to a replica anyway adds to no crowd
 			b.site.Tell(wire.Fact{Topic: wire.TopicSite, Site: site}, a.self.credential.NodeKey, joins || len(a.client.Links()) > 0)

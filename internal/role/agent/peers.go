@@ -16,7 +16,12 @@ type Peer = gate.Peer
 
 func (a *Agent) newGate() *gate.Gate {
 	o := &a.cfg.Observer
-	return gate.New(gate.Config{Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: o.PeerAdded, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met})
+	added := func(peer Peer, head *trust.Sight) {
+		if a.presence.Heard(peer.Credential.Slot, 0); o.PeerAdded != nil {
+			o.PeerAdded(peer, head)
+		}
+	}
+	return gate.New(gate.Config{Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: added, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met})
 }
 
 // enforceBlocks takes up a new head. Applied is the blocks since the last, if they are known.

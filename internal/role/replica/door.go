@@ -160,7 +160,7 @@ func (r *Replica) plausible(a arrival) bool {
 		r.pushBack(a.waiter, "this replica has yet to see that denial sealed")
 	case u.Kind == trust.KindHeal: // only a leader makes one
 		r.turnAway(a.waiter, trust.ErrMalformed)
-	case u.Kind == trust.KindReturn && !r.owes(u.Return):
+	case u.Kind == trust.KindReturn && !r.owes(u.Return), u.Kind == trust.KindEnd && !r.head().EndsAny(u):
 		r.turnAway(a.waiter, trust.ErrNothingToDo)
 	case err != nil:
 		r.turnAway(a.waiter, err)

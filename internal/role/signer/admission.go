@@ -108,6 +108,10 @@ func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {
 	}
 }
 
+func (a admitter) Revoke(machine trust.Target, reason string, done func(error)) {
+	a.s.RevokeFor([]trust.Target{machine}, Motive{Reason: reason}, func(_ ledger.Receipt, err error) { done(err) })
+}
+
 func (a admitter) Unsealed() []*trust.Update { return a.s.outbox.Unsealed(trust.SequenceVouch) }
 
 func (a admitter) Recovering() bool {

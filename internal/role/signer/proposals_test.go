@@ -257,7 +257,8 @@ func TestANewSignerStartsEmptyBeforeItIsAddedAndThenVotes(t *testing.T) {
 func TestNoSignerApprovesASettingThatNothingEnforces(t *testing.T) {
 	c := newCluster(t, 4)
 	for _, edit := range []func(*trust.Change){
-		func(k *trust.Change) { k.Settings.ExpireAfter = 86400 },
+		func(k *trust.Change) { k.Settings.ExpireAfter = proposal.LeastIdle - 1 },
+		func(k *trust.Change) { k.Settings.ExpireRate = 101 },
 		func(k *trust.Change) { k.Settings.AccessRules = trust.ObjectHash([]byte("none")) },
 		func(k *trust.Change) { k.Settings.SetAccess("no machine can read these") },
 	} {

@@ -46,6 +46,10 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.approver.ReceiveDrained(sender, m)
 	case *wire.ReturnVote:
 		s.returns.Receive(sender, m)
+	case *wire.AskBallot:
+		s.watch.Answer(via, mail.From, m)
+	case *wire.CastBallot:
+		s.watch.Count(m)
 	case *wire.AskTime:
 		s.mail.Send(via, mail.From, s.clock.Tell(m.Nonce))
 	case *wire.ToldTime:

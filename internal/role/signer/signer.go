@@ -18,6 +18,7 @@
 //	draft    writes proposals
 //	approve  approves, shares and enacts the proposals on the shelf
 //	returns  votes to give spent tickets back
+//	ends     watches which machines run, and votes to end those whose time is up or that stay away
 //	motive   logs reasons, and counts what permits ask for
 //	doubt    reports machines that are in or out against an operator's order
 //	restore  brings a recovery to the replicas
@@ -45,6 +46,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/recovery"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/roll"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/admit"
@@ -52,6 +54,7 @@ import (
 	"meshlock/internal/role/signer/clock"
 	"meshlock/internal/role/signer/doubt"
 	"meshlock/internal/role/signer/draft"
+	"meshlock/internal/role/signer/ends"
 	"meshlock/internal/role/signer/health"
 	"meshlock/internal/role/signer/mail"
 	"meshlock/internal/role/signer/motive"
@@ -96,6 +99,7 @@ type Signer struct {
 	cfg      Config
 	verifier *trust.Verifier
 	ledger   *ledger.Live
+	guard    *access.Guard
 	feed     *feed.Feed
 	client   *client.Client
 	override client.Override
@@ -121,6 +125,7 @@ type Signer struct {
 	drafter  *draft.Drafter
 	approver *approve.Approver
 	returns  *returns.Voter
+	watch    *ends.Watch
 	reasons  *motive.Keeper
 	counter  motive.Counter
 	doubts   *doubt.List
@@ -130,7 +135,7 @@ type Signer struct {
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
 	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier)}
-	for _, start := range []func() error{s.startServices, s.startAdmitting, s.startDeciding, s.takeOverOldWork, s.startVoting} {
+	for _, start := range []func() error{s.startServices, s.startAdmitting, s.startDeciding, s.takeOverOldWork, s.startVoting, s.startWatching} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -158,8 +163,9 @@ func (s *Signer) startServices() error {
 	guard := access.New(env, s.verifier, access.Config{
 		Head: s.ledger.Sight, Shown: s.view.NoteLaterHead, Named: s.coordinators, Register: s.ledger.Ledger,
 		Furthest: func() *trust.State { return s.feed.Furthest() },
+		Roll:     func(link node.Link, m wire.Message) { s.watch.Hear(link, m) },
 	})
-	env, s.env, s.view.Env = guard, guard, guard
+	env, s.env, s.view.Env, s.guard = guard, guard, guard, guard
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals,
 		Disowned: func() { s.sealer.Disowned() },
@@ -217,6 +223,17 @@ func (s *Signer) startVoting() error {
 	s.machines = relay.ForSigner(s.env, s.feed)
 	return nil
 }
+
+func (s *Signer) startWatching() (err error) {
+	s.watch, err = ends.Start(s.view, ends.Config{
+		Key: s.cfg.Sealing, Links: roll.Links{Head: s.ledger.Sight, Members: s.guard.Members, Upper: s.feed.Upper},
+		Clock: s.clock, Mail: s.mail, Outbox: s.outbox, Bulletins: s.bulletins.Book,
+	})
+	return err
+}
+
+// Watch returns the part of the signer that knows which machines run.
+func (s *Signer) Watch() *ends.Watch { return s.watch }
 
 // Inherit takes the denials of the process's last signer, which may be nil, and its unfinished work. Its disk may have taken none of that.
 func (s *Signer) Inherit(last *Signer) {

@@ -65,7 +65,7 @@ func (d *Desk) roomToVouch() bool {
 	return (len(unsealed) < maxBatches || len(d.waiting) >= BatchSize) && machines < maxUnsealed
 }
 
-// answerAtOnce answers an applicant whose fate needs no update, and reports whether it did.
+// answerAtOnce sees to an applicant that is not to be admitted now, and reports whether it did.
 func (d *Desk) answerAtOnce(a *applicant, stopped error) bool {
 	if k := d.cfg.Ledger.Directory().ByIdentity(a.Identity); k != nil {
 		admitted, err := d.admitted(k)
@@ -73,13 +73,15 @@ func (d *Desk) answerAtOnce(a *applicant, stopped error) bool {
 		return true
 	}
 	err := cmp.Or(stopped, d.checkToken(a), d.cfg.checkNewcomer(a))
-	if err != nil {
+	if d.standsInTheWay(a, err) != nil {
+		d.cfg.Env.Post(func() { d.replace(a) })
+	} else if err != nil {
 		d.answer(a, Admitted{}, err)
 	}
 	return err != nil
 }
 
-// checkToken gives an applicant its token's tags and backers, and judges the token again, as the voters will.
+// checkToken gives an applicant its token's tags, term and backers, and judges the token again, as the voters will.
 func (d *Desk) checkToken(a *applicant) error {
 	if a.grant == nil {
 		return nil
@@ -93,7 +95,7 @@ func (d *Desk) checkToken(a *applicant) error {
 	if err := d.book.checkAdmitter(id, token); err != nil {
 		return err
 	}
-	a.Tags = d.cfg.tagsOf(a.Token)
+	a.Tags, a.Term = d.cfg.tagsOf(a.Token), token.TermAt(seconds(d.cfg.now()))
 	if a.Backers = d.cfg.registry().Backers(&d.cfg.head().Trail, id, token); a.Backers != 0 {
 		a.Proof = a.proof
 	}

@@ -75,6 +75,7 @@ type TokenSpec struct {
 	Label string
 	// Tags are the names of those that its machines get. A token with any must have a Depot.
 	Tags []string
+	Life trust.Life
 }
 
 func (t *TokenSpec) check() error {
@@ -86,7 +87,7 @@ func (t *TokenSpec) check() error {
 	case t.Depot != "" && trust.CheckName(t.Depot) != nil:
 		return fmt.Errorf("depot %q: %w", t.Depot, trust.ErrBadName)
 	}
-	return checkLabel(t.Label)
+	return cmp.Or(checkLabel(t.Label), CheckLife(t.Life, t.Uses))
 }
 
 func checkLabel(label string) error {
@@ -135,28 +136,33 @@ func (b *Book) mayIssue() error {
 	return cmp.Or(b.cfg.Signer.MayIssue(), b.cfg.Signer.RequireRecords())
 }
 
-// issue logs one batch for each set of tags. Permit is the key of the permit that asked, or zero. Only a single token may have its seed given.
+// issue logs one batch for each set of tags and life. Permit is the key of the permit that asked, or zero. Only a single token may have its seed given.
 func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, seed *[32]byte, done func([]*trust.Token, ledger.Receipt, error)) {
 	id, _ := b.cfg.Signer.ID()
 	var updates []trust.Update
-	batches, tokens := map[roster.Tags]*trust.TokenBatch{}, make([]*trust.Token, len(specs))
+	type shared struct {
+		tags roster.Tags
+		life trust.Life
+	}
+	batches, tokens := map[shared]*trust.TokenBatch{}, make([]*trust.Token, len(specs))
 	for i, spec := range specs {
 		now := b.cfg.now()
 		tags, err := b.cfg.grantable(spec.Tags)
-		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesDepot(tags, spec.Depot).Err()); err != nil {
+		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesDepot(tags, spec.Depot).Err(), b.cfg.checkLife(&spec, tags)); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
-		batch := batches[tags]
+		batch := batches[shared{tags, spec.Life}]
 		if batch == nil {
-			batch = &trust.TokenBatch{Permit: permit, Tags: trust.TagIDs(tags)}
-			batches[tags], updates = batch, append(updates, trust.NewRecord(batch))
+			batch = &trust.TokenBatch{Permit: permit, Tags: trust.TagIDs(tags), Life: spec.Life}
+			batches[shared{tags, spec.Life}], updates = batch, append(updates, trust.NewRecord(batch))
 		}
 		secret := seed
 		if secret == nil {
 			secret = new(b.cfg.Signer.TokenSeed(nil))
 		}
 		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, *secret)
+		tokens[i].Name = spec.Life.Name
 		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
 	}
 	b.cfg.submitAll(updates, func(receipt ledger.Receipt, err error) {

@@ -56,6 +56,8 @@ type Keys interface {
 type Outbox interface {
 	// Submit calls done with the receipt. An update that is already waiting is not added again.
 	Submit(u trust.Update, done func(ledger.Receipt, error))
+	// Revoke revokes a machine on a ticket, and calls done once that is sealed.
+	Revoke(machine trust.Target, reason string, done func(error))
 	// Unsealed returns the updates of the sequence of vouches that the ledger does not hold yet.
 	Unsealed() []*trust.Update
 }

@@ -23,6 +23,7 @@ type TokenInfo struct {
 	Issuer       trust.SignerID
 	Label, Depot string
 	Tags         []string
+	Life         trust.Life
 	Uses, Used   uint32
 	Expires      time.Time
 	// Issued is a height that the log had reached before the token could be used, or 0 if none is known.
@@ -144,6 +145,9 @@ func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, 
 	tags := b.cfg.tagsOf(t.Key)
 	token, recorded := b.cfg.registry().Token(t.Key)
 	info.Tags = b.cfg.head().Settings().TagNames(tags)
+	if recorded {
+		info.Life = token.Batch().Life
+	}
 	info.Used = b.cfg.Ledger.Directory().Token(t.Key).Uses
 	switch {
 	case ended, b.cfg.Ledger.Directory().Token(t.Key).Withdrawn, b.endings.keys[t.Key] && b.servesAlone(issuer):

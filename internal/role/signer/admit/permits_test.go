@@ -40,7 +40,7 @@ func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
 	} {
 		now := noon.Add(step.hours * time.Hour)
 		got, err := fetchAt(&p, step.wanted, now)
-		if (err == nil) != step.allowed || step.allowed && !reflect.DeepEqual(got, TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci", nil}) {
+		if (err == nil) != step.allowed || step.allowed && !reflect.DeepEqual(got, TokenSpec{Uses: step.wanted.Uses, Depot: "leeds", Lifetime: time.Hour, Label: "ci"}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/roster"
@@ -80,6 +81,9 @@ func (dr *Drafter) credentials(targets []trust.Target) (list []trust.Credential,
 	return list, nil
 }
 
+// ErrTimeIsUp refuses a reinstatement that the voters would undo at once.
+var ErrTimeIsUp = errors.New("a reinstated machine keeps the time that its token gave it")
+
 // reinstate passes over the machines that are in.
 func (dr *Drafter) reinstate(p *proposal.Proposal, targets []trust.Target, signed trust.Motive) error {
 	if err := dr.MayVouch(); err != nil {
@@ -99,6 +103,9 @@ func (dr *Drafter) reinstate(p *proposal.Proposal, targets []trust.Target, signe
 		}
 		if name := trust.FoldName(k.Name); names[name] || hosts[k.Host()] {
 			return fmt.Errorf("%q cannot be reinstated together with another machine that had its name or address: %w", k.Name, trust.ErrNameTaken)
+		}
+		if until := time.Unix(int64(dr.View.TagsAtEnd(k).Term.Until), 0); until.Unix() > 0 && dr.View.Env.Now().After(until) {
+			return fmt.Errorf("%w: that of %q was up at %s", ErrTimeIsUp, k.Name, until.UTC().Format(time.RFC3339))
 		}
 		names[trust.FoldName(k.Name)], hosts[k.Host()] = true, true
 		machines = append(machines, trust.NewReturning(k, dr.View.TagsAtEnd(k), id, dr.Key.Sign(k.Subject.VouchStatement(dr.View.Head().Network))))

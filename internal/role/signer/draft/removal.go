@@ -80,27 +80,12 @@ func (dr *Drafter) precedeRemovals(p *proposal.Proposal, head *trust.State, chan
 
 // atThiefsMercy returns the machines that a stolen key could resume, and those that are in because it did so after its cut-off.
 func (dr *Drafter) atThiefsMercy(id trust.SignerID, cutOff uint64) (machines []trust.Credential, err error) {
-	head, resumed := dr.View.Head(), map[uint32]*trust.Credential{}
+	head := dr.View.Head()
 	for k := range dr.View.Ledger.Credentials() {
-		switch standing := head.Roster.Entry(k.Slot).Standing; {
-		case standing.Holder == roster.HeldBy(uint16(id)) && head.Authority().Active(id) != nil:
+		if head.Roster.Entry(k.Slot).Standing.Holder == roster.HeldBy(uint16(id)) && head.Authority().Active(id) != nil {
 			machines = append(machines, *k)
-		case standing != (roster.Standing{}) && !standing.Suspended():
-			resumed[k.Slot] = k
 		}
 	}
-	for from := cutOff; len(resumed) > 0 && from < head.Height() && err == nil; {
-		from, err = dr.View.Ledger.Walk(from, func(_ uint64, e *trust.Entry) {
-			if e.Update.Kind != trust.KindResume || e.Update.Signer != id {
-				return
-			}
-			for item, listed := range e.Update.Resumption.Machines {
-				k := resumed[listed.Slot]
-				if k != nil && e.Outcomes[item].Refusal == 0 && e.Update.Resumption.Ref(item).Names(k.Target()) && head.Roster.Entry(k.Slot).Standing.Times == listed.Count {
-					machines = append(machines, *k)
-				}
-			}
-		})
-	}
-	return machines, dr.View.Fatal(err)
+	resumed, err := dr.View.ResumedBy(id, cutOff)
+	return append(machines, resumed...), err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Resume ends the suspensions that the head shows for some machines. It fails with trust.ErrTooFewApprovals,
-// and signs nothing, unless each is this signer's alone, of a machine whose tags it may grant. It passes over machines that are not suspended.
+// and signs nothing, unless each is this signer's alone or for idleness, of a machine whose tags it may grant. It passes over machines that are not suspended.
 func (r *Revoker) Resume(machines []trust.Target, why motive.Motive, done func(ledger.Receipt, error)) {
 	machines = view.Retargeted(machines, r.view.Latest)
 	suspended, err := r.resumable(machines)
@@ -52,7 +52,7 @@ func (r *Revoker) resumable(machines []trust.Target) ([]trust.Target, error) {
 	}
 	suspended, err := r.view.Suspended(machines)
 	for _, machine := range suspended {
-		if holder, single := r.view.Standing(machine).Holder.Signer(); !single || trust.SignerID(holder) != id {
+		if !r.view.Standing(machine).Holder.Yields(uint16(id)) {
 			return nil, fmt.Errorf("%w: this signer did not suspend them all, or not alone", trust.ErrTooFewApprovals)
 		}
 		head := r.view.Head()

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/motive"
@@ -185,13 +186,14 @@ func (r *Revoker) sendReasons() {
 	}
 }
 
-// achieved reports whether the head leaves nothing for a hold to do. A suspension by another signer is not enough, since that one could lift it.
+// achieved reports whether the head leaves nothing for a hold to do. A suspension by another signer, or for idleness, is not enough, since another could lift it.
 func (r *Revoker) achieved(machine trust.Target, suspend bool) bool {
 	if !r.view.StillIn(r.view.AsLogged(machine)) {
 		return true
 	}
-	holder, single := r.view.Standing(machine).Holder.Signer()
-	return suspend && r.view.Standing(machine).Suspended() && (!single || r.view.IsOwn(trust.SignerID(holder)))
+	holder := r.view.Standing(machine).Holder
+	signer, single := holder.Signer()
+	return suspend && (holder == roster.Approvers || single && r.view.IsOwn(trust.SignerID(signer)))
 }
 
 // Advanced follows each new head, and each denial that may end holds. Applied is then nil.

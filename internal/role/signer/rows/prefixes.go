@@ -11,5 +11,7 @@ const (
 	CutOffs   = "Sc" // by signer and approver: the cut-off of a removal that was voided
 	Doubts    = "SQ" // by identity: a machine that is in, or out, against an operator's order
 	Lapses    = "SL" // by machine: one that the signer has blocked alone, and that the log has yet to
+	Seen      = "SH" // by first slot: what the signer has seen of some machines
+	Expired   = "SX" // how many machines of each depot were lately suspended as idle
 	Reasons   = "SW" // by digest: a reason that the log may lack
 )

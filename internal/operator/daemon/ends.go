@@ -1,0 +1,71 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/signer/ends"
+)
+
+// sightingRoutes serves what a signer has observed of machines.
+func sightingRoutes(server *control.Server, s *supervisor[signerRole]) {
+	handle(server, s, control.SightingRoute, func(k signerRole, slot uint32) (control.Sighting, error) {
+		return describeSighting(k.role.Watch().Sighting(slot)), nil
+	})
+	handleLater(server, s, control.IdleRoute, func(k signerRole, least time.Duration, done func(map[uint32]control.Sighting, error)) {
+		watch := k.role.Watch()
+		watch.Look(func(answered bool) {
+			head, idle := k.role.Ledger().State(), map[uint32]control.Sighting{}
+			if !answered && head.Summary.Machines > 0 {
+				done(nil, control.Errorf(control.Unavailable, "no machine has answered this signer, so it cannot tell which are idle").
+					WithHint("`meshlock fleet` and `meshlock doctor` say more"))
+				return
+			}
+			for slot := range head.Roster.Depots() {
+				if seen := watch.Sighting(slot); seen.Unheard >= least {
+					idle[slot] = describeSighting(seen)
+				}
+			}
+			done(idle, nil)
+		})
+	})
+}
+
+func describeSighting(s ends.Sighting) control.Sighting {
+	return control.Sighting{At: s.Seen, Unheard: uint64(s.Unheard / time.Second), Counted: uint64(s.Silent / time.Second)}
+}
+
+// partingPatience is within the 10 s that a container is given to stop.
+const partingPatience = 5 * time.Second
+
+// afterParting returns a context that ends once ctx has, and an ephemeral machine has had time to leave.
+// Commands that restart the agent stop it in another way, so those leave the machine in.
+func (d *agentDaemon) afterParting(ctx context.Context) (context.Context, context.CancelFunc) {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	unwatch := context.AfterFunc(ctx, func() {
+		defer stop()
+		if !d.ephemeral.Load() {
+			return
+		}
+		patient, cancel := context.WithTimeout(running, partingPatience)
+		defer cancel()
+		if _, err := d.leave(patient, control.None{}); err != nil {
+			d.Log.Warn("this ephemeral machine could not leave, so the signers will end it", "error", err)
+		} else {
+			d.Log.Info("this ephemeral machine has left")
+		}
+	})
+	return running, func() {
+		unwatch()
+		stop()
+	}
+}
+
+func (d *agentDaemon) observer(m *mesh, mayHandOver bool) agent.Observer {
+	o := m.observer(mayHandOver)
+	o.Term = func(term roster.Term) { d.ephemeral.Store(term.Idle > 0) }
+	return o
+}

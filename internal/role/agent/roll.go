@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/roll"
+	"meshlock/internal/protocol/wire"
+)
+
+// A machine that calls in makes contact with callInRelays, and with callInMates of its depot.
+const callInRelays, callInMates = 2, 8
+
+// presence shows the signers that the machine runs, so that they do not end it as idle.
+//
+// It answers their roll calls. If none reaches it, as behind a firewall or with `--direct`, it calls in:
+// it makes a contact with a few machines that roll calls may reach, and those then speak for it.
+type presence struct {
+	roll.Machine
+	agent *Agent
+	// calledIn is the uptime of the last time, or of the start.
+	calledIn time.Duration
+	timer    node.Timer
+}
+
+// A silenceTimer is a Tunnel that knows when each peer last sent a packet.
+type silenceTimer interface {
+	Silence(address netip.Addr) (_ time.Duration, heard bool)
+}
+
+func (p *presence) init(a *Agent) {
+	p.agent, p.calledIn = a, a.env.Uptime()
+	p.Machine = roll.Machine{
+		Links: roll.Links{Head: a.Head, Members: a.guard.Members, Upper: func(link node.Link) bool { return a.feed.Upper(link) }},
+		Env:   a.env, Verifier: a.verifier, Identity: a.identity, Self: p.self, Peers: p.peers,
+	}
+}
+
+func (p *presence) self() (slot uint32, site wire.Site, in bool) {
+	a := p.agent
+	if a.self.credential == nil || a.self.gone {
+		return 0, site, false
+	}
+	return a.self.credential.Slot, a.bulletins.here(), true
+}
+
+func (p *presence) peers(yield func(uint32, time.Duration) bool) {
+	tunnel, can := p.agent.cfg.Tunnel.(silenceTimer)
+	if !can {
+		return
+	}
+	for peer := range p.agent.peers.All() {
+		if silence, heard := tunnel.Silence(peer.Address()); heard && !yield(peer.Credential.Slot, silence) {
+			return
+		}
+	}
+}
+
+// Term returns the machine's own end, as far as its head shows.
+func (a *Agent) Term() roster.Term {
+	if slot, _, in := a.presence.self(); in && a.head != nil && a.self.credential.Owns(a.head.Entry(slot)) {
+		return a.head.Entry(slot).Binding.Term
+	}
+	return roster.Term{}
+}
+
+// review follows each head. A machine that may stay away for ever keeps no timer.
+func (p *presence) review() {
+	a := p.agent
+	if tell := a.cfg.Observer.Term; tell != nil {
+		tell(a.Term())
+	}
+	if p.timer != nil || a.self.credential == nil || a.self.gone {
+		return
+	}
+	limit := roll.Seconds(a.head.Settings().IdleLimit(a.Term()))
+	if limit == 0 {
+		return
+	}
+	pace, now := roll.Pace(limit), a.env.Uptime()
+	if now-max(p.Summoned(), p.calledIn) > 2*pace && a.ready() == nil {
+		p.calledIn = now
+		p.callIn()
+	}
+	later(a.env, &p.timer, min(pace/2, time.Minute), p.review)
+}
+
+// callIn takes half of its mates from the depot's lowest slots, which are the likeliest to be parents, and draws the rest.
+func (p *presence) callIn() {
+	a := p.agent
+	own, table := a.self.credential.Slot, a.State().Roster
+	var slots []uint32
+	for slot, depot := range table.Depots() {
+		if depot == table.Entry(own).Depot && slot != own && !table.Entry(slot).Standing.Suspended() {
+			slots = append(slots, slot)
+		}
+	}
+	drawn := slots[min(len(slots), callInMates/2):]
+	a.env.Rand().Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	slots = slots[:min(len(slots), callInMates)]
+	relays := circuit.Ranked(a.head, table.Entry(own).Depot)
+	for _, r := range relays[:min(len(relays), callInRelays)] {
+		slots = append(slots, r.Machine.Slot)
+	}
+	for _, slot := range slots {
+		a.needed(table.Entry(slot).HostIn(slot))
+	}
+}

@@ -1,0 +1,202 @@
+package ends
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/bulletin"
+	"meshlock/internal/protocol/roll"
+	"meshlock/internal/role/signer/view"
+)
+
+// saveEvery is the least time between two writes of the register.
+const saveEvery = time.Minute
+
+// rounds holds regular roll calls, and counts the silence between them.
+type rounds struct {
+	view      *view.View
+	register  *register
+	caller    *caller
+	bulletins *bulletin.Book
+	// closed follows the end of each round.
+	closed func()
+
+	// policy is the ExpireAfter for which groups was made.
+	policy uint64
+	groups map[group]*series
+	saved  time.Duration
+}
+
+// A group is the machines that are called together: the lasting ones, or the ephemeral ones of one pace.
+type group struct {
+	pace      time.Duration
+	ephemeral bool
+}
+
+// spread is the time over which the signers begin their rounds, and wait that for which each awaits answers.
+func (g group) spread() time.Duration { return min(g.pace/32, 2*time.Minute) }
+func (g group) wait() time.Duration   { return min(g.pace/2, roll.Patience) }
+
+// A series is one group's rounds.
+type series struct {
+	// period is the last in which a round was due.
+	period int64
+	open   bool
+	// last is the latest round, or an empty one from when the series began.
+	last *call
+}
+
+func (r *rounds) groupOf(term roster.Term) group {
+	return group{roll.Pace(roll.Seconds(cmp.Or(uint64(term.Idle), r.policy))), term.Idle > 0}
+}
+
+// depotsOf returns the depots that have machines of a group, with their number.
+func (r *rounds) depotsOf(g group) map[roster.Depot]int {
+	depots := map[roster.Depot]int{}
+	for _, m := range r.register.all {
+		if r.groupOf(m.term) == g {
+			depots[m.depot]++
+		}
+	}
+	return depots
+}
+
+// review begins the rounds that are due, and returns the time until the next.
+func (r *rounds) review(now time.Time, t turn) time.Duration {
+	r.policy = r.view.Head().Settings().ExpireAfter
+	before, uptime, next := r.groups, r.view.Env.Uptime(), longestSleep
+	r.groups = map[group]*series{r.groupOf(roster.Term{}): nil}
+	for _, m := range r.register.all {
+		if m.ephemeral() {
+			r.groups[r.groupOf(m.term)] = nil
+		}
+	}
+	for _, g := range slices.SortedFunc(maps.Keys(r.groups), group.compare) {
+		period, left := t.in(now, g.pace, g.spread())
+		s := cmp.Or(before[g], &series{period: period, last: &call{began: uptime}})
+		r.groups[g], next = s, min(next, left)
+		// A clock that jumps about makes no more rounds than a right one.
+		if period != s.period && !s.open && uptime-s.last.began >= g.pace/2 {
+			r.begin(g, s)
+		}
+		s.period = period
+	}
+	return next
+}
+
+func (g group) compare(other group) int {
+	if g.ephemeral == other.ephemeral {
+		return cmp.Compare(g.pace, other.pace)
+	} else if g.ephemeral {
+		return -1
+	}
+	return 1
+}
+
+func (r *rounds) begin(g group, s *series) {
+	c, sending := r.caller.call(r.depotsOf(g), g.ephemeral)
+	s.open = true
+	r.view.Env.After(sending+g.wait(), func() {
+		// A signer that was held up, or could not read every answer, does not know who was silent.
+		if now := r.view.Env.Uptime(); c.missing > 0 || now-c.began > sending+2*g.wait() {
+			c.answered, c.witnesses = false, nil
+		} else {
+			r.count(g, s.last, c)
+		}
+		s.open, s.last = false, &call{began: c.began, witnesses: maps.Clone(c.witnesses)}
+		r.closed()
+	})
+}
+
+// count adds the time between two rounds to the silence of each machine that has given no sign of life.
+func (r *rounds) count(g group, earlier, c *call) {
+	if !c.answered {
+		return
+	}
+	now, between, anchors := r.view.Env.Uptime(), min(c.began-earlier.began, 2*g.pace), r.anchors()
+	for _, m := range r.register.all {
+		if r.groupOf(m.term) != g {
+			continue
+		}
+		most := max(0, c.began-m.heardAt)
+		m.unheard, m.dueUntil = min(m.unheard+between, most), never
+		if p := m.witnessedFrom(anchors); earlier.witnesses[p] && c.witnesses[p] {
+			m.silent, m.dueUntil = min(m.silent+between, most), now+g.spread()+2*g.wait()
+		}
+	}
+	if !g.ephemeral {
+		r.register.drain(r.view.Head().Settings(), between)
+	}
+	if !g.ephemeral && now-r.saved >= saveEvery {
+		r.saved = now
+		r.register.save(r.view.Disk)
+	}
+}
+
+// A place is a site, a depot's wired machines, or a whole depot.
+type place struct {
+	depot roster.Depot
+	scope scope
+	lan   [8]byte
+}
+
+type scope uint8
+
+const (
+	site scope = iota
+	wired
+	wholeDepot
+)
+
+// answersFor returns the places that a machine's answer shows to be within the signer's reach, the narrowest first.
+func (m *machine) answersFor() []place {
+	own := m.places()
+	if m.mobile {
+		return own[wholeDepot:]
+	}
+	return own[:]
+}
+
+func (m *machine) places() [3]place {
+	return [...]place{site: {m.depot, site, m.lan}, wired: {depot: m.depot, scope: wired}, wholeDepot: {depot: m.depot, scope: wholeDepot}}
+}
+
+// anchors reports whether a machine can be expected to answer from where it is.
+func (m *machine) anchors() bool { return !m.mobile && !m.ephemeral() && !m.idle() }
+
+// anchors counts those machines in each place. One that has never answered is placed by its bulletin.
+func (r *rounds) anchors() map[place]int {
+	anchors := map[place]int{}
+	for slot, m := range r.register.all {
+		if k := r.view.Ledger.Directory().Slot(slot); !m.located && k != nil {
+			if site, told := r.bulletins.Site(k.Identity); told {
+				m.locate(site)
+			}
+		}
+		if own := m.places(); m.anchors() {
+			anchors[own[site]]++
+			anchors[own[wired]]++
+		}
+	}
+	return anchors
+}
+
+// witnessedFrom returns the place from which another machine must answer, for this one's silence to count. That is its site.
+// But a machine may have a network to itself, as containers often do. It then goes by the narrowest place that has an anchor.
+func (m *machine) witnessedFrom(anchors map[place]int) place {
+	own, itself := m.places(), 0
+	if m.anchors() {
+		itself = 1
+	}
+	switch {
+	case anchors[own[site]] > itself:
+		return own[site]
+	case anchors[own[wired]] > 0:
+		return own[wired]
+	default:
+		return own[wholeDepot]
+	}
+}

@@ -1,0 +1,62 @@
+package ends
+
+import (
+	"time"
+
+	"meshlock/internal/core/roster"
+)
+
+// lookWait is how long Look awaits answers.
+const lookWait = 3 * time.Second
+
+// A Sighting is what the signer has observed of one machine.
+type Sighting struct {
+	// Seen is the date of its last sign of life, or zero if the signer has had none.
+	Seen time.Time
+	// Unheard is for how long the signer has since asked for it in vain. That leaves out the time in which no machine at all answered.
+	Unheard time.Duration
+	// Silent is the part of that which counts toward its next end, since others of its site answered past the replicas.
+	Silent time.Duration
+}
+
+// Sighting returns that of the machine in a slot.
+func (w *Watch) Sighting(slot uint32) (s Sighting) {
+	m, r := w.register.at(slot), &w.rounds
+	if m == nil {
+		return s
+	}
+	if s.Unheard, s.Silent = m.unheard, m.silent; m.seen > 0 {
+		s.Seen = time.Unix(int64(m.seen), 0).UTC()
+	}
+	g := r.groupOf(m.term)
+	if series, look := r.groups[g], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
+		s.Unheard = min(m.unheard+min(look.began-series.last.began, 2*g.pace), max(0, look.began-m.heardAt))
+	}
+	return s
+}
+
+// Look asks every machine for a sign of life now, and tells done whether any has answered. It brings no end nearer.
+func (w *Watch) Look(done func(answered bool)) {
+	if w.looking = append(w.looking, done); len(w.looking) > 1 {
+		return
+	}
+	depots := map[roster.Depot]int{}
+	for _, m := range w.register.all {
+		depots[m.depot]++
+	}
+	c, sending := w.rounds.caller.call(depots, false)
+	var finish func()
+	finish = func() {
+		if c.missing > 0 && len(w.rounds.caller.unchecked) > 0 {
+			w.view.Env.After(lookWait/10, finish)
+			return
+		}
+		waiting := w.looking
+		c.answered = c.answered && c.missing == 0
+		w.looking, w.looked = nil, c
+		for _, done := range waiting {
+			done(c.answered)
+		}
+	}
+	w.view.Env.After(sending+lookWait, finish)
+}
