@@ -1,6 +1,7 @@
 package trust_test
 
 import (
+	"bytes"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -133,4 +134,18 @@ func TestA7TheLogKeepsAPermitsLimitsAcrossSigners(t *testing.T) {
 	outcome(t, n, "a charge for a thief's permit", charge(1, 2*day, 4, 1), trust.ErrNotSigner)
 	outcome(t, n, "a fetch on it", fetch(1, 2*day), trust.ErrNotSigner)
 	mustReplay(t, n)
+}
+
+func FuzzA7Formats(f *testing.F) {
+	f.Add(codec.Encode(&trust.Credential{Voucher: 1, Backers: 1<<11 | 3, Relabelled: 1}))
+	f.Add(codec.Encode(&trust.Admission{TokenUses: 5, Backers: 1}))
+	f.Add(codec.Encode(&trust.Charge{Machines: []trust.Charged{{Count: 1}}}))
+	f.Add(codec.Encode(&trust.TokenBatch{Tokens: []trust.TokenTerms{{Uses: 1, Owner: "ann"}, {Uses: 1}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, v := range []codec.Value{new(trust.Credential), new(trust.Admission), new(trust.Charge), new(trust.Acceptance), new(trust.TokenBatch)} {
+			if codec.Decode(data, v) == nil && !bytes.Equal(codec.Encode(v), data) {
+				t.Errorf("%T has two encodings", v)
+			}
+		}
+	})
 }

@@ -56,10 +56,16 @@ func (k *Charge) Code(c *codec.Coder) {
 // A permitUse is what the records say of one permit.
 type permitUse struct {
 	acceptors []SignerID
-	// admitted sums the uses of the tokens of tokenDay, and charged has the counts of chargeDay.
+	// admitted sums the uses of the tokens of tokenDay, and charged the counts of chargeDay.
 	tokenDay, admitted uint64
-	chargeDay          uint64
-	charged            map[[8]byte]uint32
+	chargeDay, charged uint64
+}
+
+// A chargedDay is one machine on one day of a permit.
+type chargedDay struct {
+	permit   PublicKey
+	day      uint64
+	identity [8]byte
 }
 
 func (g *Registry) useOf(permit PublicKey) permitUse {
@@ -71,7 +77,6 @@ func (g *Registry) useOf(permit PublicKey) permitUse {
 	return permitUse{}
 }
 
-// afterTokens and afterCharge leave the use as it is, since a layer below may hold it.
 func (u permitUse) afterTokens(b *TokenBatch) permitUse {
 	if day := b.Issued / secondsPerDay; day > u.tokenDay {
 		u.tokenDay, u.admitted = day, 0
@@ -82,21 +87,28 @@ func (u permitUse) afterTokens(b *TokenBatch) permitUse {
 	return u
 }
 
-func (u permitUse) afterCharge(k *Charge) permitUse {
-	charged := map[[8]byte]uint32{}
-	maps.Copy(charged, u.chargedAt(k.Time))
-	for _, m := range k.Machines {
-		charged[m.Identity] = max(charged[m.Identity], m.Count)
+// countOf returns how often a machine counts on the day of a charge.
+func (g *Registry) countOf(key chargedDay) uint32 {
+	for ; g != nil; g = g.under {
+		if count, found := g.charged[key]; found {
+			return count
+		}
 	}
-	u.chargeDay, u.charged = max(u.chargeDay, k.Time/secondsPerDay), charged
-	return u
+	return 0
 }
 
-func (u permitUse) chargedAt(time uint64) map[[8]byte]uint32 {
-	if time/secondsPerDay > u.chargeDay {
-		return nil
+// afterCharge returns a permit's use after a charge, and the counts that it raises. Its cost does not grow with the day's earlier charges.
+func (g *Registry) afterCharge(k *Charge) (use permitUse, raised map[chargedDay]uint32) {
+	if use, raised = g.useOf(k.Permit), map[chargedDay]uint32{}; k.Time/secondsPerDay > use.chargeDay {
+		use.chargeDay, use.charged = k.Time/secondsPerDay, 0
 	}
-	return u.charged
+	for _, m := range k.Machines {
+		key := chargedDay{k.Permit, use.chargeDay, m.Identity}
+		if had := max(g.countOf(key), raised[key]); m.Count > had {
+			use.charged, raised[key] = use.charged+uint64(m.Count-had), m.Count
+		}
+	}
+	return use, raised
 }
 
 // addUse follows a record that may concern a permit.
@@ -111,7 +123,9 @@ func (g *Registry) addUse(l *Logged) {
 		use.acceptors = append(slices.Clip(use.acceptors), l.Signer)
 		g.permits[record.Permit] = use
 	case *Charge:
-		g.permits[record.Permit] = g.useOf(record.Permit).afterCharge(record)
+		use, raised := g.afterCharge(record)
+		g.permits[record.Permit] = use
+		maps.Copy(g.charged, raised)
 	}
 }
 
@@ -122,18 +136,15 @@ func (g *Registry) Acceptors(permit PublicKey) []SignerID {
 
 // Uncharged returns those of a charge's machines that the log has yet to count as often.
 func (g *Registry) Uncharged(k *Charge) []Charged {
-	charged := g.useOf(k.Permit).chargedAt(k.Time)
-	return slices.DeleteFunc(slices.Clone(k.Machines), func(m Charged) bool { return m.Count <= charged[m.Identity] })
+	use, raised := g.afterCharge(k)
+	return slices.DeleteFunc(slices.Clone(k.Machines), func(m Charged) bool { return raised[chargedDay{k.Permit, use.chargeDay, m.Identity}] == 0 })
 }
 
 // Affords reports whether a charge keeps its permit within the day's revocations.
 func (g *Registry) Affords(k *Charge) bool {
-	var total uint64
-	for _, count := range g.useOf(k.Permit).afterCharge(k).charged {
-		total += uint64(count)
-	}
+	use, _ := g.afterCharge(k)
 	_, terms := g.permit(k.Permit)
-	return terms != nil && total <= uint64(terms.RevocationsPerDay)
+	return terms != nil && use.charged <= uint64(terms.RevocationsPerDay)
 }
 
 // permit returns no terms if the key is no permit's.

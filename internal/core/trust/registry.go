@@ -23,6 +23,7 @@ type Registry struct {
 	reinstated     map[PublicKey]uint64
 	reinstatements uint64
 	permits        map[PublicKey]permitUse
+	charged        map[chargedDay]uint32
 	// freed has the tags that names keep.
 	freed map[roster.NameHash]roster.Tags
 	// labelClosed is set once any label has a closure.
@@ -50,7 +51,7 @@ func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
 		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
 		g.cancels, g.reinstated, g.freed = map[approver]bool{}, map[PublicKey]uint64{}, map[roster.NameHash]roster.Tags{}
-		g.permits = map[PublicKey]permitUse{}
+		g.permits, g.charged = map[PublicKey]permitUse{}, map[chargedDay]uint32{}
 	}
 	g.addUse(l)
 	switch record := l.Record.(type) {

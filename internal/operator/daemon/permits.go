@@ -166,7 +166,12 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
 	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds, MemberFor: asked.MemberFor, Idle: asked.Ephemeral}
 	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
-		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) { onceSaved(k, f, f.Receipt, err, done) })
+		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) {
+			if errors.Is(err, signer.ErrStopped) && asked.Idempotency != "" { // the API's caller tries again, and its balancer then asks another signer
+				err = control.Errorf(control.Unavailable, "%v", err).WithEffect(control.EffectNone).WithHint("ask another signer")
+			}
+			onceSaved(k, f, f.Receipt, err, done)
+		})
 	})
 	if err != nil {
 		return control.Token{}, err
