@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/daemon"
+	"meshlock/internal/role/agent"
 )
 
 func init() { register(groupSetUp, (*app).agentCommand) }
@@ -100,15 +103,24 @@ func (f *meshFlags) save(dir home.Dir) (home.Config, error) {
 func (a *app) agentRun() *cobra.Command {
 	var flags runFlags
 	var mesh meshFlags
+	var tokenFile string
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run the agent until it is stopped",
 		Long: `Run the agent until it is stopped. On a machine that has not joined, it waits for
-` + "`meshlock join`" + `. Flags hold for this run; ` + "`meshlock agent configure`" + ` saves them.`,
-		Args: cobra.NoArgs,
+` + "`meshlock join`" + `. Flags hold for this run; ` + "`meshlock agent configure`" + ` saves them.
+
+With --token-file, as in a container, a machine that is not a member joins by itself,
+under its host's name with ten digits added.`,
+		Args:    cobra.NoArgs,
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "token-file") },
 		RunE: a.run(func([]string) error {
 			dir := a.dir(home.Agent)
 			if err := daemon.RestartAsService(dir); err != nil {
+				return err
+			}
+			enrolment, err := a.unattendedEnrolment(tokenFile)
+			if err != nil {
 				return err
 			}
 			settle := mesh.config
@@ -123,12 +135,30 @@ func (a *app) agentRun() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.Enrolment = enrolment
 			return daemon.RunAgent(a.ctx, options)
 		}),
 	}
 	flags.bind(cmd, home.Agent)
 	mesh.bind(cmd)
+	cmd.Flags().StringVar(&tokenFile, "token-file", "", "join with the token in this `file`, unless this machine is a member")
 	return cmd
+}
+
+// unattendedEnrolment returns nil if there is no file. A host's name may be as long as a machine's, so it is cut to leave room for the digits.
+func (a *app) unattendedEnrolment(tokenFile string) (*agent.Enrolment, error) {
+	if tokenFile == "" {
+		return nil, nil
+	}
+	token, err := a.readToken(tokenFile)
+	if err != nil {
+		return nil, err
+	} else if token.Name != "" {
+		return nil, invalid("the token replaces %q", token.Name).WithHint("give it to `meshlock join`")
+	}
+	name := composed(hostname())
+	name = strings.ToValidUTF8(name[:min(len(name), agent.MaxUniqueName)], "")
+	return &agent.Enrolment{Token: token, Name: name, Depot: cmp.Or(token.Grant.Depot, defaultDepot), UniqueName: true}, nil
 }
 
 func (a *app) agentConfigure() *cobra.Command {

@@ -23,26 +23,31 @@ func init() { register(groupMachines, (*app).prepareImageCommand) }
 
 func (a *app) prepareImageCommand() *cobra.Command {
 	var flags enrolFlags
-	var tokenFile string
+	var tokenFile, nameFrom string
 	cmd := &cobra.Command{
 		Use:   "prepare-image",
 		Short: "Prepare this disk for cloning, so that each copy joins as a machine of its own",
 		Long: `Prepare this disk for cloning. It erases any identity that is here, and stores a
 token. Each copy makes its own keys when its agent first starts, and joins under
---name with ten digits added.
+--name with ten digits added. With --name-from hostname it joins under its host's
+name instead, once that differs from --name, which should be the image's host name.
 
 Run it last, with the agent's service stopped but enabled. Give the token as many
 uses as there will be copies; it is a secret that every copy holds until it joins.`,
 		Example: "  meshlock prepare-image --name till --token-file leeds.token",
 		Args:    noSecretArgument,
-		RunE:    a.run(func([]string) error { return a.prepareImage(&flags, tokenFile) }),
+		RunE:    a.run(func([]string) error { return a.prepareImage(&flags, tokenFile, nameFrom) }),
 	}
 	flags.bind(cmd)
 	tokenFileFlag(cmd, &tokenFile)
+	cmd.Flags().StringVar(&nameFrom, "name-from", "digits", "what makes each copy's name its own: `digits` or hostname")
 	return cmd
 }
 
-func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
+func (a *app) prepareImage(flags *enrolFlags, tokenFile, nameFrom string) error {
+	if nameFrom != "digits" && nameFrom != "hostname" {
+		return invalid("--name-from takes digits or hostname")
+	}
 	dir := a.dir(home.Agent)
 	config, err := flags.mesh.config(dir)
 	if err != nil {
@@ -62,7 +67,7 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
-	replaceKeys, err := agent.Image(agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot, UniqueName: true})
+	replaceKeys, err := agent.Image(agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot, UniqueName: nameFrom == "digits", FromHost: nameFrom == "hostname"})
 	if err != nil {
 		return invalid("%v; nothing was changed", err)
 	}

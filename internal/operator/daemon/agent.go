@@ -143,6 +143,9 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := d.enrolUnattended(data); err != nil {
+		return nil, err
+	}
 	key, err := agent.Identity(data, rand.Reader)
 	if errors.Is(err, agent.ErrNotEnrolled) {
 		d.Log.Warn("waiting for meshlock join", "reason", err)

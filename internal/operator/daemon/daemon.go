@@ -23,6 +23,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
 )
 
 const (
@@ -39,6 +40,8 @@ type Options struct {
 	// Log and Drain come from NewLog.
 	Log   *slog.Logger
 	Drain func()
+	// Enrolment is for an agent to join with, unless it is a member. It may be nil.
+	Enrolment *agent.Enrolment
 }
 
 // A life is one run of a role, from start to failure.

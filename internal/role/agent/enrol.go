@@ -29,6 +29,9 @@ var (
 // uniqueSuffix is the length of what Enrolment.UniqueName adds.
 const uniqueSuffix = 1 + 10
 
+// MaxUniqueName is the longest name to which that can be added.
+const MaxUniqueName = trust.MaxName - uniqueSuffix
+
 // An Enrolment is what a machine needs in order to join by itself.
 type Enrolment struct {
 	Token *trust.Token
@@ -38,14 +41,33 @@ type Enrolment struct {
 	// UniqueName adds a dash and ten digits of the identity to the name, for a
 	// disk image that many machines will boot.
 	UniqueName bool
+	// FromHost has each copy of an image take its host's name instead. Name is then the one that the image's hosts have until they get their own.
+	FromHost bool
 }
+
+// The ways of naming an Enrolment's machine.
+const (
+	namedAsGiven uint8 = iota
+	namedUniquely
+	namedFromHost
+)
 
 // Code implements codec.Value. The encoding is secret.
 func (e *Enrolment) Code(c *codec.Coder) {
 	codec.Optional(c, &e.Token)
 	c.String(&e.Name, trust.MaxName)
 	c.String(&e.Depot, trust.MaxName)
-	c.Bool(&e.UniqueName)
+	naming := namedAsGiven
+	if e.FromHost {
+		naming = namedFromHost
+	} else if e.UniqueName {
+		naming = namedUniquely
+	}
+	if codec.Uint(c, &naming); naming > namedFromHost {
+		c.Reject("unknown naming %d", naming)
+	} else if c.Decoding() {
+		e.UniqueName, e.FromHost = naming == namedUniquely, naming == namedFromHost
+	}
 }
 
 func (e *Enrolment) nameFor(identity trust.PublicKey) string {
@@ -61,7 +83,7 @@ func (e *Enrolment) check() error {
 	if err := trust.CheckName(name); err != nil {
 		return fmt.Errorf("machine name %q: %w", e.Name, err)
 	}
-	if isLocalName(name) {
+	if isLocalName(name) && !e.FromHost {
 		return fmt.Errorf("machine name %q: %w", e.Name, ErrLocalName)
 	}
 	if err := trust.CheckName(e.Depot); err != nil {
@@ -169,6 +191,23 @@ func Image(e Enrolment) (replaceKeys func(disk.Disk) error, err error) {
 	e.Depot = cmp.Or(e.Depot, e.Token.Grant.Depot)
 	keys := keyring{network: e.Token.Network, pin: e.Token.Pin, pinned: e.Token.Coordinators, enrolment: &e}
 	return keys.save, e.check()
+}
+
+// NameAfterHost comes before Identity, and names a copy of an image that is to take its host's name.
+// It fails until the host has one of its own, or the first copy would keep the image's name from all the others.
+func NameAfterHost(d disk.Disk, hostname string) error {
+	keys, err := loadKeyring(d)
+	if err != nil || keys.enrolment == nil || !keys.enrolment.FromHost {
+		return nil //nolint:nilerr // Identity reports it
+	}
+	e := keys.enrolment
+	if trust.FoldName(hostname) == trust.FoldName(e.Name) {
+		return fmt.Errorf("this machine joins under its host's name, which is still the image's, %q: give the host its own", hostname)
+	}
+	if e.Name, e.FromHost = hostname, false; e.check() != nil {
+		return fmt.Errorf("this machine joins under its host's name: %w", e.check())
+	}
+	return keys.save(d)
 }
 
 // Abandon erases a join that has not finished, with its keys and its token. It fails with ErrJoined if that has.
