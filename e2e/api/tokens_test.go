@@ -34,12 +34,18 @@ func TestAPermitListsAndWithdrawsOnlyTheTokensWithinItsScopes(t *testing.T) {
 	f := newFirm(t)
 	imaging, other := f.permit("imaging"), f.permit("other")
 	siem, hull := f.permit("siem", "--may", "read"), f.permit("hull", "--may", "read,withdraw", "--depot", "hull")
-	inLeeds, inHull, anywhere := imaging.fetch("1", `{"depot": "leeds"}`), imaging.fetch("2", `{"depot": "hull"}`), other.fetch("1", "{}")
+	inLeeds, inHull, anywhere := imaging.fetch("1", `{"depot": "leeds"}`), imaging.fetch("2", `{"depot": "hull", "owner": "ann"}`), other.fetch("1", "{}")
 	for c, want := range map[*caller]int{imaging: 2, other: 1, siem: 3, hull: 1} {
 		if listed := c.tokens(""); len(listed) != want || listed[0].Secret != "" {
 			t.Errorf("%s lists %+v", c.file, listed)
 		}
 	}
+	if owned := siem.tokens("&owner=Ann"); len(owned) != 1 || owned[0].ID != inHull.ID || inHull.Owner != "ann" {
+		t.Errorf("the owner's tokens are %+v", owned)
+	}
+	imaging.says(409, "other terms", "/v1/tokens", `{"depot": "hull", "owner": "bob"}`, "-H", "Idempotency-Key: 2")
+	siem.want(404, "/v1/machines?owner=bob", "")
+	hull.says(200, `"machines":\[\]`, "/v1/machines?owner=bob", "")
 	path := func(token control.Token) string { return "/v1/tokens/" + token.ID.String() }
 	siem.want(403, path(inHull), "", deleting...)
 	imaging.want(404, path(anywhere), "", deleting...)

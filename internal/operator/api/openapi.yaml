@@ -39,6 +39,7 @@ paths:
       summary: List the tokens that still work, in the order of their IDs. Without the scope read, those are only the ones that the permit fetched.
       security: [{permit: [read]}, {permit: [tokens]}]
       parameters:
+        - {name: owner, in: query, schema: {type: string}}
         - {name: all, in: query, description: "Also list those that have ended.", schema: {type: boolean}}
         - {name: after, in: query, description: "The last page's `next`.", schema: {$ref: "#/components/schemas/Key"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
@@ -76,6 +77,7 @@ paths:
               additionalProperties: false
               properties:
                 depot: {type: string, description: "The only depot that it admits to. A permit for several depots must name one."}
+                owner: {type: string, description: "Whose its machines are, in at most 100 bytes. Every member can read it in the log."}
                 uses: {type: integer, minimum: 1, default: 1}
                 lifetime_seconds: {type: integer, minimum: 0, description: "The default is the longest that the permit allows."}
                 member_for_seconds: {type: integer, minimum: 0, description: "Each of its machines is revoked this long after it has joined."}
@@ -125,6 +127,7 @@ paths:
       parameters:
         - {name: name, in: query, description: "It may hold the wildcards * and ?.", schema: {type: string}}
         - {name: depot, in: query, schema: {type: string}}
+        - {name: owner, in: query, description: "The owner that their tokens named, in any letter case.", schema: {type: string}}
         - {name: tag, in: query, description: "Tags that a machine must all have, with commas between.", schema: {type: string}}
         - name: state
           in: query
@@ -404,6 +407,7 @@ components:
         id: {$ref: "#/components/schemas/Key"}
         token: {type: string, description: "The secret that `meshlock join` takes. Only the answer to POST has it."}
         issuer: {type: string}
+        owner: {type: string}
         issued_at_height: {type: integer}
         label: {type: string}
         depot: {type: string}

@@ -37,10 +37,10 @@ var (
 		{"GET /v1/openapi.yaml", nil, nil, (*call).specification},
 		{"GET /v1/permit", nil, nil, (*call).showPermit},
 		{"POST /v1/tokens", []string{control.ScopeTokens}, []string{"timeout"}, (*call).issueToken},
-		{"GET /v1/tokens", []string{control.ScopeRead, control.ScopeTokens}, []string{"all", "after", "limit", "local", "timeout"}, (*call).listTokens},
+		{"GET /v1/tokens", []string{control.ScopeRead, control.ScopeTokens}, []string{"owner", "all", "after", "limit", "local", "timeout"}, (*call).listTokens},
 		{"DELETE /v1/tokens/{id}", []string{control.ScopeWithdraw, control.ScopeTokens}, []string{"timeout"}, (*call).withdrawToken},
 		{"GET /v1/fleet", reads, []string{"depot", "all", "cached", "local", "timeout"}, (*call).showFleet},
-		{"GET /v1/machines", reads, []string{"name", "depot", "tag", "state", "idle_seconds", "after", "limit", "local", "timeout"}, (*call).listMachines},
+		{"GET /v1/machines", reads, []string{"name", "depot", "owner", "tag", "state", "idle_seconds", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
 		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
 		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, following(control.Revoke)},
@@ -85,8 +85,12 @@ func (c *call) listMachines() error {
 	if err := c.requireCurrent(); err != nil {
 		return err
 	}
-	list, err := c.service.List(c.r.Context(), control.Query{Idle: time.Duration(idle) * time.Second, Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
+	query, err := c.service.OwnedBy(c.r.Context(), c.query.Get("owner"), control.Query{Idle: time.Duration(idle) * time.Second, Name: c.query.Get("name"), Depot: c.query.Get("depot"), State: c.query.Get("state"),
 		Tags: strings.FieldsFunc(c.query.Get("tag"), func(r rune) bool { return r == ',' }), Page: control.Page{After: after, Limit: limit + 1, Depots: c.service.Depots}})
+	if err != nil {
+		return c.answer(http.StatusOK, nil, err)
+	}
+	list, err := c.service.List(c.r.Context(), query)
 	page := machinePage{Listing: list}
 	if len(list.Machines) > limit {
 		page.Machines, page.Next = list.Machines[:limit], list.Machines[limit-1].Identity

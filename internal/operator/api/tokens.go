@@ -14,6 +14,7 @@ import (
 func (c *call) issueToken() error {
 	body := struct {
 		Depot     string `json:"depot"`
+		Owner     string `json:"owner"`
 		Uses      uint32 `json:"uses"`
 		Seconds   uint32 `json:"lifetime_seconds"`
 		MemberFor uint32 `json:"member_for_seconds"`
@@ -31,7 +32,7 @@ func (c *call) issueToken() error {
 		return err
 	}
 	token, err := c.service.FetchToken(c.r.Context(), control.TokenFetch{Permit: c.permit.Key, Idempotency: key, Seed: permit.TokenSeed(secret, key),
-		Depot: body.Depot, Uses: body.Uses, Seconds: body.Seconds, MemberFor: body.MemberFor, Ephemeral: body.Ephemeral})
+		Depot: body.Depot, Owner: body.Owner, Uses: body.Uses, Seconds: body.Seconds, MemberFor: body.MemberFor, Ephemeral: body.Ephemeral})
 	c.record("a permit asked for a token", err, "id", token.ID, "uses", body.Uses)
 	return c.answer(http.StatusOK, token, err)
 }
@@ -60,7 +61,7 @@ func (c *call) listTokens() error {
 	if err := c.requireCurrent(); err != nil {
 		return err
 	}
-	query.All, query.Limit = all, limit+1
+	query.All, query.Limit, query.Owner = all, limit+1, c.query.Get("owner")
 	tokens, err := c.service.SelectTokens(c.r.Context(), query)
 	page := tokenPage{Tokens: tokens}
 	if len(tokens) > limit {

@@ -31,6 +31,7 @@ type actFlags struct {
 	act    control.Act
 	file   machineFile
 	depots []string
+	owner  string
 	// since is the lowest height of the revocations that `reinstate` picks, or 0.
 	since  uint64
 	motive control.Motive
@@ -44,7 +45,7 @@ func (a *app) actCommand(act control.Act, cmd *cobra.Command) *cobra.Command {
 		if cmd.Flags().Changed("since") && f.since == 0 {
 			return invalid("--since takes the height of the first revocation to undo, which `meshlock log` shows")
 		}
-		return nil
+		return refuseEmpty(cmd, "owner")
 	}
 	cmd.RunE = a.run(func(args []string) error { return a.act(f, args) })
 	f.file.bind(cmd, "csv", "read the machines from this `file`")
@@ -52,6 +53,7 @@ func (a *app) actCommand(act control.Act, cmd *cobra.Command) *cobra.Command {
 	if act != control.Revoke { // `depot close` revokes a depot, and ends its tokens first
 		cmd.Flags().StringArrayVar(&f.depots, "depot", nil, "take the machines of this `depot` (repeatable)")
 	}
+	cmd.Flags().StringVar(&f.owner, "owner", "", "take the machines whose tokens named this `owner`")
 	if act == control.Reinstate {
 		cmd.Flags().Uint64Var(&f.since, "since", 0, "take the machines that were revoked at this `height` or later")
 	} else {
@@ -89,20 +91,20 @@ func (a *app) act(f *actFlags, args []string) error {
 	return cmp.Or(pending(result.Proposals...), incomplete(result.Enforcement))
 }
 
-// selectFor reads the machines that are given by name or in a file, or else lists those that --depot and --since mean.
+// selectFor reads the machines that are given by name or in a file, or else lists those that --depot, --owner and --since mean.
 func (a *app) selectFor(f *actFlags, args []string) (*selection.Selection, error) {
 	switch {
-	case len(f.depots) == 0 && f.since == 0:
+	case len(f.depots) == 0 && f.owner == "" && f.since == 0:
 		return a.readSelection(args, f.file)
 	case len(args) > 0 || f.file.given():
 		return nil, invalid("give machines in one way: by name, in a CSV file, or by flags that pick them")
 	case slices.Contains(f.depots, ""):
 		return nil, invalid("--depot is empty")
 	case f.act == control.Reinstate && f.since == 0:
-		return nil, invalid("--depot needs --since, or it would also let back in every machine that was ever stolen there").
+		return nil, invalid("--depot needs --since, as --owner does, or it would also let back in every machine that was ever stolen there").
 			WithHint("`meshlock log --kind revoke --depot DEPOT` shows the heights")
 	}
-	identities, err := a.service(a.signer()).Pick(a.ctx, f.act, f.depots, f.since)
+	identities, err := a.service(a.signer()).Pick(a.ctx, f.act, f.depots, f.owner, f.since)
 	return selection.Of(identities...), err
 }
 

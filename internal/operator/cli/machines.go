@@ -29,7 +29,7 @@ func (a *app) listCommand() *cobra.Command {
 	var q control.Query
 	var asCSV bool
 	var idle uint32
-	var token, tokenFile string
+	var token, tokenFile, owner string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
 		Use:     "list",
@@ -44,7 +44,11 @@ func (a *app) listCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			if err := refuseEmpty(cmd, "name", "depot", "key", "signer", "state"); err != nil {
+			if err := refuseEmpty(cmd, "name", "depot", "key", "signer", "state", "owner"); err != nil {
+				return err
+			}
+			q, err := a.service(a.ledger()).OwnedBy(a.ctx, owner, q)
+			if err != nil {
 				return err
 			}
 			var unlisted error
@@ -90,8 +94,9 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.Var((*seconds)(&idle), "idle", "only those that this signer has asked for in vain for this long, such as 30d")
+	flags.StringVar(&owner, "owner", "", "on a signer, the `owner` that their tokens named")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
-	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+	cmd.MarkFlagsMutuallyExclusive("token", "token-file", "owner")
 	cmd.MarkFlagsMutuallyExclusive("tag", "untagged")
 	return a.withLocal(cmd)
 }

@@ -341,9 +341,9 @@ func (a *app) tokenFetch() *cobra.Command {
 		Use:     "fetch --permit FILE",
 		Short:   "Get a token from a signer over the network, with a permit",
 		Args:    noArgumentBut(&life),
-		PreRunE: refuseEmptyDepot,
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "owner") },
 		RunE: a.run(func([]string) error {
-			if err := service.CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
+			if err := service.CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Owner: wanted.Owner, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)
 			}
 			text, err := a.readFile(permitFile)
@@ -371,6 +371,7 @@ func (a *app) tokenFetch() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&permitFile, "permit", "", "the `file` that permit create printed")
+	ownerFlag(cmd, &wanted.Owner)
 	flags.Uint32Var(&wanted.Uses, "uses", 1, "how many machines may join with it")
 	flags.StringVar(&wanted.Depot, "depot", "", "the only depot that they may join (default: the permit's)")
 	flags.Var(&lifetime, "expires", "how long it lasts (default: the longest that the permit allows)")

@@ -21,7 +21,7 @@ makes proposals for other signers to approve, and exits with code 7.`
 
 func (a *app) revokeCommand() *cobra.Command {
 	return a.actCommand(control.Revoke, &cobra.Command{
-		Use:   "revoke MACHINE... | --csv FILE",
+		Use:   "revoke MACHINE... | --csv FILE | --owner OWNER",
 		Short: "Put machines out of the network (on a signer)",
 		Long: `Put machines out of the network, at once. Their names and mesh addresses become
 free. Only approvers can undo it, with "meshlock reinstate".
@@ -39,7 +39,7 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 
 func (a *app) suspendCommand() *cobra.Command {
 	return a.actCommand(control.Suspend, &cobra.Command{
-		Use:   "suspend MACHINE... | --csv FILE | --depot DEPOT",
+		Use:   "suspend MACHINE... | --csv FILE | --depot DEPOT | --owner OWNER",
 		Short: "Block machines until they are resumed (on a signer)",
 		Long: `Block machines as quickly as "meshlock revoke" does, and keep their names and mesh
 addresses for them. "meshlock resume" lets them back in, with nobody touching them.

@@ -65,19 +65,25 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 	flags.StringVar(&request.Depot, "depot", "", "the only depot that they may join")
 	flags.Var((*duration)(&request.Lifetime), "expires", "how long it lasts, such as 90m or 7d")
 	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists; every member can read it")
+	ownerFlag(cmd, &request.Owner)
+}
+
+func ownerFlag(cmd *cobra.Command, owner *string) {
+	cmd.Flags().StringVar(owner, "owner", "", "whose its machines are, such as a user's `name`; every member can read it")
 }
 
 func (a *app) tokenCreate() *cobra.Command {
 	var request control.TokenRequest
 	var csvFile, outFile, replaces string
 	var ignored []string
+	var ownerColumn string
 	var cmd *cobra.Command
 	cmd = &cobra.Command{
 		Use:     "create",
 		Aliases: []string{"issue", "new"},
 		Short:   "Issue a join token, or one for each row of a CSV file",
-		Long: `Issue a join token and print it. Run it on a signer, which must be running when a
-machine joins with it. A token is a secret, and is shown only once. Its terms and
+		Long: `Issue a join token and print it. Run it on a signer. Any signer then admits
+machines on it. A token is a secret, and is shown only once. Its terms and
 its label go into the log, so issuing needs a quorum of signers.
 
 With --csv it issues a token for each row, into the CSV file --out. The heading
@@ -88,11 +94,13 @@ The depot * means any. Other columns are named and not read.
 Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
-since removed.`,
+since removed as stolen.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv\n" +
 			"  meshlock token create --member-for 24h\n  meshlock token create --ephemeral 10m --uses 500\n  meshlock token create --replaces till-7",
-		Args:    noArgumentBut(&request.Life),
-		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot", "csv", "out", "replaces") },
+		Args: noArgumentBut(&request.Life),
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			return refuseEmpty(cmd, "owner", "owner-column", "depot", "csv", "out", "replaces")
+		},
 		RunE: a.run(func([]string) error {
 			if request.Depot = composed(request.Depot); replaces != "" {
 				if err := a.planReplacement(&request, replaces); err != nil {
@@ -111,9 +119,11 @@ since removed.`,
 				return invalid("--label does not go with --csv: each token's label is its row's name").
 					WithHint("give the tokens a depot, so that `meshlock token withdraw --depot` can end them together")
 			case csvFile != "":
-				return a.issueFromSheet(tokenSheet{path: csvFile, defaults: request, given: cmd.Flags().Changed, ignored: ignored}, outFile)
+				return a.issueFromSheet(tokenSheet{path: csvFile, defaults: request, given: cmd.Flags().Changed, ignored: ignored, ownerColumn: ownerColumn}, outFile)
 			case outFile != "":
 				return invalid("--out goes with --csv")
+			case ownerColumn != "":
+				return invalid("--owner-column goes with --csv")
 			case len(ignored) > 0:
 				return invalid("--ignore-column goes with --csv")
 			}
@@ -135,6 +145,7 @@ since removed.`,
 	cmd.Flags().StringVar(&replaces, "replaces", "", "give its machine the name, depot and tags of this `machine`, which is revoked when the token is used")
 	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
 	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
+	cmd.Flags().StringVar(&ownerColumn, "owner-column", "", "with --csv, the `heading` of the column that gives each token's owner")
 	cmd.Flags().StringArrayVar(&ignored, "ignore-column", nil, "with --csv, a `heading` that only looks like a limit on the tokens (repeatable)")
 	cmd.MarkFlagsMutuallyExclusive("replaces", "csv")
 	return a.withDryRun(cmd)
@@ -185,10 +196,12 @@ func (a *app) tokenList() *cobra.Command {
 			return cmp.Or(a.print(tokens, func() {
 				tagged := slices.ContainsFunc(tokens, func(t control.Token) bool { return len(t.Tags) > 0 })
 				ending := slices.ContainsFunc(tokens, func(t control.Token) bool { return t.Life != control.Life{} })
-				table := a.table(andCell(ending, "TERMS", andCell(tagged, "TAGS", "ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")...)...)
+				owned := slices.ContainsFunc(tokens, func(t control.Token) bool { return t.Owner != "" })
+				headings := andCell(tagged, "TAGS", "ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
+				table := a.table(andCell(ending, "TERMS", andCell(owned, "OWNER", headings...)...)...)
 				for _, t := range tokens {
 					cells := andCell(tagged, tagsCell(t.Tags), short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
-					table.Row(andCell(ending, t.Terms(), cells...)...)
+					table.Row(andCell(ending, t.Terms(), andCell(owned, t.Owner, cells...)...)...)
 				}
 				table.Flush()
 				if hidden := len(issued) - len(tokens); hidden > 0 {

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
+	"meshlock/internal/role/signer/admit"
 )
 
 const (
@@ -117,6 +118,8 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			return nil, 0, out.holdsAnother(request, "with other tags")
 		case t.Life != request.Life:
 			return nil, 0, out.holdsAnother(request, "whose machines have another end")
+		case !admit.SameOwner(t.Owner, request.Owner):
+			return nil, 0, out.holdsAnother(request, "with another owner")
 		case earlier.outlasts(request):
 			return nil, 0, out.holdsAnother(request, "with a later expiry")
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/sheet"
+	"meshlock/internal/role/signer/admit"
 )
 
 // anyDepot is the cell of a token that admits to any depot.
@@ -42,6 +44,8 @@ type tokenSheet struct {
 	given    func(flag string) bool
 	// ignored are the headings that the operator says limit nothing.
 	ignored []string
+	// ownerColumn is the heading of the owners, or empty. They go into the log, so no column is taken for them unasked.
+	ownerColumn string
 	// defined are the network's tags, if the file has a column of tags that is read.
 	defined *control.Rules
 }
@@ -65,7 +69,16 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 	if s.defined == nil {
 		unread = slices.Concat(unread, table.Has(tagColumns...))
 	}
+	owners := slices.IndexFunc(table.Others, func(heading string) bool {
+		return s.ownerColumn != "" && sheet.Heading(heading) == sheet.Heading(s.ownerColumn)
+	})
+	if owners < 0 && s.ownerColumn != "" {
+		return nil, invalid("%s has no column %q that could give the owners", s.path, s.ownerColumn)
+	}
 	for i, heading := range table.Others {
+		if i == owners {
+			continue
+		}
 		if !slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return i < len(row.Others) && strings.TrimSpace(row.Others[i]) != "" }) && heading == "" {
 			continue
 		}
@@ -89,6 +102,9 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 	lines, terms := map[string]int{}, table.Has(termColumns...)
 	for _, row := range table.Rows {
 		request, err := s.requestOf(row, labels[0], terms)
+		if err == nil && owners >= 0 {
+			request.Owner, err = s.ownerIn(row, owners)
+		}
 		if name := trust.FoldName(request.Label); err != nil {
 			bad.Add(row.Line, "%v", err)
 		} else if first := lines[name]; first > 0 {
@@ -98,6 +114,17 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 		}
 	}
 	return requests, bad.In(s.path)
+}
+
+// ownerIn reads one of a row's other cells. An empty one may be part of a merged cell, so only the flag fills it.
+func (s tokenSheet) ownerIn(row sheet.Row, other int) (owner string, _ error) {
+	if other < len(row.Others) {
+		owner = strings.TrimSpace(row.Others[other])
+	}
+	if owner = cmp.Or(owner, s.defaults.Owner); owner == "" {
+		return "", errors.New("the owner is empty: fill it in, or pass --owner")
+	}
+	return owner, admit.CheckOwner(owner)
 }
 
 // termSuggestedBy returns the term that one of the table's other columns seems to limit, if its tokens would go without that limit.

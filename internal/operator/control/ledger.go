@@ -50,6 +50,8 @@ type Query struct {
 	Issued uint64 `json:"issued,omitempty"`
 	// ByLabel says that the Tokens are those known to have some label. Any token whose label is not known may have it too.
 	ByLabel bool `json:"by_label,omitempty"`
+	// ByOwner says the same of an owner. Only a token of lost blocks has one that is not known.
+	ByOwner bool `json:"by_owner,omitempty"`
 	Page    Page `json:"page,omitzero"`
 	// Idle asks a signer for the machines that it has not heard from for that long. It goes by IdleRoute.
 	Idle time.Duration `json:"-"`

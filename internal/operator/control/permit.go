@@ -94,6 +94,7 @@ type TokenFetch struct {
 	Seed  trust.Hash `json:"seed,omitzero"`
 	Depot string     `json:"depot,omitempty"`
 	Uses  uint32     `json:"uses"`
+	Owner string     `json:"owner,omitempty"`
 	// Seconds is the token's lifetime, or zero for the longest that the permit allows.
 	Seconds uint32 `json:"seconds,omitempty"`
 	// MemberFor and Ephemeral are as in a Life.

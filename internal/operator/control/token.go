@@ -13,6 +13,8 @@ type TokenRequest struct {
 	Lifetime time.Duration `json:"lifetime"`
 	// Label says what the token is for.
 	Label string `json:"label,omitempty"`
+	// Owner says whose its machines are.
+	Owner string `json:"owner,omitempty"`
 	// Tags are those that its machines get.
 	Tags []string `json:"tags,omitempty"`
 	Life
@@ -33,6 +35,7 @@ type Token struct {
 	// Issuer names the signer that issued it.
 	Issuer  string    `json:"issuer,omitempty"`
 	Label   string    `json:"label,omitempty"`
+	Owner   string    `json:"owner,omitempty"`
 	Depot   string    `json:"depot,omitempty"`
 	Tags    []string  `json:"tags,omitempty"`
 	Uses    uint32    `json:"uses"`

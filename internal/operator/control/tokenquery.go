@@ -12,6 +12,7 @@ type TokenQuery struct {
 	Permit trust.PublicKey `json:"permit,omitzero"`
 	// Depots leaves out the tokens of other depots, and those that name none.
 	Depots []string `json:"depots,omitempty"`
+	Owner  string   `json:"owner,omitempty"`
 	// All adds the tokens that have ended.
 	All bool `json:"all,omitempty"`
 	// After is the last ID of the page before, and Limit the size of a page.

@@ -155,7 +155,7 @@ func (d *permitDesk) Received(link node.Link, message wire.Message) {
 func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), issuePatience)
 	defer cancel()
-	token, err := d.fetch(ctx, control.TokenFetch{Permit: holder, Depot: wanted.Depot, Uses: wanted.Uses, Seconds: wanted.Seconds, MemberFor: wanted.MemberFor, Ephemeral: wanted.Idle})
+	token, err := d.fetch(ctx, control.TokenFetch{Permit: holder, Depot: wanted.Depot, Uses: wanted.Uses, Seconds: wanted.Seconds, Owner: wanted.Owner, MemberFor: wanted.MemberFor, Ephemeral: wanted.Idle})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = classify(signer.ErrBusy)
 	}
@@ -164,7 +164,7 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 
 // fetch serves both the permit port and the API.
 func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
-	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds, MemberFor: asked.MemberFor, Idle: asked.Ephemeral}
+	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds, Owner: asked.Owner, MemberFor: asked.MemberFor, Idle: asked.Ephemeral}
 	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
 		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) {
 			if errors.Is(err, signer.ErrStopped) && asked.Idempotency != "" { // the API's caller tries again, and its balancer then asks another signer
@@ -179,5 +179,6 @@ func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (contr
 	token := query.NewToken(fetched.Token, fetched.Label)
 	token.Life = query.LifeOf(fetched.Since.Life)
 	token.Used, token.State, token.Tags = fetched.Since.Used, tokenStates[fetched.Since.Refusal], fetched.Since.Tags
+	token.Owner = fetched.Since.Owner
 	return token, nil
 }

@@ -96,12 +96,13 @@ func onceSaved[T any](k signerRole, result T, receipt ledger.Receipt, err error,
 func issueTokens(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
 	specs := make([]admit.TokenSpec, len(requests))
 	for i, r := range requests {
-		specs[i] = admit.TokenSpec{Uses: r.Uses, Depot: r.Depot, Lifetime: r.Lifetime, Label: r.Label, Tags: r.Tags, Life: r.Logged()}
+		specs[i] = admit.TokenSpec{Uses: r.Uses, Depot: r.Depot, Lifetime: r.Lifetime, Label: r.Label, Owner: r.Owner, Tags: r.Tags, Life: r.Logged()}
 	}
 	k.role.Book().IssueTokens(specs, func(issued []*trust.Token, receipt ledger.Receipt, err error) {
 		tokens := make([]control.Token, len(issued))
 		for i, t := range issued {
 			tokens[i] = query.NewToken(t, requests[i].Label)
+			tokens[i].Owner = requests[i].Owner
 			tokens[i].Issuer, tokens[i].Tags = query.SignerName(authorityOf(k), t.Grant.Issuer), requests[i].Tags
 			tokens[i].Life = requests[i].Life
 		}
@@ -179,7 +180,7 @@ func describeTokens(authority *trust.Authority, list []admit.TokenInfo) []contro
 	tokens := make([]control.Token, len(list))
 	for i, t := range list {
 		tokens[i] = control.Token{
-			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot, Tags: t.Tags,
+			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Owner: t.Owner, Depot: t.Depot, Tags: t.Tags,
 			Uses: t.Uses, Used: t.Used, Expires: t.Expires, State: tokenStates[t.Refusal], Issued: t.Issued, Life: query.LifeOf(t.Life),
 		}
 	}

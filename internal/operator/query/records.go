@@ -24,7 +24,10 @@ func describeRecord(authority *trust.Authority, settings *trust.Settings, record
 			origin = fmt.Sprintf(", fetched by permit %.16s", r.Permit)
 		}
 		for i := range r.Tokens {
-			t := &r.Tokens[i]
+			t, origin := &r.Tokens[i], origin
+			if t.Owner != "" {
+				origin += fmt.Sprintf(", for the owner %q", t.Owner)
+			}
 			items = append(items, fmt.Sprintf("%s for %s: %d at most, until %s%s", tokenName(t), depotsText(t.Depot)+withTags(settings, trust.TagSet(r.Tags...)), t.Uses, dateText(t.Expires), withLife(r.Life)+origin))
 		}
 	case *trust.Permit:

@@ -22,7 +22,7 @@ func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
 		return nil, err
 	}
 	unused := func(token trust.PublicKey) bool { return v.Ledger.Directory().Token(token).Uses == 0 }
-	if q.ByLabel {
+	if q.ByLabel || q.ByOwner {
 		q.Issued = 0
 	} else if !slices.ContainsFunc(q.Tokens, unused) { // uses are counted from the last recovery, which ended every earlier token
 		q.Issued = v.head.Height()

@@ -10,10 +10,10 @@ import (
 	"meshlock/internal/operator/terminal"
 )
 
-// Pick returns the identities of the machines in some depots, or in all, that an act could concern. For a
+// Pick returns the identities of the machines in some depots, or in all, and of any owner given, that an act could concern. For a
 // reinstatement those are the ones that were revoked at or above a height, and not cut off.
 // A list is whole only on a confirmed head, but a suspension waits for no quorum, and goes on with a note.
-func (s Service) Pick(ctx context.Context, act control.Act, depots []string, since uint64) (identities []string, _ error) {
+func (s Service) Pick(ctx context.Context, act control.Act, depots []string, owner string, since uint64) (identities []string, _ error) {
 	patience := s.Timeout
 	if act.Blocks() {
 		patience = Briefly
@@ -26,16 +26,24 @@ func (s Service) Pick(ctx context.Context, act control.Act, depots []string, sin
 	if len(depots) == 0 {
 		depots = []string{""}
 	}
+	q, err := s.OwnedBy(ctx, owner, control.Query{State: control.StateAny})
+	if err != nil {
+		return nil, err
+	}
 	var cutOff []control.Machine
 	for _, depot := range depots {
-		list, err := s.List(ctx, control.Query{Depot: depot, State: control.StateAny})
+		q.Depot = depot
+		list, err := s.List(ctx, q)
 		switch {
 		case err != nil:
 			return nil, err
+		case len(list.Unsure) > 0 && owner != "":
+			return nil, control.Errorf(control.Refused, "blocks were lost, and the log cannot tell whether that owner has %s", terminal.Count(len(list.Unsure), "more machine")).
+				WithHint("`meshlock list --owner` shows them; give the machines by name or in a file")
 		case len(list.Unsure) > 0:
 			return nil, control.Errorf(control.Refused, "blocks were lost, and the log cannot tell whether depot %q has %s", depot, terminal.Count(len(list.Unsure), "more machine")).
 				WithHint("`meshlock list --depot` shows them; give the machines by name or in a file")
-		case len(list.Machines) == 0 && depot != "":
+		case len(list.Machines) == 0 && depot != "" && owner == "":
 			return nil, control.Errorf(control.NotFound, "no machine has ever joined depot %q", depot).WithHint("`meshlock list` shows the depots")
 		}
 		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(act, &m, since) }) {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -29,7 +30,7 @@ func CheckTokenRequest(request control.TokenRequest) error {
 			return errors.New(strconv.Quote(text) + ": " + err.Error())
 		}
 	}
-	return admit.CheckLife(request.Logged(), request.Uses)
+	return cmp.Or(admit.CheckOwner(request.Owner), admit.CheckLife(request.Logged(), request.Uses))
 }
 
 // IssueTokens returns the tokens once the log has them.
@@ -41,7 +42,7 @@ func (s Service) IssueTokens(ctx context.Context, requests []control.TokenReques
 func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (control.Token, error) {
 	wanted.Depot = selection.Composed(wanted.Depot)
 	life := control.Life{MemberFor: wanted.MemberFor, Ephemeral: wanted.Ephemeral}
-	if err := CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: time.Duration(max(wanted.Seconds, 1)) * time.Second}); err != nil {
+	if err := CheckTokenRequest(control.TokenRequest{Life: life, Uses: wanted.Uses, Depot: wanted.Depot, Owner: wanted.Owner, Lifetime: time.Duration(max(wanted.Seconds, 1)) * time.Second}); err != nil {
 		return control.Token{}, control.Errorf(control.Invalid, "%v", err)
 	}
 	return callOnceCaughtUp(ctx, s, control.FetchRoute, wanted)
@@ -51,6 +52,25 @@ func (s Service) FetchToken(ctx context.Context, wanted control.TokenFetch) (con
 func (s Service) SelectTokens(ctx context.Context, query control.TokenQuery) ([]control.Token, error) {
 	query.Depots = s.Depots
 	return call(ctx, s, control.TokenSelectRoute, query)
+}
+
+// OwnedBy narrows a query to the machines of an owner, unless that is empty. It fails if no token has named the owner, who may be mistyped.
+func (s Service) OwnedBy(ctx context.Context, owner string, q control.Query) (control.Query, error) {
+	if owner == "" {
+		return q, nil
+	}
+	tokens, err := call(ctx, s, control.TokenSelectRoute, control.TokenQuery{Owner: owner, All: true, Limit: math.MaxInt32})
+	if err == nil && len(tokens) == 0 {
+		err = control.Errorf(control.NotFound, "no token in this signer's log has the owner %.100q", owner).WithHint("`meshlock token list --all` shows recent ones")
+	}
+	for _, token := range tokens {
+		q.Tokens = append(q.Tokens, token.ID)
+	}
+	if len(s.Depots) > 0 && control.Is(err, control.NotFound) { // or the caller would learn of other depots' owners
+		q.Tokens, err = []trust.PublicKey{{}}, nil
+	}
+	q.ByOwner = true
+	return q, err
 }
 
 // WithdrawToken ends the one token that a query names by its ID, and returns it once the log has saved that. Catch up first.

@@ -24,8 +24,9 @@ type TokenWanted struct {
 	Uses    uint32
 	Depot   string
 	Seconds uint32
-	// MemberFor and Idle are as in a trust.Life. A signer of 0.9.1 could not read them, so they are coded only if either is set.
+	// MemberFor and Idle are as in a trust.Life. A signer of 0.9.1 could not read them or the Owner, so the three are coded only if any is set.
 	MemberFor, Idle uint32
+	Owner           string
 }
 
 // Life returns that of the token.
@@ -38,14 +39,17 @@ func (*TokenWanted) Kind() Kind { return kindTokenWanted }
 func (m *TokenWanted) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Uses)
 	c.String(&m.Depot, trust.MaxName)
-	if codec.Uint(c, &m.Seconds); c.AtEnd() || !c.Decoding() && m.Life() == (trust.Life{}) {
+	if codec.Uint(c, &m.Seconds); c.AtEnd() || !c.Decoding() && m.isPlain() {
 		return
 	}
 	codec.Uint(c, &m.MemberFor)
-	if codec.Uint(c, &m.Idle); m.Life() == (trust.Life{}) {
-		c.Reject("an empty life is left out")
+	codec.Uint(c, &m.Idle)
+	if c.String(&m.Owner, trust.MaxOwner); m.isPlain() {
+		c.Reject("an empty life and owner are left out")
 	}
 }
+
+func (m *TokenWanted) isPlain() bool { return m.Life() == (trust.Life{}) && m.Owner == "" }
 
 // TokenIssued holds a token's secret text, or the reason why there is none.
 type TokenIssued struct {

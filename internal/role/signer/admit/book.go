@@ -73,6 +73,8 @@ type TokenSpec struct {
 	Lifetime time.Duration
 	// Label is for the operator. Every member can read it in the log.
 	Label string
+	// Owner is whose its machines are, or empty. Every member can read that too.
+	Owner string
 	// Tags are the names of those that its machines get. A token with any must have a Depot.
 	Tags []string
 	Life trust.Life
@@ -148,7 +150,7 @@ func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, seed *[32]byte, 
 	for i, spec := range specs {
 		now := b.cfg.now()
 		tags, err := b.cfg.grantable(spec.Tags)
-		if err := cmp.Or(spec.check(), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesDepot(tags, spec.Depot).Err(), b.cfg.checkLife(&spec, tags)); err != nil {
+		if err := cmp.Or(spec.check(), b.cfg.checkOwned(&spec), checkDepot(b.cfg.Ledger.Ledger, spec.Depot), err, b.refusesDepot(tags, spec.Depot).Err(), b.cfg.checkLife(&spec, tags)); err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
@@ -163,7 +165,9 @@ func (b *Book) issue(specs []TokenSpec, permit trust.PublicKey, seed *[32]byte, 
 		}
 		tokens[i] = b.cfg.Signer.Grant(trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: seconds(now.Add(spec.Lifetime))}, *secret)
 		tokens[i].Name = spec.Life.Name
-		batch.Tokens, batch.Issued = append(batch.Tokens, termsOf(&tokens[i].Grant, spec.Label)), seconds(now)
+		terms := termsOf(&tokens[i].Grant, spec.Label)
+		terms.Owner = composed(spec.Owner)
+		batch.Tokens, batch.Issued = append(batch.Tokens, terms), seconds(now)
 	}
 	b.cfg.submitAll(updates, func(receipt ledger.Receipt, err error) {
 		if err != nil {

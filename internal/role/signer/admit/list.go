@@ -22,6 +22,7 @@ type TokenInfo struct {
 	Key          trust.PublicKey
 	Issuer       trust.SignerID
 	Label, Depot string
+	Owner        string
 	Tags         []string
 	Life         trust.Life
 	Uses, Used   uint32
@@ -141,7 +142,7 @@ func (b *Book) lapsed(logged *trust.Logged, key trust.PublicKey) bool {
 // describe judges a token. Ended says that something other than a withdrawal of its key has withdrawn it.
 // An unsealed withdrawal counts only for tokens that no other signer serves, since the others have yet to hear of it.
 func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, now time.Time) TokenInfo {
-	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
+	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Owner: t.Owner, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
 	tags := b.cfg.tagsOf(t.Key)
 	token, recorded := b.cfg.registry().Token(t.Key)
 	info.Tags = b.cfg.head().Settings().TagNames(tags)
@@ -190,6 +191,9 @@ func (b *Book) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
 		}
 		list[i] = b.describe(t.Issuer, new(termsOf(&t.Grant, "")), t.Height < recovered || !b.standsOnRecord(&t.Grant), now)
 		list[i].Issued = t.Height
+		if token, recorded := b.cfg.registry().Token(t.Key); recorded {
+			list[i].Owner = token.Owner
+		}
 		if t.Height < recovered {
 			from, earlier[t.Key] = min(from, t.Height), append(earlier[t.Key], i)
 		}

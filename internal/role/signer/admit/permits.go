@@ -254,5 +254,5 @@ func (p *PermitInfo) allow(wanted wire.TokenWanted, now time.Time) (TokenSpec, e
 	case wanted.Uses == 0 || uint64(spent)+uint64(wanted.Uses) > uint64(p.PerDay):
 		return TokenSpec{}, NotPermitted("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
 	}
-	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label, Tags: p.Tags, Life: wanted.Life()}, nil
+	return TokenSpec{Uses: wanted.Uses, Depot: depot, Lifetime: lifetime, Label: p.Label, Owner: wanted.Owner, Tags: p.Tags, Life: wanted.Life()}, nil
 }

@@ -75,7 +75,7 @@ func (b *Book) repeat(p *PermitInfo, wanted wire.TokenWanted, seed *[32]byte, do
 func (b *Book) grantAgain(p *PermitInfo, wanted wire.TokenWanted, token trust.RecordedToken, seed [32]byte) (Fetched, error) {
 	depot, err := p.tokenDepot(wanted.Depot)
 	lifetime := cmp.Or(uint64(wanted.Seconds), uint64(p.TokenLifetime/time.Second))
-	if err != nil || token.Batch().Permit != p.Key || depot != token.Depot || wanted.Uses != token.Uses || wanted.Life() != token.Batch().Life || lifetime != token.Expires-token.Batch().Issued {
+	if err != nil || token.Batch().Permit != p.Key || depot != token.Depot || wanted.Uses != token.Uses || !SameOwner(wanted.Owner, token.Owner) || wanted.Life() != token.Batch().Life || lifetime != token.Expires-token.Batch().Issued {
 		return Fetched{}, cmp.Or(err, ErrOtherTerms)
 	}
 	now, _ := b.cfg.Signer.JudgingTime()

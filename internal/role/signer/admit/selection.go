@@ -12,6 +12,7 @@ type TokenQuery struct {
 	// ID is a token's key, and Permit that of the permit which fetched it.
 	ID, Permit trust.PublicKey
 	Depots     []string
+	Owner      string
 	// All adds the tokens that have ended.
 	All   bool
 	After trust.PublicKey
@@ -21,6 +22,7 @@ type TokenQuery struct {
 func (q *TokenQuery) selects(t trust.RecordedToken) bool {
 	var anyKey trust.PublicKey
 	return (q.ID == anyKey || q.ID == t.Key) && (q.Permit == anyKey || q.Permit == t.Batch().Permit) && bytes.Compare(t.Key[:], q.After[:]) > 0 &&
+		(q.Owner == "" || t.Owner != "" && SameOwner(q.Owner, t.Owner)) &&
 		(len(q.Depots) == 0 || slices.ContainsFunc(q.Depots, func(depot string) bool { return SameDepot(depot, t.Depot) }))
 }
 
