@@ -12,6 +12,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 // desk runs a command on a host that has only the permit's file, and requires an exit code and some output.
@@ -28,11 +29,7 @@ func (c *caller) desk(code int, pattern string, args ...string) {
 func TestADeskReadsAndRevokesWithinItsPermitAndOutlastsASigner(t *testing.T) {
 	f := newFirm(t, "--budget", "2", "--approvals", "2")
 	f.join("leeds", "a", "b", "c", "d", "e")
-	second := f.Signers[1]
-	second.Kill()
-	f.must(second.Start("--api", second.At(apiPort)))
-	f.must(second.AwaitReady(f.ctx))
-	f.must(harness.SettleSigners(f.ctx, f.Network))
+	second := f.serveAPI(f.Signers[1])
 	desk, reader := f.permit("desk", "--may", "read,revoke,suspend", "--revocations-per-day", "4"), f.permit("reader", "--may", "read")
 	for _, command := range []string{"status", "list", "show a", "why a b", "log", "fleet", "rules show", "rules tags", "token list --all", "permit list", "proposal list", "signer list", "replica list", "relay list", "revoke a --dry-run", "policy", "export " + f.Dir + "/log"} {
 		reader.desk(0, "", strings.Fields(command)...)
@@ -56,6 +53,27 @@ func TestADeskReadsAndRevokesWithinItsPermitAndOutlastsASigner(t *testing.T) {
 	f.signer.Kill()
 	desk.desk(0, "Revoked d", "revoke", "--yes", "d", "--timeout", "60s")
 	desk.desk(6, "4 machines a day", "revoke", "--yes", "e", "--timeout", "60s")
+}
+
+func TestAnAcceptedPermitRevokesWithEveryReplicaDown(t *testing.T) {
+	f := newFirm(t)
+	f.join("leeds", "stolen", "till")
+	mdm, second := f.permit("mdm", "--may", "read,revoke"), f.serveAPI(f.Signers[1])
+	lines := f.run(second, "permit", "accept", "--yes", decode[control.Permit](t, mdm.want(200, "/v1/permit", "")).Key.String())
+	f.must(os.WriteFile(mdm.file, []byte(lines), 0o600))
+	f.signer = second
+	mdm.want(200, "/v1/permit", "")
+	f.Replicas[0].Kill()
+	mdm.says(503, `"effect":"spreading"`, "/v1/revocations?timeout=8", named("stolen"))
+	mdm.says(503, "cannot check permits", "/v1/machines?local=true", "")
+}
+
+func (f *firm) serveAPI(signer *localnet.Node) *localnet.Node {
+	signer.Kill()
+	f.must(signer.Start("--api", signer.At(apiPort)))
+	f.must(signer.AwaitReady(f.ctx))
+	f.must(harness.SettleSigners(f.ctx, f.Network))
+	return signer
 }
 
 func TestADeskCanAskForNothingButItsPermitsActs(t *testing.T) {

@@ -22,8 +22,8 @@ func (*Acceptance) Kind() Kind { return KindAcceptance }
 // Code implements codec.Value.
 func (a *Acceptance) Code(c *codec.Coder) { a.Permit.Code(c) }
 
-// A Charge counts machines against the daily revocations of a permit that has an Acceptance. A signer acts for that permit only once
-// the log has taken the charge. Each machine counts as often as its greatest Count of the day says, so a repeat costs nothing.
+// A Charge counts machines against the daily revocations of a permit that has an Acceptance. Beyond its share, a signer acts for that
+// permit only once the log has taken the charge. Each machine counts as often as its greatest Count of the day says, so a repeat costs nothing.
 type Charge struct {
 	Permit PublicKey
 	// Time is in Unix seconds.
@@ -140,11 +140,15 @@ func (g *Registry) Uncharged(k *Charge) []Charged {
 	return slices.DeleteFunc(slices.Clone(k.Machines), func(m Charged) bool { return raised[chargedDay{k.Permit, use.chargeDay, m.Identity}] == 0 })
 }
 
-// Affords reports whether a charge keeps its permit within the day's revocations.
-func (g *Registry) Affords(k *Charge) bool {
+// ChargedWith returns how many revocations a permit's day would have used after a charge.
+func (g *Registry) ChargedWith(k *Charge) uint64 {
 	use, _ := g.afterCharge(k)
+	return use.charged
+}
+
+func (g *Registry) affords(k *Charge) bool {
 	_, terms := g.permit(k.Permit)
-	return terms != nil && use.charged <= uint64(terms.RevocationsPerDay)
+	return terms != nil && g.ChargedWith(k) <= uint64(terms.RevocationsPerDay)
 }
 
 // permit returns no terms if the key is no permit's.
@@ -203,7 +207,7 @@ func (b *Builder) refusesPermit(u *Update) Refusal {
 	case *Charge:
 		if !accepted {
 			return ErrNotSigner
-		} else if !registry.Affords(record) {
+		} else if !registry.affords(record) {
 			return ErrPermitSpent
 		}
 	}

@@ -387,6 +387,7 @@ components:
         label: {type: string}
         issuer: {type: string}
         own: {type: boolean}
+        acts_here: {type: boolean, description: "This signer is its issuer, or has accepted it."}
         accepted_by: {$ref: "#/components/schemas/Texts", description: "The signers other than its issuer at which it may revoke and suspend."}
         height: {type: integer}
         expires: {$ref: "#/components/schemas/Time"}

@@ -150,11 +150,19 @@ func (s *server) serve(op operation, held control.Permit, w http.ResponseWriter,
 	return op.serve(c)
 }
 
+// blocking are the calls that wait for no quorum, even to have the permit judged.
+var blocking = []string{"POST /v1/revocations", "POST /v1/suspensions"}
+
 // authenticate asks the signer each time, so a withdrawal takes effect at the next request.
 func (s *server) authenticate(r *http.Request) (control.Permit, error) {
 	secret, err := secretOf(r)
 	if err != nil {
 		return control.Permit{}, err
+	}
+	if slices.Contains(blocking, r.Pattern) {
+		if held, err := s.checkPermit(r.Context(), secret.Public()); err == nil && held.ActsHere {
+			return held, nil
+		}
 	}
 	return s.findPermit(r.Context(), control.AuthenticateRoute, secret.Public())
 }

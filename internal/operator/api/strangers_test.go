@@ -35,7 +35,7 @@ func TestAFloodFromManyAddressesLeavesRoomForANewCaller(t *testing.T) {
 func TestEveryPathNeedsAPermit(t *testing.T) {
 	log, key := slog.New(slog.DiscardHandler), trust.NewKey([32]byte{1})
 	signer := control.NewServer("signer", log)
-	control.Handle(signer, control.PermitCheckRoute, func(context.Context, trust.PublicKey) (control.Permit, error) { return control.Permit{}, nil })
+	control.Handle(signer, control.AuthenticateRoute, func(context.Context, trust.PublicKey) (control.Permit, error) { return control.Permit{}, nil })
 	certificate, listener := trusttest.Must(SelfSigned(key, "127.0.0.1")), trusttest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer Serve(listener, func() *tls.Certificate { return &certificate }, signer.Local(), log)()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}

@@ -24,7 +24,7 @@ func (a *app) permitAccept() *cobra.Command {
 		Use:   "accept LABEL|KEY",
 		Short: "Let another signer's permit revoke and suspend on this signer too",
 		Long: `Let another signer's permit revoke and suspend on this signer's tickets. Its daily
-limit is then one for all those signers, so each acts for it only with a quorum.
+limit is then one for all those signers, and without a quorum each uses only its share.
 Only the permit's withdrawal undoes this.
 
 Reading and fetching tokens need no acceptance. For any permit, the command prints

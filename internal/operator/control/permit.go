@@ -110,6 +110,8 @@ type Permit struct {
 	Own    bool   `json:"own,omitempty"`
 	// AcceptedBy names the other signers at which it may revoke and suspend.
 	AcceptedBy []string `json:"accepted_by,omitempty"`
+	// ActsHere says that it may at the signer that was asked.
+	ActsHere bool `json:"acts_here,omitempty"`
 	// Label names the permit, and every token that it fetches.
 	Label  string   `json:"label"`
 	Scopes []string `json:"scopes,omitempty"`

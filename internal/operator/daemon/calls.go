@@ -113,7 +113,7 @@ var classes = []struct {
 	{signer.ErrTooFewUpgraded, control.Unavailable, "upgrade more of them; a signer hears of the others within 10 s"},
 	{proposal.ErrNeedsSwitch, control.Unavailable, "upgrade the servers, and approve `meshlock policy set --rules 4`"},
 	{signer.ErrUnsealed, control.Unavailable, "repeat the command once that is sealed"},
-	{signer.ErrUncharged, control.Unavailable, "repeat the request; `meshlock revoke` on a signer needs no quorum, and neither does a permit that no other signer has accepted"},
+	{signer.ErrUncharged, control.Unavailable, "repeat the request at another signer that has accepted the permit; `meshlock revoke` on a signer needs no quorum"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrOverruled, control.Refused, "revoke again if the machines must stay out"},

@@ -95,7 +95,7 @@ func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
 		Scopes: control.ScopeNames(cmp.Or(p.Scopes, trust.ScopeTokens)), RevocationsPerDay: p.RevocationsPerDay,
 		PerDay: p.PerDay, TokenLifetime: p.TokenLifetime, Expires: p.Expires, Height: p.Height, Day: p.Day, Spent: p.Spent, Withdrawn: p.Withdrawn,
 	}
-	described.AcceptedBy = rules.SignerNames(authorityOf(k), p.Acceptors)
+	described.AcceptedBy, described.ActsHere = rules.SignerNames(authorityOf(k), p.Acceptors), p.Accepted
 	if len(p.Depots) > 0 {
 		described.Depot = p.Depots[0]
 	}

@@ -15,8 +15,9 @@ import (
 	"meshlock/internal/role/signer/view"
 )
 
-// A permit that acts only at its issuer is judged by that signer's own head, since a revocation waits for nothing.
-// Signers that share a permit cannot keep to one limit like that. So each has the log take a trust.Charge first.
+// A permit is judged by the signer's own head, since a revocation waits for nothing. Signers that share a permit could each spend
+// its whole day like that. So each acts at once only within an equal share of what the log has left, and logs a trust.Charge afterwards.
+// Beyond that share, the charge is sealed first. A charge that is lost costs nothing, since the next counts every hold of the day again.
 
 const (
 	// permitDay is the span of a permit's daily limits.
@@ -26,22 +27,33 @@ const (
 )
 
 // ErrUncharged refuses the request of a shared permit while no quorum answers.
-var ErrUncharged = errors.New("several signers share the permit's daily limit, so it acts only with a quorum")
+var ErrUncharged = errors.New("this signer has used its share of the permit's daily limit, and can use more only with a quorum")
 
 func failing[T any](done func(T, error)) func(error) {
 	return func(err error) { done(*new(T), err) }
 }
 
-// ifPermitted calls one of fail and proceed. It does so before it returns, unless the motive has a shared permit.
+// ifPermitted calls one of fail and proceed. It does so before it returns, unless the request is beyond its share of a permit.
 func (s *Signer) ifPermitted(act proposal.Act, targets []trust.Target, why Motive, fail func(error), proceed func()) {
-	charge, err := s.checkMotive(act, targets, why)
-	if err != nil {
+	switch due, err := s.checkMotive(act, targets, why); {
+	case err != nil:
 		fail(err)
-		return
-	} else if charge == nil {
-		proceed()
-		return
+	case due.beyondShare:
+		s.chargeFirst(act, targets, why, fail, proceed)
+	default:
+		if proceed(); due.Charge != nil {
+			admitter{s}.Submit(trust.NewRecord(due.Charge), func(ledger.Receipt, error) {})
+		}
 	}
+}
+
+// A dueCharge has the machines that the log has yet to count against a shared permit. Its Charge is nil if there are none.
+type dueCharge struct {
+	*trust.Charge
+	beyondShare bool
+}
+
+func (s *Signer) chargeFirst(act proposal.Act, targets []trust.Target, why Motive, fail func(error), proceed func()) {
 	deadline, open := s.env.Uptime()+chargePatience, true
 	end := func(err error) {
 		switch {
@@ -56,17 +68,17 @@ func (s *Signer) ifPermitted(act proposal.Act, targets []trust.Target, why Motiv
 	s.env.After(chargePatience, func() { end(ErrUncharged) })
 	var judge func(error)
 	judge = func(err error) {
+		var due dueCharge
 		if s.env.Uptime() >= deadline || errors.Is(err, ErrBehind) { // also after a pause, in which its caller may have gone
 			err = ErrUncharged
 		} else if err == nil {
-			charge, err = s.checkMotive(act, targets, why)
+			due, err = s.checkMotive(act, targets, why)
 		}
-		if err != nil || charge == nil || len(charge.Machines) == 0 {
+		if err != nil || due.Charge == nil {
 			end(err)
 			return
 		}
-		charge.Machines = charge.Machines[:min(len(charge.Machines), trust.MaxItems)]
-		admitter{s}.Submit(trust.NewRecord(charge), func(receipt ledger.Receipt, err error) {
+		admitter{s}.Submit(trust.NewRecord(due.Charge), func(receipt ledger.Receipt, err error) {
 			if err == nil && receipt.Outcomes[0].Refusal == trust.ErrHoardFull {
 				err = trust.ErrHoardFull
 			}
@@ -77,24 +89,23 @@ func (s *Signer) ifPermitted(act proposal.Act, targets []trust.Target, why Motiv
 }
 
 // checkMotive holds a permit's request to its scopes, its depots and its daily count, by the signer's own head.
-// For a shared permit it returns a charge, which has the machines that the log has yet to count.
-func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) (*trust.Charge, error) {
+func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) (none dueCharge, _ error) {
 	if err := why.Check(); err != nil || why.Permit == (trust.PublicKey{}) {
-		return nil, err
+		return none, err
 	}
 	permit, err := s.book.Permit(why.Permit)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	if targets = view.Retargeted(targets, s.view.Latest); act != proposal.Reinstate {
 		targets = s.view.Present(targets)
 	}
 	machines, err := s.ledger.Machines(targets)
 	if s.view.Fatal(err) != nil {
-		return nil, err
+		return none, err
 	}
 	if err := permit.May(act, machines); err != nil {
-		return nil, err
+		return none, err
 	}
 	now, _ := s.clock.Now()
 	open, suspending := s.revoker.AskedBy(why.Permit)
@@ -106,17 +117,33 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 	spent := admit.NotPermitted("the permit may %v %d machines a day, and this would be more", act, permit.RevocationsPerDay)
 	if len(permit.Acceptors) == 0 {
 		if within, err := s.counter.Within(asked, int(min(permit.RevocationsPerDay, math.MaxInt32)), now.Truncate(permitDay)); err != nil || within {
-			return nil, err
+			return none, err
 		}
-		return nil, spent
+		return none, spent
 	}
-	charge, err := s.counter.Charge(asked, now.Truncate(permitDay))
+	due, within, err := s.chargeFor(asked, uint64(permit.RevocationsPerDay), now.Truncate(permitDay))
+	if err != nil || within {
+		return due, err
+	}
+	return none, spent
+}
+
+// chargeFor counts a shared permit's request, and reports whether that is within the limit.
+func (s *Signer) chargeFor(asked motive.Asked, limit uint64, day time.Time) (due dueCharge, within bool, _ error) {
+	all, err := s.counter.Charge(asked, day)
 	if err != nil {
-		return nil, err
+		return due, false, err
 	}
+	sealed, err := s.counter.Charge(motive.Asked{Permit: asked.Permit, Signers: asked.Signers}, day)
 	registry := &s.ledger.Directory().Registry
-	if charge.Machines = registry.Uncharged(charge); !registry.Affords(charge) {
-		return nil, spent
+	total, logged := registry.ChargedWith(all), registry.ChargedWith(sealed)
+	if err != nil || total > limit {
+		return due, false, err
 	}
-	return charge, nil
+	sharers := slices.DeleteFunc(slices.Clone(asked.Signers), func(id trust.SignerID) bool { return s.state().Authority().Active(id) == nil })
+	if uncharged := registry.Uncharged(all); len(uncharged) > 0 {
+		all.Machines = uncharged[:min(len(uncharged), trust.MaxItems)]
+		due = dueCharge{all, (total-logged)*uint64(len(sharers)) > limit-logged}
+	}
+	return due, true, nil
 }

@@ -150,11 +150,34 @@ func TestA7ARetryAtAnotherSignerGetsTheSameToken(t *testing.T) {
 	}
 }
 
+func TestA7WithNoQuorumEachSignerRevokesItsShareAtOnce(t *testing.T) {
+	c := newCluster(t, 4)
+	targets, permit := c.enrol(1, 4), c.mdmPermit()
+	c.settle()
+	c.accept(1, permit)
+	c.stopReplicas()
+	var waiting []*result[ledger.Receipt]
+	for id := range 2 {
+		s := c.signers[id]
+		waiting = append(waiting, c.revokeAt(id, permit, targets[id]))
+		c.want(s.Denials().Refuses(s.ledger.Directory().Target(targets[id])), trust.ErrDenied)
+		c.want(c.revokeAt(id, permit, targets[2+id]).wait(), ErrUncharged)
+	}
+	c.signers[1].restartWith(c.signers[1].db) // which loses its charge
+	c.startReplicas()
+	waiting[0].must()
+	c.await("both revocations are sealed", func() bool { return c.head().Summary.Machines == 2 })
+	c.settle()
+	c.want(c.revokeAt(0, permit, targets[2]).wait(), admit.ErrNotPermitted)
+	c.check(errors.Join(c.gate(targets[2]), c.gate(targets[3])))
+}
+
 func TestA7ASignerThatIsBehindServesNoWithdrawnPermitOrToken(t *testing.T) {
 	c := newCluster(t, 5)
 	target, permit, token := c.enrol(1, 1)[0], c.mdmPermit(), c.token(0, TokenSpec{Uses: 5, Lifetime: time.Hour})
 	c.settle()
 	c.accept(1, permit)
+	c.accept(2, permit) // so that no signer has a share of its two revocations
 	behind := c.signers[1]
 	c.world.Isolate(behind.node)
 	withdrawn := expect[ledger.Receipt](c)

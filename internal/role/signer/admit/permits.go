@@ -53,7 +53,7 @@ type PermitInfo struct {
 	Withdrawn bool
 	// Acceptors are the signers other than its issuer at which it may revoke and suspend. Accepted says that it may at this one.
 	Acceptors []trust.SignerID
-	accepted  bool
+	Accepted  bool
 }
 
 func (p *PermitInfo) record(tags roster.Tags) *trust.Permit {
@@ -133,7 +133,7 @@ func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) 
 	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
 	p.Tags = b.cfg.head().Settings().TagNames(trust.TagSet(record.Tags...))
 	p.Spending, p.Acceptors = b.indexPermits().spending[record.Key], b.cfg.registry().Acceptors(record.Key)
-	p.accepted = b.IsOwn(p.Issuer) || slices.ContainsFunc(p.Acceptors, b.IsOwn)
+	p.Accepted = b.IsOwn(p.Issuer) || slices.ContainsFunc(p.Acceptors, b.IsOwn)
 	return p, true
 }
 

@@ -50,7 +50,7 @@ func (p *PermitInfo) May(act proposal.Act, machines []ledger.Machine) error {
 	if p.scopes()&scope == 0 || act == proposal.Amend {
 		return NotPermitted("the permit may not %v", act)
 	}
-	if !p.accepted {
+	if !p.Accepted {
 		return NotPermitted("the permit may %v only at its issuer, and at signers on which `meshlock permit accept` has been run", act)
 	}
 	for _, m := range machines {

@@ -103,7 +103,7 @@ func (b *Book) Accept(holder trust.PublicKey, done func(ledger.Receipt, error)) 
 			err = trust.ErrOldAgents
 		}
 		p, ended := b.Permit(holder)
-		if err := cmp.Or(err, ended); err != nil || p.accepted || p.scopes()&(trust.ScopeRevoke|trust.ScopeSuspend) == 0 {
+		if err := cmp.Or(err, ended); err != nil || p.Accepted || p.scopes()&(trust.ScopeRevoke|trust.ScopeSuspend) == 0 {
 			done(ledger.Receipt{Head: b.cfg.head().Head()}, err)
 			return
 		}
