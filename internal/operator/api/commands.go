@@ -106,7 +106,7 @@ func propose(ctx context.Context, c *call, asked control.Draft) (control.Review,
 			return control.Review{}, err
 		}
 		outcome, err := c.service.Settle(ctx, review)
-		outcome.Review.Proposal = ""
+		outcome.Proposal = ""
 		return outcome.Review, err
 	}
 	return control.Review{}, control.Errorf(control.Forbidden, "a command with a permit can only propose to revoke, suspend or resume")

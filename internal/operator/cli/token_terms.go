@@ -97,11 +97,16 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 	if len(table.Has("depot")) == 0 && s.defaults.Depot == "" {
 		a.note("%s has no column called depot, so its tokens admit to any depot.", s.path)
 	}
+	return s.requestsOf(table, labels[0], owners)
+}
+
+// requestsOf reads every row. Owners is the index of that column among the table's others, or negative.
+func (s tokenSheet) requestsOf(table *sheet.Table, labelColumn string, owners int) ([]control.TokenRequest, error) {
 	var requests []control.TokenRequest
 	var bad selection.Problems
 	lines, terms := map[string]int{}, table.Has(termColumns...)
 	for _, row := range table.Rows {
-		request, err := s.requestOf(row, labels[0], terms)
+		request, err := s.requestOf(row, labelColumn, terms)
 		if err == nil && owners >= 0 {
 			request.Owner, err = s.ownerIn(row, owners)
 		}
