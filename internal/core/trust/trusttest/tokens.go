@@ -16,3 +16,15 @@ func (n *Network) Token(grant trust.Grant) *trust.Token {
 	}
 	return token
 }
+
+// EnrolBacked has one signer admit a new machine on another's new token.
+func (n *Network) EnrolBacked(issuer, voucher trust.SignerID, depot string) *Machine {
+	token, m := n.Token(trust.Grant{Issuer: issuer, Uses: 1}), n.NewMachine(depot)
+	recorded, _ := n.Directory.Registry.Token(token.Grant.Key)
+	u := n.Admit(voucher, m)
+	a := &u.Admissions[0]
+	a.Token, a.TokenUses, a.Proof = token.Grant.Key, 1, token.Request(m.Application).Signature
+	a.Backers = n.Directory.Registry.Backers(&n.State.Trail, voucher, recorded)
+	n.Commit(n.Sign(voucher, u))
+	return m
+}
