@@ -246,20 +246,24 @@ func (m *mobility) widen() {
 	}
 	m.widenAt = m.now + longRest
 	for _, relay := range m.rankedRelays() {
-		linked := m.count(func(t *tie) bool { return t.relays && t.slot == relay.Machine.Slot }) > 0
-		if places := relay.Places(); !linked && len(places) > 0 {
-			m.search.add(candidate{address: places[0], beat: machineBeat}, routine, 0, m.feed.Stale)
+		if m.count(func(t *tie) bool { return t.relays && t.slot == relay.Machine.Slot }) > 0 {
+			continue
+		}
+		for i, address := range relay.Places() { // a visited network may block the first
+			m.search.add(candidate{address: address, beat: machineBeat}, routine, time.Duration(i)*moment, m.feed.Stale)
 		}
 	}
 	m.env.After(hedge, func() {
-		if m.feed.Stale() {
+		if !m.quiet() {
 			m.pings.look(true)
 		}
 	})
 }
 
 // quiet reports whether the machine leaves it to its relays to bring news.
-func (m *mobility) quiet() bool { return m.presence == Mobile && !m.head && !m.feed.Stale() }
+func (m *mobility) quiet() bool {
+	return m.presence == Mobile && !m.head && m.feed.Age() <= feed.StaleAfter+hedge
+}
 
 // heard takes a relay's word.
 func (m *mobility) heard(from *tie, bearings *wire.Bearings) {

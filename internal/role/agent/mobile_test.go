@@ -197,7 +197,11 @@ func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 		"its NAT forgets": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWAN(t, 5, 3)
+			w := newWAN(t, 5, 0)
+			for i := range 3 { // each follows the replica itself
+				w.relays = append(w.relays, w.depot(fmt.Sprint("hub-", i), 1, nil)...)
+			}
+			w.name(w.relays...)
 			van, _ := w.driver(4)
 			nat := w.carrier()
 			van.moveTo(nat, netip.MustParseAddr("10.200.0.2"))
@@ -211,6 +215,11 @@ func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 			} else {
 				fault(w, used)
 			}
+			w.world.Meter = func(from, to *sim.Node, kind sim.Traffic, _ int) {
+				if from == van.m.node && to == w.replica && kind != sim.Probe && name == "two withhold" {
+					t.Error("it has dialled the replica, although a relay had the news")
+				}
+			}
 			for range 3 {
 				w.commit()
 				sealed := w.net.State.Height()
@@ -218,7 +227,7 @@ func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 					t.Fatalf("it is at %d, a minute after block %d", van.m.State().Height(), sealed)
 				}
 			}
-			w.world.Intercept = nil
+			w.world.Intercept, w.world.Meter = nil, func(_, _ *sim.Node, _ sim.Traffic, _ int) {}
 			for _, r := range used {
 				r.m.node.Restart()
 			}
@@ -273,14 +282,21 @@ func TestAMachineOnANewNetworkEnforcesWhatItMissedBeforeAnyPacket(t *testing.T) 
 	thief := w.leaf("centre", "public")
 	van, _ := w.driver(4)
 	w.stream(van, thief, 3*time.Second)
-	w.world.Isolate(van.m.node)
-	w.world.Intercept = func(from, to *sim.Node, _ wire.Message) bool { return from != thief.m.node && to != thief.m.node }
+	others := []*sim.Node{w.replica}
+	for _, m := range w.machines {
+		if m != van.m && m != thief.m {
+			others = append(others, m.node)
+		}
+	}
+	w.world.Partition(nodesOf(van, thief), others)
 	for _, relay := range w.relays {
+		relay.m.node.Distance = 100 * time.Millisecond // so that the thief answers first
 		must(relay.m.Deny(w.denialOf(0, thief.m)))
 	}
 	w.world.Run(time.Second)
 	van.roam()
 	w.world.Heal()
+	w.world.Partition(nodesOf(thief), others)
 	got := thief.got
 	if w.stream(van, thief, 3*time.Second); thief.got > got || van.m.Blocklist().Len() == 0 {
 		t.Errorf("%d packets passed, and it has %d denials", thief.got-got, van.m.Blocklist().Len())
