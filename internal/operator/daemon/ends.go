@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer/ends"
@@ -66,6 +65,6 @@ func (d *agentDaemon) afterParting(ctx context.Context) (context.Context, contex
 
 func (d *agentDaemon) observer(m *mesh, mayHandOver bool) agent.Observer {
 	o := m.observer(mayHandOver)
-	o.Term = func(term roster.Term) { d.ephemeral.Store(term.Idle > 0) }
+	o.Ephemeral = d.ephemeral.Store
 	return o
 }

@@ -99,8 +99,8 @@ type Observer struct {
 	Parted func(netip.Prefix)
 	// Met is the machines that were peers before the start, and may still have connections. Parted covers them too.
 	Met []*trust.Credential
-	// Term tells of the machine's own end, with each head. It is zero once the machine has gone.
-	Term func(roster.Term)
+	// Ephemeral tells, with each head, whether the machine is to leave when it stops. One with a clone alarm is not, since its copy may run.
+	Ephemeral func(bool)
 	// Waiting tells that traffic may be held up for want of a newer head.
 	Waiting func()
 

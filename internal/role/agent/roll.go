@@ -14,6 +14,9 @@ import (
 // A machine that calls in makes contact with callInRelays, and with callInMates of its depot.
 const callInRelays, callInMates = 2, 8
 
+// callInTurns is the number of times, within one pace, at which machines call in.
+const callInTurns = 512
+
 // presence shows the signers that the machine runs, so that they do not end it as idle.
 //
 // It answers their roll calls. If none reaches it, as behind a firewall or with `--direct`, it calls in:
@@ -21,9 +24,9 @@ const callInRelays, callInMates = 2, 8
 type presence struct {
 	roll.Machine
 	agent *Agent
-	// calledIn is the uptime of the last time, or of the start.
-	calledIn time.Duration
-	timer    node.Timer
+	// missed is the time for which the machine has run since its last summons or call, as of the uptime looked.
+	missed, looked time.Duration
+	timer          node.Timer
 }
 
 // A silenceTimer is a Tunnel that knows when each peer last sent a packet.
@@ -32,7 +35,7 @@ type silenceTimer interface {
 }
 
 func (p *presence) init(a *Agent) {
-	p.agent, p.calledIn = a, a.env.Uptime()
+	p.agent = a
 	p.Machine = roll.Machine{
 		Links: roll.Links{Head: a.Head, Members: a.guard.Members, Upper: func(link node.Link) bool { return a.feed.Upper(link) }},
 		Env:   a.env, Verifier: a.verifier, Identity: a.identity, Self: p.self, Peers: p.peers,
@@ -70,8 +73,8 @@ func (a *Agent) Term() roster.Term {
 // review follows each head. A machine that may stay away for ever keeps no timer.
 func (p *presence) review() {
 	a := p.agent
-	if tell := a.cfg.Observer.Term; tell != nil {
-		tell(a.Term())
+	if tell := a.cfg.Observer.Ephemeral; tell != nil {
+		tell(a.Term().Idle > 0 && !a.keys.cloned)
 	}
 	if p.timer != nil || a.self.credential == nil || a.self.gone {
 		return
@@ -81,11 +84,17 @@ func (p *presence) review() {
 		return
 	}
 	pace, now := roll.Pace(limit), a.env.Uptime()
-	if now-max(p.Summoned(), p.calledIn) > 2*pace && a.ready() == nil {
-		p.calledIn = now
+	step := min(pace/2, time.Minute)
+	if p.missed += min(now-p.looked, 2*step); p.Summoned() > p.looked { // time asleep does not count
+		p.missed = now - p.Summoned()
+	}
+	// A whole fleet misses the same summonses while the signers are away, so each slot has a turn.
+	turn := pace / callInTurns * time.Duration(a.self.credential.Slot%callInTurns)
+	if p.looked = now; p.missed > 2*pace+turn && a.ready() == nil {
+		p.missed = 0
 		p.callIn()
 	}
-	later(a.env, &p.timer, min(pace/2, time.Minute), p.review)
+	later(a.env, &p.timer, step, p.review)
 }
 
 // callIn takes half of its mates from the depot's lowest slots, which are the likeliest to be parents, and draws the rest.
