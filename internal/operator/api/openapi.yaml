@@ -475,6 +475,7 @@ components:
             at: {$ref: "#/components/schemas/Time"}
             unheard_seconds: {type: integer, description: "For how long the signer has since asked for it in vain."}
             counted_seconds: {type: integer, description: "The part of that in which others of its site answered."}
+            site_silent: {type: boolean, description: "No other machine of its site answered, so it may only be cut off."}
         chain: {$ref: "#/components/schemas/Texts"}
         revoked: {$ref: "#/components/schemas/Decision"}
         suspended:

@@ -113,7 +113,7 @@ func (f *expiryFlags) edit(edit *control.Edit) error {
 
 func expiryRow(table terminal.Table, authority *control.Authority) {
 	if authority.ExpireAfter == 0 {
-		table.Row("expiry", "never", "does a machine end for being silent, unless it is ephemeral")
+		table.Row("expiry", "never", "silence ends only ephemeral machines")
 		return
 	}
 	table.Row("expiry", control.SecondsText(authority.ExpireAfter), "of silence suspend a machine, and at most "+strconv.Itoa(int(authority.ExpireRate))+"% of a depot in a day")
@@ -153,13 +153,13 @@ func seenCell(m *control.Machine) string {
 func (a *app) noteUnwitnessed(machines []control.Machine) {
 	var depots []string
 	for _, m := range machines {
-		if seen := m.LastSeen; seen != nil && m.State != control.StateSuspended && seen.Counted < seen.Unheard/2 {
+		if seen := m.LastSeen; seen != nil && seen.SiteSilent {
 			depots = append(depots, m.Depot)
 		}
 	}
 	if count := len(depots); count > 0 {
 		slices.Sort(depots)
-		a.note("For most of that time this signer heard nothing from the sites of %s, in %s. Those may be running, and only cut off.",
+		a.note("No machine answered this signer's roll call from the sites of %s, in %s. Those may be running, and only cut off.",
 			terminal.Count(count, "machine"), terminal.Count(len(slices.Compact(depots)), "depot"))
 	}
 }

@@ -104,6 +104,8 @@ type Sighting struct {
 	Unheard uint64 `json:"unheard_seconds"`
 	// Counted is the part of those that counts toward its end, since others of its site answered.
 	Counted uint64 `json:"counted_seconds"`
+	// SiteSilent says that no other machine of its site answered when the signer last listed the idle.
+	SiteSilent bool `json:"site_silent,omitempty"`
 }
 
 // Date returns the time of the last sign of life, in words.
@@ -119,7 +121,7 @@ func (s *Sighting) Text() string {
 	if s.Unheard == 0 {
 		return s.Date()
 	}
-	return fmt.Sprintf("%s; unheard for %s, and for %s while its site answered", s.Date(), RoughText(s.Unheard), RoughText(s.Counted))
+	return fmt.Sprintf("%s; unheard for %s, of which %s counts toward an end", s.Date(), RoughText(s.Unheard), RoughText(s.Counted))
 }
 
 // RoughText is SecondsText, rounded down to a unit of which there are at least two.

@@ -19,7 +19,7 @@ func sightingRoutes(server *control.Server, s *supervisor[signerRole]) {
 		watch.Look(func(answered bool) {
 			head, idle := k.role.Ledger().State(), map[uint32]control.Sighting{}
 			if !answered && head.Summary.Machines > 0 {
-				done(nil, control.Errorf(control.Unavailable, "no machine has answered this signer, so it cannot tell which are idle").
+				done(nil, control.Errorf(control.Unavailable, "this signer cannot tell which machines are idle: none has answered, or they are being polled too often").
 					WithHint("`meshlock fleet` and `meshlock doctor` say more"))
 				return
 			}
@@ -34,7 +34,7 @@ func sightingRoutes(server *control.Server, s *supervisor[signerRole]) {
 }
 
 func describeSighting(s ends.Sighting) control.Sighting {
-	return control.Sighting{At: s.Seen, Unheard: uint64(s.Unheard / time.Second), Counted: uint64(s.Silent / time.Second)}
+	return control.Sighting{At: s.Seen, Unheard: uint64(s.Unheard / time.Second), Counted: uint64(s.Silent / time.Second), SiteSilent: s.Unwitnessed}
 }
 
 // partingPatience is within the 10 s that a container is given to stop.

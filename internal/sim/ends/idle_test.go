@@ -1,6 +1,7 @@
 package ends
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -188,6 +189,7 @@ func TestA6AMachineThatRunsOnlyBetweenRollCallsDoesNotEnd(t *testing.T) {
 func TestA6SignersWithOldDisksDoNotEndAMachineEarly(t *testing.T) {
 	w := small.start(t)
 	m := w.in("leeds")[5]
+	w.Run(35 * time.Second) // so that the signers store their registers just before the backup
 	m.PowerOff()
 	w.Run(limit * 7 / 8)
 	var backups []*kvtest.Memory
@@ -197,6 +199,11 @@ func TestA6SignersWithOldDisksDoNotEndAMachineEarly(t *testing.T) {
 	m.Restart()
 	w.Run(limit)
 	m.PowerOff()
+	for _, other := range w.machines {
+		if other != m {
+			other.Restart() // and so forgets its neighbours
+		}
+	}
 	for i, s := range w.signers[1:] {
 		s.PowerOff()
 		s.db = backups[i]
@@ -281,5 +288,27 @@ func TestASignerKeepsWhatItHasSeenThroughARestart(t *testing.T) {
 	w.Run(time.Second)
 	if after := s.Watch().Sighting(dead.target.Slot); before.Seen.IsZero() || after.Seen != before.Seen || after.Silent < before.Silent/2 || after.Silent > before.Silent {
 		t.Errorf("it had %+v, and has %+v", before, after)
+	}
+}
+
+func TestWithoutAPolicyASignerStillSaysWhatItHasObserved(t *testing.T) {
+	w := noPolicy.start(t)
+	dead, cut, watch := w.in("leeds")[5], w.in("york"), w.signers[0].Watch()
+	w.Run(time.Minute)
+	dead.PowerOff()
+	w.cutOff(cut)
+	w.Run(time.Minute)
+	for range 2 { // a command may be repeated at once
+		w.check(w.finish(func(done func(error)) {
+			watch.Look(func(answered bool) { done(map[bool]error{false: errors.New("nobody has answered")}[answered]) })
+		}))
+	}
+	for _, m := range w.machines {
+		seen, isCut := watch.Sighting(m.target.Slot), slices.Contains(cut, m)
+		switch {
+		case m == dead && (seen.Unheard < time.Minute || seen.Unheard > 80*time.Second), m != dead && !isCut && (seen.Unheard > 0 || seen.Seen.IsZero()),
+			seen.Unwitnessed != isCut, seen.Silent > 0:
+			t.Errorf("%s in %s: %+v", m.Name, m.depot, seen)
+		}
 	}
 }

@@ -24,7 +24,9 @@ func TestA6AContractorEndsWhenAQuorumsClocksSaySo(t *testing.T) {
 	token := w.token(admit.TokenSpec{Life: trust.Life{MemberFor: 120}})
 	w.Run(time.Minute) // its time runs from the join
 	m := w.join(token, "leeds")
-	w.signers[2].Skew, w.signers[3].Skew = 24*time.Hour, 24*time.Hour
+	for _, n := range append(w.replicas, w.signers[2].Node, w.signers[3].Node) {
+		n.Skew = 24 * time.Hour
+	}
 	w.becomes(m, gone, 115*time.Second, 125*time.Second)
 	if w.Run(10 * time.Second); m.agent.Status().Standing != agent.StandingDeparted {
 		t.Errorf("it says that it is %s", m.agent.Status().Standing)
@@ -44,6 +46,7 @@ func TestA6AReinstatedContractorKeepsItsEnd(t *testing.T) {
 	w.check(w.finish(func(done func(error)) {
 		w.signers[0].Revoke([]trust.Target{m.target}, func(_ ledger.Receipt, err error) { done(err) })
 	}))
+	w.Run(time.Second)
 	w.approve(signer.Draft{Reinstate: []trust.Target{m.target}})
 	m.target = w.signers[0].Ledger().Directory().ByIdentity(m.target.Identity).Target()
 	w.becomes(m, gone, 100*time.Second, 125*time.Second)
@@ -121,5 +124,30 @@ func TestWithoutATicketATokenReplacesNobody(t *testing.T) {
 	w.approve(signer.Draft{Release: w.head().Authority().Signers[1].Name})
 	if _, err := w.tryJoin(token, old.Name, old.depot); !errors.Is(err, trust.ErrBudgetSpent) || w.stateOf(old) != member {
 		t.Errorf("%v, and the old machine is %s", err, w.stateOf(old))
+	}
+}
+
+func TestAPermitFetchesTokensThatHaveALife(t *testing.T) {
+	w := noPolicy.start(t)
+	book, permit := w.signers[1].Book(), trust.GenerateKey(w.net.Entropy).Public()
+	w.check(w.finish(func(done func(error)) {
+		spec := admit.PermitSpec{Key: permit, Label: "cluster", PerDay: 9, TokenLifetime: time.Hour}
+		book.IssuePermit(spec, time.Hour, func(_ admit.PermitInfo, _ ledger.Receipt, err error) { done(err) })
+	}))
+	fetch := func(idle uint32) (token *trust.Token, err error) {
+		err = w.finish(func(done func(error)) {
+			book.Fetch(permit, wire.TokenWanted{Uses: 1, Idle: idle}, admit.Idempotency{Key: "once"}, func(f admit.Fetched, err error) {
+				token = f.Token
+				done(err)
+			})
+		})
+		return token, err
+	}
+	token, err := fetch(600)
+	if w.check(err); w.join(token, "leeds").agent.Term().Idle != 600 {
+		t.Error("its machine is not ephemeral")
+	}
+	if _, err := fetch(0); !errors.Is(err, admit.ErrOtherTerms) {
+		t.Errorf("the same key, without the life: %v", err)
 	}
 }

@@ -17,8 +17,6 @@ import (
 const (
 	// One summons is for the depots of about sliceMachines, and the next follows after sliceGap. So the answers do not all come at once.
 	sliceMachines, sliceGap = 4096, time.Second
-	// Each signer leaves pollGap for every signer between its own polls, so that operators still have room for theirs.
-	pollGap = 8 * time.Second
 	// Answers are verified checkBatch at a time, off the loop. At most maxUnchecked wait for that.
 	checkBatch, maxUnchecked = 128, 1 << 17
 )
@@ -30,8 +28,7 @@ type caller struct {
 	links    roll.Links
 	key      trust.PrivateKey
 
-	serial   uint64
-	nextPoll time.Duration
+	serial uint64
 	// open has the calls by the nonces of their summonses.
 	open map[[16]byte]*call
 	// unchecked begins with the answers that are being verified.
@@ -56,13 +53,9 @@ type answer struct {
 	presence *wire.RollAnswer
 }
 
-// call summons depots, which are given with their sizes. Unless it seeks only ephemeral machines, it polls the fleet too.
-// It returns the time that it will take to send the summonses.
+// call summons depots, which are given with their sizes. It returns the time that it will take to send the summonses.
 func (k *caller) call(depots map[roster.Depot]int, ephemeral bool) (_ *call, sending time.Duration) {
 	c := &call{began: k.view.Env.Uptime(), witnesses: map[place]bool{}}
-	if !ephemeral {
-		k.poll(c)
-	}
 	if !k.view.Head().Settings().OldAgentsEnded { // agents of 0.9.1 would not pass a summons on
 		return c, 0
 	}
@@ -100,15 +93,10 @@ func (k *caller) summon(c *call, m *wire.Summons) {
 	k.links.Pass(m, nil)
 }
 
-// poll reaches the machines that hear only the replicas. Its silence proves nothing.
-func (k *caller) poll(c *call) {
-	head := k.view.Head()
-	if c.began < k.nextPoll {
-		return
-	}
-	k.nextPoll = c.began + pollGap*time.Duration(len(head.Authority().ActiveIDs()))
-	nonce := k.nonce()
-	k.view.Feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) {
+// poll has a call reach the machines that hear only the replicas. It reports false if the fleet is being polled too often.
+func (k *caller) poll(c *call) bool {
+	head, nonce := k.view.Head(), k.nonce()
+	return k.view.Feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) {
 		for i := range reports {
 			k.take(answer{call: c, slot: reports[i].Slot}, reports[i].Statement(head.Network, nonce), reports[i].Signature)
 		}

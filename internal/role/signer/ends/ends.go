@@ -51,9 +51,10 @@ type Watch struct {
 	ballots  ballots
 	timer    node.Timer
 	wakeAt   time.Duration
-	// looking waits for a Look, and looked is the last that has ended.
+	// looking waits for a Look, and looked is the last that has ended, with the anchors at that time.
 	looking []func(bool)
 	looked  *call
+	anchors map[place]int
 }
 
 // Start loads what the signer had seen, and goes on watching.

@@ -12,8 +12,12 @@ import (
 	"meshlock/internal/role/signer/view"
 )
 
-// saveEvery is the least time between two writes of the register.
-const saveEvery = time.Minute
+const (
+	// saveEvery is the least time between two writes of the register.
+	saveEvery = time.Minute
+	// Each signer leaves pollGap for every signer between the polls of its rounds, so that operators still have room for theirs.
+	pollGap = 8 * time.Second
+)
 
 // rounds holds regular roll calls, and counts the silence between them.
 type rounds struct {
@@ -25,9 +29,9 @@ type rounds struct {
 	closed func()
 
 	// policy is the ExpireAfter for which groups was made.
-	policy uint64
-	groups map[group]*series
-	saved  time.Duration
+	policy          uint64
+	groups          map[group]*series
+	saved, nextPoll time.Duration
 }
 
 // A group is the machines that are called together: the lasting ones, or the ephemeral ones of one pace.
@@ -98,6 +102,9 @@ func (g group) compare(other group) int {
 
 func (r *rounds) begin(g group, s *series) {
 	c, sending := r.caller.call(r.depotsOf(g), g.ephemeral)
+	if !g.ephemeral && c.began >= r.nextPoll && r.caller.poll(c) {
+		r.nextPoll = c.began + pollGap*time.Duration(len(r.view.Head().Authority().ActiveIDs()))
+	}
 	s.open = true
 	r.view.Env.After(sending+g.wait(), func() {
 		// A signer that was held up, or could not read every answer, does not know who was silent.

@@ -17,6 +17,8 @@ type Sighting struct {
 	Unheard time.Duration
 	// Silent is the part of that which counts toward its next end, since others of its site answered past the replicas.
 	Silent time.Duration
+	// Unwitnessed says that no other machine of its site answered the last Look in that way.
+	Unwitnessed bool
 }
 
 // Sighting returns that of the machine in a slot.
@@ -30,12 +32,13 @@ func (w *Watch) Sighting(slot uint32) (s Sighting) {
 	}
 	g := r.groupOf(m.term)
 	if series, look := r.groups[g], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
+		s.Unwitnessed = !look.witnesses[m.witnessedFrom(w.anchors)]
 		s.Unheard = min(m.unheard+min(look.began-series.last.began, 2*g.pace), max(0, look.began-m.heardAt))
 	}
 	return s
 }
 
-// Look asks every machine for a sign of life now, and tells done whether any has answered. It brings no end nearer.
+// Look asks every machine for a sign of life now, and tells done whether it could, and any has answered. It brings no end nearer.
 func (w *Watch) Look(done func(answered bool)) {
 	if w.looking = append(w.looking, done); len(w.looking) > 1 {
 		return
@@ -45,6 +48,7 @@ func (w *Watch) Look(done func(answered bool)) {
 		depots[m.depot]++
 	}
 	c, sending := w.rounds.caller.call(depots, false)
+	polled := w.rounds.caller.poll(c)
 	var finish func()
 	finish = func() {
 		if c.missing > 0 && len(w.rounds.caller.unchecked) > 0 {
@@ -52,8 +56,8 @@ func (w *Watch) Look(done func(answered bool)) {
 			return
 		}
 		waiting := w.looking
-		c.answered = c.answered && c.missing == 0
-		w.looking, w.looked = nil, c
+		c.answered = c.answered && c.missing == 0 && polled
+		w.looking, w.looked, w.anchors = nil, c, w.rounds.anchors()
 		for _, done := range waiting {
 			done(c.answered)
 		}
