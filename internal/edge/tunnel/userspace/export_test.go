@@ -17,3 +17,6 @@ func (s *Stack) Sessions() (n int) {
 }
 
 func (s *Stack) UsePorts(first, last uint16) { _ = s.ip.SetPortRange(first, last) }
+
+// GiveUpAfter must come before any connection.
+func (s *Stack) GiveUpAfter(timeouts uint64) { s.maxTimeouts = timeouts }

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/edge/edgetest"
@@ -92,6 +94,48 @@ func TestADownloadOutlivesManyQuickLossesOfOneSegment(t *testing.T) {
 	mended.Store(true)
 	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
 	if got, err := io.CopyN(io.Discard, reader, pieces*piece); err != nil {
+		t.Fatalf("got %d bytes: %v", got, err)
+	}
+}
+
+// download returns the two ends of a connection whose packets from the sender go through passes.
+func download(t *testing.T, timeouts uint64, passes func(header.TCP) bool) (reader, sender net.Conn) {
+	near, far := must(userspace.New()), must(userspace.New())
+	far.GiveUpAfter(timeouts)
+	must(0, near.SetAddress(server.Prev()))
+	must(0, far.SetAddress(server))
+	wire(t, near, far, func(header.TCP) bool { return true })
+	wire(t, far, near, passes)
+	listener := must(far.Listen(echoPort))
+	return must(near.Dial(t.Context(), netip.AddrPortFrom(server, echoPort))), must(listener.Accept())
+}
+
+func TestASenderThatHearsNothingGivesUp(t *testing.T) {
+	t.Parallel()
+	_, sender := download(t, 1, func(segment header.TCP) bool { return len(segment.Payload()) == 0 })
+	_ = sender.SetDeadline(time.Now().Add(edgetest.Patience))
+	must(sender.Write([]byte("lost")))
+	if _, err := sender.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), new(tcpip.ErrTimeout).String()) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
+
+func TestASenderWaitsForAPausedReaderBeyondItsTimeouts(t *testing.T) {
+	t.Parallel()
+	const size, timeouts = 8 << 20, 3
+	var probes atomic.Int32
+	reader, sender := download(t, timeouts, func(segment header.TCP) bool {
+		if len(segment.Payload()) == 1 {
+			probes.Add(1)
+		}
+		return true
+	})
+	go func() { _, _ = sender.Write(make([]byte, size)) }()
+	for end := time.Now().Add(edgetest.Patience); probes.Load() <= timeouts+1 && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
+	if got, err := io.CopyN(io.Discard, reader, size); err != nil {
 		t.Fatalf("got %d bytes: %v", got, err)
 	}
 }

@@ -8,6 +8,7 @@ package userspace
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type Stack struct {
 	// maxSessions bounds all listeners together. A session takes a file, and the agent needs some to hear of revocations.
 	maxSessions int
 	probeEvery  time.Duration
+	maxTimeouts uint64
 
 	// alive ends at Close, and takes relays with it.
 	alive context.Context
@@ -66,11 +68,12 @@ func New() (*Stack, error) {
 		maxConnections: maxConnections,
 		maxSessions:    sockets.MaxOpen() / 4 * 3,
 		probeEvery:     probeEvery,
+		maxTimeouts:    maxTimeouts,
 	}
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		new(tcpip.TCPSACKEnabled(true)),
-		new(tcpip.TCPRecovery(0)), // no RACK: its quick copies count towards the 15 after which the stack gives up
+		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)), // see maxTimeouts
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {

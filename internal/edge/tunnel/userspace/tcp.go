@@ -32,6 +32,7 @@ type meshConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
 	buffers
+	silence silence // belongs to look
 }
 
 func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn {
@@ -40,7 +41,7 @@ func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn 
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(s.probeEvery)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, maxProbes)
 	endpoint.SocketOptions().SetKeepAlive(true)
-	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}}
+	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}, silence: silence{limit: s.maxTimeouts}}
 	s.pool.add(c)
 	return c
 }
