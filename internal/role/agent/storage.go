@@ -146,6 +146,7 @@ func (a *Agent) Flush(done func()) {
 		keys()
 		return
 	}
+	a.storeWaiting()
 	a.chain.Flush(func() {
 		a.settle()
 		a.kept.journal.Flush(keys)

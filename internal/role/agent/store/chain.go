@@ -126,6 +126,15 @@ func (c *Chain) StoredWhole() *trust.State { return c.stored }
 // disk that cannot sync until the next good write.
 func (c *Chain) Stored() (head *trust.Sight, durable bool) { return &c.stored.Sight, c.durable }
 
+// OnlyRosterIsNewer reports whether the disk works, and has the verified head's epoch and run, with no evidence to add.
+func (c *Chain) OnlyRosterIsNewer() bool {
+	return c.durable && c.err == nil && c.sight.Height() == c.verified.Height() && !c.opensEpochOrRun(c.verified)
+}
+
+func (c *Chain) opensEpochOrRun(next *trust.State) bool {
+	return next.Summary.Extension.Lineage.Current() != c.stored.Summary.Extension.Lineage.Current() || next.Authority().Epoch != c.stored.Authority().Epoch
+}
+
 // Proved returns the head on the disk with its evidence.
 func (c *Chain) Proved() *trust.Sight { return c.proved }
 
@@ -266,8 +275,7 @@ func (c *Chain) wrote(w *chainWrite) {
 
 // aloneShutsOut reports whether a head may refuse a machine or a port that the stored one passes, and that the journal has no denial of.
 func (c *Chain) aloneShutsOut(next *trust.State, applied []trust.Applied) bool {
-	newRun := next.Summary.Extension.Lineage.Current() != c.stored.Summary.Extension.Lineage.Current()
-	if applied == nil || newRun || next.Authority().Epoch != c.stored.Authority().Epoch {
+	if applied == nil || c.opensEpochOrRun(next) {
 		return true
 	}
 	ended := map[uint32]trust.Target{}

@@ -228,7 +228,13 @@ func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
 	if h.unsound {
 		return h.rewrite(next)
 	}
-	return h.add(record.Blocks, next, blockList(new(trust.SealedBlocks(applied))))
+	blocks := trust.SealedBlocks(applied)
+	for i := 1; i < len(blocks); i++ {
+		if blocks[i].Header.Epoch == blocks[i-1].Header.Epoch {
+			blocks[i-1].Seal = trust.Certificate{} // the later seal covers it
+		}
+	}
+	return h.add(record.Blocks, next, blockList(&blocks))
 }
 
 // encodings recycles the memory in which records are encoded.
