@@ -109,6 +109,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Which address a machine advertises](advertised-address.md)
 - [Relays for machines behind NAT](relays-for-nat.md)
 - [NAT64, and DNS names for relays](nat64-and-names-of-relays.md)
+- [Userspace TCP under loss](userspace-tcp-under-loss.md)
 - [A contact in datagrams, and the choice of path](contact-in-datagrams.md)
 - [A stream without losses](a-stream-without-losses.md)
 - [Naming the cause of a failed call](naming-the-cause-of-a-failed-call.md)
@@ -129,6 +130,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A machine's own cost for a revocation](a-machines-own-cost.md)
 - [A machine that has lost state waits for the signers](waiting-for-the-signers.md)
 - [On a slow disk, writes give way to contacts](slow-disks.md)
+- [Sparing an idle machine's flash](sparing-the-flash.md)
 - [Telling a clone from a restored disk, and a week from a wrong clock](clones-and-weekly-rotation.md)
 - [Leaving without a roster, and commands that check first](leaving-without-a-roster.md)
 - [Writes beside the loop in signers and replicas](server-writes.md)

@@ -6,7 +6,7 @@
 
 **Cause.** gVisor gives up a connection once a segment has been sent 16 times. With RACK it sends another copy whenever a later segment is acknowledged, so that can take only 16 round trips. The reader's keep-alive then met no connection.
 
-**Fix.** RACK is off. After one quick copy, the rest follow the timer, which doubles.
+**Fix.** RACK is off. After one quick copy, the rest follow the timer, which doubles. That cost too much, and [another fix](../userspace-tcp-under-loss.md) has replaced it.
 
 **Wrong guesses.** A higher count would keep a dead peer's connections for hours. A limit by time would end those of a paused reader.
 
