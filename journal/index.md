@@ -211,3 +211,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Machines that end by themselves](machines-that-end.md)
 - [Verified names, and how queries reach the agent](verified-names.md)
+- [A busy server's rotation and restart](rotation-without-a-pause.md)

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"github.com/tailscale/wireguard-go/device"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 )
@@ -42,4 +43,9 @@ func OfferOf(claim trust.Claim) []byte { return offerOf(claim) }
 
 func ClaimIn(message []byte) (trust.Claim, bool) {
 	return offer(append(message, make([]byte, offerSize)...)[:offerSize]).claim()
+}
+
+// EchoOffer is what the host of an agent of 0.9.1 does with an offer.
+func (t *Tunnel) EchoOffer(to Peer, claim trust.Claim) {
+	t.route([][]byte{echo(t.address, to.Address, header.ICMPv4EchoReply, offerOf(claim))})
 }

@@ -170,7 +170,7 @@ func (t *Tunnel) paced(o *overlap, routes []*route, f func(*route)) {
 
 // offerRound reports whether it made any offer. A peer gets none until its first handshake is over.
 func (t *Tunnel) offerRound(o *overlap) bool {
-	due := t.onOlder(o, func(r *route) bool { return !r.heard.IsZero() && !r.offered.taken && r.offered.times < maxOffers })
+	due := t.onOlder(o, func(r *route) bool { return !r.heard.IsZero() && !r.offered.answered && r.offered.times < maxOffers })
 	t.paced(o, due, func(r *route) { t.offerTo(o, r) })
 	return len(due) > 0
 }
@@ -178,8 +178,11 @@ func (t *Tunnel) offerRound(o *overlap) bool {
 // offered is how far a peer has got in the present overlap.
 type offered struct {
 	times int
-	taken bool
+	// answered says that the peer has begun its handshake, or has shown that it will not.
+	answered bool
 }
+
+func (o offered) pending() bool { return o.times > 0 && !o.answered }
 
 func (t *Tunnel) offerTo(o *overlap, r *route) {
 	o.newer.preparePeer(r.peer.Key) // the arithmetic keeps no removal waiting
@@ -204,7 +207,7 @@ func (t *Tunnel) offerTo(o *overlap, r *route) {
 }
 
 func (t *Tunnel) awaitAnswers(o *overlap) {
-	unanswered := func(r *route) bool { return r.offered.times > 0 && !r.offered.taken }
+	unanswered := func(r *route) bool { return r.offered.pending() }
 	for end := time.Now().Add(roundPause); time.Now().Before(end) && len(t.onOlder(o, unanswered)) > 0; {
 		time.Sleep(roundPause / 16)
 	}
@@ -217,12 +220,20 @@ func (e *engine) takeStandbyInitiation(in arrival) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.addedAt[addressOf(in.from)]
-	if r == nil || r.offered.times == 0 || r.offered.taken {
+	if r == nil || !r.offered.pending() {
 		return false
 	}
-	r.offered.taken = true
+	r.offered.answered = true
 	t.responses.add(func() { e.respond(&initiation{in.datagram, in.from}) })
 	return true
+}
+
+// noteDeclined follows the plain reply of a peer that knows no offers. That peer needs no record until its next contact. It needs mu.
+func (t *Tunnel) noteDeclined(r *route) {
+	if o := t.overlap; o != nil && r.engine == o.older && r.offered.pending() {
+		r.offered.answered = true
+		t.releases.add(func() { t.releaseRecord(o.newer, r) })
+	}
 }
 
 // follow moves a route to the engine in which its peer's packet has come, if that is the newer. It needs mu.
@@ -236,7 +247,7 @@ func (t *Tunnel) follow(r *route, e *engine) {
 	t.releases.add(func() { t.releaseRecord(o.older, r) })
 }
 
-// releaseRecord removes a route's record from an engine that it has left. WireGuard would go on trying handshakes with it.
+// releaseRecord removes a route's record from an engine that it does not use. WireGuard would go on trying handshakes with it.
 func (t *Tunnel) releaseRecord(e *engine, r *route) {
 	stop := func() {}
 	t.control.Lock()

@@ -183,6 +183,25 @@ func TestAnotherKeyEndsAnOverlap(t *testing.T) {
 	r.exchangeWithAll()
 }
 
+func TestAPeerThatTakesNoOfferIsCalledBeforeTheOldKeyEnds(t *testing.T) {
+	r := newRotating(t, 1)
+	old := r.callers[0]
+	old.EchoOffer(r.server.Peer, trust.Claim{})
+	edgetest.Eventually(t, "only the older engine knows the peer", func() bool { return r.server.Records(old.Peer) == 1 })
+	r.switchKey()
+	exchange(old, r.server)
+	for len(r.server.silent) > 0 {
+		<-r.server.silent
+	}
+
+	r.announce(0) // it waits for the first overlap, and shortens that
+	if len(r.server.silent) == 0 {
+		t.Error("the agent was not asked to contact the peer")
+	}
+	tunneltest.Contact(old.End, r.server.End)
+	exchange(old, r.server)
+}
+
 // A member may name any key as its next, even another machine's.
 func TestAStandbyCannotTakeAnotherPeersKey(t *testing.T) {
 	a, liar := connected(t)

@@ -153,6 +153,8 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	if len(icmp) == offerSize {
 		if icmp.Type() == header.ICMPv4Echo {
 			t.reportOffer(r, offer(icmp))
+		} else {
+			t.noteDeclined(r)
 		}
 		return true
 	}

@@ -1,0 +1,69 @@
+# A busy server's rotation and restart
+
+## The problem
+
+A new node key removed every peer. A server with 20,000 callers then needed 20,000 contacts at once, and the last caller waited about 20 s. That came weekly.
+The target is a pause of 1 s, with P1 exact: a peer passes no payload under a key that its own head does not show. Heads reach peers up to 5 s apart, and before or after the server's own.
+
+No speed-up can do that. A contact's arithmetic takes at least 570 µs, so 20,000 take 2.9 s on four cores. A bare WireGuard handshake is about half of that. The work has to be done before the switch.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Keep the session, and have the peer prove its new key inside it | Payload would pass under secrets that came from the old key. WireGuard also needs the static key for its next handshake, two minutes later. |
+| Keep the old key's sessions, and let each peer make a contact when its head changes | This is what callers of 0.9.1 get: row 3 below. Heads spread the rush over 5 s only. |
+| The same, with a bare handshake in place of the contact | Any urgent block sends all heads within 100 ms, and 20,000 handshakes take seconds. |
+| Offer the key in a contact's note | Pairs that met on a link have no channel for notes. A ping inside the tunnel takes every path, and 0.9.1 only echoes it. |
+| **Two WireGuard devices on one socket, and a standby session at each peer** | Chosen. `tunnel/overlap.go` has the steps. |
+
+## Why P1 holds
+
+A standby has no allowed address, so WireGuard drops any packet in it. Only the gate's `AddPeer` gives it one, after the full verdict on the credential that the offered claim makes. The offer itself is trusted for nothing.
+The server needs no rule of its own, since P1 is about the other end's key. It sends under whichever key the peer last moved to.
+
+| Case | What happens |
+|---|---|
+| The peer is ahead, or behind | The server answers under both keys. Its own head decides only which key new contacts get. |
+| Either end is revoked | The removal covers both devices, and the standby. Its teardown is in the background, like any other. |
+| The server crashes | Nothing new is stored. The key is durable before the first offer, and the sessions are lost as at any crash. |
+| A clone wins the slot | The offered claim fails the gate, and the peer is removed as before. |
+| A member offers another machine's key | It is refused if a peer has it, and dropped when one is added with it. |
+| The pair is relayed | The relay used to close a bridge when an end rotated. It now follows the rotation. A circuit of 0.9.1's kind still closes. |
+| Access rules | Flows belong to the mesh address, so they stay. |
+| Two busy machines rotate at once | A machine in its own overlap takes no offer, and that pair makes a contact. |
+
+A machine with fewer than 16 peers does as before, since a second device costs more than its contacts.
+
+## Figures
+
+`bench/loads/rotation-drops-every-caller` and `hold`, with 20,000 callers and four cores for the server. Three runs of each release, in turn, on an EPYC VM that ran the four loads side by side.
+The callers are light programs that model an agent's part, and get the new head by a timer.
+
+| Longest wait for a reply, s | 0.9.1 | Now |
+|---|---|---|
+| Rotation, heads over 5 s | 23.2, 20.3, 22.0 | 0.51, 0.52, 0.23 |
+| Rotation, all heads at once | 22.8, 22.6, 23.8 | 0.74, 0.93, 0.91 |
+| Rotation, callers of 0.9.1 | 22.6, 22.7, 19.8 | 15.7, 21.7, 12.6 |
+| Restart | 24.5, 22.6, 21.9 | 18.4, 17.8, 22.8 |
+
+`rotate` takes 12 s for 0.7, and memory peaks at 1,220 MiB from 750. With callers of 0.9.1 it took 22 s and 1,530 MiB, because each got two offers and kept two records. An echoed offer now ends both; that was not timed again.
+With real agents behind NAT, with loss and access rules (`server-rotates`, one run on a busy host), the longest of 400 gaps was 856 ms, and P1 held for 282,000 checks.
+
+## The restart: a miss
+
+The target is 5 s. A caller took 1.5 s to notice a restart, and the server stood idle meanwhile. A *recall* (`tunnel/recall.go`) removes that wait and stores nothing.
+It decides the gap at a small server: in the lab run above, 100 callers were back within 856 ms. At 20,000 it can gain 1.5 s at most, since the rate of contacts decides, and that was 900 to 1,150 a second here.
+The table's restart row includes other work on that rate, and the recall was not timed alone.
+
+Two other ways were not built:
+
+- **Saving session keys** would remove the handshakes. The library does not export them, and a restored counter must never be used twice.
+- **Saving peers, and shaking hands unasked,** saves the contact but not the gate or WireGuard's five multiplications. That is about 0.8 ms each, or 4 s on four cores, by estimate. It cannot restore a relayed path.
+
+## Wrong guesses
+
+- The first outside case counted Confirms, and the second Calls. Both passed on 0.9.1, which made these contacts on links. It now counts dials too.
+- The original script for this bug passes on any server that keeps the old key for a while, because its callers never change their heads. The one in `bench/loads` changes them, and allows 1 s.
