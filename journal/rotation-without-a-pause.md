@@ -65,5 +65,6 @@ Two other ways were not built:
 
 ## Wrong guesses
 
+- The gate first let `AddPeer` replace the old key, after it had told its observer of the new one. In 2 of 9 small lab runs a payload passed under the old key in those few milliseconds, and the checker failed P1. The gate now ends the old key first.
 - The first outside case counted Confirms, and the second Calls. Both passed on 0.9.1, which made these contacts on links. It now counts dials too.
 - The original script for this bug passes on any server that keeps the old key for a while, because its callers never change their heads. The one in `bench/loads` changes them, and allows 1 s.

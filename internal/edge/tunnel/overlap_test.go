@@ -73,6 +73,7 @@ func (r *rotating) switchKey() {
 
 // changeOver requires that the server hears of it with no traffic of the caller's.
 func (r *rotating) changeOver(caller *machine) {
+	caller.EndOldKey(r.next.Address)
 	if err := caller.AddPeer(r.next); err != nil {
 		caller.t.Fatal(err)
 	}
@@ -132,6 +133,7 @@ func TestAStandbyPassesNoPacket(t *testing.T) {
 			t.Error("a payload has passed under the next key")
 		}
 	}
+	caller.EndOldKey(r.next.Address)
 	if err := caller.AddPeer(r.next); err != nil {
 		t.Fatal(err)
 	}
@@ -147,6 +149,7 @@ func TestARemovalCoversBothKeysAtEitherEnd(t *testing.T) {
 		r.server.RemovePeer(caller.Peer.Address)
 		caller.send(r.server, "removed")
 	}
+	behind.EndOldKey(r.next.Address)
 	if err := behind.AddPeer(r.next); err != nil {
 		t.Fatal(err)
 	}

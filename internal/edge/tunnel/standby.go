@@ -47,7 +47,7 @@ func (t *Tunnel) reportOffer(r *route, o offer) {
 }
 
 // StandBy shakes hands with the next key of the peer at an address, and reports whether it could begin to.
-// AddPeer without Reset then changes the peer over to that session. A peer has one standby, until it is removed or reset.
+// EndOldKey and AddPeer without Reset then change the peer over to that session. A peer has one standby, until it is removed or reset.
 func (t *Tunnel) StandBy(address netip.Addr, key trust.NodeKey) bool {
 	t.control.Lock()
 	defer t.control.Unlock()
@@ -86,22 +86,24 @@ func (t *Tunnel) dropStandby(next Peer) {
 	t.tearDown(&route{peer: Peer{Key: next.Key, Address: netip.AddrFrom16([16]byte(next.Key[:]))}})
 }
 
-// claimStandby readies the standby of a peer that is being added with that key, and drops any other that the peer clashes with. It needs control.
-func (t *Tunnel) claimStandby(peer Peer) {
-	next := t.standby.byAddress[peer.Address]
-	if next.Key != peer.Key || peer.Reset {
+// EndOldKey is RemovePeer for a peer that is about to be added with the key of its standby, which it keeps.
+func (t *Tunnel) EndOldKey(address netip.Addr) {
+	t.control.Lock()
+	defer t.control.Unlock()
+	t.mu.Lock()
+	if r := t.routes[address]; r != nil && r.admitted {
+		if r.changingOver = true; !r.standbyAnswered { // WireGuard would wait five seconds before it tried again
+			t.engine.dropSession(t.standby.byAddress[address].Key)
+		}
+	}
+	t.mu.Unlock()
+	t.removeAddress(address)
+}
+
+// dropRivalStandbys drops those that clash with a peer that is being added, unless the peer changes over to one. It needs control.
+func (t *Tunnel) dropRivalStandbys(peer Peer) {
+	if next := t.standby.byAddress[peer.Address]; next.Key != peer.Key || peer.Reset {
 		t.dropStandby(next)
 		t.dropStandby(t.standby.byKey[peer.Key])
-		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.routes[peer.Address]
-	if r == nil || !r.admitted {
-		return
-	}
-	if !r.standbyAnswered { // WireGuard would wait five seconds before it tried again
-		t.engine.dropSession(peer.Key)
-	}
-	r.changingOver = true
 }

@@ -308,7 +308,7 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	} else {
 		t.makeRoom()
 	}
-	t.claimStandby(peer)
+	t.dropRivalStandbys(peer)
 	t.removeAddress(peer.Address)
 	t.waiting.add(peer)
 	if t.inRush() && !t.rekey && !t.leaving.clashes(peer) {

@@ -13,6 +13,7 @@ var errRotated = errors.New("it goes on under its next key")
 // A standByer is a Tunnel that can shake hands with a peer's next key, and pass no packet under that until the peer is added with it.
 type standByer interface {
 	StandBy(address netip.Addr, key trust.NodeKey) bool
+	EndOldKey(address netip.Addr)
 }
 
 // Expect takes a live peer's word for the claim that it is about to submit. That lets nothing in:
@@ -42,9 +43,10 @@ func (g *Gate) changeOver(v View, old *Live) bool {
 	if next.terms, err = g.Terms(v, &k); err != nil {
 		return false
 	}
-	_ = g.put(v, &next, nil) // a failure removes the peer
+	g.config.Tunnel.(standByer).EndOldKey(old.Address())
 	if tell := g.config.Removed; tell != nil {
 		tell(old.Peer, errRotated)
 	}
+	_ = g.put(v, &next, nil) // a failure removes the peer
 	return true
 }

@@ -10,6 +10,24 @@ import (
 )
 
 func (m *machine) StandBy(netip.Addr, trust.NodeKey) bool { return true }
+func (m *machine) EndOldKey(address netip.Addr)           { delete(m.open, address) }
+
+func TestP1TheOldKeyEndsBeforeTheNewOneIsLetIn(t *testing.T) {
+	net, m, added := trusttest.New(1, 4), newMachine(), 0
+	m.Gate = gate.New(gate.Config{Tunnel: m, Release: func(uint32) {}, Added: func(p gate.Peer, _ *trust.Sight) {
+		if added++; m.open[p.Address()] {
+			t.Error("the old key still passes")
+		}
+	}})
+	members := net.Enrol(0, "north", 1)
+	m.meet(t, net, viewOf(net), members)
+	rotation := net.Rotate(members[0])
+	m.Expect(net.Credential(members[0]).Host(), rotation.Claim)
+	net.Commit(rotation)
+	if m.Review(viewOf(net), gate.Scope{}, nil); added != 2 {
+		t.Error("the peer has not changed over")
+	}
+}
 
 func TestP1APeerChangesOverOnlyToAKeyThatPassesAtTheHead(t *testing.T) {
 	for _, story := range []string{"rotated", "not yet sealed", "a clone won", "denied meanwhile", "revoked after it"} {
