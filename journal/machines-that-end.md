@@ -34,18 +34,19 @@ Silence is counted by the monotonic clock, so a wrong wall clock only puts the r
 | A roll call every 2 h, against a log in which nothing happens | 1.4% (77 kB a day) | 11.5% (3.9 MB) |
 | The same, with the log at the brief's rate | 0.6% | 4.5% |
 | The same, with [a head start for the upper machines](trials/roll-call-head-start.patch) | 0.6% | 4.7% |
-| Every 6 h, which was taken | 0.2% (26 kB) | 1.5% (1.3 MB) |
+| Every 6 h, which was taken | 0.2% (24 kB) | 1.6% (1.3 MB) |
+| The same in a depot of 300 | 0.2% (24 kB) | 2.8% (3.1 MB) |
 
 These are simulated bytes (`TestA6FindingTheIdleAddsUnderATwentiethToAMachinesTraffic`). No roll call has been run at 40,000. With relays a summons crosses only its own depots,
-so a machine's share depends on its depot and not on the fleet. A root's share grows with a depot of more than 128. The head start only took the busiest door from 194 to 137 kB, and was dropped.
+so a machine's share depends on its depot and not on the fleet. A root's share grows with its depot, and would pass 5% at about 600 machines. The head start only took the busiest door from 194 to 137 kB, and was dropped.
 
-Ephemeral machines need a roll call about every minute. Those go only to them and to the parents of their depots.
+Ephemeral machines need a roll call about every minute. Those go only to them and to the parents of their depots. That cost has not been measured.
 
 ## The month
 
 `TestA6AMonth…` runs 60 machines for 44 days of 16 s, with a limit of five days. A twentieth are scrapped each day, and a depot is cut off for a week. 132 machines joined.
-The roster had at most 73 machines in 76 slots in both halves of the month, no running machine ended, and no ticket or approval was used.
-The rate for each depot goes by real days, so that test lifts it. A model of the rate alone, with 40,050 machines and a limit of 30 days, ended 119,781 in 60 days, and delayed none (`-depots 300`).
+The roster had at most 76 machines in the month's first half and 75 in its second, in the same 79 slots, no running machine ended, and no ticket or approval was used.
+The rate for each depot goes by real days, so that test lifts it. A model of the rate alone, with 40,050 machines and a limit of 30 days, ended 120,074 in 60 days, and delayed none (`-depots 300`).
 
 With a limit of 30 days, that firm's roster holds 60 days of dead machines: about 160,000 entries for 40,000 that run. A shorter limit, or tokens with ends, keep it smaller.
 

@@ -156,6 +156,30 @@ func TestNoResumptionOfEitherBranchEndsASuspensionThatAHealCarried(t *testing.T)
 	}
 }
 
+func TestA6AHealLeavesAnIdleMachineIdleAndLoosensNoOtherSuspension(t *testing.T) {
+	idle := func(b branch, m *trusttest.Machine) { b.Commit(b.End(trust.CauseIdle, m)) }
+	for name, test := range map[string]struct {
+		ours, theirs func(branch, *trusttest.Machine)
+		want         roster.Holder
+	}{
+		"idle there":                    {each(), idle, roster.Idleness},
+		"idle on both":                  {idle, idle, roster.Idleness},
+		"suspended here and idle there": {suspend, idle, roster.HeldBy(1)},
+		"idle here and suspended there": {idle, suspend, roster.Approvers},
+	} {
+		live, lost := parted()
+		for _, b := range []branch{live, lost} {
+			b.Commit(b.Set(func(s *trust.Settings) { s.ExpireAfter = 86400 }))
+		}
+		test.ours(live, live.machines[1])
+		test.theirs(lost, lost.machines[1])
+		live.heal(t, lost.State)
+		if holder := live.State.Roster.Entry(1).Standing.Holder; holder != test.want || !live.State.Supersedes(&lost.State.Trail) {
+			t.Errorf("%s: the suspension is held by %d, or the heal has not ended", name, holder)
+		}
+	}
+}
+
 func TestEndsAreCarriedAtOnceAndTheBranchIsNamedOnlyAfterItsChangesAreRepeated(t *testing.T) {
 	live, lost := parted()
 	lower := func(c *trust.Change) { c.Authority.Policy.Budget = 3 }

@@ -16,6 +16,11 @@ import (
 	"meshlock/internal/sim"
 )
 
+// sizeOf leaves out the history, which has a hash for each bit that is set in the height.
+func sizeOf(s trust.Summary) int {
+	return len(codec.Encode(&s)) - len(codec.Encode(&s.Extension.History))
+}
+
 // The brief's firm replaces a twentieth of its machines a day. Here it has 60, a day lasts 16 s, and the policy's limit is five days.
 // The rate for each depot goes by real days, so it is lifted. TestTheDefaultRateKeepsUpWithTheBrief checks that at its own scale.
 func TestA6AMonthNeedsNoApprovalEndsNoRunningMachineAndLeavesTheStateNoLarger(t *testing.T) {
@@ -62,14 +67,14 @@ func TestA6AMonthNeedsNoApprovalEndsNoRunningMachineAndLeavesTheStateNoLarger(t 
 			largest[half] = max(largest[half], int(w.head().Summary.Machines))
 		}
 		if today == settling+month/2 {
-			slots, summary = int(w.head().Roster.Slots()), len(codec.Encode(&w.head().Summary))
+			slots, summary = int(w.head().Roster.Slots()), sizeOf(w.head().Summary)
 		}
 	}
 	w.spared(ending...)
 	now := &w.head().Summary
 	t.Logf("%d machines joined; the roster had at most %d and then %d, in %d and then %d slots; the summary has %d bytes after %d",
-		w.joined, largest[0], largest[1], slots, now.Slots, len(codec.Encode(now)), summary)
-	if now.Authority.Epoch != epoch || int(now.Slots) > slots+3 || len(codec.Encode(now)) > summary+64 { // a day's joins, and two more peaks of the history
+		w.joined, largest[0], largest[1], slots, now.Slots, sizeOf(*now), summary)
+	if now.Authority.Epoch != epoch || int(now.Slots) > slots+3 || sizeOf(*now) > summary+8 { // a day's joins, and counts that take another byte
 		t.Error("it took an approval, or the state has grown")
 	}
 	for _, m := range ending[:3*month] {

@@ -35,6 +35,7 @@ type world struct {
 	replicas []*sim.Node
 	signers  []*server
 	machines []*machine
+	nats     map[string]*sim.NAT
 	joined   int
 }
 
@@ -54,6 +55,7 @@ type machine struct {
 }
 
 // A plan says what a world begins with. Each depot has as many machines, and the relays are the first of the first.
+// With relays, the other depots are behind NAT.
 type plan struct {
 	signers, size, relays int
 	depots                []string
@@ -76,7 +78,7 @@ func withAndWithoutRelays(t *testing.T, test func(*world)) {
 
 func (p plan) start(t *testing.T) *world {
 	simtest.Parallel(t)
-	w := &world{World: sim.NewWorld(1), t: t, net: trusttest.New(1, p.signers)}
+	w := &world{World: sim.NewWorld(1), t: t, nats: map[string]*sim.NAT{}, net: trusttest.New(1, p.signers)}
 	if t.Cleanup(w.Close); os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		w.LogTo = os.Stderr
 	}
@@ -98,6 +100,13 @@ func (p plan) start(t *testing.T) *world {
 		w.check(agent.ProvisionHead(d, w.net.State))
 		w.check(agent.Provision(d, agent.Machine{Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: k, Genesis: w.net.Genesis}))
 		w.add(k.Name, k.Depot, k.Address, d).target = k.Target()
+	}
+	for i := 1; p.relays > 0 && i < len(p.depots); i++ {
+		nat := sim.NewNAT(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}))
+		for _, m := range w.in(p.depots[i]) {
+			m.Hide(nat)
+			w.nats[m.depot] = nat
+		}
 	}
 	w.Run(30 * time.Second)
 	return w
@@ -138,6 +147,9 @@ func (w *world) add(name, depot string, address netip.AddrPort, d *disktest.Memo
 		})
 		return err
 	})
+	if nat := w.nats[depot]; nat != nil {
+		m.Hide(nat)
+	}
 	w.machines = append(w.machines, m)
 	return m
 }
