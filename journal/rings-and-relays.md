@@ -25,3 +25,16 @@ The count also showed that one relay of the six took 39% of all requests, since 
 
 In the simulation, a calm call is one frame of under 200 bytes, against two of 675. Forty callers of dead machines cause 3.1 frames for each request, most of them from the first burst of repeats, against 10.
 Both changes wait for `--end-old-agents`, apart from the budget for repeats.
+
+## Late calls
+
+**The late exchanges after `firm-rules-fifth`'s load are a rush.** The lab then has 2,402 machines call within 1.2 s, which is five times the scenario's rate. On the starved host 2,274 of them were late, and the rush fed itself:
+rings for each call tripled, and relays turned away 4,600 links within 20 s. Three causes were found and mended. None was measured alone in the lab.
+
+| Cause | Change |
+|---|---|
+| One relay took all calls to the data centre. | Each caller begins with a relay that its slot picks. Its third copy goes through two, so the depot's first three relays are asked as early as before. |
+| Rings multiplied with slowness. | As above. |
+| A slow callee found several rings waiting, took them for answers that UDP had lost, and dialled the relays. So did one that a relay had advised to use a link, merely for being slow. | Rings within 50 ms count as one. A callee that has lately had UDP ignores the advice. With 100 ms, two ends without UDP took 30.5 round trips, against their limit of 28. |
+
+Frozen relays alone make no call late. With any two of six frozen and 90 ms between sites, a simulated first call took at most 0.85 s with UDP, 1.9 s with one end without, and 2.8 s with both.

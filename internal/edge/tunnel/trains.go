@@ -60,12 +60,10 @@ func OpenBatchSockets(network sockets.Network, address netip.AddrPort, count int
 		_ = raw.Control(sharePort) // or else it stays the only one
 	}
 	opened := []*BatchSocket{systemBatchSocket(first, shared)}
-	for len(opened) < count {
-		next, err := listenEverywhere(sockets.AddrPort(first.LocalAddr()).Port(), func(fd uintptr) { tuneSocket(fd); sharePort(fd) })
-		if err != nil {
-			break // fewer are only slower
+	for range count - 1 { // fewer are only slower
+		if next, err := listenEverywhere(sockets.AddrPort(first.LocalAddr()).Port(), func(fd uintptr) { tuneSocket(fd); sharePort(fd) }); err == nil {
+			opened = append(opened, systemBatchSocket(next, shared))
 		}
-		opened = append(opened, systemBatchSocket(next, shared))
 	}
 	return opened, nil
 }
