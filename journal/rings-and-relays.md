@@ -38,3 +38,21 @@ rings for each call tripled, and relays turned away 4,600 links within 20 s. Thr
 | A slow callee found several rings waiting, took them for answers that UDP had lost, and dialled the relays. So did one that a relay had advised to use a link, merely for being slow. | Rings within 50 ms count as one. A callee that has lately had UDP ignores the advice. With 100 ms, two ends without UDP took 30.5 round trips, against their limit of 28. |
 
 Frozen relays alone make no call late. With any two of six frozen and 90 ms between sites, a simulated first call took at most 0.85 s with UDP, 1.9 s with one end without, and 2.8 s with both.
+
+## A relay on two cores
+
+`bench/loads/relay MESHLOCK 39000 3000 9000` ran alternately on a quiet VM with 32 AMD EPYC cores. Every run is given.
+
+| | 0.9.1 | Batched sends, a socket for each core, requests opened on both cores |
+|---|---|---|
+| Callers served a second, of 3,000 offered | 489; 376; 404 | 2,765; 2,968; 2,994 |
+| Of 9,000 offered | 440; 333; 331 | 929; 1,074; 1,513 |
+| Packets of 1,232 bytes a second | 49,140; 49,236; 51,584 | 98,158; 91,646; 107,089 |
+
+**So the relay still collapsed at three times its load.** It opened 2,800 requests a second, and most of them served nobody. Three changes followed:
+
+- Callees' answers had shared the queue between the sockets and the loop with the rush of calls. They now have their own.
+- Every copy of a Call drew a receipt. A caller that has had one now says so in the clear.
+- A batch is gathered by receiver, so what many callers send to one server leaves as one train. That gains nothing in the other direction.
+
+A profile of forwarding has 80% of its time in the kernel, so only fewer crossings can gain much. The load also woke an idle core for each packet, at the relay's expense, and now delivers on five cores.
