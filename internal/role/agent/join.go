@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -186,15 +185,14 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 	return true
 }
 
-// ended gives up an identity that was admitted and has gone, if the token's issuer or a current signer says so. A replica's word
+// ended gives up an identity that was admitted and has gone, if the token's issuer says so. A replica's word
 // is not enough, or a liar could make each repeat of a join cost another identity and another use.
 func (j *joining) ended(word *wire.Ended) {
 	if j == nil || j.agent.feed == nil || j.agent.self.credential != nil || j.agent.keys.enrolment.Token == nil {
 		return
 	}
 	a := j.agent
-	signs := func(s trust.Signer) bool { return s.HandOver == nil && s.SigningKey == word.Issuer }
-	if (a.head.SharesTokens() && slices.ContainsFunc(a.head.Authority().Signers, signs) || a.keys.enrolment.Token.IssuedBy(a.verifier, word.Issuer)) &&
+	if a.keys.enrolment.Token.IssuedBy(a.verifier, word.Issuer) &&
 		a.verifier.Verify(word.Issuer, wire.EndedStatement(a.keys.network, a.identity.Public()), word.Signature) {
 		j.call.Cancel()
 		a.keys.enrolment = &Enrolment{Name: a.keys.enrolment.Name, Depot: a.keys.enrolment.Depot}
