@@ -44,9 +44,12 @@ The first profile blamed a search of former machines. A tenth of the load's name
 
 ## Signers that start together
 
-Two changes came over from a2454cdd, which measured 53 s against 9.2 s with 400,000 machines that answer, and 62 against 38 with a twentieth of them. **That was not measured again.**
+A replica dropped a poll's answers once a signer's link held 4 MiB, and the signers then dialled machines that had answered. It now queues them, and a signer dials nobody while they pour in.
+That came over from a2454cdd, which measured 53 s against 9.2 s with 400,000 machines that answer. **That was not measured again.**
 
-- A replica dropped a poll's answers once a signer's link held 4 MiB, and the signers then dialled machines that had answered. It now queues them.
-- A refused dial counts as cheap at once, and a depot whose handshakes show a queue is left alone for a while.
+Its other change counts a refused dial as cheap at once, and rests a depot whose handshakes show a queue. There it gave 38 s against 62 when a twentieth of the machines answer.
+It was ported, and taken out again: with it, three simulated tests of thin lines missed their limits on seeds that had held. They are `TestABusyDepotGetsItsHeadsAfterABacklogAndABurst` (seed 1),
+`TestOutcomeOfAFaultInMidDownload` (a frozen root, seed 0) and `TestOutcomeOfABurstOfRevocations` (12,500, seed 1). It may only have shifted the draws, in which case **those misses are still in the downloads.** That was not traced.
+[The patch](trials/canvass-paced-by-refusals.patch) brings them back.
 
 With no agent running, the signers still wait 20 s for the depots, and dial for up to a minute. Any one machine may hold the only later head, so that was not shortened.

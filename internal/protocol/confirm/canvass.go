@@ -30,8 +30,6 @@ const (
 	// Machines may have joined since the head, and can only dial in. They have one part in youth of
 	// its age, up to dialIn, so a new network and a quick restart lose little time.
 	youth = 4
-	// allDepots is no depot's number.
-	allDepots roster.Depot = 0
 )
 
 // A Canvass gathers the machines' word on whether a head is the latest, for signers
@@ -50,8 +48,6 @@ type Canvass struct {
 	// slots has each depot's machines in random order. The order takes them from the depots in turn.
 	slots map[roster.Depot][]uint32
 	order []uint32
-	// slotDepots is indexed by slot.
-	slotDepots []roster.Depot
 	// sample is the order, or its start unless wide is set.
 	sample []uint32
 	wide   bool
@@ -60,7 +56,7 @@ type Canvass struct {
 	enough               bool
 
 	turns turns
-	// tried counts each depot's dials since the listening began, and reached those that found an agent. Each also counts those of allDepots.
+	// tried counts each depot's dials since the listening began, and reached those that found an agent.
 	tried, reached map[roster.Depot]int
 	// lowest is the least height that a machine of each depot has claimed.
 	lowest map[roster.Depot]uint64
@@ -78,9 +74,8 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 	}
 	c.listen(uptime)
 	c.head, c.slots, c.order = head, map[roster.Depot][]uint32{}, nil
-	c.slotDepots = make([]roster.Depot, head.Roster.Slots())
 	for slot, depot := range head.Roster.Depots() {
-		c.slots[depot], c.slotDepots[slot] = append(c.slots[depot], slot), depot
+		c.slots[depot] = append(c.slots[depot], slot)
 	}
 	c.depots = shuffled(slices.Sorted(maps.Keys(c.slots)), random)
 	var left [][]uint32
@@ -132,12 +127,7 @@ func shuffled[T any](list []T, random *rand.Rand) []T {
 }
 
 // Rest lets go of the head, until the next Follow.
-func (c *Canvass) Rest() {
-	c.head, c.depots, c.slots, c.order, c.slotDepots, c.sample = nil, nil, nil, nil, nil, nil
-}
-
-// DepotOf returns the depot of the machine in a slot.
-func (c *Canvass) DepotOf(slot uint32) roster.Depot { return c.slotDepots[slot] }
+func (c *Canvass) Rest() { c.head, c.depots, c.slots, c.order, c.sample = nil, nil, nil, nil, nil }
 
 // Asks counts the machines of the sample.
 func (c *Canvass) Asks() int { return len(c.sample) }
@@ -201,24 +191,15 @@ func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
 }
 
 // Tried notes that a dial into a depot has had its time to find an agent.
-func (c *Canvass) Tried(depot roster.Depot) {
-	c.tried[depot]++
-	c.tried[allDepots]++
-}
+func (c *Canvass) Tried(depot roster.Depot) { c.tried[depot]++ }
 
 // Reached notes that a dial into a depot has found one.
-func (c *Canvass) Reached(depot roster.Depot) {
-	c.reached[depot]++
-	c.reached[allDepots]++
-}
+func (c *Canvass) Reached(depot roster.Depot) { c.reached[depot]++ }
 
 // Load is the handshakes that a dial is likely to cost a depot's line. A machine that is off costs none.
 func (c *Canvass) Load(depot roster.Depot) float64 {
 	return min(1, float64(c.reached[depot]+1)/float64(c.tried[depot]+1))
 }
-
-// FleetLoad is Load for all depots together. It falls long before that of each small depot does.
-func (c *Canvass) FleetLoad() float64 { return c.Load(allDepots) }
 
 // Unanswered returns the machines of the sample that have yet to answer. Those that have yet to be dialled come first.
 func (c *Canvass) Unanswered() []uint32 { return append(c.Undialled(), c.Redials(len(c.sample))...) }

@@ -383,10 +383,10 @@ func (c *contact) swapProofs() {
 	}
 }
 
-// proveOwn brings a machine at some height the page that has this one's credential, if that is newer. On a line with a queue
+// proveOwn brings a machine at some height the page that has this one's credential, if that is newer. On a full line
 // the other end must ask, since only it knows whether its depot is downloading the blocks.
 func (c *contact) proveOwn(theirs uint64) {
-	if a := c.agent; theirs < a.self.since && !a.feed.Queued(c.link) {
+	if a := c.agent; theirs < a.self.since && !a.feed.Choked(c.link, theirs, a.self.since) {
 		node.Send(c.link, feed.FrontFor(a.head, []uint32{a.ownSlot()}, theirs, theirs))
 	}
 }

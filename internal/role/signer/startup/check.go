@@ -4,7 +4,6 @@
 // this package has nothing to do. Signers that start together cannot vouch for each other, so each asks machines:
 //
 //	dialling.go  whom to dial of those that miss the poll, without filling a depot's line
-//	lines.go     what handshakes show of those lines
 //	inquiry.go   one visit to a machine
 //	replicas.go  the poll that all signers share, which reaches depots behind NAT too
 //	held.go      what this signer and the others remember having held
@@ -81,7 +80,6 @@ type Check struct {
 	others confirm.Starters
 
 	inquiries map[uint32]*inquiry
-	lines     lines
 	// awaiting has when each replica last said that a machine owes it an answer.
 	awaiting map[trust.PublicKey]time.Duration
 	// kept has the replicas that have said that their stores were not restored, and settled those that have said that their machines' links have stood.
@@ -99,7 +97,7 @@ type Check struct {
 // New returns a Check that asks nobody until Begin.
 func New(env node.Env, cfg Config) *Check {
 	return &Check{
-		env: env, cfg: cfg, canvass: confirm.Canvass{Everyone: cfg.Restored}, others: confirm.Starters{}, inquiries: map[uint32]*inquiry{}, lines: lines{},
+		env: env, cfg: cfg, canvass: confirm.Canvass{Everyone: cfg.Restored}, others: confirm.Starters{}, inquiries: map[uint32]*inquiry{},
 		awaiting: map[trust.PublicKey]time.Duration{}, memories: map[trust.SignerID]*memory{},
 		kept: map[trust.PublicKey]bool{}, settled: map[trust.PublicKey]bool{},
 	}

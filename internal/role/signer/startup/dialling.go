@@ -16,12 +16,10 @@ const (
 	extraDials = 6
 	// depotDials bounds the handshakes that a round is likely to start in one depot, with those still under way. All signers share its uplink with its traffic.
 	depotDials = 2
-	// roundDials bounds them into all depots.
-	roundDials = 128
-	// A dial to a machine that is off costs a few packets. These bound a round's dials too, into one depot and into all.
-	depotTries, roundTries = 1024, 4096
-	// MostDials are under way at once. One that nothing answers takes 5 s.
-	MostDials = 5 * roundTries
+	// roundDials bounds them into all depots. A dial to a machine that is off costs a few packets, and roundTries bounds those too.
+	roundDials, roundTries = 128, 1024
+	// MostDials are under way at once, which is enough for roundTries that go unanswered.
+	MostDials = 20 * roundTries
 )
 
 // lookForBlocks dials machines while the signer is behind, unless a replica has the blocks.
@@ -84,12 +82,8 @@ func (c *Check) drawFrom(depots []roster.Depot) (drawn []uint32) {
 func (c *Check) dialPaced(slots []uint32) {
 	busy, load, free := map[roster.Depot]float64{}, 0.0, cmp.Or(c.cfg.Dials, MostDials)-c.Dialling()
 	for _, q := range c.inquiries {
-		switch depot := q.entry.Depot; {
-		case q.underWay():
-			busy[depot]++
-		case !q.opened && !q.ended && c.env.Uptime()-q.dialled < queuedDial && c.lines[depot].refuses:
-			// Refusals are quicker than handshakes, so the Load of such a depot is at first too low.
-			busy[depot] += c.lines[depot].likelyToOpen()
+		if q.underWay() {
+			busy[q.entry.Depot]++
 		}
 	}
 	free = min(free, roundTries)
@@ -97,12 +91,11 @@ func (c *Check) dialPaced(slots []uint32) {
 		if free <= 0 || load >= roundDials {
 			return
 		}
-		switch q, depot := c.inquiries[slot], c.canvass.DepotOf(slot); {
+		switch q, depot := c.inquiries[slot], c.canvass.Head().Roster.Entry(slot).Depot; {
 		case q != nil && !q.ended:
 			c.canvass.Dialled(slot, c.env.Uptime()) // the listening may have begun again since this dial did
-		case q == nil && busy[depot] < depotDials && c.env.Uptime() >= c.lines[depot].restUntil:
-			busy[depot] += max(c.canvass.Load(depot), float64(depotDials)/depotTries)
-			load, free = load+min(c.canvass.Load(depot), c.canvass.FleetLoad()), free-1
+		case q == nil && busy[depot] < depotDials:
+			busy[depot], load, free = busy[depot]+c.canvass.Load(depot), load+c.canvass.Load(depot), free-1
 			c.inquire(slot)
 		}
 	}

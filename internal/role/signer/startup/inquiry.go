@@ -28,10 +28,6 @@ type inquiry struct {
 	entry   roster.Entry
 	link    node.Link
 	dialled time.Duration
-	// about is the height of the canvassed head.
-	about uint64
-	// judgement is nil once the canvass has been told that the dial was tried.
-	judgement node.Timer
 	// proved is set once the link's key is known to be that of the slot.
 	opened, proved, ended bool
 	// reached is set once the canvass has been told that the dial found an agent.
@@ -46,26 +42,25 @@ func (c *Check) inquire(slot uint32) {
 		return
 	}
 	c.canvass.Dialled(slot, c.env.Uptime())
-	q := &inquiry{Check: c, slot: slot, entry: c.canvass.Head().Roster.Entry(slot), dialled: c.env.Uptime(), about: c.canvass.Head().Height()}
+	q := &inquiry{Check: c, slot: slot, entry: c.canvass.Head().Roster.Entry(slot), dialled: c.env.Uptime()}
 	var identity trust.PublicKey
 	if k := c.cfg.Ledger.Known(slot); k != nil && c.canvass.Head().Holds(k.Target()) {
 		identity, q.proved = k.Identity, true
 	}
 	c.inquiries[slot], q.link = q, c.env.Dial(q.entry.Address.String(), identity, q)
-	q.judgement = c.env.After(judgeAfter, q.judge)
+	c.cfg.Feed.Attach(q.link, feed.Visit)
+	if node.Send(q.link, &wire.AskFront{After: c.canvass.Head().Height()}); !q.proved {
+		node.Send(q.link, &wire.AskCredential{})
+	}
+	c.env.After(judgeAfter, q.judge)
+	c.env.After(confirm.Limit, q.review)
 }
 
 // judge tells the canvass what the dial has cost its depot.
 func (q *inquiry) judge() {
-	q.judgement.Stop()
-	q.judgement = nil
 	q.canvass.Tried(q.entry.Depot)
 	if q.underWay() {
 		q.noteReached()
-	}
-	if !q.ended {
-		q.lines.noteJudged(q.entry.Depot, q.reached)
-		q.env.After(confirm.Limit-judgeAfter, q.review)
 	}
 }
 
@@ -102,16 +97,9 @@ func (q *inquiry) end() {
 	}
 }
 
-// Opened is the first that the feed hears of the link, since most dials of a fleet that is off never open.
 func (q *inquiry) Opened(node.Link) {
 	q.opened = true
-	q.lines.noteHandshake(q.entry.Depot, q.env.Uptime(), q.env.Uptime()-q.dialled)
 	q.noteReached()
-	q.cfg.Feed.Attach(q.link, feed.Visit)
-	node.Send(q.link, &wire.AskFront{After: q.about})
-	if !q.proved {
-		node.Send(q.link, &wire.AskCredential{})
-	}
 }
 
 func (q *inquiry) Closed(_ node.Link, cause error) {
@@ -119,10 +107,6 @@ func (q *inquiry) Closed(_ node.Link, cause error) {
 	switch {
 	case errors.Is(cause, syscall.ECONNREFUSED):
 		q.canvass.Refused(q.slot)
-		q.lines.noteRefused(q.entry.Depot)
-		if q.judgement != nil { // a full line refuses nothing, so this dial is known to have been cheap
-			q.judge()
-		}
 	case errors.Is(cause, node.ErrBusy):
 		q.canvass.Shed(q.slot)
 		q.noteReached()
@@ -138,8 +122,7 @@ func (q *inquiry) Received(link node.Link, message wire.Message) {
 	case *wire.Have:
 		q.mark = &m.Height
 	case *wire.Front:
-		q.front = new(uint64)
-		if len(m.Checkpoints) > 0 {
+		if q.front = new(uint64); len(m.Checkpoints) > 0 {
 			*q.front = m.Checkpoints[len(m.Checkpoints)-1].Header.Height
 		}
 	}
