@@ -1,7 +1,7 @@
 # Depots that return make calls late, and permits turn some into refusals
 
 `depots-reconnect` had 3,879 late calls of 109,591 on d4a072a6, and 29,278 machine-seconds locked out. 0.9.1 had 2,643 late calls.
-**That is traced here on a smaller fleet, and only the refusals that permits added are mended.** The full scenario was not run again.
+**That is traced here on a smaller fleet, and [the refusals are mended](#the-refusals-are-gone).** The full scenario was not run again.
 
 ## Method
 
@@ -45,11 +45,31 @@ The head start passes the simulated test, with the last call at 3.6 s, and break
 
 No permit at all is what filled thin lines [before](uplink-owner.md).
 
-## What to try next
-
-- Let a permit ration only a line that shows a queue, as in the third row. It needs no timer, but has not been tried on a thin line or against the simulated tests.
-- A contact should not refuse while the page that it has asked for is on its way. A machine that is behind should say that it is not ready, and not that the credential is wrong.
-- Spread the rotations that a depot has held back, which all fall due at its return. What they cost was not measured alone.
-- Report refusals and waits as two figures.
-
 The code of the head start is in [a patch](trials/head-start-for-a-page.patch).
+
+## The refusals are gone
+
+- A machine whose head may only lack the peer's rotation, admission or resumption says that it is not ready. Neither end then ends the call, and the link stays while a page is on its way.
+- The peer that is ahead sends its page unasked, unless the line is full. A callee sees the need in the caller's height, and a caller in the callee's answer to its datagram. That saves a round trip, and the second that blocks get as a head start.
+- A page takes no permit. Its permit was granted only while the depot had no download, and asked for only while it had one. A contact now does without the page only if its link has stood in a queue behind a download.
+
+The first version said nothing while a page was due. A caller that never answers then held the contact for 20 s, and two tests of the gate failed.
+
+The same host ran 0.9.1 and this code in turn, on eight quiet EPYC cores, with catching up in [one request](one-request.md) too. There were 2,000 machines running of 40,000, and 250 calls and 12 rotations a second.
+Four depots were cut for 25 s, and nobody lied. One run of 0.9.1 passed the time limit of 100 s, which also had to cover making its history.
+
+| | 0.9.1 | This code |
+|---|---|---|
+| Late calls, of about 11,500 | 0, 0 | 0, 0, 0 |
+| Slowest exchange, ms | 2,120; 1,955 | 1,555; 1,547; 1,828 |
+| Exchanges at p99, ms | 723; 711 | 595; 716; 594 |
+| A returning machine's whole roster, at the median, ms | 3,619; 4,219 | 2,763; 3,195; 3,355 |
+| The last machine's recovery, ms | 4,514; 4,903 | 3,729; 4,596; 4,538 |
+| `enforced_ms` at p99 | 241; 227 | 266; 285; 223 |
+| Processor time of a machine, ms | 77; 84 | 84; 88; 85 |
+| Dials of a machine | 2.1; 2.2 | 1.1; 1.2; 1.2 |
+
+**That load made no call late on either, so it does not show that the full scenario is now below 0.9.1.** The full one was not run again. Two runs side by side on three cores of a crowded host both collapsed.
+[`depots-reconnect-small`](../scenarios/depots-reconnect-small.json) has since gained the lies, is meant for four cores, and has not been run in that form.
+
+The rotations that a depot held back are not spread. The full scenario has about 90, which cost each machine some 3 ms together, by arithmetic.
