@@ -21,7 +21,7 @@ const lingerFor = 2 * time.Second
 
 // These count WireGuard's batches, each of which may hold on to 128 KiB. Every peer pays 8 bytes for each place in its queues.
 // When an inbound queue is full, datagrams wait in the socket. Staged batches wait for a handshake.
-const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 64, 32, 511, 64
+const inboundQueue, peerInboundQueue, peerOutboundQueue, stagedQueue = 32, 16, 511, 64
 
 // An engine is one run of WireGuard, with one key. It is also the tun.Device that WireGuard
 // sees, so that the machine's Device outlives it.
