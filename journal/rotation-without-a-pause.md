@@ -50,12 +50,13 @@ The callers are light programs that model an agent's part, and get the new head 
 | Restart | 24.5, 22.6, 21.9 | 18.4, 17.8, 22.8 |
 
 `rotate` takes 12 s for 0.7, and memory peaks at 1,220 MiB from 750. With callers of 0.9.1 it took 22 s and 1,530 MiB, because each got two offers and kept two records. An echoed offer now ends both; that was not timed again.
-With real agents behind NAT, with loss and access rules (`server-rotates`, one run on a busy host), the longest of 400 gaps was 856 ms, and P1 held for 282,000 checks.
+With real agents behind NAT, with loss and access rules (`server-rotates`, on four cores of a busy host), the longest of 400 gaps was 856 and 931 ms in two runs.
+A third run shared those cores with other tests, and broke P6 473 times, beginning before the first event. P1 held in all three.
 
 ## The restart: a miss
 
 The target is 5 s. A caller took 1.5 s to notice a restart, and the server stood idle meanwhile. A *recall* (`tunnel/recall.go`) removes that wait and stores nothing.
-It decides the gap at a small server: in the lab run above, 100 callers were back within 856 ms. At 20,000 it can gain 1.5 s at most, since the rate of contacts decides, and that was 900 to 1,150 a second here.
+It decides the gap at a small server: in the first lab run above, 100 callers were back within 856 ms. At 20,000 it can gain 1.5 s at most, since the rate of contacts decides, and that was 900 to 1,150 a second here.
 The table's restart row includes other work on that rate, and the recall was not timed alone.
 
 Two other ways were not built:
