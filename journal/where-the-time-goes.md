@@ -224,3 +224,8 @@ It broke P2 in 860,560 of 23 million checks, and P6 in 4,445 of 15,612. P1 and P
 - Thin lines and lost packets were expected to make the tail. Together they are 1 to 5 ms of the slowest 1%.
 - The first table blamed repairs for 21 ms of an ordinary sample. That was the lab's fault with addresses, which had also been in every earlier run on separate hosts.
 - The simulation did not show the orphans until its replica was switched off, since a new head there has the denial from a replica at once.
+
+## After rings at one door, and with handhelds
+
+A ring now crosses a depot's line once, and a machine that is behind no longer refuses its peer. Does `firm-peak` now keep P2 and P6 with all 40,000 running, and does `firm-shift`, in which 10,000 handhelds hang off six relays?
+A fifth of the fleet has neither a depot of 1,150 nor that many links at a relay, so this needs the 43 hosts again.
