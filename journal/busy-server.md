@@ -2,7 +2,7 @@
 
 **The problem.** 0.9.1 served 1,650 new callers a second on four cores, of a roofline of 7,000. A peer took 51 KiB, and a fast transfer 200 MiB.
 
-**The speed targets have not been measured on a quiet host.** Every figure here is from a shared VM with a load average of 95 to 225 on 32 cores, where even 0.9.1 served a fifth of its known rate.
+**The speed targets have not been measured on a quiet host.** Every figure here is from a shared VM with a load average of 95 to 445 on 32 cores, where even 0.9.1 served a fifth of its known rate.
 One attempt on a quiet host gave nothing: it ran four rigs at once with a limit of 32 s each, and every one passed that limit. `bench/loads` has the loads.
 
 ## Where the time goes
@@ -62,6 +62,9 @@ In the simulation, a callee that is offered three times its load serves 957 of t
 | The fork alone | 4,000 | 9,667 | 1,392 |
 | With turns and batches | 4,000 | 6,494 | 1,240 |
 | 0.9.1, and then all changes | 6,000 | 8,803; 14,064 | 1,516; 2,387 |
+
+With all changes, 10,000 callers at 3,000 a second were served at 2,237 and 2,032 a second, with one contact each and 1.5 ms of processor time.
+At 6,000 a second they were served at only 524, and each made two contacts. The callers had two shared cores, which is too few for that rate, but **a collapse of the server has not been ruled out.** Run that case first on a quiet host.
 
 ## Silent connections
 
