@@ -65,6 +65,7 @@ In the simulation, a callee that is offered three times its load serves 957 of t
 
 With all changes, 10,000 callers at 3,000 a second were served at 2,237 and 2,032 a second, with one contact each and 1.5 ms of processor time.
 At 6,000 a second they were served at only 524, and each made two contacts. The callers had two shared cores, which is too few for that rate, but **a collapse of the server has not been ruled out.** Run that case first on a quiet host.
+With the server on one core and the callers on three, it served 753 a second of 800, and 656 of 2,400, with one contact each. That is 87% at three times the load, in one run. The rest goes to saying "busy" five times to each caller, which a longer pause at the caller would cut.
 
 ## Silent connections
 
