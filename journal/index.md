@@ -208,6 +208,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [A contact stays in datagrams](one-contact-protocol.md)
 - [A server's new callers, and its memory for each peer](busy-server.md)
+- [A machine that is away from its depot](mobile-machines.md)
 - [One ring for a call, and a relay on all its cores](rings-and-relays.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Machines that end by themselves](machines-that-end.md)
