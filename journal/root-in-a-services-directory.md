@@ -34,7 +34,7 @@ An agent needs `CAP_NET_ADMIN`, which a change of user drops, so it executes its
 | Fault | Decision |
 |---|---|
 | `backup` passed encrypted keys that had no sum (2.4). | It refuses, and one run with the passphrase ends that. `restore` goes on and says so, since the backup may be the only copy. |
-| A running process could be missed in `/proc/locks`, which changes between pages (6.59). | The holder also takes a shared record lock, which others can query without taking anything. The list remains for 0.8.0's processes, and for users who cannot open the file. The spare socket still uses the list to check a process's number. A miss there says "takes no commands", not "stopped". |
+| A running process could be missed in `/proc/locks`, which changes between pages (6.59). | The holder also takes a shared record lock, which others can query without taking anything. The list remains for 0.8.0's processes in `doctor`, and for users who cannot open the file. The spare socket still uses the list to check a process's number. A miss there says "takes no commands", not "stopped". |
 | Under `fs.protected_regular=2`, root cannot pass `O_CREAT` for the service's files in `/run/wireguard`. | The agent opens them without it first, and in the package's directory it is no longer root. The setting is host-wide, so this was not run with it. |
 | Old bytes in a reused write-ahead log could pass for pebble's closing mark, which has no checksum, and raise `lost-writes`. | The mark counts only if the store has no `synced` note for that log. The note already shows a damaged last record. |
 | NFS refuses an exclusive lock through a read-only handle, so a killed backup's partial file stayed. | The sweep opens files for writing. The test checks the handle's mode, since no NFS server was at hand. |

@@ -15,4 +15,8 @@ The two first failures left no timing of the read, so that they had this cause i
 
 **Wrong guesses.** WireGuard's retry after 5 s, and starvation: with 12 busy loops beside the whole network on one core, the longest silence was 1.6 s. With 1 s added to every sync it was 3.4 s.
 
+**It came back as a stall of the whole host.** Each read that a call gave up stayed in the kernel's queue, and kept every `flock` waiting. One test that polled stopped nodes had 954 threads there.
+Meanwhile other networks' joins took 15 to 20 s, on tmpfs too, and failed `newcomer-follows-itself` and `far-caller-waits-for-a-download`. A call now reads the list only for a user who may not open the lock's file
+(`TestACallToAStoppedNodeDoesNotReadTheKernelsListOfLocks`). So only `doctor` still sees a process of 0.8.0 that has no socket.
+
 **Left.** The list can change between two pages. Once, with some 300 locks on the host, a starting agent was missed in it and said not to run. A call to the spare socket could be turned away in the same way, and works when repeated.

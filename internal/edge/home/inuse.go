@@ -37,25 +37,32 @@ func hidePresence(lock *os.File) {
 // IsHeld reports whether a process holds the directory's lock. It falls back on the kernel's list for a user who may not
 // open the lock's file, and for a process of 0.8.0. That list can skip a line if it changes while it is read.
 func (d Dir) IsHeld() bool {
-	_, present := d.presence()
+	_, present, _ := d.presence()
 	return present || len(d.holders()) > 0
+}
+
+// ShowsHolder is IsHeld for callers that may ask again and again. Each read of the kernel's list stalls
+// all file locks on the host, so it reads that only for a user who must, and overlooks a process of 0.8.0.
+func (d Dir) ShowsHolder() bool {
+	_, present, err := d.presence()
+	return present || err != nil && len(d.holders()) > 0
 }
 
 // IsBackedUp reports whether a backup holds the directory's lock.
 func (d Dir) IsBackedUp() bool {
-	as, present := d.presence()
+	as, present, _ := d.presence()
 	return present && as == backupHolder
 }
 
-func (d Dir) presence() (as holder, present bool) {
+func (d Dir) presence() (as holder, present bool, _ error) {
 	file, err := os.OpenFile(d.LockPath(), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return as, false
+		return as, false, err
 	}
 	defer file.Close()
 	conflict := unix.Flock_t{Type: unix.F_WRLCK}
 	err = unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &conflict)
-	return holder(conflict.Start), err == nil && conflict.Type != unix.F_UNLCK
+	return holder(conflict.Start), err == nil && conflict.Type != unix.F_UNLCK, err
 }
 
 // HeldBy reports whether a process is seen to hold the directory's lock.
@@ -63,8 +70,11 @@ func (d Dir) HeldBy(pid int) bool { return slices.Contains(d.holders(), pid) }
 
 func (d Dir) holders() []int {
 	var file unix.Stat_t
+	if unix.Stat(d.LockPath(), &file) != nil {
+		return nil
+	}
 	locks, err := os.ReadFile("/proc/locks")
-	if err != nil || unix.Stat(d.LockPath(), &file) != nil {
+	if err != nil {
 		return nil
 	}
 	return holdersIn(string(locks), &file)

@@ -43,6 +43,6 @@ func TestAHeldDirectoryIsSeenWithoutTheKernelsListOfLocks(t *testing.T) {
 }
 
 func showsPresence(dir Dir) bool {
-	_, present := dir.presence()
+	_, present, _ := dir.presence()
 	return present
 }

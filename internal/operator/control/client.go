@@ -56,7 +56,7 @@ func Dial(dir string, serving ...home.Role) *Client {
 		return conn, err
 	}
 	return &Client{dir: dir, http: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving: serving,
-		isHeld: home.Dir(dir).IsHeld, required: new(atomic.Uint64)}
+		isHeld: home.Dir(dir).ShowsHolder, required: new(atomic.Uint64)}
 }
 
 // ServedBy returns the client with other serving roles. The two share their required height.
