@@ -465,6 +465,7 @@ components:
         voucher: {type: string}
         vouched: {type: integer, description: "A height."}
         tags: {$ref: "#/components/schemas/Texts", description: "Those that it has, or had when it went."}
+        owner: {type: string, description: "The one that its token named. Lists leave it out."}
         member_until: {$ref: "#/components/schemas/Time", description: "When the signers revoke it unasked."}
         ephemeral_seconds: {type: integer, description: "It leaves when it stops, and ends after this much silence."}
         last_seen:

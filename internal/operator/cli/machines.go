@@ -231,6 +231,9 @@ func (a *app) showCommand() *cobra.Command {
 				table := a.table()
 				table.Row("name", m.Name)
 				table.Row("depot", m.Depot)
+				if m.Owner != "" {
+					table.Row("owner", m.Owner)
+				}
 				if len(m.Tags) > 0 {
 					table.Row("tags", query.TagsText(m.Tags))
 				}

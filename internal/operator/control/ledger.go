@@ -122,6 +122,8 @@ type Machine struct {
 	Suspended *Suspension `json:"suspended,omitempty"`
 	// Suspending says that it is blocked, and only by suspensions.
 	Suspending bool `json:"suspending,omitempty"`
+	// Owner is the one that its token named. Lists leave it out.
+	Owner string `json:"owner,omitempty"`
 	// Returns are its earlier revocations. Lists leave them out.
 	Returns []Return `json:"reinstatements,omitempty"`
 	// Chain is the signatures from the node key to a current signer. Lists leave it out.

@@ -66,10 +66,14 @@ type SomeTokens struct {
 // MaxListed is the most tokens that a plan or a result lists. `token list` has them all.
 const MaxListed = 1000
 
-// Ends lists the live tokens and permits that a proposal ends.
+// Ends lists the live tokens and permits that a proposal ends, and those of a retiring signer that it does not.
 type Ends struct {
 	TokensEnded  SomeTokens `json:"tokens_ended,omitzero"`
 	PermitsEnded []Permit   `json:"permits_ended,omitempty"`
+	TokensKept   SomeTokens `json:"tokens_kept,omitzero"`
+	PermitsKept  []Permit   `json:"permits_kept,omitempty"`
+	// PermitsDisarmed stay, and lose the last signer at which they may revoke or suspend.
+	PermitsDisarmed []Permit `json:"permits_disarmed,omitempty"`
 }
 
 // Grant is as much of a token as it takes to judge it. It is no secret.

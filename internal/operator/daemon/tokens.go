@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -140,7 +141,7 @@ func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
 	}), nil
 }
 
-// endedBy lists the live tokens and permits that end with the signers that a proposal removes. A recovery ends them all.
+// endedBy lists the live tokens and permits that end with the signers that a proposal removes, and those that outlast them. A recovery ends them all.
 func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
 	if p.Change() == nil {
 		return ends
@@ -150,9 +151,20 @@ func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
 		return ends
 	}
 	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return p.Recovers() || !book.TokenOutlasts(t, next) })
-	for _, permit := range book.Permits() {
-		if (p.Recovers() || !book.Outlasts(permit.Issuer, next)) && !permit.Withdrawn {
+	stays := func(id trust.SignerID) bool { return next.Active(id) != nil }
+	goes := func(id trust.SignerID) bool { return authorityOf(k).Active(id) != nil && !stays(id) }
+	ends.TokensKept = someTokens(k, func(t *admit.TokenInfo) bool { return !p.Recovers() && goes(t.Issuer) && book.TokenOutlasts(t, next) })
+	for _, permit := range slices.DeleteFunc(book.Permits(), func(p admit.PermitInfo) bool { return p.Withdrawn }) {
+		if p.Recovers() || !book.Outlasts(permit.Issuer, next) {
 			ends.PermitsEnded = append(ends.PermitsEnded, describePermit(k, permit))
+			continue
+		}
+		if goes(permit.Issuer) {
+			ends.PermitsKept = append(ends.PermitsKept, describePermit(k, permit))
+		}
+		actsAt := append([]trust.SignerID{permit.Issuer}, permit.Acceptors...)
+		if permit.Scopes&(trust.ScopeRevoke|trust.ScopeSuspend) != 0 && slices.ContainsFunc(actsAt, goes) && !slices.ContainsFunc(actsAt, stays) {
+			ends.PermitsDisarmed = append(ends.PermitsDisarmed, describePermit(k, permit))
 		}
 	}
 	return ends

@@ -181,6 +181,7 @@ func (v View) describeStanding(k *trust.Credential, out *control.Machine) {
 // explain is Describe with the gate really run, and its chain spelt out.
 func (v View) explain(m ledger.Machine) control.Machine {
 	out, state := v.Describe(m), v.head
+	out.Owner = v.ownerOf(m.Credential)
 	if out.Returns = v.returnsOf(m.Identity); out.State != control.StateTrusted {
 		return out
 	}

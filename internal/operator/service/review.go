@@ -103,18 +103,27 @@ func DescribeNote(line func(string, ...any), note *control.Note) {
 	}
 }
 
-// describeEnds is the part of a plan that names the tokens and permits that end with a signer or a recovery.
+// describeEnds is the part of a plan that says what a signer's removal or a recovery does to tokens and permits.
 func describeEnds(line func(string, ...any), ends control.Ends) {
-	if ends.TokensEnded.Count > 0 {
-		line("It ends %s:", terminal.Count(ends.TokensEnded.Count, "live token"))
-		ListTokens(line, ends.TokensEnded)
-	}
-	if len(ends.PermitsEnded) > 0 {
-		line("It ends %s:", terminal.Count(len(ends.PermitsEnded), "permit"))
-		for _, p := range ends.PermitsEnded {
-			line("  permit %q of %s", p.Label, p.Issuer)
+	tokens := func(heading string, some control.SomeTokens) {
+		if some.Count > 0 {
+			line(heading, terminal.Count(some.Count, "live token"))
+			ListTokens(line, some)
 		}
 	}
+	permits := func(heading string, list []control.Permit) {
+		if len(list) > 0 {
+			line(heading, terminal.Count(len(list), "permit"))
+		}
+		for _, p := range list {
+			line("  permit %q of %s, with the key %.16s", p.Label, p.Issuer, p.Key)
+		}
+	}
+	tokens("It ends %s:", ends.TokensEnded)
+	permits("It ends %s:", ends.PermitsEnded)
+	tokens("It leaves %s in force, which `meshlock token withdraw` can end:", ends.TokensKept)
+	permits("It leaves %s in force, which `meshlock permit withdraw` can end:", ends.PermitsKept)
+	permits("It leaves %s unable to revoke or suspend, until another signer runs `meshlock permit accept`:", ends.PermitsDisarmed)
 }
 
 // ListTokens gives the first few tokens a line each.

@@ -34,9 +34,12 @@ func (l *Ledger) AdmittedBy(wanted func(token trust.PublicKey) bool, machines []
 	slices.Sort(heights)
 	heights = slices.Compact(heights)
 	found := make([][]trust.PublicKey, len(heights))
-	err = parallel.Each(len(heights), runtime.GOMAXPROCS(0)/coreShare, func(i int) (err error) {
-		found[i], err = l.admittedAt(heights[i], wanted)
-		return err
+	err = parallel.Each(len(heights), runtime.GOMAXPROCS(0)/coreShare, func(i int) error {
+		return l.eachOnToken(heights[i], func(a *trust.Admission) {
+			if wanted(a.Token) {
+				found[i] = append(found[i], a.Identity)
+			}
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -48,25 +51,42 @@ func (l *Ledger) AdmittedBy(wanted func(token trust.PublicKey) bool, machines []
 	return slices.DeleteFunc(machines, func(m Machine) bool { return !admitted[admission(m).Identity] }), nil
 }
 
-func (l *Ledger) admittedAt(height uint64, wanted func(trust.PublicKey) bool) (identities []trust.PublicKey, _ error) {
+// TokenOf returns the key of the token that first admitted a machine, or zero if there was none or its block is lost. Any goroutine may call it.
+func (l *Ledger) TokenOf(k *trust.Credential) (token trust.PublicKey, _ error) {
+	past, err := l.PastOf(k.Identity)
+	if err != nil {
+		return token, err
+	} else if len(past) > 0 {
+		k = past[0].Credential
+	}
+	err = l.eachOnToken(k.Admitted, func(a *trust.Admission) {
+		if a.Identity == k.Identity {
+			token = a.Token
+		}
+	})
+	return token, err
+}
+
+// eachOnToken visits the machines that a block admitted on tokens.
+func (l *Ledger) eachOnToken(height uint64, visit func(*trust.Admission)) error {
 	if height == 0 || l.GapAt(height) != nil {
-		return nil, nil // nothing says which token it was
+		return nil // nothing says which token it was
 	}
 	block, err := l.Block(height)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	entries, err := block.Entries()
 	if err != nil {
-		return nil, damaged("%v", err)
+		return damaged("%v", err)
 	}
 	for i := range entries {
 		e := &entries[i]
 		for item := range e.Update.Admissions {
-			if a := &e.Update.Admissions[item]; a.Token != (trust.PublicKey{}) && wanted(a.Token) && e.Outcomes[item].Refusal == 0 {
-				identities = append(identities, a.Identity)
+			if a := &e.Update.Admissions[item]; a.Token != (trust.PublicKey{}) && e.Outcomes[item].Refusal == 0 {
+				visit(a)
 			}
 		}
 	}
-	return identities, nil
+	return nil
 }
