@@ -198,7 +198,7 @@ func update(entry *trust.Entry) Update {
 
 func kindOf(u *trust.Update) string {
 	switch u.Kind {
-	case trust.KindDenial, trust.KindHold, trust.KindOrder:
+	case trust.KindDenial, trust.KindHold, trust.KindOrder, trust.KindEnd:
 		if u.Ends(0) {
 			return Revoke
 		}

@@ -132,6 +132,9 @@ func (m *model) authorize(u *trust.Update) bool {
 	case trust.KindRevoke, trust.KindDenial, trust.KindRelease, trust.KindDiscard, trust.KindNote:
 		m.unsignedf("a %v, which the rules no longer take", u.Kind)
 		return false
+	case trust.KindEnd:
+		m.unsignedf("machines end by themselves, which the lab never allows")
+		return false
 	case trust.KindChange:
 		return m.change(u)
 	case trust.KindHold:

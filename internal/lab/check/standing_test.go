@@ -51,6 +51,10 @@ func TestTheModelFollowsEveryKindOfUpdate(t *testing.T) {
 	commit(n.Order(a), false)
 	commit(n.Reinstate(1, revoked), false)
 	commit(n.Rotate(a), true)
+	permit := trust.PublicKey{9}
+	commit(n.Record(0, &trust.Permit{Key: permit, RevocationsPerDay: 2}), true)
+	commit(n.Record(1, &trust.Acceptance{Permit: permit}), true)
+	commit(n.Record(1, &trust.Charge{Permit: permit, Machines: []trust.Charged{{Count: 1}}}), true)
 	commit(n.Burn(2), true)
 	commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{2} }), true)
 	var annex trust.Annex
@@ -135,6 +139,9 @@ var ruleBreaches = []breach{
 	})},
 	{"member is reinstated", "P1", "last revoked", against(func(n *trusttest.Network, m *trusttest.Machine) trust.Update {
 		return n.Reinstate(1, n.Credential(m))
+	})},
+	{"machine ends by itself", "P1", "end by themselves", against(func(n *trusttest.Network, m *trusttest.Machine) trust.Update {
+		return n.End(trust.CauseIdle, m)
 	})},
 	{"ticket returns twice", "P1", "not owed", against(func(n *trusttest.Network, m *trusttest.Machine) trust.Update {
 		n.Commit(n.Revoke(1, m))
