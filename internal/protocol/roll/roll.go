@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -46,11 +47,11 @@ func (l *Links) Pass(m *wire.Summons, from node.Link) {
 	head, frame := l.Head(), wire.Encode(m)
 	relays := head.Settings().Relays
 	for link, slot := range l.Members {
-		isRelay := func(r trust.Relay) bool { return r.Machine.Slot == slot }
 		_, named := slices.BinarySearch(m.Depots, head.Entry(slot).Depot)
+		_, isRelay := circuit.Named(head, slot)
 		switch {
 		case link == from:
-		case named && seeks(m, head, slot), (named || len(relays) == 0) && l.Upper(link), from == nil && slices.ContainsFunc(relays, isRelay):
+		case named && seeks(m, head, slot), (named || len(relays) == 0) && l.Upper(link), from == nil && isRelay:
 			link.Send(frame)
 		}
 	}
@@ -136,6 +137,7 @@ func (r *Machine) takes(from node.Link, m *wire.Summons) bool {
 }
 
 // answer names all the machine's neighbours if its own depot is summoned, and otherwise those of the depots that are.
+// A relay always answers, which shows that the mobile machines are within reach.
 func (r *Machine) answer(m *wire.Summons, back *route) {
 	head := r.Head()
 	named := func(slot uint32) bool {
@@ -151,7 +153,8 @@ func (r *Machine) answer(m *wire.Summons, back *route) {
 		r.summoned = r.Env.Uptime()
 	}
 	heard := r.heard(func(other uint32) bool { return seeks(m, head, other) && (asked || named(other)) })
-	for first := asked; first || len(heard) > 0; first = false {
+	_, isRelay := circuit.Named(head, slot)
+	for first := asked || isRelay; first || len(heard) > 0; first = false {
 		p := wire.RollAnswer{Slot: slot, Site: site, Neighbours: heard[:min(len(heard), wire.MaxNeighbours)]}
 		heard, p.Signature = heard[len(p.Neighbours):], r.Identity.Sign(p.Statement(head.Network, m.Nonce))
 		r.collect(back, p)

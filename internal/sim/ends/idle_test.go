@@ -2,6 +2,7 @@ package ends
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -78,6 +80,40 @@ func TestA6AMobileMachineEndsThoughItsLastNetworkHadNoOther(t *testing.T) {
 	w.Run(limit / 2)
 	m.PowerOff()
 	w.becomes(m, idle, 0, late)
+}
+
+// roam gives a machine a carrier's NAT to itself.
+func (w *world) roam(m *machine) *machine {
+	m.site = wire.Site{Mobile: true}
+	m.Hide(sim.NewNAT(netip.AddrFrom4([4]byte{203, 0, 113, byte(m.target.Slot)})))
+	m.Restart()
+	return m
+}
+
+func TestA6MobileMachinesDoNotEndWhileTheServersAreCutOffWithTheirDepot(t *testing.T) {
+	for name, relaysOutside := range map[string]bool{"with the relays": false, "from the relays": true} {
+		t.Run(name, func(t *testing.T) {
+			p := small
+			p.relays = 2
+			w := p.start(t)
+			hq := w.in("hq")
+			outside := []*machine{w.roam(hq[5])}
+			if relaysOutside {
+				container := w.join(w.token(admit.TokenSpec{Life: trust.Life{Idle: uint32(limit / time.Second)}}), "hq")
+				outside = append(outside, w.roam(container), hq[0], hq[1])
+			} else {
+				outside = append(outside, w.roam(hq[4]))
+			}
+			w.Run(limit / 2)
+			w.cutOff(slices.Concat(outside, w.in("leeds"), w.in("york")))
+			w.Run(3 * limit)
+			w.Heal()
+			w.Run(limit)
+			w.spared()
+			outside[1].PowerOff()
+			w.becomes(outside[1], idle, limit-30*time.Second, late)
+		})
+	}
 }
 
 func TestA6AnOutageOfTheServersEndsNoMachine(t *testing.T) {

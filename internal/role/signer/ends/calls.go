@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/roll"
 	"meshlock/internal/protocol/wire"
@@ -160,6 +161,9 @@ func (k *caller) count(a *answer) {
 	m.locate(a.presence.Site)
 	for _, p := range m.answersFor() {
 		a.call.witnesses[p] = true
+	}
+	if _, isRelay := circuit.Named(k.links.Head(), a.slot); isRelay {
+		a.call.witnesses[allRelays] = true
 	}
 	for _, n := range a.presence.Neighbours {
 		k.register.hear(n.Slot, roll.Seconds(uint64(n.Silence)))

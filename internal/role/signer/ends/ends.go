@@ -2,7 +2,8 @@
 //
 //	register.go  what the signer has seen of each machine
 //	calls.go     asking the machines: a summons past the replicas, and a poll through them
-//	rounds.go    when it asks, and whose silence then counts
+//	rounds.go    when it asks, and how silence adds up
+//	places.go    whose answers show that a machine was within reach
 //	due.go       which machines it would end
 //	ballots.go   agreeing with the other signers
 //	sightings.go  what operators are told

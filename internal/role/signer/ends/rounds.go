@@ -130,7 +130,7 @@ func (r *rounds) count(g group, earlier, c *call) {
 		}
 		most := max(0, c.began-m.heardAt)
 		m.unheard, m.dueUntil = min(m.unheard+between, most), never
-		if p := m.witnessedFrom(anchors); earlier.witnesses[p] && c.witnesses[p] {
+		if m.witnessedIn(earlier, anchors) && m.witnessedIn(c, anchors) {
 			m.silent, m.dueUntil = min(m.silent+between, most), now+g.spread()+2*g.wait()
 		}
 	}
@@ -140,70 +140,5 @@ func (r *rounds) count(g group, earlier, c *call) {
 	if !g.ephemeral && now-r.saved >= saveEvery {
 		r.saved = now
 		r.register.save(r.view.Disk)
-	}
-}
-
-// A place is a site, a depot's wired machines, or a whole depot.
-type place struct {
-	depot roster.Depot
-	scope scope
-	lan   [8]byte
-}
-
-type scope uint8
-
-const (
-	site scope = iota
-	wired
-	wholeDepot
-)
-
-// answersFor returns the places that a machine's answer shows to be within the signer's reach, the narrowest first.
-func (m *machine) answersFor() []place {
-	own := m.places()
-	if m.mobile {
-		return own[wholeDepot:]
-	}
-	return own[:]
-}
-
-func (m *machine) places() [3]place {
-	return [...]place{site: {m.depot, site, m.lan}, wired: {depot: m.depot, scope: wired}, wholeDepot: {depot: m.depot, scope: wholeDepot}}
-}
-
-// anchors reports whether a machine can be expected to answer from where it is.
-func (m *machine) anchors() bool { return !m.mobile && !m.ephemeral() && !m.idle() }
-
-// anchors counts those machines in each place. One that has never answered is placed by its bulletin.
-func (r *rounds) anchors() map[place]int {
-	anchors := map[place]int{}
-	for slot, m := range r.register.all {
-		if k := r.view.Ledger.Directory().Slot(slot); !m.located && k != nil {
-			if site, told := r.bulletins.Site(k.Identity); told {
-				m.locate(site)
-			}
-		}
-		if own := m.places(); m.anchors() {
-			anchors[own[site]]++
-			anchors[own[wired]]++
-		}
-	}
-	return anchors
-}
-
-// witnessedFrom returns the place from which another machine must answer, for this one's silence to count. That is its site.
-// But a machine may have a network to itself, as containers often do. It then goes by the narrowest place that has an anchor.
-func (m *machine) witnessedFrom(anchors map[place]int) place {
-	own, itself := m.places(), 0
-	if m.anchors() {
-		itself = 1
-	}
-	switch {
-	case anchors[own[site]] > itself:
-		return own[site]
-	case anchors[own[wired]] > 0:
-		return own[wired]
-	default:
-		return own[wholeDepot]
 	}
 }

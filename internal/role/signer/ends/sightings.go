@@ -32,7 +32,7 @@ func (w *Watch) Sighting(slot uint32) (s Sighting) {
 	}
 	g := r.groupOf(m.term)
 	if series, look := r.groups[g], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
-		s.Unwitnessed = !look.witnesses[m.witnessedFrom(w.anchors)]
+		s.Unwitnessed = !m.witnessedIn(look, w.anchors)
 		s.Unheard = min(m.unheard+min(look.began-series.last.began, 2*g.pace), max(0, look.began-m.heardAt))
 	}
 	return s
