@@ -34,6 +34,8 @@ func TestADeskReadsAndRevokesWithinItsPermitAndOutlastsASigner(t *testing.T) {
 	for _, command := range []string{"status", "list", "show a", "why a b", "log", "fleet", "rules show", "rules tags", "token list --all", "permit list", "proposal list", "signer list", "replica list", "relay list", "revoke a --dry-run", "policy", "export " + f.Dir + "/log"} {
 		reader.desk(0, "", strings.Fields(command)...)
 	}
+	reader.desk(0, "last seen", "show", "a")
+	reader.desk(0, "", "list", "--idle", "1h")
 	reader.desk(6, "may not revoke", "revoke", "--yes", "a")
 	f.permit("leeds", "--may", "read", "--depot", "leeds").desk(6, "limited to depots", "list")
 

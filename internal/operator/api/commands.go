@@ -31,7 +31,7 @@ var commands = []command{
 	reading(control.StatusRoute), reading(control.ConfirmRoute), reading(control.SavedRoute), reading(control.SharedRoute),
 	reading(control.MachinesRoute), reading(control.UnsureRoute), reading(control.LostAdmissionsRoute), reading(control.ResolveRoute), reading(control.LookUpRoute),
 	reading(control.LogRoute), reading(control.EventsRoute), reading(control.GenesisRoute), reading(control.BlocksRoute), reading(control.StampsRoute), reading(control.GapRoute),
-	reading(control.PollRoute), reading(control.HeldRoute), reading(control.FleetRoute), reading(control.TrialRoute),
+	reading(control.PollRoute), reading(control.HeldRoute), reading(control.FleetRoute), reading(control.TrialRoute), reading(control.SightingRoute), reading(control.IdleRoute),
 	reading(control.RulesRoute), reading(control.VerdictRoute), reading(control.CheckTagsRoute),
 	reading(control.TokenListRoute), reading(control.TokenFindRoute), reading(control.TokenSelectRoute), reading(control.TokenJudgeRoute), reading(control.ReadmittingRoute),
 	reading(control.PermitListRoute),
