@@ -53,9 +53,13 @@ With a limit of 30 days, that firm's roster holds 60 days of dead machines: abou
 ## Where this departs from A6
 
 - A machine that is alone on its network goes by its depot. Otherwise no container with a network of its own would ever end. It cannot be told from a machine whose cable is out.
+  In `ends/talking-machine-expires` the dead machine is alone on its subnet too. A cut line would leave every node with the same observations, so no rule can end the one and spare the other.
 - Ephemeral machines have no rate. A host that dies takes a hundred containers with it, and their token has asked for that.
 
 ## Wrong guesses
 
 - That ballots could name the run of the block that holds them. In a quiet log the signers' starts wait for the next block, which then begins a run, so no end was ever sealed. They name the parent's run.
 - That a machine could answer with the site in its bulletin. That waits its turn, so a machine that died early had a site that nobody shared.
+- That a mobile machine's depot is witness enough. With the servers' site cut off, that site's machines still answered, and the depot's handhelds were revoked while they talked through a relay.
+  A relay's answer is not enough either, since the relays may be at that site. So another mobile machine must answer too.
+- That a machine can always call in to a relay or its own depot. A container with `--direct` and neither was suspended, since only lasting machines are polled. A poll reaches the whole fleet, so the container now tries other depots instead.

@@ -98,13 +98,18 @@ func (p *presence) review() {
 }
 
 // callIn takes half of its mates from the depot's lowest slots, which are the likeliest to be parents, and draws the rest.
+// No poll seeks an ephemeral machine, so without relays that also tries the lowest slots of other depots, which every summons then crosses.
 func (p *presence) callIn() {
 	a := p.agent
 	own, table := a.self.credential.Slot, a.State().Roster
-	var slots []uint32
+	var slots, outsiders []uint32
 	for slot, depot := range table.Depots() {
-		if depot == table.Entry(own).Depot && slot != own && !table.Entry(slot).Standing.Suspended() {
+		switch {
+		case slot == own || table.Entry(slot).Standing.Suspended():
+		case depot == table.Entry(own).Depot:
 			slots = append(slots, slot)
+		case len(outsiders) < callInMates/2:
+			outsiders = append(outsiders, slot)
 		}
 	}
 	drawn := slots[min(len(slots), callInMates/2):]
@@ -113,6 +118,9 @@ func (p *presence) callIn() {
 	relays := circuit.Ranked(a.head, table.Entry(own).Depot)
 	for _, r := range relays[:min(len(relays), callInRelays)] {
 		slots = append(slots, r.Machine.Slot)
+	}
+	if len(relays) == 0 && a.Term().Idle > 0 {
+		slots = append(slots, outsiders...)
 	}
 	for _, slot := range slots {
 		a.needed(table.Entry(slot).HostIn(slot))

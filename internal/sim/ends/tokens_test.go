@@ -86,6 +86,27 @@ func TestA6AKilledContainerEndsSoonAndItsRollCallsSpareOtherMachines(t *testing.
 	}
 }
 
+// No poll seeks an ephemeral machine, so another depot must speak for this one.
+func TestA6WithoutRelaysAContainerThatReachesNoneOfItsDepotDoesNotEnd(t *testing.T) {
+	p := noPolicy
+	p.relays = 0
+	w := p.start(t)
+	m := w.join(w.token(admit.TokenSpec{Life: trust.Life{Idle: uint32(limit / time.Second)}}), "leeds")
+	m.direct = true
+	for _, hidden := range slices.Concat(w.in("leeds"), w.in("york")) {
+		w.Cut(m.Node, hidden.Node)
+		w.Cut(hidden.Node, m.Node)
+	}
+	for _, s := range w.signers {
+		w.Cut(s.Node, m.Node)
+	}
+	m.Restart()
+	w.Run(4 * limit)
+	w.spared()
+	m.PowerOff()
+	w.becomes(m, idle, 0, late)
+}
+
 func (w *world) replacing(old *machine) *trust.Token {
 	return w.token(admit.TokenSpec{Depot: old.depot, Life: trust.Life{Name: old.Name, Replaces: old.target}})
 }
