@@ -185,7 +185,7 @@ func printMachinesCSV(out io.Writer, machines control.Machines) error {
 	texts, err := encodeInParts(machines, machineRows)
 	if err == nil {
 		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address",
-			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason", "tags", "ends", "last seen"}})
+			"revoked at height", "revoked at", "revoked by", "permit", "actor", "reason", "ends", "last seen", "tags"}})
 	}
 	if err != nil {
 		return err
@@ -198,7 +198,7 @@ func machineRows(machines control.Machines) ([]byte, error) {
 	for _, m := range machines {
 		row := []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
 			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()}
-		rows = append(rows, append(append(row, revokedCells(m.Revoked)...), tagsCell(m.Tags), endsCell(m.Term), seenCell(&m)))
+		rows = append(rows, append(append(row, revokedCells(m.Revoked)...), endsCell(m.Term), seenCell(&m), tagsCell(m.Tags)))
 	}
 	var text bytes.Buffer
 	err := sheet.Write(&text, rows)

@@ -79,10 +79,11 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 		if i == owners {
 			continue
 		}
-		if !slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return i < len(row.Others) && strings.TrimSpace(row.Others[i]) != "" }) && heading == "" {
+		filled := slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return i < len(row.Others) && strings.TrimSpace(row.Others[i]) != "" })
+		if !filled && heading == "" {
 			continue
 		}
-		if term := s.termSuggestedBy(table, i); term != "" {
+		if term := s.termSuggestedBy(table, i); filled && term != "" {
 			return nil, invalid("%s has the column %q but none called %s, so its tokens could allow more than it says", s.path, heading, term).
 				WithHint("call that column %s, or pass --ignore-column %q", term, heading)
 		}
