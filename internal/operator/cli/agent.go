@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/daemon"
@@ -120,7 +121,9 @@ under its host's name with ten digits added.`,
 				return err
 			}
 			enrolment, err := a.unattendedEnrolment(tokenFile)
-			if err != nil {
+			if err != nil && agent.IsMember(disk.Dir(dir.Data())) { // the token is a secret, which may have been erased since
+				a.note("This machine is a member, and starts without the token: %v.", err)
+			} else if err != nil {
 				return err
 			}
 			settle := mesh.config

@@ -121,7 +121,7 @@ func unfinishedJoin(status *control.Status) error {
 			WithHint("repeat the command if this machine is still to join")
 	}
 	return control.Errorf(control.Unavailable, "not joined yet: %s", status.Problem).
-		WithHint("the agent keeps trying; a quorum of signers must be running, and a replica reachable; while old agents are supported, so must the signer that issued the token")
+		WithHint("the agent keeps trying; a replica must be reachable, and a quorum of signers running, with one that may grant any tags of the token; while old agents are supported, that must be its issuer")
 }
 
 // enrol makes a request of the agent, which it starts if none is running. After

@@ -122,6 +122,12 @@ func Enrol(d disk.Disk, e Enrolment) error {
 	return keys.save(d)
 }
 
+// IsMember reports whether a disk has a machine that has joined, and does not know that it has gone.
+func IsMember(d disk.Disk) bool {
+	keys, err := loadKeyring(d)
+	return err == nil && !keys.departed && keys.credential != nil
+}
+
 // Apply enrols a machine without a token. It returns the application for a
 // signer to admit by hand, which is the same each time for the same arguments.
 // The next Start waits for that admission.

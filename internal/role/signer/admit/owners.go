@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,8 +20,11 @@ func CheckOwner(owner string) error {
 	return nil
 }
 
-// SameOwner ignores letter case, so that `revoke --owner` misses no machine of Ann@example.com.
-func SameOwner(a, b string) bool { return strings.EqualFold(composed(a), composed(b)) }
+// SameOwner ignores letter case and the kind and number of spaces between words,
+// so that `revoke --owner` misses no machine of Ann@example.com, or of a name that a spreadsheet wrote with a no-break space.
+func SameOwner(a, b string) bool {
+	return slices.EqualFunc(strings.Fields(composed(a)), strings.Fields(composed(b)), strings.EqualFold)
+}
 
 // checkOwned refuses an owner while old agents run, since they could not read its record.
 func (c *Config) checkOwned(spec *TokenSpec) error {
