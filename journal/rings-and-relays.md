@@ -37,6 +37,10 @@ rings for each call tripled, and relays turned away 4,600 links within 20 s. Thr
 | Rings multiplied with slowness. | As above. |
 | A slow callee found several rings waiting, took them for answers that UDP had lost, and dialled the relays. So did one that a relay had advised to use a link, merely for being slow. | Rings within 50 ms count as one. A callee that has lately had UDP ignores the advice. With 100 ms, two ends without UDP took 30.5 round trips, against their limit of 28. |
 
+`firm-rules-fifth` was not run again. `firm-peak-fifth` ran once on a quiet VM, with other changes too, and **still broke P6 in 49 of 49,255 checks,** against 104 to 278 before. One check of the record failed too, and was not read.
+`enforced_ms` was 119 at the median, 483 at p99 and 1,494 at most. The late calls were due in the first 7 s, while a quarter of the fleet booted and caught up, or from 32 to 39 s, as 2,000 machines came back.
+At those times the lab used up to 27 cores, and no line was full.
+
 Frozen relays alone make no call late. With any two of six frozen and 90 ms between sites, a simulated first call took at most 0.85 s with UDP, 1.9 s with one end without, and 2.8 s with both.
 
 ## A relay on two cores
@@ -55,4 +59,9 @@ Frozen relays alone make no call late. With any two of six frozen and 90 ms betw
 - Every copy of a Call drew a receipt. A caller that has had one now says so in the clear.
 - A batch is gathered by receiver, so what many callers send to one server leaves as one train. That gains nothing in the other direction.
 
-A profile of forwarding has 80% of its time in the kernel, so only fewer crossings can gain much. The load also woke an idle core for each packet, at the relay's expense, and now delivers on five cores.
+A profile of forwarding has 80% of its time in the kernel, so only fewer crossings can gain much.
+
+With all three, in one run, the relay served 2,978 a second of 3,000 offered, and 2,865 of 9,000. `relay-collapses-in-a-rush` passed, at 2,000 in every second. The three were not measured apart.
+
+**The aim of 250,000 packets a second is not shown, and gathering has no good figure.** That run delivered packets on five cores, to spare the relay waking idle ones. The flood filled those five,
+so both versions waited at 0.14 cores: 0.9.1 forwarded 3,070 and the new relay 8,852. That change to the load was undone. In one run each on four crowded cores, the new relay forwarded 42,717 of 65,613, and 0.9.1 all of 60,262. This was not traced.
