@@ -3,6 +3,8 @@ package tunnel
 import (
 	"net/netip"
 	"time"
+
+	"github.com/tailscale/wireguard-go/device"
 )
 
 // PutOffSilence makes it seem that a peer's unanswered packet has yet to be sent, so that no timer reports the peer.
@@ -14,3 +16,12 @@ func (t *Tunnel) PutOffSilence(address netip.Addr) {
 }
 
 func (t *Tunnel) TakeRecall(from netip.AddrPort, datagram []byte) { t.takeRecall(from, datagram) }
+
+// TakeLost is the arrival of a packet of a session that the Tunnel never had. It reports whether that was taken for one.
+func (t *Tunnel) TakeLost(from netip.AddrPort) bool {
+	packet := make([]byte, device.MessageCookieReplySize)
+	packet[0] = device.MessageTransportType
+	return t.listen().recallSender(packet, &endpoint{to: from})
+}
+
+const MaxContactsOut = maxContactsOut

@@ -25,6 +25,8 @@ const (
 	recallFor = 20 * time.Second
 	// forgottenEvery is the least time between two reports to the agent.
 	forgottenEvery = 20 * time.Millisecond
+	// Recalls share the contacts' queue, and anybody can ask for them. None joins a queue of this length, and a peer's next packet asks again.
+	maxAheadOfRecall = maxContactsOut / 32
 )
 
 type recalls struct {
@@ -98,6 +100,8 @@ func (t *Tunnel) isOfLostSession(datagram []byte) bool {
 func (b *pathBind) recallSender(datagram []byte, from conn.Endpoint) bool {
 	if !b.tunnel.isOfLostSession(datagram) {
 		return false
+	} else if b.tunnel.unsent.Load() >= maxAheadOfRecall {
+		return true
 	}
 	recall := make([]byte, device.MessageCookieReplySize)
 	recall[0] = device.MessageCookieReplyType

@@ -2,6 +2,7 @@ package tunnel_test
 
 import (
 	"net/netip"
+	"sync"
 	"testing"
 
 	"github.com/tailscale/wireguard-go/device"
@@ -9,6 +10,7 @@ import (
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/tunneltest"
+	"meshlock/internal/protocol/circuit/lane"
 )
 
 // restart returns the machine's next Tunnel, which recalls its peers as soon as one sends.
@@ -33,6 +35,33 @@ func TestARestartedTunnelRecallsItsFormerPeersAndServesNewOnes(t *testing.T) {
 	newcomer := newMachine(t, 3, tunnel.Config{})
 	tunneltest.Contact(newcomer.End, server.End)
 	exchange(newcomer, server)
+}
+
+func TestRecallsLeaveRoomForContacts(t *testing.T) {
+	stranger, caller := pair(t)
+	j := &jam{to: stranger.Peer.Endpoint}
+	j.changed = sync.NewCond(&j.mu)
+	server := newMachine(t, 3, tunnel.Config{Network: j})
+	t.Cleanup(j.end)
+	server.Recall()
+	for range tunnel.MaxContactsOut {
+		if !server.TakeLost(stranger.Peer.Endpoint) {
+			t.Fatal("the packet was due no recall")
+		}
+	}
+	caller.Close()
+	socket := takeOver(t, caller.Peer.Endpoint)
+	defer socket.Close()
+	server.SendDatagram(lane.Origin{From: caller.Peer.Endpoint}, []byte("answer"))
+	j.end()
+	arrived := make(chan error, 1)
+	go func() {
+		_, _, err := socket.ReadFromUDPAddrPort(make([]byte, 16))
+		arrived <- err
+	}()
+	if err := edgetest.Next(t, arrived); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestARecallMustNameTheSession(t *testing.T) {
