@@ -54,8 +54,12 @@ func runCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&config.Clocks, "clocks", false, "also set nodes' clocks wrong; needs x86-64")
 	cmd.Flags().BoolVar(&config.Rules, "rules", false, "also keep changing access rules, tags, names and depots, and look names up")
 	cmd.Flags().BoolVar(&config.Fork, "fork", false, "end with a fork of the log, which must heal")
-	cmd.MarkFlagsMutuallyExclusive("rules", "upgrade")
-	cmd.MarkFlagsMutuallyExclusive("fork", "upgrade")
+	cmd.Flags().BoolVar(&config.Ends, record.Ends, false, "also have machines end by time and by silence")
+	cmd.Flags().BoolVar(&config.Tokens, record.Shared, false, "also use tokens while their issuers are away, one of them stolen")
+	cmd.Flags().BoolVar(&config.Crowd, record.Crowd, false, "also rotate a machine that has enough callers to serve two keys")
+	for _, flag := range []string{"rules", "fork", record.Ends, record.Shared, record.Crowd} {
+		cmd.MarkFlagsMutuallyExclusive(flag, "upgrade")
+	}
 	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
 	cmd.Flags().BoolVar(&keep, "keep", false, "also keep the directory of a network that passes")
 	return cmd

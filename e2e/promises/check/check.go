@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -125,6 +126,40 @@ var accessChecks = []check{
 	{"why --port", "verdicts of a head with all that was acknowledged before", (*history).verdicts},
 }
 
+// addedChecks apply to a run with each optional load.
+var addedChecks = map[string][]check{
+	record.Ends: {
+		{"A6 terms", "admissions with the end that their token gives", (*history).terms},
+		{"A6 time", "machines with a term that ended no sooner, and within 60 s", (*history).endsByTime},
+		{"A6 silent", "ends for idleness of a machine that had been off for its limit", (*history).endsBySilence},
+		{"A6 running", "machines that ran for twice their limit, none ended meanwhile", (*history).keepsRunning},
+		{"A6 gone", "ephemeral machines that were off for good, and ended within 60 s of their time", (*history).endsWhenOff},
+	},
+	record.Shared: {
+		{"A7 away", "joins that succeeded while the token's issuer was down", (*history).joinsElsewhere},
+		{"A7 uses", "tokens with more takers than uses that admitted exactly so many", (*history).exactUses},
+		{"A7 backers", "admissions by another signer that name the token's issuer", (*history).backers},
+		{"A7 cut off", "attempts by those after a stolen issuer's cut-off, none answered", (*history).shutOutBacked},
+		{"A7 spared", "residents that answered those from before it, after the removal", (*history).sparesBacked},
+	},
+	record.Crowd: {
+		{"SV1 pause", "echoes within 1 s across a rotation of a machine with 16 peers", (*history).crowdPauses},
+		{"SV1 old key", "attempts with a key that such a machine has replaced, none answered", (*history).crowdOldKey},
+	},
+}
+
+// withCases makes each check fail if the load that was added for it gave it nothing to judge.
+func withCases(checks []check) (strict []check) {
+	for _, c := range checks {
+		strict = append(strict, check{c.name, c.counts, func(h *history, r *Result) {
+			if c.run(h, r); r.Checked == 0 {
+				r.Broken = append(r.Broken, "the run gave it no case")
+			}
+		}})
+	}
+	return strict
+}
+
 // A Report has a Result for each check.
 type Report []Result
 
@@ -134,6 +169,11 @@ func Run(events []record.Event, skew time.Duration) (Report, error) {
 	applicable := checks
 	if slices.ContainsFunc(events, func(e record.Event) bool { return e.Op == record.SetRules }) {
 		applicable = slices.Concat(checks, accessChecks)
+	}
+	for _, load := range slices.Sorted(maps.Keys(addedChecks)) {
+		if slices.ContainsFunc(events, func(e record.Event) bool { return e.Kind == record.Added && e.Op == load }) {
+			applicable = slices.Concat(applicable, withCases(addedChecks[load]))
+		}
 	}
 	report, err := apply(applicable, events, skew)
 	if err != nil || forked == nil {

@@ -288,12 +288,12 @@ func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
 	s := newStory()
 	plain := s.check(t)
 	s.loseEveryDisk()
-	report := plain.Add(s.check(t)).Add(newSequel().check(t)).Add(newGuarded().check(t)).Add(newForked().check(t))
+	report := plain.Add(s.check(t)).Add(newSequel().check(t)).Add(newGuarded().check(t)).Add(newForked().check(t)).Add(newAdded().check(t))
 	if err := report.Err(); err != nil {
 		t.Error(err)
 	}
 	spoiled := map[string]bool{}
-	for _, spoiler := range slices.Concat(spoilers, sequelSpoilers, guardedSpoilers, forkSpoilers) {
+	for _, spoiler := range slices.Concat(spoilers, sequelSpoilers, guardedSpoilers, forkSpoilers, addedSpoilers) {
 		spoiled[spoiler.check] = true
 	}
 	for _, result := range report {
@@ -308,6 +308,7 @@ func TestEachCheckFailsOnARecordThatBreaksItsPromise(t *testing.T) {
 	expectEachCaught(t, newSequel, sequelSpoilers)
 	expectEachCaught(t, newGuarded, guardedSpoilers)
 	expectEachCaught(t, newForked, forkSpoilers)
+	expectEachCaught(t, newAdded, addedSpoilers)
 }
 
 func expectEachCaught(t *testing.T, good func() *story, spoilers []spoiler) {

@@ -46,7 +46,7 @@ func (h *history) mayEndSo(e *record.Event) bool {
 	case record.Resume, record.Reinstate:
 		return e.Exit == record.NeedsApprovals || refused && e.Op == record.Resume && h.wasEnded(e.Subject, e.At)
 	case record.Join, record.Rotate, record.Leave:
-		return refused && (h.wasEnded(e.Subject, e.At) || e.Op == record.Join && h.lostBefore(e.At)) || e.Exit == 1 && h.nodes[e.Node].hung(e.Began, e.At)
+		return refused && (h.wasEnded(e.Subject, e.At) || e.Op == record.Join && (h.lostBefore(e.At) || h.cameTooLate(e))) || e.Exit == 1 && h.nodes[e.Node].hung(e.Began, e.At)
 	case record.Revoke:
 		return (refused || notFound) && h.lostBefore(e.At) || notFound && h.nodes[e.Node].forgot(e.Began.Add(-Silence), e.At) ||
 			e.Exit == record.NeedsApprovals && h.wasReleased(e.Node, e.At)

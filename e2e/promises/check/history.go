@@ -219,6 +219,10 @@ func (n *node) down(from, to record.Time) bool {
 	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.from <= from && to <= f.to })
 }
 
+func (h *history) added(load string) bool {
+	return slices.ContainsFunc(h.of[record.Added], func(e *record.Event) bool { return e.Op == load })
+}
+
 func (h *history) servers() []*node {
 	return slices.Concat(h.byRole[record.Replica], h.byRole[record.Signer])
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"meshlock/e2e/promises/record"
 )
@@ -16,6 +17,9 @@ type machine struct {
 	voucher int
 	backers []int
 	meshIP  string
+	// until and idle are its term.
+	until record.Time
+	idle  time.Duration
 	// keys is indexed by generation. Heights of 0 mean never. The first key of a reinstated machine is empty.
 	keys []key
 	gone uint64
@@ -82,7 +86,7 @@ func (h *history) apply(u record.Update, height uint64) {
 		m := h.machines[effect.Machine].lifeAt(forever)
 		switch {
 		case m == nil && u.Kind == "admit":
-			h.machines[effect.Machine] = &machine{voucher: u.Signer, backers: effect.Backers, meshIP: effect.MeshIP, keys: []key{{effect.NodeKey, height}}}
+			h.machines[effect.Machine] = &machine{voucher: u.Signer, backers: effect.Backers, meshIP: effect.MeshIP, until: effect.Until, idle: effect.Idle, keys: []key{{effect.NodeKey, height}}}
 		case m != nil && m.gone != 0 && u.Kind == record.Reinstate:
 			m.next = &machine{voucher: -1, meshIP: effect.MeshIP, keys: []key{{"", height}}} // no workload removes a signer that reinstates
 		case m == nil || m.gone != 0: // once reports it
@@ -141,11 +145,11 @@ func (h *history) eachUpdate(visit func(height uint64, u record.Update)) {
 	}
 }
 
-// asked is the rule that nothing happens to a machine unless somebody had asked for it.
+// asked is the rule that nothing happens to a machine unless somebody had asked for it. Ends have their own checks.
 func (h *history) asked(r *Result) {
 	firsts := h.firstCalls()
 	h.eachUpdate(func(height uint64, u record.Update) {
-		if !slices.Contains([]string{record.Revoke, record.Leave, record.Suspend, record.Resume, record.Reinstate}, u.Kind) {
+		if !slices.Contains([]string{record.Revoke, record.Leave, record.Suspend, record.Resume, record.Reinstate}, u.Kind) || u.Cause != "" && h.added(record.Ends) {
 			return
 		}
 		for _, effect := range u.Effects {

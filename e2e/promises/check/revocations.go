@@ -41,7 +41,7 @@ func (h *history) revokeTrue(r *Result) {
 // authors are the signer that revoked a machine, or those that approved that.
 func (h *history) authors(m *machine) (names []string) {
 	ids := m.end.Approvers
-	if ids == nil && m.end.Kind == record.Revoke {
+	if ids == nil && m.end.Kind == record.Revoke && m.end.Cause == "" {
 		ids = []int{m.end.Signer}
 	}
 	for _, id := range ids {
@@ -55,6 +55,10 @@ func (h *history) wentAsSaid(m *machine, e *record.Event) bool {
 	var by uint64
 	if _, err := fmt.Sscanf(e.Reason, "it was revoked, or left, in the lost blocks up to height %d", &by); err == nil {
 		return m.gone != 0 && m.gone <= by && h.lostBefore(e.At)
+	}
+	if m.end.Cause != "" {
+		why := map[string]string{record.TimeUp: "its time was up", record.StayedOff: "it was suspended as idle"}[m.end.Cause]
+		return e.State == "revoked" && strings.HasPrefix(e.Reason, fmt.Sprint("it was revoked at height ", m.gone, " by a quorum's vote, because ", why))
 	}
 	if m.end.Kind == "leave" {
 		return e.State == "left" && e.Reason == fmt.Sprint("it left at height ", m.gone)
@@ -124,7 +128,7 @@ func (h *history) denialsSealed(r *Result) {
 	}
 }
 
-// tokensEnded is the rule that a token that is used up or expired, a closed depot's, and all from before a recovery admit nobody.
+// tokensEnded is the rule that a token that is used up or expired, a closed depot's or a stolen signer's, and all from before a recovery admit nobody.
 func (h *history) tokensEnded(r *Result) {
 	for _, try := range h.of[record.Call] {
 		if try.Op != record.Gatecrash {
@@ -135,7 +139,8 @@ func (h *history) tokensEnded(r *Result) {
 		})
 		recovered := slices.ContainsFunc(h.gapEnds, func(end uint64) bool { at := h.lostAt(end); return try.Issued < at && at < try.At })
 		expired := try.Reason == record.Expired && try.At.Since(try.Issued) > record.ShortLife
-		ended, admitted := closed || recovered || expired || try.Reason == record.UsedUp, h.machines[try.Subject] != nil
+		stolen := try.Reason == record.Stolen && h.theftSealedAt() < try.At
+		ended, admitted := closed || recovered || expired || stolen || try.Reason == record.UsedUp, h.machines[try.Subject] != nil
 		r.expect(ended && !admitted, "%s tried a token for %s at %s; it was said to have ended: %t; the machine is in the log: %t",
 			try.Subject, try.Depot, try.At, ended, admitted)
 	}

@@ -61,6 +61,7 @@ type status struct {
 	Authority        struct {
 		Rules         uint32
 		ReturnsPerDay int `json:"returns_per_day"`
+		ExpireAfter   int `json:"expire_after_seconds"`
 		Disablements  []string
 		Signers       []struct {
 			Name, State string

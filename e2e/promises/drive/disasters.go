@@ -123,7 +123,7 @@ func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
 	top, restore, reviveSpared, err := w.stopToRestore(ctx, oldOrEmpty(r), pick(r, slices.Concat(w.replicas, w.signers)))
 	var frozen errgroup.Group
 	alone := 3*time.Second + upTo(r, 3*time.Second)
-	for _, m := range slices.Concat([]*machine{w.planted}, w.residents, w.nomads) {
+	for _, m := range slices.Concat(w.bystanders, w.residents, w.nomads) {
 		frozen.Go(func() error { return m.freeze(ctx, alone) })
 	}
 	err = errors.Join(err, restore(), frozen.Wait())

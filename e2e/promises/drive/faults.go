@@ -55,6 +55,9 @@ func (w *world) decks() [][]fault {
 			decks[len(decks)-1] = append(decks[len(decks)-1], cutPower(nomad))
 		}
 	}
+	if w.Ends {
+		decks = append(decks, []fault{w.outstayTerm, w.stopContainer}, []fault{w.abandonContainer}, []fault{w.returnFromIdleness})
+	}
 	if w.Cuts {
 		decks = append(decks, w.cuts(leader), []fault{w.cutDepotFromServers})
 	}

@@ -29,7 +29,7 @@ func (w *world) playFork(ctx context.Context, r *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	lost, live := clientsOf(w.residents[:1], doomed[1:]), clientsOf(w.residents[1:], doomed[:1], w.nomads, []*machine{w.planted})
+	lost, live := clientsOf(w.residents[:1], doomed[1:]), clientsOf(w.residents[1:], doomed[:1], w.nomads, w.bystanders)
 	reviveLive := killAll(record.Kill, live...)
 	if err := errors.Join(w.awaitBlock(ctx, w.top()), whileFrozen(ctx, w.servers(), takeSnapshot)); err != nil {
 		return err

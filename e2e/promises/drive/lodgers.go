@@ -41,6 +41,11 @@ func (w *world) lodge(ctx context.Context, r *rand.Rand, story func(lodger) erro
 	if err != nil {
 		return err
 	}
+	return w.tell(ctx, r, m, story)
+}
+
+// tell has a member talk for as long as its story lasts.
+func (w *world) tell(ctx context.Context, r *rand.Rand, m *machine, story func(lodger) error) error {
 	defer m.kill()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -196,7 +201,7 @@ func (w *world) releaseSigner(ctx context.Context, r *rand.Rand) error {
 		defer w.visiting.Unlock()
 		revive := killAll(record.Kill, released)
 		proposer.insist(ctx, is(true), func(int) []string { return []string{"signer", "release", released.Name} })
-		machines := []*client{w.planted.client}
+		machines := clientsOf(w.bystanders)
 		for _, m := range slices.Concat([]*machine{l.machine}, w.residents, w.nomads) {
 			m.await(ctx, check.Reach, is(true))
 			machines = append(machines, m.client)
@@ -222,19 +227,28 @@ func (w *world) copyAndRotate(ctx context.Context, r *rand.Rand) (*machine, erro
 	defer m.kill()
 	w.ended = append(w.ended, m.token)
 	m.kill()
-	node := *m.Node
-	node.Name, node.Dir = m.Name+record.OldCopy, m.Dir+home.Dir(record.OldCopy)
-	if out, err := exec.CommandContext(ctx, "cp", "-a", string(m.Dir), string(node.Dir)).CombinedOutput(); err != nil { // it keeps the modes
-		return nil, fmt.Errorf("%w: %s", err, out)
+	old, err := w.copyOf(ctx, m, w.names)
+	if err != nil {
+		return nil, err
 	}
-	if err := errors.Join(m.start(), persist(ctx, "a rotation", func() bool { return m.rotate(ctx) == nil })); err != nil {
+	if err := errors.Join(m.start(), m.mustRotate(ctx)); err != nil {
 		return nil, err
 	}
 	rotated, err := localnet.Ask[status](ctx, m.Node, "status")
 	for _, resident := range w.residents {
 		resident.await(ctx, check.Reach, func(s *status) bool { return s.Height >= rotated.Height })
 	}
-	return newMachine(&node, record.Guest, w.out, w.names), err
+	return old, err
+}
+
+// copyOf copies the disk of a machine that is off or frozen.
+func (w *world) copyOf(ctx context.Context, m *machine, peers []string) (*machine, error) {
+	node := *m.Node
+	node.Name, node.Dir = m.Name+record.OldCopy, m.Dir+home.Dir(record.OldCopy)
+	if out, err := exec.CommandContext(ctx, "cp", "-a", string(m.Dir), string(node.Dir)).CombinedOutput(); err != nil { // it keeps the modes
+		return nil, fmt.Errorf("%w: %s", err, out)
+	}
+	return newMachine(&node, record.Guest, w.out, peers), nil
 }
 
 // run has a machine talk until stop is called, and records no status of it.

@@ -91,14 +91,21 @@ func (m *machine) join(ctx context.Context, tokenFile string) error {
 		return err
 	}
 	for ; ; pause(ctx, statusEvery) {
-		err := command(ctx, m.client, record.Join, m.Name, func(k machineJSON) record.Event {
-			m.meshIP = k.MeshIP
-			return record.Event{Height: k.Admitted, Generation: k.Generation, NodeKey: k.NodeKey}
-		}, "join", "--name", m.Name, "--token-file", tokenFile)
-		if err == nil || ctx.Err() != nil {
+		if err := m.tryToJoin(ctx, tokenFile); err == nil || ctx.Err() != nil {
 			return err
 		}
 	}
+}
+
+func (m *machine) tryToJoin(ctx context.Context, tokenFile string) error {
+	return command(ctx, m.client, record.Join, m.Name, func(k machineJSON) record.Event {
+		m.meshIP = k.MeshIP
+		return record.Event{Height: k.Admitted, Generation: k.Generation, NodeKey: k.NodeKey}
+	}, "join", "--name", m.Name, "--token-file", tokenFile)
+}
+
+func (m *machine) mustRotate(ctx context.Context) error {
+	return persist(ctx, "a rotation", func() bool { return m.rotate(ctx) == nil })
 }
 
 func (m *machine) rotate(ctx context.Context) error {

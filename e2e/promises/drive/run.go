@@ -39,6 +39,8 @@ type Config struct {
 	Rules bool
 	// Fork ends the run with a fork of the log.
 	Fork bool
+	// Ends adds machines that end with no command, Tokens joins while the issuer is away, and Crowd the rotations of a busy machine.
+	Ends, Tokens, Crowd bool
 }
 
 // patience only turns a hang into a failure.
@@ -68,8 +70,10 @@ type world struct {
 	residents   []*machine
 	names       []string
 	nomads      []*machine
-	// planted is the machine that the stolen signer admits after its cut-off.
-	planted *machine
+	// bystanders are guests that talk until the run ends, such as the one that the stolen signer admits after its cut-off.
+	bystanders []*machine
+	// stolenToken is one of the stolen signer's that others serve.
+	stolenToken token
 	// visiting is held for reading by each guest, so that a fault can wait until there are none.
 	visiting sync.RWMutex
 	// serial numbers the machines and permits of the stories.
@@ -128,6 +132,11 @@ func (w *world) populate(ctx context.Context) error {
 	}
 	w.replicas, w.signers = watch(w.network.Replicas, record.Replica), watch(w.network.Signers, record.Signer)
 	w.signers, w.stolen = w.signers[:4], w.signers[4]
+	for load, added := range map[string]bool{record.Ends: w.Ends, record.Shared: w.Tokens, record.Crowd: w.Crowd} {
+		if added {
+			w.replicas[0].add(record.Event{Kind: record.Added, Op: load})
+		}
+	}
 	if err := w.openAPI(ctx); err != nil {
 		return err
 	}
@@ -167,14 +176,46 @@ func (w *world) admit(ctx context.Context, name, role string, voucher *client, d
 }
 
 func (w *world) admitBy(ctx context.Context, name, role string, token token) (*machine, error) {
-	m := w.newMachine(name, role)
-	if err := m.start(); err != nil {
+	m, err := w.present(name, role, token)
+	if err != nil {
 		return nil, err
 	}
-	m.token = token
 	ctx, cancel := context.WithTimeout(ctx, check.Reach)
 	defer cancel()
 	return m, m.join(ctx, token.path)
+}
+
+// present starts a new machine that is to join with a token.
+func (w *world) present(name, role string, token token) (*machine, error) {
+	m := w.newMachine(name, role)
+	if m.token = token; token.terms.Uses > 0 {
+		m.add(record.Event{Kind: record.Presented, Token: filepath.Base(token.path), Terms: token.terms})
+	}
+	return m, m.start()
+}
+
+// addBystander admits a guest that talks until the context ends.
+func (w *world) addBystander(ctx context.Context, name string, token token) error {
+	m, err := w.admitBy(ctx, name, record.Guest, token)
+	if err != nil {
+		return err
+	}
+	w.bystanders = append(w.bystanders, m)
+	return m.serve(ctx, &w.watchers)
+}
+
+// plant has the stolen signer admit a machine, and returns a height from before that.
+func (w *world) plant(ctx context.Context) (cutOff uint64, err error) {
+	if w.Tokens {
+		cutOff, err = w.joinAroundCutOff(ctx)
+	} else {
+		cutOff = w.top()
+	}
+	token := w.newToken(w.stolen, "planted", "depot0")
+	if err := errors.Join(err, token.issue(ctx)); err != nil {
+		return 0, err
+	}
+	return cutOff, w.addBystander(ctx, "planted", token)
 }
 
 func (w *world) newMachine(name, role string) *machine {
@@ -194,13 +235,11 @@ func (w *world) adopt(c *client) {
 func (w *world) load(watching context.Context, r *rand.Rand) error {
 	newest := w.residents[len(w.residents)-1]
 	newest.await(watching, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" })
-	beforeTheft := w.top()
-	var err error
-	w.planted, err = w.admit(watching, "planted", record.Guest, w.stolen, "depot0")
-	if err != nil {
-		return err
+	beforeTheft, err := w.plant(watching)
+	if err == nil && w.Ends {
+		err = w.admitContainer(watching)
 	}
-	if err := w.planted.serve(watching, &w.watchers); err != nil {
+	if err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(watching)
@@ -220,8 +259,15 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 		plot.Go(func() error { return w.playFaults(ctx, faults) })
 		plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
 	}
-	if err = errors.Join(err, plot.Wait()); err == nil {
+	if err = errors.Join(err, plot.Wait()); err == nil && w.Tokens {
+		w.ended = append(w.ended, w.stolenToken)
+		err = w.gatecrash(ctx)
+	}
+	if err == nil {
 		err = w.playDisasters(ctx, r)
+	}
+	if err == nil && w.Ends {
+		w.expireAfter(ctx, 0) // what follows needs a log that stands still, and machines that stay off
 	}
 	stop()
 	return errors.Join(err, clients.Wait())
@@ -296,6 +342,9 @@ func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
 			return []string{"policy", "set", "--returns-per-day", fmt.Sprint(returnsPerDay)}
 		})
 	}
+	if w.Ends {
+		w.expireAfter(ctx, expiry)
+	}
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	readers := fork(r)
@@ -307,7 +356,7 @@ func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
 			r := fork(r)
 			round.Go(func() error { return play(ctx, r, deck) })
 		}
-		err := errors.Join(round.Wait(), w.releaseSigner(ctx, r), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
+		err := errors.Join(round.Wait(), w.raceForUses(ctx, r), w.rotateInCrowd(ctx, r), w.releaseSigner(ctx, r), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
 		if err != nil || time.Now().After(end) {
 			return err
 		}

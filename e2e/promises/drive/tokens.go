@@ -20,6 +20,8 @@ type token struct {
 	// ends is record.UsedUp or record.Expired for a token that ends by itself.
 	ends   string
 	tagged bool
+	// terms replace the usual ones if they have uses. The record then says who was given the token.
+	terms record.Terms
 }
 
 func (w *world) newToken(issuer *client, label, depot string) token {
@@ -32,6 +34,15 @@ func (t *token) issue(ctx context.Context) (err error) {
 	terms := map[string][]string{
 		"": {"--uses", "10000"}, record.UsedUp: {"--uses", "1"}, record.Expired: {"--expires", record.ShortLife.String()},
 	}[t.ends]
+	if t.terms.Uses > 0 {
+		terms = []string{"--uses", fmt.Sprint(t.terms.Uses)}
+	}
+	if t.terms.MemberFor > 0 {
+		terms = append(terms, "--member-for", t.terms.MemberFor.String())
+	}
+	if t.terms.Idle > 0 {
+		terms = append(terms, "--ephemeral", t.terms.Idle.String())
+	}
 	if t.tagged {
 		terms = append(terms, "--tag", record.Staff)
 	}
@@ -41,6 +52,15 @@ func (t *token) issue(ctx context.Context) (err error) {
 	})
 	t.issued = record.Now()
 	return errors.Join(err, os.WriteFile(t.path+".new", text, 0o600), os.Rename(t.path+".new", t.path))
+}
+
+// issueOn makes a token whose terms the record will have.
+func (w *world) issueOn(ctx context.Context, issuer *client, depot string, terms record.Terms) (token, error) {
+	t := w.newToken(issuer, fmt.Sprint("terms", w.serial.Add(1)), depot)
+	t.terms = terms
+	t.terms.Issuer = issuer.Name
+	err := t.issue(ctx)
+	return t, err
 }
 
 // closeDepot opens a depot of one machine, and has any signer close it in one of the manual's two ways.

@@ -47,6 +47,8 @@ type Update struct {
 	Sequence string   `json:"sequence,omitempty"`
 	Follows  string   `json:"follows,omitempty"`
 	Effects  []Effect `json:"effects,omitempty"`
+	// Cause is set if a quorum's ballots made it, and no command.
+	Cause string `json:"cause,omitempty"`
 	// Recovers marks a recovery, which every signer's next admission follows.
 	Recovers bool `json:"recovers,omitempty"`
 	// Alone marks a revocation or suspension on its Signer's budget. Under version 4 of the rules it has a Ticket.
@@ -60,7 +62,16 @@ type Update struct {
 	Refill []int `json:"refill,omitempty"`
 	// ReturnsPerDay is set by a change whose settings fix the rate.
 	ReturnsPerDay int `json:"returns_per_day,omitempty"`
+	// ExpireAfter is set by a change that has settings.
+	ExpireAfter *time.Duration `json:"expire_after,omitempty"`
 }
+
+// The causes of an end. Idleness suspends a machine, and the others revoke it.
+const (
+	TimeUp    = "time"
+	Idleness  = "idle"
+	StayedOff = "abandoned"
+)
 
 // An Effect is on one machine. An admission and a rotation give it a key.
 type Effect struct {
@@ -73,6 +84,9 @@ type Effect struct {
 	MeshIP string `json:"mesh_ip,omitempty"`
 	// Backers are the other signers whose token or permit an admission rests on.
 	Backers []int `json:"backers,omitempty"`
+	// An admission may end the machine at Until, or after being silent for Idle.
+	Until Time          `json:"until,omitempty"`
+	Idle  time.Duration `json:"idle,omitempty"`
 	// An admission and an amendment give all the Tags, by number, and any new Name and Depot.
 	Name  string   `json:"name,omitempty"`
 	Depot string   `json:"depot,omitempty"`
@@ -182,7 +196,12 @@ func update(entry *trust.Entry) Update {
 		}
 	case trust.KindReturn:
 		out.Signer = int(u.Return.Signer)
+	case trust.KindEnd:
+		out.Cause = []string{TimeUp, Idleness, StayedOff}[u.Ending.Cause]
 	case trust.KindChange:
+		if settings := u.Change.Settings; settings != nil {
+			out.ExpireAfter = new(time.Duration(settings.ExpireAfter) * time.Second)
+		}
 		out.Burn, out.Refill = numbers(u.Change.Burn), numbers(u.Change.Refill)
 		if settings := u.Change.Settings; settings != nil && settings.FixedReturns {
 			out.ReturnsPerDay = int(settings.ReturnsPerDay)
@@ -203,6 +222,11 @@ func kindOf(u *trust.Update) string {
 			return Revoke
 		}
 		return Suspend
+	case trust.KindEnd:
+		if u.Ending.Cause == trust.CauseIdle {
+			return Suspend
+		}
+		return Revoke
 	case trust.KindResumption:
 		return Resume
 	case trust.KindAmendment:
@@ -216,7 +240,10 @@ func effect(u *trust.Update, item int, outcome *trust.Outcome) (_ Effect, acted 
 	case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 	case u.Kind == trust.KindAdmit:
 		a, address := &u.Admissions[item], trust.HostAddress(cmp.Or(outcome.Fresh, roster.SlotHost(outcome.Slot)))
-		return Effect{Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String(), Depot: a.Depot, Tags: a.Tags.Numbers(), Backers: numbers(a.Backers.IDs())}, true
+		return Effect{
+			Machine: a.Name, Slot: outcome.Slot, NodeKey: a.NodeKey.String(), MeshIP: address.String(), Depot: a.Depot, Tags: a.Tags.Numbers(), Backers: numbers(a.Backers.IDs()),
+			Until: Time(time.Duration(a.Term.Until) * time.Second), Idle: time.Duration(a.Term.Idle) * time.Second,
+		}, true
 	case u.Kind == trust.KindReinstate:
 		m := &u.Reinstatement.Machines[item]
 		return Effect{Machine: m.Name, Slot: outcome.Slot, MeshIP: trust.HostAddress(m.Host).String()}, true

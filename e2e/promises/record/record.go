@@ -63,7 +63,29 @@ const (
 	Archived Kind = "archived"
 	// Overheard is what a node sent to a key that no log lists. Problem says which of it was private.
 	Overheard Kind = "overheard"
+	// Presented is when Node is given the Token with that label, whose Terms are those that its issuer was asked for.
+	Presented Kind = "presented"
+	// Added says that the run has the optional load in Op.
+	Added Kind = "added"
 )
+
+// The optional loads.
+const (
+	Ends   = "ends"
+	Shared = "tokens"
+	Crowd  = "crowd"
+)
+
+// CrowdSize is the fewest peers with which a machine serves two keys while it rotates.
+const CrowdSize = 16
+
+// Terms are a token's. MemberFor and Idle are 0 unless its machines end by time or by silence.
+type Terms struct {
+	Issuer    string        `json:"issuer"`
+	Uses      int           `json:"uses"`
+	MemberFor time.Duration `json:"member_for,omitempty"`
+	Idle      time.Duration `json:"idle,omitempty"`
+}
 
 // The commands in a Call or an Answer.
 const (
@@ -128,10 +150,11 @@ const (
 // PermitUses is how many machines a permit's tokens may admit, each of which has one use.
 const PermitUses = 2
 
-// The Reasons of a Gatecrash whose token has had its one use, or was made to last for ShortLife.
+// The Reasons of a Gatecrash whose token has had its one use, was made to last for ShortLife, or had a stolen issuer.
 const (
 	UsedUp    = "used up"
 	Expired   = "expired"
+	Stolen    = "stolen"
 	ShortLife = 5 * time.Second
 )
 
@@ -244,6 +267,7 @@ type Event struct {
 	// Labels are those that an Amend asks for, or that a status or an answer shows.
 	Labels Labels `json:"labels,omitzero"`
 	Rules  *Rules `json:"rules,omitempty"`
+	Terms  Terms  `json:"terms,omitzero"`
 	Callee string `json:"callee,omitempty"`
 	Port   int    `json:"port,omitempty"`
 
