@@ -79,3 +79,22 @@ func TestAnIdleMachineStoresAPeersRotationAtOnce(t *testing.T) {
 	f.commit(f.net.Rotate(neighbour.keys))
 	f.await(2*time.Second, "the stored head", idle.atHead)
 }
+
+func TestAnIdleMachineStillRefusesAReplacedKeyAfterAPowerCut(t *testing.T) {
+	f, idle, neighbour, stranger := idleMachine(t)
+	old := f.net.Credential(stranger)
+	f.commit(f.net.Rotate(stranger))
+	if f.world.Run(2 * time.Second); idle.atHead() {
+		t.Fatal("the block does not wait")
+	}
+	f.replica.Crash()
+	neighbour.node.Crash()
+	for _, when := range []string{"before", "after"} {
+		if f.call(idle, stranger.Identity.Public(), old, 0).welcomed {
+			t.Errorf("the old key is welcome %s the power cut", when)
+		}
+		f.world.Run(time.Second)
+		idle.powerCycle()
+		f.world.Run(time.Minute)
+	}
+}
