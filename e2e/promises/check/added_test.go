@@ -145,3 +145,15 @@ func TestACheckOfAnAddedLoadFailsWithNoCases(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleasedSignerMayProposeWhatItCannotRevoke(t *testing.T) {
+	for exit, asked := range map[int]bool{NeedsApprovals: true, Unavailable: false} {
+		s := newAdded()
+		s.command("", 40, 41, Event{Node: "s", Op: Mistake, Subject: "g-late", Exit: exit})
+		s.log[hubRotated].Updates = append(s.log[hubRotated].Updates, Update{Hash: "u9", Kind: Revoke, Approvers: []int{0, 2}, Effects: []Effect{{Machine: "g-late"}}})
+		s.command("", 55, 56, Event{Node: "r", Op: Show, Subject: "g-late", State: "revoked", Reason: fmt.Sprint("it was revoked at height ", hubRotated, ", approved by s, s3")})
+		if s.breaks(t, "asked") == asked || s.breaks(t, "show current") {
+			t.Errorf("after exit %d: %v", exit, s.check(t).Err())
+		}
+	}
+}

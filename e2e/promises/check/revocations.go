@@ -63,6 +63,9 @@ func (h *history) wentAsSaid(m *machine, e *record.Event) bool {
 	if m.end.Kind == "leave" {
 		return e.State == "left" && e.Reason == fmt.Sprint("it left at height ", m.gone)
 	}
+	if m.end.Approvers != nil {
+		return e.State == "revoked" && strings.HasPrefix(e.Reason, fmt.Sprint("it was revoked at height ", m.gone, ", approved by ", strings.Join(h.authors(m), ", ")))
+	}
 	return m.gone != 0 && e.State == "revoked" && strings.HasPrefix(e.Reason+",", fmt.Sprint(strings.Join(h.authors(m), ", "), " revoked it at height ", m.gone, ","))
 }
 

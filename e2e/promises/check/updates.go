@@ -27,6 +27,11 @@ func (h *history) firstCalls() map[[2]string]record.Time {
 	for _, e := range h.of[record.Call] {
 		firsts[[2]string{e.Op, e.Subject}] = cmp.Or(firsts[[2]string{e.Op, e.Subject}], e.At)
 	}
+	for _, e := range h.of[record.Answer] {
+		if e.Op == record.Mistake && e.Exit == record.NeedsApprovals { // the signer knew of its release, and so made a proposal
+			firsts[[2]string{record.Revoke, e.Subject}] = cmp.Or(firsts[[2]string{record.Revoke, e.Subject}], e.Began)
+		}
+	}
 	return firsts
 }
 

@@ -222,11 +222,6 @@ func kindOf(u *trust.Update) string {
 			return Revoke
 		}
 		return Suspend
-	case trust.KindEnd:
-		if u.Ending.Cause == trust.CauseIdle {
-			return Suspend
-		}
-		return Revoke
 	case trust.KindResumption:
 		return Resume
 	case trust.KindAmendment:

@@ -6,7 +6,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// No workload lets machines end, so the rule that somebody must have asked has to see an end.
+// The rule that somebody must have asked has to see an end.
 func TestAnEndIsReadAsWhatItDoes(t *testing.T) {
 	for cause, want := range map[trust.Cause]string{trust.CauseTime: Revoke, trust.CauseIdle: Suspend, trust.CauseAbandoned: Revoke} {
 		if got := kindOf(new(trust.NewEnd(&trust.Ending{Cause: cause}, nil))); got != want {
