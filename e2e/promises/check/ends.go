@@ -58,14 +58,14 @@ func (h *history) endsByTime(r *Result) {
 // silences returns the times in which a machine gave no status for longer than a status may take, or was cut off. The last has no end.
 func (h *history) silences(name string, least time.Duration) []fault {
 	n := cmp.Or(h.nodes[name], new(node))
-	silences, from := slices.Clone(n.cuts), record.Time(0)
+	silences, from := slices.Clone(n.cuts), h.log[h.machines[name].admitted()].Time
 	for _, e := range n.statuses {
-		if e.At.Since(from) >= least && from != 0 {
+		if e.At.Since(from) >= least {
 			silences = append(silences, fault{from: from, to: e.At})
 		}
 		from = e.Began
 	}
-	return append(silences, fault{from: cmp.Or(from, h.log[h.machines[name].admitted()].Time), to: never})
+	return append(silences, fault{from: from, to: never})
 }
 
 // eachIdleEnd passes the limit that was in force, which is 0 if there was none.
