@@ -348,3 +348,19 @@ func TestWithoutAPolicyASignerStillSaysWhatItHasObserved(t *testing.T) {
 		}
 	}
 }
+
+// Its answers are then verified after their round has been given up.
+func TestASignerThatIsHeldUpDuringARollCallGoesOn(t *testing.T) {
+	p := small
+	p.expireAfter = 16 * time.Second // a roll call every 2 s
+	w := p.start(t)
+	held := w.signers[0].Node
+	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 5 * time.Millisecond {
+		w.Run(4*time.Second - w.Elapsed()%(2*time.Second) + phase)
+		held.Pause()
+		w.Run(3 * time.Second)
+		held.Resume()
+	}
+	w.Run(p.expireAfter)
+	w.spared()
+}

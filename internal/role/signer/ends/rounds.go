@@ -109,7 +109,8 @@ func (r *rounds) begin(g group, s *series) {
 	r.view.Env.After(sending+g.wait(), func() {
 		// A signer that was held up, or could not read every answer, does not know who was silent.
 		if now := r.view.Env.Uptime(); c.missing > 0 || now-c.began > sending+2*g.wait() {
-			c.answered, c.witnesses = false, nil
+			c.answered = false
+			clear(c.witnesses) // answers may still come
 		} else {
 			r.count(g, s.last, c)
 		}
