@@ -10,7 +10,8 @@ import (
 )
 
 // indexLife is how long a doorIndex is used, so that no call costs a walk over every standing link.
-const indexLife = 100 * time.Millisecond
+// One of many links lasts lifePerLink for each, which keeps the walks to a small share of the relay's time.
+const indexLife, lifePerLink = 100 * time.Millisecond, 50 * time.Microsecond
 
 // A doorIndex holds the standing links that machines keep to the relay, by the depot that the roster gives each.
 // A door claims nothing, so it can neither attract another depot's calls nor keep a call from the other doors.
@@ -32,10 +33,11 @@ type door struct {
 
 func (x *Exchange) doorsOf(depot roster.Depot) []door {
 	if now := x.env.Uptime(); now >= x.doors.until {
-		owed := x.doors.owed
-		x.doors = doorIndex{map[roster.Depot][]door{}, map[uint32]node.Link{}, now + indexLife, map[node.Link]time.Duration{}}
-		x.index(x.cfg.Feed.Dependants(), true, owed)
-		x.index(x.cfg.Doors(), false, owed)
+		owed, dependants, doors := x.doors.owed, x.cfg.Feed.Dependants(), x.cfg.Doors()
+		life := max(indexLife, time.Duration(len(dependants)+len(doors))*lifePerLink)
+		x.doors = doorIndex{map[roster.Depot][]door{}, make(map[uint32]node.Link, len(x.doors.mobile)), now + life, map[node.Link]time.Duration{}}
+		x.index(dependants, true, owed)
+		x.index(doors, false, owed)
 	}
 	return x.doors.byDepot[depot]
 }

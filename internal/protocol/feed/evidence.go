@@ -229,7 +229,7 @@ func (sc *scout) seek() {
 
 // leavesLine reports whether a page for which no traffic waits is left to the depot's download, which will bring it too.
 func (sc *scout) leavesLine(p *peer) bool {
-	return sc.crosses(p) && !far(sc.State().Height(), p.Claim()) && sc.Yielding()
+	return sc.Yielding() && !far(sc.State().Height(), p.Claim()) && sc.crosses(p)
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.

@@ -370,9 +370,13 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.SendFork(&p.Peer)
 	}
 	f.board.Reconcile(&p.Peer, m.SyncSummary)
-	if m.Height > own.Height && p.Follow != 0 && len(p.inbox) == 0 {
+	switch {
+	case m.Height <= own.Height:
+	case p.Follow != 0 && len(p.inbox) == 0:
 		f.pull() // a source has nothing more on its way
-	} else if m.Height > own.Height {
+	case p.Roams:
+		f.wakeAt(0) // one pull serves them all
+	default:
 		f.pullSoon()
 	}
 }

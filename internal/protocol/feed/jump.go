@@ -34,7 +34,7 @@ func (pl *puller) fillFromDepot() {
 	var best *peer
 	for _, p := range pl.peers {
 		switch {
-		case !pl.inDepot(p) || !far(pl.State().Height(), p.Height):
+		case !far(pl.State().Height(), p.Height) || !pl.inDepot(p):
 		case p.asked || p.offer != nil:
 			return
 		case p.failures == 0 && (best == nil || p.Height > best.Height):

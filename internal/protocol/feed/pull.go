@@ -113,6 +113,10 @@ func (pl *puller) resume() {
 	}
 }
 
+// maxGuestClaims is how many mobile machines a relay weighs at once as sources. Thousands of them are ahead
+// of a relay that is slow, since each has another, and weighing them all would keep it behind.
+const maxGuestClaims = 4
+
 // pull asks one more source, if the scheduler chooses one.
 func (pl *puller) pull() {
 	pl.scout.seek()
@@ -125,11 +129,19 @@ func (pl *puller) pull() {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
 	var claims []fetch.Claim[*peer]
+	guests := 0
 	for _, p := range pl.peers {
 		pl.review(p)
 		// The scheduler knows of an offer already. Only a near one also keeps the next near source from being asked.
 		if p.Height <= own || p.offer != nil && p.offer.Way != fetch.Near {
 			continue
+		}
+		if p.Roams && !p.asked && p.offer == nil {
+			if guests >= maxGuestClaims {
+				continue
+			} else if now >= p.restUntil {
+				guests++
+			}
 		}
 		c := pl.claimOf(p)
 		c.Asked = c.Asked || p.offer != nil

@@ -14,7 +14,7 @@ import (
 func (st *station) Downloading() bool { return st.plan.Downloading(st.env.Uptime()) }
 
 // Yielding reports whether such a download will keep the uplink full for a while. Dials and rotations can wait for it.
-func (st *station) Yielding() bool { return st.Downloading() && st.needsOver(fetch.Patience) }
+func (st *station) Yielding() bool { return st.needsOver(fetch.Patience) && st.Downloading() }
 
 func (st *station) needsOver(d time.Duration) bool {
 	return slices.ContainsFunc(st.plan.Offers(), func(o *offer) bool { return o.Crossing() && st.plan.Left(o) > d })

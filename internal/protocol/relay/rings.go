@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,9 +50,12 @@ func (s *rings) review() {
 	}
 	dependants := s.feed.Dependants()
 	maps.DeleteFunc(s.parents, func(link node.Link, _ bool) bool { return !slices.Contains(dependants, link) || !s.isChild(link) })
+	parent := sync.OnceValue(func() bool { return slices.ContainsFunc(dependants, s.isChild) }) // a relay has thousands
 	for _, t := range s.ties {
-		report := wire.RingReport{Parent: slices.ContainsFunc(dependants, s.isChild), Relayed: t.deputed && len(s.doors.subtree()) > 0}
-		if t.below > 0 && t.answered && report != t.reported {
+		if t.below == 0 || !t.answered {
+			continue
+		}
+		if report := (wire.RingReport{Parent: parent(), Relayed: t.deputed && len(s.doors.subtree()) > 0}); report != t.reported {
 			t.reported = report
 			node.Send(t.link, &report)
 		}
