@@ -65,3 +65,6 @@ With all three, in one run, the relay served 2,978 a second of 3,000 offered, an
 
 **The aim of 250,000 packets a second is not shown, and gathering has no good figure.** That run delivered packets on five cores, to spare the relay waking idle ones. The flood filled those five,
 so both versions waited at 0.14 cores: 0.9.1 forwarded 3,070 and the new relay 8,852. That change to the load was undone. In one run each on four crowded cores, the new relay forwarded 42,717 of 65,613, and 0.9.1 all of 60,262. This was not traced.
+
+**A socket for each core broke an order that nobody had promised.** A relay sends its own requests to its public address and by loopback. The first copy had always won, and now either did.
+A ring that named the loopback address left the pair relayed, in three of four runs on a busy host. The relay now names its public address for its own requests.

@@ -19,7 +19,10 @@ func TestAPairBehindNATsGoesDirectAndItsTransferOutlivesEachPath(t *testing.T) {
 	}
 	server.startServer()
 	hub.awaitPath(server, ", direct")
+	// A relay asks itself at its own address and by loopback, and either copy may come first.
+	hub.run(`nft 'add table ip own; add chain ip own in { type filter hook input priority filter; ip saddr 10.0.0.2 udp dport 7413 drop; }'`)
 	hub.awaitPath(client, ", direct")
+	hub.run("nft delete table ip own")
 	core.run("systemctl stop meshlock-replica; systemctl stop meshlock-signer")
 
 	client.run("curl -sS http://%s/endless >stream 2>&1 &", server.meshAddress())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -170,9 +171,21 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	}
 	reply := &greeting.Reply{Name: x.cfg.Own().Name, Tag: b.ends[0].tag, Datagram: response}
 	if callee.way.carrier == nil {
-		reply.Callee = callee.way.origin.From
+		reply.Callee = x.outsideAddress(callee)
 	}
 	b.reply(reply)
+}
+
+// outsideAddress returns where the other end may reach an end directly. The relay's own requests may have come by loopback.
+func (x *Exchange) outsideAddress(end bridgeEnd) netip.AddrPort {
+	from, slot := end.way.origin.From, end.credential.Slot
+	if !from.Addr().IsLoopback() || slot != x.cfg.Own().Slot {
+		return from
+	}
+	if own, named := circuit.Named(x.cfg.Feed.Sight(), slot); named {
+		return netip.AddrPortFrom(own.Addresses[0].Addr(), from.Port())
+	}
+	return from
 }
 
 // endsFor returns the end that has a tag, and the other.

@@ -101,6 +101,6 @@ func (b *bridge) ringFor(ticket uint64, hints greeting.Hints) *wire.DatagramRing
 		hints |= greeting.DepotOnLinks
 	}
 	own := x.cfg.Own()
-	return &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: callee, Ticket: ticket}, Name: own.Name, From: caller.origin.From,
+	return &wire.DatagramRing{Ring: wire.Ring{Relay: own.Slot, Callee: callee, Ticket: ticket}, Name: own.Name, From: x.outsideAddress(b.ends[0]),
 		Call: greeting.Hinted(greeting.Unpadded(b.request.Datagram), hints)}
 }
