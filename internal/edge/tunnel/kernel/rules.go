@@ -124,6 +124,6 @@ func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, 
 	return nil
 }
 
-func (c config) excludes(ip netip.Addr) bool {
+func (c *config) excludes(ip netip.Addr) bool {
 	return slices.ContainsFunc(c.exclude, func(e netip.Prefix) bool { return e.Contains(ip) })
 }
