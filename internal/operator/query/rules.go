@@ -95,7 +95,7 @@ func (f outlook) depotCheck(current *rules.Set, fresh []string) func(depot strin
 		known[trust.FoldName(m.Before.Depot)] = true
 	}
 	return func(depot string) error {
-		if known[trust.FoldName(depot)] {
+		if known[trust.FoldName(depot)] || known[trust.UnknownDepot(trust.DepotOf(depot))] { // a recovery may have lost its name
 			return nil
 		}
 		return fmt.Errorf("no machine is in the depot %.70q; if that is no slip, pass it to --new-depot", depot)
