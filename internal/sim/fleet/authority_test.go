@@ -3,9 +3,11 @@ package fleet
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
@@ -145,5 +147,39 @@ func TestV6AKeptMachineStillTakesUpARotationFromBeforeTheRemoval(t *testing.T) {
 		f.Heal()
 		f.island(peer, unaware)
 		f.mustTalk("V6", peer, unaware)
+	})
+}
+
+func TestA7AMachineThatJoinedAtAnotherSignerFallsOnlyWithAStolenIssuer(t *testing.T) {
+	variants(t, mostlyOff, []string{"retired", "stolen", "stolen, and not yet sealed"}, func(f *fleet, how string) {
+		issuer, heir, peer := f.signers[1], f.signers[2], f.machines[0]
+		heard := f.censor(func(from, _ *sim.Node, message wire.Message) bool { // it seems away, and still votes, as the liar need not
+			_, health := message.(*wire.Health)
+			return health && from == issuer.Node
+		})
+		f.run(20 * time.Second)
+		m := f.mustJoin(func(*machine) {})
+		f.require(m.tunnel.own.Voucher != issuer.id, "the script: the issuer admitted %s", describe(m))
+		heard()
+		f.mustTalk("A7", peer, m)
+		if how == "retired" {
+			f.leapAtRest(func() { f.commitRetirement(issuer, heir) })
+			f.mustKnow(peer, m.slot(), f.newest().height)
+			f.mustTalk("A7", peer, m)
+			return
+		}
+		f.island(peer, m)
+		f.lieTo([]*machine{m}, f.nodes(), onlyAnnounce)
+		var removal trust.Denial
+		if f.leapAtRest(func() { removal = f.commitTheft(issuer, heir) }); how == "stolen" {
+			f.showBare(peer)
+		} else {
+			f.deny(removal, peer)
+		}
+		f.run(2 * journalTime)
+		for range 2 {
+			f.mustRefuse("A7", peer, m)
+			f.reboot(peer)
+		}
 	})
 }

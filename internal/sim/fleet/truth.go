@@ -103,6 +103,7 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		if _, taken := t.slots[slot]; taken || !slices.Contains(f.legitimate, a.Identity) {
 			f.fail("P1: %s was admitted to slot %d, unasked or over another machine", a.Name, slot)
 		}
+		f.checkBackers(u.Signer, &a)
 		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height, false, a.Backers}
 	case trust.KindRotate:
 		o, present := t.slots[u.Machine.Slot]
@@ -134,6 +135,19 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	case trust.KindChange:
 		t.revouch(u.Change.Revouches[item].Machine.Slot, u.Change.Revouches[item].Voucher)
 	default:
+	}
+}
+
+// checkBackers holds an admission to the signer whose token the machine was really given.
+func (f *fleet) checkBackers(voucher trust.SignerID, a *trust.Admission) {
+	for _, m := range f.machines {
+		if m.Key != a.Identity || m.issuer == nil || m.issuer.id == voucher {
+			continue
+		}
+		f.result.Counts["join at another signer"]++
+		if !slices.Equal(a.Backers.IDs(), []trust.SignerID{m.issuer.id}) {
+			f.fail("A7: %s joined on a token of %s, and has the backers %v", a.Name, m.issuer.Name, a.Backers.IDs())
+		}
 	}
 }
 
