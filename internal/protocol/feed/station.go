@@ -288,6 +288,9 @@ func (st *station) mate(p *peer) (is, known bool) {
 
 // inDepot reports whether a link is of the tree, and is thought not to cross the depot's uplink.
 func (st *station) inDepot(p *peer) bool {
+	if p.Roams {
+		return false
+	}
 	mate, known := st.mate(p)
 	return p.InTree() && (mate || !known && !p.far && !st.inAuthority(p))
 }
