@@ -25,6 +25,12 @@ A sync rewrites at least one page of 4 KiB. So one sync for each block costs 41 
 So a day costs 30 to 45 MB. The counter's spread is probably the kernel charging for a whole large folio, which was not confirmed. The two changes were not measured apart.
 Each revocation still costs up to four pages.
 
+## Power cuts
+
+Four real machines stood idle for 330 s, while another rotated. Each was then killed and lost its copy in memory.
+Those that had answered `status` or `fleet` came back at the head that they had reported. The other two came back one block lower, and with every server down they accepted the replaced key.
+One of those had passed the block on, which writes nothing. A refusal does write it (`TestAnIdleMachineStillRefusesAReplacedKeyAfterAPowerCut`).
+
 ## What would reach the target, and why it was not done
 
 | Option | Saves, computed | Cost |
