@@ -72,6 +72,8 @@ type lookout struct {
 	missed    question
 	misses    int
 	nextAskAt time.Duration
+	// triedPage is set once it has handed over a page unasked. That proves nothing if it lacks bindings that have changed.
+	triedPage bool
 }
 
 type question struct {
@@ -357,6 +359,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 		sc.moved(before)
 	}
 	if asked == nil {
+		p.triedPage = true
 		return
 	}
 	// A full answer may have had no room for all.

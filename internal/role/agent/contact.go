@@ -133,7 +133,7 @@ func (c *contact) Opened(link node.Link) {
 		c.agent.feed.Attach(link, feed.Patient)
 	}
 	if c.greeted && c.want.call.CalleeBehind() {
-		c.proveOwn(c.agent.self.since - 1)
+		c.proveOwn(c.agent.self.since-1, 0) // it has not said how far behind it is
 	}
 	c.advance()
 }
@@ -341,7 +341,7 @@ func (c *contact) judge() {
 	a.feed.Admitted(c.link)
 	if c.want == nil {
 		c.keepUntil = a.env.Uptime() + contactPatience + contactLinger // the dialler hangs up when it is done, or says why not
-		c.proveOwn(c.theirs.Height)
+		c.proveOwn(c.theirs.Height, c.theirs.Height)
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
@@ -383,11 +383,11 @@ func (c *contact) swapProofs() {
 	}
 }
 
-// proveOwn brings a machine at some height the page that has this one's credential, if that is newer. On a full line
+// proveOwn brings a machine between two heights the page that has this one's credential, if that is newer. On a full line
 // the other end must ask, since only it knows whether its depot is downloading the blocks.
-func (c *contact) proveOwn(theirs uint64) {
-	if a := c.agent; theirs < a.self.since && !a.feed.Choked(c.link, theirs, a.self.since) {
-		node.Send(c.link, feed.FrontFor(a.head, []uint32{a.ownSlot()}, theirs, theirs))
+func (c *contact) proveOwn(atMost, atLeast uint64) {
+	if a := c.agent; atMost < a.self.since && !a.feed.Choked(c.link, atMost, a.self.since) {
+		node.Send(c.link, feed.FrontFor(a.head, []uint32{a.ownSlot()}, atMost, atLeast))
 	}
 }
 

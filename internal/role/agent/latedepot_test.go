@@ -133,6 +133,19 @@ func TestAPeerThatIsAheadBringsTheProofOfItsCredential(t *testing.T) {
 	})
 }
 
+func TestACallersProofServesThoughTheCalleeHasMissedAdmissionsToo(t *testing.T) {
+	t.Parallel()
+	c := newLateCall(t)
+	c.depot("leeds", 3, nil) // which changes the bindings of the page
+	c.proofs = true
+	met := false
+	c.ahead.m.Reach(c.behind.address, func(_ agent.Peer, err error) { met = err == nil })
+	c.await(3*time.Second, "the call", func() bool { return met })
+	if c.asked > 0 {
+		t.Errorf("the callee had to ask %d times", c.asked)
+	}
+}
+
 func TestACallerWhoseProofComesAfterItHasSaidThatItIsNotReadyIsLetInAtBothEnds(t *testing.T) {
 	t.Parallel()
 	c := newLateCall(t)
