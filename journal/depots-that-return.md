@@ -53,6 +53,10 @@ The code of the head start is in [a patch](trials/head-start-for-a-page.patch).
 - The peer that is ahead sends its page unasked, unless the line is full. A callee sees the need in the caller's height, and a caller in the callee's answer to its datagram. That saves a round trip, and the second that blocks get as a head start.
 - A page takes no permit. Its permit was granted only while the depot had no download, and asked for only while it had one. A contact now does without the page only if its link has stood in a queue behind a download.
 
+A page that comes unasked leaves out its bindings, and so proved nothing to a machine that had missed admissions too. That machine then waited for its depot's download.
+A caller now sends the whole page, and a machine that has been handed one always asks for what it lacks. With `far-caller-waits-for-a-download` on 64 kbit/s, the call took 6.8 and 11.5 s, and now 4.2 s.
+The other way round it took 10 to 16 s, and now 4.3 s. That is the call's deadline of 1.5 s and six round trips. Over a path of 0.5 s or more the call still waits for the depot.
+
 The first version said nothing while a page was due. A caller that never answers then held the contact for 20 s, and two tests of the gate failed.
 
 The same host ran 0.9.1 and this code in turn, on eight quiet EPYC cores, with catching up in [one request](one-request.md) too. There were 2,000 machines running of 40,000, and 250 calls and 12 rotations a second.

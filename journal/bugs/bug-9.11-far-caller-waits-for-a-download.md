@@ -6,6 +6,6 @@
 
 **Fix.** A proof waits 20 ms at most for each machine in a lower slot of the depot. Only a large depot needs enough proofs to fill its line.
 
-**Tests.** `TestAContactsProofWaitsForADownloadOnlySoLong`. From outside: `far-caller-waits-for-a-download`, which now takes 3.7 s.
+**Tests.** `TestAContactsProofWaitsForADownloadOnlySoLong`. From outside: `far-caller-waits-for-a-download`, which now takes 1.6 to 4.2 s.
 
 **What is left.** Beyond a depot's first hundred machines such a call can still be late. Without any wait, their proofs kept a large depot from its heads: cause 4 of [9.1](bug-9.1-late-depot-never-catches-up.md).

@@ -3,6 +3,7 @@ package roster_test
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -172,5 +173,34 @@ func BenchmarkCatchingUp(b *testing.B) {
 				b.ReportMetric(float64(bytes)/1e6, "MB-sent")
 			}
 		})
+	}
+}
+
+// A jump takes some of the changes, and then patches or replaces the pages that still differ. Their widths may change at each step.
+func TestPagesCompleteARosterThatHasTakenOnlySomeChanges(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		old := edited(r, roster.Roster{}, 0, 1+r.IntN(3000), true)
+		next, draft := edited(r, old, r.IntN(400), r.IntN(300), true), old.Edit()
+		_ = draft.Apply(slices.DeleteFunc(slices.Collect(next.Differing(old)), func(roster.Change) bool { return r.IntN(100) == 0 }), next.Slots())
+		base, pages := draft.Finish(), make([][]byte, next.Pages())
+		for i := range next.Pages() {
+			if i < base.Pages() && base.PageHash(i) == next.PageHash(i) {
+				continue
+			}
+			if pages[i] = next.Page(i); i < base.Pages() && base.PageBytes(i) == len(pages[i]) {
+				sums := [roster.PageSumsBytes]byte(roster.PageSums(base.Page(i)))
+				if _, err := roster.Patched(base.Page(i), roster.PatchFor(pages[i], &sums)); err != nil {
+					t.Fatalf("seed %d, the patch of page %d: %v", seed, i, err)
+				}
+			}
+		}
+		draft = base.Edit()
+		if err := draft.SetPages(0, pages); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if table, err := draft.FinishPages(next.Slots()); err != nil || table.Root() != next.Root() {
+			t.Fatalf("seed %d: the roster is wrong: %v", seed, err)
+		}
 	}
 }

@@ -1,12 +1,14 @@
 package feed_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -73,5 +75,35 @@ func TestFalseChangesCostOnlyTime(t *testing.T) {
 		if requests := w.requestsToJump(source, old, alter); requests == 1 {
 			t.Errorf("%s: the entries were taken as they came", name)
 		}
+	}
+}
+
+// A machine may pull again while the answer to its first pull is on its way. The source then drops the head of that answer.
+func TestASourceThatHasMovedOnToALaterPullIsNotCalledFalse(t *testing.T) {
+	w, old := scattered(t)
+	var log strings.Builder
+	w.LogTo = &log
+	source, n, declined := w.source(), w.add(old), 0
+	link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Changed:
+			if declined == 0 {
+				node.Send(link, &wire.Pull{After: w.State.Height(), Mode: wire.PullBlocks})
+			}
+			return false
+		case *wire.Blocks:
+			return false
+		case *wire.Pages:
+			if len(m.Pages) == 0 {
+				declined++
+			}
+		}
+		return true
+	}
+	n.Feed.Attach(link, feed.Upstream)
+	w.awaitHead(n, 5*time.Second)
+	if declined == 0 || strings.Contains(log.String(), "refused") {
+		t.Errorf("the source declined %d times, and the log has:\n%s", declined, &log)
 	}
 }

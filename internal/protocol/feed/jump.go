@@ -137,6 +137,11 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 	if j == nil || j.request == nil {
 		return
 	}
+	if m, is := answer.(*wire.Pages); is && len(m.Pages) == 0 { // it has dropped that head for a later pull, or its link is full
+		pl.rest(p)
+		pl.pullSoon()
+		return
+	}
 	if err := j.take(answer); err != nil {
 		pl.failed(p, err)
 		return
