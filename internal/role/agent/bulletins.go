@@ -84,10 +84,26 @@ func (b *bulletins) look() {
 		}
 	}
 	switch {
-	case a.relay != nil && a.relay.Presence() == relay.Mobile: // the networks that it passes through are no news
-		tell(wire.Site{Mobile: true})
+	case a.relay != nil && a.relay.Presence() == relay.Mobile:
+		b.lookAlone(tell)
 	case a.relay == nil && b.site.Signed.Site.Mobile: // it has yet to look
 	case a.relay == nil || !a.moving.mayBeMobile():
 		a.cfg.Locate(tell)
 	}
+}
+
+// lookAlone is look for a mobile machine. A site's only machine is one too if it is behind NAT, and a wait must
+// not excuse that. So a machine says that it is mobile only once it has left its site, and until it has moved for good.
+func (b *bulletins) lookAlone(tell func(wire.Site)) {
+	m, signed := &b.agent.moving, b.site.Signed.Site
+	if movedForGood := m.hasLoggedAddress() && m.hasStayed(); signed.Mobile && !movedForGood { // the networks that it passes through are no news
+		tell(signed)
+		return
+	}
+	b.agent.cfg.Locate(func(site wire.Site) {
+		if !m.hasLoggedAddress() && (site != signed || site == wire.Site{}) {
+			site = wire.Site{Mobile: true}
+		}
+		tell(site)
+	})
 }

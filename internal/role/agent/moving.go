@@ -71,10 +71,16 @@ func (m *moving) toLog() netip.AddrPort {
 	switch a := m.agent; {
 	case m.isNamed() || a.relay.Presence() != relay.Mobile:
 		return m.address()
-	case a.env.Uptime()-a.roaming.since >= stayedFor:
+	case m.hasStayed():
 		return a.roaming.address
 	}
 	return netip.AddrPort{}
+}
+
+func (m *moving) hasStayed() bool { return m.agent.env.Uptime()-m.agent.roaming.since >= stayedFor }
+
+func (m *moving) hasLoggedAddress() bool {
+	return m.usable(m.agent.self.credential.Address.Addr()).IsValid()
 }
 
 func (m *moving) usable(ip netip.Addr) netip.Addr {

@@ -121,6 +121,9 @@ func (r *roaming) rejoin() {
 	a.relay.Moved()
 	a.rejoin(append(r.peers, a.peers.Clear(errNewNetwork)...))
 	r.peers = nil
+	if a.relay.Presence() == relay.Mobile { // it may have left its site only now
+		a.bulletins.review()
+	}
 }
 
 // rejoin holds all traffic until others have said what the machine missed, and calls its former peers meanwhile.
