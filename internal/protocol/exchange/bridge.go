@@ -123,7 +123,15 @@ func (b *bridge) insist() {
 		if !x.hasUDP(callee) { // the callee may have answered, and have yet to find out that it has no UDP
 			b.ringOnLinks()
 		}
+		b.awaitDoors()
 	})
+}
+
+// awaitDoors spares the caller the wait for its next copy, whose pauses have grown long by the time that a depot is back.
+func (b *bridge) awaitDoors() {
+	if b.ring.tryNewDoors() {
+		b.unlessAnswered(longestAnswer, b.awaitDoors)
+	}
 }
 
 // ringOnLinks tells the callee to answer on a link.

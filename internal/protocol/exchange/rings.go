@@ -20,6 +20,8 @@ type sentRing struct {
 	// It was last sent at an uptime, and first on these links.
 	at    time.Duration
 	links []node.Link
+	// tried has every link that has got it.
+	tried []node.Link
 	// charged says that its repeat has counted against the depot's allowance.
 	charged bool
 }
@@ -57,6 +59,20 @@ func (r *sentRing) repeat() {
 	r.send(x.doorsTo(callee), true)
 }
 
+// tryNewDoors sends the ring on the links that a depot has made since it fell silent, as it does after a change of line.
+// It reports whether the depot is still silent.
+func (r *sentRing) tryNewDoors() bool {
+	x := r.exchange
+	if slices.ContainsFunc(r.tried, func(link node.Link) bool { return x.heardSince(link, r.at) }) || x.cfg.Own() == nil || x.atHome(r.ring.Route().Callee) {
+		return false
+	}
+	if doors := those(x.doorsTo(r.ring.Route().Callee), func(d door) bool { return !slices.Contains(r.tried, d.link) }); len(doors) > 0 {
+		r.at = x.env.Uptime()
+		r.send(doors, true)
+	}
+	return true
+}
+
 // answered follows the callee's first word by UDP. A repeat that is answered at once was needed, and costs the depot's allowance nothing.
 func (r *sentRing) answered() {
 	x, callee := r.exchange, r.ring.Route().Callee
@@ -83,6 +99,7 @@ func (r *sentRing) send(doors []door, signed bool) (links []node.Link) {
 		d.link.Send(frame)
 		links = append(links, d.link)
 	}
+	r.tried = append(r.tried, links...)
 	return links
 }
 

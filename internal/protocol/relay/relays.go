@@ -57,7 +57,9 @@ func (r *Relay) watchRelays(firstDoor bool) {
 		r.watchRelay(pingTime) // no beat from outside would show that the depot's NAT has lost its links
 	case r.replicaSaid == Reachable || !firstDoor && r.count((*tie).leadsUp) > 0 || source == nil:
 	case source.far: // whose beat is too slow to show a change of line
-		r.watchRelay(relayQuiet)
+		if t := r.watchRelay(relayQuiet); t != nil && t.pingedAt > t.heard() && t.testedAt <= t.pingedAt && r.reached(t.pingedAt+moment+r.slack) {
+			r.testRelays()
+		}
 	case source.replica():
 		// A relay that has lost power cannot tell the depot so. High ranks may be many on one line, and have a slower beat.
 		r.watchRelay(max(relayQuiet, time.Duration(source.beat)*time.Second))
@@ -69,12 +71,16 @@ func (r *Relay) shutIn() bool {
 	return r.count(func(t *tie) bool { return t.supplies() && (t.replica() || t.far) }) == 0
 }
 
-// watchRelay asks one relay for a sign of life whenever that has been silent for some time.
-func (l *Links) watchRelay(limit time.Duration) {
+// watchRelay asks one relay for a sign of life whenever that has been silent for some time. It returns that link, or nil.
+func (l *Links) watchRelay(limit time.Duration) *tie {
 	first := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.answered })
-	if first >= 0 && l.reached(l.ties[first].heard()+limit) {
+	if first < 0 {
+		return nil
+	}
+	if l.reached(l.ties[first].heard() + limit) {
 		l.ties[first].ping()
 	}
+	return l.ties[first]
 }
 
 // testRelays follows the silence or the loss of a link to a replica or a relay. The depot may have changed
@@ -96,6 +102,7 @@ func (t *tie) test() {
 	if !owed() {
 		return
 	}
+	t.testedAt = began
 	l.env.Knock(t.address, func(listening bool) {
 		l.env.After(moment+2*(l.env.Uptime()-began)+l.slack, func() {
 			if listening && owed() && t.heard() < began {

@@ -41,8 +41,8 @@ type tie struct {
 	wanted bool
 	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.
 	since, hedge, pingedAt time.Duration
-	// askedAt is when it was last asked for a sign of life that has no deadline.
-	askedAt time.Duration
+	// askedAt is when it was last asked for a sign of life that has no deadline, and testedAt when its address was last knocked at.
+	askedAt, testedAt time.Duration
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int

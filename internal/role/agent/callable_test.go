@@ -189,7 +189,7 @@ func TestASmallDepotThatFollowsAnotherStaysCallableWhenItChangesItsLine(t *testi
 		}
 		w.world.Run(time.Duration(moment) * 800 * time.Millisecond)
 		shop.nat.ChangeLine()
-		if gap := w.stream(caller, shop, 10*time.Second); gap > 7*time.Second {
+		if gap := w.stream(caller, shop, 10*time.Second); gap > 5*time.Second {
 			t.Errorf("no reply for %v", gap)
 		}
 	}
