@@ -15,7 +15,7 @@ So any one sign of a site settles a machine, and only a relay's word makes it mo
 | It reaches no parent | That is also true of the last machine on at night, and of a depot's second site. A laptop does reach a public depot. |
 | It remembers the LAN on which it last had company | That needs a file, and a new router would make a whole depot mobile. |
 | A relay sees it on another line than the doors | A depot may have two lines, or only handhelds. |
-| **Chosen:** the roster's subnets, then a probe that shows whether a NAT lies between, then a relay's knock | A site's only machine behind NAT still looks like a handheld. Nothing can tell those apart. |
+| **Chosen:** the roster's subnets, then a probe that shows whether a NAT lies between, then a relay's knock | A site's only machine behind NAT still looks like a handheld. So it signs its site until it has moved, and a wait does not excuse it. |
 
 A renumbered depot would have stayed mobile for good, since nobody is where the roster says. So a relay names the machines that share its view of a line, and they probe each other.
 
@@ -58,4 +58,6 @@ The aim was 250. The host's other tenants took processor time in every run, so t
 - **A resting machine missed its own end,** since a relay serves nobody after the block that ends them. A wave that changes the machine's entry now wakes it.
 - **Each new network cost two dials to each relay,** because both the survey and the move began the links afresh.
 - **A stale machine tried only a relay's first address,** and so went to a replica although a relay had the news. The first test checked only P2's minute, and passed without that step.
-- **A small depot that follows another** needed 10 s or more to be callable after a change of line. Its root now watches a relay, which takes up to 5.6 s in the simulation. Watching every 2 s in place of 3 gained nothing, since the caller's pauses then decide.
+- **A small depot that follows another** needed 10 s or more to be callable after a change of line. Watching a relay brought that to 5.6 s in the simulation. Watching every 2 s in place of 3 gained nothing, and nor did testing a silent relay after 0.3 s in place of 1.5, since the caller's pauses then decide. With the earlier test, and a relay that rings a silent depot's new links unasked, the worst of 40 changes took 4.3 s.
+- **Packets reached a revoked peer where the relays were blocked or frozen.** A survey ended after 2 s, and the replicas were tried after 3. A freeze made it worse, since late timers then put off the whole search. With real processes, about 220 packets passed in 2 s.
+- **A resting machine trusted links that its carrier had dropped,** and so called a revoked peer. A new contact now waits for the answer to a pulse, which leaves together with the call.

@@ -78,10 +78,29 @@ func (r *Relay) Relocate(address netip.AddrPort) {
 }
 
 // Stir is for a machine that is about to have traffic. Its relays pass on what they hold, and then every wave.
-func (r *Relay) Stir() {
-	m := &r.mobility
-	if m.awakeUntil = r.env.Uptime() + pulseEvery/2; m.gait == wire.Resting {
-		m.pulse()
+// Its carrier may have dropped those links while it rested, so it is not Surveyed until one answers. Retry is as for Survey.
+func (r *Relay) Stir(retry func()) {
+	m, now := &r.mobility, r.env.Uptime()
+	if m.awakeUntil = now + pulseEvery/2; m.gait != wire.Resting {
+		return
+	}
+	if r.survey == nil && m.count(func(t *tie) bool { return t.answered && t.link.Silence() < pingTime }) == 0 {
+		r.survey = &survey{retry: retry, since: now, doubted: slices.Clone(m.ties)}
+	}
+	m.pulse()
+}
+
+// hurry is for traffic that waits on a survey. That may end before the machine would have given its relays up, so it asks the replicas first.
+func (m *mobility) hurry(s *survey) {
+	if m.presence == Settled {
+		return
+	}
+	if len(s.doubted) > 0 {
+		m.TestWayOut()
+	}
+	reaches := func(t *tie) bool { return t.roams && t.opened && !slices.Contains(s.doubted, t) }
+	if s.begun && m.env.Uptime() >= s.until-surveyLimit+relaysLead && m.count(reaches) == 0 {
+		m.search.guessReplicas(routine, true)
 	}
 }
 
@@ -267,6 +286,9 @@ func (m *mobility) quiet() bool {
 
 // heard takes a relay's word.
 func (m *mobility) heard(from *tie, bearings *wire.Bearings) {
+	if s := m.survey; s != nil && slices.Contains(s.doubted, from) {
+		m.endSurvey(s)
+	}
 	if !from.roams || m.presence == Settled {
 		return
 	}

@@ -7,11 +7,13 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// A survey follows a start or a wake, when the machine cannot tell whether what it
-// holds is old. A source has answered once the machine has all that it claims.
+// A survey follows a start, a wake or a mobile machine's rest, when the machine cannot tell whether
+// what it holds is old. A source has answered once the machine has all that it claims.
 type survey struct {
 	answered []*tie
 	retry    func()
+	// doubted are the links that a mobile machine kept through its rest. If one still works, it has missed nothing.
+	doubted []*tie
 	// begun is set once it has reached anything, which starts its time.
 	begun, resting bool
 	since, until   time.Duration
@@ -74,13 +76,15 @@ func (r *Relay) startSurvey() {
 		r.search.budget = newBudget() // what it spent went nowhere
 		r.env.Post(func() { r.startAfresh(func(t *tie) bool { return t.untouched() && t.since < now }) })
 	}
-	r.env.After(surveyLimit, func() {
-		if r.survey == s {
-			r.survey = nil
-			r.feed.SetUnsure(false)
-			s.retry()
-		}
-	})
+	r.env.After(surveyLimit, func() { r.endSurvey(s) })
+}
+
+func (r *Relay) endSurvey(s *survey) {
+	if r.survey == s {
+		r.survey = nil
+		r.feed.SetUnsure(false)
+		s.retry()
+	}
 }
 
 // Surveyed reports whether traffic with a peer need wait no longer. If it must, more machines are asked.
@@ -98,9 +102,13 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	}
 	// Links that are up will answer once the machine has caught up with them, and more links would only slow that.
 	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() || t.use == quiet })
-	wait := s.since + moment + r.slack - r.env.Uptime() // for its parents to take their links
+	wait := s.since + moment - r.env.Uptime() // for its parents to take their links
+	if r.Presence() == Settled {              // any other's timers are late after each sleep, and the slack would outlast the survey
+		wait += r.slack
+	}
 	if wait <= 0 {
 		wait = moment
+		r.mobility.hurry(s)
 		if !r.enough(up, peer) {
 			r.search.begin(answers).waits = func() bool { return r.survey == s && !r.enough(s.answered, peer) }
 		}
@@ -132,7 +140,7 @@ func (r *Relay) enough(answered []*tie, peer trust.PublicKey) bool {
 func (r *Relay) collect() (news bool) {
 	for _, t := range r.ties {
 		same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
-		if s := r.survey; s != nil && r.feed.Vouches(t.link) && !slices.ContainsFunc(s.answered, same) {
+		if s := r.survey; s != nil && r.feed.Vouches(t.link) && !slices.ContainsFunc(s.answered, same) && !slices.Contains(s.doubted, t) {
 			s.answered, news = append(s.answered, t), true
 			r.feed.SetUnsure(false)
 		}

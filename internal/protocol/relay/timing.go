@@ -84,6 +84,8 @@ const (
 	restingBeat = 60
 	// A machine that may be mobile gives its relays bearingsTime to say so, before it dials a replica.
 	bearingsTime = 1500 * time.Millisecond
+	// One whose traffic waits gives them relaysLead to take a link, which leaves a replica most of surveyLimit.
+	relaysLead = 2 * moment
 )
 
 // Datagrams.

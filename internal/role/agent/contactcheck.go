@@ -21,7 +21,7 @@ func (c *contact) ready() error {
 func (a *Agent) answered(began time.Duration) {
 	if a.ready() == nil {
 		a.wake.look()
-		a.relay.Stir()
+		a.relay.Stir(a.reconsider)
 		a.relay.Answered(began)
 	}
 }

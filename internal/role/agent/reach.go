@@ -195,6 +195,9 @@ func (a *Agent) wantFor(slot uint32, host roster.Host) (*want, error) {
 		w.host = cmp.Or(host, w.host)
 		return w, nil
 	}
+	if a.ready() == nil {
+		a.relay.Stir(a.reconsider)
+	}
 	w := &want{agent: a, slot: slot, host: host, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
 	return w, a.addWant(w)
 }
