@@ -49,6 +49,12 @@ type givenKey struct {
 	at      record.Time
 }
 
+// A way is where the datagrams for a stand-in go.
+type way struct {
+	to  netip.AddrPort
+	tag lane.Tag
+}
+
 // A tappedTunnel tells which session carried each payload. It reads that off the wire, and takes neither
 // the agent's word nor the tunnel's: a handshake message has a MAC under its addressee's key, and
 // gives the session a number, which WireGuard leaves in front of each packet that it decrypts.
@@ -62,6 +68,8 @@ type tappedTunnel struct {
 	ownKeys  []givenKey
 	peerKeys map[netip.AddrPort][]givenKey
 	current  map[netip.Addr]trust.NodeKey
+	// standIns only says which keys to try first.
+	standIns map[way]noted[netip.AddrPort]
 	// sessions goes by this end's numbers. asked has its own key in each initiation that came, by the caller's.
 	sessions map[uint32]noted[session]
 	asked    map[uint32]noted[trust.NodeKey]
@@ -139,6 +147,7 @@ func (t *tappedTunnel) RemovePeer(address netip.Addr) {
 func (t *tappedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
 	paths = slices.Clone(paths)
 	for i, path := range paths {
+		t.noteWay(way{path.To, path.Tag}, standIn)
 		paths[i].Carry = func(datagrams [][]byte) {
 			for _, datagram := range datagrams {
 				if isHandshake(datagram) {
@@ -149,6 +158,15 @@ func (t *tappedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
 		}
 	}
 	t.Tunnel.SetPaths(standIn, paths)
+}
+
+func (t *tappedTunnel) noteWay(by way, standIn netip.AddrPort) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.standIns == nil {
+		t.standIns = map[way]noted[netip.AddrPort]{}
+	}
+	t.standIns[by] = noted[netip.AddrPort]{standIn, t.now()}
 }
 
 // Deliver taps the handshakes that come on such a link.
@@ -187,6 +205,7 @@ func (t *tappedTunnel) forgetOld() {
 			delete(t.peerKeys, endpoint)
 		}
 	}
+	maps.DeleteFunc(t.standIns, func(_ way, s noted[netip.AddrPort]) bool { return s.at < oldest && t.peerKeys[s.value] == nil })
 	maps.DeleteFunc(t.sessions, func(_ uint32, s noted[session]) bool { return s.at < oldest })
 	maps.DeleteFunc(t.arrived, func(_ packetID, from noted[netip.AddrPort]) bool { return from.at < oldest })
 	maps.DeleteFunc(t.asked, func(_ uint32, key noted[trust.NodeKey]) bool { return key.at < oldest })
@@ -216,17 +235,27 @@ func addresseeOf(message []byte, candidates []givenKey) (trust.NodeKey, bool) {
 	return trust.NodeKey{}, false
 }
 
+// peerFor tries the likely keys first. Trying all those of a busy server would stop its tunnel for many milliseconds.
+func (t *tappedTunnel) peerFor(message []byte, to netip.AddrPort) (trust.NodeKey, bool) {
+	var standby netip.AddrPort
+	for _, likely := range []netip.AddrPort{to, t.standIns[way{to, lane.TagOf(message)}].value, standby} {
+		if peer, found := addresseeOf(message, t.peerKeys[likely]); found {
+			return peer, true
+		}
+	}
+	for _, elsewhere := range t.peerKeys { // a peer may call from another address, as a clone does
+		if peer, found := addresseeOf(message, elsewhere); found {
+			return peer, true
+		}
+	}
+	return trust.NodeKey{}, false
+}
+
 func (t *tappedTunnel) sent(message []byte, to netip.AddrPort) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.forgetOld()
-	peer, found := addresseeOf(message, t.peerKeys[to])
-	for _, elsewhere := range t.peerKeys { // a peer may call from another address, as a clone does
-		if found {
-			break
-		}
-		peer, found = addresseeOf(message, elsewhere)
-	}
+	peer, found := t.peerFor(message, to)
 	if !found {
 		return
 	}
