@@ -47,6 +47,7 @@ Seeds 10110, 10111 and 10170 had the default sizes. The others had one round of 
 | 10150 | af99e1b1 | rules, power, clocks, fork | 229,251 | 1: a depot's lost name |
 | 10160 | b0c44287 | power, clocks, ends, tokens, crowd | 214,875 | 0 |
 | 10170 | b0c44287 | | 159,991 | 0 |
+| 10180 | 3996ac9d | rules, power, clocks, fork, ends, tokens, crowd | 342,955 | 0 |
 
 Seeds 10100, 10101 and 10120 were stopped with no verdict, because five networks shared four cores.
 
