@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/fetch"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -69,4 +70,26 @@ func TestStallingSourcesCannotKeepANodeFromAnHonestOne(t *testing.T) {
 			w.awaitHead(victim, 3*time.Second)
 		})
 	}
+}
+
+// guestHost takes whoever dials it for a mobile machine, as a relay does.
+type guestHost struct{ *feedtest.Node }
+
+func (h guestHost) Received(link node.Link, message wire.Message) {
+	if h.Node.Received(link, message); !h.Feed.Roams(link) {
+		h.Feed.ServeMobile(link, false)
+	}
+}
+
+// A relay weighs only a few of its mobile machines at once, so they must take turns.
+func TestSilentMobileMachinesCannotKeepARelayBehindForGood(t *testing.T) {
+	const silent = 200
+	w := newWorld(t, 10)
+	relay := feedtest.Add(w.World, netip.MustParseAddrPort("127.7.0.1:1"), trust.PublicKey{1}, w.State, func(n *feedtest.Node, env node.Env) { env.Accept(guestHost{n}) })
+	w.rotate(3)
+	honest := w.source()
+	w.stall(relay, silent, nil)
+	w.Run(time.Second)
+	honest.Link(relay, feed.Visit)
+	w.awaitHead(relay, (silent+1)*fetch.Hedge)
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -117,6 +118,28 @@ func (pl *puller) resume() {
 // of a relay that is slow, since each has another, and weighing them all would keep it behind.
 const maxGuestClaims = 4
 
+// bestGuests returns the mobile machines that the scheduler would ask first, so that those which fail cannot keep the places.
+func (pl *puller) bestGuests() (best []*peer) {
+	now, own := pl.env.Uptime(), pl.State().Height()
+	for _, p := range pl.peers {
+		if !p.unaskedGuest() || p.Height <= own {
+			continue
+		}
+		at := len(best)
+		for ; at > 0; at-- {
+			q := best[at-1]
+			if cmp.Or(cmp.Compare(max(now, p.restUntil), max(now, q.restUntil)), p.failures-q.failures, cmp.Compare(q.delivered, p.delivered)) >= 0 {
+				break
+			}
+		}
+		best = slices.Insert(best, at, p)
+		best = best[:min(len(best), maxGuestClaims)]
+	}
+	return best
+}
+
+func (p *peer) unaskedGuest() bool { return p.Roams && !p.asked && p.offer == nil }
+
 // pull asks one more source, if the scheduler chooses one.
 func (pl *puller) pull() {
 	pl.scout.seek()
@@ -129,19 +152,15 @@ func (pl *puller) pull() {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
 	var claims []fetch.Claim[*peer]
-	guests := 0
+	guests := pl.bestGuests()
 	for _, p := range pl.peers {
 		pl.review(p)
 		// The scheduler knows of an offer already. Only a near one also keeps the next near source from being asked.
 		if p.Height <= own || p.offer != nil && p.offer.Way != fetch.Near {
 			continue
 		}
-		if p.Roams && !p.asked && p.offer == nil {
-			if guests >= maxGuestClaims {
-				continue
-			} else if now >= p.restUntil {
-				guests++
-			}
+		if p.unaskedGuest() && !slices.Contains(guests, p) {
+			continue
 		}
 		c := pl.claimOf(p)
 		c.Asked = c.Asked || p.offer != nil
