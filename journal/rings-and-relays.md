@@ -64,7 +64,11 @@ A profile of forwarding has 80% of its time in the kernel, so only fewer crossin
 With all three, in one run, the relay served 2,978 a second of 3,000 offered, and 2,865 of 9,000. `relay-collapses-in-a-rush` passed, at 2,000 in every second. The three were not measured apart.
 
 **The aim of 250,000 packets a second is not shown, and gathering has no good figure.** That run delivered packets on five cores, to spare the relay waking idle ones. The flood filled those five,
-so both versions waited at 0.14 cores: 0.9.1 forwarded 3,070 and the new relay 8,852. That change to the load was undone. In one run each on four crowded cores, the new relay forwarded 42,717 of 65,613, and 0.9.1 all of 60,262. This was not traced.
+so both versions waited at 0.14 cores: 0.9.1 forwarded 3,070 and the new relay 8,852. That change to the load was undone. In one run each on four crowded cores, the new relay forwarded 42,717 of 65,613, and 0.9.1 all of 60,262.
+
+**That loss was the load's error.** In its first 20 s a callee answers a packet of an unknown session with a small recall. The load counted those as offered, and counted what was forwarded in bytes.
+Counters in the relay showed that it sent on all that it read. The load now waits for the recalls to end. In three floods of 2 s from 1,000 callers, on five crowded cores, the relay then passed over 99% of 173,000 to 204,000 packets, and its sockets dropped none.
+0.9.1, whose callees send no recalls, passed 47 to 56% of 165,000 to 188,000. So the gathering stays. The packets a second in the table may include some recalls' bytes.
 
 **A socket for each core broke an order that nobody had promised.** A relay sends its own requests to its public address and by loopback. The first copy had always won, and now either did.
 A ring that named the loopback address left the pair relayed, in three of four runs on a busy host. The relay now names its public address for its own requests.
