@@ -3,7 +3,6 @@ package hosts
 import (
 	"strconv"
 	"testing"
-	"time"
 )
 
 func TestPingWhyAndDoctorNameTheCauseOfAFailedCall(t *testing.T) {
@@ -67,16 +66,10 @@ func TestARelayCountsAndLimitsWhatEachMachineSends(t *testing.T) {
 	}
 	const allowed = 3_000_000 + 256<<10 // for three seconds, and a burst
 	for _, way := range []string{"UDP", "TLS"} {
-		// A host that is short of processor time may need several transfers to reach the limit. None may pass it.
-		for deadline, limited := time.Now().Add(patience), false; !limited; {
-			passed, dropped := metric("passed_bytes_total"), metric("over_limit_bytes_total")
-			got := must(strconv.Atoi(client.run("(curl -s --max-time 3 http://%s/endless || true) | wc -c", leeds[0].meshAddress())))
-			limited = got >= allowed/10 && metric("over_limit_bytes_total") > dropped
-			if got > allowed || metric("passed_bytes_total") < passed+float64(got) || !limited && time.Now().After(deadline) {
-				t.Fatalf("by %s, %d bytes came, and the relay counts %v passed and %v dropped", way, got, metric("passed_bytes_total"), metric("over_limit_bytes_total"))
-			} else if !limited {
-				t.Logf("by %s, only %d bytes came", way, got)
-			}
+		passed, dropped := metric("passed_bytes_total"), metric("over_limit_bytes_total")
+		got := must(strconv.Atoi(client.run("(curl -s --max-time 3 http://%s/endless || true) | wc -c", leeds[0].meshAddress())))
+		if got > allowed || got < allowed/10 || metric("passed_bytes_total") < passed+float64(got) || metric("over_limit_bytes_total") == dropped {
+			t.Errorf("by %s, %d bytes came, and the relay counts %v passed and %v dropped", way, got, metric("passed_bytes_total"), metric("over_limit_bytes_total"))
 		}
 		client.fetchesFrom(leeds[1])
 		s.hosts["york"].run("nft insert rule ip router through meta l4proto udp drop")

@@ -51,6 +51,48 @@ func TestColdPairsMeetInDatagramsWithTheCoordinatorDead(t *testing.T) {
 	}
 }
 
+// Each takes one leg more than a call to a door: the step from the door to the callee.
+func TestAColdCallToAMachineThatIsNoDoor(t *testing.T) {
+	t.Parallel()
+	for caller, c := range map[string]struct {
+		path string
+		legs time.Duration
+	}{"public": {"direct", 5}, "random": {"relayed", 7}} {
+		w := newWAN(t, 1, 2)
+		nat := sim.NewNAT(netip.MustParseAddr("192.0.2.99"))
+		nat.RandomPorts = true
+		a, b := w.leaf("leeds", caller), w.depot("york", 12, nat)[11]
+		w.replica.Crash()
+		began := w.world.Elapsed()
+		w.flows(a, b, 8*roundTrip, c.path)
+		if took := b.added - began; took != c.legs*oneWay {
+			t.Errorf("the contact from %s took %v", caller, took)
+		}
+	}
+}
+
+// An Answer is larger than a Call without its padding, so only a ring may bring one.
+func TestACallWithoutItsPaddingDrawsNoAnswer(t *testing.T) {
+	w := newWAN(t, 1, 0)
+	a, b := w.leaf("leeds", "public"), w.leaf("york", "public")
+	stranger, got := w.outsider()
+	var call []byte
+	var callee netip.AddrPort
+	w.passes = func(from *site, to netip.AddrPort, datagram []byte) bool {
+		if lane.TypeOf(datagram) == lane.Call {
+			call, callee = slices.Clone(datagram), to
+		}
+		return from != a
+	}
+	w.stream(a, b, roundTrip)
+	for i, datagram := range [][]byte{greeting.Unpadded(call), call} {
+		stranger.Send(callee, datagram)
+		if w.world.Run(2 * roundTrip); len(*got) != i {
+			t.Fatalf("a Call of %d bytes drew %d answers", len(datagram), len(*got))
+		}
+	}
+}
+
 func TestAnEndWithoutUDPIsReachedOnLinks(t *testing.T) {
 	w := newWAN(t, 2, 1)
 	mute, easy, public := w.leaf("leeds", "no UDP"), w.leaf("york", "easy"), w.leaf("centre", "public")
