@@ -33,9 +33,8 @@ func numbered(tag lane.Tag, caller, n int) []byte {
 	return b
 }
 
-// Each round fits the sockets' buffers, so nothing may be lost however slow the host is.
-func TestManyCallersPacketsArriveWholeAndInOrderUntilTheirRoutesEnd(t *testing.T) {
-	const callers, rounds, burst, servers = 48, 40, 4, 3
+// openInNamespace moves the test into a network of its own, with a Forwarder.
+func openInNamespace(t *testing.T) *Forwarder {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
@@ -47,25 +46,33 @@ func TestManyCallersPacketsArriveWholeAndInOrderUntilTheirRoutesEnd(t *testing.T
 	if out, err := exec.Command("ip", "link", "set", "lo", "up", "mtu", "1400").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	listen := func() (*net.UDPConn, netip.AddrPort) {
-		socket, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7413})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { socket.Close() })
-		return socket, socket.LocalAddr().(*net.UDPAddr).AddrPort()
-	}
 	f := New(new(publicHost))
-	defer f.Close()
+	t.Cleanup(f.Close)
 	if err := f.Open([]uint16{7413}, lane.Events{}); err != nil {
 		t.Fatal(err)
 	}
+	return f
+}
+
+func callRelay(t *testing.T) (*net.UDPConn, netip.AddrPort) {
+	socket, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7413})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	return socket, socket.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+// Each round fits the sockets' buffers, so nothing may be lost however slow the host is.
+func TestManyCallersPacketsArriveWholeAndInOrderUntilTheirRoutesEnd(t *testing.T) {
+	const callers, rounds, burst, servers = 48, 40, 4, 3
+	f := openInNamespace(t)
 
 	// The receivers after the servers are gone: a closed port, and an address without a route.
 	var receivers []netip.AddrPort
 	var sinks, sources []*net.UDPConn
 	for range servers {
-		socket, address := listen()
+		socket, address := callRelay(t)
 		sinks, receivers = append(sinks, socket), append(receivers, address)
 	}
 	for _, gone := range []string{"127.0.0.1:9", "198.51.100.1:9"} {
@@ -73,7 +80,7 @@ func TestManyCallersPacketsArriveWholeAndInOrderUntilTheirRoutesEnd(t *testing.T
 	}
 	near, far := func(c int) lane.Tag { return lane.Tag(1 + c) }, func(c int) lane.Tag { return lane.Tag(1001 + c) }
 	for c := range callers {
-		socket, address := listen()
+		socket, address := callRelay(t)
 		sources = append(sources, socket)
 		f.SetRoute(near(c), lane.Route{From: address, To: lane.Origin{From: receivers[c%len(receivers)]}, Tag: far(c)})
 	}
@@ -81,15 +88,12 @@ func TestManyCallersPacketsArriveWholeAndInOrderUntilTheirRoutesEnd(t *testing.T
 	next := make([]int, callers)
 	for round := range rounds {
 		ended := func(c int) bool { return c < len(receivers) && round >= rounds/2 }
-		for c := range callers {
-			if ended(c) {
-				f.DropRoute(near(c))
-			}
-		}
 		var sending sync.WaitGroup
 		due := make([]int, len(receivers))
 		for c, socket := range sources {
-			if !ended(c) {
+			if ended(c) {
+				f.DropRoute(near(c))
+			} else {
 				due[c%len(receivers)] += burst
 			}
 			sending.Go(func() {
