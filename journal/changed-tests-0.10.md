@@ -110,3 +110,22 @@ Each verdict is by a reader who did not make the change, unless the row says oth
 | `FuzzDiscards` | Deleted with its unused reader | No second reader |
 | The tests of names that their tester extended | More is asserted, and one expects other domains. The revoked name is now one that was just renamed, and the frozen agent's timing is slightly easier. | Stricter on the whole |
 | The lab's case for `thinner-link` | Marked as fixed after one run | No second reader |
+
+## With relays, busy servers and small devices
+
+The reader made none of these changes. The verdicts are model-labelled.
+
+| Test | Change | Verdict |
+|---|---|---|
+| hosts `ARelayCountsAndLimits…` | After it failed once, it repeated its transfer for up to two minutes, so one that stalled went unnoticed. | Weaker, so **put back.** The old form then passed 5 runs of 5 on busy cores, as on 0.9.1, at the same rates. The failure was reported while file locks stalled the whole host. That cause is likely, not proved. |
+| hosts `APairBehindNATs…` | After it failed, the relay was mended. The test now forces the order that failed. | Stricter |
+| `ColdPairs…` | One leg fewer, since its callee is now rung as a door | Stricter, but no callee behind a door was timed any more. `AColdCallToAMachineThatIsNoDoor` restores that for two pairs, with the old counts. |
+| `NoByteOfAHandshakeCanChange` | Two more forms of a Call. One that is cut at its padding now opens. | That is what a ring brings. But no test kept such a datagram from drawing a larger answer, and `ACallWithoutItsPaddingDrawsNoAnswer` now does. |
+| `DoorsWorkBesideOlder…` | It runs under version 3, and older programs skip one more message. | As strict: the old set-up had ended old agents. Version 4 before `--end-old-agents` is not tried here. |
+| The faults of "the first relay"; `ARequestProvesItsSender…` | They follow the caller's own first relay. A request is opened among forged ones. | As strict; stricter |
+| `ACalleeWhoseTimersAreLate…` | An expected failure that must now pass | Stricter |
+| The tunnel's tests, with the new WireGuard; netem's | Imports, signatures and names. `Overfill` still queues twice the peer's queue, which is shorter. | As strict |
+| The case `transfer-outgrows-a-small-device` | 1 GiB for 10 s of traffic, and 32 MiB beside the program's file for 100 in all | Stricter on memory. It fails on 0.9.1. |
+| The case `rotation-drops-every-caller` | 18 real callers for 20,000 light ones, and no timing | **Weaker:** it allows 16 new contacts of 17, and a pause of 30 s. It adds connections and a revocation, and fails on 0.9.1. The full load is in `bench/loads`, with 1 s for 5, and CI does not run it. |
+| `relays.txtar`, `everyday.tour` | A relay may have a DNS name, so the bad address is a bad name. `fork check` of another kind of file exits with 2, as the manual says and 0.9.1 does. | As strict |
+| `e2e/promises`, a released signer's proposal | Its exit with 7 counts as asking for the revocation, and `show` must name the approvers. | Wider by that one exit, which the record must show. Its test refuses another exit. |
