@@ -108,7 +108,7 @@ func (m *Meetings) called(in arrival) {
 	case m.answers.find(id) != nil, m.sessions[id] != nil: // it is a copy, and costs no cryptography
 		m.serveCalls([]arrival{in})
 		return
-	case m.busy(): // opening all the copies of a rush could leave the machine no time to serve any
+	case m.busy() && (in.ring == nil || m.Spares()): // opening all the copies of a rush could leave the machine no time to serve any
 		m.reply(in, m.party.Decline(m.fingerprint, id, greeting.Busy), nil, true)
 	}
 	m.enqueue(in)

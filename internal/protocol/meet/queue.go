@@ -23,6 +23,8 @@ const (
 	maxQueued = 8192
 	// A Call that has waited for longestQueued is dropped, since its caller would give up before the contact was of use.
 	longestQueued = 2500 * time.Millisecond
+	// A busy machine checks a ring's signature, or seals a word for a relay, once in asideEvery after the first asideBurst. That is about a tenth of its time.
+	asideEvery, asideBurst = 2 * time.Millisecond, 64
 )
 
 // A queue is the callers' work that a callee has yet to do. Confirms go first, since they end work that has been paid for.
@@ -43,6 +45,8 @@ type queue struct {
 	turn, spent, each time.Duration
 	// yielding is set from the end of one turn until the next.
 	yielding bool
+	// asideUntil is the uptime by which the work that served no caller is paid for.
+	asideUntil time.Duration
 }
 
 // A copyOf names the copies of one Call that came by one kind of way. Only one of those ways may lead back to the caller.
@@ -56,6 +60,19 @@ func (in arrival) copyOf() copyOf { return copyOf{greeting.IDOf(in.call), in.rin
 func (m *Meetings) busy() bool {
 	calls := m.queue.calls
 	return len(calls) >= maxQueued || m.unread.Load() > maxUnread || len(calls) > 0 && m.Uptime()-calls[0].at-calls[0].waited >= busyAfter
+}
+
+// Spares reports whether the machine has time for a piece of arithmetic that serves no caller, and counts it if so. The callers of a slow machine
+// turn to relays, and each then brings many rings. Checking and declining them all would leave no time for the contacts that end them.
+func (m *Meetings) Spares() bool {
+	q, now := &m.queue, m.Uptime()
+	if !m.busy() {
+		return true
+	} else if q.asideUntil-now >= asideBurst*asideEvery {
+		return false
+	}
+	q.asideUntil = max(q.asideUntil, now) + asideEvery
+	return true
 }
 
 func (m *Meetings) enqueue(in arrival) {

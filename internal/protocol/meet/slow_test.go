@@ -167,3 +167,26 @@ func TestACalleesWishForALinkDoesNotWaitBehindTheCallersOtherWork(t *testing.T) 
 		t.Error("the owner was not told at once, or the next Call has no lead")
 	}
 }
+
+func TestABusyCalleeRationsItsArithmeticForRings(t *testing.T) {
+	p := newPair(t)
+	spared := func() (times int) {
+		for range 1000 {
+			if p.meetings.Spares() {
+				times++
+			}
+		}
+		return times
+	}
+	if times := spared(); times != 1000 {
+		t.Errorf("an idle machine had time for %d of 1,000", times)
+	}
+	for range 500 {
+		p.meetings.Hand(lane.Origin{From: farEnd}, nil, func() {})
+	}
+	first := spared()
+	p.host.stalled += 100 * time.Millisecond
+	if later := spared(); first == 0 || first > 100 || later != 50 {
+		t.Errorf("a busy machine had time for %d at once, and for %d more after 0.1 s", first, later)
+	}
+}

@@ -62,6 +62,8 @@ type Config struct {
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
 	// Rung, if set, gets word of a call that waits for this machine at a relay.
 	Rung func(wire.Ringer)
+	// Spares, if set, says whether there is time to check the signature of a ring that has come past the tree.
+	Spares func() bool
 	// Heard, if set, follows each message on a link that the relay has dialled.
 	Heard func()
 	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.

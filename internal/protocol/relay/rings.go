@@ -145,6 +145,9 @@ func (s *rings) hear(datagram []byte) {
 	if !named || !s.is(ring.Callee) || s.seen.has(ring, s.env.Uptime()) || s.forged.TokensAt(s.clock().Add(time.Hour)) < 1 {
 		return
 	}
+	if s.config.Spares != nil && !s.config.Spares() {
+		return
+	}
 	if s.config.Verifier.Verify(relay.Machine.Identity, signed.Statement(head.Network), signed.Signature) {
 		s.pass(signed.Ringer, false)
 	} else {

@@ -217,7 +217,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Verifier: a.verifier, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Heard: a.wake.noteRunning, HostHas: a.cfg.HostHas,
+		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Spares: a.meetings.Spares, Heard: a.wake.noteRunning, HostHas: a.cfg.HostHas,
 		Address: a.roaming.start(), Stationary: a.cfg.Stationary, Pulse: a.pulse, Placed: a.placed,
 	})
 }
