@@ -157,6 +157,9 @@ func (c *caller) replied(sentAt time.Time) {
 	c.unanswered = time.Time{}
 	if last := c.lastSeen.Swap(now.UnixNano()); c.stream.Load() {
 		c.gap.Store(max(c.gap.Load(), now.UnixNano()-last))
+		if soon := now.Add(time.Millisecond); soon.Before(c.next) { // that ping left before the stream began
+			c.next = soon
+		}
 		return
 	}
 	c.next = now.Add(cmp.Or(*every, time.Hour))

@@ -105,7 +105,12 @@ func (a *attempt) declined(reason greeting.Reason) {
 	if reason == greeting.Busy {
 		busy.Add(1)
 		a.copies, a.wait = 0, resendAfter
-		a.next = time.Now().Add(resendAfter/2 + mrand.N(min(resendAfter+since, longestLead/2)-resendAfter/2))
+		least, most := resendAfter/2, min(resendAfter+since, longestLead/2)
+		if !*old && !*relayed {
+			most = min(resendAfter+since, longestLead)
+			least = most / 2
+		}
+		a.next = time.Now().Add(least + mrand.N(most-least))
 	}
 }
 

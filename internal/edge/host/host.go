@@ -76,6 +76,7 @@ type Host struct {
 	asker    *link          // whose message is being handled
 
 	probesIn, probesOut atomic.Int32 // waiting to be handled or sent
+	aside               aside
 	sent, received      atomic.Uint64
 	owed                atomic.Int64 // to all strangers
 	ended               atomic.Bool

@@ -43,3 +43,32 @@ func TestANodeWithoutAListenerHearsTheAnswerToItsProbe(t *testing.T) {
 		t.Fatalf("the answer is %d", got)
 	}
 }
+
+func TestProbesSentAsideHoldUpNobodyAndAreBounded(t *testing.T) {
+	server, client, heard := newServer(t, Limits{}), newClient(t), make(chan byte, 2*maxAside)
+	server.do(func() { server.AcceptProbes(func(_ netip.AddrPort, probe []byte) { heard <- probe[0] }) })
+	making, proceed, made := make(chan bool, 1), make(chan bool), 0
+	client.SendAside(server.Address(), func() []byte {
+		making <- true
+		<-proceed
+		return []byte{1}
+	})
+	edgetest.Next(t, making)
+	client.do(func() {
+		for range 2 * maxAside {
+			client.SendAside(server.Address(), func() []byte { made++; return []byte{2} })
+		}
+	})
+	close(proceed)
+	if first := edgetest.Next(t, heard); first != 1 {
+		t.Errorf("probe %d came first", first)
+	}
+	edgetest.Eventually(t, "the sender ends", func() bool {
+		client.aside.mu.Lock()
+		defer client.aside.mu.Unlock()
+		return !client.aside.sending
+	})
+	if made != maxAside {
+		t.Errorf("%d probes waited, and %d may", made, maxAside)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -109,10 +110,21 @@ func (m *Meetings) called(in arrival) {
 		m.serveCalls([]arrival{in})
 		return
 	case m.busy() && (in.ring == nil || m.Spares()): // opening all the copies of a rush could leave the machine no time to serve any
-		m.reply(in, m.party.Decline(m.fingerprint, id, greeting.Busy), nil, true)
+		m.sayBusy(in)
 	}
 	m.enqueue(in)
 	m.serveWaiting()
+}
+
+// sayBusy keeps that word off the loop if it can. Each caller that waits needs it again and again, which in a long rush would take all the loop's time.
+func (m *Meetings) sayBusy(in arrival) {
+	party, own, id := m.party, m.fingerprint, greeting.IDOf(in.call)
+	decline := func() []byte { return party.Decline(own, id, greeting.Busy) }
+	if aside, ok := m.Env.(node.Aside); ok && in.ring == nil {
+		aside.SendAside(in.from, decline)
+	} else {
+		m.reply(in, decline(), nil, true)
+	}
 }
 
 // serveCalls decides on each Call, makes the new Answers on all the cores, and then replies.

@@ -270,7 +270,12 @@ func (c *Call) declined(reason greeting.Reason, direct bool) {
 	}
 	switch c.hear(); {
 	case reason == greeting.Busy && now < until:
-		wait := node.Jitter(c.m, resendAfter/2, min(resendAfter+now-c.began, longestLead/2))
+		least, most := resendAfter/2, min(resendAfter+now-c.began, longestLead/2)
+		if direct { // the callee answers its queue unasked, and each copy takes time from that
+			most = min(resendAfter+now-c.began, longestLead)
+			least = most / 2
+		}
+		wait := node.Jitter(c.m, least, most)
 		c.sentAt, c.deadline = now+wait, min(now+wait+c.lead(), until)
 		c.timer.Stop()
 		c.timer = c.m.After(wait, c.send)

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
@@ -26,15 +27,36 @@ func (c *slowerCallee) Expects(greeting.Caller, time.Duration) bool {
 	return true
 }
 
-// The callers repeat their calls, and confirm even when it is too late to be of use, as one with further traffic does.
 func TestUnderLastingOverloadACalleeServesCallersThatStillWait(t *testing.T) {
+	overload(t, func(n *sim.Node) node.Env { return n.Env() })
+}
+
+// A slowSender takes its loop's time for each probe, as a real host does, unless that is sent aside.
+type slowSender struct {
+	node.Env
+	node *sim.Node
+}
+
+func (e slowSender) SendProbe(to netip.AddrPort, probe []byte) {
+	e.node.Block(300 * time.Microsecond)
+	e.Env.SendProbe(to, probe)
+}
+
+func (e slowSender) SendAside(to netip.AddrPort, probe func() []byte) { e.Env.SendProbe(to, probe()) }
+
+func TestSayingBusyLeavesACalleeTimeToServe(t *testing.T) {
+	overload(t, func(n *sim.Node) node.Env { return slowSender{n.Env(), n} })
+}
+
+// The callers repeat their calls, and confirm even when it is too late to be of use, as one with further traffic does.
+func overload(t *testing.T, envOf func(*sim.Node) node.Env) {
 	const fit, lasting, patience = 100, 20 * time.Second, 5 * time.Second
 	w, network := sim.NewWorld(1), trusttest.New(1, 4)
 	defer w.Close()
 	w.Network = sim.Network{Delay: 5 * time.Millisecond}
 	machines, idle := network.Enrol(0, "north", 2), func(node.Env) error { return nil }
 	callee := &slowerCallee{slowCallee{admitted: map[uint16]bool{}, own: network.Credential(machines[0]), node: w.Add("callee", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}}
-	callee.listen(callee.node.Env(), callee, network, machines[0])
+	callee.listen(envOf(callee.node), callee, network, machines[0])
 
 	party := &greeting.Party{Network: network.ID, Identity: machines[1].Identity, Verifier: new(trust.Verifier), Entropy: network.Entropy}
 	own, waiting, began := network.Credential(machines[1]), map[greeting.ID]*greeting.Outgoing{}, map[greeting.ID]time.Duration{}
@@ -69,4 +91,38 @@ func TestUnderLastingOverloadACalleeServesCallersThatStillWait(t *testing.T) {
 	if rate := inTime / int(lasting.Seconds()/2); rate < fit*9/10 {
 		t.Errorf("it served %d callers a second in time, and %d fit", rate, fit)
 	}
+}
+
+func TestACallerThatIsToldBusyAsksLessAndLessOften(t *testing.T) {
+	w, network := sim.NewWorld(1), trusttest.New(1, 4)
+	defer w.Close()
+	machines, idle := network.Enrol(0, "north", 2), func(node.Env) error { return nil }
+	caller := &slowCallee{own: network.Credential(machines[0]), node: w.Add("caller", netip.MustParseAddrPort("127.0.0.1:1"), trust.PublicKey{1}, idle)}
+	meetings := meet.New(caller.node.Env(), meet.Config{
+		Identity: machines[0].Identity, Head: func() *trust.Sight { return &network.State.Sight }, Gate: caller, Tunnel: sendingTunnel{env: caller.node.Env()},
+		Toward: func(uint32) []trust.Relay { return nil },
+	})
+	meetings.Show(caller.own)
+
+	callee, address, copies := network.Credential(machines[1]), netip.MustParseAddrPort("127.0.0.2:2"), 0
+	w.Add("callee", netip.MustParseAddrPort("127.0.0.2:1"), trust.PublicKey{2}, idle).OpenSocket(2, func(_ netip.AddrPort, call []byte) {
+		copies++
+		party := greeting.Party{Network: network.ID}
+		meetings.Take(lane.Origin{From: address}, party.Decline(callee.Fingerprint(), greeting.IDOf(call), greeting.Busy), func() {})
+	})
+	call := meetings.Call(meet.Callee{Slot: callee.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{address} }})
+	w.Run(3 * time.Second)
+	copies = 0
+	if w.Run(6 * time.Second); copies < 3 || copies > 6 || call.Lead() == 0 {
+		t.Errorf("in 6 s it sent %d copies, and it will wait for %v more", copies, call.Lead())
+	}
+}
+
+type sendingTunnel struct {
+	meet.Tunnel
+	env node.Env
+}
+
+func (s sendingTunnel) SendDatagram(to lane.Origin, datagram []byte) {
+	s.env.SendProbe(to.From, datagram)
 }

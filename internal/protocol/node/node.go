@@ -129,3 +129,8 @@ type Handler interface {
 
 // Send encodes one message and queues it.
 func Send(link Link, message wire.Message) { link.Send(wire.Encode(message)) }
+
+// An Aside is an Env that can make and send a probe on another goroutine. It drops the probe if too many wait.
+type Aside interface {
+	SendAside(to netip.AddrPort, probe func() []byte)
+}
