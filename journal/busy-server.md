@@ -2,8 +2,8 @@
 
 **The problem.** 0.9.1 served 1,650 new callers a second on four cores, of a roofline of 7,000. A peer took 51 KiB, and a fast transfer 200 MiB.
 
-**The speed targets have not been measured on a quiet host.** Every figure here is from a shared VM with a load average of 95 to 445 on 32 cores, where even 0.9.1 served a fifth of its known rate.
-One attempt on a quiet host gave nothing: it ran four rigs at once with a limit of 32 s each, and every one passed that limit. `bench/loads` has the loads.
+**The targets for new callers and for memory are missed.** [The manual](../docs/performance.md#one-busy-server) has the figures from a quiet host, as does [the section on a long rush](#a-long-rush).
+The other figures here are from a shared VM with a load average of 95 to 445 on 32 cores, where even 0.9.1 served a fifth of its known rate. `bench/loads` has the loads.
 
 ## Where the time goes
 
@@ -64,8 +64,40 @@ In the simulation, a callee that is offered three times its load serves 957 of t
 | 0.9.1, and then all changes | 6,000 | 8,803; 14,064 | 1,516; 2,387 |
 
 With all changes, 10,000 callers at 3,000 a second were served at 2,237 and 2,032 a second, with one contact each and 1.5 ms of processor time.
-At 6,000 a second they were served at only 524, and each made two contacts. The callers had two shared cores, which is too few for that rate, but **a collapse of the server has not been ruled out.** Run that case first on a quiet host.
-With the server on one core and the callers on three, it served 753 a second of 800, and 656 of 2,400, with one contact each. That is 87% at three times the load, in one run. The rest goes to saying "busy" five times to each caller, which a longer pause at the caller would cut.
+With the server on one core and the callers on three, it served 753 a second of 800, and 656 of 2,400, in one run.
+
+## A long rush
+
+Those runs were too short. With 39,000 callers the server collapsed, also on a quiet host with eight cores for the callers, of which they used under four.
+Each waiting caller asked again about twice a second, and the loop said "busy" 31,000 times a second. That took three quarters of its time. The simulation had missed it, since sending costs nothing there.
+
+- **"Busy" is made and sent off the loop,** by one goroutine with a bounded queue. So it costs a core at most.
+- **A caller that has been told "busy" directly waits longer,** up to 2 s where it was 1 s, and at least half of that. The callee answers its queue unasked, so a copy is only for a Call or an Answer that was dropped.
+- Leaving callers untold would be cheaper. But while old agents are supported, an untold caller dials a link, which costs more. That was not built.
+
+| Four cores, 39,000 callers, one run each | Offered a second | Served a second | Served in all | "Busy" |
+|---|---|---|---|---|
+| 0.9.1 | 6,000 | none after 5 s | 2,497 | 1,070,314 |
+| Before | 3,000 | 516 | 19,608 in 38 s | 1,055,743 |
+| | 6,000 | 381 | 11,828 in 31 s | 957,240 |
+| | 15,000 | 283 | 7,699 in 27 s | 759,858 |
+| Off the loop, with the pauses of 0.9.1 | 6,000 | 1,328 | all | 833,022 |
+| And with longer pauses | 6,000, under a profiler | 1,534 | all | 430,694 |
+| | 15,000, with four cores for the callers | 1,719 | all | 391,468 |
+
+The best rate with 10,000 callers was 1,783. So these are 86% and 96% of it, against a target of 90%, and 74% with old callers.
+The callers are `bench/crowd`, which keeps an agent's pauses but dials no link and asks no relay. Three or four rigs ran side by side on 32 cores.
+
+The server now uses 3.4 of its cores. Of that, "busy" takes 17%, reading Calls 7%, WireGuard's multiplications 20%, the loop 18%, and faults on fresh pages 10%.
+No single part is large enough to close the gap to 5,000 a second. On this host a multiplication takes 55 µs, and WireGuard's shared secret 111.
+
+### The lab's own collapse
+
+In `firm-shift`, nearly every new caller of the busiest server failed once it had 15,000 peers and 1,000 streams. For each handshake through a relay, the lab's tap tried the keys of all the server's peers.
+That took 7.9 ms with 15,000 peers, under a lock that the tunnel's reader and the agent both need. Slow calls go through relays, so this feeds itself. The tap now tries the likely key first, in 2 µs.
+
+A real agent had the same load twice on the shared VM: 15,000 peers, 1,000 streams, a rotation and 284 new callers a second. It served all 7,000 new callers.
+At a load average of about 100 they waited 2.5 s at p99, and `rotate` took 25 s. At about 180 they waited 12.5 s, and `rotate` passed its timeout of 30 s.
 
 ## Silent connections
 
