@@ -91,9 +91,10 @@ The callers are `bench/crowd`, which keeps an agent's pauses but dials no link a
 The server now uses 3.4 of its cores. Of that, "busy" takes 17%, reading Calls 7%, WireGuard's multiplications 20%, the loop 18%, and faults on fresh pages 10%.
 No single part is large enough to close the gap to 5,000 a second. On this host a multiplication takes 55 µs, and WireGuard's shared secret 111.
 
-### The lab's own collapse
+### A collapse in the lab
 
-In `firm-shift`, nearly every new caller of the busiest server failed once it had 15,000 peers and 1,000 streams. For each handshake through a relay, the lab's tap tried the keys of all the server's peers.
+In `firm-shift`, nearly every new caller of the busiest server failed once it had 15,000 peers and 1,000 streams. Two faults feed that, and neither has been timed alone at that size.
+The server checked and declined every ring, which it now rations. And for each handshake through a relay, the lab's tap tried the keys of all the server's peers.
 That took 7.9 ms with 15,000 peers, under a lock that the tunnel's reader and the agent both need. Slow calls go through relays, so this feeds itself. The tap now tries the likely key first, in 2 µs.
 
 A real agent had the same load twice on the shared VM: 15,000 peers, 1,000 streams, a rotation and 284 new callers a second. It served all 7,000 new callers.
