@@ -243,9 +243,15 @@ func (t *tappedTunnel) peerFor(message []byte, to netip.AddrPort) (trust.NodeKey
 			return peer, true
 		}
 	}
-	for _, elsewhere := range t.peerKeys { // a peer may call from another address, as a clone does
-		if peer, found := addresseeOf(message, elsewhere); found {
-			return peer, true
+	// A peer behind NAT calls from another port than its endpoint's, and a clone from another address.
+	for _, sameHost := range []bool{true, false} {
+		for endpoint, keys := range t.peerKeys {
+			if (endpoint.Addr() == to.Addr()) != sameHost {
+				continue
+			}
+			if peer, found := addresseeOf(message, keys); found {
+				return peer, true
+			}
 		}
 	}
 	return trust.NodeKey{}, false

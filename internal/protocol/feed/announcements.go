@@ -93,7 +93,7 @@ func (pl *puller) checkDenial(o *offer) error {
 		return errUnwanted
 	}
 	if o.Way == fetch.Standby {
-		o.NotBefore = o.Since + pl.standbyGrace(p, pl.drawLuck())
+		o.NotBefore = o.Since + standbyGrace(p, pl.drawLuck(), pl.hasParent)
 	}
 	return nil
 }

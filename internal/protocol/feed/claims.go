@@ -3,6 +3,7 @@ package feed
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -65,8 +66,18 @@ func (pl *puller) noteAhead(p *peer) {
 	}
 }
 
+// A tree says what links a machine has in its depot. One pull works each out once at most, since a relay may have hundreds of claims among thousands of links.
+type tree struct{ leadsUp, inDepot, hasParent func() bool }
+
+func (st *station) tree() tree {
+	has := func(is func(*peer) bool) func() bool {
+		return sync.OnceValue(func() bool { return slices.ContainsFunc(st.peers, is) })
+	}
+	return tree{has(func(up *peer) bool { return up.Marked && st.leadsUp(up) }), has(st.inDepot), sync.OnceValue(st.hasParent)}
+}
+
 // claimOf describes a peer that is ahead.
-func (pl *puller) claimOf(p *peer) fetch.Claim[*peer] {
+func (pl *puller) claimOf(p *peer, tree tree) fetch.Claim[*peer] {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	pl.noteAhead(p)
 	c := fetch.Claim[*peer]{
@@ -74,7 +85,7 @@ func (pl *puller) claimOf(p *peer) fetch.Claim[*peer] {
 		Dear: p.jump != nil && p.jump.blocks > 0 || pl.evidence != nil && far(own, p.Height),
 	}
 	c.AskedAt, c.Asked = pl.owes(p)
-	c.NotBefore = max(p.restUntil, p.pullAt, pl.graceEnd(p, c.Way))
+	c.NotBefore = max(p.restUntil, p.pullAt, pl.graceEnd(p, c.Way, tree))
 	if far(own, p.Height) {
 		c.NotBefore = max(c.NotBefore, pl.fillAt)
 	}
@@ -85,30 +96,30 @@ func (pl *puller) claimOf(p *peer) fetch.Claim[*peer] {
 }
 
 // graceEnd returns until when a peer outside the depot is not asked, although no download is known.
-func (pl *puller) graceEnd(p *peer, way fetch.Way) time.Duration {
+func (pl *puller) graceEnd(p *peer, way fetch.Way, tree tree) time.Duration {
 	if way != fetch.Standby {
 		return 0
 	}
 	// Many small blocks are as large as a few big ones, and nobody announces them.
 	own := pl.State().Height()
-	many := p.Height > own+waveBlocks/2 && slices.ContainsFunc(pl.peers, func(up *peer) bool { return up.Marked && pl.leadsUp(up) })
+	many := p.Height > own+waveBlocks/2 && tree.leadsUp()
 	if many || p.largeUpTo > own && !far(own, p.Height) {
-		return max(p.aheadSince, pl.fillAt) + pl.standbyGrace(p, p.luck)
+		return max(p.aheadSince, pl.fillAt) + standbyGrace(p, p.luck, tree.hasParent)
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
-	if pl.inAuthority(p) && !p.Chosen && !far(own, p.Height) && slices.ContainsFunc(pl.peers, pl.inDepot) {
+	if pl.inAuthority(p) && !p.Chosen && !far(own, p.Height) && tree.inDepot() {
 		return min(max(p.aheadSince, pl.waves.Due())+scaled(wave.TreeFirst, p.luck), p.aheadSince+longestGrace)
 	}
 	return 0
 }
 
 // standbyGrace is how long the top of the tree gets to start on something large. The depot's second root is the first to step in.
-func (st *station) standbyGrace(p *peer, luck float64) time.Duration {
+func standbyGrace(p *peer, luck float64, hasParent func() bool) time.Duration {
 	const others = 3 * fetch.Hedge
 	switch {
 	case p.Follow != 0:
 		return fetch.Hedge
-	case !st.hasParent():
+	case !hasParent():
 		return others
 	}
 	return others + scaled(longestGrace-others, luck)

@@ -78,7 +78,7 @@ func (pl *puller) checkBlocks(o *offer) error {
 		return err
 	}
 	if o.Way == fetch.Standby && !p.asked {
-		o.NotBefore = o.Since + pl.standbyGrace(p, pl.drawLuck())
+		o.NotBefore = o.Since + standbyGrace(p, pl.drawLuck(), pl.hasParent)
 	}
 	return nil
 }

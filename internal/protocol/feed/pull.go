@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -152,7 +153,7 @@ func (pl *puller) pull() {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
 	var claims []fetch.Claim[*peer]
-	guests := pl.bestGuests()
+	guests, tree := pl.bestGuests(), sync.OnceValue(pl.tree)
 	for _, p := range pl.peers {
 		pl.review(p)
 		// The scheduler knows of an offer already. Only a near one also keeps the next near source from being asked.
@@ -162,7 +163,7 @@ func (pl *puller) pull() {
 		if p.unaskedGuest() && !slices.Contains(guests, p) {
 			continue
 		}
-		c := pl.claimOf(p)
+		c := pl.claimOf(p, tree())
 		c.Asked = c.Asked || p.offer != nil
 		if mate, _ := pl.mate(p); arriving && !mate && now < c.Since+fetch.Limit-fetch.Hedge {
 			c.NotBefore = max(c.NotBefore, now+fetch.Hedge)
