@@ -35,7 +35,7 @@ func Survey() (_ Host, known bool) {
 // watchers has a pointer to each function that OnSurvey has been given.
 var watchers sync.Map
 
-// OnSurvey calls changed, on another goroutine, whenever Survey may have a new answer.
+// OnSurvey calls changed, on another goroutine, whenever Survey has a new answer.
 func OnSurvey(changed func()) (stop func()) {
 	watchers.Store(&changed, nil)
 	return func() { watchers.Delete(&changed) }
@@ -48,7 +48,7 @@ var surveyed = sync.OnceValue(func() *atomic.Pointer[Host] {
 	_, err := Watch(func() bool {
 		defer looked()
 		host, err := listAddresses()
-		if err == nil {
+		if old := latest.Load(); err == nil && (old == nil || !slices.Equal(*old, host)) {
 			latest.Store(&host)
 			watchers.Range(func(changed, _ any) bool {
 				(*changed.(*func()))()

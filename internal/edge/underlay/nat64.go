@@ -6,8 +6,10 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	nl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 
 	"meshlock/internal/core/trust"
@@ -20,6 +22,8 @@ const firstAskPause, lastAskPause, askLimit = time.Second, 10 * time.Minute, 5 *
 // A Translator has the process's sockets go through the network's NAT64 while the host has a way out by IPv6 only.
 type Translator struct {
 	stopWatch func()
+	// hasSource says whether source is set.
+	hasSource atomic.Bool
 
 	mu sync.Mutex
 	// source is the host's IPv6 address while it has no other way out. Nothing is asked or translated while it is unset.
@@ -35,7 +39,8 @@ type Translator struct {
 func Translate() *Translator {
 	t := &Translator{stopAsking: func() {}, stopWatch: func() {}}
 	t.look()
-	if stop, err := Watch(t.look, Addresses, Routes); err == nil { // otherwise a dial that fails still looks
+	native := Routes.Only(func(nl.Message) bool { return t.hasSource.Load() }) // other routes matter only while they are exceptions
+	if stop, err := Watch(t.look, Addresses, WaysOut, native); err == nil {    // otherwise a dial that fails still looks
 		t.stopWatch = stop
 	}
 	return t
@@ -76,6 +81,7 @@ func (t *Translator) moveTo(source netip.Addr) {
 		return
 	}
 	t.stopAsking()
+	t.hasSource.Store(source.IsValid())
 	if t.source, t.asked = source, nil; source.IsValid() {
 		ctx, cancel := context.WithCancel(context.Background())
 		asked := make(chan struct{})

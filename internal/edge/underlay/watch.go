@@ -41,9 +41,16 @@ func (t Topic) Only(matters func(nl.Message) bool) Topic {
 var (
 	Addresses = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR, nil}
 	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_NEXTHOP-1), nil}
-	Routes6   = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV6_ROUTE, nil}
 	Firewall  = Topic{unix.NETLINK_NETFILTER, 1 << (unix.NFNLGRP_NFTABLES - 1), nil}
+	// WaysOut are the default routes of both versions.
+	WaysOut = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE, isAboutWayOut}
 )
+
+// isAboutWayOut also picks the halves by which a VPN takes over a default route.
+func isAboutWayOut(m nl.Message) bool {
+	const prefixBitsAt = 1
+	return len(m.Data) > prefixBitsAt && m.Data[prefixBitsAt] <= 1
+}
 
 // Watch calls look on a goroutine of its own: at once, after each change, again
 // while it fails, and a last time in stop.

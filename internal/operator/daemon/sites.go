@@ -23,14 +23,14 @@ func locateOn(h *host.Host) func(found func(wire.Site)) {
 	}
 }
 
-// watchNetwork tells an agent of each change to the host's addresses and routes, until ctx ends.
+// watchNetwork tells an agent of each change to the host's addresses and default routes, until ctx ends.
 func watchNetwork(ctx context.Context, h *host.Host, a *agent.Agent) {
 	changed := func() { h.Post(a.NetworkChanged) }
 	context.AfterFunc(ctx, underlay.OnSurvey(changed))
 	stop, err := underlay.Watch(func() bool {
 		changed()
 		return true
-	}, underlay.Routes, underlay.Routes6)
+	}, underlay.WaysOut)
 	if err == nil { // or else the agent finds out by its own timer
 		context.AfterFunc(ctx, stop)
 	}
