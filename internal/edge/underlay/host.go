@@ -21,6 +21,8 @@ type address struct {
 	up bool
 	// deprecated is set for an IPv6 address whose prefix the network has withdrawn.
 	deprecated bool
+	// tentative is set for an IPv6 address that cannot be used yet.
+	tentative bool
 }
 
 // Survey returns the host's addresses, if they can be known. Only the first call
@@ -32,11 +34,11 @@ func Survey() (_ Host, known bool) {
 	return nil, false
 }
 
-// watchers has a pointer to each function that OnSurvey has been given.
+// watchers has a pointer to each function that onSurvey has been given.
 var watchers sync.Map
 
-// OnSurvey calls changed, on another goroutine, whenever Survey has a new answer.
-func OnSurvey(changed func()) (stop func()) {
+// onSurvey calls changed, on another goroutine, whenever Survey has a new answer.
+func onSurvey(changed func()) (stop func()) {
 	watchers.Store(&changed, nil)
 	return func() { watchers.Delete(&changed) }
 }
@@ -73,7 +75,7 @@ func listAddresses() (host Host, _ error) {
 		if i := slices.IndexFunc(devices, func(d net.Interface) bool { return d.Index == a.LinkIndex }); i >= 0 {
 			ip, _ := netip.AddrFromSlice(a.IP)
 			deprecated := a.Flags&(unix.IFA_F_DEPRECATED|unix.IFA_F_TEMPORARY) == unix.IFA_F_DEPRECATED // a temporary one only ages
-			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0, deprecated})
+			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0, deprecated, a.Flags&unix.IFA_F_TENTATIVE != 0})
 		}
 	}
 	return host, err

@@ -6,10 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	nl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 
 	"meshlock/internal/core/trust"
@@ -22,8 +20,6 @@ const firstAskPause, lastAskPause, askLimit = time.Second, 10 * time.Minute, 5 *
 // A Translator has the process's sockets go through the network's NAT64 while the host has a way out by IPv6 only.
 type Translator struct {
 	stopWatch func()
-	// hasSource says whether source is set.
-	hasSource atomic.Bool
 
 	mu sync.Mutex
 	// source is the host's IPv6 address while it has no other way out. Nothing is asked or translated while it is unset.
@@ -37,12 +33,9 @@ type Translator struct {
 
 // Translate starts the process's one Translator.
 func Translate() *Translator {
-	t := &Translator{stopAsking: func() {}, stopWatch: func() {}}
+	t := &Translator{stopAsking: func() {}}
 	t.look()
-	native := Routes.Only(func(nl.Message) bool { return t.hasSource.Load() }) // other routes matter only while they are exceptions
-	if stop, err := Watch(t.look, Addresses, WaysOut, native); err == nil {    // otherwise a dial that fails still looks
-		t.stopWatch = stop
-	}
+	t.stopWatch = WatchNetwork(t.look)
 	return t
 }
 
@@ -81,12 +74,14 @@ func (t *Translator) moveTo(source netip.Addr) {
 		return
 	}
 	t.stopAsking()
-	t.hasSource.Store(source.IsValid())
 	if t.source, t.asked = source, nil; source.IsValid() {
 		ctx, cancel := context.WithCancel(context.Background())
 		asked := make(chan struct{})
 		t.stopAsking, t.asked = cancel, asked
 		go t.keepAsking(ctx, sync.OnceFunc(func() { close(asked) }))
+		if stop, err := Watch(func() bool { return ctx.Err() != nil || t.look() }, Routes); err == nil { // only now do the other routes matter
+			context.AfterFunc(ctx, stop)
+		}
 	}
 }
 

@@ -3,12 +3,14 @@ package underlay
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	nl "github.com/mdlayher/netlink"
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
@@ -29,6 +31,8 @@ type Topic struct {
 	groups uint32
 	// matters picks among the kernel's announcements. Nil takes them all.
 	matters func(nl.Message) bool
+	// sieve, if set, has the kernel drop announcements, so that they do not even wake the process.
+	sieve []bpf.Instruction
 }
 
 // Only narrows a topic to the announcements that matter to the watcher. A lost announcement always counts.
@@ -39,18 +43,17 @@ func (t Topic) Only(matters func(nl.Message) bool) Topic {
 
 // The topics. Routes are IPv4's, with the rules and next hops, and Firewall needs CAP_NET_ADMIN.
 var (
-	Addresses = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR, nil}
-	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_NEXTHOP-1), nil}
-	Firewall  = Topic{unix.NETLINK_NETFILTER, 1 << (unix.NFNLGRP_NFTABLES - 1), nil}
-	// WaysOut are the default routes of both versions.
-	WaysOut = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE, isAboutWayOut}
+	Addresses = Topic{family: unix.NETLINK_ROUTE, groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}
+	Routes    = Topic{family: unix.NETLINK_ROUTE, groups: unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_NEXTHOP-1)}
+	Firewall  = Topic{family: unix.NETLINK_NETFILTER, groups: 1 << (unix.NFNLGRP_NFTABLES - 1)}
+	// waysOut are the default routes of both versions, and the halves by which a VPN takes one over.
+	waysOut = Topic{family: unix.NETLINK_ROUTE, groups: unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE, sieve: []bpf.Instruction{
+		bpf.LoadAbsolute{Off: unix.SizeofNlMsghdr + 1, Size: 1}, // the length of the route's prefix
+		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: 1, SkipTrue: 1},
+		bpf.RetConstant{Val: math.MaxUint32},
+		bpf.RetConstant{},
+	}}
 )
-
-// isAboutWayOut also picks the halves by which a VPN takes over a default route.
-func isAboutWayOut(m nl.Message) bool {
-	const prefixBitsAt = 1
-	return len(m.Data) > prefixBitsAt && m.Data[prefixBitsAt] <= 1
-}
 
 // Watch calls look on a goroutine of its own: at once, after each change, again
 // while it fails, and a last time in stop.
@@ -64,6 +67,9 @@ func Watch(look func() (ok bool), topics ...Topic) (stop func(), err error) {
 			return nil, err
 		}
 		_ = socket.SetReadBuffer(watchBuffer) // a smaller one only loses more announcements
+		if program, err := bpf.Assemble(topic.sieve); err == nil && len(program) > 0 {
+			_ = socket.SetBPF(program) // without it there are only more looks
+		}
 		context.AfterFunc(ctx, func() { socket.Close() })
 		go topic.announce(ctx, socket, changed)
 	}
@@ -90,6 +96,17 @@ func Watch(look func() (ok bool), topics ...Topic) (stop func(), err error) {
 		}
 	})
 	return func() { cancel(); looking.Wait() }, nil
+}
+
+// WatchNetwork is Watch for whatever changes the host's way out: an address or a default route. A look may overlap another.
+func WatchNetwork(look func() (ok bool)) (stop func()) {
+	Survey()
+	stopAddresses := onSurvey(func() { look() })
+	stopRoutes, err := Watch(look, waysOut)
+	if err != nil { // the caller has its own ways to find out
+		return stopAddresses
+	}
+	return func() { stopAddresses(); stopRoutes() }
 }
 
 // threadTime is the processor time that this thread has used. It leaves out waits for the kernel's locks, which cost nothing.

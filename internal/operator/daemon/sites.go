@@ -25,13 +25,8 @@ func locateOn(h *host.Host) func(found func(wire.Site)) {
 
 // watchNetwork tells an agent of each change to the host's addresses and default routes, until ctx ends.
 func watchNetwork(ctx context.Context, h *host.Host, a *agent.Agent) {
-	changed := func() { h.Post(a.NetworkChanged) }
-	context.AfterFunc(ctx, underlay.OnSurvey(changed))
-	stop, err := underlay.Watch(func() bool {
-		changed()
+	context.AfterFunc(ctx, underlay.WatchNetwork(func() bool {
+		h.Post(a.NetworkChanged)
 		return true
-	}, underlay.WaysOut)
-	if err == nil { // or else the agent finds out by its own timer
-		context.AfterFunc(ctx, stop)
-	}
+	}))
 }

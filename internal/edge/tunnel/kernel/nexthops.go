@@ -19,11 +19,11 @@ type hop struct {
 	via  netip.Addr
 }
 
-// routesIn is routeIn with a route for each next hop.
-func routesIn(message []byte) (routes []route) {
+// routesIn is routeIn with a route for each next hop. It appends them.
+func routesIn(message []byte, routes ...route) []route {
 	r := routeIn(message)
 	if r.link != 0 || r.kind != unix.RTN_UNICAST {
-		return []route{r}
+		return append(routes, r)
 	}
 	attributes := message[unix.SizeofRtMsg:]
 	hops := listedHops(attribute(attributes, unix.RTA_MULTIPATH))
@@ -31,7 +31,7 @@ func routesIn(message []byte) (routes []route) {
 		hops = namedHops(id)
 	}
 	if len(hops) == 0 {
-		return []route{r}
+		return append(routes, r)
 	}
 	for _, h := range hops {
 		r.link, r.via = h.link, h.via

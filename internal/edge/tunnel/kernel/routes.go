@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"net/netip"
 	"slices"
@@ -73,6 +74,19 @@ func InMesh(p netip.Prefix) bool {
 	return p.Bits() >= trust.MeshPrefix.Bits() && trust.MeshPrefix.Contains(p.Addr())
 }
 
+// attributesIn stops at any damage. The libraries' parsers allocate, which is most of the cost of reading a large routing table.
+func attributesIn(data []byte) iter.Seq2[uint16, []byte] {
+	return func(yield func(uint16, []byte) bool) {
+		for len(data) >= unix.SizeofRtAttr {
+			size, kind := int(binary.NativeEndian.Uint16(data)), binary.NativeEndian.Uint16(data[2:])
+			if size < unix.SizeofRtAttr || size > len(data) || !yield(kind, data[unix.SizeofRtAttr:size]) {
+				return
+			}
+			data = data[min(len(data), (size+unix.RTA_ALIGNTO-1)&^(unix.RTA_ALIGNTO-1)):]
+		}
+	}
+}
+
 // routeIn reads the kernel's description of an IPv4 route. That of a routing rule has the same form, with its priority for the metric.
 func routeIn(message []byte) (r route) {
 	if len(message) < unix.SizeofRtMsg {
@@ -81,16 +95,15 @@ func routeIn(message []byte) (r route) {
 	head := rtnl.DeserializeRtMsg(message)
 	r = route{table: int(head.Table), kind: int(head.Type), protocol: netlink.RouteProtocol(head.Protocol)}
 	destination := netip.IPv4Unspecified()
-	attributes, _ := rtnl.ParseRouteAttr(message[unix.SizeofRtMsg:]) // none if they are damaged
-	for _, a := range attributes {
-		if len(a.Value) != 4 {
+	for kind, value := range attributesIn(message[unix.SizeofRtMsg:]) {
+		if len(value) != 4 {
 			continue
 		}
-		switch number := int(binary.NativeEndian.Uint32(a.Value)); a.Attr.Type {
+		switch number := int(binary.NativeEndian.Uint32(value)); kind {
 		case unix.RTA_DST:
-			destination = ipOf(a.Value)
+			destination = ipOf(value)
 		case unix.RTA_GATEWAY:
-			r.via = ipOf(a.Value)
+			r.via = ipOf(value)
 		case unix.RTA_TABLE:
 			r.table = number
 		case unix.RTA_OIF:
@@ -108,8 +121,10 @@ func routeIn(message []byte) (r route) {
 func meshRoutes() (routes []route, err error) {
 	request := rtnl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
 	request.AddData(&rtnl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET}})
+	var each []route
 	err = request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(message []byte) bool {
-		for _, found := range routesIn(message) {
+		each = routesIn(message, each[:0]...)
+		for _, found := range each {
 			if (InMesh(found.to) || found.hasGatewayInMesh() || found.isDefault()) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
 				routes = append(routes, found)
 			}
