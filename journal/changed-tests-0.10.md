@@ -129,3 +129,15 @@ The reader made none of these changes. The verdicts are model-labelled.
 | The case `rotation-drops-every-caller` | 18 real callers for 20,000 light ones, and no timing | **Weaker:** it allows 16 new contacts of 17, and a pause of 30 s. It adds connections and a revocation, and fails on 0.9.1. The full load is in `bench/loads`, with 1 s for 5, and CI does not run it. |
 | `relays.txtar`, `everyday.tour` | A relay may have a DNS name, so the bad address is a bad name. `fork check` of another kind of file exits with 2, as the manual says and 0.9.1 does. | As strict |
 | `e2e/promises`, a released signer's proposal | Its exit with 7 counts as asking for the revocation, and `show` must name the approvers. | Wider by that one exit, which the record must show. Its test refuses another exit. |
+
+## With ends, tokens, catching up and handhelds
+
+The readers made none of these changes. The verdicts are model-labelled.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `approved-retirement-is-dropped`, `second-removal-lets-both-vouch`, `csv_retired_issuer`, `plans_name_tokens`, `heirs` | Tokens outlive a retirement, and work at other signers (A7). The first two were changed after they failed. | As strict, for the new property |
+| `TestATokenThatOthersServe…` | It no longer checks an issuer's own unsealed withdrawal. | **Slightly weaker** |
+| `talking-machine-expires` | On a slow host it accepts a revocation in place of a resumption. | **Weaker than the shelved script.** The simulation covers the resumption. |
+| The small depot's change of line | Its limit was raised from 5 s to 7 s. | **Put back,** and the product is mended. |
+| `overtaken_test`, `farbehind_test`, `burst_test`, `jump_test`, and the censors | They know the message `Changed`. | As strict; `jump_test` is stricter. |

@@ -229,3 +229,81 @@ It broke P2 in 860,560 of 23 million checks, and P6 in 4,445 of 15,612. P1 and P
 
 A ring now crosses a depot's line once, and a machine that is behind no longer refuses its peer. Does `firm-peak` now keep P2 and P6 with all 40,000 running, and does `firm-shift`, in which 10,000 handhelds hang off six relays?
 A fifth of the fleet has neither a depot of 1,150 nor that many links at a relay, so this needs the 43 hosts again.
+
+These are all the runs, each on a new set of hosts but for the first four. The larger cluster has 56 hosts of machines, which halves the machines on a core.
+All but the first three had `--profile`. None passed, and none broke P1, P3, P4, P5 or P7.
+
+| Scenario | Commit | Hosts of machines | Other tenants | `enforced_ms` p50 | p99 | max | First calls, p99 | Late checks, of 231,000 | P2 |
+|---|---|---|---|---|---|---|---|---|---|
+| `firm-peak` | d63dbe07 | 28 | 16% | 131 | 8,741 | 93,389 | 6,930 | 21,465 | broken |
+| `firm-shift` | d63dbe07 | 28 | 12% | 191 | 9,609 | 64,553 | 7,987 | 56,354 | broken |
+| `firm-peak` | d63dbe07 | 56 | 18% | 77 | 5,730 | 32,391 | 4,477 | 3,910 | held |
+| `firm-shift` | d63dbe07 | 56 | not kept | 116 | 6,656 | 61,571 | 7,950 | 35,247 | broken |
+| `firm-shift` | 9f3389bd | 56 | 6% | 80 | 342 | 25,739 | 3,021 | 7,204 | held |
+| The same with no handheld, lag or fault but the rotation | 9f3389bd | 28 | 21% | 118 | 1,080 | 35,521 | 5,308 | 15,790 | held |
+| `firm-shift` | bdcb5d21 | 56 | 14% | 112 | 11,346 | 71,762 | 8,327 | 55,913 | broken |
+| `firm-shift` | cfee9490 | 56 | 7% | 82 | 667 | 25,346 | 2,466 | **564** | held |
+
+First calls leave out those that never worked. In the second `firm-peak`, four hosts lost about 70% of their time. Calls between the quieter half of the hosts were late 59 times in 60,387.
+**The last commit has not run on crowded hosts,** so nothing shows that it is past the collapses of the row above it. `firm-peak` has not run since d63dbe07.
+
+### What collapsed
+
+| Collapse | How it showed | Cause | Change |
+|---|---|---|---|
+| The relays | 72 to 90% of calls into a NAT failed. | A relay that fell behind weighed each machine that was ahead of it against all of its 4,000 links, and so stayed behind. That was 177 s of the six loops' 447. | A pull weighs four mobile machines, and looks for the tree once. One relay's pulls then took 6.8 s of its loop's 39. |
+| The busiest server | From some moment on, it served almost none of its 280 new callers a second, with cores to spare. | The lab's tap tried the keys of all 11,000 peers for a handshake, under a lock. Slow callers then came through relays, and checking and declining their rings filled the loop. | The tap tries the likely keys first. A busy machine spends about a tenth of its time on such rings. 26 of that server's 25,504 calls were then late. |
+
+The changes were not measured one by one. The first cap took the first four mobile machines, and a test showed that four which sent nothing could keep those places; it now takes the best.
+The rotation was blamed for the server's collapse, and then the lab's pacing of the collector. The collapse also came before any rotation, and busy workers have Go's own pacing.
+Each of the two causes took two attempts, since the first profile hid a second walk behind the first.
+
+### The table for `firm-shift`, on cfee9490
+
+Revocations, and then first calls:
+
+| Phase | Samples | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| The limit: the direct path's delay | 7103246 | 31.3 | 50.9 | 65.6 | 74.2 |
+| Signed and first sent | 7103246 | 5.0 | 30.9 | 30.9 | 30.9 |
+| Reached the depot | 7103246 | 67.3 | 157.3 | 384.3 | 25346.0 |
+| Reached the machine | 7103246 | 80.6 | 166.9 | 607.2 | 25346.0 |
+| Verified | 7103246 | 80.7 | 167.0 | 608.3 | 25346.0 |
+| Tunnel closed | 7103246 | 80.8 | 167.2 | 618.5 | 25346.0 |
+| On disk (`enforced_ms`) | 7103246 | 82.3 | 168.6 | 667.1 | 25346.0 |
+| Sealed | 7103246 | 235.4 | 322.3 | 730.6 | 827.9 |
+| Sealed head stored | 7036156 | 1711.1 | 4415.5 | 16572.4 | 40927.2 |
+
+| Mean time spent on | The first 90% (6404407) | The next 9% (651027) | The last 1% (71040) | The last 0.1% (7259) |
+|---|---|---|---|---|
+| The network's delay | 37.07 | 54.26 | 17.89 | 7.72 |
+| The order, approvals and signing | 11.04 | 11.13 | 18.86 | 17.92 |
+| Computing: verifying and enforcing | 0.44 | 0.57 | 21.51 | 0.03 |
+| Sending to other machines | 14.52 | 56.98 | 26.86 | 4.60 |
+| Disk, with its hand-overs | 1.25 | 3.80 | 55.99 | 2.58 |
+| Waiting for a processor | 8.19 | 22.93 | 173.29 | 4.47 |
+| Waiting for the depot's line | 0.34 | 2.97 | 0.19 | 0.00 |
+| Waiting for a lost packet | 0.00 | 0.41 | 0.34 | 0.07 |
+| Waiting in the real sockets and network | 8.30 | 67.37 | 440.82 | 351.14 |
+| Waiting for a repair, a shout, a replica or the block | 3.07 | 5.13 | 4088.02 | 13651.27 |
+
+| Phase | Samples | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| The limit: two round trips | 220381 | 137.6 | 245.6 | 352.3 | 474.9 |
+| The lab's order arrived | 220381 | 2.2 | 11.6 | 68.0 | 2400.3 |
+| Contact made | 220304 | 156.8 | 618.0 | 1714.2 | 15826.9 |
+| WireGuard's handshake done | 220304 | 168.1 | 682.5 | 1995.8 | 15826.9 |
+| Payload delivered | 220304 | 262.7 | 887.3 | 2285.6 | 15982.6 |
+| Reply back | 220381 | 308.0 | 987.6 | 2471.9 | 10362.9 |
+
+| Mean time spent on | The first 90% (198676) | The next 9% (20002) | The last 1% (2204) | The last 0.1% (221) |
+|---|---|---|---|---|
+| The lab's order | 5.06 | 12.08 | 64.69 | 27.67 |
+| The contact | 184.32 | 869.82 | 3361.11 | 9017.83 |
+| WireGuard's handshake | 14.92 | 124.82 | 404.10 | 565.96 |
+| The payload | 92.76 | 256.94 | 341.50 | 124.92 |
+| The reply | 46.71 | 119.15 | 192.43 | 125.66 |
+
+The slowest revocations are handhelds'. Wired machines had 266 ms at p99 and 8.3 s at most, and handhelds 7.2 s and 25 s.
+One handheld in fifteen has both of its links at the two frozen relays, and a resting one notices that only at its next pulse, so it cannot have both 20 s of silence and a revocation in 3 s.
+The burst at 60 s, after the relays had thawed, also reached some handhelds only with its block. **That is not traced,** and the simulation does not show it. Half of the late calls were to handhelds.
