@@ -43,7 +43,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 | A relay: 3,000 set-ups, no collapse; 250,000 packets | 2,978, and 2,865 at 9,000 offered, in one run each; about 100,000 | 331 to 489; 50,000 | Nearly met; **missed** |
 | An idle agent: 40 MiB, and 70 at 400,000 | 56 and 75 | 57, and 105 to 141 | **Missed** |
 | An idle handheld: 12 MB a day, silences of 20 s | 6.3 MB, and 96% of its time, before the last changes to its search | 24.5; 2 s | Met |
-| Flash: 20 MB a day; userspace TCP at 1% loss: 400 Mbit/s | 30 to 45; 263 | 64 to 94; 115 on the same host | **Missed** |
+| Flash: 20 MB a day; userspace TCP at 1% loss: 400 Mbit/s | 30 to 45; 263 | 64 to 94; 190 on another host | **Missed** |
 | `firm-rules-fifth`: every promise, `rules_ms` 500 | 91, 56 and 4 late; `rules_ms` 1,312 to 1,391 | | **Missed** |
 | The filter under 3% of a stream | 1.4% of the processor time; the throughput's noise is over 3% | | Met by the profile |
 | A name in 100 µs among 400,000 | 14 to 24 µs at the median, and up to 244 at p99 | | Met at the median |
