@@ -25,7 +25,10 @@ var Binary string
 
 // Main builds the binary, runs a package's tests and returns their exit code.
 // Every user may run the binary.
-func Main(m *testing.M) int {
+func Main(m *testing.M) int { return MainInTurn(m, turn.Take) }
+
+// MainInTurn is Main for a package that needs more of the host than one seat.
+func MainInTurn(m *testing.M, take func()) int {
 	dir, err := os.MkdirTemp("", "meshlock-binary-")
 	if err == nil {
 		defer os.RemoveAll(dir)
@@ -40,7 +43,7 @@ func Main(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, "preparing the tests:", err)
 		return 1
 	}
-	turn.Take()
+	take()
 	return m.Run()
 }
 

@@ -21,6 +21,7 @@ import (
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
 	"meshlock/e2e/short"
+	"meshlock/e2e/turn"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -37,7 +38,7 @@ const patience = 6 * time.Minute
 
 func TestMain(m *testing.M) {
 	short.None(m)
-	os.Exit(harness.Main(m))
+	os.Exit(harness.MainInTurn(m, turn.TakeAll)) // its networks have hundreds of processes, which all keep pinging
 }
 
 // previous is the one older release that runs beside this one.
