@@ -26,7 +26,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 
 | Target | Measured: p99; max | 0.9.1 | |
 |---|---|---|---|
-| `firm-day-fifth` no slower | 122 to 128; 185 to 244 | 95 to 97; 107 to 116 | **Missed** |
+| `firm-day-fifth` no slower | 115 to 132; 136 to 197 | 103 to 108; 117 to 137 | **Missed** |
 | `firm-peak-fifth`: 300; 1,000; none late | 430 to 753; 1,243 to 2,094; 12 to 148 late | 331 to 380; 14,000 or more; 119 to 200 late | **Missed** |
 | `power-cut`: 250; 1,000 | 65; 129 | 63; 9,970 | Met |
 | `frozen-roots`: 250; 1,000 | 457; 552 | 10,953; 15,049 | **p99 missed** |
@@ -36,7 +36,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 | `firm-peak`, 40,000: 250; 1,000; none late | At best 408; 19,890; 171 late. The latest two, on crowded hosts, had 3,910 and 21,465 late, and the second broke P2. | No result | **Missed** |
 | `firm-shift`, 40,000: 300; 1,000 wired, 3,000 mobile; none late | 667; 8,253 wired, 25,346 mobile; 564 late, in one run of the last code | | **Missed** |
 | `firm-shift-fifth` keeps every promise | 472 to 1,263; 18,661 to 20,808; 68 to 272 late | | **Missed** |
-| `firm-tenfold` on separate hosts | Not run, since `firm-peak` does not pass | | **Missed** |
+| `firm-tenfold` on separate hosts | Not run, since `firm-peak` does not pass. One run on one host, with 4,000 running, kept every promise: 148; 325 | | **Missed** |
 | 20,000 callers' pause: rotation 1 s; restart 5 s | 0.23 to 0.93 s; 18 to 23 s | 20 to 24; 22 to 25 | Met; **missed** |
 | New callers a second: 5,000, and 90% in overload | 1,783; 74 to 96% | 1,819; none | **Missed** |
 | An idle peer in 16 KiB; 20,000 silent connections in 500 MiB | 35 KiB; 1,206 MiB | 44; 2.3 GiB | **Missed** |
@@ -44,7 +44,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 | An idle agent: 40 MiB, and 70 at 400,000 | 56 and 75 | 57, and 105 to 141 | **Missed** |
 | An idle handheld: 12 MB a day, silences of 20 s | 6.3 MB, and 96% of its time, before the last changes to its search | 24.5; 2 s | Met |
 | Flash: 20 MB a day; userspace TCP at 1% loss: 400 Mbit/s | 30 to 45; 263 | 64 to 94; 190 on another host | **Missed** |
-| `firm-rules-fifth`: every promise, `rules_ms` 500 | 91, 56 and 4 late; `rules_ms` 1,312 to 1,391 | | **Missed** |
+| `firm-rules-fifth`: every promise; `rules_ms` 500 | Every promise in three runs; 1,311 to 1,416 | | Met; **missed** |
 | The filter under 3% of a stream | 1.4% of the processor time; the throughput's noise is over 3% | | Met by the profile |
 | A name in 100 µs among 400,000 | 14 to 24 µs at the median, and up to 244 at p99 | | Met at the median |
 
@@ -52,9 +52,8 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 
 - **The peak and the shift at full size break P6 in every run, and P2 on crowded hosts.** Two collapses, of the relays and of the busiest server, are [traced and mended](where-the-time-goes.md#what-collapsed). The last code has had one run, on fairly quiet hosts.
 - **Handhelds can get a revocation 25 s late** while relays are frozen, and, untraced, just after they thaw.
-- **`firm-rules-fifth`'s late calls** come from the lab's rush after its load. Three likely causes are mended.
 - **Depots that return from a long cut** no longer refuse a legitimate peer. `depots-reconnect` has not run at full size since, so its figures above are the older ones.
-- **400,000 machines.** The servers' start in 10 s is not shown, API revocations are no faster, and the work on years of log is not ported. The shelved pacing of the signers' dials failed three simulated tests, and was taken back without finding out why.
+- **400,000 machines.** The servers were ready after 66 s, against an aim of 10, API revocations are no faster, and the work on years of log is not ported. The shelved pacing of the signers' dials failed three simulated tests, and was taken back without finding out why.
 - **Departures from the design.** Doors keep no day of blocks: every node remembers which slots changed. A site of one machine is judged idle by its depot. A machine that stays suspended as idle for as long again is revoked. A permit that several signers have accepted can revoke up to twice its daily limit, so that no revocation waits for a quorum.
 - **64-byte datagrams are a quarter slower** than on 0.9.1, untraced. A server's `rotate` can outlast its 30 s under load.
 - **A revocation is slower than on 0.9.1 in calm,** and a machine uses about a third more processor time in the lab. In `large-depots`, one machine got two denials only by the block, after 11.6 s.
