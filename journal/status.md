@@ -72,6 +72,7 @@ Times are `enforced_ms`. [The runs on one host](runs-of-0.10.md) and [those on s
 
 - CI failed on 6db8ebbc because a signer's search could miss the last machine that ran, which is fixed. Signers now notice a leap of their clocks within 0.1 s, which gives `slow-host-makes-a-dead-permit` about 0.4 s to spare.
 - A full run on 2ed25111, beside other work, failed two tests of hosts. Both were faults of the product, and are fixed: a relay's own calls could be relayed, and new watches of the host's routes cost an agent a tenth of a core. A second run, on 2ebeb812, passed all 816 outside cases. In its Go tests, 13 upgrade tests lost their pings within the same 15 s, while other work ran on the host, and `TestARelayCountsAndLimits…` failed. A starved host is the likely cause, and not a proved one. The upgrade tests now wait for the whole host.
+- The last full run, on a595315a, passed everything but one upgrade test, in which a pair was silent for 5.3 s against 5. Other tenants were taking about half of the host, and all the upgrade tests ran at once. They now run one for each four cores, and **no full run has followed that change.**
 - Thin margins remain in `far-caller-waits-for-a-download` (0.8 s), `TestOtherProgramsChains…` (7% against 10) and `TestARelayCountsAndLimits…`, which has failed twice on a crowded host.
 - Each of the new pieces had a tester who had not written it. They found and fixed over twenty faults. The worst were running handhelds and containers that were ended, a handheld that sent to a revoked peer while its relays were blocked, a signer's panic, and a server's collapse. **Their fixes had no second tester,** nor did the ration for rings and the watches of the host's network.
 - The judge has loads for ends, tokens and a busy machine's rotation, outside CI's round. Its last run, on 3996ac9d, had no breach in 342,955 cases. It has no mobile machines, and has not run on the last code. One early run on starved cores had 660 breaches, of which most were only sampled.

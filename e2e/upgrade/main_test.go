@@ -8,11 +8,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -38,7 +40,9 @@ const patience = 6 * time.Minute
 
 func TestMain(m *testing.M) {
 	short.None(m)
-	os.Exit(harness.MainInTurn(m, turn.TakeAll)) // its networks have hundreds of processes, which all keep pinging
+	// All the networks at once would starve each other.
+	_ = flag.Set("test.parallel", fmt.Sprint(max(1, runtime.NumCPU()/4))) // the testing package defines this flag
+	os.Exit(harness.MainInTurn(m, turn.TakeAll))                          // its networks have hundreds of processes, which all keep pinging
 }
 
 // previous is the one older release that runs beside this one.
