@@ -307,3 +307,8 @@ Revocations, and then first calls:
 The slowest revocations are handhelds'. Wired machines had 266 ms at p99 and 8.3 s at most, and handhelds 7.2 s and 25 s.
 One handheld in fifteen has both of its links at the two frozen relays, and a resting one notices that only at its next pulse, so it cannot have both 20 s of silence and a revocation in 3 s.
 The burst at 60 s, after the relays had thawed, also reached some handhelds only with its block. **That is not traced,** and the simulation does not show it. Half of the late calls were to handhelds.
+
+## The last runs of 0.10.0
+
+`firm-peak` has not run at full size since the two collapses were mended, and `restart`, `split-view` and `signer-removal` have not run at full size on this version at all.
+Do they keep every promise with all 40,000 machines, and what do the remaining late calls wait for? One host holds only a fifth of that fleet.
