@@ -24,7 +24,7 @@ func readAll(t *testing.T, patterns ...string) string {
 }
 
 func TestEveryCommandIsTestedTimedAndDocumented(t *testing.T) {
-	scripts, programs, manual := readAll(t, "testdata/*.txtar", "../docs/runbooks.md"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/cli.md")
+	scripts, programs, manual := readAll(t, "testdata/*.txtar", "../docs/runbooks.md"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/commands.md")
 	tours := readAll(t, "testdata/*.tour")
 	var visit func(cmd *cobra.Command)
 	visit = func(cmd *cobra.Command) {
@@ -41,8 +41,8 @@ func TestEveryCommandIsTestedTimedAndDocumented(t *testing.T) {
 		if !cmd.Hidden && !regexp.MustCompile(`(?m)\| (\d )?`+strings.Join(words, " ")+`( |$)`).MatchString(tours) {
 			t.Errorf("no benchmark times `%s`", cmd.CommandPath())
 		}
-		if !cmd.Hidden && !strings.Contains(manual, "`"+strings.Join(words, " ")) {
-			t.Errorf("docs/cli.md does not list `%s`", cmd.CommandPath())
+		if !cmd.Hidden && !strings.Contains(manual, "`"+strings.Join(words, " ")+"`") {
+			t.Errorf("docs/commands.md does not list `%s`", cmd.CommandPath())
 		}
 	}
 	visit(cli.Root())
