@@ -64,6 +64,19 @@ That saves 1.7 ms an exchange. The profile still gives each at least 3.5 ms, of 
 `BenchmarkRush` shared eight cores with its callers, at 3,600 calls a second. In the quietest pair of runs, links served 2,122 a second at 1.38 ms each, and datagrams 3,179 at 0.87 ms.
 With the host at a load of 60 to 90, the final code served 897 to 1,402 in four runs, and the callers on links crashed, in the two runs that said why for lack of file descriptors. The aim of 3,600 is not shown.
 
+## The speed of each path
+
+| Path | First reply of a cold pair, in round trips between sites | One TCP stream, Mbit/s |
+|---|---|---|
+| Direct, to a public machine | 3.1 to 3.2 | 3,904 (3,264 to 4,247) |
+| Direct, from a public machine to a hidden one | 3.6 to 3.7 | |
+| Direct, through two NATs | 4.1 to 4.2 | |
+| Relayed by UDP | 6.2 | 3,550 (3,315 to 4,069) |
+| Relayed, with an end without UDP | 6.2 to 10.2; 16.3 for its first call | 1,199 (1,139 to 1,374) |
+
+Both columns are from network namespaces with Linux's NAT, on a busy host with 32 cores. The first is one run of 37 pairs, with 50 ms between any two sites.
+The second has no added delay, and is the median and range of three alternating runs of 4 s, with the contact made on links.
+
 ## Left
 
 - An end without UDP still takes 14 to 23 round trips, 8 of which are the wait for datagrams. Before, it took 19.

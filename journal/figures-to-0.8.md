@@ -106,5 +106,5 @@ Smaller fleets on 10 hosts, with the seeds 211, 212 and 213, at commit 4c81681 (
 | `rush-small` | 3,840, 17,449, 2,400 | **49,292, 44,873, 42,077** of 75,800 | 65,628 |
 | `thin-link` | 7,627, 7,844, 7,070 | **about 300 of 1,590, and P2 broke** | 40, and P2 broke |
 
-The lab splits a depot's bandwidth among its hosts, so in `thin-link` a root had 0.1 Mbit/s. Its block then takes over [20 s](../docs/uplinks.md#a-link-is-alive-while-bytes-arrive), dozens of machines
+The lab splits a depot's bandwidth among its hosts, so in `thin-link` a root had 0.1 Mbit/s. Its block then takes over 20 s, dozens of machines
 fetch it too, and none finishes. On one host the same seeds keep every promise, with a p99 of 2,648 to 7,254 when all three run at once.

@@ -119,6 +119,6 @@ seeing the data, and the soak was not repeated. The servers' resident memory pas
 caches are the likely cause, and that is not proved.
 
 Twenty percent would have passed a leak of a megabyte a minute, so the rule is now 5%, which is stricter than both earlier ones but for
-counts under ten. The store's memory has been bounded since, and [lab.md](../docs/lab.md#soak) has a soak that was run under this rule.
+counts under ten. The store's memory has been bounded since, and [lab.md](../docs/lab.md) has a soak that was run under this rule.
 
 A first soak was abandoned after five minutes, because a full-size run on the same host had stalled it for up to 8 s at a time.

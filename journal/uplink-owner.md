@@ -3,7 +3,7 @@
 ## The problem
 
 Each machine of a late depot pinged, dialled and fetched for itself, by a guess at whether the line was full. The sum filled the line that the head had to cross.
-In a `backlog-then-burst` of 1,000 machines, the depot's contacts took 60 kB/s of pages while the root's download had under 8. [The manual](../docs/uplinks.md) describes what was built.
+In a `backlog-then-burst` of 1,000 machines, the depot's contacts took 60 kB/s of pages while the root's download had under 8. [The manual](../docs/overlay.md#thin-uplinks) describes what was built.
 
 ## Choices
 
@@ -40,6 +40,20 @@ The lab ran four scenarios side by side on 32 cores, once for each commit. Both 
 
 Every run that finished kept P2. In `backlog-then-burst`, calls were late until the load ended, and now until about 44 s. The load fits from about 26 s, and 15 calls after 32 s were late, so **the aim of 5 s is missed.**
 The late calls of `full-uplink` and `thin-link` were due while their bursts filled the line.
+
+## On thin lines
+
+In the simulation, with round trips of 60 ms:
+
+| | Median and worst |
+|---|---|
+| 300 of a depot's 600 machines are revoked, on 0.1 Mbit/s. The others hold the blocks after | 13 s and 20 s, of 15 seeds |
+| 1,000 machines are revoked, and a depot of 70 holds the blocks: on 1 Mbit/s, and on 0.2 | 2.9 s and 3.0 s; 17 s and 17 s, of 3 seeds |
+| A depot of 70 starts 600 blocks behind, on 0.2 Mbit/s | 5.4 s and 7.5 s, with 4 dials at most, of 10 seeds |
+
+```console
+$ go test ./internal/sim/traffic -run 'Outcome|Half' -v -sweep 15
+```
 
 ## What failed, and wrong guesses
 

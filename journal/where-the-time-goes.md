@@ -17,7 +17,7 @@ meshlab run scenarios/firm-day.json --out day --hosts 43 --listen :1900    # wri
 ```
 
 Each machine records from whom a denial first came, what the line did to it, and when it was verified, passed on, enforced and stored. The checker follows each sample
-back to the signer, so the parts add up to the sample. [record.md](../docs/record.md#where-the-time-went) defines them.
+back to the signer, so the parts add up to the sample. [The report](../internal/lab/report/time.go) defines them.
 
 **The limit** is the one-way delay that the scenario puts between each sample's signer and its machine. It leaves out three things:
 

@@ -12,6 +12,6 @@ Where datagrams do not pass, a depot's first four machines dial, and later ones 
 **Tests.** `TestADepotGetsEachHeadWithinAMinuteThroughAnyMachineThatReachesAReplica`, `TestSourcesThatDripOldHeadsDoNotKeepAMachineFromTheReplicas`. From outside: `depots/roots-without-uplink`.
 
 **What remains.** Machines in late slots that cannot ping a replica were [4.9](bug-4.9-late-ranks-never-try-a-replica.md).
-False word of a download no longer holds a free line by the block's size, but see the limits in `docs/uplinks.md`.
+False word of a download no longer holds a free line by the block's size, but see the limits in `docs/overlay.md`.
 
 **What failed.** Pinging a replica whenever no machine answered made every newcomer of a fleet that is mostly off do so. Pinging a machine of the depot at every tick tripled a quiet depot's datagrams.

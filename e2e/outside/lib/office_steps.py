@@ -28,7 +28,7 @@ def height(o, node="alice"):
 
 
 def admit(o, depot, *names, signer="alice", node_key=None):
-    """Admits machines that are switched off, from applications as docs/formats.md describes them. Returns name: identity."""
+    """Admits machines that are switched off, from applications as internal/core/trust defines them. Returns name: identity."""
     from cryptography.hazmat.primitives.asymmetric import ed25519, x25519
     from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
     raw, text = lambda key: key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw), lambda s: bytes([len(s.encode())]) + s.encode()

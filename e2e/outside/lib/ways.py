@@ -44,7 +44,7 @@ def stream(net, pairs, action, before=1, after=8, step=0.02):
     return {p: (len(sent[p]), len(sent[p]) + 2 - len(t), round(max(b - a for a, b in zip(t, t[1:])), 2)) for p, t in times.items()}
 
 
-CALL, ANSWER, PUNCH, DECLINE, CONFIRM, NOTE, REQUEST, REPLY = range(0xf2, 0xfa)  # docs/formats.md
+CALL, ANSWER, PUNCH, DECLINE, CONFIRM, NOTE, REQUEST, REPLY = range(0xf2, 0xfa)  # internal/protocol/circuit/lane
 
 
 class Line:

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// The kinds of chunk, and the unit in which ordinary bytes are reported read: see docs/uplinks.md.
+// The kinds of chunk, and the unit in which ordinary bytes are reported read: see internal/edge/host/outbox.go.
 const (
 	chunkOrdinary = 0
 	chunkTaken    = 2

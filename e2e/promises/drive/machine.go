@@ -140,7 +140,7 @@ func (m *machine) askToRotate() {
 	}
 }
 
-// disable presents a secret, and records it by the hash that docs/formats.md defines.
+// disable presents a secret, and records it by the hash that trust.HashOf documents.
 func (c *client) disable(ctx context.Context, secret string) error {
 	raw, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(secret), secretPrefix))
 	if err != nil {

@@ -5,6 +5,16 @@
 // and reads them. Integers are shortest-form varints, and every string and
 // list has a stated limit. So each value has exactly one encoding, and
 // decoding allocates no more than a small multiple of its input.
+//
+// A value is its fields in order, with no tags:
+//
+//	integer         unsigned LEB128, in its shortest form
+//	flag            the integer 0 or 1
+//	fixed bytes     as they are: a hash, a key or a signature
+//	bytes, string   the length as an integer, then the bytes
+//	address         the IP address as bytes (0, 4 or 16), then the port as an integer
+//	list            the count as an integer, then each element
+//	optional        a flag, then the value if the flag is 1
 package codec
 
 import (

@@ -20,6 +20,17 @@ func SlotHost(slot uint32) Host { return Host(slot + 1) }
 // A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined while
 // agents of 0.8.0 were supported, until the log binds that machine. A vacant slot keeps its last machine's binding,
 // which means nothing: so only admissions, re-vouches and amendments change a page's bindings, and proofs can usually leave them out.
+//
+// Its cell in a page is:
+//
+//	0-2     Host, or zero if the entry has no binding
+//	3-10    Identity
+//	11-20   Vouch
+//	21-28   Name
+//	29-     Amended and the Term, each packed like a Grant unless it is zero; the Grants;
+//	        each other tag's number plus one, in 2 bytes; and zeros
+//
+// If any machine of the page has a Standing, every cell is followed by one, in 5 bytes.
 type Binding struct {
 	Host Host
 	// Identity is the start of the machine's identity key.

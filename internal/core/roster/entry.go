@@ -10,6 +10,14 @@ import (
 type Depot uint32
 
 // An Entry is what every machine knows of one slot.
+//
+// Its base cell is 27 bytes, or 39 in a page that has ever held an IPv6 address. Numbers are big-endian.
+//
+//	0-15    Fingerprint; in a vacant slot, 8 bytes of ReusableAt and then zeros
+//	16-17   Occupant
+//	18-20   Depot
+//	21-22   port
+//	23-     IP address; IPv4 is mapped in a wide page
 type Entry struct {
 	// Fingerprint identifies the slot's current credential.
 	Fingerprint [16]byte

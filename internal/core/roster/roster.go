@@ -33,6 +33,10 @@ const (
 )
 
 // A Roster maps slots to entries. The zero value is empty.
+//
+// A page is 128 base cells and then 128 binding cells, of the least width that holds them all. Its hash is SHA-256 of its
+// bytes, or if it has bindings, of the SHA-256 of each of the two parts. Four levels of branches stand above the pages, each
+// with up to 16 children. The root of an empty roster is zero.
 type Roster struct {
 	shelves []branch
 	root    [32]byte

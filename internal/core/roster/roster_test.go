@@ -103,7 +103,7 @@ func TestPagesRebuildARosterOnlyIfAllAreThere(t *testing.T) {
 	}
 }
 
-// plainRoot is the hash tree as docs/formats.md gives it.
+// plainRoot is the hash tree as the comment on Roster gives it.
 func plainRoot(table roster.Roster) [32]byte {
 	var level [][32]byte
 	for index := range table.Pages() {

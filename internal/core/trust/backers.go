@@ -12,6 +12,8 @@ import (
 // the voucher's would. The machine gets only tags that they all may grant. A later vouch is an operator's choice, and has no backers.
 
 // Backers names a token's issuer, unless that is the voucher, and the issuer of its permit, unless that is the token's. Zero names neither.
+//
+// The low 11 bits are the number plus one of the token's issuer, and the next 11 that of the permit's.
 type Backers uint32
 
 // backerBits holds a signer's number plus one.

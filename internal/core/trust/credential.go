@@ -80,6 +80,10 @@ func (t *Target) occupant() [2]byte {
 // A Credential is a machine's proof of membership. It has two signatures after
 // any number of rotations: a signer's on the Subject, and the machine's own in
 // the Claim.
+//
+// Later fields are packed so that a credential without them keeps its older bytes. The slot's integer has Fresh times 2^32
+// added. The voucher's has Backers times 2^33 added, and 2^32 if Relabelled and First follow the vouch. Both signatures are of
+// the Subject as it was admitted.
 type Credential struct {
 	Subject
 	Claim

@@ -45,6 +45,8 @@ const maxExtension = 1 << 16
 // one string of bytes, which a program that is too old to read it can still hash.
 //
 // States share its slices, so a change replaces a slice and never edits one.
+//
+// The fields after Recovered are left out if all of them are zero, and then Recovered too if that is 0.
 type Extension struct {
 	// Recovered is the height of the latest recovery, or 0. It is all that version 2 has.
 	Recovered uint64

@@ -107,6 +107,8 @@ func (s Statement) Hash() Hash { return sha256.Sum256(s) }
 
 // NewStatement binds a body to its purpose and its network, so that a
 // signature means one thing in one place.
+//
+// Its bytes are "meshlock/1 ", the purpose, a zero byte, the network's hash and the encoded body.
 func NewStatement(purpose string, network Hash, body codec.Value) Statement {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
@@ -115,6 +117,8 @@ func NewStatement(purpose string, network Hash, body codec.Value) Statement {
 }
 
 // HashOf hashes a value under a purpose.
+//
+// The hash is SHA-256 of "meshlock/1 ", the purpose, a zero byte and the encoded value.
 func HashOf(purpose string, body codec.Value) Hash {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)

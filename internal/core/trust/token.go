@@ -88,6 +88,9 @@ func (t *Trail) beginningOf(v *Verifier, g *Grant) *Checkpoint {
 }
 
 // A Token is all that a new machine needs. Only the machine sees its seed.
+//
+// Its text is "meshlock-token-1-" and then, in unpadded URL-safe base64, the token, any Name, and the first 4 bytes of their
+// SHA-256.
 type Token struct {
 	Network      Hash
 	Pin          Pin

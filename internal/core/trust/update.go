@@ -119,6 +119,9 @@ func (p *Position) Code(c *codec.Coder) {
 }
 
 // An Update is one signed change. Its Kind says which fields it has.
+//
+// Its encoding starts with the kind, plus 64 if it is Hashed. A sequenced update goes on with Signer and After, and ends with
+// the Signature. Where the kind has a Motive, the optional Reason comes last.
 type Update struct {
 	Kind Kind
 
@@ -378,6 +381,8 @@ func RevokeStatement(network Hash, targets []Target) Statement {
 }
 
 // An Admission is one machine in an admit update.
+//
+// The integer of TokenUses has Backers times 2^33 added, and 2^32 if Tags and Term follow.
 type Admission struct {
 	Application
 	// Vouch signs the Subject's VouchStatement.

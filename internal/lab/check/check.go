@@ -3,6 +3,25 @@
 // It reads the sealed log into a model of its own, which shares only the
 // decoders with the product, and holds every head, receipt, payload and restart
 // against that model. A sample that should be there and is not fails the run.
+//
+// The model verifies signatures with Go's standard library. It reads only version 4 of the rules, and does not rebuild the
+// roster's hash tree. These break a promise:
+//
+//   - P1: a payload or an answered handshake whose key was not trusted at any height by which the other end had to judge it, or
+//     that came after that end had enforced a revocation. So does a bad signature or seal in the log, or an update that the
+//     model refuses.
+//   - P2: a receipt that the log contradicts, an update sealed below one that was acknowledged before it was submitted, a
+//     connected machine that lacks an update after 60 s, or a machine that ends below the final head.
+//   - P3: a head that falls, unless it was not stored before a power cut; a head, a set of keys or a roster that differs from
+//     the log's or another machine's; or a fork alarm.
+//   - P4: a restart whose key and credential do not match, do not verify, or are neither the old pair nor a sealed new pair.
+//   - P5: a lock that goes off before a valid secret was presented.
+//   - P6: an exchange between legitimate machines that ran and could reach each other, which was refused or had not worked 5 s
+//     after it was due. Clones are left out.
+//   - P7: a payload that the access rules forbade at every height that one of its ends can have gone by.
+//
+// A machine holds a head once it has enforced and stored that head. While an event makes its disk slow or full, enforcing is
+// enough for P2 and enforced_ms.
 package check
 
 import (

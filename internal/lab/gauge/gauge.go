@@ -1,5 +1,7 @@
 // Package gauge judges a soak: whether each process's memory, open files and
 // goroutines, sampled into one CSV file a process, stayed flat.
+//
+// In the soak of 30 minutes, it misses a leak in the agent of less than about 3 kB a minute for each machine.
 package gauge
 
 import (

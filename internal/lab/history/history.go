@@ -3,6 +3,10 @@
 //
 // The same Spec always gives the same log, so it is made once and kept in the
 // user's cache directory. Its keys come from the seed and protect nothing.
+//
+// The fleet is admitted first, on recorded tokens. Then come rounds of 6 rotations, 2 admissions and 2 departures, of which one
+// in ten is a revocation. Three changes of authority are spread through the log, and every signer has all its tickets at the
+// head. A cached history is deleted after a week without use.
 package history
 
 import (

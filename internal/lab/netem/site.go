@@ -5,6 +5,22 @@
 // crosses the depot's edge through them. A cut is silent, as a real one is:
 // datagrams vanish, and streams and dials stall until it heals. So are a
 // firewall, a full queue, and a [Machine] that is frozen or has lost its power.
+//
+// Loopback loses nothing, so the package acts out what TCP would do:
+//
+//   - A machine without power leaves dials unanswered and streams silent. Once it is back, an old stream is reset when a packet
+//     next reaches it.
+//   - A capped link queues up to 500 ms of traffic, and loses the rest. Into a queue of over 125 ms a stream sends one packet
+//     at a time, which is slower than TCP.
+//   - A stream's lost packet comes a round trip late if later data shows the gap, and otherwise 0.2 s later still. The
+//     congestion window is halved, and grows as in Reno. There is no slow start, and acknowledgements are free and never lost.
+//
+// A depot behind NAT has one outside address and no hairpin, and all such depots use one private range. A datagram gets in only
+// from the address and port that its mapping was made for, until 30 s after the last datagram. So two depots with an easy NAT
+// can punch a hole, and a depot with a random NAT can punch only to a public machine. Unlike with a real NAT, a stream's
+// mapping never expires, a replica's dial back is refused instead of ignored, and a depot has at most 16,128 machines.
+//
+// A depot that spans processes has its bandwidth split among them.
 package netem
 
 import (

@@ -2,7 +2,20 @@
 // adopted, exchanged and broken, and when. Each process of the lab writes files
 // of its own into one directory, and the checker needs nothing else.
 //
-// The record holds observations, not verdicts. docs/record.md gives the format.
+// The record holds observations, not verdicts. Its files are:
+//
+//	NAME.jsonl   the events that one process saw
+//	NAME.steps   each Step of that process's machines
+//	NAME.hops    each Hop of a denial to those machines
+//	past.log     the genesis, and the generated history without its seals
+//	run.log      the blocks that were sealed in the run
+//
+// Each line of events is an object with one key, which is the name of the event's type in lower case. The lines are in no
+// particular order, but the last has the key "closed", with the counts of events, steps and hops and the tables that steps
+// refer to. A file that lacks it, or has other counts, is refused. Keys and hashes are hexadecimal.
+//
+// Each item of a log is its length as a varint, and then a trust.Checkpoint for the genesis or a trust.SealedBlock. A block may
+// lack its seal if a later block has one.
 package record
 
 import (
@@ -279,6 +292,9 @@ type Exchange struct {
 
 // Delivery says that a payload or a reply came out of a tunnel. The receiver
 // writes it, for every one, whoever sent it.
+//
+// Its keys are read off the wire at the receiver: a WireGuard handshake has a MAC under its addressee's key, and gives the
+// session a number that each packet carries. A key that the lab did not see in that way is zero, and breaks P1.
 type Delivery struct {
 	// Exchange is the ID of an Exchange or an Intrusion.
 	Exchange uint64 `json:"exchange"`

@@ -18,6 +18,9 @@ const (
 
 // A Step is one machine enforcing or storing a head, a checkpoint or a denial. There are
 // millions, so they have a file of their own.
+//
+// A step is 16 bytes, little-endian: 3 of machine, 1 of Flags, 4 of Subject and 8 of time. One machine's steps are in one file,
+// in order, and a boot gives the steps for what it finds.
 type Step struct {
 	At Time
 	// Subject indexes Record.Heads, or Record.Denials.

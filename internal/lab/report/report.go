@@ -28,6 +28,7 @@ type Report struct {
 	// Record counts the samples that the scenario calls for, and those missing.
 	Record Tally `json:"record"`
 
+	// Machines counts the legitimate machines that run at the end, and MachinesAtHead those that hold the final head.
 	Machines       int `json:"machines"`
 	MachinesAtHead int `json:"machines_at_head"`
 
@@ -43,18 +44,29 @@ type Report struct {
 	LoneEnforced  Latency `json:"lone_enforced_ms"`
 	FirstEnforced Latency `json:"first_enforced_ms"`
 
+	// Revocation runs until a machine has stored the sealed revocation, and Update is the same for every kind of update.
+	// RevocationOutsideOutage leaves out those that were submitted while nothing could be sealed.
 	Revocation              Latency `json:"revocation_ms"`
 	RevocationOutsideOutage Latency `json:"revocation_ms_outside_outage"`
-	LastPayload             Latency `json:"last_payload_ms"`
-	Update                  Latency `json:"update_ms"`
-	Ack                     Latency `json:"ack_ms"`
-	FirstExchange           Latency `json:"first_exchange_ms"`
-	Resume                  Latency `json:"resume_ms"`
-	Gap                     Latency `json:"gap_ms"`
-	Rules                   Latency `json:"rules_ms"`
-	Exchange                Latency `json:"exchange_ms"`
-	Recovery                Latency `json:"recovery_ms"`
-	RosterComplete          Latency `json:"roster_complete_ms"`
+	// LastPayload runs until the last payload of a revoked machine's transfer arrived.
+	LastPayload Latency `json:"last_payload_ms"`
+	Update      Latency `json:"update_ms"`
+	// Ack runs until the receipt.
+	Ack Latency `json:"ack_ms"`
+	// FirstExchange runs from a join or a rotation until the first reply to the new key, and Resume the same from a resumption.
+	FirstExchange Latency `json:"first_exchange_ms"`
+	Resume        Latency `json:"resume_ms"`
+	// Gap is the longest time between two replies, for each transfer of disturb_servers. It is 100 ms with no pause, and over 5 s
+	// breaks P6.
+	Gap Latency `json:"gap_ms"`
+	// Rules runs from asking for the last approvals of change_rules until a connected machine has enforced and stored that head.
+	Rules Latency `json:"rules_ms"`
+	// Exchange is for the load's exchanges that worked. The others break P6.
+	Exchange Latency `json:"exchange_ms"`
+	// Recovery runs from a fault's end until an affected machine has stored a checkpoint with the fault's marker and its own page.
+	// RosterComplete runs on until the machine has the whole roster.
+	Recovery       Latency `json:"recovery_ms"`
+	RosterComplete Latency `json:"roster_complete_ms"`
 
 	// These divide Ack by the kind of update. A join ends once the machine has verified and stored its admission.
 	RevocationAck Latency `json:"revocation_ack_ms"`
@@ -64,8 +76,10 @@ type Report struct {
 	// ReplayedShare is of the updates that connected machines passed. They jumped over the rest.
 	ReplayedShare float64 `json:"replayed_share"`
 
+	// LockoutMachineSeconds adds up the time for which exchanges were refused.
 	LockoutMachineSeconds float64   `json:"lockout_machine_s"`
 	Intruders             Intruders `json:"intruders"`
+	// IntrudersAtStaleHeads got in at a head that still listed them, which breaks no promise.
 	IntrudersAtStaleHeads int       `json:"intruders_at_stale_heads"`
 	Transfers             Transfers `json:"transfers"`
 	Paths                 Paths     `json:"paths"`
@@ -91,6 +105,10 @@ type Tally struct {
 }
 
 // Latency summarises samples, in milliseconds.
+//
+// Its clock starts when the work was due. If an event had stopped or cut off the submitter before the update was sealed, the
+// clock starts when that event ended. For Enforced and LastPayload, the event must also have ended before any machine enforced
+// the revocation.
 type Latency struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50"`
@@ -124,6 +142,9 @@ type Paths struct {
 }
 
 // Machine is what the mean machine used.
+//
+// The heap and the disk are as at the end, and the rest is over the timed part. CPUMS includes the lab's own work in the
+// workers.
 type Machine struct {
 	HeapKB     float64 `json:"heap_kb"`
 	DiskKB     float64 `json:"disk_kb"`

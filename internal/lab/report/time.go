@@ -7,6 +7,10 @@ import (
 )
 
 // Time says where the time went. Its times are in milliseconds.
+//
+// It judges nothing. The lab follows each sample back through the machines that passed the denial on, so the parts add up to
+// the sample. Computing and sending are wall time inside the agent, and so include any time for which the kernel ran another
+// thread. A call that got no reply counts with the 10 s after which the lab gave up.
 type Time struct {
 	Revocations Job `json:"revocations"`
 	// Calls are the exchanges of the load whose ends were not yet peers.

@@ -12,37 +12,74 @@ import (
 // Action is what an event does.
 type Action string
 
-// The actions.
+// The actions. The table of arguments in event.go gives the keys that each needs.
 const (
-	KillReplica       Action = "kill_replica"
-	PauseReplica      Action = "pause_replica"
-	IsolateReplica    Action = "isolate_replica"
-	WipeReplica       Action = "wipe_replica"
-	RollbackReplica   Action = "rollback_replica"
-	KillSigners       Action = "kill_signers"
-	WipeSigners       Action = "wipe_signers"
-	RollbackSigners   Action = "rollback_signers"
-	CutDepots         Action = "cut_depots"
-	CrashMachines     Action = "crash_machines"
-	FreezeMachines    Action = "freeze_machines"
-	SlowDisks         Action = "slow_disks"
-	FullDisks         Action = "full_disks"
-	CloneMachines     Action = "clone_machines"
-	SkewClocks        Action = "skew_clocks"
+	// KillReplica sends SIGKILL, and restarts the replica after for_s.
+	KillReplica Action = "kill_replica"
+	// PauseReplica freezes it, with its sockets open.
+	PauseReplica Action = "pause_replica"
+	// IsolateReplica stalls every stream to and from it.
+	IsolateReplica Action = "isolate_replica"
+	// WipeReplica brings it back with an empty data directory.
+	WipeReplica Action = "wipe_replica"
+	// RollbackReplica brings it back with the disk that it had at to_s.
+	RollbackReplica Action = "rollback_replica"
+	// KillSigners, WipeSigners and RollbackSigners do the same to count signers, which keep their keys.
+	KillSigners     Action = "kill_signers"
+	WipeSigners     Action = "wipe_signers"
+	RollbackSigners Action = "rollback_signers"
+	// CutDepots has count depots silently lose everything outside themselves.
+	CutDepots Action = "cut_depots"
+	// CrashMachines is a silent power cut. During "any", it strikes at once, or as soon as a lagging machine has booted. During
+	// "rotation", it starts a rotation if need be, and strikes before a random call on the disk or while the update is under way.
+	// With who set to "traffic_relays", it strikes those.
+	CrashMachines Action = "crash_machines"
+	// FreezeMachines stops agents, tunnels and disks, with their sockets open. Who is "machines", "relays" or "traffic_relays".
+	FreezeMachines Action = "freeze_machines"
+	// SlowDisks adds sync_ms to each sync. Who is "machines", "relays", "signers" or "leader". For a server that needs Linux 5.8.
+	SlowDisks Action = "slow_disks"
+	// FullDisks fails every write of "machines" or "relays" with ENOSPC, even a write in place. Syncs, renames and removals work.
+	FullDisks Action = "full_disks"
+	// CloneMachines boots a copy of each disk at another address, and has both rotate.
+	CloneMachines Action = "clone_machines"
+	// SkewClocks moves agents' wall clocks by by_s. WireGuard's timestamps keep the host's time.
+	SkewClocks Action = "skew_clocks"
+	// ConcurrentSigners has each signer submit updates_each revocations and admissions at one instant. Each pair of signers
+	// revokes one machine twice, and admits two under one name.
 	ConcurrentSigners Action = "concurrent_signers"
-	RemoveSigner      Action = "remove_signer"
-	RevokeMachines    Action = "revoke_machines"
-	SuspendMachines   Action = "suspend_machines"
-	BurstJoins        Action = "burst_joins"
-	Lie               Action = "lie"
-	Intruders         Action = "intruders"
-	Disable           Action = "disable"
-	Roam              Action = "roam"
-	DisturbServers    Action = "disturb_servers"
-	ChangeRules       Action = "change_rules"
+	// RemoveSigner in the mode "retire" hands a signer's vouches over. In the mode "compromised", the key first admits four
+	// intruders and one legitimate machine, and is removed with a cut-off before them. The legitimate machines are kept. The
+	// intruders go on calling, and the key goes on signing.
+	RemoveSigner Action = "remove_signer"
+	// RevokeMachines revokes count machines at once, with approvals where the policy wants them.
+	RevokeMachines Action = "revoke_machines"
+	// SuspendMachines suspends them in mid-transfer, and resumes them after for_s. Each then makes an exchange with the same peer.
+	SuspendMachines Action = "suspend_machines"
+	// BurstJoins has count machines join at once.
+	BurstJoins Action = "burst_joins"
+	// Lie has a liar with the replicas' keys serve that many machines, whole depots first. The mode is "withhold", "rollback",
+	// "forge", "split_view" or "fake_disable". What the machines submit is still sealed. A lie that has reached nobody by its end
+	// goes on until it has, for up to 8 s.
+	Lie Action = "lie"
+	// Intruders try unsigned, revoked and rotated-out keys in turn. Half show a credential, and then start WireGuard whatever the
+	// answer. Half go straight to a WireGuard handshake.
+	Intruders Action = "intruders"
+	// Disable presents a "valid" secret at one signer, or a "wrong" secret at every server and 100 machines.
+	Disable Action = "disable"
+	// Roam silently gives count handhelds new addresses. Each counts as connected again 1 s later, with no time to catch up.
+	Roam Action = "roam"
+	// DisturbServers has the count busiest peers "rotate", or "restart" after a power cut of no length. Each has that many
+	// callers, which send every 100 ms from 5 s before the event until at least 12 s after it.
+	DisturbServers Action = "disturb_servers"
+	// ChangeRules forbids count pairs of tags, each with a transfer under way, and allows as many others.
+	ChangeRules Action = "change_rules"
 )
 
 // The values of Event.Who, Event.During, Event.How, Event.Mode and Event.Secret.
+//
+// "machines" are drawn at random. "relays" are the machines that pass the log on: when the event fires, the lab goes round the
+// depots, largest first, and takes from each the machine that the most others follow. "traffic_relays" are the relays that the
+// log names.
 const (
 	WhoMachines      = "machines"
 	WhoRelays        = "relays"
@@ -100,6 +137,9 @@ var arguments = map[Action][]string{
 }
 
 // An Event is one scheduled action. It sets only the fields that its action takes.
+//
+// Events may overlap, and a node stays down until the last fault on it has ended. At the end of each event with for_s, a signer
+// submits a marker: the admission of a machine that never boots. Recovery is the time until machines hold the marker.
 type Event struct {
 	At          Seconds `json:"at_s"`
 	Do          Action  `json:"do"`

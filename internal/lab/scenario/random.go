@@ -22,6 +22,9 @@ const (
 
 // Random draws a schedule of overlapping faults and lies, within the signers'
 // tolerance and under a skewed load. The same arguments give the same scenario.
+//
+// It has 6 to 12 events. At most three of the twelve signers are wiped, rolled back, slowed or stolen, and no valid secret is
+// presented. From 5,000 machines up it has the length and rates of steady.json, and no slow network.
 func Random(seed int64, machines int) *Scenario {
 	d := &draft{random: Rand(seed, "schedule"), Scenario: &Scenario{Name: fmt.Sprint("random-", seed), Seed: seed}}
 	d.drawFleet(machines)

@@ -25,6 +25,10 @@ const (
 const maxFileBytes = 4 << 20
 
 // A Scenario is one run of the lab.
+//
+// After the load and the last fault, the fleet gets 10 s to settle, and up to 120 s while updates are unsaved or still
+// spreading. Then the machines that lagged, crashed, froze, were cut off or were handed over each make an exchange, up to some
+// thousands.
 type Scenario struct {
 	Name string `json:"name"`
 	Seed int64  `json:"seed"`
@@ -38,7 +42,7 @@ type Scenario struct {
 	Events   []Event  `json:"events"`
 }
 
-// Fleet is what exists before the run. A skew is a Zipf exponent.
+// Fleet is what exists before the run. A skew is a Zipf exponent, and rank 0 is the busiest.
 type Fleet struct {
 	Machines   int     `json:"machines"`
 	Depots     int     `json:"depots"`
@@ -48,27 +52,47 @@ type Fleet struct {
 	// History counts the updates already in the log.
 	History int `json:"history"`
 	// OutboundOnly is the share of the depots that cannot be dialled from outside.
+	// Exchanges, transfers and intruders then go only where they can dial.
 	OutboundOnly float64 `json:"outbound_only,omitempty"`
 	// Running, unless it is 0, is how many of the machines boot. The rest are only in the roster.
+	// Whole depots are drawn. The load, lag and events leave the others alone.
 	Running int `json:"running,omitempty"`
 	// DataCentre is how many of the machines, and of those that run, stand in the data centre and in no depot.
-	DataCentre int       `json:"data_centre,omitempty"`
-	NAT        NATShares `json:"nat,omitzero"`
+	// It has no cap, no NAT and the lowest delay. Its machines take the top ranks of Load.PeerSkew, and are never revoked.
+	DataCentre int `json:"data_centre,omitempty"`
+	// NAT puts shares of the depots behind NAT. Pairs that cannot dial each other then need TrafficRelays: the checker excuses
+	// none.
+	NAT NATShares `json:"nat,omitzero"`
 	// TrafficRelays is how many further machines the log names as relays.
+	// There are up to 64, each in a site of its own.
 	TrafficRelays int `json:"traffic_relays,omitempty"`
 	// Tags gives the network access rules, and each machine one of that many tags.
+	// The rules let each of the 4 to 50 tags call the data centre, itself and half of the others.
 	Tags int `json:"tags,omitempty"`
 	// Roaming is the share of each depot's machines that are handhelds, each alone behind a carrier's NAT.
+	// That NAT picks random ports, and adds 40 ms of round trip. A handheld shares no line with its depot.
 	Roaming float64 `json:"roaming,omitempty"`
 }
 
 // Lag starts a share of the machines behind the head.
+//
+// Those boot at time 0, and the rest are connected before. A machine that has joined or rotated since that head starts less far
+// behind.
 type Lag struct {
 	Share  float64 `json:"share"`
 	Behind Behind  `json:"behind"`
 }
 
 // Load is the open-loop work of the timed part.
+//
+// Each kind is a Poisson stream with exactly its expected length. A refused update is tried again until it is saved.
+//
+//   - A join boots a blank machine with the token of a signer picked by Fleet.SignerSkew, and then makes an exchange.
+//   - A rotation is of a machine picked by RotationSkew, which then makes an exchange with its new key.
+//   - Revocations go round the signers, with approvals once their tickets are spent. The machine has been streaming to a peer
+//     for 5.1 s, and keeps running afterwards.
+//   - An exchange goes from any running member to a peer picked by PeerSkew, or to a neighbour if its depot is cut off. The
+//     payload is sent again every 200 ms, for up to 10 s.
 type Load struct {
 	Joins        float64 `json:"joins_per_s"`
 	Rotations    float64 `json:"rotations_per_s"`
@@ -84,6 +108,7 @@ type Network struct {
 	RTT       []float64 `json:"rtt_ms"`
 	DepotMbit float64   `json:"depot_mbit"`
 	// ServersRTT, if given, is the same range for each replica and each signer.
+	// The round trips of two sites add up.
 	ServersRTT []float64 `json:"servers_rtt_ms,omitempty"`
 	// Loss is the share of packets lost between any two sites, each way.
 	Loss float64 `json:"loss,omitempty"`

@@ -3,6 +3,20 @@
 // Each machine is the shipped agent on a host of its own, with its own keys,
 // disk, sockets, timers and WireGuard device. The worker only switches them on
 // and off, asks them for what the conductor orders, and writes down what they do.
+//
+// A machine here differs from "meshlock agent run" in these ways:
+//
+//   - Its device is one UDP port with no IP stack. WireGuard has three workers, and sends one packet a call.
+//   - It has no control socket or metrics, and never notices that its address has gone.
+//   - A contact starts when the lab asks for it, beside the first packet, so that a refusal can be recorded.
+//   - It waits for its turn to verify. Turns change when work runs, never what the work is. Machines with many links, or that
+//     somebody waits for, get up to half of the time. A timer waits behind its machine's queued work.
+//   - It shares one heap with the process's other machines, which is warmed before the load and may grow fivefold.
+//   - The copy of its store that an agent keeps in tmpfs is in memory. A power cut empties that copy, and no slow or full disk
+//     touches it.
+//
+// Each traffic relay has a process of its own, and the data centre has one for every eight cores. Those run without turns, on
+// up to an eighth of the host's cores that the other workers keep off.
 package worker
 
 import (

@@ -13,7 +13,7 @@ import (
 	"meshlock/internal/role/agent/store"
 )
 
-// The layout of a record, from docs/machines.md.
+// The layout of a record, from the comment of package record.
 const kindAt, recordHeader = 4, 25
 
 func recordOf(kind byte, body []byte) []byte { return recordAt(kind, 1, body) }
