@@ -259,7 +259,7 @@ func FuzzExtension(f *testing.F) {
 }
 
 func FuzzLogged(f *testing.F) {
-	for _, r := range []trust.Record{new(trust.TokenBatch), new(trust.Permit), new(trust.Closure), new(trust.Adoption), new(trust.Discard), new(trust.Note)} {
+	for _, r := range []trust.Record{new(trust.TokenBatch), new(trust.Permit), new(trust.Closure), new(trust.Adoption), new(trust.Discard), new(trust.Note), new(trust.Reinstated), new(trust.Freed)} {
 		f.Add(codec.Encode(&trust.Logged{Height: 1, Record: r}))
 	}
 	fuzzFormat(f, func(_ *trusttest.Network, l *trust.Logged) { new(trust.Registry).Add(l) })

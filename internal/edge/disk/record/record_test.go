@@ -20,3 +20,25 @@ func TestARecordOfAnyLengthBeyondTheFileIsUnfinished(t *testing.T) {
 		}
 	}
 }
+
+func FuzzDamageHidesNoLaterRecord(f *testing.F) {
+	pieces, _ := Frame(Blocks, 7, []byte("body"))
+	sound := slices.Concat(pieces...)
+	f.Add(sound)
+	f.Add([]byte(magic + magic))
+	f.Fuzz(func(t *testing.T, damage []byte) {
+		data, end := slices.Concat(damage, sound), 0
+		for at, r := range All(data) {
+			if at < end {
+				t.Fatalf("a record at %d overlaps one that ends at %d", at, end)
+			}
+			end = at + r.Size
+			if pieces, _ := Frame(r.Kind, r.Height, r.Body); r.Whole && !slices.Equal(slices.Concat(pieces...), data[at:end]) {
+				t.Fatalf("%x is read as %+v", data[at:end], r)
+			}
+		}
+		if end < len(data) {
+			t.Fatalf("the records end at %d of %d bytes", end, len(data))
+		}
+	})
+}

@@ -3,7 +3,7 @@ package admit
 import (
 	"testing"
 
-	"meshlock/internal/role/signer/rows/rowstest"
+	"meshlock/internal/core/codec/codectest"
 )
 
-func FuzzUnfinished(f *testing.F) { rowstest.Fuzz(f, &unfinished{Subject{Depot: "north"}, 300}) }
+func FuzzUnfinished(f *testing.F) { codectest.Fuzz(f, &unfinished{Subject{Depot: "north"}, 300}) }

@@ -3,10 +3,10 @@ package revoke
 import (
 	"testing"
 
+	"meshlock/internal/core/codec/codectest"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/role/signer/rows/rowstest"
 )
 
 func FuzzLapse(f *testing.F) {
-	rowstest.Fuzz(f, &lapse{machine: trust.Target{Slot: 7, Admitted: 99}, suspend: true, times: 3, ended: 1 << 40})
+	codectest.Fuzz(f, &lapse{machine: trust.Target{Slot: 7, Admitted: 99}, suspend: true, times: 3, ended: 1 << 40})
 }

@@ -3,10 +3,10 @@ package shelf
 import (
 	"testing"
 
+	"meshlock/internal/core/codec/codectest"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/role/signer/rows/rowstest"
 )
 
 func FuzzHeld(f *testing.F) {
@@ -15,5 +15,5 @@ func FuzzHeld(f *testing.F) {
 	if err := p.Add(&trust.Change{Authority: head.Authority().Next()}); err != nil {
 		f.Fatal(err)
 	}
-	rowstest.Fuzz(f, &Held{Proposal: *p, Discarded: true, order: 5, charged: 2})
+	codectest.Fuzz(f, &Held{Proposal: *p, Discarded: true, order: 5, charged: 2})
 }

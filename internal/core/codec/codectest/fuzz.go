@@ -1,5 +1,5 @@
-// Package rowstest fuzzes the decoders of a signer's rows.
-package rowstest
+// Package codectest fuzzes the decoders of stored values.
+package codectest
 
 import (
 	"bytes"
