@@ -17,7 +17,7 @@ import (
 	"meshlock/internal/lab/worker"
 )
 
-var hostRoles = []remote.Role{remote.RoleMachines, remote.RoleReplica, remote.RoleSigners, remote.RoleServers, remote.RoleAll}
+var hostRoles = []remote.Role{remote.RoleMachines, remote.RoleRelays, remote.RoleReplica, remote.RoleSigners, remote.RoleServers, remote.RoleAll}
 
 func hostCommand() *cobra.Command {
 	var config servers.Config
@@ -34,7 +34,7 @@ func hostCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Conductor, "conductor", "", "the conductor's `HOST:PORT`")
 	flags.StringVar(&address, "address", "", "the name or IPv4 address of this `HOST`, as the others reach it")
-	flags.StringVar((*string)(&config.Role), "role", "", "hold machines, a replica, signers, servers (replicas and signers) or all")
+	flags.StringVar((*string)(&config.Role), "role", "", "hold machines, traffic relays, a replica, signers, servers (replicas and signers) or all")
 	flags.StringVar(&config.Dir, "dir", "", "keep disks, logs and this host's record in `DIR`")
 	for _, name := range []string{"conductor", "address", "role", "dir"} {
 		_ = command.MarkFlagRequired(name)
@@ -57,7 +57,7 @@ func host(ctx context.Context, config servers.Config, address string) error {
 	if _, err := os.Stat(filepath.Join(config.Dir, record.Dir)); err == nil {
 		return fmt.Errorf("%s already holds a run: remove it, or name another directory", config.Dir)
 	}
-	programs, err := findPrograms(ctx, config.Role != remote.RoleMachines)
+	programs, err := findPrograms(ctx, config.Role != remote.RoleMachines && config.Role != remote.RoleRelays)
 	if err != nil {
 		return err
 	}

@@ -186,3 +186,29 @@ func TestBusyMachinesAreSpreadOverTheHostsInProcessesOfTheirOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestHostsForRelaysHoldAllOfThemAndNothingElse(t *testing.T) {
+	const relays = 6
+	fleet := Fleet{Signers: 12, DataCentre: 300, Relays: relays}
+	for site, size := range (scenario.Fleet{Machines: 40000, Depots: 300, DataCentre: fleet.DataCentre, TrafficRelays: relays}).SiteSizes() {
+		fleet.Depots = append(fleet.Depots, slices.Repeat([]int{site}, size)...)
+	}
+	hosts := hostsOf(3, remote.RoleRelays, 4, hostsOf(20, remote.RoleMachines, 8, hostsOf(1, remote.RoleServers, 8, nil)))
+	l, err := New(hosts, nil, fleet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	placed := 0
+	for _, w := range l.Workers {
+		isRelay, ownHost := w.End > len(fleet.Depots)-relays, hosts[w.Host].Role == remote.RoleRelays
+		if processors, _ := l.Processors(w); isRelay != ownHost || isRelay && processors != 2 {
+			t.Errorf("worker %+v has %d processors on a host for %s", w, processors, hosts[w.Host].Role)
+		}
+		if isRelay {
+			placed++
+		}
+	}
+	if placed != relays {
+		t.Errorf("%d relays were placed", placed)
+	}
+}

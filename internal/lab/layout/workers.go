@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"sort"
+
+	"meshlock/internal/lab/remote"
 )
 
 const (
@@ -20,7 +22,7 @@ type Worker struct {
 	Busy bool
 }
 
-// placeMachines gives every host a part of the depots, of the data centre and of the traffic relays.
+// placeMachines gives every host a part of the depots and of the data centre, and of the traffic relays unless those have their own hosts.
 func (l *Layout) placeMachines(hosts []int, fleet Fleet) {
 	machines := len(fleet.Depots)
 	relaysFrom := machines - fleet.Relays
@@ -41,6 +43,9 @@ func (l *Layout) placeMachines(hosts []int, fleet Fleet) {
 	for _, part := range l.shareOut(hosts, ordinary, relaysFrom) {
 		part.Busy = true
 		l.divide(part, max(l.workersFor(part, sockets), l.hosts[part.Host].Cores/coresPerReserved), fleet.Depots[:relaysFrom], sockets)
+	}
+	if own := l.withRole(remote.RoleRelays); len(own) > 0 {
+		hosts = own
 	}
 	for _, part := range l.shareOut(hosts, relaysFrom, machines) {
 		for id := part.First; id < part.End; id++ {
@@ -133,6 +138,9 @@ func (l *Layout) MachinesOn(host int) (count int) {
 // An ordinary worker gets half as much again as its share, so that one with more to do can use the time that another leaves.
 func (l *Layout) Processors(w Worker) (processors, reserved int) {
 	cores, ordinary := l.hosts[w.Host].Cores, 0
+	if l.hosts[w.Host].Role == remote.RoleRelays {
+		return max(1, min(cores/l.MachinesOn(w.Host), busyProcessors)), 0
+	}
 	if w.Busy {
 		return min(cores, w.End-w.First, busyProcessors), 0
 	}

@@ -25,6 +25,7 @@ const (
 	RoleReplica  Role = "replica"
 	RoleSigners  Role = "signers"
 	RoleMachines Role = "machines"
+	RoleRelays   Role = "relays"
 	RoleWorker   Role = "worker"
 )
 
