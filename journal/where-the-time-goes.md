@@ -312,3 +312,5 @@ The burst at 60 s, after the relays had thawed, also reached some handhelds only
 
 `firm-peak` has not run at full size since the two collapses were mended, and `restart`, `split-view` and `signer-removal` have not run at full size on this version at all.
 Do they keep every promise with all 40,000 machines, and what do the remaining late calls wait for? One host holds only a fifth of that fleet.
+
+In the first `firm-shift`, calls into a NAT were slow throughout, and each relay shared a host with 700 machines. Are the relays short of processor time, or does the protocol wait? The next run gives them their own hosts.
