@@ -34,13 +34,13 @@ func Survey() (_ Host, known bool) {
 	return nil, false
 }
 
-// watchers has a pointer to each function that onSurvey has been given.
+// watchers has each signal that onSurvey has been given.
 var watchers sync.Map
 
-// onSurvey calls changed, on another goroutine, whenever Survey has a new answer.
-func onSurvey(changed func()) (stop func()) {
-	watchers.Store(&changed, nil)
-	return func() { watchers.Delete(&changed) }
+// onSurvey raises a signal whenever Survey has a new answer.
+func onSurvey(changed signal) (stop func()) {
+	watchers.Store(changed, nil)
+	return func() { watchers.Delete(changed) }
 }
 
 // surveyed is kept up to date for the rest of the process's life.
@@ -53,7 +53,7 @@ var surveyed = sync.OnceValue(func() *atomic.Pointer[Host] {
 		if old := latest.Load(); err == nil && (old == nil || !slices.Equal(*old, host)) {
 			latest.Store(&host)
 			watchers.Range(func(changed, _ any) bool {
-				(*changed.(*func()))()
+				changed.(signal).raise()
 				return true
 			})
 		}

@@ -58,8 +58,35 @@ var (
 // Watch calls look on a goroutine of its own: at once, after each change, again
 // while it fails, and a last time in stop.
 func Watch(look func() (ok bool), topics ...Topic) (stop func(), err error) {
+	return watch(look, newSignal(), topics...)
+}
+
+// WatchNetwork is Watch for whatever changes the host's way out: an address or a default route.
+func WatchNetwork(look func() (ok bool)) (stop func()) {
+	Survey()
+	changed := newSignal()
+	stopSurveys := onSurvey(changed)
+	stopLooks, err := watch(look, changed, waysOut)
+	if err != nil { // the caller has its own ways to find out about routes
+		stopLooks, _ = watch(look, changed) // only a topic can fail
+	}
+	return func() { stopSurveys(); stopLooks() }
+}
+
+// A signal says that there has been a change since a watch last asked.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func watch(look func() (ok bool), changed signal, topics ...Topic) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	changed := make(chan struct{}, 1)
 	for _, topic := range topics {
 		socket, err := nl.Dial(topic.family, &nl.Config{Groups: topic.groups})
 		if err != nil {
@@ -98,17 +125,6 @@ func Watch(look func() (ok bool), topics ...Topic) (stop func(), err error) {
 	return func() { cancel(); looking.Wait() }, nil
 }
 
-// WatchNetwork is Watch for whatever changes the host's way out: an address or a default route. A look may overlap another.
-func WatchNetwork(look func() (ok bool)) (stop func()) {
-	Survey()
-	stopAddresses := onSurvey(func() { look() })
-	stopRoutes, err := Watch(look, waysOut)
-	if err != nil { // the caller has its own ways to find out
-		return stopAddresses
-	}
-	return func() { stopAddresses(); stopRoutes() }
-}
-
 // threadTime is the processor time that this thread has used. It leaves out waits for the kernel's locks, which cost nothing.
 func threadTime() time.Duration {
 	var used unix.Timespec
@@ -117,7 +133,7 @@ func threadTime() time.Duration {
 }
 
 // announce takes an error for a change too: it says that messages were lost.
-func (t Topic) announce(ctx context.Context, socket *nl.Conn, changed chan<- struct{}) {
+func (t Topic) announce(ctx context.Context, socket *nl.Conn, changed signal) {
 	for ctx.Err() == nil {
 		messages, err := socket.Receive()
 		if err == nil && t.matters != nil && !slices.ContainsFunc(messages, t.matters) {
@@ -125,9 +141,6 @@ func (t Topic) announce(ctx context.Context, socket *nl.Conn, changed chan<- str
 		} else if err != nil && !errors.Is(err, unix.ENOBUFS) {
 			time.Sleep(watchRest)
 		}
-		select {
-		case changed <- struct{}{}:
-		default:
-		}
+		changed.raise()
 	}
 }
