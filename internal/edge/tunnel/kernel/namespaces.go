@@ -62,17 +62,3 @@ func readNamespace(socket *nl.Conn, id int) (n namespace, err error) {
 	}
 	return n, err
 }
-
-// attribute follows a path through nested netlink attributes. It returns nil if there is none.
-func attribute(data []byte, path ...uint16) []byte {
-	if len(path) == 0 {
-		return data
-	}
-	all, _ := nl.UnmarshalAttributes(data) // none if they are damaged
-	for _, a := range all {
-		if a.Type&^(nl.Nested|nl.NetByteOrder) == path[0] {
-			return attribute(a.Data, path[1:]...)
-		}
-	}
-	return nil
-}

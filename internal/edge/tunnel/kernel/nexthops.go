@@ -19,8 +19,8 @@ type hop struct {
 	via  netip.Addr
 }
 
-// routesIn is routeIn with a route for each next hop. It appends them.
-func routesIn(message []byte, routes ...route) []route {
+// appendRoutes appends what routeIn reads, once for each next hop.
+func appendRoutes(routes []route, message []byte) []route {
 	r := routeIn(message)
 	if r.link != 0 || r.kind != unix.RTN_UNICAST {
 		return append(routes, r)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/netip"
 	"slices"
@@ -74,19 +73,6 @@ func InMesh(p netip.Prefix) bool {
 	return p.Bits() >= trust.MeshPrefix.Bits() && trust.MeshPrefix.Contains(p.Addr())
 }
 
-// attributesIn stops at any damage. The libraries' parsers allocate, which is most of the cost of reading a large routing table.
-func attributesIn(data []byte) iter.Seq2[uint16, []byte] {
-	return func(yield func(uint16, []byte) bool) {
-		for len(data) >= unix.SizeofRtAttr {
-			size, kind := int(binary.NativeEndian.Uint16(data)), binary.NativeEndian.Uint16(data[2:])
-			if size < unix.SizeofRtAttr || size > len(data) || !yield(kind, data[unix.SizeofRtAttr:size]) {
-				return
-			}
-			data = data[min(len(data), (size+unix.RTA_ALIGNTO-1)&^(unix.RTA_ALIGNTO-1)):]
-		}
-	}
-}
-
 // routeIn reads the kernel's description of an IPv4 route. That of a routing rule has the same form, with its priority for the metric.
 func routeIn(message []byte) (r route) {
 	if len(message) < unix.SizeofRtMsg {
@@ -123,7 +109,7 @@ func meshRoutes() (routes []route, err error) {
 	request.AddData(&rtnl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET}})
 	var each []route
 	err = request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(message []byte) bool {
-		each = routesIn(message, each[:0]...)
+		each = appendRoutes(each[:0], message)
 		for _, found := range each {
 			if (InMesh(found.to) || found.hasGatewayInMesh() || found.isDefault()) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
 				routes = append(routes, found)

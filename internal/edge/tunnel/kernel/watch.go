@@ -86,7 +86,7 @@ func (d *Device) isAboutMeshRoute(m nl.Message) bool {
 		return r.metric <= rulePriority && (inverted || r.to.Overlaps(trust.MeshPrefix))
 	}
 	leftToHost := slices.ContainsFunc(d.config.exclude, func(e netip.Prefix) bool { return e.Contains(r.to.Addr()) && e.Bits() <= r.to.Bits() })
-	return r.to.Overlaps(trust.MeshPrefix) && !leftToHost || r.table == meshTable || slices.ContainsFunc(routesIn(m.Data), route.hasGatewayInMesh)
+	return r.to.Overlaps(trust.MeshPrefix) && !leftToHost || r.table == meshTable || slices.ContainsFunc(appendRoutes(nil, m.Data), route.hasGatewayInMesh)
 }
 
 // isAboutFence picks changes to the one table that others can change. Every kind of change names its table in the same attribute.
