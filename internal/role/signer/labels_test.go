@@ -2,10 +2,12 @@ package signer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/role/signer/outbox"
 )
@@ -23,7 +25,12 @@ func TestAWithdrawalMayHaveMoreLabelsThanTheQueueHasRoom(t *testing.T) {
 }
 
 func TestATokenThatOthersServeIsListedAsLiveUntilItsWithdrawalIsSealed(t *testing.T) {
-	c := newCluster(t, 4)
+	t.Run("every signer serves it", func(t *testing.T) { wantLiveUntilTheSeal(t, newCluster(t, 4), 0, 1, 2) })
+	t.Run("only its issuer does", func(t *testing.T) { wantLiveUntilTheSeal(t, newCluster(t, 4, trusttest.ThirdRules), 1, 2) })
+}
+
+// wantLiveUntilTheSeal has signer 0 withdraw a token of each of three signers, and checks whose it still lists.
+func wantLiveUntilTheSeal(t *testing.T, c *cluster, issuers ...trust.SignerID) {
 	spec := TokenSpec{Uses: 1, Label: "tills", Lifetime: time.Hour}
 	c.token(0, spec)
 	c.token(1, spec)
@@ -32,13 +39,19 @@ func TestATokenThatOthersServeIsListedAsLiveUntilItsWithdrawalIsSealed(t *testin
 	c.stopReplicas()
 	s := c.signers[0]
 	ended := c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{byKey.Grant.Key}, Labels: []string{spec.Label}, Through: s.state().Height()})
-	live := func() []admit.TokenInfo { return s.Book().LiveTokens(func(*admit.TokenInfo) bool { return true }) }
-	if listed := live(); len(listed) != 3 {
-		t.Errorf("before the seal the live tokens are %+v", listed)
+	live := func() (issuers []trust.SignerID) {
+		for _, token := range s.Book().LiveTokens(func(*admit.TokenInfo) bool { return true }) {
+			issuers = append(issuers, token.Issuer)
+		}
+		slices.Sort(issuers)
+		return issuers
+	}
+	if !slices.Equal(live(), issuers) {
+		t.Errorf("before the seal the live tokens are those of the signers %v, not %v", live(), issuers)
 	}
 	c.startReplicas()
 	if ended.must(); len(live()) > 0 {
-		t.Errorf("after the seal the live tokens are %+v", live())
+		t.Errorf("after the seal the live tokens are those of the signers %v", live())
 	}
 }
 
