@@ -35,8 +35,11 @@ func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 const maxFile = 384 << 20
 
 // Read implements Disk. It leaves out what lies beyond maxFile.
-func (d Dir) Read(name string) ([]byte, error) {
-	file, err := os.Open(d.path(name))
+func (d Dir) Read(name string) ([]byte, error) { return ReadStart(d.path(name), maxFile) }
+
+// ReadStart reads a file up to a limit, since damage can make one any size.
+func ReadStart(path string, limit int64) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +48,7 @@ func (d Dir) Read(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, min(info.Size(), maxFile))
+	data := make([]byte, min(info.Size(), limit))
 	_, err = io.ReadFull(file, data)
 	return data, err
 }

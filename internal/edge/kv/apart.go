@@ -27,7 +27,7 @@ func (a *Apart) Get(key []byte) ([]byte, error) {
 	if !bytes.Equal(key, a.Key) {
 		return a.Store.Get(key)
 	}
-	if data, _ := readStart(a.Path, maxApartBytes); len(data) >= lengthBytes {
+	if data, _ := disk.ReadStart(a.Path, maxApartBytes); len(data) >= lengthBytes {
 		if data, sound := verified(data, lengthBytes+int(min(binary.LittleEndian.Uint32(data), maxApartBytes))); sound {
 			return data[lengthBytes:], nil
 		}

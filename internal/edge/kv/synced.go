@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,25 +37,9 @@ func verified(data []byte, size int) ([]byte, bool) {
 	return data[:size], true
 }
 
-// readStart reads a file up to a limit, since damage can make one any size.
-func readStart(path string, limit int64) ([]byte, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, min(info.Size(), limit))
-	_, err = io.ReadFull(file, data)
-	return data, err
-}
-
 // progressIn is zero if the file is missing or damaged.
 func progressIn(dir string) (p progress) {
-	data, _ := readStart(filepath.Join(dir, syncedFile), int64(binary.Size(p)+crc32.Size))
+	data, _ := disk.ReadStart(filepath.Join(dir, syncedFile), int64(binary.Size(p)+crc32.Size))
 	if data, sound := verified(data, binary.Size(p)); sound {
 		_, _ = binary.Decode(data, binary.LittleEndian, &p) // it has the size
 	}

@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"path/filepath"
 	"strings"
+
+	"meshlock/internal/edge/disk"
 )
 
 // A log is a series of chunks. The header of each has a checksum, a length, a kind and the log's number, and
@@ -36,7 +38,7 @@ func CheckWriteAheadLog(dir string) error {
 		return err
 	}
 	path := filepath.Join(dir, last)
-	data, err := readStart(path, max(2*memtableBytes, int64(synced.Bytes)+logBlockBytes))
+	data, err := disk.ReadStart(path, max(2*memtableBytes, int64(synced.Bytes)+logBlockBytes))
 	if err != nil {
 		return err
 	}
