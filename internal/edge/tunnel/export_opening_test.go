@@ -6,3 +6,14 @@ import "net/netip"
 func (t *Tunnel) TakesResponse(from netip.AddrPort, response []byte) bool {
 	return t.receivedResponse(from, response)
 }
+
+const RoundPause = roundPause
+
+// HoldResponses keeps every worker of that backlog busy.
+func (t *Tunnel) HoldResponses() (release func()) {
+	released := make(chan struct{})
+	for range t.responses.maxWorkers {
+		t.responses.add(func() { <-released })
+	}
+	return func() { close(released) }
+}

@@ -141,13 +141,14 @@ func (t *Tunnel) receivedResponse(from netip.AddrPort, datagram []byte) bool {
 		}
 		r.response, r.standbyAnswered = slices.Clone(datagram), true
 	}
-	t.noteResponse(from)
+	t.noteResponse(from, datagram)
 	return true
 }
 
-func (t *Tunnel) noteResponse(from netip.AddrPort) {
+// noteResponse heeds a response that names the initiation in flight. WireGuard refuses any other.
+func (t *Tunnel) noteResponse(from netip.AddrPort, response []byte) {
 	r := t.opening[from]
-	if r == nil || r.first.initiation == nil {
+	if r == nil || r.first.initiation == nil || !bytes.Equal(answeredIndex(response), index(r.first.initiation)) {
 		return
 	}
 	r.first.initiation, r.first.answered = nil, true
@@ -174,6 +175,9 @@ func (t *Tunnel) restartWithCookie(r *route) {
 
 // index is the number that an initiator gave its handshake.
 func index(datagram []byte) []byte { return datagram[4:8] }
+
+// answeredIndex is the index of the initiation that a response is for.
+func answeredIndex(response []byte) []byte { return response[8:12] }
 
 // reviewOpening returns what to do for the first handshake, outside the lock.
 func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {

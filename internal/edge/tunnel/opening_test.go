@@ -53,9 +53,15 @@ func TestDemandForACookieIsMetAtOnce(t *testing.T) {
 func TestResponseDroppedForWantOfACookieIsAskedForAgain(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t)
-	answerInitiations(t, a, b, func(_ []byte, reply func([]byte)) {
+	answered := map[string]bool{}
+	answerInitiations(t, a, b, func(initiation []byte, reply func([]byte)) {
+		if answered[string(initiation)] {
+			return
+		}
+		answered[string(initiation)] = true
 		response := make([]byte, device.MessageResponseSize)
 		response[0] = device.MessageResponseType
+		copy(response[8:], initiation[4:8]) // the index of the initiation that it answers
 		reply(response)
 		_, before := a.wire.counts()
 		edgetest.Eventually(t, "a has started again", func() bool {
@@ -89,5 +95,24 @@ func TestWireGuardGetsNoCopyOfAResponse(t *testing.T) {
 	response[0] = device.MessageResponseType
 	if !a.TakesResponse(b.Peer.Endpoint, response) || a.TakesResponse(b.Peer.Endpoint, response) {
 		t.Error("it did not get exactly one")
+	}
+}
+
+func TestAResponseToAnEarlierInitiationEndsNoResending(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	a.wire.hold(true)
+	a.send(b, "first")
+	tunneltest.Contact(a.End, b.End)
+	edgetest.Eventually(t, "a has initiated", a.wire.hasSent)
+	stale := make([]byte, device.MessageResponseSize)
+	stale[0] = device.MessageResponseType
+	a.TakesResponse(b.Peer.Endpoint, stale)
+	a.wire.mu.Lock()
+	a.wire.holding, a.wire.held = false, nil
+	a.wire.mu.Unlock()
+	b.expect("first")
+	if _, initiations := a.wire.counts(); initiations != 1 {
+		t.Errorf("it took %d handshakes", initiations)
 	}
 }

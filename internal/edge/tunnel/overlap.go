@@ -180,6 +180,8 @@ type offered struct {
 	times int
 	// answered says that the peer has begun its handshake, or has shown that it will not.
 	answered bool
+	// owed says that the response to that handshake has yet to be sent.
+	owed bool
 }
 
 func (o offered) pending() bool { return o.times > 0 && !o.answered }
@@ -207,7 +209,7 @@ func (t *Tunnel) offerTo(o *overlap, r *route) {
 }
 
 func (t *Tunnel) awaitAnswers(o *overlap) {
-	unanswered := func(r *route) bool { return r.offered.pending() }
+	unanswered := func(r *route) bool { return r.offered.pending() || r.offered.owed }
 	for end := time.Now().Add(roundPause); time.Now().Before(end) && len(t.onOlder(o, unanswered)) > 0; {
 		time.Sleep(roundPause / 16)
 	}
@@ -223,8 +225,13 @@ func (e *engine) takeStandbyInitiation(in arrival) bool {
 	if r == nil || !r.offered.pending() {
 		return false
 	}
-	r.offered.answered = true
-	t.responses.add(func() { e.respond(&initiation{in.datagram, in.from}) })
+	r.offered.answered, r.offered.owed = true, true
+	t.responses.add(func() {
+		e.respond(&initiation{in.datagram, in.from})
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		r.offered.owed = false
+	})
 	return true
 }
 

@@ -118,6 +118,19 @@ func TestPeersChangeOverBeforeAndAfterTheMachineItself(t *testing.T) {
 	r.exchangeWithAll()
 }
 
+func TestAnAnnouncementWaitsForTheResponsesToStandbys(t *testing.T) {
+	server, caller := newMachine(t, 1, tunnel.Config{}), newMachine(t, 2, tunnel.Config{})
+	caller.SetEvents(tunnel.Events{Offered: func(from netip.Addr, next trust.Claim) { caller.StandBy(from, next.NodeKey) }})
+	tunneltest.Contact(caller.End, server.End)
+	exchange(caller, server)
+	defer server.HoldResponses()()
+	began := time.Now()
+	(&rotating{server: server}).announce(0)
+	if took := time.Since(began); took < tunnel.RoundPause {
+		t.Errorf("it was done after %v, with no response sent", took)
+	}
+}
+
 func TestAStandbyPassesNoPacket(t *testing.T) {
 	r := newRotating(t, 2)
 	caller := r.callers[0]
