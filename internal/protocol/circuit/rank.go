@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// PerDepot is how many of a depot's relays every door links to, and a call tries one by one.
+// PerDepot is how many of a depot's relays every door and mobile machine links to, and a call tries one by one.
 const PerDepot = 3
 
 // Ranked returns the named relays that are still members, in the order in which a depot uses them.

@@ -5,7 +5,7 @@ import (
 	"meshlock/internal/protocol/node"
 )
 
-// A mobile machine follows one relay and keeps another as a spare. While it is idle both links rest: they carry
+// A mobile machine follows one relay and keeps others as spares. While it is idle its links rest: they carry
 // denials and urgent waves at once, and anything else only when it asks. So its radio can sleep in between.
 
 // ServeMobile gives a mobile machine what has been held back from it, and says whether its link is to rest from now on.

@@ -11,8 +11,9 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// mobileRelays is how many relays a mobile machine keeps links to.
-const mobileRelays = 2
+// A mobile machine links to as many relays as a door does, and to the same ones, since callers try those. It would notice
+// their silence only at its next pulse, so any that may fail together must leave it one. With fewer than fewestRelays it does not rest.
+const mobileRelays, fewestRelays = circuit.PerDepot, 2
 
 // A Presence says where a machine is.
 type Presence uint8
@@ -27,7 +28,7 @@ const (
 	Mobile
 )
 
-// mobility finds out the machine's Presence, and keeps its links while it is mobile: it follows one relay, and another is its spare.
+// mobility finds out the machine's Presence, and keeps its links while it is mobile: it follows one relay, and the others are its spares.
 //
 // Invariants:
 //   - Any one sign of a site settles the machine. It is mobile only on a relay's word, and while it finds no such sign.
@@ -151,7 +152,7 @@ func (m *mobility) review() (enough bool) {
 		m.pulse()
 		m.reached(m.pulseAt)
 	}
-	if m.count(func(t *tie) bool { return t.roams && t.live() }) < mobileRelays { // one silent fault would leave it deaf until its next pulse
+	if m.count(func(t *tie) bool { return t.roams && t.live() }) < fewestRelays { // one silent fault would leave it deaf until its next pulse
 		m.watchRelay(machineBeat * time.Second)
 	}
 	m.widen()
@@ -306,7 +307,7 @@ func (m *mobility) heard(from *tie, bearings *wire.Bearings) {
 	m.repairIn(0)
 }
 
-// surveyed reports whether a mobile machine has heard from all the relays that it keeps, and from one that is not the peer.
+// surveyed reports whether a mobile machine has heard from two relays, or the network's only one, and from one that is not the peer.
 func (m *mobility) surveyed(answered []*tie, others int) bool {
 	relays := 0
 	for _, t := range answered {
@@ -314,5 +315,5 @@ func (m *mobility) surveyed(answered []*tie, others int) bool {
 			relays++
 		}
 	}
-	return m.presence == Mobile && others > 0 && relays >= min(mobileRelays, len(m.feed.Sight().Settings().Relays))
+	return m.presence == Mobile && others > 0 && relays >= min(fewestRelays, len(m.feed.Sight().Settings().Relays))
 }

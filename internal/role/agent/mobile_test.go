@@ -83,7 +83,7 @@ func TestAMachineIsMobileWhileItIsAwayAndHoldsNoOffice(t *testing.T) {
 			van, york := w.driver(rank)
 			home := van.credential().Address
 			w.keepFresh(time.Minute)
-			if status := van.m.Status().Relay; status.Door || status.FromReplica || status.Followers > 0 || status.Relays != 2 {
+			if status := van.m.Status().Relay; status.Door || status.FromReplica || status.Followers > 0 || status.Relays != circuit.PerDepot {
 				t.Errorf("its place is %+v", status)
 			}
 			if doors := doorRanks(york); len(doors) != wire.MaxDoors {
@@ -232,7 +232,7 @@ func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 				r.m.node.Restart()
 			}
 			w.keepFresh(time.Minute)
-			if status := van.m.Status().Relay; !status.Mobile || status.FromReplica || status.Relays != 2 || van.credential().Generation > used[0].credential().Generation {
+			if status := van.m.Status().Relay; !status.Mobile || status.FromReplica || status.Relays != circuit.PerDepot || van.credential().Generation > used[0].credential().Generation {
 				t.Errorf("afterwards its place is %+v, or it has rotated", status)
 			}
 		})
@@ -271,7 +271,7 @@ func TestTrafficGoesOnThroughTenChangesOfNetworkWithNoBlock(t *testing.T) {
 				t.Errorf("with %d relays, change %d stopped the traffic for %v", relays, i, gap)
 			}
 		}
-		if w.beat(time.Minute); w.net.State.Height() != height || relays > 1 && dials > 20 {
+		if w.beat(time.Minute); w.net.State.Height() != height || relays > 1 && dials > 10*relays {
 			t.Errorf("%d blocks were sealed, and it made %d links", w.net.State.Height()-height, dials)
 		}
 	}
