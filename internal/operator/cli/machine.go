@@ -59,21 +59,6 @@ Access rules do not stop it, so it also says which ports they open between the t
 	return cmd
 }
 
-func (a *app) rotateCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "rotate",
-		Short: "Replace this machine's WireGuard key now; it does so weekly by itself",
-		Args:  cobra.NoArgs,
-		RunE: a.run(func([]string) error {
-			machine, err := call(a, a.agent(), control.RotateRoute, control.None{})
-			if err != nil {
-				return err
-			}
-			return a.print(machine, func() { a.say("The node key is now %s (generation %d).", machine.NodeKey, machine.Generation) })
-		}),
-	}
-}
-
 func (a *app) leaveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "leave",

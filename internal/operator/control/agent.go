@@ -14,6 +14,8 @@ var (
 	ApplyRoute  = Route[ApplyRequest, trust.Application]{Path: "/v1/apply"}
 	RotateRoute = Route[None, Machine]{Path: "/v1/rotate"}
 	LeaveRoute  = Route[None, Left]{Path: "/v1/leave"}
+	// PreparingRoute counts the peers that a rotation is preparing for the new key, or gives 0.
+	PreparingRoute = Route[None, int]{Path: "/v1/rotate/preparing"}
 	// StopWaitingRoute ends the wait of a machine that has lost state.
 	StopWaitingRoute = Route[None, None]{Path: "/v1/stop-waiting"}
 	// PingRoute takes a peer's name or mesh address.

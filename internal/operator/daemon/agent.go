@@ -98,6 +98,9 @@ func RunAgent(ctx context.Context, o Options) error {
 		handleEnrolled(server, d, control.RotateRoute, func(a *agent.Agent, _ control.None, done func(control.Machine, error)) {
 			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
 		})
+		handleEnrolled(server, d, control.PreparingRoute, func(a *agent.Agent, _ control.None, done func(int, error)) {
+			done(a.PreparingPeers(), nil)
+		})
 		control.Handle(server, control.LeaveRoute, d.leave)
 		control.Handle(server, control.LoginPageRoute, d.openLoginPage)
 		handleEnrolled(server, d, control.StopWaitingRoute, stopWaiting)

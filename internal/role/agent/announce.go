@@ -42,6 +42,14 @@ func (r *rotation) announced(next *nodeKey) bool {
 	return r.announcement != announcement{key, true}
 }
 
+// PreparingPeers counts the machine's peers while a rotation waits for them to have their offers. Otherwise it is 0.
+func (a *Agent) PreparingPeers() int {
+	if !a.rotation.announcement.underWay {
+		return 0
+	}
+	return a.peers.Len()
+}
+
 // keepsPeers has the tunnel switch to a key, if that was announced.
 func (r *rotation) keepsPeers(key trust.NodeKey) bool {
 	tunnel, can := r.agent.cfg.Tunnel.(announcer)
