@@ -33,12 +33,24 @@ func (h *Host) runChores(lane *[]chore) {
 		next.work()
 		h.mu.Lock()
 		(*lane)[0], *lane = chore{}, (*lane)[1:]
+		done := h.eventAfterLocked(lane, next)
 		if len(*lane) == 0 && h.err == nil { // the lane is free, so more work gets a goroutine of its own
-			h.runHereLocked(event{call: next.done})
+			h.runHereLocked(done)
 			return
 		}
-		h.enqueueLocked(event{call: next.done})
+		h.enqueueLocked(done)
 	}
 	*lane = nil
 	h.finishLocked()
+}
+
+// eventAfterLocked returns the event that follows a chore. Work apart opens datagrams, so its callback takes their place in the order.
+// At the back of the queue, each batch would wait for a whole round of a busy loop.
+func (h *Host) eventAfterLocked(lane *[]chore, finished chore) event {
+	if lane != &h.apart {
+		return event{call: finished.done}
+	}
+	h.arrived = append(h.arrived, datagram{opened: finished.done})
+	h.probesIn.Add(1)
+	return event{}
 }

@@ -69,3 +69,19 @@ func TestWorkApartWaitsForNeitherOtherLane(t *testing.T) {
 	})
 	edgetest.Next(t, done)
 }
+
+func TestWorkApartIsFollowedUpAheadOfQueuedWork(t *testing.T) {
+	n, order := newClient(t), make(chan byte, 4)
+	n.do(func() {
+		for range 3 {
+			n.Post(func() { order <- 'w' })
+		}
+		n.Apart(func() {}, func() { order <- 'a' })
+		edgetest.Eventually(t, "the work apart is done", func() bool { return n.probesIn.Load() == 1 })
+	})
+	for _, want := range []byte("awww") {
+		if got := edgetest.Next(t, order); got != want {
+			t.Fatalf("%c came in place of %c", got, want)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	for read, more := 1, true; more; read++ {
 		h.received.Add(uint64(size))
 		if size <= node.MaxProbe && int(h.probesIn.Load())+len(burst) < maxProbes {
-			burst = append(burst, datagram{sockets.Unmap(from), slices.Clone(buffer[:size])})
+			burst = append(burst, datagram{from: sockets.Unmap(from), data: slices.Clone(buffer[:size])})
 		}
 		if read == mostAtOnce {
 			break
@@ -113,6 +113,8 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 type datagram struct {
 	from netip.AddrPort
 	data []byte
+	// opened, if set, is called in place of the node's handler: see Apart.
+	opened func()
 }
 
 // handleProbe handles the oldest datagram that waits, if any. One for each other event lets a flood starve nothing.
@@ -125,7 +127,11 @@ func (h *Host) handleProbe() {
 	h.arrived[0], h.arrived = datagram{}, h.arrived[1:]
 	h.probesIn.Add(-1)
 	h.mu.Unlock()
-	h.onProbe(next.from, next.data)
+	if next.opened != nil {
+		next.opened()
+	} else {
+		h.onProbe(next.from, next.data)
+	}
 	for i := range h.afterProbes {
 		h.afterProbes[i].ahead--
 	}

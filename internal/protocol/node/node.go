@@ -45,6 +45,7 @@ type Env interface {
 	// Urgently is Beside in a lane of its own, which never waits for that one.
 	Urgently(work, done func())
 	// Apart is a third lane, for work that must go on while the disk holds up both of those.
+	// It is for opening datagrams: like a datagram, done may run ahead of posted work and of links' messages.
 	Apart(work, done func())
 
 	// Dial opens a link to a host:port. Unless peer is zero, the other end
