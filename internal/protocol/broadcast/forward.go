@@ -99,7 +99,7 @@ func (b *Board) entryOf(p *neighbour.Peer) roster.Entry {
 // datagramAddress is valid for a machine of this depot that keeps a link to this one, and that datagrams should reach.
 // If the link comes from another address than the roster has, a NAT may lie between.
 func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
-	if p.Chosen || !p.Standing() {
+	if p.Chosen || p.Roams || !p.Standing() {
 		return netip.AddrPort{}
 	}
 	entry := b.entryOf(p)

@@ -24,6 +24,9 @@ func endsIn(blocks []trust.SealedBlock) map[trust.PublicKey]int {
 // cutShort handles a peer that one of a batch's blocks ends, and that may read no later one. It returns false for any other peer.
 // If this node lacks that block's seal, the peer is only told of the head, and learns of its end from a server.
 func (ps *pusher) cutShort(p *peer, b *batch) bool {
+	if len(b.blocks) == 1 || ps.stillListed(p) {
+		return false
+	}
 	if b.ends == nil {
 		b.ends = endsIn(b.blocks)
 	}
@@ -38,4 +41,15 @@ func (ps *pusher) cutShort(p *peer, b *batch) bool {
 		ps.sendHave(p)
 	}
 	return true
+}
+
+// stillListed reports whether the head binds a peer's slot to its key. That spares decoding the blocks for nearly every peer.
+func (st *station) stillListed(p *peer) bool {
+	link, ok := p.Link.(memberLink)
+	if !ok {
+		return false
+	}
+	slot, proved := link.Member()
+	key, entry := p.Link.Peer(), st.State().Roster.Entry(slot)
+	return proved && entry.Occupied() && entry.Binding.Bound() && entry.Binding.Identity == [8]byte(key[:])
 }

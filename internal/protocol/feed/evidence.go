@@ -22,7 +22,7 @@ const (
 	fillYields     = 20
 	fillYieldLimit = 2 * time.Second
 	// A look at what is needed passes over every peer, so they are seekGap apart, and more where there are many.
-	seekGap, seekGapPerSlot = 5 * time.Millisecond, 10 * time.Microsecond
+	seekGap, seekGapPerSlot, seekGapPerPeer = 5 * time.Millisecond, 10 * time.Microsecond, 5 * time.Microsecond
 	// pageBlocks small blocks are about as many bytes as a page with its checkpoint.
 	pageBlocks = 12
 	// smallRoster is the most slots that are as quickly fetched whole.
@@ -253,7 +253,7 @@ func (sc *scout) review(sight *trust.Sight, renews bool) (oldest uint64) {
 	if sc.missing = missing; news {
 		sc.round++
 	}
-	sc.nextSeekAt = sc.env.Uptime() + seekGap + time.Duration(len(needs))*seekGapPerSlot
+	sc.nextSeekAt = sc.env.Uptime() + max(seekGap, time.Duration(len(sc.peers))*seekGapPerPeer) + time.Duration(len(needs))*seekGapPerSlot
 	return oldest
 }
 

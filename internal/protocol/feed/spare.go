@@ -75,6 +75,16 @@ func (st *station) Dependants() (links []node.Link) {
 	return links
 }
 
+// SettledDependants is Dependants without the mobile machines, of which a relay has thousands.
+func (st *station) SettledDependants() (links []node.Link) {
+	for _, p := range st.peers {
+		if !p.Roams && (p.Follower != 0 || p.kept) {
+			links = append(links, p.Link)
+		}
+	}
+	return links
+}
+
 // noteLead starts the wait for a height that a spare is about to be credited with. There is none on
 // a new link, nor on one that has been bringing what the tree does not: that is the better way for now.
 func (pl *puller) noteLead(p *peer, height uint64) {

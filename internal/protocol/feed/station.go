@@ -273,8 +273,11 @@ func (st *station) SetRank(rank int) { st.plan.Rank = rank }
 // SetDepot tells a machine's feed where it is.
 func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }
 
-// mate reports whether a peer is proved to be of this machine's depot, or else is its twin.
+// mate reports whether a peer is proved to be of this machine's depot, or else is its twin. A mobile machine is away from its depot.
 func (st *station) mate(p *peer) (is, known bool) {
+	if p.Roams {
+		return false, true
+	}
 	if link, ok := p.Link.(memberLink); ok && st.depot != 0 {
 		if slot, proved := link.Member(); proved {
 			if entry := st.Sight().Entry(slot); entry.Occupied() {
@@ -288,9 +291,6 @@ func (st *station) mate(p *peer) (is, known bool) {
 
 // inDepot reports whether a link is of the tree, and is thought not to cross the depot's uplink.
 func (st *station) inDepot(p *peer) bool {
-	if p.Roams {
-		return false
-	}
 	mate, known := st.mate(p)
 	return p.InTree() && (mate || !known && !p.far && !st.inAuthority(p))
 }

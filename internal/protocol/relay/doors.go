@@ -105,7 +105,7 @@ func (d *doors) forget() {
 	if len(d.below)+len(d.told) == 0 {
 		return
 	}
-	dependants := d.feed.Dependants()
+	dependants := d.feed.SettledDependants()
 	maps.DeleteFunc(d.told, func(link node.Link, _ wire.Doors) bool { return !slices.Contains(dependants, link) })
 	maps.DeleteFunc(d.below, func(link node.Link, r doorReport) bool {
 		return !slices.Contains(dependants, link) || d.reached(r.at+doorReportLife)
@@ -218,7 +218,7 @@ func (d *doors) tellChildren() {
 	if d.list == nil {
 		return
 	}
-	for _, link := range d.feed.Dependants() {
+	for _, link := range d.feed.SettledDependants() {
 		last, told := d.told[link]
 		due := told || len(d.list.Slots) < wire.MaxDoors || len(d.below[link].slots) > 0
 		if due && (!told || last.ShutIn != d.list.ShutIn || !slices.Equal(last.Slots, d.list.Slots)) && d.isChild(link) {
@@ -236,7 +236,7 @@ func (r *Relay) isChild(link node.Link) bool {
 
 // reported takes a child's word.
 func (d *doors) reported(child node.Link, m *wire.DoorsBelow) {
-	if !slices.Contains(d.feed.Dependants(), child) || !d.isChild(child) {
+	if !slices.Contains(d.feed.SettledDependants(), child) || !d.isChild(child) {
 		return
 	}
 	if !slices.Equal(d.below[child].slots, m.Slots) {
