@@ -26,7 +26,7 @@ func (l *List) Blocks(t trust.Target) bool {
 
 // BlocksSlot reports whether the machine that a slot seems to hold is denied or suspended. It is for choosing links, and is no verdict.
 func (l *List) BlocksSlot(slot uint32) bool {
-	return l.head.Entry(slot).Standing.Suspended() || l.deniesSlot(slot)
+	return l.head.Standing(slot).Suspended() || l.deniesSlot(slot)
 }
 
 func (l *List) deniesSlot(slot uint32) bool {

@@ -33,6 +33,15 @@ type Entry struct {
 	Standing Standing
 }
 
+// A Location is the part of an entry that the overlay needs. It is zero when the slot is vacant.
+type Location struct {
+	Depot   Depot
+	Address netip.AddrPort
+}
+
+// Occupied reports whether a machine holds the slot.
+func (l Location) Occupied() bool { return l.Depot != 0 }
+
 // Vacancy is the entry of a freed slot that rests until the network has seen
 // the given number of admissions in all.
 func Vacancy(reusableAt uint64) Entry {
@@ -61,13 +70,13 @@ func depotOf(cell []byte) Depot {
 	return Depot(binary.BigEndian.Uint32(cell[depotAt-1:]) & 0xffffff)
 }
 
-func readEntry(cell []byte) Entry {
-	e := Entry{Fingerprint: [16]byte(cell), Occupant: [2]byte(cell[occupantAt:]), Depot: depotOf(cell)}
-	if e.Occupied() {
-		ip, _ := netip.AddrFromSlice(cell[ipAt:])
-		e.Address = netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(cell[portAt:]))
+func readLocation(cell []byte) Location {
+	depot := depotOf(cell)
+	if depot == 0 {
+		return Location{}
 	}
-	return e
+	ip, _ := netip.AddrFromSlice(cell[ipAt:])
+	return Location{depot, netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(cell[portAt:]))}
 }
 
 func writeEntry(cell []byte, e Entry) {

@@ -74,7 +74,7 @@ type patchMarks [fields][maxPatches]byte
 // markPatch follows a change to a slot.
 func (s *shelf) markPatch(slot uint32) {
 	for i := range s.patches {
-		for f := field(0); f < fields && uint32(s.patches[i].slot) == slot; f++ {
+		for f := field(0); f < fields && uint32(s.patched[i]) == slot; f++ {
 			key, _ := f.key(s.cells(slot))
 			s.marks[f][i] = byte(key)
 		}
@@ -90,8 +90,8 @@ func (s *shelf) search(found []uint32, first uint32, f field, key uint32) []uint
 		return occupied && its == key
 	}
 	for i, mark := range s.marks[f][:len(s.patches)] {
-		if p := &s.patches[i]; mark == byte(key) && matches(p.cells(s.shapes[p.slot/PageSlots])) {
-			found = append(found, first+uint32(p.slot))
+		if slot := s.patched[i]; mark == byte(key) && matches(s.patches[i].cells(s.shapes[slot/PageSlots])) {
+			found = append(found, first+uint32(slot))
 		}
 	}
 	c := s.column(f)

@@ -79,3 +79,32 @@ func BenchmarkSearchingTenfold(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkReadingASlot goes round more rosters than the caches hold, as a machine that has been idle finds its own.
+func BenchmarkReadingASlot(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	tables := make([]Roster, 2048)
+	for i := range tables {
+		tables[i] = scattered(random, shelfSlots, 10)
+		for range maxPatches / 2 {
+			draft := tables[i].Edit()
+			draft.Set(random.Uint32N(shelfSlots), indexedEntry(1, 1))
+			tables[i] = draft.Finish()
+		}
+	}
+	reads := []struct {
+		name string
+		read func(Roster, uint32) bool
+	}{
+		{"entry", func(r Roster, slot uint32) bool { return r.Entry(slot).Occupied() }},
+		{"location", func(r Roster, slot uint32) bool { return r.Location(slot).Occupied() }},
+		{"standing", func(r Roster, slot uint32) bool { return r.Standing(slot).Suspended() }},
+	}
+	for _, r := range reads {
+		b.Run(r.name, func(b *testing.B) {
+			for b.Loop() {
+				r.read(tables[random.IntN(len(tables))], random.Uint32N(shelfSlots))
+			}
+		})
+	}
+}

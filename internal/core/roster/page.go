@@ -34,8 +34,9 @@ func (s shape) cells(page []byte, slot uint32) cells {
 	return cells{page[at*base:][:base], page[s.baseBytes()+at*binding:][:binding]}
 }
 
-func (c cells) read() Entry {
-	e := readEntry(c.base)
+func (c cells) read() (e Entry) {
+	at := readLocation(c.base)
+	e.Fingerprint, e.Occupant, e.Depot, e.Address = [16]byte(c.base), [2]byte(c.base[occupantAt:]), at.Depot, at.Address
 	split, _ := splitWidth(uint8(len(c.binding)))
 	e.Binding, e.Standing = readBinding(c.binding[:split]), readStanding(c.binding[split:])
 	return e

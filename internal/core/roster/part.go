@@ -28,6 +28,22 @@ func (p Part) Entry(slot uint32) (e Entry, known bool) {
 	return p.table.Entry(slot), true
 }
 
+// Location returns that part of a slot's entry, or zero unless it is known.
+func (p Part) Location(slot uint32) Location {
+	if !p.Knows(slot) {
+		return Location{}
+	}
+	return p.table.Location(slot)
+}
+
+// Standing returns that part of a slot's entry, or zero unless it is known.
+func (p Part) Standing(slot uint32) Standing {
+	if !p.Knows(slot) {
+		return Standing{}
+	}
+	return p.table.Standing(slot)
+}
+
 // Knows reports whether a slot's entry is proved. The slots that were never used always are.
 func (p Part) Knows(slot uint32) bool {
 	if _, is := UnlocatedHost(slot); is {

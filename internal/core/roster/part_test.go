@@ -23,6 +23,28 @@ func countKnown(t *testing.T, part roster.Part, table roster.Roster) (pages uint
 	return pages
 }
 
+func TestALocationAndAStandingAreThoseOfTheEntry(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 0))
+	table := edited(r, roster.Roster{}, 0, 2500, true)
+	for step := range 120 { // enough for patches, and for a shelf that has outgrown them
+		draft, slot := table.Edit(), r.Uint32N(table.Slots())
+		changed := randomEntry(r)
+		if changed.Occupied() && step%8 == 0 {
+			changed.Standing = roster.Standing{Holder: roster.Holder(r.IntN(3)), Times: uint16(1 + step), Ordered: 1}
+		}
+		draft.Set(slot, changed)
+		table = draft.Finish()
+		for _, part := range []roster.Part{table.Part(), table.Part().Outline()} {
+			for slot := range table.Slots() + 2 {
+				want, _ := part.Entry(slot)
+				if part.Location(slot) != (roster.Location{Depot: want.Depot, Address: want.Address}) || part.Standing(slot) != want.Standing {
+					t.Fatalf("slot %d has %v and %v, and the entry %v", slot, part.Location(slot), part.Standing(slot), want)
+				}
+			}
+		}
+	}
+}
+
 func TestAPartKnowsWhatWasProvedAndNothingFalse(t *testing.T) {
 	for seed := range uint64(10) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -82,6 +82,22 @@ func (r Roster) Entry(slot uint32) Entry {
 	return r.shelves[slot/shelfSlots].entry(slot % shelfSlots)
 }
 
+// Location returns that part of a slot's entry, for less than the whole.
+func (r Roster) Location(slot uint32) Location {
+	if slot >= r.slots {
+		return Location{}
+	}
+	return readLocation(r.shelves[slot/shelfSlots].cells(slot % shelfSlots).base)
+}
+
+// Standing returns that part of a slot's entry, for less than the whole.
+func (r Roster) Standing(slot uint32) Standing {
+	if slot >= r.slots {
+		return Standing{}
+	}
+	return r.shelves[slot/shelfSlots].standing(slot % shelfSlots)
+}
+
 // Depots yields each occupied slot with its depot, lowest slot first.
 func (r Roster) Depots() iter.Seq2[uint32, Depot] {
 	return func(yield func(uint32, Depot) bool) {

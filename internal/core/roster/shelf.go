@@ -17,12 +17,14 @@ const (
 type shelf struct {
 	bytes   []byte
 	patches []patch
-	// index belongs to bytes. It is nil if no page is held.
-	index *index
-	marks patchMarks
 	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
 	held   pageSet
 	shapes [fanout]shape
+	// patched has the slot of each patch. It lies beside all else that a read needs, and a read touches no patch but its own.
+	patched [maxPatches]uint16
+	// index belongs to bytes. It is nil if no page is held.
+	index  *index
+	marks  patchMarks
 	hashes [fanout][32]byte
 	// stale and ownsBytes belong to the draft that is changing the shelf.
 	stale     pageSet
@@ -31,7 +33,6 @@ type shelf struct {
 
 // A patch is the cells that replace those of one slot in a shelf's bytes.
 type patch struct {
-	slot    uint16
 	base    [wideEntry]byte
 	binding [widestBinding + standingBytes]byte
 }
@@ -58,7 +59,7 @@ func (s *shelf) unpatched(page uint32) []byte {
 func (s *shelf) page(page uint32, room []byte) []byte {
 	current, shape, copied := s.unpatched(page), s.shapes[page], false
 	for i := range s.patches {
-		if slot := uint32(s.patches[i].slot); slot/PageSlots == page {
+		if slot := uint32(s.patched[i]); slot/PageSlots == page {
 			if !copied {
 				current, copied = append(room, current...), true
 			}
@@ -69,10 +70,8 @@ func (s *shelf) page(page uint32, room []byte) []byte {
 }
 
 func (s *shelf) patchOf(slot uint32) *patch {
-	for i := range s.patches {
-		if uint32(s.patches[i].slot) == slot {
-			return &s.patches[i]
-		}
+	if i := slices.Index(s.patched[:len(s.patches)], uint16(slot)); i >= 0 {
+		return &s.patches[i]
 	}
 	return nil
 }
@@ -87,6 +86,15 @@ func (s *shelf) cells(slot uint32) cells {
 }
 
 func (s *shelf) entry(slot uint32) Entry { return s.cells(slot).read() }
+
+// standing reads no cell of a page in which nobody has ever been suspended.
+func (s *shelf) standing(slot uint32) Standing {
+	split, width := splitWidth(s.shapes[slot/PageSlots].binding)
+	if width == 0 {
+		return Standing{}
+	}
+	return readStanding(s.cells(slot).binding[split:])
+}
 
 // editable returns a copy of a shelf, which may be nil, that still shares its bytes.
 func (s *shelf) editable() *shelf {
@@ -107,7 +115,7 @@ func (s *shelf) takeBytes(capacity int) {
 	s.index = new(index)
 	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), nil, true
 	for i := range patches {
-		slot := uint32(patches[i].slot)
+		slot := uint32(s.patched[i])
 		s.cells(slot).copyFrom(patches[i].cells(s.shapes[slot/PageSlots]))
 	}
 }
@@ -121,7 +129,8 @@ func (s *shelf) set(slot uint32, e Entry) {
 	}
 	if !s.ownsBytes && s.patchOf(slot) == nil {
 		if len(s.patches) < maxPatches {
-			s.patches = append(s.patches, patch{slot: uint16(slot)})
+			s.patched[len(s.patches)] = uint16(slot)
+			s.patches = append(s.patches, patch{})
 		} else {
 			s.takeBytes(0)
 		}

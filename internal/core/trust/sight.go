@@ -42,6 +42,12 @@ func (s *Sight) Entry(slot uint32) roster.Entry {
 	return entry
 }
 
+// Location returns that part of the slot's Entry.
+func (s *Sight) Location(slot uint32) roster.Location { return s.At(slot).Known.Location(slot) }
+
+// Standing returns that part of the slot's Entry.
+func (s *Sight) Standing(slot uint32) roster.Standing { return s.At(slot).Known.Standing(slot) }
+
 // Parts returns the pages of each checkpoint, the newest first.
 func (s *Sight) Parts() []roster.Part { return partsOf(s.layers()) }
 

@@ -180,7 +180,7 @@ func (b *Board) TakeHeard() {
 // refuseDatagrams asks the machine's parents, once on each link, to use the link instead.
 func (b *Board) refuseDatagrams() {
 	for _, p := range b.table.Peers() {
-		if p.Chosen && p.Standing() && !b.links.Of(p).toldNoDatagrams && b.entryOf(p).Depot == b.depot {
+		if p.Chosen && p.Standing() && !b.links.Of(p).toldNoDatagrams && b.locationOf(p).Depot == b.depot {
 			b.links.Of(p).toldNoDatagrams = true
 			b.table.Send(p, wire.Encode(&wire.NoDatagrams{}))
 		}

@@ -69,7 +69,7 @@ func (ds *depots) addresses() []netip.AddrPort {
 	add := func(slots [copies]uint32) {
 		var group [copies]netip.AddrPort
 		for i, slot := range slots {
-			group[i] = head.Roster.Entry(slot).Address
+			group[i] = head.Roster.Location(slot).Address
 		}
 		if !seen[group] { // depots behind NAT share private ranges
 			groups, seen[group] = append(groups, group), true
@@ -146,7 +146,7 @@ func (ds *depots) tick() {
 			continue
 		}
 		for _, slot := range d.beginTry(now) {
-			if address := head.Roster.Entry(slot).Address; !seen[address] {
+			if address := head.Roster.Location(slot).Address; !seen[address] {
 				to, seen[address] = append(to, address), true
 			}
 		}

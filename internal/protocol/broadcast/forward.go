@@ -82,18 +82,18 @@ func (b *Board) leadsOut(p *neighbour.Peer) bool {
 	if !p.Chosen || !p.Standing() {
 		return false
 	}
-	entry := b.entryOf(p)
-	return entry.Occupied() && entry.Depot != b.depot || b.table.InAuthority(p)
+	at := b.locationOf(p)
+	return at.Occupied() && at.Depot != b.depot || b.table.InAuthority(p)
 }
 
-// entryOf is empty unless the peer is proved to be a machine of the roster.
-func (b *Board) entryOf(p *neighbour.Peer) roster.Entry {
+// locationOf is empty unless the peer is proved to be a machine of the roster.
+func (b *Board) locationOf(p *neighbour.Peer) roster.Location {
 	if link, guarded := p.Link.(interface{ Member() (uint32, bool) }); guarded {
 		if slot, proved := link.Member(); proved {
-			return b.table.Sight().Entry(slot)
+			return b.table.Sight().Location(slot)
 		}
 	}
-	return roster.Entry{}
+	return roster.Location{}
 }
 
 // datagramAddress is valid for a machine of this depot that keeps a link to this one, and that datagrams should reach.
@@ -102,11 +102,11 @@ func (b *Board) datagramAddress(p *neighbour.Peer) netip.AddrPort {
 	if p.Chosen || p.Roams || !p.Standing() {
 		return netip.AddrPort{}
 	}
-	entry := b.entryOf(p)
-	if entry.Depot != b.depot || entry.Address.Addr().Unmap() != p.Link.Remote().Addr().Unmap().WithZone("") {
+	at := b.locationOf(p)
+	if at.Depot != b.depot || at.Address.Addr().Unmap() != p.Link.Remote().Addr().Unmap().WithZone("") {
 		return netip.AddrPort{}
 	}
-	return entry.Address
+	return at.Address
 }
 
 // owe has a denial sent on a link at the next repair. One timer serves all links and all denials.

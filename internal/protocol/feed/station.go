@@ -280,8 +280,8 @@ func (st *station) mate(p *peer) (is, known bool) {
 	}
 	if link, ok := p.Link.(memberLink); ok && st.depot != 0 {
 		if slot, proved := link.Member(); proved {
-			if entry := st.Sight().Entry(slot); entry.Occupied() {
-				p.depot = entry.Depot
+			if at := st.Sight().Location(slot); at.Occupied() {
+				p.depot = at.Depot
 			}
 			return p.depot == st.depot, true
 		}

@@ -62,7 +62,7 @@ func (r *Relay) unlinked(slots []uint32) []netip.AddrPort {
 // addresses leaves out the machine's own, and slots that have been vacated.
 func (r *Relay) addresses(slots []uint32) (list []netip.AddrPort) {
 	for _, slot := range slots {
-		if entry := r.feed.State().Roster.Entry(slot); entry.Occupied() && slot != r.config.Slot {
+		if entry := r.feed.State().Roster.Location(slot); entry.Occupied() && slot != r.config.Slot {
 			list = append(list, entry.Address)
 		}
 	}

@@ -118,8 +118,8 @@ func (c *chart) placeIn(within time.Duration) {
 func (c *chart) outdate() bool {
 	table := c.feed.State().Roster
 	gone := func(p candidate) bool {
-		entry := table.Entry(p.slot)
-		return entry.Depot != c.depot || entry.Address.String() != p.address
+		at := table.Location(p.slot)
+		return at.Depot != c.depot || at.Address.String() != p.address
 	}
 	if c.height == 0 { // it has only the addresses that a replica named, which may pass to any machine
 		c.moved(c.life())

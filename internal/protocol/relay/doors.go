@@ -231,7 +231,7 @@ func (d *doors) tellChildren() {
 // isChild reports whether a standing link is from a higher machine of the depot.
 func (r *Relay) isChild(link node.Link) bool {
 	slot, member := access.Member(link)
-	return member && slot > r.config.Slot && r.feed.Sight().Entry(slot).Depot == r.depot
+	return member && slot > r.config.Slot && r.feed.Sight().Location(slot).Depot == r.depot
 }
 
 // reported takes a child's word.

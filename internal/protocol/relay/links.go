@@ -355,10 +355,10 @@ func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.S
 
 // draw returns a random machine that has not been dialled: of one depot, unless that is 0.
 func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
-	return l.drawUnless(depot, func(roster.Entry) bool { return false })
+	return l.drawUnless(depot, func(roster.Location) bool { return false })
 }
 
-func (l *Links) drawUnless(depot roster.Depot, unfit func(roster.Entry) bool) (slot uint32, found bool) {
+func (l *Links) drawUnless(depot roster.Depot, unfit func(roster.Location) bool) (slot uint32, found bool) {
 	table := l.feed.Furthest().Roster
 	// A few draws nearly always do. The walk is for one depot, or a roster that is mostly vacant.
 	const draws = 8
@@ -366,7 +366,7 @@ func (l *Links) drawUnless(depot roster.Depot, unfit func(roster.Entry) bool) (s
 		if slot = (slot + 1) % table.Slots(); try < draws {
 			slot = l.env.Rand().Uint32N(table.Slots())
 		}
-		entry := table.Entry(slot)
+		entry := table.Location(slot)
 		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && !unfit(entry) && l.find(entry.Address.String()) == nil {
 			return slot, true
 		}

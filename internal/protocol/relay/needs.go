@@ -124,7 +124,7 @@ func (s *search) pursue(need Need) {
 // guess lists a random machine to which there is no link yet: of one depot, unless that is 0.
 func (s *search) guess(why Origin, depot roster.Depot) {
 	r := s.relay
-	if slot, found := r.drawUnless(depot, func(e roster.Entry) bool { return s.lists(e.Address.String()) }); found {
+	if slot, found := r.drawUnless(depot, func(e roster.Location) bool { return s.lists(e.Address.String()) }); found {
 		entry := r.feed.State().Roster.Entry(slot)
 		s.add(candidate{address: entry.Address.String(), permitted: entry.Depot == r.depot}, why, 0, nil)
 	}

@@ -266,7 +266,7 @@ func (r *Relay) choose() {
 }
 
 // listed reports whether the machine's roster has it in it.
-func (r *Relay) listed() bool { return r.feed.State().Roster.Entry(r.config.Slot).Occupied() }
+func (r *Relay) listed() bool { return r.feed.State().Roster.Location(r.config.Slot).Occupied() }
 
 // parents lists the machines to link to in the depot, best first. Those that a replica has named
 // do until the machine has read its roster, which a fleet that starts empty does not do all at once.

@@ -69,7 +69,7 @@ func (s signer) choose() {
 // dialMore draws only among machines that may be dialled now, or else a crowd of the others could hide the last one that runs.
 func (s signer) dialMore(dials int) {
 	full := map[roster.Depot]bool{}
-	unfit := func(e roster.Entry) bool { return full[e.Depot] || !s.rested(e.Address.String(), longRest) }
+	unfit := func(e roster.Location) bool { return full[e.Depot] || !s.rested(e.Address.String(), longRest) }
 	for dials > 0 {
 		slot, found := s.drawUnless(0, unfit)
 		if !found {

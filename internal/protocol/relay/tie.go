@@ -303,8 +303,8 @@ func (t *tie) leadsTo(c candidate) bool {
 	if !known || t.links.owner.is(slot) || c.below > 0 && slot > c.below {
 		return !known
 	}
-	meant, met := t.links.feed.Sight().Entry(c.slot), t.links.feed.Sight().Entry(slot)
-	return slot == c.slot || !c.near && !c.far && !c.relays || c.near && met.Depot == meant.Depot && met.Address == meant.Address
+	meant, met := t.links.feed.Sight().Location(c.slot), t.links.feed.Sight().Location(slot)
+	return slot == c.slot || !c.near && !c.far && !c.relays || c.near && met == meant
 }
 
 // becomes gives a link the part of a parent at its address, unless another machine has answered there.
