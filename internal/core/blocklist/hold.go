@@ -14,11 +14,11 @@ type hold struct {
 }
 
 func (l *List) newHold(h *trust.Hold) hold {
-	entry := l.whole.Entry(h.Machine.Slot)
-	if !h.Machine.In(entry) || l.whole.Summary.Tickets(h.Signer).Spent(h.Ticket) {
+	times := l.whole.Standing(h.Machine.Slot).Times
+	if times == 0 || !h.Machine.In(l.whole.Entry(h.Machine.Slot)) || l.whole.Summary.Tickets(h.Signer).Spent(h.Ticket) {
 		return hold{Hold: h}
 	}
-	return hold{h, entry.Standing.Times}
+	return hold{h, times}
 }
 
 func isHold(r rule) bool {
@@ -77,7 +77,8 @@ func (h hold) fate(l *List) Fate {
 		return ended
 	}
 	err := l.head.Summary.CheckHold(h.Hold)
-	return l.fateOfHold(h.Signer, err == nil || errors.Is(err, trust.ErrTicketSpent), h.done(l.whole, 0))
+	sealable := err == nil || errors.Is(err, trust.ErrTicketSpent)
+	return l.fateOfHold(h.Signer, sealable, !sealable && h.done(l.whole, 0))
 }
 
 // signedAfterRemoval reports whether a hold names a height at which its signer had been removed. Only a thief signs

@@ -1,7 +1,6 @@
 package blocklist
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -69,8 +68,11 @@ func Machines(d trust.Denial) (machines []trust.Ref) {
 
 // Identified gives a name the start of its machine's identity, if it lacks that and a head has it.
 func Identified(machine trust.Ref, head *trust.Sight) trust.Ref {
+	if machine.Identity != [8]byte{} {
+		return machine
+	}
 	if entry := head.Entry(machine.Slot); machine.In(entry) {
-		machine.Identity = cmp.Or(machine.Identity, entry.Binding.Identity)
+		machine.Identity = entry.Binding.Identity
 	}
 	return machine
 }

@@ -35,18 +35,23 @@ func (c *covers) note(heard *wire.Broadcast) {
 		c.doubt()
 	}
 	for _, d := range heard.Denials {
-		switch id := d.ID(); {
+		switch {
 		case heard.Route == wire.FromSigner:
-			c.fromSigner.add(id, now)
-		case heard.Route != wire.ShoutAbroad && (c.doors.linked || len(c.waiting) > 0 || c.fromSigner.has(id, now)):
-			c.fromHome.add(id, now)
+			c.fromSigner.add(d.ID(), now)
+		case heard.Route != wire.ShoutAbroad && (c.doors.linked || len(c.waiting) > 0 || c.signerSent(d, now)):
+			c.fromHome.add(d.ID(), now)
 		}
 	}
 }
 
+// signerSent hashes nothing on the many machines to which no signer sends.
+func (c *covers) signerSent(d trust.Denial, now time.Duration) bool {
+	return !c.fromSigner.empty(now) && c.fromSigner.has(d.ID(), now)
+}
+
 func (c *covers) onNews(d trust.Denial) {
 	now := c.env.Uptime()
-	outside := c.bringing != nil && (c.bringing.relays || c.bringing.far) || c.fromSigner.has(d.ID(), now)
+	outside := c.bringing != nil && (c.bringing.relays || c.bringing.far) || c.signerSent(d, now)
 	if !outside || c.stopped || c.head || c.config.Direct || c.Presence() == Mobile || !broadcast.ForDoors(d) {
 		return
 	}

@@ -17,6 +17,11 @@ func (r *recent[K]) has(key K, now time.Duration) bool {
 	return r.newer[key] || r.older[key]
 }
 
+func (r *recent[K]) empty(now time.Duration) bool {
+	r.age(now)
+	return len(r.newer)+len(r.older) == 0
+}
+
 func (r *recent[K]) add(key K, now time.Duration) {
 	if r.age(now); r.newer == nil {
 		r.newer = map[K]bool{}

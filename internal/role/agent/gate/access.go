@@ -107,9 +107,10 @@ func isSettled(v View) bool { return v.Head.Known.Whole() && !v.Denials.HasRemov
 // reviewTerms tells the tunnel of those among some live peers whose rules or tags have changed. Their sessions go on.
 // New rules alone cost no look at the roster.
 func (g *Gate) reviewTerms(v View, peers []*Live) {
-	set, sameMachines := g.rules.of(v.Head.Settings()), g.keepsMachines(v)
+	set := g.rules.of(v.Head.Settings())
+	sameMachines := set != nil && len(peers) > 0 && g.keepsMachines(v)
 	termsOf := func(p *Live) (tunnel.Terms, error) {
-		if sameMachines && set != nil && p.terms.Rules != nil {
+		if sameMachines && p.terms.Rules != nil {
 			return tunnel.Terms{Rules: set, Own: p.terms.Own, Peer: p.terms.Peer}, nil
 		}
 		return g.Terms(v, p.Credential)
