@@ -195,10 +195,7 @@ type Status struct {
 // Status returns the machine's place in the overlay.
 func (r *Relay) Status() Status {
 	source := r.source()
-	status := Status{Followers: r.feed.Followers(), Reach: r.reach, Door: r.doors.linked, Mobile: r.Presence() == Mobile}
-	if r.reach == Reachable { // that depot may be behind the same NAT
-		status.Reach = r.replicaSaid
-	}
+	status := Status{Followers: r.feed.Followers(), Reach: r.Reach(), Door: r.doors.linked, Mobile: r.Presence() == Mobile}
 	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.use != quiet && t.live() })
 	status.Relays = r.count(func(t *tie) bool { return t.relays && t.wanted && t.live() })
 	status.ShortOfRelays = r.head && !status.Mobile && status.Reach == DialsOutOnly && status.Relays < 2
@@ -206,6 +203,14 @@ func (r *Relay) Status() Status {
 		status.Source, status.FromReplica = source.address, source.replica()
 	}
 	return status
+}
+
+// Reach takes only a replica's word that the machine can be dialled, since another depot may be behind the same NAT.
+func (r *Relay) Reach() Reach {
+	if r.reach == Reachable {
+		return r.replicaSaid
+	}
+	return r.reach
 }
 
 // WasLevel reports whether the machine has at some time had all that its source had.

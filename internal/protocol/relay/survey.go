@@ -34,12 +34,17 @@ func (r *Relay) Survey(retry func()) {
 // Moved says that the host has lost the address from which it dialled. Those links are dead, and nobody will say so.
 func (r *Relay) Moved() { r.startAfresh(func(*tie) bool { return true }) }
 
-// CloseStranded replaces the links whose own addresses the host has lost, whether or not the machine was known by those.
-func (r *Relay) CloseStranded() {
+// Stranded reports whether the host has lost the own address of any link, whether or not the machine was known by that.
+func (r *Relay) Stranded() bool {
 	for _, t := range r.ties {
 		t.noteSource() // a link may open before its address is known
 	}
-	if slices.ContainsFunc(r.ties, (*tie).stranded) {
+	return slices.ContainsFunc(r.ties, (*tie).stranded)
+}
+
+// CloseStranded replaces those links.
+func (r *Relay) CloseStranded() {
+	if r.Stranded() {
 		r.startAfresh((*tie).stranded)
 	}
 }

@@ -120,7 +120,9 @@ func (m *moving) check() {
 		}
 		m.held, m.heldSince = now, a.env.Uptime()
 	}
-	a.env.Post(a.relay.CloseStranded)
+	if a.relay.Stranded() {
+		a.env.Post(a.relay.CloseStranded)
+	}
 	if m.address() == a.self.credential.Address || m.mayBeMobile() {
 		return
 	}
@@ -175,7 +177,7 @@ func (m *moving) lookForBetter() {
 		m.lost = listed
 		return
 	}
-	if hidden := a.relay.Status().Reach == relay.DialsOutOnly; hidden || m.lost.IsValid() {
+	if hidden := a.relay.Reach() == relay.DialsOutOnly; hidden || m.lost.IsValid() {
 		version := netip.IPv6Unspecified()
 		if listed.Is4() {
 			version = netip.IPv4Unspecified()

@@ -81,7 +81,7 @@ func (r *roaming) start() netip.AddrPort {
 func (r *roaming) look() {
 	a, was, now := r.agent, r.address, r.agent.env.Uptime()
 	mobile := a.relay.Presence() == relay.Mobile
-	r.address = r.here(a.relay.Status().Reach == relay.DialsOutOnly)
+	r.address = r.here(a.relay.Reach() == relay.DialsOutOnly)
 	switch {
 	case !r.address.IsValid():
 		if was.IsValid() {
