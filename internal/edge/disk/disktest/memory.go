@@ -15,7 +15,7 @@ import (
 )
 
 // Memory is a Disk that forgets, at a crash, whatever was not synced. Equal
-// pieces are stored once in a process, so one host can hold a fleet's disks.
+// large pieces are stored once in a process, so one host can hold a fleet's disks.
 // It is safe for concurrent use, and its zero value is an empty disk.
 type Memory struct {
 	mu      sync.Mutex
