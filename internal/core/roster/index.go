@@ -73,11 +73,10 @@ type patchMarks [fields][maxPatches]byte
 
 // markPatch follows a change to a slot.
 func (s *shelf) markPatch(slot uint32) {
-	for i := range s.patches {
-		for f := field(0); f < fields && uint32(s.patched[i]) == slot; f++ {
-			key, _ := f.key(s.cells(slot))
-			s.marks[f][i] = byte(key)
-		}
+	i := s.patches.find(slot)
+	for f := field(0); f < fields && i >= 0; f++ {
+		key, _ := f.key(s.cells(slot))
+		s.marks[f][i] = byte(key)
 	}
 }
 
@@ -89,8 +88,8 @@ func (s *shelf) search(found []uint32, first uint32, f field, key uint32) []uint
 		its, occupied := f.key(c)
 		return occupied && its == key
 	}
-	for i, mark := range s.marks[f][:len(s.patches)] {
-		if slot := s.patched[i]; mark == byte(key) && matches(s.patches[i].cells(s.shapes[slot/PageSlots])) {
+	for i, mark := range s.marks[f][:s.patches.count] {
+		if slot := s.patches.slots[i]; mark == byte(key) && matches(s.patches.at(i, s.shapes[slot/PageSlots])) {
 			found = append(found, first+uint32(slot))
 		}
 	}
@@ -105,7 +104,7 @@ func (s *shelf) search(found []uint32, first uint32, f field, key uint32) []uint
 		}
 		slot += uint32(skip)
 		page := slot / PageSlots
-		if c.next[slot] == byte(key>>8) && s.held.has(page) && matches(s.shapes[page].cells(s.unpatched(page), slot)) && s.patchOf(slot) == nil {
+		if c.next[slot] == byte(key>>8) && s.held.has(page) && matches(s.shapes[page].cells(s.unpatched(page), slot)) && s.patches.find(slot) < 0 {
 			found = append(found, first+slot)
 		}
 	}

@@ -108,3 +108,16 @@ func BenchmarkReadingASlot(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkChangingASlot(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table := scattered(random, 20*shelfSlots, 300)
+	b.ReportAllocs()
+	for b.Loop() {
+		draft := table.Edit()
+		for range 8 {
+			draft.Set(random.Uint32N(table.Slots()), indexedEntry(1, 1))
+		}
+		table = draft.Finish()
+	}
+}

@@ -16,12 +16,10 @@ const (
 // is a few dozen objects to the garbage collector.
 type shelf struct {
 	bytes   []byte
-	patches []patch
+	patches patches
 	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
 	held   pageSet
 	shapes [fanout]shape
-	// patched has the slot of each patch. It lies beside all else that a read needs, and a read touches no patch but its own.
-	patched [maxPatches]uint16
 	// index belongs to bytes. It is nil if no page is held.
 	index  *index
 	marks  patchMarks
@@ -31,13 +29,33 @@ type shelf struct {
 	ownsBytes bool
 }
 
-// A patch is the cells that replace those of one slot in a shelf's bytes.
-type patch struct {
-	base    [wideEntry]byte
-	binding [widestBinding + standingBytes]byte
+// patches are the cells that replace those of some slots in a shelf's bytes. No page changes its shape while there are any.
+type patches struct {
+	// cells has stride bytes for each, which is what the shelf's widest page needs.
+	cells         []byte
+	stride, count uint16
+	// slots lies beside all else that a read needs, so a read touches no patch but its own.
+	slots [maxPatches]uint16
 }
 
-func (p *patch) cells(s shape) cells { return cells{p.base[:s.base], p.binding[:s.binding]} }
+func (p *patches) all() []uint16 { return p.slots[:p.count] }
+
+// find returns the number of a slot's patch, or -1.
+func (p *patches) find(slot uint32) int { return slices.Index(p.all(), uint16(slot)) }
+
+func (p *patches) at(i int, s shape) cells {
+	cell := p.cells[i*int(p.stride):]
+	return cells{cell[:s.base], cell[s.base:][:s.binding]}
+}
+
+// add makes a blank patch for a slot, in a shelf whose pages have some shapes.
+func (p *patches) add(slot uint32, shapes []shape) {
+	for _, s := range shapes {
+		p.stride = max(p.stride, uint16(s.base)+uint16(s.binding))
+	}
+	p.slots[p.count], p.cells = uint16(slot), append(p.cells, make([]byte, p.stride)...)
+	p.count++
+}
 
 type pageSet uint16
 
@@ -58,29 +76,22 @@ func (s *shelf) unpatched(page uint32) []byte {
 // page returns a page's current bytes. It appends them to room if they need patching.
 func (s *shelf) page(page uint32, room []byte) []byte {
 	current, shape, copied := s.unpatched(page), s.shapes[page], false
-	for i := range s.patches {
-		if slot := uint32(s.patched[i]); slot/PageSlots == page {
+	for i, slot := range s.patches.all() {
+		if uint32(slot)/PageSlots == page {
 			if !copied {
 				current, copied = append(room, current...), true
 			}
-			shape.cells(current, slot).copyFrom(s.patches[i].cells(shape))
+			shape.cells(current, uint32(slot)).copyFrom(s.patches.at(i, shape))
 		}
 	}
 	return current
 }
 
-func (s *shelf) patchOf(slot uint32) *patch {
-	if i := slices.Index(s.patched[:len(s.patches)], uint16(slot)); i >= 0 {
-		return &s.patches[i]
-	}
-	return nil
-}
-
 // cells returns a slot's current bytes.
 func (s *shelf) cells(slot uint32) cells {
 	shape := s.shapes[slot/PageSlots]
-	if p := s.patchOf(slot); p != nil {
-		return p.cells(shape)
+	if i := s.patches.find(slot); i >= 0 {
+		return s.patches.at(i, shape)
 	}
 	return shape.cells(s.unpatched(slot/PageSlots), slot)
 }
@@ -102,7 +113,8 @@ func (s *shelf) editable() *shelf {
 		return new(shelf)
 	}
 	own := *s
-	own.patches = append(make([]patch, 0, len(s.patches)+1), s.patches...)
+	const roomFor = 2
+	own.patches.cells = append(make([]byte, 0, len(s.patches.cells)+roomFor*int(s.patches.stride)), s.patches.cells...)
 	return &own
 }
 
@@ -111,12 +123,11 @@ func (s *shelf) takeBytes(capacity int) {
 	if s.ownsBytes {
 		return
 	}
-	patches := s.patches
+	had := s.patches
 	s.index = new(index)
-	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), nil, true
-	for i := range patches {
-		slot := uint32(s.patched[i])
-		s.cells(slot).copyFrom(patches[i].cells(s.shapes[slot/PageSlots]))
+	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), patches{}, true
+	for i, slot := range had.all() {
+		s.cells(uint32(slot)).copyFrom(had.at(i, s.shapes[slot/PageSlots]))
 	}
 }
 
@@ -127,10 +138,9 @@ func (s *shelf) set(slot uint32, e Entry) {
 	} else if from != to {
 		s.setPage(page, reshaped(s.page(page, nil), from, to), len(s.bytes)+to.bytes()-from.bytes())
 	}
-	if !s.ownsBytes && s.patchOf(slot) == nil {
-		if len(s.patches) < maxPatches {
-			s.patched[len(s.patches)] = uint16(slot)
-			s.patches = append(s.patches, patch{})
+	if !s.ownsBytes && s.patches.find(slot) < 0 {
+		if s.patches.count < maxPatches {
+			s.patches.add(slot, s.shapes[:])
 		} else {
 			s.takeBytes(0)
 		}
