@@ -77,7 +77,7 @@ func (h History) Grow(height uint64, block Hash) (History, []Node) {
 		hash, peaks = tlog.NodeHash(peaks[len(peaks)-1], hash), peaks[:len(peaks)-1]
 		nodes = append(nodes, Node{indexOf(level, h.Count), hash})
 	}
-	return History{h.First, h.Count + 1, append(slices.Clip(peaks), hash)}, nodes
+	return History{h.First, h.Count + 1, slices.Concat(peaks, []Hash{hash})}, nodes
 }
 
 // indexOf returns the index of the node at a level above a leaf.

@@ -103,6 +103,14 @@ type Blocks struct {
 // Kind implements Message.
 func (*Blocks) Kind() Kind { return 3 }
 
+func (m *Blocks) size() (bytes int) {
+	const forHeader, forVote = 128, 1 + len(trust.Signature{})
+	for i := range m.Blocks {
+		bytes += forHeader + len(m.Blocks[i].Body) + forVote*len(m.Blocks[i].Seal.Votes)
+	}
+	return bytes
+}
+
 // Code implements codec.Value.
 func (m *Blocks) Code(c *codec.Coder) {
 	codec.List(c, &m.Blocks, MaxFeedBlocks)
