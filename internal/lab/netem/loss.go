@@ -40,6 +40,9 @@ type repair struct {
 	prompt, timed time.Duration
 }
 
+// idle reports whether the whole window is free.
+func (s *sender) idle(now time.Time) bool { return !s.paced.After(now.Add(-s.roundTrip)) }
+
 // send returns when the window lets a chunk leave, and what its losses cost.
 func (s *sender) send(now time.Time, size int) (leaves time.Time, cost repair) {
 	if s.loss == 0 {

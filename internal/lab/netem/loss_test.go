@@ -67,7 +67,7 @@ func TestDataBehindALostPacketWaitsButCutsItsTimeoutShort(t *testing.T) {
 	writer, reader := net.Pipe()
 	defer writer.Close()
 	flight := make(chan chunk, window)
-	go l.load(reader, flight, make(chan struct{}), losing(roundTrip, 1, 4), l.delay)
+	go (&loader{lane: &l, flight: flight, tcp: losing(roundTrip, 1, 4)}).load(reader, make(chan struct{}))
 	must(writer.Write([]byte("lost")))
 	must(writer.Write([]byte("next")))
 	lost, next := <-flight, <-flight

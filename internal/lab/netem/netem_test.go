@@ -30,7 +30,7 @@ func must[T any](value T, err error) T {
 }
 
 // serve greets each client, then echoes it.
-func serve(t *testing.T, network sockets.Network, ip netip.Addr, greeting string) string {
+func serve(t testing.TB, network sockets.Network, ip netip.Addr, greeting string) string {
 	listener := must(network.Listen(netip.AddrPortFrom(ip, 0).String()))
 	t.Cleanup(func() { listener.Close() })
 	go func() {
@@ -44,7 +44,7 @@ func serve(t *testing.T, network sockets.Network, ip netip.Addr, greeting string
 	return listener.Addr().String()
 }
 
-func dial(t *testing.T, network sockets.Network, from netip.Addr, address string) net.Conn {
+func dial(t testing.TB, network sockets.Network, from netip.Addr, address string) net.Conn {
 	conn := must(network.Dial(t.Context(), from, address))
 	t.Cleanup(func() { conn.Close() })
 	return conn
@@ -89,6 +89,32 @@ func TestStreamsShareTheCapAndPayBothDelays(t *testing.T) {
 	}
 	if got, want := site.Received(), uint64(2+4*len(bulk)); got != want {
 		t.Errorf("counted %d bytes, want %d", got, want)
+	}
+}
+
+func TestWritesThatDoNotWaitKeepTheirPlaceAndPayTheDelay(t *testing.T) {
+	site := twoDepots(&scenario.Network{RTT: []float64{40, 40}, DepotMbit: 100})
+	conn := dial(t, site.Network(0), inDepot0, serve(t, site.Network(1), inDepot1, ""))
+	began := time.Now()
+	if n := sockets.TryWrite(conn, []byte("x")); n != 1 {
+		t.Fatalf("an idle stream took %d bytes at once", n)
+	}
+	if expect(t, conn, "x"); time.Since(began) < 80*time.Millisecond {
+		t.Errorf("a round trip between two depots of 40 ms took %v", time.Since(began))
+	}
+	var pieces [][]byte
+	for i := range 200 {
+		pieces = append(pieces, bytes.Repeat([]byte{byte(i)}, []int{3 * packetBytes, 1, 100}[i%3]))
+	}
+	go func() {
+		for _, piece := range pieces {
+			_, _ = conn.Write(piece[sockets.TryWrite(conn, piece):])
+		}
+	}()
+	expect(t, conn, string(bytes.Join(pieces, nil)))
+	conn.Close()
+	if _, err := conn.Write([]byte("x")); err == nil {
+		t.Error("a closed stream took a write")
 	}
 }
 
@@ -169,4 +195,22 @@ func TestAcceptLeavesTheFirstByteToTheStreamsOwner(t *testing.T) {
 	// Had Accept waited for a byte and given up, this one would count as data.
 	must(client.Write([]byte{neighbour, 'x'}))
 	expect(t, server, "x")
+}
+
+// BenchmarkFanningOut sends a small frame on each of many streams, as a relay does with a denial, and waits for all the echoes.
+func BenchmarkFanningOut(b *testing.B) {
+	site := twoDepots(&scenario.Network{RTT: []float64{1, 1}, DepotMbit: 10_000})
+	address, frame := serve(b, site.Network(1), inDepot1, ""), make([]byte, 128)
+	streams := make([]net.Conn, 600)
+	for i := range streams {
+		streams[i] = dial(b, site.Network(0), inDepot0, address)
+	}
+	for b.Loop() {
+		for _, conn := range streams {
+			must(conn.Write(frame))
+		}
+		for _, conn := range streams {
+			must(io.ReadFull(conn, frame))
+		}
+	}
 }

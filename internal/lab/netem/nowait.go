@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// These pass on the calls that never wait. A stream that is delayed takes none, and neither does a frozen machine.
+// These pass on the calls that never wait. A frozen machine takes none.
 
 func (c countedConn) TryWrite(p []byte) int    { return sockets.TryWrite(c.Conn, p) }
 func (c translatedConn) TryWrite(p []byte) int { return sockets.TryWrite(c.Conn, p) }

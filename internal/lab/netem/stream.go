@@ -1,7 +1,6 @@
 package netem
 
 import (
-	"bytes"
 	"net"
 	"time"
 )
@@ -19,16 +18,39 @@ const (
 type shapedConn struct {
 	net.Conn
 	socket net.Conn
+	out    *loader
 }
 
 func (c shapedConn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c shapedConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
+// TryWrite takes all or nothing.
+func (c shapedConn) TryWrite(p []byte) int {
+	if !c.out.loadAtOnce(p) {
+		return 0
+	}
+	return len(p)
+}
+
+func (c shapedConn) Write(p []byte) (int, error) {
+	if c.out.loadAtOnce(p) {
+		return len(p), nil
+	}
+	c.out.unloaded.Add(int64(len(p)))
+	n, err := c.Conn.Write(p)
+	c.out.unloaded.Add(int64(n - len(p)))
+	return n, err
+}
+
+func (c shapedConn) Close() error {
+	c.out.closed.Store(true)
+	return c.Conn.Close()
+}
+
 // shape puts a stream on a depot's lanes. Beyond is a further delay each way, which the other end does not act out.
 func (n *network) shape(socket net.Conn, way path, beyond time.Duration) net.Conn {
 	near, far := net.Pipe()
-	splice(far, socket, &n.up, &n.down, way, beyond, n.arrivals.noter(socket), func() {})
-	return shapedConn{near, socket}
+	return shapedConn{near, socket, splice(far, socket, &n.up, &n.down, way, beyond, n.arrivals.noter(socket), func() {})}
 }
 
 type chunk struct {
@@ -43,54 +65,18 @@ type chunk struct {
 
 // splice carries a's bytes to b over one lane and b's to a over the other.
 // The end of a stream travels as its bytes do. It tells arrives of each chunk for a, and calls done once a is closed.
-func splice(a, b net.Conn, forth, back *lane, way path, beyond time.Duration, arrives func(Arrival), done func()) {
+// It returns the loader of a's bytes.
+func splice(a, b net.Conn, forth, back *lane, way path, beyond time.Duration, arrives func(Arrival), done func()) *loader {
 	aEnded, bEnded := make(chan struct{}), make(chan struct{})
-	toB, toA := make(chan chunk, window), make(chan chunk, window)
-	go forth.load(a, toB, aEnded, newSender(way), forth.delay+beyond)
-	go back.load(b, toA, bEnded, newSender(way), back.delay+beyond)
-	go forth.unload(toB, b, bEnded, func(Arrival) {})
+	toB, toA := newLoader(forth, way, beyond), newLoader(back, way, beyond)
+	go toB.load(a, aEnded)
+	go toA.load(b, bEnded)
+	go forth.unload(toB.flight, b, bEnded, func(Arrival) {})
 	go func() {
-		back.unload(toA, a, aEnded, arrives)
+		back.unload(toA.flight, a, aEnded, arrives)
 		done()
 	}()
-}
-
-// load books one chunk at a time, so streams share the lane fairly and a long
-// transfer does not build a queue in front of a short message.
-func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}, tcp *sender, delay time.Duration) {
-	defer close(flight)
-	buffer := make([]byte, smallChunk)
-	var last chunk
-	var lastCost repair
-	for {
-		n, err := from.Read(buffer)
-		if n > 0 {
-			entered := time.Now()
-			leaves, cost := tcp.send(entered, n)
-			time.Sleep(time.Until(leaves))
-			left := l.book(n)
-			if last.overtaken != nil {
-				last.overtaken <- left.Add(delay + lastCost.prompt)
-			}
-			last, lastCost = chunk{data: bytes.Clone(buffer[:n]), due: left.Add(delay + cost.timed)}, cost
-			last.entered, last.line = entered, left.Sub(leaves)
-			last.unhindered = entered.Add(last.line + delay)
-			if cost.timed > cost.prompt {
-				last.overtaken = make(chan time.Time, 1)
-			}
-			flight <- last
-			last.data = nil // an idle stream keeps no chunk
-			time.Sleep(time.Until(left) - lookahead)
-		}
-		if err != nil {
-			close(ended)
-			flight <- chunk{due: time.Now().Add(delay)}
-			return
-		}
-		if n == smallChunk && len(buffer) == smallChunk {
-			buffer = make([]byte, largeChunk)
-		}
-	}
+	return toB
 }
 
 // book returns when size bytes will have left. As TCP does, a stream sends one packet
