@@ -155,7 +155,10 @@ func (d *Diversion) chains() []chain {
 		arrive = append(arrive, slices.Concat(is, hasPort(destinationPortAt, own.port), isOnLoopback(expr.CmpOpNeq), decide(expr.VerdictDrop)))
 		queries = append(queries, slices.Concat(is, hasPort(destinationPortAt, dnsPort), jumpTo("queries")))
 	}
-	early := append(turnBack, renew)
+	// Every packet that the host sends crosses these chains, so their first rules dismiss all that the others cannot match.
+	noQuery := lacksPort(destinationPortAt, dnsPort)
+	unrelated := slices.Concat(noQuery, lacksPort(destinationPortAt, d.UDP), lacksPort(sourcePortAt, d.UDP), lacksPort(sourcePortAt, d.TCP))
+	early := slices.Concat([][]expr.Any{append(unrelated, decide(expr.VerdictAccept)...)}, turnBack, [][]expr.Any{renew})
 	for _, query := range queries {
 		early = append(early, append(isFor(dockerResolver), query...))
 	}
@@ -169,7 +172,7 @@ func (d *Diversion) chains() []chain {
 			jumpTo("domain"), // this resets any other stream that asks about the mesh
 			append(isUDP(), jumpTo("reverse")...), slices.Concat(isUDP(), leased, jumpTo("short"))),
 		hooked("early", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10, early...),
-		hooked("late", nftables.ChainTypeRoute, nftables.ChainHookOutput, late, queries...),
+		hooked("late", nftables.ChainTypeRoute, nftables.ChainHookOutput, late, slices.Insert(queries, 0, append(noQuery, decide(expr.VerdictAccept)...))...),
 		hooked("routed", nftables.ChainTypeFilter, nftables.ChainHookOutput, late+1, append(hasPriority(turned), jumpTo("unturn")...)),
 		hooked("arrive", nftables.ChainTypeFilter, nftables.ChainHookInput, late, arrive...),
 	}
@@ -240,6 +243,10 @@ func hasMasked(at uint32, mask, wanted []byte) []expr.Any {
 
 func hasPort(at uint32, port uint16) []expr.Any {
 	return hasBytes(at, binary.BigEndian.AppendUint16(nil, port))
+}
+
+func lacksPort(at uint32, port uint16) []expr.Any {
+	return []expr.Any{loadTransport(at, 2), &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}}
 }
 
 func jumpTo(name string) []expr.Any {
