@@ -21,7 +21,7 @@ import (
 func (m *machine) beforeTheJournal() {
 	const header = 25
 	keys := trusttest.Must(m.disk.Read("keys"))
-	must(store.Save(m.disk, "keys", codec.Func(func(c *codec.Coder) { c.Fixed(keys[header:]) })))
+	must(store.Save(m.disk, "keys", codec.Func(func(c *codec.Coder) { c.Fixed(keys[header:]) }), 0))
 	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
 }
 

@@ -29,7 +29,7 @@ func FuzzSmallFiles(f *testing.F) {
 		m, name := fleet.machines[0], fleet.machines[1].keys.Application.Name
 		m.node.Crash()
 		m.beforeTheJournal()
-		must(store.Save(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) })))
+		must(store.Save(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) }), 0))
 		m.node.Restart()
 		fleet.await(20*time.Second, "the start", func() bool { return m.is(agent.StandingMember) })
 		if _, err := fleet.find(m, name); err != nil {
@@ -51,12 +51,12 @@ func FuzzDisplacements(f *testing.F) {
 		backup := m.disk.Clone()
 		fleet.rotate(m)
 		must(store.Save(backup, "displacements", codec.Func(func(c *codec.Coder) {
-			if own { // or the count is another machine's, and ignored
+			if own {
 				identity := m.Status().Identity
 				identity.Code(c)
 			}
 			c.Fixed(body)
-		})))
+		}), 0))
 		fleet.takeTurn(m, backup)
 	})
 }

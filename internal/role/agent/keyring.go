@@ -98,7 +98,7 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 	return &k, nil
 }
 
-func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.mark) }
+func (k *keyring) save(d disk.Disk) error { return store.Save(d, keysFile, k, k.mark) }
 
 // onPinnedPath reports whether a head is in or after the pinned epoch. Signers
 // that were removed before then could seal any other, and since a head never

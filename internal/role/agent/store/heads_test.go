@@ -122,7 +122,7 @@ func TestEachHeadCostsOneAppendAndOneSyncAndTheFileStaysFlat(t *testing.T) {
 
 func TestRecordFormatIsFrozen(t *testing.T) {
 	d, text := disktest.NewMemory(), "value"
-	if err := store.Save(d, "f", codec.Func(func(c *codec.Coder) { c.String(&text, 8) })); err != nil {
+	if err := store.Save(d, "f", codec.Func(func(c *codec.Coder) { c.String(&text, 8) }), 0); err != nil {
 		t.Fatal(err)
 	}
 	const want = "6d6c6b3103000000000000000000000006ae7d55b2f432cb5d0576616c7565"

@@ -11,24 +11,21 @@ import (
 // ErrDamaged reports a small file that fails its checksum or cannot be decoded.
 var ErrDamaged = record.ErrDamaged
 
-// Save durably replaces a small file by one value.
-func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
-
-// SaveMarked also keeps a number, in the place of the record's height.
-func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
+// Save durably replaces a small file by one value. It keeps a number too, in the place of the record's height.
+func Save(d disk.Disk, name string, v codec.Value, mark uint64) error {
 	return Replacement(name, v, mark)(d)
 }
 
-// Replacement encodes a value now, and returns the SaveMarked of that for later.
+// Replacement encodes a value now, and returns the Save of that for later.
 func Replacement(name string, v codec.Value, mark uint64) func(disk.Disk) error {
 	pieces, _ := record.Frame(record.Value, mark, codec.Encode(v))
 	return func(d disk.Disk) error { return disk.Replace(d, name, pieces...) }
 }
 
-// Load reads what Save wrote.
+// Load reads the value that Save wrote.
 func Load(d disk.Disk, name string, v codec.Value) error { return LoadMarked(d, name, v, new(uint64)) }
 
-// LoadMarked reads what SaveMarked wrote.
+// LoadMarked reads the number too.
 func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	data, err := d.Read(name)
 	if err != nil {
