@@ -2,6 +2,7 @@ package meet
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/parallel"
@@ -16,8 +17,8 @@ import (
 const (
 	// An answer waits for its Confirm for answerLife at least, and for twice that at most. A full line can hold a datagram for many seconds.
 	answerLife = 2 * circuit.KeepAlive
-	// maxAnswers bounds the unconfirmed answers of one answerLife, and maxRings the rings that are remembered of one Call.
-	maxAnswers, maxRings = 1 << 14, 2 * circuit.PerDepot
+	// maxAnswers bounds the unconfirmed answers of one answerLife.
+	maxAnswers = 1 << 14
 )
 
 // An answer is a Call that has been answered, and not yet confirmed.
@@ -28,7 +29,8 @@ type answer struct {
 	// shown is the fingerprint of the credential in the datagram.
 	shown      [16]byte
 	at, waited time.Duration
-	rings      []ring
+	// rings has each relay's latest. The Confirm may come through any of them.
+	rings []ring
 	// rounds counts the times that it has been sent to relays, and roundAt is the last. Rings that come in a bunch are one round.
 	rounds  int
 	roundAt time.Duration
@@ -195,7 +197,11 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 		rung.from = r.From
 		m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))
 	}
-	a.rings = append(a.rings[max(0, len(a.rings)+1-maxRings):], rung)
+	if i := slices.IndexFunc(a.rings, func(r ring) bool { return r.relay.Machine == in.relay.Machine }); i >= 0 {
+		a.rings[i] = rung
+	} else {
+		a.rings = append(a.rings, rung)
+	}
 }
 
 // respond returns a Decline, or the record of an Answer, or nothing. Each copy of a Call gets the same record.

@@ -11,6 +11,8 @@ const (
 	// Callers get a turn of this length, and then wait behind the machine's other work. So no denial waits long behind them.
 	// After a longer wait the turn is as long as that, up to longestTurn.
 	shortestTurn, longestTurn = 2 * time.Millisecond, 8 * time.Millisecond
+	// longestYield ends that wait at the next datagram. A machine with seconds of blocks to replay still gives its callers a small share of its time.
+	longestYield = busyAfter
 	// maxBatch bounds the callers whose arithmetic is spread over the cores at once.
 	maxBatch = 32
 	// Calls pass the machine's other work, and Confirms do not. So Calls also wait while over maxUnread datagrams wait there.
@@ -43,8 +45,9 @@ type queue struct {
 
 	// spent is how much of their turn the callers have had, and each what one of the last batch took.
 	turn, spent, each time.Duration
-	// yielding is set from the end of one turn until the next.
-	yielding bool
+	// yielding is set from the end of one turn, at yieldedAt, until the next.
+	yielding  bool
+	yieldedAt time.Duration
 	// asideUntil is the uptime by which the work that served no caller is paid for.
 	asideUntil time.Duration
 }
@@ -96,6 +99,9 @@ func (q *queue) drop(id greeting.ID) {
 // serveWaiting works until the callers' turn is over, or nothing is left that may be served.
 func (m *Meetings) serveWaiting() {
 	q := &m.queue
+	if q.yielding && m.Uptime()-q.yieldedAt >= longestYield {
+		q.beginTurn(m.Uptime())
+	}
 	for !q.yielding {
 		began, turn := m.Uptime(), cmp.Or(q.turn, shortestTurn)
 		served := m.serveBatch(min(int((turn-q.spent)/max(q.each, 1))+1, maxBatch))
@@ -114,11 +120,17 @@ func (m *Meetings) serveWaiting() {
 
 func (m *Meetings) yield() {
 	q, since := &m.queue, m.Uptime()
-	q.yielding = true
+	q.yielding, q.yieldedAt = true, since
 	m.Post(func() {
-		q.yielding, q.spent, q.turn = false, 0, min(max(shortestTurn, m.Uptime()-since), longestTurn)
-		m.serveWaiting()
+		if q.yielding && q.yieldedAt == since {
+			q.beginTurn(m.Uptime())
+			m.serveWaiting()
+		}
 	})
+}
+
+func (q *queue) beginTurn(now time.Duration) {
+	q.yielding, q.spent, q.turn = false, 0, min(max(shortestTurn, now-q.yieldedAt), longestTurn)
 }
 
 // serveBatch returns how many it has served.
