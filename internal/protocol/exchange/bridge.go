@@ -20,6 +20,8 @@ const (
 	bridgeLife = 3 * circuit.KeepAlive
 	// maxUnproved bounds the datagrams for an end that has not yet shown that it gets what is sent to its address.
 	maxUnproved = 16
+	// A bridge rings up to four times. The callee may say of each that it is busy and then that it is behind, and still answer.
+	maxPutOffs = 8
 	// ringAgain is set in the ticket of a bridge's last ring, which the depot would otherwise drop as a copy.
 	ringAgain = 1 << 63
 )
@@ -36,8 +38,9 @@ type bridge struct {
 	ring  *sentRing
 	until time.Duration
 	timer node.Timer
-	// reached says that the callee has spoken, and putOff that it has asked the caller to wait.
-	reached, putOff bool
+	// reached says that the callee has spoken, and putOffs is how often it has asked the caller to wait.
+	reached bool
+	putOffs int
 }
 
 type bridgeEnd struct {
@@ -159,10 +162,10 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	}
 	if b.reached = true; lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})
-		if reason := greeting.ReasonIn(response); reason != greeting.Busy && reason != greeting.Behind || b.putOff {
+		b.putOffs++
+		if reason := greeting.ReasonIn(response); reason != greeting.Busy && reason != greeting.Behind || b.putOffs > maxPutOffs {
 			b.close()
 		}
-		b.putOff = true
 		return
 	}
 	b.ends[1], b.until = callee, x.env.Uptime()+bridgeLife
