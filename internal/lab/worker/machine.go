@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -237,6 +238,24 @@ func (t watchedTunnel) SetEvents(events tunnel.Events) {
 		t.life.env.postLight(func() { take(from, datagram, done) })
 	}
 	t.Tunnel.SetEvents(events)
+}
+
+// SetPaths lets the packets of a machine without UDP leave on their link without a turn, as those that come on it need none.
+func (t watchedTunnel) SetPaths(standIn netip.AddrPort, paths []lane.Path) {
+	paths = slices.Clone(paths)
+	for i, path := range paths {
+		if path.Carry == nil {
+			continue
+		}
+		paths[i].Carry = func(datagrams [][]byte) {
+			copies := make([][]byte, len(datagrams))
+			for j, datagram := range datagrams {
+				copies[j] = slices.Clone(datagram)
+			}
+			t.life.env.postLight(func() { path.Carry(copies) })
+		}
+	}
+	t.tappedTunnel.SetPaths(standIn, paths)
 }
 
 func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
