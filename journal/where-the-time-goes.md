@@ -314,3 +314,4 @@ The burst at 60 s, after the relays had thawed, also reached some handhelds only
 Do they keep every promise with all 40,000 machines, and what do the remaining late calls wait for? One host holds only a fifth of that fleet.
 
 In the first `firm-shift`, calls into a NAT were slow throughout, and each relay shared a host with 700 machines. Are the relays short of processor time, or does the protocol wait? The next run gives them their own hosts.
+They were no quicker there, so the next runs ask whether taking up opened requests sooner mends that, and whether the peak's last late calls are gone.
