@@ -141,3 +141,14 @@ The readers made none of these changes. The verdicts are model-labelled.
 | `talking-machine-expires` | On a slow host it accepts a revocation in place of a resumption. | **Weaker than the shelved script.** The simulation covers the resumption. |
 | The small depot's change of line | Its limit was raised from 5 s to 7 s. | **Put back,** and the product is mended. |
 | `overtaken_test`, `farbehind_test`, `burst_test`, `jump_test`, and the censors | They know the message `Changed`. | As strict; `jump_test` is stricter. |
+
+## Three that were put back
+
+These changes have had no second reader. [Their figures](tests-that-fail-now-and-then.md) are in an entry of their own.
+
+| Test | Change |
+|---|---|
+| `TestATokenThatOthersServe…` | It checks the issuers again, both where every signer serves a token and where only its issuer does. |
+| `talking-machine-expires` | The machine that returns must be resumed. As in the shelved script, the limit is 24 s, the one that talks must last 70 s, and one that stays off must be revoked. |
+| `rotation-drops-every-caller` | No connection may pause for over 1 s, less any time in which the host did not run the script. **The product failed,** and is mended. A Call is now known by its length too. It still has 18 callers, and allows 16 new contacts. |
+| tunnel `ResponseDroppedForWantOfACookie…` | After it failed on that fix. Its made-up response now names the initiation, as a real one does, and answers each once. Its limits are unchanged. |

@@ -214,3 +214,4 @@ Each entry records one design decision: the problem, the options and what failed
 - [Machines that end by themselves](machines-that-end.md)
 - [Verified names, and how queries reach the agent](verified-names.md)
 - [A busy server's rotation and restart](rotation-without-a-pause.md)
+- [Tests that fail now and then, and a rotation's pause](tests-that-fail-now-and-then.md)
