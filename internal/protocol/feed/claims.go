@@ -126,8 +126,13 @@ func standbyGrace(p *peer, luck float64, hasParent func() bool) time.Duration {
 }
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.
-// It is zero if that wave is overdue, or the height is not a little ahead.
-func (pl *puller) AwaitWave(height uint64) time.Duration { return pl.waves.Await(height) }
+// It is zero if that wave is overdue or would pass a resting machine by, or the height is not a little ahead.
+func (pl *puller) AwaitWave(height uint64) time.Duration {
+	if pl.freshness.Resting() {
+		return 0
+	}
+	return pl.waves.Await(height)
+}
 
 // leftToTree reports whether a patient link's head can wait: for the standing links,
 // or for a source that has a whole roster to give. Each contact of a depot that is late

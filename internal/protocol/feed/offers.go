@@ -38,13 +38,14 @@ func (sv *server) tidyShelf() {
 }
 
 // needsChunks reports whether some blocks are too large to cross an uplink whole.
-func needsChunks(blocks []trust.SealedBlock) bool {
+func needsChunks(blocks []trust.SealedBlock) bool { return sizeOfBlocks(blocks) > wholeBytes }
+
+func sizeOfBlocks(blocks []trust.SealedBlock) (size int) {
 	const headerBytes = 110
-	size := 0
 	for i := range blocks {
 		size += headerBytes + len(blocks[i].Body)
 	}
-	return size > wholeBytes
+	return size
 }
 
 func (sv *server) offerBlocks(blocks []trust.SealedBlock) wire.Frame {

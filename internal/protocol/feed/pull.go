@@ -56,8 +56,8 @@ type puller struct {
 type pull struct {
 	asked   bool
 	askedAt time.Duration
-	// askedAfter is the height of the pull.
-	askedAfter uint64
+	// askedAfter is the height of the pull, and pulledTo that of the last blocks which answered one.
+	askedAfter, pulledTo uint64
 	// offer is the peer's answer, if that is an object which has yet to be completed.
 	offer *offer
 	// permitUntil is how long the uplink's owner lets the machine ask it once.
@@ -209,6 +209,9 @@ func (pl *puller) review(p *peer) {
 		p.unreadable = true
 		pl.askForMore(p)
 	}
+	if p.toldHeight < p.pulledTo && p.pulledTo <= pl.State().Height() {
+		pl.sendHave(p) // large blocks are replayed after their answer is handled, and only this mark ends the turn at their source
+	}
 	if p.aheadSince != 0 && p.Height <= pl.State().Height() {
 		p.aheadSince = 0
 		if p.Follow != 0 && pl.crosses(p) && p.toldHeight < p.Height {
@@ -355,7 +358,8 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	p.asked, p.jump = false, nil
 	helped := len(blocks) > 0 && blocks[len(blocks)-1].Header.Height > p.askedAfter
 	if helped {
-		p.Height = max(p.Height, blocks[len(blocks)-1].Header.Height)
+		p.pulledTo = blocks[len(blocks)-1].Header.Height
+		p.Height = max(p.Height, p.pulledTo)
 		helped = pl.replayInTurn(p, blocks)
 	} else {
 		pl.rest(p)

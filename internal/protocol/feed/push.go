@@ -50,7 +50,7 @@ func (ps *pusher) pushAmong(peers []*peer, chosen func(*neighbour.Peer) bool) {
 		}
 		var b *batch
 		if p.Follower != 0 && !ps.outdated(p) && replays(p.Height, height) && p.Link.Backlog() < ps.pushBacklog(p) {
-			if _, read := batches[p.Height]; !read && len(batches) < smallGap {
+			if _, read := batches[p.Height]; !read && (len(batches) < smallGap || p.Roams && len(batches) < restingHeights) {
 				batches[p.Height] = ps.batchAfter(p.Height)
 			}
 			b = batches[p.Height]
@@ -86,7 +86,7 @@ func (ps *pusher) pushTo(p *peer, b *batch) {
 	if b != nil && ps.cutShort(p, b) {
 		return
 	}
-	large := b != nil && needsChunks(b.blocks) && !ps.inAuthority(p)
+	large := b != nil && needsChunks(b.blocks) && !ps.inAuthority(p) && !p.takesWhole(b.blocks)
 	switch {
 	// A signer follows every replica, and would get a copy from each.
 	case b != nil && needsChunks(b.blocks) && ps.isSigner(p):

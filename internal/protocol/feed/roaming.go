@@ -1,12 +1,40 @@
 package feed
 
 import (
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A mobile machine follows one relay and keeps others as spares. While it is idle its links rest: they carry
 // denials and urgent waves at once, and anything else only when it asks. So its radio can sleep in between.
+
+const (
+	// An urgent wave finds resting machines at one height for each head since their pulses. A relay reads blocks for restingHeights of those.
+	restingHeights = 64
+	// heldBackBytes covers the routine blocks of one rest in a busy log.
+	heldBackBytes = 128 << 10
+)
+
+// takesWhole reports whether a peer is mobile, and gets some blocks in one frame. It has no depot to share chunks with, and each would cost a request.
+func (p *peer) takesWhole(blocks []trust.SealedBlock) bool {
+	return p.Roams && sizeOfBlocks(blocks) <= heldBackBytes
+}
+
+// sendHeldBack answers a mobile machine's pull without a turn, if a pulse could have brought as much.
+// When a relay fails, thousands ask their spares at once, and a turn lasts for a round trip.
+func (sv *server) sendHeldBack(p *peer, m *wire.Pull) bool {
+	if !p.Roams || m.Mode != wire.PullEither || !replays(m.After, sv.State().Height()) || p.Link.Backlog() >= maxFarBacklog {
+		return false
+	}
+	blocks := sv.blocks(m.After)
+	if len(blocks) == 0 || !p.takesWhole(blocks) {
+		return false
+	}
+	sv.sendPulled(p, blocks)
+	return true
+}
 
 // ServeMobile gives a mobile machine what has been held back from it, and says whether its link is to rest from now on.
 func (f *Feed) ServeMobile(link node.Link, rests bool) {

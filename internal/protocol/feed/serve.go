@@ -100,6 +100,9 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= sv.State().Height() && sv.sendBlocks(p, m) {
 			return
 		}
+		if sv.sendHeldBack(p, m) {
+			return
+		}
 		if sv.tooBusyFor(p) {
 			sv.send(p, wire.Encode(&wire.Blocks{Pulled: true}))
 			return
@@ -188,12 +191,16 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 		sv.freeTurn(p)
 		return true
 	}
+	sv.sendPulled(p, blocks)
+	return true
+}
+
+func (sv *server) sendPulled(p *peer, blocks []trust.SealedBlock) {
 	if len(blocks) > 0 {
 		p.Height = blocks[len(blocks)-1].Header.Height
 		p.leadsTo = p.Height
 	}
 	sv.send(p, wire.Encode(&wire.Blocks{Blocks: withFewSeals(blocks), Pulled: true}))
-	return true
 }
 
 // othersHaveBlocks reports whether a node is behind only by the last wave, while this one has just come from far behind. If it

@@ -48,6 +48,9 @@ func (f *Freshness) Overdue() bool { return f.Stale() || f.Age() > StaleAfter/2 
 // SetResting says whether the node is a mobile machine that asks for those only now and then.
 func (f *Freshness) SetResting(resting bool) { f.resting = resting }
 
+// Resting returns what SetResting last said.
+func (f *Freshness) Resting() bool { return f.resting }
+
 // Dated reports whether the last of those is far from the present by this node's clock, as it is if a source drips old heads.
 func (f *Freshness) Dated() bool {
 	made := f.table.State().Header.Time
