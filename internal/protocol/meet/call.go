@@ -181,7 +181,11 @@ func (c *Call) review() {
 	}
 }
 
-func (m *Meetings) pause() time.Duration { return max(resendAfter, m.roundTrip*5/4) }
+// pause is the wait between a Call's first copies. A slow answer may have been one callee's outage,
+// so the depot's first relays are all asked within longestLead, whatever recent answers took.
+func (m *Meetings) pause() time.Duration {
+	return min(max(resendAfter, m.roundTrip*5/4), longestLead/(circuit.PerDepot-1))
+}
 
 func (c *Call) pause() time.Duration {
 	if c.state == confirming {
