@@ -63,9 +63,13 @@ type Trouble struct {
 func (t Trouble) Any() bool { return len(t.Stale)+len(t.Lapsed)+len(t.Unremoved) > 0 }
 
 // Trouble reports on the list. It leaves out a machine or a key for which another denial is Pending.
+// It also leaves out a machine that the head has yet to show, since the node can neither judge its denial nor name it.
 func (l *List) Trouble() (t Trouble) {
 	best := map[uint32]Case{}
 	for _, c := range l.Cases() {
+		if !c.Machine.In(l.head.Entry(c.Machine.Slot)) {
+			continue
+		}
 		if known, found := best[c.Machine.Slot]; !found || c.Fate < known.Fate {
 			best[c.Machine.Slot] = c
 		}
