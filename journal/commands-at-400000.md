@@ -49,7 +49,7 @@ That came over from a2454cdd, which measured 53 s against 9.2 s with 400,000 mac
 
 Its other change counts a refused dial as cheap at once, and rests a depot whose handshakes show a queue. There it gave 38 s against 62 when a twentieth of the machines answer.
 It was ported, and taken out again: with it, three simulated tests of thin lines missed their limits on seeds that had held. They are `TestABusyDepotGetsItsHeadsAfterABacklogAndABurst` (seed 1),
-`TestOutcomeOfAFaultInMidDownload` (a frozen root, seed 0) and `TestOutcomeOfABurstOfRevocations` (12,500, seed 1). It may only have shifted the draws, in which case **those misses are still in the downloads.** That was not traced.
+`TestOutcomeOfAFaultInMidDownload` (a frozen root, seed 0) and `TestOutcomeOfABurstOfRevocations` (12,500, seed 1). A later sweep showed that [the patch itself slows a thin line](start-at-400000.md#why-the-patch-failed-its-tests).
 [The patch](trials/canvass-paced-by-refusals.patch) brings them back.
 
 With no agent running, the signers still wait 20 s for the depots, and dial for up to a minute. Any one machine may hold the only later head, so that was not shortened.

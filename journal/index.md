@@ -208,6 +208,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Eight doors for each depot, and a call with one deadline](doors.md)
 - [A contact stays in datagrams](one-contact-protocol.md)
 - [A server's new callers, and its memory for each peer](busy-server.md)
+- [Why servers need 66 s with a roster of 400,000](start-at-400000.md)
+- [Small datagrams were a quarter slower than on 0.9.1](small-datagrams.md)
 - [A machine that is away from its depot](mobile-machines.md)
 - [One ring for a call, and a relay on all its cores](rings-and-relays.md)
 - [The file of access rules, its tests and its preview](access-rules.md)

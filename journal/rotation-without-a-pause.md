@@ -53,11 +53,37 @@ The callers are light programs that model an agent's part, and get the new head 
 With real agents behind NAT, with loss and access rules (`server-rotates`, on four cores of a busy host), the longest of 400 gaps was 856 and 931 ms in two runs.
 A third run shared those cores with other tests, and broke P6 473 times, beginning before the first event. P1 held in all three.
 
+## A command that timed out and then succeeded
+
+The offers take 7.5 s for 15,000 peers, and over 30 s on a starved host. `rotate` then said "no answer in time", and the rotation went on.
+
+| Option | |
+|---|---|
+| Submit the key after 20 s, whoever is prepared | The rest would make contacts, just when the server has no time for them. |
+| A longer default timeout | Any figure is too short for some server, and a dead coordinator would be reported later. |
+| Make `rotate` a workflow with progress | The old route must stay for agents of 0.9.1, so there would be two. |
+| **The command asks each second whether peers are being prepared, and does not count that time** | Chosen. The tunnel ends that phase whether or not peers answer. |
+
+With 6,000 callers and `--timeout 2s`, the command succeeded after 3.4 and 3.6 s.
+
 ## The restart: a miss
 
 The target is 5 s. A caller took 1.5 s to notice a restart, and the server stood idle meanwhile. A *recall* (`tunnel/recall.go`) removes that wait and stores nothing.
 It decides the gap at a small server: in the first lab run above, 100 callers were back within 856 ms. At 20,000 it can gain 1.5 s at most, since the rate of contacts decides, and that was 900 to 1,150 a second here.
-The table's restart row includes other work on that rate, and the recall was not timed alone.
+The table's restart row includes other work on that rate.
+
+The recall was later timed alone, with 6,000 callers and two cores each for the server and the callers, at a host load of about 160. The two kinds of caller took turns.
+
+| | Served in the first second | All served, in seconds from the stop |
+|---|---|---|
+| Callers that heed a recall | 186, 589 | 5.0, 4.9 |
+| Callers that do not | 0, 0 | 5.8, 5.5 |
+
+So starting and noticing take under 1 s, and the rest is the rate, which was 1,300 to 1,500 a second. **The target needs 5,000 a second,** or 0.8 ms a caller on four cores. That rate on two cores is about 1.4 ms.
+Of the server's time, WireGuard's X25519 took 33%, the loop 22%, system calls 17% and "busy" 4%. Half of that X25519 is [a public key that the library derives needlessly](busy-server.md#where-the-time-goes), and no simple change was left.
+
+With 20,000 callers on those same cores, two restarts took 53 and 73 s, with three contacts for each caller. The callers' own process stalled for seconds, which alone causes repeated contacts.
+But the server used 1.9 of its two cores, so **a collapse of a server with two cores is not ruled out.** That needs a quiet host.
 
 Two other ways were not built:
 
@@ -68,4 +94,5 @@ Two other ways were not built:
 
 - The gate first let `AddPeer` replace the old key, after it had told its observer of the new one. In 2 of 9 small lab runs a payload passed under the old key in those few milliseconds, and the checker failed P1. The gate now ends the old key first.
 - The first outside case counted Confirms, and the second Calls. Both passed on 0.9.1, which made these contacts on links. It now counts dials too.
+- A later run showed no caller changing over, which looked like a regression. The loads took `OLD` as the switch for callers of 0.9.1, and the upgrade tests set that variable too. It is now `OLD_CALLERS`.
 - The original script for this bug passes on any server that keeps the old key for a while, because its callers never change their heads. The one in `bench/loads` changes them, and allows 1 s.
