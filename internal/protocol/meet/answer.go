@@ -27,8 +27,8 @@ type answer struct {
 	datagram []byte
 	channel  *greeting.Channel
 	// shown is the fingerprint of the credential in the datagram.
-	shown      [16]byte
-	at, waited time.Duration
+	shown [16]byte
+	at    time.Duration
 	// rings has each relay's latest. The Confirm may come through any of them.
 	rings []ring
 	// rounds counts the times that it has been sent to relays, and roundAt is the last. Rings that come in a bunch are one round.
@@ -234,7 +234,7 @@ func (m *Meetings) respond(from arrival) (decline []byte, a *answer, write func(
 		m.hold(from, in.Caller)
 		return in.Decline(greeting.Behind), nil, nil
 	}
-	a = &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime(), waited: from.waited}
+	a = &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
 	m.keep(id, a)
 	answer := in.Prepare(own)
 	return nil, a, func() { a.datagram, a.channel = answer() }

@@ -139,16 +139,22 @@ func (c *Call) Referred() bool { return c != nil && c.referred }
 // CalleeBehind reports whether the callee has said that its head lacks this machine's credential.
 func (c *Call) CalleeBehind() bool { return c != nil && c.calleeBehind }
 
-// Yield says that the owner has dialled a link. The Call sends no more copies, and still takes a late Answer.
+// Yield says that the owner has dialled a link. The Call still takes a late Answer.
 func (c *Call) Yield() {
 	if c != nil {
 		c.referred = true
 	}
 }
 
-// Alone reports whether nothing at all has answered the Call, not even a relay.
+// Alone reports whether nothing at all has answered the Call, not even a relay, although a link to one has had its time.
+// The Call's age alone shows nothing, since a starved machine may have sent only its first copy.
 func (c *Call) Alone() bool {
-	return c.Unheard() && !c.route.hasUDP && !slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.link != nil && a.link.link != nil })
+	if !c.Unheard() || c.route.hasUDP {
+		return false
+	}
+	opened := func(a *asked) bool { return a.link != nil && a.link.link != nil }
+	overdue := func(a *asked) bool { return a.link != nil && c.m.Uptime()-a.at >= shortestLead }
+	return len(c.route.asked) == 0 || slices.ContainsFunc(c.route.asked, overdue) && !slices.ContainsFunc(c.route.asked, opened)
 }
 
 // Unheard reports whether the Call was made, and has had no answer. Word that a relay is ringing is none.
@@ -212,11 +218,12 @@ func (c *Call) transmit() {
 }
 
 // resend goes on past the deadline, unless the owner has been given a reason to try another way.
+// A callee that is behind is called again even then, since it may catch up long before a link opens.
 func (c *Call) resend() {
 	m, now := c.m, c.m.Uptime()
-	late := now >= c.deadline
+	late, awaitsCallee := now >= c.deadline, c.state == calling && c.calleeBehind
 	switch {
-	case late && (c.callee.Keep || c.referred || m.soleWay() && c.state == confirming):
+	case late && (c.callee.Keep || c.referred && !awaitsCallee || m.soleWay() && c.state == confirming):
 		return
 	case late && c.state == confirming && c.session.second:
 		c.referred = true

@@ -74,7 +74,8 @@ func (m *Meetings) confirmed(a *answer, theirs *greeting.Greeting, from way, tag
 		s.record.failures = old.failed().failures
 	}
 	s.learn(from, tag)
-	admit := m.judge(theirs, a.at, a.waited)
+	// The machine waited for the caller's entry before its Answer. A checkpoint that has come since is no reason to refuse.
+	admit := m.judge(theirs, a.at, answerLife)
 	if admit != nil && a.shown == m.fingerprint && admit(s) == nil {
 		s.acknowledge(from, tag)
 		return

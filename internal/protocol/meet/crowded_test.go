@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -61,3 +63,45 @@ func TestAConfirmCountsThroughTheFirstRelayThatRangHoweverManyRingsFollowed(t *t
 }
 
 func (*pair) SetPaths(netip.AddrPort, []lane.Path) {}
+
+func TestACalleeThatIsBehindIsCalledAgainAfterTheDeadline(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	p.meetings.Take(lane.Origin{From: farEnd}, p.other.ReadCall(p.sent[0], p.theirs.Fingerprint()).Decline(greeting.Behind), func() {})
+	p.world.Run(call.Lead())
+	call.Yield()
+	before := len(p.sent)
+	p.world.Run(3500 * time.Millisecond)
+	if copies := len(p.sent) - before; copies < 1 || copies > 5 {
+		t.Errorf("%d copies left in the rest of five seconds", copies)
+	}
+}
+
+// A pagelessGate had the caller's newest page at the Call, and lacks that of a later checkpoint.
+type pagelessGate struct{ *pair }
+
+func (g pagelessGate) Judge(theirs *trust.Credential, waited time.Duration) func(*meet.Session) error {
+	if waited < time.Second {
+		return nil
+	}
+	return g.pair.Judge(theirs, waited)
+}
+
+func TestACheckpointBetweenAnAnswerAndItsConfirmRefusesNobody(t *testing.T) {
+	p := newPair(t)
+	network := trusttest.New(1, 4)
+	keys := network.Enrol(0, "north", 2)[0]
+	p.node, p.admitted = p.world.AddStopped("processor", netip.AddrPort{}, trust.PublicKey{2}, nil), map[uint16]bool{}
+	meetings := meet.New(p.host, meet.Config{
+		Identity: keys.Identity, Verifier: new(trust.Verifier), Head: func() *trust.Sight { return &network.State.Sight }, Gate: pagelessGate{p}, Tunnel: p,
+	})
+	meetings.Show(p.own)
+	meetings.AcceptProbes(nil)
+	call := p.other.Call(greeting.Caller{Slot: p.theirs.Slot}, p.own.Fingerprint())
+	p.host.onProbe(farEnd, call.Call)
+	_, channel := call.ReadAnswer(p.host.response)
+	meetings.Take(lane.Origin{From: farEnd}, channel.Confirm(&greeting.Greeting{Credential: *p.theirs, TunnelPort: 7}), func() {})
+	if !p.admitted[7] {
+		t.Error("the caller was not let in")
+	}
+}

@@ -31,6 +31,12 @@ func (r *Relay) Survey(retry func()) {
 	}
 }
 
+// SurveyUnderWay reports whether a survey will soon end by itself: the machine has reached some node, or its first dials may yet do so.
+func (r *Relay) SurveyUnderWay() bool {
+	s := r.survey
+	return s != nil && (s.begun || r.env.Uptime()-s.since < hedge)
+}
+
 // Moved says that the host has lost the address from which it dialled. Those links are dead, and nobody will say so.
 func (r *Relay) Moved() { r.startAfresh(func(*tie) bool { return true }) }
 
@@ -105,6 +111,7 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	if s.resting {
 		return false
 	}
+	r.HurrySurvey()
 	// Links that are up will answer once the machine has caught up with them, and more links would only slow that.
 	up := slices.DeleteFunc(slices.Clone(r.ties), func(t *tie) bool { return !t.live() || t.use == quiet })
 	wait := s.since + moment - r.env.Uptime() // for its parents to take their links
@@ -124,6 +131,20 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		s.retry()
 	})
 	return false
+}
+
+// HurrySurvey is for traffic that will wait for a survey. It dials the spare, which gives the second answer. The repair loop
+// would do that only after the parent has answered, and on a machine that is short of processor time much later still.
+func (r *Relay) HurrySurvey() {
+	if r.survey == nil || r.stopped || r.Presence() != Settled || r.count(func(t *tie) bool { return t.near }) != 1 {
+		return
+	}
+	for _, c := range r.chart.parents {
+		if _, failed := r.failures[c.address]; !failed && r.find(c.address) == nil {
+			r.dial(c).put(spare, true)
+			return
+		}
+	}
 }
 
 // enough wants two answers besides the peer's own, of which one is from neither a replica nor a parent.

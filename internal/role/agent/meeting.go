@@ -144,7 +144,7 @@ func (g meetingGate) CatchesUp(slot uint32, height uint64) bool {
 	if a.ready() != nil || a.denied() != nil || a.lockOff {
 		return false
 	}
-	return a.catchesUp(slot, height) || !a.relay.Surveyed(trust.PublicKey{}) && (a.feed.DepotSupplies() || a.relay.Presence() != relay.Settled)
+	return a.catchesUp(slot, height) || !a.relay.Surveyed(trust.PublicKey{}) && (a.relay.SurveyUnderWay() || a.relay.Presence() != relay.Settled)
 }
 
 // mayJudge gives a slot's newest page contactLinger to come. After that the machine goes by the entry that it has.

@@ -197,6 +197,7 @@ func (a *Agent) wantFor(slot uint32, host roster.Host) (*want, error) {
 	}
 	if a.ready() == nil {
 		a.relay.Stir(a.reconsider)
+		a.relay.HurrySurvey()
 	}
 	w := &want{agent: a, slot: slot, host: host, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
 	return w, a.addWant(w)
