@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -78,4 +79,22 @@ func TestSignersRememberWhoProposedARevocation(t *testing.T) {
 			t.Errorf("signer %d names %d, known: %t", i, id, known)
 		}
 	}
+}
+
+func TestAHeadThatAwaitsItsRecoveryIsNotYetSaved(t *testing.T) {
+	r := newRack(t, "oslo")
+	lost := r.grow()
+	r.run(0, lost)
+	r.restore(r.snapshot)
+	r.stopReplicas()
+	r.survey(0)
+	r.approveRecovery()
+	saved := func() (result error) {
+		result = errors.New("no answer")
+		r.signers[0].AwaitSaved(lost.Height(), func(err error) { result = err })
+		return result
+	}
+	r.want(saved(), ErrBehind)
+	r.startReplicas()
+	r.await("the recovery's receipt", func() bool { return saved() == nil })
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -29,6 +30,8 @@ func (o *Outbox) AwaitSaved(height uint64, done func(error)) {
 	switch block := r.awaited[height]; {
 	case height <= r.saved:
 		done(nil)
+	case o.view.Ledger.GapAt(height) != nil: // only the receipt of a later block can cover it
+		done(fmt.Errorf("%w: the replicas have yet to store its recovery", retry.ErrBehind))
 	case block == nil:
 		// Any update of the block will do, and the first is the most urgent.
 		sealed, err := o.view.Ledger.Decoded(height)
