@@ -4,6 +4,8 @@
 
 `firm-day-fifth` was to be no slower than on 0.9.1, and doors were to cost at most a tenth more. **The first aim is missed:** the median revocation takes about 7 ms longer, and p99 about 20 ms. Doors meet the second aim here, but [not in an idle depot](doors.md#the-cost-in-depots-of-25).
 
+[Later changes](trimming-a-denial.md) took about half of that back.
+
 Three things changed at once, so each was timed against the one before it.
 
 | Commit | What it adds |

@@ -191,6 +191,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Giving etcd a fair run](comparing-with-etcd.md)
 - [What limits 40,000 machines on one host, and what we would not trade for it](one-host-floor.md)
 - [What 0.10.0 costs on an ordinary day](cost-of-0.10.md)
+- [Trimming a machine's work for a denial](trimming-a-denial.md)
 - [The runs of 0.10.0 on one host, beside their targets](runs-of-0.10.md)
 - [The roofline of a revocation, and the measured floor](roofline.md)
 - [Where the time goes, with 40,000 machines on separate hosts](where-the-time-goes.md)
