@@ -204,6 +204,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A wait states only what it observed, and machines tell the servers their sites and clone alarms](sites-and-waits.md)
 - [New replicas are learners first](learners.md)
 - [Depots that return make calls late, and permits turn some into refusals](depots-that-return.md)
+- [The late calls of the peak, one by one](late-calls-at-the-peak.md)
 - [A machine catches up with one request](one-request.md)
 - [Agents, commands and signers with a roster of 400,000](commands-at-400000.md)
 - [Eight doors for each depot, and a call with one deadline](doors.md)
