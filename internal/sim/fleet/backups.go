@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/sim"
 )
 
 // A backup is a copy of a machine's disk.
@@ -13,6 +14,8 @@ type backup struct {
 	// made is how many keys the machine had made by then, on any disk.
 	made     int
 	restores []restore
+	// keyless marks a joiner's disk from before its first start, which lacks the keys that it has applied with.
+	keyless bool
 }
 
 // A restore is the keys that were made between a backup and its return.
@@ -21,13 +24,14 @@ type restore []trust.NodeKey
 // backups holds a machine's, and the judge's own record of the keys that its present disk has missed.
 type backups struct {
 	held []backup
-	made []trust.NodeKey
+	// made are the keys of its rotations, and applied those of its requests to join.
+	made, applied []trust.NodeKey
 	// restores are those that led to the present disk.
 	restores []restore
 }
 
 func (b *backups) take(d *disktest.Memory) {
-	b.held = append(b.held, backup{d.Clone(), len(b.made), b.restores})
+	b.held = append(b.held, backup{disk: d.Clone(), made: len(b.made), restores: b.restores})
 }
 
 func (b *backups) noteKey(key trust.NodeKey) {
@@ -36,8 +40,20 @@ func (b *backups) noteKey(key trust.NodeKey) {
 	}
 }
 
+func (f *fleet) hearApplication(from *sim.Node, key trust.NodeKey) {
+	for _, m := range f.machines {
+		if m.Node == from && !slices.Contains(m.backups.applied, key) {
+			m.backups.applied = append(m.backups.applied, key)
+		}
+	}
+}
+
 func (b *backups) restore(old backup) *disktest.Memory {
-	b.restores = append(slices.Clone(old.restores), b.made[old.made:])
+	missed := b.made[old.made:]
+	if old.keyless {
+		missed = slices.Concat(missed, b.applied)
+	}
+	b.restores = append(slices.Clone(old.restores), missed)
 	return old.disk.Clone()
 }
 

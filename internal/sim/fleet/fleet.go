@@ -184,6 +184,8 @@ func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
 		if s := serverAt(f.signers, from); s != nil {
 			f.hearVote(s, &m.Reply)
 		}
+	case *wire.Join:
+		f.hearApplication(from, m.Request.Application.Claim.NodeKey)
 	case *wire.Attestation:
 		f.hearAttestation(to, m)
 	case *wire.Proof:

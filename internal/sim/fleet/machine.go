@@ -71,6 +71,7 @@ func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
 	f.legitimate = append(f.legitimate, identity)
 	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, 0, byte(len(f.machines))}), 7410)
 	m := f.addMachine(name, depot, address, identity, d)
+	m.backups.held[0].keyless = true
 	m.issuer, m.expires = issuer, time.Unix(int64(token.Grant.Expires), 0)
 }
 
