@@ -185,7 +185,7 @@ func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
 			f.hearVote(s, &m.Reply)
 		}
 	case *wire.Join:
-		f.hearApplication(from, m.Request.Application.Claim.NodeKey)
+		f.hearApplication(from, m.Request.Application.NodeKey)
 	case *wire.Attestation:
 		f.hearAttestation(to, m)
 	case *wire.Proof:
