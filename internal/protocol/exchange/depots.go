@@ -25,7 +25,7 @@ type depotRecord struct {
 	repeatsUntil time.Duration
 }
 
-func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Entry(slot).Depot }
+func (x *Exchange) depotOf(slot uint32) roster.Depot { return x.cfg.Feed.Sight().Location(slot).Depot }
 
 // noteWay follows a request from the machine in a slot.
 func (x *Exchange) noteWay(slot uint32, by way) {

@@ -50,7 +50,7 @@ func (x *Exchange) index(links []node.Link, root bool, owed map[node.Link]time.D
 		if slot, proved := access.Member(link); proved && x.cfg.Feed.Roams(link) {
 			x.doors.mobile[slot] = link
 		} else if proved {
-			home := x.cfg.Feed.Sight().Entry(slot).Depot
+			home := x.cfg.Feed.Sight().Location(slot).Depot
 			x.doors.byDepot[home] = append(x.doors.byDepot[home], door{slot, link, root})
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+// viewLifePerLink keeps the walks over thousands of links to a small share of a relay's time.
+const viewLifePerLink = 500 * time.Microsecond
+
 // guests is a relay's end of the links of machines that are mobile, or may be.
 //
 // A depot that has been renumbered looks like so many mobile machines, since none is where the roster says.
@@ -74,7 +77,7 @@ func (s *guests) knock(g *guest, slot uint32) {
 }
 
 func (s *guests) answer(g *guest, slot uint32) {
-	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g, s.feed.Sight().Entry(slot).Depot)})
+	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g, s.feed.Sight().Location(slot).Depot)})
 }
 
 // matesOf leaves out the two or three machines that have met in a hotel, while their depot's doors are somewhere else.
@@ -90,8 +93,9 @@ func (s *guests) matesOf(g *guest, depot roster.Depot) []netip.AddrPort {
 
 func (s *guests) view(depot roster.Depot) *depotView {
 	if now := s.env.Uptime(); now >= s.until {
-		s.depots, s.until = map[roster.Depot]*depotView{}, now+hedge
-		for _, link := range slices.Concat(s.feed.Dependants(), s.served) {
+		links := slices.Concat(s.feed.Dependants(), s.served)
+		s.depots, s.until = map[roster.Depot]*depotView{}, now+max(hedge, time.Duration(len(links))*viewLifePerLink)
+		for _, link := range links {
 			s.note(link)
 		}
 	}
@@ -111,7 +115,7 @@ func (s *guests) note(link node.Link) {
 	if !member || link.Silence() > doorQuiet+pingTime {
 		return
 	}
-	view, line := s.viewOf(s.feed.Sight().Entry(slot).Depot), lineOf(link)
+	view, line := s.viewOf(s.feed.Sight().Location(slot).Depot), lineOf(link)
 	if g := s.byKey[link.Peer()]; g == nil {
 		view.doors = append(view.doors, line)
 	} else if g.link == link && trust.CheckAddress(g.address) == nil {
