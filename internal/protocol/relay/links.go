@@ -171,7 +171,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		}
 		if t.live() {
 			live = append(live, t)
-		} else if !t.answered && !l.reached(t.overdue()+l.slack) {
+		} else if !t.answered && !t.stillAway() && !l.reached(t.overdue()+l.slack) {
 			dialling = true
 		} else if t.answered && t.near && l.count((*tie).leadsUp) > 0 {
 			dialling = true // the other parent covers until this one speaks again or is closed

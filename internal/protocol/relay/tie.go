@@ -192,6 +192,12 @@ func (t *tie) slow() bool { return !t.answered && !t.untouched() }
 // untouched reports whether nothing has even taken the connection.
 func (t *tie) untouched() bool { return t.heard() <= t.since+time.Millisecond && !t.opened }
 
+// stillAway reports whether a parent has taken neither this dial nor the last. It holds up no other candidate, or a busy
+// machine, which waits for longer than a dial lasts, would go round its absent parents for ever and never leave the depot.
+func (t *tie) stillAway() bool {
+	return t.below > 0 && t.untouched() && t.links.failures[t.address].count > offFailures
+}
+
 // judge closes a link that is not wanted, unless it is bringing what the source does not. Links
 // that are only quicker would gather at a depot that is often ahead, until they filled its uplink.
 func (t *tie) judge() {
