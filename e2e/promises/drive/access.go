@@ -37,13 +37,19 @@ const (
 
 // guard sets the first rules, before any machine joins.
 func (w *world) guard(ctx context.Context) error {
-	proposer, file := w.signers[0], w.baseRules(0)
+	file := w.baseRules(0)
 	file.Tags[record.Staff] = append(file.Tags[record.Staff], w.stolen.Name)
+	return w.setRules(ctx, file)
+}
+
+// setRules returns once a file's rules are in force.
+func (w *world) setRules(ctx context.Context, file record.Rules) error {
+	proposer := w.signers[0]
 	path, err := w.writeRules(proposer, file)
 	if err != nil {
 		return err
 	}
-	return persist(ctx, "the first rules", func() bool {
+	return persist(ctx, "the rules "+file.Rules[0].Name, func() bool {
 		w.signers[1].approveAll(ctx)
 		return command(ctx, proposer, record.Propose, "", proposalJSON.event, "rules", "set", path) == nil // once there is nothing to propose
 	})

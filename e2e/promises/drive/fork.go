@@ -23,6 +23,9 @@ func (w *world) playFork(ctx context.Context, r *rand.Rand) error {
 	defer stopLoad()
 	lostActs := []string{record.Revoke, record.Suspend}
 	if w.Rules {
+		if err := w.setRules(ctx, w.baseRules(0)); err != nil { // the last ones may only report, and then a machine needs no tag
+			return err
+		}
 		lostActs = append(lostActs, record.Amend)
 	}
 	doomed, err := w.admitVictims(ctx, r, 1+len(lostActs))
