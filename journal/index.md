@@ -173,6 +173,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Checking the new promises from outside](checking-from-outside.md)
 - [Putting back the tests that were loosened](loosened-tests.md)
 - [One judge of real processes](one-judge.md)
+- [The last check of 0.10.0](last-check-of-0.10.md)
 - [Judging access rules, and narrower excuses](judging-access-rules.md)
 - [Checking tokens, permits and discards (G1, G2)](check-tokens.md)
 - [A second look at G3, G4 and G10](check-denials.md)
