@@ -140,6 +140,7 @@ Each entry records one design decision: the problem, the options and what failed
 
 ## Commands and reports
 
+- [An operator's tasks, done from the manual](operators-tasks.md)
 - [How commands reach a node, and what they may assume](operator-surface.md)
 - [A command succeeds on a receipt, not on a seal](receipts-for-commands.md)
 - [Queries on a full fleet](queries.md)
