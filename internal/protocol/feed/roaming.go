@@ -8,7 +8,7 @@ import (
 )
 
 // A mobile machine follows one relay and keeps others as spares. While it is idle its links rest: they carry
-// denials and urgent waves at once, and anything else only when it asks. So its radio can sleep in between.
+// denials and urgent waves at once, and anything else only when it asks. So its radio can sleep in between. Its spares always rest.
 
 const (
 	// An urgent wave finds resting machines at one height for each head since their pulses. A relay reads blocks for restingHeights of those.
@@ -60,5 +60,6 @@ func (st *station) Roams(link node.Link) bool {
 // SetMobile says whether this machine is mobile, and whether its links rest.
 func (f *Feed) SetMobile(mobile, rests bool) {
 	f.mobile = mobile
+	f.pacer.SetMobile(mobile)
 	f.SetResting(rests)
 }

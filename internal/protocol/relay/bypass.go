@@ -15,9 +15,10 @@ import (
 //   - The tree is repaired no sooner for it. Callers that found no other parent would each become a head.
 
 // awaitEntry follows each such word. It asks the parents for a sign of life, since one that has nothing new says nothing.
+// A mobile machine asks its relays, since its spares tell of no routine head unasked.
 func (r *Relay) awaitEntry() {
 	for _, t := range r.ties {
-		if t.near && t.wanted {
+		if (t.near || t.roams) && t.wanted {
 			t.ask()
 		}
 	}

@@ -244,7 +244,7 @@ func (m *mobility) pulse() {
 	m.feed.SetMobile(true, m.gait == wire.Resting)
 	for _, t := range m.ties {
 		if t.roams {
-			if m.sendPulse(t); t.answered && !t.owes() {
+			if m.sendPulse(t); t.answered && t.pingedAt <= t.heard() {
 				t.pingedAt = now
 			}
 		}
@@ -255,7 +255,11 @@ func (m *mobility) pulse() {
 	m.repairIn(0)
 }
 
+// sendPulse also shows a spare the machine's head, of which no wave tells it.
 func (m *mobility) sendPulse(t *tie) {
+	if t.use == spare && t.answered {
+		m.feed.Compare(t.link)
+	}
 	node.Send(t.link, &wire.Pulse{Gait: m.gait, Address: m.address})
 }
 

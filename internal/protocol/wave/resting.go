@@ -7,8 +7,15 @@ func (w *Pacer) Roams(p *neighbour.Peer, rests bool) {
 	p.Roams, p.Resting, *w.rested.Of(p) = true, rests, w.entryOf(p)
 }
 
+// SetMobile says whether this machine is mobile.
+func (w *Pacer) SetMobile(mobile bool) { w.mobile = mobile }
+
 // rests reports whether a routine wave passes a peer by. It gets one that changes its own entry, since nobody serves
 // a machine after the block that ends it. Nor may it fall so far behind that it would have to skip blocks.
+// A mobile machine's spare rests at both ends even while the machine is awake, since a relay has thousands.
 func (w *Pacer) rests(p *neighbour.Peer) bool {
-	return p.Resting && (p.Follower == 0 || p.Height+4*blocksPerWave > w.released.Height && *w.rested.Of(p) == w.entryOf(p))
+	if p.Roams && p.Follower == 0 || w.mobile && p.Spare && p.Chosen && p.Follow == 0 {
+		return true
+	}
+	return p.Resting && p.Height+4*blocksPerWave > w.released.Height && *w.rested.Of(p) == w.entryOf(p)
 }

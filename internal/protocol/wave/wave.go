@@ -42,6 +42,8 @@ type Pacer struct {
 	links neighbour.PerLink[lead]
 	// rested has the roster entry that each mobile machine had when it last asked.
 	rested neighbour.PerLink[roster.Entry]
+	// mobile says that this machine is one of those.
+	mobile bool
 
 	// released is the head of the last wave, and previous the height of the one before.
 	released trust.Head

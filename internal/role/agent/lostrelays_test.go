@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 // hubs names relays that each follow the replica, and returns them in the order in which a depot uses them.
@@ -42,6 +45,43 @@ func TestAMobileMachineThatLosesTwoRelaysGetsDenialsAndCallsAtOnce(t *testing.T)
 				t.Errorf("a denial took %v", took)
 			}
 			w.flows(caller, van, callLimit, "relayed")
+		})
+	}
+}
+
+func TestTheSparesOfAMobileMachineRestWhileItHasTraffic(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWAN(t, seed, 0)
+			relays, server, caller := w.hubs(3, "york"), w.leaf("centre", "public"), w.leaf("leeds", "easy")
+			van, _ := w.driver(4)
+			w.stream(van, server, 3*time.Second)
+			marks, spares := 0, nodesOf(relays[1:]...)
+			w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+				onSpare := from == van.m.node && slices.Contains(spares, to) || to == van.m.node && slices.Contains(spares, from)
+				if _, is := m.(*wire.Have); is && onSpare {
+					marks++
+				}
+				return true
+			}
+			for range 20 + seed {
+				w.commit()
+				if w.stream(van, server, time.Second); van.m.State().Height() < w.net.State.Height() {
+					t.Fatal("it has missed a wave")
+				}
+			}
+			if marks > 4*len(spares) { // one each way, for two pulses at most
+				t.Errorf("its spares carried %d marks", marks)
+			}
+
+			relays[0].m.node.Pause()
+			w.rotate(caller.m)
+			w.flows(caller, van, time.Second, "relayed") // only a spare can bring the caller's new key
+			w.keepFresh(25 * time.Second)
+			if live := van.m.Status().Relay.Relays; live != len(spares) {
+				t.Errorf("a pulse later it counts %d relays", live)
+			}
 		})
 	}
 }
