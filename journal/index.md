@@ -215,6 +215,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Why servers need 66 s with a roster of 400,000](start-at-400000.md)
 - [Small datagrams were a quarter slower than on 0.9.1](small-datagrams.md)
 - [A machine that is away from its depot](mobile-machines.md)
+- [Why handhelds were late in the shift](handhelds-in-the-shift.md)
 - [One ring for a call, and a relay on all its cores](rings-and-relays.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Machines that end by themselves](machines-that-end.md)

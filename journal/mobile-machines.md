@@ -22,7 +22,7 @@ A renumbered depot would have stayed mobile for good, since nobody is where the 
 ## Which link?
 
 A door's quiet link carries no heads, no large denials and nothing that was missed, so it would have needed a second feed. A mobile machine instead follows one relay and keeps another as a spare, and the relay holds routine waves back until it asks.
-The machine's clock drives both links, because two relays' timers would halve the silence.
+The machine's clock drives both links, because two relays' timers would halve the silence. [It later got a third](handhelds-in-the-shift.md).
 
 The pulse is 21.5 to 23 s. It must leave 20 s of silence, and relays that withhold a block are found out only one pulse and 30 s later, which must fit P2's minute.
 
