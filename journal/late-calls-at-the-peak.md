@@ -61,6 +61,20 @@ Only the callee's wait stands out from the noise by itself. All together were th
 
 The mended lab alone took the first three seeds from about 75 late calls to 23. The 75 is half of the count for six seeds.
 
+## In the lab
+
+**P6 still breaks in every run of the peak.** The first 48 s of `firm-peak-fifth` ran alternately on a quiet host of 32 cores, with dd0fe9ac and with that commit less these changes. Both had the mended lab.
+
+| | Late, of about 27,960 | `exchange_ms`, p99 | `first_exchange_ms`, max | Wait for the hardware, s |
+|---|---|---|---|---|
+| Without | 156, 83, 18 | 4,510; 3,633; 2,863 | 8,446; 11,846; 32,522 | 17, 8, 1 |
+| With | 17, 23, 15 | 2,785; 2,949; 2,429 | 6,894; 16,319; 25,592 | 2, 4, 2 |
+
+The ranges overlap, and the two bad runs also waited longest for the hardware. So the lab does not prove a gain. Four runs, two of each, lacked a sample or two of the record.
+Of the 30 late calls that the checker named with the changes, 29 were due in the first 3.6 s, while the lagging machines boot. The slowest first exchanges were not traced.
+
+`depots-reconnect-small` ran twice with each, on six cores of a busy host. It had 32 and 0 late calls of 7,654 without the changes, and 0 and 1 with them. The full scenario was not run.
+
 ## Tried, and left out
 
 - **Reviewing waiting calls at once when the survey ends,** and not in posted work: 96 calls over 3 s, against 87.
