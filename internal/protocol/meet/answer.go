@@ -76,6 +76,17 @@ func (s *answers) forget(id greeting.ID) {
 	delete(s.older, id)
 }
 
+// Unconfirmed lists the slots of the callers that have been answered. A Confirm waits for no page, so they need theirs as peers do.
+func (m *Meetings) Unconfirmed() (slots []uint32) {
+	for _, generation := range []map[greeting.ID]*answer{m.answers.recent, m.answers.older} {
+		for _, a := range generation {
+			slots = append(slots, a.caller)
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
 func (m *Meetings) keep(id greeting.ID, a *answer) {
 	s := &m.answers
 	if s.recent == nil {

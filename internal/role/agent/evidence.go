@@ -11,13 +11,14 @@ import (
 // evidenceKeeper is the feed's view of a machine that may know more than its whole head.
 type evidenceKeeper struct{ *Agent }
 
-// Needs lists the machine itself, those that wait to be peers, the live ones, and those that wait to read.
+// Needs lists the machine itself, those that wait to be peers, the live and the answered ones, and those that wait to read.
 func (a evidenceKeeper) Needs() []uint32 {
 	slots := append([]uint32{a.ownSlot()}, a.undecided()...)
 	if !a.inStep() {
 		for p := range a.peers.All() {
 			slots = append(slots, p.Credential.Slot)
 		}
+		slots = append(slots, a.meetings.Unconfirmed()...)
 	}
 	return slices.Concat(slots, a.guard.Unproved())
 }
