@@ -190,33 +190,28 @@ func TestARestingMobileMachineGetsUrgentBlocksAndPollsAtOnce(t *testing.T) {
 func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(w *wan, used []*site){
-		"two are off":     func(w *wan, used []*site) { w.strike(used[0]); w.strike(used[1]) },
-		"all are off":     func(w *wan, used []*site) { w.strike(used[0]); w.strike(used[1]); w.strike(used[2]) },
-		"two withhold":    func(w *wan, used []*site) { w.withhold(used[:2]) },
-		"all withhold":    func(w *wan, used []*site) { w.withhold(used) },
-		"its NAT forgets": nil,
+		"two are off":      func(w *wan, used []*site) { w.strikeAll(used[:2]) },
+		"its own are off":  func(w *wan, used []*site) { w.strikeAll(used[:circuit.PerDepot]) },
+		"all are off":      func(w *wan, used []*site) { w.strikeAll(used) },
+		"two withhold":     func(w *wan, used []*site) { w.withhold(used[:2]) },
+		"its own withhold": func(w *wan, used []*site) { w.withhold(used[:circuit.PerDepot]) },
+		"all withhold":     func(w *wan, used []*site) { w.withhold(used) },
+		"its NAT forgets":  nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWAN(t, 5, 0)
-			for i := range 3 { // each follows the replica itself
-				w.relays = append(w.relays, w.depot(fmt.Sprint("hub-", i), 1, nil)...)
-			}
-			w.name(w.relays...)
+			used := w.hubs(circuit.PerDepot+1, "york")
 			van, _ := w.driver(4)
 			nat := w.carrier()
 			van.moveTo(nat, netip.MustParseAddr("10.200.0.2"))
 			w.keepFresh(30 * time.Second)
-			var used []*site
-			for _, r := range circuit.Ranked(&w.net.State.Sight, trust.DepotOf("york")) {
-				used = append(used, w.relayWith(r.Machine.Identity))
-			}
 			if fault == nil {
 				nat.ChangeLine()
 			} else {
 				fault(w, used)
 			}
 			w.world.Meter = func(from, to *sim.Node, kind sim.Traffic, _ int) {
-				if from == van.m.node && to == w.replica && kind != sim.Probe && name == "two withhold" {
+				if from == van.m.node && to == w.replica && kind != sim.Probe && (name == "two withhold" || name == "its own withhold") {
 					t.Error("it has dialled the replica, although a relay had the news")
 				}
 			}
@@ -236,6 +231,12 @@ func TestAMobileMachineOutlivesItsRelays(t *testing.T) {
 				t.Errorf("afterwards its place is %+v, or it has rotated", status)
 			}
 		})
+	}
+}
+
+func (w *wan) strikeAll(sites []*site) {
+	for _, s := range sites {
+		w.strike(s)
 	}
 }
 
