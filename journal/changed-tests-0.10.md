@@ -144,7 +144,7 @@ The readers made none of these changes. The verdicts are model-labelled.
 
 ## Three that were put back
 
-These changes have had no second reader. [Their figures](tests-that-fail-now-and-then.md) are in an entry of their own.
+The next section has their second reading. [Their figures](tests-that-fail-now-and-then.md) are in an entry of their own.
 
 | Test | Change |
 |---|---|
@@ -152,3 +152,42 @@ These changes have had no second reader. [Their figures](tests-that-fail-now-and
 | `talking-machine-expires` | The machine that returns must be resumed. As in the shelved script, the limit is 24 s, the one that talks must last 70 s, and one that stays off must be revoked. |
 | `rotation-drops-every-caller` | No connection may pause for over 1 s, less any time in which the host did not run the script. **The product failed,** and is mended. A Call is now known by its length too. It still has 18 callers, and allows 16 new contacts. |
 | tunnel `ResponseDroppedForWantOfACookie…` | After it failed on that fix. Its made-up response now names the initiation, as a real one does, and answers each once. Its limits are unchanged. |
+
+## With the last changes to speed and calls
+
+This covers all changes since 64087ee1, and the two to the upgrade tests just before. The reader made none of them. The verdicts are model-labelled.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `AMobileMachineOutlivesItsRelays` | Only its count of links changed, from two to three. But its network had three relays, so no case needed a relay that was not the machine's own. | Weaker, so **restored** with a fourth relay. The product passed. Only the new case fails if the machine visits no other relay. The restoration has no second reader. |
+| Two other tests of mobile machines | Three links for two, and 30 dials for 20 in ten moves | As strict: it is still one dial for each link and move. |
+| `idle-handheld-cost` | Three relays for two | Stricter. One run of 8 minutes on fa3c0cf6 gave 7.7 MB a day, and 92% of the time in silences. |
+| `ATokenThatOthersServe…`, `talking-machine-expires` | Put back | Stricter. The case's limit on idleness is longer, but the machine that talks must last about three times that. |
+| `rotation-drops-every-caller` | It times the pauses, and knows a Call by its length too. | Stricter. It excuses a stall of the script, and not one of the server, so a crowded host can fail it. |
+| `ResponseDroppedForWantOfACookie…` | Its response names the initiation. | As strict. A new test covers a response that does not. |
+| sim/fleet, the clone alarm | After it failed. A joiner's disk from before its first start counts as a restore across the key with which it applied. | Wider by that one case, which is right. That key must be in the log, and a key of the present run still excuses no alarm. |
+| `e2e/promises`, the fork | After it failed. Enforcing rules are set first. | No check changed, and the old expectation was wrong. **Slightly weaker** as a load: no fork is played under rules that only report. |
+| `FuzzFlow` | After it failed. It no longer expects the mark of a fork back. | As strict, since a flow has no such field |
+| `EveryCommandIsTested…` | It looks for each command's exact name, in the generated reference. | As strict on tests and timing. **Weaker** on the manual, since a generated page has every command. |
+| The upgrade tests | After they failed, they take the whole host, and run one for each four cores. | Their limits, loads and checks are the same. They no longer meet a crowded host, and starvation is the likely cause of those failures, not a proved one. |
+
+The other changes follow a rename or a signature, or add seeds and cases.
+
+### The lab
+
+Its checker, clocks and scenarios changed only in their comments. These four changes move its figures, so a gain across them is not all the product's.
+
+| Change | Verdict |
+|---|---|
+| A shaped stream takes a small write in its caller's time. | It removes an artefact. The write pays the same cap, delay and loss, and passes no earlier one. |
+| The disk in memory keeps small writes without looking them up. | It removes the lab's own cost, and shares less memory. |
+| The packets of a machine without UDP leave without a turn. | It removes a wait for other machines' work. It is slightly kind, since on a real host they would still wait for their own machine's posted work. |
+| Relays may have hosts of their own. | That is another deployment, and no mended measurement. A figure from it must say so. |
+
+### The code that those changes came with
+
+The same reader went over the shipped code, and found one fault. Since dd0fe9ac a Confirm no longer waited for the caller's newest page, and nothing asked for that page.
+So a callee that had missed the denial, and jumped to a checkpoint after its Answer, let a revoked caller in. In the simulation that lasted 50 to 250 ms, until its next look for pages.
+It now fetches the pages of unconfirmed callers with those of its peers. Until a page comes, such a caller passes as a live peer would.
+
+A server with 24 busy callers also rotated three times in a row, on a core that it shared with 20 busy loops. In two runs no connection broke, and the longest pauses were 0.5 and 1.3 s.
