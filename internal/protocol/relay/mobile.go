@@ -223,7 +223,12 @@ func (m *mobility) keepLinks() (served bool) {
 	if m.presence == Mobile {
 		first = followed
 	}
-	served = m.keepRelays(m.rankedRelays(), mobileRelays, first)
+	// A lost relay is replaced only to make up the fewest, or its whole share of the fleet would dial the others at once.
+	relays := m.rankedRelays()
+	served = m.keepRelays(relays[:min(len(relays), mobileRelays)], mobileRelays, first)
+	if m.count(func(t *tie) bool { return t.relays && t.wanted && t.live() }) < fewestRelays {
+		served = m.keepRelays(relays, fewestRelays, first)
+	}
 	for _, t := range m.ties {
 		if t.relays && t.wanted && !t.roams {
 			t.roams = true

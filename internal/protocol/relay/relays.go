@@ -95,6 +95,7 @@ func (l *Links) testRelays() {
 
 // test pings a link, and knocks at its address meanwhile. If the knock gets through well before any
 // answer, the line is not merely full, and so the link gets no time to speak again.
+// A mobile machine's links end together, so word on another shows that this relay is only slow, which a new dial would make worse.
 func (t *tie) test() {
 	l, began := t.links, t.links.env.Uptime()
 	t.ping()
@@ -105,7 +106,8 @@ func (t *tie) test() {
 	t.testedAt = began
 	l.env.Knock(t.address, func(listening bool) {
 		l.env.After(moment+2*(l.env.Uptime()-began)+l.slack, func() {
-			if listening && owed() && t.heard() < began {
+			wayStands := t.roams && l.count(func(other *tie) bool { return other.roams && other.answered && other.heard() >= began }) > 0
+			if listening && owed() && t.heard() < began && !wayStands {
 				t.Closed(t.link, nil)
 			}
 		})
