@@ -106,7 +106,7 @@ func (t *tie) test() {
 	t.testedAt = began
 	l.env.Knock(t.address, func(listening bool) {
 		l.env.After(moment+2*(l.env.Uptime()-began)+l.slack, func() {
-			wayStands := t.roams && l.count(func(other *tie) bool { return other.roams && other.answered && other.heard() >= began }) > 0
+			wayStands := t.roams && l.count(func(other *tie) bool { return other.roams && other.answered && other.heard() > t.pingedAt }) > 0
 			if listening && owed() && t.heard() < began && !wayStands {
 				t.Closed(t.link, nil)
 			}

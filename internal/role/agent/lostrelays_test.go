@@ -85,3 +85,59 @@ func TestTheSparesOfAMobileMachineRestWhileItHasTraffic(t *testing.T) {
 		})
 	}
 }
+
+// introductions counts the links that a machine opens to some others from now on.
+func (w *wan) introductions(of *site, to []*site) *int {
+	count, nodes := new(int), nodesOf(to...)
+	w.world.Intercept = func(from, at *sim.Node, m wire.Message) bool {
+		if _, is := m.(*wire.Introduce); is && from == of.m.node && slices.Contains(nodes, at) {
+			*count++
+		}
+		return true
+	}
+	return count
+}
+
+func TestAMobileMachineReplacesLostRelaysOnlyToKeepTwo(t *testing.T) {
+	t.Parallel()
+	for lost := 1; lost <= circuit.PerDepot; lost++ {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			w := newWAN(t, uint64(lost), 0)
+			relays := w.hubs(6, "york")
+			van, _ := w.driver(4)
+			w.keepFresh(30 * time.Second)
+			w.strikeAll(relays[:lost])
+			w.keepFresh(2 * time.Minute)
+			if live := van.m.Status().Relay.Relays; live != 2 {
+				t.Errorf("it has links to %d relays", live)
+			}
+			for _, r := range relays[:lost] {
+				r.m.node.Restart()
+			}
+			w.keepFresh(2 * time.Minute)
+			if live := van.m.Status().Relay.Relays; live != circuit.PerDepot {
+				t.Errorf("with its own relays back, it has links to %d", live)
+			}
+		})
+	}
+}
+
+func TestAMobileMachineKeepsItsLinkToARelayThatIsOnlySlow(t *testing.T) {
+	t.Parallel()
+	for slow := range circuit.PerDepot {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			w := newWAN(t, uint64(slow), 0)
+			relays, server := w.hubs(circuit.PerDepot, "york"), w.leaf("centre", "public")
+			van, _ := w.driver(4)
+			w.keepFresh(40 * time.Second)
+			dials := w.introductions(van, relays)
+			relays[slow].m.node.Pause()
+			w.stream(van, server, 4*time.Second)
+			relays[slow].m.node.Resume()
+			w.keepFresh(5 * time.Second)
+			if live := van.m.Status().Relay.Relays; *dials > 0 || live != circuit.PerDepot {
+				t.Errorf("it has dialled %d times, and has links to %d relays", *dials, live)
+			}
+		})
+	}
+}
