@@ -217,6 +217,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A machine that is away from its depot](mobile-machines.md)
 - [Why handhelds were late in the shift](handhelds-in-the-shift.md)
 - [One ring for a call, and a relay on all its cores](rings-and-relays.md)
+- [Relays with 10,000 handhelds](relays-in-the-shift.md)
 - [The file of access rules, its tests and its preview](access-rules.md)
 - [Machines that end by themselves](machines-that-end.md)
 - [Verified names, and how queries reach the agent](verified-names.md)

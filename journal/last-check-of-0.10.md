@@ -87,3 +87,18 @@ Of the seven scripts for the shelved rules, four pass unchanged. Three use an ol
 The coverage of the fuzzers' samples showed new decoders that none reached. Eight targets were added for them: a signer's histories of silence and counts of expiries, past admissions, a permit's machines,
 a machine's bulletins, the list of machines, a permit's file and the framing of records. All 80 targets then ran, 23 million inputs in all, and none found a fault of the product.
 51 had 60 s on a shared core, and the other 29 had 25 s. `FuzzPatched` once ended with the fuzzing engine's own "context deadline exceeded", and no failing input.
+
+## On the last code
+
+The same commands ran again on e2256ae0, with new seeds, side by side on 32 cores. This time the author of the last change ran them.
+
+| Check | Result |
+|---|---|
+| The record: 878521 and 878522 with every fault, and 68001 with ends, tokens and a crowd | No breach in 962,469 cases |
+| The record of an upgrade, 619716 | No breach in 193,917 cases |
+| The simulation, 400 seeds from 7500000 | All passed. |
+| Random schedules, 277005366 to 277005377 | 11 of 12 passed. |
+| The older scripts | 25 of 26 passed. field-11 fails as above. |
+
+In 277005368 one call to a handheld took 5.07 s, of which 4.2 were spent on WireGuard's handshake after the contact. That network loses 1% of its packets, and machines had roamed 2 s before.
+The call was on time in three more runs of this commit, and three of 2af01473. **The cause is not known.**

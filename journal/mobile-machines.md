@@ -33,7 +33,7 @@ The pulse is 21.5 to 23 s. It must leave 20 s of silence, and relays that withho
 | Program | Watched | MB a day | Packets a minute | Time in silences of 20 s | Longest silence |
 |---|---|---|---|---|---|
 | 0.9.1 | 10 min | 24.5 | 195 | 0 | 2.0 s |
-| This release, twice | 10 min | 6.3 and 6.3 | 20 and 21 | 97% and 96% | 23.0 s |
+| With two relays, twice ([three cost 7.7](handhelds-in-the-shift.md)) | 10 min | 6.3 and 6.3 | 20 and 21 | 97% and 96% | 23.0 s |
 | With a silent connection to a public server | 3 min | 8.5 | 40 | 49% | 22.6 s |
 | With one to a server that it met through a relay | 3 min | 10.9 | 57 | 0 | 15.0 s |
 

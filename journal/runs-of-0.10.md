@@ -2,7 +2,7 @@
 
 No run broke P1 to P5 or P7, or accepted an intruder. **`firm-peak-fifth` and `firm-shift-fifth` still break P6, and most targets for speed are missed.**
 The long waits behind frozen or dead roots are gone, but for one machine in `large-depots` and the slowest in `firm-shift-fifth`, which were not traced. The median revocation is slower than on 0.9.1.
-[The latest runs](#the-latest-runs) come last. Two more scenarios broke P6 earlier, and were not run again: `depots-reconnect` and `backlog-then-burst`.
+[The last timing](#the-last-timing-against-091) comes last. Two more scenarios broke P6 earlier, and were not run again: `depots-reconnect` and `backlog-then-burst`.
 
 ## Method
 
@@ -111,3 +111,18 @@ A scenario's first run generated its history during its own set-up. First calls 
 ```sh
 jq '.fleet.running = 4000 | .fleet.data_centre = 10 | .load.peer_exchanges_per_s = 20' scenarios/firm-tenfold.json > hundredth.json
 ```
+
+## The last timing against 0.9.1
+
+2af01473 and eeeccb59 ran alternately. The first two scenarios shared a VM and their waits. Only P6 was broken, and only at the peak.
+
+| Scenario | Commit | p50 | p99 | max | First calls, p99 | Late | `cpu_ms` | Wait, s |
+|---|---|---|---|---|---|---|---|---|
+| `firm-day-fifth` | eeeccb59 | 59, 60, 60 | 97, 99, 97 | 113, 111, 109 | 773, 759, 762 | none | 38.2, 39.3, 38.3 | 18, 4, 17 |
+| | 2af01473 | 66, 65, 64 | 116, 126, 107 | 154, 185, 133 | 691, 695, 699 | none | 48.9, 46.0, 45.3 | 27, 4, 40 |
+| `failover-quarter` | eeeccb59 | 53, 47, 48 | 206, 184, 187 | 418, 372, 355 | 328, 213, 233 | none | 68.4, 63.8, 66.5 | |
+| | 2af01473 | 47, 48, 57 | 205, 196, 237 | 424, 564, 619 | 299, 293, 389 | none | 66.8, 68.4, 73.0 | |
+| `firm-peak-fifth` | eeeccb59 | 86, 82, 87 | 404, 396, 411 | 14,918; 13,181; 14,311 | 2,708; 2,236; 2,621 | **220, 153, 210** | 211, 202, 212 | 16, 2, 5 |
+| | 2af01473 | 94, 97, 99 | 422, 424, 408 | 1,167; 1,224; 1,463 | 1,721; 2,038; 1,988 | **8, 11, 11** | 225, 232, 231 | 4, 5, 8 |
+
+Each peak of 0.9.1 also lacked one or two samples. `firm-shift-fifth` and `depots-reconnect` were to follow, and there was no time for them.

@@ -315,3 +315,65 @@ Do they keep every promise with all 40,000 machines, and what do the remaining l
 
 In the first `firm-shift`, calls into a NAT were slow throughout, and each relay shared a host with 700 machines. Are the relays short of processor time, or does the protocol wait? The next run gives them their own hosts.
 They were no quicker there, so the next runs ask whether taking up opened requests sooner mends that, and whether the peak's last late calls are gone.
+The last ones compare three builds of the shift on one set of hosts, and repeat the three failures, whose first hosts were very crowded.
+
+These are all the runs, in order. A letter names a set of hosts, and "Hosts" counts those of the machines. From set B on, each relay had a host of its own.
+Sets C and E left out the hosts that a 6 s test found most crowded, which did not last in C. "Others" is the other tenants' share of all the cores' time. No run broke P1, P3, P4, P5 or P7.
+
+| Scenario | Commit | Set | Hosts | Others | `enforced_ms` p50 | p99 | max | First calls, p99 | Late checks | P2 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `firm-peak` | e3d883e2 | A | 56 | 3% | 67 | 254 | 2,382 | 1,036 | 8 of 230,709 | held |
+| `firm-shift` | e3d883e2 | A | 56 | 4% | 88 | 611 | 45,056 | 4,366 | 2,686 of 232,551 | broken |
+| `firm-shift` | 82b9147d | B | 56 | 17% | 114 | 7,610 | 79,823 | 6,283 | 8,997 | broken |
+| `firm-shift` | fff0f51b and four changes that followed | C | 40 | 14% | 122 | 51,577 | 110,428 | 7,840 | 22,678 | broken |
+| `firm-peak` | The same | C | 40 | 14% | 78 | 7,434 | 73,335 | 5,136 | 4,897 | broken |
+| `firm-day` | 2af01473 | D | 56 | 14% | 60 | 167 | 1,289 | 1,124 | **none** of 30,054 | held |
+| `restart` | 2af01473 | D | 56 | 16% | 74 | 699 | 7,692 | 1,131 | 12 of 20,120 | held |
+| `signer-removal` | 2af01473 | D | 56 | 17% | 74 | 1,007 | 6,042 | 2,261 | 21 of 22,942 | held |
+| `split-view` | 2af01473 | D | 56 | 17% | 106 | 2,449 | 25,166 | 2,679 | 253 of 35,240 | held |
+| `firm-peak` | 2af01473 | E | 51 | 4% | 67 | 266 | 1,277 | 1,023 | **none** of 230,700 | held |
+| `firm-shift` | 2af01473 | E | 51 | 7% | 107 | 5,227 | 47,317 | 7,705 | 25,868 | broken |
+| `firm-shift` | c7704701 | E | 51 | 7% | 86 | 7,172 | 59,540 | 7,119 | 14,902 | broken |
+| `firm-shift` | 2af01473 with two links for a handheld | E | 51 | 7% | 89 | 2,294 | 63,734 | 6,320 | 9,441 | broken |
+| `restart` | c7704701 | E | 51 | 3% | 63 | 312 | 1,130 | 306 | **none** of 20,120 | held |
+| `signer-removal` | c7704701 | E | 51 | 3% | 62 | 528 | 1,501 | 779 | **none** of 22,944 | held |
+| `split-view` | c7704701 | E | 51 | 3% | 77 | 1,087 | 3,093 | 414 | **none** of 35,240 | held |
+
+**`firm-peak` passed for the first time, in one run.** The starting code had only 8 late calls on like hosts, so most of the gain over the older runs is the hosts' and the earlier repairs'.
+`firm-shift` fails in every run, and [its collapses](relays-in-the-shift.md) are only partly traced. The late calls of set D were not traced; the same scenarios passed on quieter hosts.
+
+### The table for 2af01473
+
+| Phase of a revocation | `firm-day`: half | 90% | 99% | last | `firm-peak`: half | 90% | 99% | last |
+|---|---|---|---|---|---|---|---|---|
+| **The limit** | **30** | **45** | **51** | **54** | **29** | **46** | **53** | **54** |
+| Signed and first sent | 2 | 4 | 9 | 9 | 5 | 30 | 30 | 37 |
+| Reached the depot | 48 | 66 | 86 | 179 | 53 | 90 | 120 | 217 |
+| Reached the machine | 59 | 94 | 162 | 1,286 | 65 | 136 | 248 | 974 |
+| Tunnel closed | 59 | 94 | 163 | 1,286 | 65 | 136 | 249 | 992 |
+| **On disk (`enforced_ms`)** | **60** | **96** | **167** | **1,289** | **67** | **145** | **266** | **1,277** |
+| Sealed | 191 | 267 | 333 | 333 | 217 | 296 | 887 | 912 |
+| Sealed head stored | 2,327 | 4,008 | 4,575 | 5,595 | 2,109 | 4,020 | 4,686 | 10,584 |
+
+| Mean time spent on | `firm-day`: first 90% | last 1% | `firm-peak`: first 90% | last 1% |
+|---|---|---|---|---|
+| The network's delay | 35.8 | 39.2 | 36.5 | 39.8 |
+| The order, approvals and signing | 1.9 | 3.1 | 6.9 | 22.9 |
+| Computing | 0.4 | 1.8 | 0.4 | 2.8 |
+| Sending | 5.1 | 20.4 | 5.5 | 21.0 |
+| Disk, with its hand-overs between threads | 0.5 | 11.4 | 1.7 | 41.3 |
+| Waiting for a processor | 6.8 | 96.2 | 9.7 | 158.7 |
+| Waiting for the depot's line, or a lost packet | 0.2 | 0.3 | 0.3 | 1.0 |
+| Waiting in the hosts' real sockets and network | 6.7 | 43.9 | 6.8 | 54.4 |
+| Waiting for a repair, a shout, a replica or the block | 0.1 | 7.2 | 0.3 | 39.5 |
+
+| First calls | `firm-day`: typical | slowest 1% | `firm-peak`: typical | slowest 1% |
+|---|---|---|---|---|
+| The limit | 135 | 296 | 122 | 284 |
+| Contact made | 146 | 820 | 134 | 669 |
+| Reply back | 283 | 1,126 | 259 | 1,004 |
+
+**Why the last ones were last.** At the peak, 63% of the last 0.1% waited for a processor on a host that other tenants slowed, and 18% waited for a shout.
+
+**What stands in the way.** The calm median is now twice the limit, and p99 is three times it, or five at the peak. About 90 machines share a core, and waits for a processor and for the hosts' sockets
+are three fifths of the slowest 1%'s time. The product's own share is the relay's detour, 5 ms of sending copies one by one, and the shout.
