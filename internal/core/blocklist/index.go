@@ -12,7 +12,7 @@ type index struct {
 	byID map[trust.Hash]*entry
 	// tickets has the hold on each ticket that is not spent.
 	tickets map[ticket]*entry
-	// Of those in force, bySlot has the ones that name one machine, and lists those that name more, which are searched where they lie.
+	// Of those in force, bySlot has the ones that name one machine, and lists the others, which are searched where they lie.
 	bySlot   map[uint32][]*entry
 	lists    []*entry
 	removals []removal
@@ -52,10 +52,10 @@ func (x *index) place(e *entry) {
 	case removal:
 		x.removals = append(x.removals, r)
 	default:
-		if e.count() > 1 {
-			x.lists = append(x.lists, e)
-		} else {
+		if e.count() == 1 {
 			x.bySlot[e.ref(0).Slot] = append(x.bySlot[e.ref(0).Slot], e)
+		} else {
+			x.lists = append(x.lists, e)
 		}
 	}
 	if e.now == Pending {

@@ -104,3 +104,15 @@ func TestATwinMustSayTheSameAndBeSigned(t *testing.T) {
 	f.refuse("a forged twin", forged, trust.ErrBadSignature)
 	f.refuse("a suspension", f.Suspension(1, 0, f.machines[0]), blocklist.ErrAhead)
 }
+
+func TestANodeStartsWithAReleaseThatAnOlderReleaseStored(t *testing.T) {
+	for _, f := range []*fixture{newFixture(t, 2, trusttest.ThirdRules), switched(t, 2)} {
+		release := &trust.OldDenial{Kind: trust.DenyRelease, Signer: 1}
+		release.Approvals = f.Approve(release.Statement(f.ID))
+		f.take(f.oldHold(2, 0))
+		f.stored = append(f.stored, release)
+		if f.want("with a stored release", 0, 0); len(f.list.All()) != 1 {
+			t.Errorf("it keeps %v", f.list.All())
+		}
+	}
+}
