@@ -40,7 +40,7 @@ var commands = []command{
 	passing(control.RevokeRoute, true, func(ctx context.Context, c *call, machines []trust.Target) (control.Receipt, error) {
 		return c.actAlone(ctx, control.RevokeForRoute, control.Motivated{Machines: machines})
 	}),
-	signing(control.RevokeForRoute), signing(control.NoteLeftRoute),
+	signing(control.RevokeForRoute), signing(control.KeepOutRoute),
 	passing(control.ProposeRoute, true, propose),
 }
 

@@ -28,21 +28,17 @@ type revocation struct {
 
 // actFlags are those of a command for an act.
 type actFlags struct {
-	act    control.Act
+	service.Picking
 	file   machineFile
-	depots []string
-	owner  string
-	// since is the lowest height of the revocations that `reinstate` picks, or 0.
-	since  uint64
 	motive control.Motive
 	wait   bool
 }
 
 // actCommand completes the command for an act.
 func (a *app) actCommand(act control.Act, cmd *cobra.Command) *cobra.Command {
-	f := &actFlags{act: act}
+	f := &actFlags{Picking: service.Picking{Act: act}}
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if cmd.Flags().Changed("since") && f.since == 0 {
+		if cmd.Flags().Changed("since") && f.Since == 0 {
 			return invalid("--since takes the height of the first revocation to undo, which `meshlock log` shows")
 		}
 		return refuseEmpty(cmd, "owner")
@@ -51,11 +47,11 @@ func (a *app) actCommand(act control.Act, cmd *cobra.Command) *cobra.Command {
 	f.file.bind(cmd, "csv", "read the machines from this `file`")
 	motiveFlags(cmd, &f.motive)
 	if act != control.Revoke { // `depot close` revokes a depot, and ends its tokens first
-		cmd.Flags().StringArrayVar(&f.depots, "depot", nil, "take the machines of this `depot` (repeatable)")
+		cmd.Flags().StringArrayVar(&f.Depots, "depot", nil, "take the machines of this `depot` (repeatable)")
 	}
-	cmd.Flags().StringVar(&f.owner, "owner", "", "take the machines whose tokens named this `owner`")
+	cmd.Flags().StringVar(&f.Owner, "owner", "", "take the machines whose tokens named this `owner`")
 	if act == control.Reinstate {
-		cmd.Flags().Uint64Var(&f.since, "since", 0, "take the machines that were revoked at this `height` or later")
+		cmd.Flags().Uint64Var(&f.Since, "since", 0, "take the machines that were revoked at this `height` or later")
 	} else {
 		waitFlag(cmd, &f.wait)
 	}
@@ -67,22 +63,25 @@ func (a *app) act(f *actFlags, args []string) error {
 	if err != nil {
 		return classified(err).WithEffect(control.EffectNone)
 	}
-	done, err := a.carry(args, service.Order{Act: f.act, Machines: chosen, Motive: f.motive, DryRun: a.dryRun})
+	done, err := a.carry(args, service.Order{Act: f.Act, Machines: chosen, Motive: f.motive, DryRun: a.dryRun})
 	if f.wait && isInForce(err) {
 		return a.awaitUnsaved(chosen, control.AsError(err))
 	}
 	result := revocation{Revocation: done}
+	if err == nil && !a.dryRun && pending(result.Proposals...) == nil {
+		err = a.service(a.signer()).CheckPicked(a.ctx, &f.Picking)
+	}
 	if err == nil && f.wait && !a.dryRun && pending(result.Proposals...) == nil {
-		result.Enforcement, err = a.awaitSealed(f.act, result.Machines)
+		result.Enforcement, err = a.awaitSealed(f.Act, result.Machines)
 	}
 	if err != nil {
 		return err
 	}
-	if f.act == control.Revoke {
+	if f.Act == control.Revoke {
 		result.LiveTokens = a.tokensThatReadmit(slices.Concat(result.Machines, result.AlreadyGone))
 	}
 	if err := a.print(result, func() {
-		a.printAct(f.act, result)
+		a.printAct(f.Act, result)
 		a.printEnforcement(result.Enforcement)
 	}); err != nil {
 		return err
@@ -94,18 +93,17 @@ func (a *app) act(f *actFlags, args []string) error {
 // selectFor reads the machines that are given by name or in a file, or else lists those that --depot, --owner and --since mean.
 func (a *app) selectFor(f *actFlags, args []string) (*selection.Selection, error) {
 	switch {
-	case len(f.depots) == 0 && f.owner == "" && f.since == 0:
+	case len(f.Depots) == 0 && f.Owner == "" && f.Since == 0:
 		return a.readSelection(args, f.file)
 	case len(args) > 0 || f.file.given():
 		return nil, invalid("give machines in one way: by name, in a CSV file, or by flags that pick them")
-	case slices.Contains(f.depots, ""):
+	case slices.Contains(f.Depots, ""):
 		return nil, invalid("--depot is empty")
-	case f.act == control.Reinstate && f.since == 0:
+	case f.Act == control.Reinstate && f.Since == 0:
 		return nil, invalid("--depot needs --since, as --owner does, or it would also let back in every machine that was ever stolen there").
 			WithHint("`meshlock log --kind revoke --depot DEPOT` shows the heights")
 	}
-	identities, err := a.service(a.signer()).Pick(a.ctx, f.act, f.depots, f.owner, f.since)
-	return selection.Of(identities...), err
+	return a.service(a.signer()).Pick(a.ctx, &f.Picking)
 }
 
 // carry leaves the whole workflow to the signer if it needs no person and no file, so that one call precedes the denial.

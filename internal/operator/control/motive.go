@@ -14,8 +14,8 @@ import (
 // RevokeForRoute is RevokeRoute with a motive, or for another act that one signer may do. It also waits until the log has the reason.
 var RevokeForRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/for"}
 
-// NoteLeftRoute logs the request to revoke up to trust.MaxItems machines that had left.
-var NoteLeftRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/left"}
+// KeepOutRoute logs the request to revoke or suspend up to trust.MaxItems machines that are out already.
+var KeepOutRoute = Route[Motivated, Receipt]{Path: "/v1/revoke/left"}
 
 // A Motive says why machines are revoked, for whom, and at which permit's request.
 type Motive = motive.Motive

@@ -11,7 +11,7 @@ import (
 )
 
 // This file shows the requests that are logged apart from any revocation. Under version 3 of the rules each reason
-// was such a note. Now only a request for machines that had left is.
+// was such a note. Now only a request for machines that were out already is.
 
 func noteIn(r trust.Record) *trust.Note {
 	if sought, is := r.(*trust.Sought); is {
@@ -57,7 +57,7 @@ func (v View) requestItems(u *trust.Update) (items []string) {
 		return []string{"on no machine: " + text}
 	}
 	for _, m := range machines {
-		items = append(items, fmt.Sprintf("on revoking identity %.16s: %s", m.Identity, text))
+		items = append(items, fmt.Sprintf("on keeping out identity %.16s: %s", m.Identity, text))
 	}
 	return items
 }

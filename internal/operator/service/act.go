@@ -60,17 +60,24 @@ func (s Service) Carry(ctx context.Context, order Order) (control.Revocation, er
 	if order.DryRun {
 		return r.result, nil
 	}
-	gone := slices.Clone(r.result.AlreadyGone)
-	if len(r.result.Machines) > 0 {
-		if err = r.carryOut(ctx); err == nil {
-			err = r.checkNoneMissed(ctx)
+	gone, acts := slices.Clone(r.result.AlreadyGone), len(r.result.Machines) > 0
+	if acts {
+		if err = r.carryOut(ctx); err != nil {
+			return r.result, r.doubtThoseOut(ctx, err)
 		}
+		err = r.checkNoneMissed(ctx)
 	}
-	if err == nil && len(r.result.AlreadyGone)+len(r.result.Unchanged) > 0 && !r.pending() {
+	if err == nil && r.Act.Blocks() {
+		err = r.keepOut(ctx, r.unchanged())
+	}
+	if err == nil && len(r.unchanged()) > 0 && !r.pending() {
 		err = s.AwaitSaved(ctx)
 	}
 	if err == nil && r.Act == control.Revoke {
-		err = cmp.Or(r.findEarlierReceipt(ctx, gone), r.noteLeft(ctx))
+		err = r.findEarlierReceipt(ctx, gone)
+	}
+	if err == nil && (acts || r.Act.Blocks()) {
+		err = r.checkResult(ctx)
 	}
 	if err == nil {
 		r.reportOtherMotives()
@@ -86,6 +93,11 @@ func (s Service) RevokeFound(ctx context.Context, machines []control.Machine, mo
 }
 
 func (r *run) pending() bool { return len(control.Pending(r.result.Proposals...)) > 0 }
+
+// unchanged returns the machines that were as the order would have them, without it.
+func (r *run) unchanged() []control.Machine {
+	return slices.Concat(r.result.AlreadyGone, r.result.Unchanged)
+}
 
 // prepare decides which machines are meant, and changes nothing. An order that blocks
 // machines asks a quorum only if it finds nothing to do. Any other needs one, and asks first.
@@ -109,6 +121,7 @@ func (r *run) prepare(ctx context.Context) error {
 		err = r.plan(ctx)
 	} else if err == nil && len(r.result.Machines) == 0 && r.Act.Blocks() {
 		if behind := s.CatchUp(ctx, s.Timeout); behind != nil {
+			r.guardLeavers(ctx)
 			known := "machines that have gone"
 			if len(r.result.Unchanged) > 0 {
 				known = "machines that are out already"
@@ -183,7 +196,7 @@ func (r *run) checkNoneMissed(ctx context.Context) error {
 	}
 	missed := slices.DeleteFunc(now, func(m control.Machine) bool { return m.Gone() || known[m.Identity] })
 	if len(missed) == 0 {
-		return r.checkResult(ctx)
+		return nil
 	}
 	ListSome(s.note, missed)
 	return control.Errorf(control.Unavailable, "this signer was behind, and missed %s that took over a name or address", terminal.Count(len(missed), "machine")).
@@ -191,6 +204,7 @@ func (r *run) checkNoneMissed(ctx context.Context) error {
 }
 
 // checkResult fails if a machine is not as the order would have it, since every act can be undone. It brings the result's machines up to date.
+// A machine that was out without this order, and has been let in by an earlier request, is blocked now.
 func (r *run) checkResult(ctx context.Context) error {
 	lists := [][]control.Machine{r.result.AlreadyGone, r.result.Unchanged}
 	if !r.pending() && r.Act != control.Revoke { // the signer has just seen those revoked
@@ -207,17 +221,19 @@ func (r *run) checkResult(ctx context.Context) error {
 	if err != nil {
 		return control.Errorf(control.Unavailable, "the %s went ahead, but could not be checked on the latest head: %v", r.Act.Noun(), err)
 	}
-	own, others := r.service.ownName(ctx), []control.Machine{}
-	for _, list := range lists {
+	own, others, back := r.service.ownName(ctx), []control.Machine{}, []string{}
+	for which, list := range lists {
 		for i := range list {
 			list[i], found = *cmp.Or(found[0].Machine, &list[i]), found[1:]
-			if need := needOf(r.Act, &list[i], own); need == toDo || need == cannotBe {
+			if need := needOf(r.Act, &list[i], own); need == toDo && r.Act.Blocks() && which < 2 {
+				back = append(back, list[i].Identity.String())
+			} else if need == toDo || need == cannotBe {
 				others = append(others, list[i])
 			}
 		}
 	}
 	if len(others) == 0 {
-		return nil
+		return r.blockAgain(ctx, back)
 	}
 	return control.Errorf(control.Refused, "by the latest head, another request has overtaken this %s for %s:\n  %s", r.Act.Noun(), terminal.Count(len(others), "machine"), statesOf(others)).
 		WithHint("repeat the command if it is still wanted")
@@ -238,26 +254,10 @@ func (r *run) findEarlierReceipt(ctx context.Context, gone []control.Machine) er
 	return nil
 }
 
-// noteLeft has the log record the request for those machines that had left.
-func (r *run) noteLeft(ctx context.Context) error {
-	s := r.service
-	if r.pending() {
-		s.Timeout = min(s.Timeout, Briefly)
-	}
-	left := slices.DeleteFunc(slices.Clone(r.result.AlreadyGone), func(m control.Machine) bool { return m.State != control.StateLeft })
-	for some := range slices.Chunk(control.Targets(left), trust.MaxItems) {
-		_, err := call(ctx, s, control.NoteLeftRoute, control.Motivated{Machines: some, Motive: r.Motive})
-		if err != nil && !r.pending() { // proposals are of use without a quorum
-			return fmt.Errorf("the machines have gone, but the log has yet to note this request: %w", err)
-		}
-	}
-	return nil
-}
-
 // reportOtherMotives says if the log gives another cause than this request's for machines that were out already.
 func (r *run) reportOtherMotives() {
 	others := 0
-	for _, m := range slices.Concat(r.result.AlreadyGone, r.result.Unchanged) {
+	for _, m := range r.unchanged() {
 		decision := m.Revoked
 		if m.Suspended != nil {
 			decision = &m.Suspended.Decision

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -95,10 +96,20 @@ func statesOf(machines []control.Machine) string {
 
 // refuseReturns finds what would stop a reinstatement, and names the suspensions that it ends, before anyone is asked to confirm it.
 func (r *run) refuseReturns(ctx context.Context) error {
+	names, addresses := map[string]bool{}, map[netip.Addr]bool{}
+	for _, m := range r.result.Machines {
+		if names[trust.FoldName(m.Name)] || addresses[m.MeshIP] {
+			return control.Errorf(control.Refused, "%q cannot be reinstated together with another machine that had its name or address", m.Name).
+				WithHint("give the machines by identity or in a file, and leave one of the two out")
+		}
+		names[trust.FoldName(m.Name)], addresses[m.MeshIP] = true, true
+	}
 	for some := range slices.Chunk(control.Targets(r.result.Machines), trust.MaxItems) {
 		review, err := callPast(ctx, r.service, control.AwaitsCloneAlarms, control.PreviewRoute, r.Act.Draft(some, control.Motive{}))
 		if err != nil {
 			return err
+		} else if review.Problem != "" {
+			return control.Errorf(control.Refused, "nothing was reinstated: %s", review.Problem).WithHint("give the other machines by identity or in a file")
 		}
 		listUnsuspended(r.service.note, review)
 	}

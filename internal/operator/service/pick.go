@@ -7,22 +7,62 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/selection"
 	"meshlock/internal/operator/terminal"
 )
 
-// Pick returns the identities of the machines in some depots, or in all, and of any owner given, that an act could concern. For a
+// A Picking is the machines in some depots, or in all, and of any owner given, that an act could concern. For a
 // reinstatement those are the ones that were revoked at or above a height, and not cut off.
-// A list is whole only on a confirmed head, but a suspension waits for no quorum, and goes on with a note.
-func (s Service) Pick(ctx context.Context, act control.Act, depots []string, owner string, since uint64) (identities []string, _ error) {
+type Picking struct {
+	Act    control.Act
+	Depots []string
+	Owner  string
+	Since  uint64
+	// picked has the machines' identities, and behind says why the head that gave them may be old.
+	picked []string
+	behind error
+}
+
+// Pick lists the machines. A list is whole only on a confirmed head, but a revocation or a suspension waits for no quorum. So follow it with CheckPicked.
+func (s Service) Pick(ctx context.Context, p *Picking) (_ *selection.Selection, err error) {
 	patience := s.Timeout
-	if act.Blocks() {
+	if p.Act.Blocks() {
 		patience = Briefly
 	}
-	if behind := s.CatchUp(ctx, patience); behind != nil && act.Blocks() {
-		s.note("Machines that joined lately may be left out, since %v.", behind)
-	} else if behind != nil {
-		return nil, fmt.Errorf("nothing was %s: %w", act.Done(), behind)
+	if p.behind = s.CatchUp(ctx, patience); p.behind != nil && !p.Act.Blocks() {
+		return nil, fmt.Errorf("nothing was %s: %w", p.Act.Done(), p.behind)
 	}
+	if p.picked, err = s.listPicked(ctx, p); p.behind != nil && control.Is(err, control.NotFound) {
+		return nil, fmt.Errorf("%s\nbut %w", err.Error(), p.behind)
+	} else if p.behind != nil {
+		s.note("Machines that joined lately may be left out, since %v.", p.behind)
+	}
+	return selection.Of(p.picked...), err
+}
+
+// CheckPicked fails if the list came from an old head, and lacks a machine. The act has confirmed the head since.
+func (s Service) CheckPicked(ctx context.Context, p *Picking) error {
+	if p.behind == nil {
+		return nil
+	}
+	now, err := s.listPicked(ctx, p)
+	if err != nil {
+		return control.Errorf(control.Unavailable, "the %s went ahead, but could not be checked on the latest head: %v", p.Act.Noun(), err)
+	}
+	slices.Sort(p.picked)
+	missed := slices.DeleteFunc(now, func(identity string) bool {
+		_, found := slices.BinarySearch(p.picked, identity)
+		return found
+	})
+	if len(missed) == 0 {
+		return nil
+	}
+	return control.Errorf(control.Unavailable, "the %s went ahead, but this signer was behind, and missed %s", p.Act.Noun(), terminal.Count(len(missed), "machine")).
+		WithHint("it has caught up, so repeat the command")
+}
+
+func (s Service) listPicked(ctx context.Context, p *Picking) (identities []string, _ error) {
+	depots, owner := p.Depots, p.Owner
 	if len(depots) == 0 {
 		depots = []string{""}
 	}
@@ -46,7 +86,7 @@ func (s Service) Pick(ctx context.Context, act control.Act, depots []string, own
 		case len(list.Machines) == 0 && depot != "" && owner == "":
 			return nil, control.Errorf(control.NotFound, "no machine has ever joined depot %q", depot).WithHint("`meshlock list` shows the depots")
 		}
-		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(act, &m, since) }) {
+		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(p.Act, &m, p.Since) }) {
 			if m.CutOff {
 				cutOff = append(cutOff, m)
 			} else {

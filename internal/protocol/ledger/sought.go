@@ -2,9 +2,13 @@ package ledger
 
 import "meshlock/internal/core/trust"
 
-// putSought marks the machines that had left when someone meant to revoke them.
-func (w *writer) putSought(sought *trust.Sought, stored reader) {
-	for _, machine := range sought.Machines {
+// A request to revoke or suspend a machine that is out already is logged as a trust.Sought. It overtakes every earlier proposal to let
+// that machine in. A proposal shows that it is the later one by having the request's height in the upper half of its nonce.
+
+// putSought notes the height of a request, and marks the machines that had left.
+func (w *writer) putSought(logged *trust.Logged, stored reader) {
+	for _, machine := range logged.Record.(*trust.Sought).Machines {
+		w.put(keptOutRows.key(machine.Identity[:8]...), number(&logged.Height))
 		if m := w.former(machine.Identity, stored); m != nil && m.End.Kind == trust.KindLeave {
 			w.put(soughtRows.key(m.Identity[:]...), nothing)
 			w.putVacated(m.Credential, trust.KindRevoke)
@@ -20,3 +24,31 @@ func (l *Ledger) Requested(m Machine, records []*trust.Logged) (bool, error) {
 	old, err := l.OldNotes(m.Credential, new(trust.Entry), records)
 	return old.Requested(m.End.Height), err
 }
+
+// KeptOut returns the height of this epoch's latest request to keep out a machine that an approved action lets in, or 0.
+func (l *Ledger) KeptOut(action trust.Action) (latest uint64, _ error) {
+	head, identities := l.State(), [][8]byte(nil)
+	switch action := action.(type) {
+	case *trust.Resumption:
+		for _, m := range action.Machines {
+			identities = append(identities, head.Roster.Entry(m.Slot).Binding.Identity)
+		}
+	case *trust.Reinstatement:
+		for _, m := range action.Machines {
+			identities = append(identities, [8]byte(m.Identity[:]))
+		}
+	}
+	for _, identity := range identities {
+		var height uint64
+		if _, err := l.get(keptOutRows.key(identity[:]...), number(&height)); err != nil {
+			return 0, err
+		}
+		if height > head.Opened().Header.Height {
+			latest = max(latest, height)
+		}
+	}
+	return latest, nil
+}
+
+// NonceAfter returns the lowest nonce of a proposal that follows the request at a height.
+func NonceAfter(height uint64) uint64 { return height << 32 }

@@ -31,7 +31,7 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 		case trust.KindNote:
 			w.putNote(e.Logged, stored)
 		case trust.KindSought:
-			w.putSought(e.Logged.Record.(*trust.Sought), stored)
+			w.putSought(e.Logged, stored)
 		default:
 		}
 	}

@@ -233,7 +233,7 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: denials, waits: g.awaitsLearners, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
+	k := packing{head: g.head(), denials: denials, waits: g.awaitsLearners, keptOut: g.ledger.KeptOut, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
 	if !g.loading() {
 		k.builder.Recall(g.ledger.TagsOfName)
 	}

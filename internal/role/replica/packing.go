@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // A packing fills one block from the leader's denials and the pool.
@@ -14,7 +15,9 @@ type packing struct {
 	head    *trust.State
 	denials sealable
 	// waits reports a change that is to stay out of this block.
-	waits   func(*submission) bool
+	waits func(*submission) bool
+	// keptOut is the ledger's KeptOut.
+	keptOut func(trust.Action) (uint64, error)
 	builder *trust.Builder
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
@@ -113,6 +116,9 @@ func (k *packing) take(s *submission) error {
 func (k *packing) add(u *trust.Update) error {
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
 		return err
+	}
+	if height, err := k.keptOut(u.Action()); err != nil || height > 0 && u.Warrant.Nonce < ledger.NonceAfter(height) {
+		return cmp.Or(err, trust.ErrDenied.Err())
 	}
 	_, err := k.builder.AddChecked(u)
 	return err

@@ -64,9 +64,23 @@ func (s *Signer) PlanAmend(wishes []Wish) (amend.Plan, error) { return s.revoker
 
 const amendPatience = 3 * time.Second
 
-// NoteLeft logs the request to revoke machines that had left, so that a late repeat spares the next holders of their names.
-func (s *Signer) NoteLeft(machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
-	s.ifPermitted(proposal.Revoke, machines, why, failing(done), func() { s.revoker.NoteLeft(machines, why, done) })
+// KeepOut logs a request to revoke or suspend up to trust.MaxItems machines that are out already. From that block on, no earlier
+// request lets them in, and a late repeat spares the next holders of leavers' names. An earlier request may be sealed first.
+// If that is this signer's own resumption, a new suspension defeats it at once.
+func (s *Signer) KeepOut(act proposal.Act, machines []trust.Target, why Motive, done func(ledger.Receipt, error)) {
+	log := func(receipt ledger.Receipt, err error) {
+		if err != nil {
+			done(receipt, err)
+		} else {
+			s.revoker.LogRequest(machines, why, done)
+		}
+	}
+	_, err := s.checkScope(act, machines, why)
+	if resuming := s.revoker.Resuming(machines); err == nil && len(resuming) > 0 {
+		s.Suspend(resuming, why, log)
+	} else {
+		log(ledger.Receipt{}, err)
+	}
 }
 
 // Draft writes a proposal and does nothing with it.
@@ -92,12 +106,15 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 	})
 }
 
+// propose lets a permit give only the first approval, since it is one actor at all signers.
 func (s *Signer) propose(d Draft, done func(*proposal.Proposal, error)) {
 	act, machines := d.Machines()
 	s.ifPermitted(act, machines, d.Motive, failing(done), func() {
 		s.drafter.Write(d, func(p *proposal.Proposal, err error) {
 			var review Review
-			if err == nil {
+			if err == nil && d.Motive.Permit != (trust.PublicKey{}) && len(p.Approvals) > 0 {
+				review, err = s.approver.Import(p)
+			} else if err == nil {
 				review, err = s.approver.Approve(p)
 			}
 			done(review.Proposal, err)

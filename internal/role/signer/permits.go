@@ -88,23 +88,29 @@ func (s *Signer) chargeFirst(act proposal.Act, targets []trust.Target, why Motiv
 	s.ConfirmHead(chargePatience, judge)
 }
 
-// checkMotive holds a permit's request to its scopes, its depots and its daily count, by the signer's own head.
-func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) (none dueCharge, _ error) {
+// checkScope holds a permit's request to its scopes and its depots. It returns nil if no permit asks.
+func (s *Signer) checkScope(act proposal.Act, targets []trust.Target, why Motive) (*admit.PermitInfo, error) {
 	if err := why.Check(); err != nil || why.Permit == (trust.PublicKey{}) {
-		return none, err
+		return nil, err
 	}
 	permit, err := s.book.Permit(why.Permit)
 	if err != nil {
-		return none, err
-	}
-	if targets = view.Retargeted(targets, s.view.Latest); act != proposal.Reinstate {
-		targets = s.view.Present(targets)
+		return nil, err
 	}
 	machines, err := s.ledger.Machines(targets)
 	if s.view.Fatal(err) != nil {
-		return none, err
+		return nil, err
 	}
-	if err := permit.May(act, machines); err != nil {
+	return &permit, permit.May(act, machines)
+}
+
+// checkMotive holds it to its daily count too, by the signer's own head.
+func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motive) (none dueCharge, _ error) {
+	if targets = view.Retargeted(targets, s.view.Latest); act != proposal.Reinstate {
+		targets = s.view.Present(targets)
+	}
+	permit, err := s.checkScope(act, targets, why)
+	if err != nil || permit == nil {
 		return none, err
 	}
 	now, _ := s.clock.Now()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
@@ -138,7 +139,7 @@ func TestAPermitThatHasRevokedIsNotThenRefusedForAMachineThatHadLeft(t *testing.
 	c.revokeFor(mdm, targets...).must()
 	for range 2 {
 		noted := expect[ledger.Receipt](c)
-		c.signers[0].NoteLeft(left, mdm, noted.done)
+		c.signers[0].KeepOut(proposal.Revoke, left, mdm, noted.done)
 		noted.must()
 	}
 	if logged := c.entries(trust.KindSought); len(logged) != 1 {

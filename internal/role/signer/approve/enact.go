@@ -2,6 +2,7 @@ package approve
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -130,7 +131,7 @@ func (a *Approver) enact(h *shelf.Held) error {
 // submit puts the parts that are left to the replicas. The change comes last, since it ends the epoch of the others.
 func (a *Approver) submit(h *shelf.Held) {
 	e, left := a.effortOf(h), 0
-	if err := a.problem(h); err != nil && h.Change() != nil {
+	if err := a.problem(h); err != nil && h.Change() != nil || errors.Is(err, ErrOvertaken) {
 		a.end(h, ledger.Receipt{}, err)
 		return
 	}

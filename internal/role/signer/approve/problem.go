@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/shelf"
 )
@@ -15,6 +16,9 @@ func (a *Approver) problem(h *shelf.Held) error {
 	}
 	if later := a.view.Furthest(); later.Authority().Epoch > h.Epoch() {
 		return fmt.Errorf("%w: machines have seen a later change, at height %d or below, and would refuse these approvals", retry.ErrBehind, later.Height())
+	}
+	if err := a.keptOut(h); err != nil {
+		return err
 	}
 	for _, part := range h.Parts {
 		if action, is := part.Action.(*trust.Reinstatement); is {
@@ -31,6 +35,20 @@ func (a *Approver) problem(h *shelf.Held) error {
 		}
 	}
 	return a.amendmentProblem(h)
+}
+
+// keptOut refuses a proposal that is older than a request to keep one of its machines out. It also refuses one that claims to follow a request yet to come.
+func (a *Approver) keptOut(h *shelf.Held) error {
+	switch height, err := a.view.KeptOut(&h.Proposal); {
+	case err != nil:
+		return err
+	case h.Nonce < ledger.NonceAfter(height):
+		return fmt.Errorf("%w: the request at height %d to revoke or suspend one of its machines came later, as `meshlock log --kind note` shows; if it is still wanted, %v them again",
+			ErrOvertaken, height, h.Parts[0].Act())
+	case h.Nonce >= ledger.NonceAfter(a.view.Furthest().Height()+1):
+		return retry.ErrBehind
+	}
+	return nil
 }
 
 // returningProblem holds a machine to the record of its revocation. The log cannot, since its state does not keep that.

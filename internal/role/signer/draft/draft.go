@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/recovery"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/role/signer/amend"
@@ -119,10 +120,18 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 	if err := dr.Rollout.CheckOldChange(p); err != nil {
 		return nil, err
 	}
+	keptOut, err := dr.View.KeptOut(p)
+	if err != nil {
+		return nil, err
+	}
+	p.Nonce += ledger.NonceAfter(keptOut)
 	for _, open := range dr.Shelf.Listed() {
-		if sameRequest(p, &open.Proposal) && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {
+		if sameRequest(p, &open.Proposal) && open.Nonce >= ledger.NonceAfter(keptOut) && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {
 			return open.Copy(), nil
 		}
+	}
+	if id, _ := dr.View.Number(); d.Motive.Permit != (trust.PublicKey{}) && p.Authority().HasTickets() {
+		p.Nonce += uint64(id) << 16 // or the approvals that one permit gives at two signers would add up
 	}
 	for p.Authority().HasTickets() && len(p.Approvals) == 0 && dr.cancelledBy(p.Digest(), func(trust.SignerID) bool { return true }) {
 		p.Nonce++

@@ -92,7 +92,6 @@ func (dr *Drafter) reinstate(p *proposal.Proposal, targets []trust.Target, signe
 	id, _ := dr.View.ID()
 	slices.SortFunc(targets, func(a, b trust.Target) int { return bytes.Compare(a.Identity[:], b.Identity[:]) })
 	var machines []trust.Returning
-	names, hosts := map[string]bool{}, map[roster.Host]bool{}
 	for _, target := range slices.CompactFunc(targets, func(a, b trust.Target) bool { return a.Identity == b.Identity }) {
 		if dr.View.Ledger.Directory().ByIdentity(target.Identity) != nil && !dr.View.Denials().Blocks(target) {
 			continue
@@ -101,13 +100,9 @@ func (dr *Drafter) reinstate(p *proposal.Proposal, targets []trust.Target, signe
 		if err != nil {
 			return err
 		}
-		if name := trust.FoldName(k.Name); names[name] || hosts[k.Host()] {
-			return fmt.Errorf("%q cannot be reinstated together with another machine that had its name or address: %w", k.Name, trust.ErrNameTaken)
-		}
 		if until := time.Unix(int64(dr.View.TagsAtEnd(k).Term.Until), 0); until.Unix() > 0 && dr.View.Env.Now().After(until) {
 			return fmt.Errorf("%w: that of %q was up at %s", ErrTimeIsUp, k.Name, until.UTC().Format(time.RFC3339))
 		}
-		names[trust.FoldName(k.Name)], hosts[k.Host()] = true, true
 		machines = append(machines, trust.NewReturning(k, dr.View.TagsAtEnd(k), id, dr.Key.Sign(k.Subject.VouchStatement(dr.View.Head().Network))))
 	}
 	if len(machines) == 0 {

@@ -63,3 +63,19 @@ func (r *Revoker) resumable(machines []trust.Target) ([]trust.Target, error) {
 	slices.SortFunc(suspended, func(a, b trust.Target) int { return cmp.Compare(a.Slot, b.Slot) })
 	return slices.Compact(suspended), err
 }
+
+// Resuming returns those of some machines whose suspension an unsealed resumption of this signer's would end.
+func (r *Revoker) Resuming(machines []trust.Target) (resuming []trust.Target) {
+	for _, u := range r.cfg.Outbox.Unsealed(trust.SequenceControl) {
+		if u.Resumption == nil {
+			continue
+		}
+		for _, machine := range machines {
+			item, found := slices.BinarySearchFunc(u.Resumption.Machines, machine.Slot, func(m trust.Listed, slot uint32) int { return cmp.Compare(m.Slot, slot) })
+			if found && u.Resumption.Ref(item).Names(machine) && u.Resumption.Machines[item].Count == r.view.Standing(machine).Times {
+				resuming = append(resuming, machine)
+			}
+		}
+	}
+	return resuming
+}

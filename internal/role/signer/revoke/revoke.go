@@ -193,7 +193,7 @@ func (r *Revoker) achieved(machine trust.Target, suspend bool) bool {
 	}
 	holder := r.view.Standing(machine).Holder
 	signer, single := holder.Signer()
-	return suspend && (holder == roster.Approvers || single && r.view.IsOwn(trust.SignerID(signer)))
+	return suspend && (holder == roster.Approvers || single && r.view.IsOwn(trust.SignerID(signer)) && r.Resuming([]trust.Target{machine}) == nil)
 }
 
 // Advanced follows each new head, and each denial that may end holds. Applied is then nil.

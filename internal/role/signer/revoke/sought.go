@@ -7,12 +7,13 @@ import (
 	"meshlock/internal/role/signer/motive"
 )
 
-// NoteLeft logs the request to revoke those of up to trust.MaxItems machines that had left, unless the log has one.
-func (r *Revoker) NoteLeft(machines []trust.Target, why motive.Motive, done func(ledger.Receipt, error)) {
-	sought := &trust.Sought{Reason: why.Reason, Actor: why.Actor, Permit: why.Permit}
+// LogRequest logs the request to block up to trust.MaxItems machines that are out already. It passes over one that cannot come
+// back, unless that had left and the log has no such request.
+func (r *Revoker) LogRequest(machines []trust.Target, why motive.Motive, done func(ledger.Receipt, error)) {
+	sought, authority := &trust.Sought{Reason: why.Reason, Actor: why.Actor, Permit: why.Permit}, r.view.Head().Authority()
 	for _, machine := range machines {
 		m, err := r.view.Ledger.Machine(machine.Identity)
-		noted := true
+		noted := !authority.HasTickets()
 		if err == nil && m.End != nil && m.End.Kind == trust.KindLeave {
 			noted, err = r.view.Ledger.Requested(m, r.view.Ledger.Records())
 		}
@@ -23,7 +24,7 @@ func (r *Revoker) NoteLeft(machines []trust.Target, why motive.Motive, done func
 			sought.Machines = append(sought.Machines, machine)
 		}
 	}
-	record, authority := trust.Record(sought), r.view.Head().Authority()
+	record := trust.Record(sought)
 	if !authority.HasTickets() {
 		record = (*trust.Note)(sought)
 	}
