@@ -17,10 +17,17 @@ type earlier struct {
 	byName     map[string]uint32
 	byIdentity map[trust.PublicKey]uint32
 	byNodeKey  map[trust.NodeKey]uint32
+	// standIns has, by the start of its identity, the slot of each machine that had a stand-in when the directory was loaded.
+	standIns map[[8]byte]uint32
 }
 
 func (d *Loaded) loadEarlier(r reader) error {
-	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[trust.NodeKey]uint32{}}
+	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[trust.NodeKey]uint32{}, map[[8]byte]uint32{}}
+	for k := range d.directory.Credentials() {
+		if k.StandsIn() && k.Target().HasIdentity() {
+			e.standIns[[8]byte(k.Identity[:])] = k.Slot
+		}
+	}
 	err := r.scan(earlierRows.key(), func(key, row []byte) error {
 		k := new(trust.Credential)
 		err := decode(key, row, k)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
 
 	"meshlock/internal/core/trust"
@@ -26,6 +27,17 @@ func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
 		return Machine{}, err
 	}
 	return l.Identified(later)
+}
+
+// standingIn returns the machine whose stand-in begins with an identity, whatever the rows say of that identity.
+func (l *Ledger) standingIn(identity trust.PublicKey) Machine {
+	start := [8]byte(identity[:])
+	if slot, found := l.earlier.standIns[start]; found {
+		if m := l.InSlot(slot); m.Credential != nil && m.StandsIn() && [8]byte(m.Identity[:]) == start {
+			return m
+		}
+	}
+	return Machine{}
 }
 
 // FormerMachine returns a machine that has gone. Its Credential is nil if there is none. Any goroutine may call it.
@@ -75,10 +87,10 @@ func Forgotten(gaps []Gap, former []Machine) []int {
 const walkBytes = 256 << 10
 
 // Walk visits the entries of some blocks after a height below the head, and returns the height that it has reached.
-// It steps over a gap. Any goroutine may call it.
+// At a gap that is the gap's end, with ErrLost. Any goroutine may call it.
 func (l *Ledger) Walk(after uint64, visit func(height uint64, e *trust.Entry)) (reached uint64, err error) {
 	if g := l.GapAt(after + 1); g != nil {
-		return g.End(), nil
+		return g.End(), fmt.Errorf("block %d is %w", after+1, ErrLost)
 	}
 	blocks, err := l.Blocks(after, walkBytes)
 	for i := range blocks {

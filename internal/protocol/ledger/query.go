@@ -136,6 +136,10 @@ func (l *Ledger) former(head *trust.State, withPast bool, matches func(Machine) 
 		}
 		return nil
 	})
+	if len(former) > 0 && !withPast && len(l.Gaps()) > 0 { // a row may have outlived a reinstatement in lost blocks
+		in := identitiesIn(head)
+		former = slices.DeleteFunc(former, func(m Machine) bool { return in[[8]byte(m.Identity[:])] })
+	}
 	past, pastErr := l.scanPast(pastRows.key())
 	past = slices.DeleteFunc(past, func(p Past) bool {
 		return p.End.Height > head.Height() || p.Returned <= head.Height() && !withPast || !matches(p.Machine)
@@ -162,6 +166,8 @@ func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 		return l.InSlot(m.Slot), nil
 	} else if !l.directory.EverAdmitted(identity) {
 		return m, nil
+	} else if in := l.standingIn(identity); in.Credential != nil {
+		return in, nil
 	}
 	if found, err := l.get(formerRows.key(identity[:]...), &m); err != nil {
 		return Machine{}, err

@@ -80,16 +80,8 @@ func (l *Ledger) findLostReturns(w *writer, next *trust.State, gaps []Gap) error
 	if len(gaps) == len(l.Gaps()) || !next.Authority().HasTickets() {
 		return nil
 	}
-	in := map[[8]byte]*trust.Credential{}
-	for _, k := range next.StandIns() {
-		if k.Target().HasIdentity() {
-			in[[8]byte(k.Identity[:])] = k
-		}
-	}
-	isBack := func(m Machine) bool {
-		k := in[[8]byte(m.Identity[:])]
-		return k != nil && !m.StandsIn() && k.HasName(m.Name)
-	}
+	in := identitiesIn(next)
+	isBack := func(m Machine) bool { return in[[8]byte(m.Identity[:])] }
 	back, err := l.former(l.State(), false, isBack)
 	for _, m := range w.ended {
 		if m != nil && isBack(*m) {
@@ -100,4 +92,15 @@ func (l *Ledger) findLostReturns(w *writer, next *trust.State, gaps []Gap) error
 		w.putReturn(m.Identity, next.Height(), l.reader)
 	}
 	return err
+}
+
+// identitiesIn returns the start of each identity that a head's roster is bound to. Only the roster says whether an identity is in.
+func identitiesIn(head *trust.State) map[[8]byte]bool {
+	in := make(map[[8]byte]bool, head.Summary.Machines)
+	for slot := range head.Roster.Depots() {
+		if b := head.Roster.Entry(slot).Binding; b.Bound() {
+			in[b.Identity] = true
+		}
+	}
+	return in
 }

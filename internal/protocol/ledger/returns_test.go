@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -75,21 +76,38 @@ func TestASearchAnswersForItsOwnHeadThoughAMachineReturns(t *testing.T) {
 
 func TestAMachineThatReturnedInLostBlocksIsNotCalledRevoked(t *testing.T) {
 	for _, kept := range []int{1, 2} {
-		n := trusttest.New(3, 4)
-		m := n.Enrol(0, "hull", 1)[0]
-		k := n.Credential(m)
-		n.Commit(n.Order(m))
-		n.Commit(n.Reinstate(1, k))
-		db := kvtest.NewMemory()
-		l := open(t, db, n)
-		if err := extend(l, n, kept); err != nil {
-			t.Fatal(err)
-		}
-		if err := l.Cross(n.State, new(n.Recover())); err != nil {
-			t.Fatal(err)
-		}
-		if all := trusttest.Must(open(t, db, n).Search(Filter{Former: true})()); len(all) != 1 || all[0].End != nil {
-			t.Errorf("with %d blocks, it lists %v", kept, all)
+		for _, staleRow := range []bool{false, true} {
+			n := trusttest.New(3, 4)
+			m := n.Enrol(0, "hull", 1)[0]
+			k := n.Credential(m)
+			ended := n.Commit(n.Order(m)).Header.Height
+			n.Commit(n.Reinstate(1, k))
+			n.Commit(n.Amend(0, n.Relabel(m, "renamed", "")))
+			db := kvtest.NewMemory()
+			l := open(t, db, n)
+			if err := extend(l, n, kept); err != nil {
+				t.Fatal(err)
+			}
+			if err := l.Cross(n.State, new(n.Recover())); err != nil {
+				t.Fatal(err)
+			}
+			if staleRow { // as 0.10.0 left it
+				var w writer
+				w.putFormer(&Machine{k, &End{Kind: trust.KindRevoke, Height: ended}})
+				if err := db.Write(&w.batch); err != nil {
+					t.Fatal(err)
+				}
+			}
+			l = open(t, db, n)
+			if all := trusttest.Must(l.Search(Filter{Former: true})()); len(all) != 1 || all[0].End != nil {
+				t.Errorf("with %d blocks, it lists %v", kept, all)
+			}
+			if got := trusttest.Must(l.Identified(k.Identity)); got.End != nil {
+				t.Errorf("with %d blocks, its identity leads to %v", kept, got)
+			}
+			if reached, err := l.Walk(uint64(kept), nil); !errors.Is(err, ErrLost) || reached != n.State.Height() {
+				t.Errorf("a walk into the gap reaches %d, with %v", reached, err)
+			}
 		}
 	}
 }

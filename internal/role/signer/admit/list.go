@@ -12,6 +12,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // listedFor is how long a token stays in the list after it expires.
@@ -208,10 +209,12 @@ func (b *Book) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
 		}
 	}
 	return func() (_ []TokenInfo, err error) {
-		for from < recovered && err == nil {
-			from, err = log.Walk(from, countUses)
+		for from < recovered {
+			if from, err = log.Walk(from, countUses); err != nil && !errors.Is(err, ledger.ErrLost) {
+				return nil, err
+			}
 		}
-		return list, err
+		return list, nil
 	}
 }
 

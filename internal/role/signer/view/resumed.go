@@ -1,8 +1,11 @@
 package view
 
 import (
+	"errors"
+
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // ResumedBy returns the machines that are in because a signer resumed them after a height.
@@ -13,7 +16,7 @@ func (v *View) ResumedBy(id trust.SignerID, cutOff uint64) (machines []trust.Cre
 			resumed[k.Slot] = k
 		}
 	}
-	for from := cutOff; len(resumed) > 0 && from < head.Height() && err == nil; {
+	for from := cutOff; len(resumed) > 0 && from < head.Height() && (err == nil || errors.Is(err, ledger.ErrLost)); {
 		from, err = v.Ledger.Walk(from, func(_ uint64, e *trust.Entry) {
 			if e.Update.Kind != trust.KindResume || e.Update.Signer != id {
 				return
