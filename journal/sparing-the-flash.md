@@ -1,5 +1,7 @@
 # Sparing an idle machine's flash
 
+**0.10.1 deleted the shared writes,** because they [broke P3](bugs/bug-doubts-1-idle-head-goes-back.md). The argument below that a power cut looks like a late block was wrong: the machine may have passed that block on.
+
 ## The problem
 
 At 10,000 blocks a day an idle agent wrote 64 to 94 MB a day. The target is 20, with no promise weakened. **It is missed.**

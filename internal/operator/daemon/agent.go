@@ -75,7 +75,7 @@ type agentDaemon struct {
 
 func newAgentDaemon(o Options) *agentDaemon {
 	saved, _ := o.Dir.Config() // if it is unreadable, any that can be read later is newer
-	d := &agentDaemon{supervisor: &supervisor[*machine]{Options: o, report: reportAgent, freshen: freshenAgent, close: closeMachine}, settings: o.Config, saved: saved,
+	d := &agentDaemon{supervisor: &supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, settings: o.Config, saved: saved,
 		bindings: &bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, writing: &writeLock{dir: o.Dir}}
 	d.mayWrite, d.start = d.writing.take, d.startMachine
 	return d
@@ -195,14 +195,6 @@ func (m *machine) allConditions() wire.Condition {
 		return m.conditions() | wire.ForwardAlarm
 	}
 	return m.conditions()
-}
-
-func freshenAgent(m *machine, done func()) {
-	if m.agent == nil {
-		done()
-		return
-	}
-	m.agent.StoreWaiting(done)
 }
 
 func reportAgent(m *machine, status *control.Status) {

@@ -58,8 +58,6 @@ type supervisor[T any] struct {
 	start func() (*life[T], error)
 	// report fills in the role's part of a status.
 	report func(role T, status *control.Status)
-	// freshen, if set, comes before a status that a command has asked for.
-	freshen func(role T, done func())
 	// height gives the head of a role that holds the log.
 	height func(role T) uint64
 	// close, if set, is how the role ends itself when it is to stop.
@@ -120,7 +118,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	}
 	server := control.NewServer(string(s.Config.Role), s.Log)
 	routes(server)
-	control.Handle(server, control.StatusRoute, s.freshStatus)
+	control.Handle(server, control.StatusRoute, s.status)
 	control.Handle(server, control.StopRoute, func(context.Context, control.None) (control.None, error) {
 		time.AfterFunc(50*time.Millisecond, stop) // lets the reply out
 		return control.None{}, nil

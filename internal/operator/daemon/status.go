@@ -14,13 +14,6 @@ import (
 const forkAlarm = "fork: two rival blocks were sealed, so more signers than the policy tolerates have lied, or were restored to old disks. " +
 	"Unless the servers raise a branch alarm too, this will not heal, and the machines on the other branch must join again"
 
-func (s *supervisor[T]) freshStatus(ctx context.Context, none control.None) (control.Status, error) {
-	if s.freshen != nil {
-		_, _ = awaitLiving(ctx, s, func(role T, done func(control.None, error)) { s.freshen(role, func() { done(none, nil) }) }) // the status names any failure
-	}
-	return s.status(ctx, none)
-}
-
 // status answers even while the role is down.
 func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Status, error) {
 	status, err := awaitLiving(ctx, s, func(role T, done func(control.Status, error)) {

@@ -96,7 +96,6 @@ type Agent struct {
 	firstHeight uint64
 	// toldStored is the last durable evidence that the observer was told of.
 	toldStored *trust.Sight
-	thrift     thrift
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.
@@ -286,7 +285,7 @@ func (a *Agent) tellEnforced(last *trust.Sight, applied []trust.Applied) {
 
 // advanced stores a head, once it has been passed on.
 func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
-	a.storeHead(applied)
+	a.chain.Save()
 	a.branchReport.follow(next)
 	if a.feed.Followers() > 0 {
 		a.chain.Relaying()

@@ -46,7 +46,6 @@ func (c *contact) check(credential *trust.Credential) (gate.Pass, error) {
 	if err := c.ready(); err != nil {
 		return gate.Pass{}, err
 	}
-	a.aboutToJudge()
 	given, err := a.gateView().Judge(credential)
 	if errors.Is(err, trust.ErrUnproved) {
 		err = gate.ErrUnproved

@@ -167,7 +167,6 @@ func (g meetingGate) Judge(theirs *trust.Credential, waited time.Duration) func(
 	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.mayJudge(theirs.Slot, waited) || theirs.Slot == a.ownSlot() {
 		return nil
 	}
-	a.aboutToJudge()
 	given, err := a.gateView().Judge(theirs)
 	if err != nil {
 		return nil

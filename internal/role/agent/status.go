@@ -158,8 +158,8 @@ func (a *Agent) Status() Status {
 
 // report is the machine's answer to a poll of the fleet.
 func (a *Agent) report() (wire.Report, bool) {
-	stored, waited := a.Stored(), a.storeWaiting() // the poll is asked again after that write
-	if a.self.credential == nil || stored == nil || waited {
+	stored := a.Stored()
+	if a.self.credential == nil || stored == nil {
 		return wire.Report{}, false
 	}
 	var conditions wire.Condition

@@ -146,7 +146,6 @@ func (a *Agent) Flush(done func()) {
 		keys()
 		return
 	}
-	a.storeWaiting()
 	a.chain.Flush(func() {
 		a.settle()
 		a.kept.journal.Flush(keys)

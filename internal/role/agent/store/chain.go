@@ -126,11 +126,6 @@ func (c *Chain) StoredWhole() *trust.State { return c.stored }
 // disk that cannot sync until the next good write.
 func (c *Chain) Stored() (head *trust.Sight, durable bool) { return &c.stored.Sight, c.durable }
 
-// OnlyRosterIsNewer reports whether the disk works, and has the verified head's epoch and run, with no evidence to add.
-func (c *Chain) OnlyRosterIsNewer() bool {
-	return c.durable && c.err == nil && c.sight.Height() == c.verified.Height() && !c.opensEpochOrRun(c.verified)
-}
-
 func (c *Chain) opensEpochOrRun(next *trust.State) bool {
 	return next.Summary.Extension.Lineage.Current() != c.stored.Summary.Extension.Lineage.Current() || next.Authority().Epoch != c.stored.Authority().Epoch
 }
