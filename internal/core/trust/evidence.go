@@ -133,7 +133,7 @@ func stack(layers []Sight, changed int) *Sight {
 	}
 	var top *Sight
 	for i, layer := range slices.Backward(layers) {
-		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 || layer.hasLastRulesFor(top, &layers[i-1]) {
+		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 {
 			layer.earlier, top = top, &layer
 		}
 	}

@@ -36,6 +36,24 @@ func (s *Sight) Whole() *Sight {
 	return s
 }
 
+// From returns the oldest checkpoint that is held at a height or above, or nil.
+func (s *Sight) From(height uint64) (oldest *Sight) {
+	for ; s != nil && s.Height() >= height; s = s.earlier {
+		oldest = s
+	}
+	return oldest
+}
+
+// BindingOf returns a machine's binding at this very checkpoint, which is none if another has its slot.
+// It is not known if the page is missing, or is from before the machine's move to the depot in its credential.
+func (s *Sight) BindingOf(k *Credential) (_ roster.Binding, known bool) {
+	entry, known := s.Known.Entry(k.Slot)
+	if !known || !k.Target().occupies(entry) {
+		return roster.Binding{}, known
+	}
+	return entry.Binding, entry.Binding.Amended == 0 && k.Revised() <= s.Height() || entry.Depot == DepotOf(k.Depot)
+}
+
 // Entry returns the newest entry that is proved for a slot.
 func (s *Sight) Entry(slot uint32) roster.Entry {
 	entry, _ := s.At(slot).Known.Entry(slot)

@@ -138,37 +138,6 @@ func (r *run) retag(slot uint32, tags roster.Tags) {
 	r.summary.Extension.Amended = r.height
 }
 
-// PairAt returns the checkpoint whose access rules apply between two members, and the binding of each. That is the older of the two
-// at which their entries are proved, since newer rules may count on tags that have not arrived. It is the newest if nothing was amended since.
-func (s *Sight) PairAt(a, b Target) (at *Sight, ofA, ofB roster.Binding) {
-	at = s.At(a.Slot)
-	if other := s.At(b.Slot); other.Height() < at.Height() {
-		at = other
-	}
-	binding := func(t Target) roster.Binding {
-		for _, proof := range []*Sight{at, s.At(t.Slot)} {
-			if entry, known := proof.Known.Entry(t.Slot); known && t.occupies(entry) {
-				return entry.Binding
-			}
-		}
-		return roster.Binding{}
-	}
-	ofA, ofB = binding(a), binding(b)
-	for newer := s; newer != at; newer = newer.earlier {
-		if newer.Summary.Extension.Amended <= at.Height() && at.Precedes(&newer.Trail) {
-			return newer, ofA, ofB
-		}
-	}
-	return at, ofA, ofB
-}
-
-// hasLastRulesFor reports whether pairs that are proved at an older checkpoint would go back to earlier rules without this one.
-// That is so if PairAt gives them this checkpoint's rules, and an amendment keeps it from giving them the next one's.
-func (s *Sight) hasLastRulesFor(older, next *Sight) bool {
-	return s.Summary.Extension.Amended <= older.Height() && next.Summary.Extension.Amended > older.Height() &&
-		s.Settings().AccessRules != older.Settings().AccessRules
-}
-
 // TagSets counts the machines that have each set of tags.
 func (s *State) TagSets() map[roster.Tags]int {
 	sets := map[roster.Tags]int{}

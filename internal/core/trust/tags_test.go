@@ -295,33 +295,10 @@ func TestAHeadCountsOnlyWithItsRules(t *testing.T) {
 		_, err = trust.Assemble(v, n.ID, slices.Concat(old.Epochs, evidence.Checkpoints), [][]byte{n.State.Roster.Page(0)}, nil)
 		expect(t, name+", in a jump", err, trust.ErrWrongState)
 	}
-	machine := n.State.StandIns()[0].Target()
-	if at, binding, _ := trusttest.Must(old.Learn(v, n.State.Prove(0, old.Height()))).PairAt(machine, machine); at.Settings().Access() != last || binding.Tags != n.Tags("till") {
+	at := trusttest.Must(old.Learn(v, n.State.Prove(0, old.Height())))
+	if binding, _ := at.BindingOf(n.Credential(m)); at.Settings().Access() != last || binding.Tags != n.Tags("till") {
 		t.Errorf("by evidence, %s has the tags %v and other rules", m.Application.Name, binding.Tags.Numbers())
 	}
-}
-
-// New rules may count on a retag that came before them, so they wait for the pages that would show it.
-func TestNewRulesNeverMeetOldTags(t *testing.T) {
-	n, v := tagged(1), new(trust.Verifier)
-	a := admitTagged(n, 0, "a", "till")
-	n.Enrol(0, "oslo", roster.PageSlots)
-	b, old := admitTagged(n, 0, "b", "till"), n.State
-	sight := &old.Sight
-	step := func(what string, slot uint32, rules string, tagsOfB ...string) {
-		t.Helper()
-		sight = trusttest.Must(sight.Learn(v, n.State.Prove(slot, sight.Height())))
-		if at, _, ofB := sight.PairAt(n.Credential(a).Target(), n.Credential(b).Target()); at.Settings().Access() != rules || ofB.Tags != n.Tags(tagsOfB...) {
-			t.Errorf("%s: the rules are %q, and the tags %v", what, at.Settings().Access(), ofB.Tags.Numbers())
-		}
-	}
-	n.Commit(n.Rotate(b))
-	n.Commit(n.SetRules(n.State.Settings().Tags, "second"))
-	step("with no retag", 0, "second", "till")
-	n.Commit(n.Amend(0, n.Retag(b, "")), n.Rotate(a))
-	n.Commit(n.SetRules(n.State.Settings().Tags, "third"))
-	step("without the retagged machine's page", 0, "second", "till")
-	step("with it", n.Credential(b).Slot, "third")
 }
 
 func TestTwoHeadsShowTheNamesAndLabelsThatLostBlocksChanged(t *testing.T) {

@@ -35,8 +35,8 @@ type EvidenceKeeper interface {
 	Needs() []uint32
 	// Awaited returns those of them for which traffic or a reader waits.
 	Awaited() []uint32
-	// AwaitsOwn reports whether the machine waits for a newer entry of its own.
-	AwaitsOwn() bool
+	// AwaitsHead reports whether the machine waits for a newer entry of its own, or to have all its Needs at one checkpoint.
+	AwaitsHead() bool
 	// Stored returns what it had proved before the start.
 	Stored() *trust.Sight
 	// Accepts reports whether the machine may take the pages of a height, and the newest checkpoint that it would then have.
@@ -266,7 +266,7 @@ func (sc *scout) leads(p *peer) bool {
 // several times a second, and each contact may show one. Fetching and storing every peer's page at each would leave a
 // slow machine no time for its roster. So the pause grows with the age of the evidence, up to a leaf's wait for its turn.
 func (sc *scout) renews() bool {
-	return sc.evidence == nil || sc.pause == nil || sc.config.Evidence.AwaitsOwn()
+	return sc.evidence == nil || sc.pause == nil || sc.config.Evidence.AwaitsHead()
 }
 
 func (sc *scout) beginPause() {
@@ -284,7 +284,8 @@ func (sc *scout) beginPause() {
 // Renewed reports whether a machine's entry is as new as the last renewal, and the next is not yet due.
 func (sc *scout) Renewed(slot uint32) bool {
 	sight := sc.Sight()
-	return !sc.renews() && sight.At(slot).Height() >= sc.renewed && sight.Entry(slot).Occupied()
+	height := sight.At(slot).Height()
+	return !sc.renews() && height >= sc.renewed && sight.Entry(slot).Occupied() && sc.config.Evidence.Accepts(height, &sight.Trail)
 }
 
 func (sc *scout) needs(renews bool) []uint32 {

@@ -52,7 +52,7 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	}
 }
 
-// AskProof asks the other end of a contact for one slot's page. It leaves that to the depot only if the link has stood in a queue
+// AskProof asks the other end of a contact for a slot's page, and for the other pages that the machine needs beside it. It leaves that to the depot only if the link has stood in a queue
 // behind the depot's download, since pages for each of its contacts would leave no room for the blocks that end the need for them.
 // A peer that has tried to bring its page has found room for it.
 func (f *Feed) AskProof(link node.Link, slot uint32) {
@@ -60,6 +60,8 @@ func (f *Feed) AskProof(link node.Link, slot uint32) {
 	case p == nil || f.owesFront(p):
 	case f.plan.Rank > 0 && f.hasParent() && f.crosses(p) && !f.leaps(p.Claim()) && f.Queued(link) && f.Downloading() && !p.triedPage:
 		f.SeekEntry(slot, p.Claim())
+	case f.config.Evidence.AwaitsHead():
+		f.askForNeeds(p, true)
 	default:
 		f.askFor(p, []uint32{slot})
 	}

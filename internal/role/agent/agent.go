@@ -96,6 +96,8 @@ type Agent struct {
 	firstHeight uint64
 	// toldStored is the last durable evidence that the observer was told of.
 	toldStored *trust.Sight
+	// storedAhead is the gate's last head that is durable, if that is above the whole head.
+	storedAhead *trust.Sight
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.

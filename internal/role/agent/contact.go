@@ -375,7 +375,7 @@ func (c *contact) swapProofs() {
 	}
 	// Blocks get only a head start, since their download may outlast the contact's patience.
 	choked := a.env.Uptime()-c.heardAt < contactLinger && a.feed.Choked(c.link, min(ours, theirs), max(ours, theirs))
-	if c.swapped = true; ours < theirs && (!choked || !a.feed.Downloading()) {
+	if c.swapped = true; (ours < theirs || errors.Is(c.objection, trust.ErrUnproved)) && (!choked || !a.feed.Downloading()) {
 		a.feed.AskProof(c.link, slot)
 	} else if ours > theirs && !choked && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent/store"
 )
 
 // evidenceKeeper is the feed's view of a machine that may know more than its whole head.
@@ -14,7 +15,7 @@ type evidenceKeeper struct{ *Agent }
 // Needs lists the machine itself, those that wait to be peers, the live and the answered ones, and those that wait to read.
 func (a evidenceKeeper) Needs() []uint32 {
 	slots := append([]uint32{a.ownSlot()}, a.undecided()...)
-	if !a.inStep() {
+	if !a.inStep() || a.peers.HeldBack() {
 		for p := range a.peers.All() {
 			slots = append(slots, p.Credential.Slot)
 		}
@@ -38,8 +39,8 @@ func (a evidenceKeeper) undecided() (slots []uint32) {
 	return append(slots, a.meetings.Awaited()...)
 }
 
-func (a evidenceKeeper) AwaitsOwn() bool {
-	return a.ready() != nil || a.await.wanted > a.head.At(a.ownSlot()).Height()
+func (a evidenceKeeper) AwaitsHead() bool {
+	return a.ready() != nil || a.peers.HeldBack() || a.await.wanted > a.head.At(a.ownSlot()).Height()
 }
 
 // inStep reports whether the machine follows the log, and any evidence that it has is only a little ahead. A contact has then shown it one page.
@@ -48,7 +49,7 @@ func (a *Agent) inStep() bool { return a.relay != nil && a.relay.WasLevel() && a
 
 // knowsLately reports whether the machine may judge a slot without first asking for its newest page.
 func (a *Agent) knowsLately(slot uint32) bool {
-	return a.head.Known.Knows(slot) || a.feed.Renewed(slot) || a.inStep() && a.head.Entry(slot).Occupied()
+	return a.head.Known.Knows(slot) || a.feed.Renewed(slot) || a.inStep() && a.head.Entry(slot).Occupied() && a.gateView().Proves(slot)
 }
 
 func (a evidenceKeeper) Stored() *trust.Sight { return a.head }
@@ -60,7 +61,7 @@ func (a evidenceKeeper) Accepts(height uint64, newest *trust.Trail) bool {
 
 // Proved stores all the evidence anew. Unless the machine waits for that, one write follows all the proofs that have been read.
 func (a evidenceKeeper) Proved(sight *trust.Sight) {
-	awaited := a.AwaitsOwn()
+	awaited := a.AwaitsHead()
 	a.chain.Lead(sight)
 	a.enforceHead(nil)
 	if awaited {
@@ -71,8 +72,30 @@ func (a evidenceKeeper) Proved(sight *trust.Sight) {
 	a.guard.Review()
 }
 
+// headMoved follows the gate. A checkpoint above the whole head becomes the floor, which no restart lowers.
+func (a *Agent) headMoved(head *trust.Sight) {
+	if owed := a.kept.journal.Owed(); !head.Known.Whole() && owed.Height < head.Height() {
+		a.kept.journal.Owe(store.Owed{Unknown: owed.Unknown, Height: head.Height()})
+		a.setFloor()
+	}
+}
+
+// reported returns the head by which a restart would judge, or nil if none is durable.
+func (a *Agent) reported() *trust.Sight {
+	stored := a.Stored()
+	if stored != nil && a.storedAhead != nil && a.storedAhead.Height() > stored.Height() {
+		return a.storedAhead
+	}
+	return stored
+}
+
 // tellStored follows each write.
 func (a *Agent) tellStored() {
+	if head := a.peers.Head(); head.Known.Whole() {
+		a.storedAhead = nil
+	} else if a.kept.journal.Saved() && a.chain.Proved().Height() >= head.Height() {
+		a.storedAhead = head
+	}
 	if tell, proved := a.cfg.Observer.Evidence, a.chain.Proved(); tell != nil && a.Stored() != nil && proved != a.toldStored && !proved.Known.Whole() {
 		a.toldStored = proved
 		tell(proved, true)

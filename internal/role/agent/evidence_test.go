@@ -90,7 +90,7 @@ func (m *machine) empty() {
 
 // knowsHead reports whether a machine has the newest checkpoint, and whole whether it has all of its roster.
 func (m *machine) knowsHead() bool { return m.Head().Head() == m.fleet.net.State.Head() }
-func (m *machine) whole() bool     { return m.atHead() && m.State().Head() == m.fleet.net.State.Head() }
+func (m *machine) whole() bool     { return m.atHead() }
 
 func TestAnEmptyMachineTalksAndEnforcesBeforeItHasARoster(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
@@ -104,7 +104,7 @@ func TestAnEmptyMachineTalksAndEnforcesBeforeItHasARoster(t *testing.T) {
 	f.talk(m, revoked)
 	f.commit(f.net.Revoke(0, revoked.keys))
 	f.await(2*time.Second, "the revocation", func() bool { return m.knowsHead() && len(m.Status().Peers) == 2 })
-	if last := told[len(told)-1]; m.State().Height() != 0 || last.Head.Height() != 0 || m.Status().Head.Height != 0 {
+	if last := told[len(told)-1]; m.State().Height() != 0 || last.Head.Height() != 0 || m.Status().Head.Height < revoked.Status().Credential.Admitted {
 		t.Fatalf("it has a roster at height %d, and tells %+v", m.State().Height(), last)
 	}
 	f.drop = nil
@@ -261,7 +261,7 @@ func TestTwoMachinesWithCredentialsNewerThanTheirHeadsNeedNoThird(t *testing.T) 
 		}
 		m.node.PowerOff()
 	}
-	for _, pair := range [][2]*machine{{a, b}, {old, a}} {
+	for _, pair := range [][2]*machine{{old, a}, {a, b}} {
 		pair[0].node.Restart()
 		pair[1].node.Restart()
 		f.talk(pair[0], pair[1])

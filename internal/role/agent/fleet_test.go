@@ -255,7 +255,7 @@ func (m *machine) is(standing agent.Standing) bool {
 }
 
 func (m *machine) atHead() bool {
-	return m.is(agent.StandingMember) && m.Status().Head == m.fleet.net.State.Head()
+	return m.is(agent.StandingMember) && m.Status().Head == m.fleet.net.State.Head() && m.State().Head() == m.Status().Head
 }
 
 func (f *fleet) commit(updates ...trust.Update) {

@@ -10,12 +10,13 @@ import (
 	"meshlock/internal/sim"
 )
 
-func TestOneCallersProofHoldsUpNoOtherCaller(t *testing.T) {
+func TestAfterOneCallersProofAnotherWaitsOnlyForItsOwn(t *testing.T) {
 	f := newWideFleet(t, 5, 4, 5)
 	callee, rotated, other := f.machines[1], f.machines[2], f.machines[3]
+	calling := rotated
 	f.starve(callee, func(from *sim.Node, m wire.Message) bool {
 		_, front := m.(*wire.Front)
-		return front && (from != rotated.node || !callee.Head().Known.Whole())
+		return front && from != calling.node
 	})
 	for range 20 {
 		f.commit(f.net.Rotate(f.beside[3]))
@@ -25,6 +26,7 @@ func TestOneCallersProofHoldsUpNoOtherCaller(t *testing.T) {
 	if callee.Head().Known.Knows(other.slot()) {
 		t.Fatal("the callee has the page already")
 	}
+	calling = other
 	began := f.world.Elapsed()
 	must(f.reach(other, callee.Status().Address))
 	if took := f.world.Elapsed() - began; took > 500*time.Millisecond {

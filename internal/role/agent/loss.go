@@ -150,7 +150,7 @@ func (w *lossWait) end() {
 	a := w.agent
 	w.stopAsking()
 	a.undecided, w.confirmed = nil, 0
-	a.kept.journal.Owe(store.Owed{Height: a.State().Height()})
+	a.kept.journal.Owe(store.Owed{Height: a.peers.Head().Height()})
 	a.setFloor()
 }
 

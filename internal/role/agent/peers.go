@@ -21,7 +21,7 @@ func (a *Agent) newGate() *gate.Gate {
 			o.PeerAdded(peer, head)
 		}
 	}
-	return gate.New(gate.Config{Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: added, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met})
+	return gate.New(gate.Config{Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: added, Moved: a.headMoved, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met})
 }
 
 // enforceBlocks takes up a new head. Applied is the blocks since the last, if they are known.

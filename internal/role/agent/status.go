@@ -87,7 +87,7 @@ type Status struct {
 	// KeyMade is the log's time when the node key came into use, if known.
 	KeyMade time.Time
 
-	// Head is the durable head, or zero after a start on a disk that cannot sync.
+	// Head is the durable head by which it judges, or zero after a start on a disk that cannot sync.
 	Head trust.Head
 	// Epoch is the newest that the disk proves, which may be above the head.
 	Epoch    uint32
@@ -142,7 +142,7 @@ func (a *Agent) Status() Status {
 	for p := range a.peers.All() {
 		s.Peers = append(s.Peers, p.Peer)
 	}
-	if stored := a.Stored(); stored != nil {
+	if stored := a.reported(); stored != nil {
 		s.Head, s.Epoch, s.Machines = stored.Head(), a.chain.Proved().Authority().Epoch, stored.Summary.Machines
 	}
 	if a.feed != nil {

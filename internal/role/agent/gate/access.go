@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
@@ -13,7 +12,7 @@ import (
 // errTermsUnproved keeps a pair apart for as long as the view cannot tell what the rules allow it. That resets no connection.
 var errTermsUnproved = fmt.Errorf("%w, which the access rules need", ErrUnproved)
 
-// A ruleCache holds the rules that were decoded last, the oldest first. While a machine catches up, its pairs may be judged by several.
+// A ruleCache holds the rules that were decoded last, the oldest first. While a machine catches up, it compares several.
 type ruleCache []decodedRules
 
 type decodedRules struct {
@@ -45,22 +44,33 @@ func (c *ruleCache) of(settings *trust.Settings) *rules.Set {
 // Show gives the gate the machine's own credential, which the access rules need. It comes before any peer.
 func (g *Gate) Show(own *trust.Credential) { g.own = own }
 
-// Terms returns what decides the traffic between this machine and a member at a view. The rules apply while the lock is off too.
+// Terms returns what decides the traffic between this machine and a member at the gate's head. The rules apply while the lock is off too.
 func (g *Gate) Terms(v View, peer *trust.Credential) (tunnel.Terms, error) {
+	g.keepUp(v)
+	return g.rulesAt(v, g.head, peer)
+}
+
+// termsAt returns the terms of a peer that the view passes, if a checkpoint alone lets it in too.
+func (g *Gate) termsAt(v View, at *trust.Sight, p *Live) (tunnel.Terms, error) {
+	if p.Pass.ground != listed && !v.passesAt(at, p.Credential) {
+		return tunnel.Terms{}, ErrUnproved
+	}
+	return g.rulesAt(v, at, p.Credential)
+}
+
+func (g *Gate) rulesAt(v View, at *trust.Sight, peer *trust.Credential) (tunnel.Terms, error) {
+	set := g.rules.of(at.Settings())
 	switch {
-	case g.rules.of(v.Head.Settings()) == nil && g.rules.of(v.Head.Whole().Settings()) == nil:
+	case at.Height() < v.Floor && (set != nil || g.rules.of(v.Head.Settings()) != nil): // the machine may have enforced later rules or tags than these
+		return tunnel.Terms{}, errTermsUnproved
+	case set == nil:
 		return tunnel.Terms{}, nil
 	case g.own == nil:
 		return tunnel.Terms{}, ErrNotReady
 	}
-	at, ofOwn, ofPeer := v.Head.PairAt(g.own.Target(), peer.Target())
-	set := g.rules.of(at.Settings())
-	switch {
-	case at.Height() < v.Floor: // the machine may have enforced later rules or tags than these
-		return tunnel.Terms{}, errTermsUnproved
-	case set == nil:
-		return tunnel.Terms{}, nil
-	case set.Mode == rules.Enforce && (!v.knowsAt(at, g.own, ofOwn) || !v.knowsAt(at, peer, ofPeer)):
+	ofOwn, knowsOwn := at.BindingOf(g.own)
+	ofPeer, knowsPeer := at.BindingOf(peer)
+	if set.Mode == rules.Enforce && (!knowsOwn || !knowsPeer) {
 		return tunnel.Terms{}, errTermsUnproved
 	}
 	return tunnel.Terms{
@@ -70,22 +80,12 @@ func (g *Gate) Terms(v View, peer *trust.Credential) (tunnel.Terms, error) {
 	}, nil
 }
 
-// knowsAt reports whether a machine's binding and depot count under a checkpoint's rules, although a later page may have proved them.
-// Approvers may have allowed a later tag or move only because they narrowed the rules too. A machine that
-// joined since then counts if its signers could already grant its tags.
-func (v View) knowsAt(at *trust.Sight, k *trust.Credential, b roster.Binding) bool {
-	switch {
-	case b.Amended > at.Height():
-		return false
-	case k.Admitted > at.Height():
-		return b.Tags == "" || !k.RestsOnAny(func(id trust.SignerID) bool {
-			return (id == k.Voucher || at.Authority().HandOver(id) == nil) && at.Settings().CheckGrant(id, b.Tags) != nil
-		})
-	case b.Amended == 0 && v.Head.Known.Whole():
-		return true
+// sameEffect reports whether two terms let the same packets pass.
+func sameEffect(a, b tunnel.Terms) bool {
+	if a == b || a.Rules == nil || b.Rules == nil {
+		return a == b
 	}
-	entry := at.Entry(k.Slot)
-	return entry.Binding.Identity != b.Identity || entry.Depot == trust.DepotOf(k.Depot)
+	return a.Access().Equal(b.Access())
 }
 
 // Terms returns those by which the tunnel judges the peer's packets.
@@ -108,15 +108,15 @@ func isSettled(v View) bool { return v.Head.Known.Whole() && !v.Denials.HasRemov
 // New rules alone cost no look at the roster.
 func (g *Gate) reviewTerms(v View, peers []*Live) {
 	set := g.rules.of(v.Head.Settings())
-	sameMachines := set != nil && len(peers) > 0 && g.keepsMachines(v)
+	sameMachines := set != nil && g.head == v.Head && len(peers) > 0 && g.keepsMachines(v)
 	termsOf := func(p *Live) (tunnel.Terms, error) {
 		if sameMachines && p.terms.Rules != nil {
 			return tunnel.Terms{Rules: set, Own: p.terms.Own, Peer: p.terms.Peer}, nil
 		}
-		return g.Terms(v, p.Credential)
+		return g.termsAt(v, g.head, p)
 	}
 	g.settled = nil
-	if isSettled(v) {
+	if isSettled(v) && g.head == v.Head {
 		g.settled = v.Head
 	}
 	var changed []tunnel.Peer

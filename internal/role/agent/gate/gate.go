@@ -1,10 +1,11 @@
 // Package gate decides whom a machine exchanges traffic with, and owns the tunnel's peers. No other code adds or removes one.
 //
 // A [View] gives the verdict on one credential. A [Gate] holds the peers that have passed, and keeps one invariant:
-// after each review, every peer in the tunnel passes at the machine's view.
+// after each review, every peer in the tunnel passes at the machine's view, and at the gate's head.
 //
 //	view.go    the verdict
 //	gate.go    the live peers
+//	head.go    the one head by which every pair is judged
 //	review.go  which peers a new denial or head may affect
 //	access.go  the access rules and tags that apply to each peer
 //	nextkey.go peers that change their keys without a new contact
@@ -78,6 +79,8 @@ type Config struct {
 	// Added comes before any packet of a peer can pass, and Removed after the last.
 	Added   func(peer Peer, head *trust.Sight)
 	Removed func(peer Peer, cause error)
+	// Moved tells of each higher head, before a packet passes by it.
+	Moved func(head *trust.Sight)
 	// Parted tells that connections with some mesh addresses must end. Met is the peers of an earlier run.
 	Parted func(netip.Prefix)
 	Met    []*trust.Credential
@@ -85,12 +88,14 @@ type Config struct {
 
 // A Gate holds a machine's peers. Its methods belong to the machine's callbacks.
 type Gate struct {
-	config Config
-	live   []*Live // by slot
-	byHost map[roster.Host]*Live
-	former formerPeers
-	own    *trust.Credential
-	rules  ruleCache
+	config   Config
+	live     []*Live // by slot
+	byHost   map[roster.Host]*Live
+	former   formerPeers
+	own      *trust.Credential
+	rules    ruleCache
+	head     *trust.Sight
+	heldBack bool
 	// settled is the head of the last review, if that alone gave every peer's tags.
 	settled *trust.Sight
 	// reviewed is the view of the last review.
@@ -140,11 +145,12 @@ func (g *Gate) Add(v View, p *Live, route func() error) error {
 	if _, err := v.Rejudge(p.Credential, p.Pass); err != nil {
 		return err
 	}
-	terms, err := g.Terms(v, p.Credential)
+	moved, err := g.admit(v, p)
 	if err != nil {
 		return err
+	} else if moved {
+		g.Review(v, Scope{}, g.own)
 	}
-	p.terms = terms
 	slot := p.Credential.Slot
 	if old := g.At(slot); old != nil && *old.Credential != *p.Credential {
 		g.Remove(slot, ErrReplaced)
@@ -167,7 +173,7 @@ func (g *Gate) put(v View, p *Live, route func() error) error {
 	}
 	g.byHost[p.Credential.Host()] = p
 	if tell := g.config.Added; tell != nil {
-		tell(p.Peer, cmp.Or(v.Head.Showing(p.Credential), v.Head.At(slot)))
+		tell(p.Peer, g.head)
 	}
 	var err error
 	if route != nil {

@@ -17,6 +17,7 @@ import (
 // A laggard gets no blocks, and only the pages that a liar chooses to show it. At its whole head, machines with tags may call each other.
 type laggard struct {
 	*trusttest.Network
+	*gate.Gate
 	machines []*trusttest.Machine
 	view     gate.View
 	own      *trust.Credential
@@ -30,46 +31,69 @@ func newLaggard() *laggard {
 	l.Commit(l.SetRules([]trust.Tag{{Name: "staff", Granters: []trust.SignerID{0}}}, enforcing(rules.Rule{Name: "all", Ports: rules.Everything()})))
 	l.Commit(l.Amend(0, l.Retag(l.machines[0], trust.TagSet(staff))))
 	l.Commit(l.Amend(0, l.Retag(l.machines[1], trust.TagSet(staff))))
-	l.view = viewOf(l.Network)
 	l.own = l.Credential(l.machines[0])
+	l.start(viewOf(l.Network))
 	return l
 }
 
+// start keeps each head of the gate as the floor, as an agent does.
+func (l *laggard) start(v gate.View) {
+	l.view = v
+	l.Gate = gate.New(gate.Config{Tunnel: new(lastPeer), Release: func(uint32) {}, Moved: func(head *trust.Sight) { l.view.Floor = max(l.view.Floor, head.Height()) }})
+	l.Show(l.own)
+	l.see(v.Head)
+}
+
+func (l *laggard) see(sight *trust.Sight) {
+	l.view.Head = sight
+	l.Review(l.view, gate.Scope{}, l.own)
+}
+
 func (l *laggard) learnPageOf(slot uint32) {
-	l.view.Head = trusttest.Must(l.view.Head.Learn(l.Verifier, l.State.Prove(slot, l.view.Head.Height())))
+	l.see(trusttest.Must(l.view.Head.Learn(l.Verifier, l.State.Prove(slot, l.view.Head.Height()))))
 }
 
 // restart builds the sight again from what a store keeps of it.
 func (l *laggard) restart() {
-	stored := l.view.Head.EvidenceBeyond(l.view.Head.Whole())
-	l.view.Head = l.view.Head.Whole()
+	v, stored := l.view, l.view.Head.EvidenceBeyond(l.view.Head.Whole())
+	v.Head = v.Head.Whole()
 	for i := range stored {
-		l.view.Head = trusttest.Must(l.view.Head.Learn(l.Verifier, &stored[i]))
+		v.Head = trusttest.Must(v.Head.Learn(l.Verifier, &stored[i]))
 	}
+	l.start(v)
 }
 
-func (l *laggard) takesCallsFrom(m *trusttest.Machine) bool { return len(l.accessWith(m).In) > 0 }
-
-func (l *laggard) accessWith(m *trusttest.Machine) *rules.Access {
-	told, peer := new(lastPeer), l.Credential(m)
-	g := gate.New(gate.Config{Tunnel: told, Release: func(uint32) {}})
-	g.Show(l.own)
-	err := g.Add(l.view, &gate.Live{Peer: gate.Peer{Credential: peer}, Pass: trusttest.Must(l.view.Judge(peer))}, nil)
-	if errors.Is(err, gate.ErrUnproved) {
-		return new(rules.Access)
+// call returns the access of a caller, which becomes a live peer, or nil if it must wait.
+func (l *laggard) call(k *trust.Credential) *rules.Access {
+	pass, err := l.view.Judge(k)
+	if err == nil {
+		err = l.Add(l.view, &gate.Live{Peer: gate.Peer{Credential: k}, Pass: pass}, nil)
 	}
-	return trusttest.Must(told, err).Terms.Access()
+	if errors.Is(err, gate.ErrUnproved) {
+		return nil
+	}
+	return trusttest.Must(l.At(k.Slot), err).Terms().Access()
+}
+
+func (l *laggard) takesCallsFrom(m *trusttest.Machine) bool {
+	access := l.call(l.Credential(m))
+	return access != nil && len(access.In) > 0
+}
+
+func (l *laggard) mayCall(m *trusttest.Machine) bool {
+	access := l.call(l.Credential(m))
+	return access != nil && len(access.Out) > 0
 }
 
 func TestP7ALaterCheckpointBringsNoEarlierRulesBack(t *testing.T) {
 	l := newLaggard()
 	l.Commit(l.Rotate(l.machines[2]), l.Set(func(s *trust.Settings) { s.SetAccess(enforcing()) }))
-	l.learnPageOf(roster.PageSlots)
+	l.learnPageOf(0)
 	if l.takesCallsFrom(l.machines[1]) {
 		t.Fatal("the checkpoint's rules never applied")
 	}
 	for i := range 3 {
-		l.Commit(l.Amend(0, l.Retag(l.machines[roster.PageSlots+i], trust.TagSet(staff))))
+		l.Commit(l.Rotate(l.machines[2]), l.Amend(0, l.Retag(l.machines[roster.PageSlots+i], trust.TagSet(staff))))
 		l.learnPageOf(roster.PageSlots)
 		if l.takesCallsFrom(l.machines[1]) {
 			t.Fatal("a change of another machine's tags has brought the earlier rules back")
@@ -85,20 +109,40 @@ func TestP7ALaterCheckpointBringsNoEarlierRulesBack(t *testing.T) {
 	}
 }
 
+// stale-3: whichever rules the machine says that it goes by, those decide for a caller whose page is withheld.
+func TestP7TheRulesThatAMachineReportsDecideForEveryPair(t *testing.T) {
+	l := newLaggard()
+	near, far := l.machines[1], l.machines[roster.PageSlots]
+	l.Commit(l.Amend(0, l.Retag(far, trust.TagSet(staff))))
+	l.start(viewOf(l.Network))
+	l.Commit(l.Amend(0, l.Retag(l.machines[roster.PageSlots+1], trust.TagSet(staff))))
+	l.Commit(l.Set(func(s *trust.Settings) { s.SetAccess(enforcing()) }))
+	l.learnPageOf(0)
+	reportsRules := func() bool { return len(trusttest.Must(l.Terms(l.view, l.own)).Rules.Rules) > 0 }
+	if !l.takesCallsFrom(far) || !l.takesCallsFrom(near) || !reportsRules() {
+		t.Error("a checkpoint that lacks a live peer's page has taken force")
+	}
+	l.restart()
+	if l.takesCallsFrom(near) || l.takesCallsFrom(far) || reportsRules() {
+		t.Error("the checkpoint decides for one pair, and not for the other")
+	}
+}
+
 func TestP7AMachineThatHasLostAHeadWaitsForItsOwnTags(t *testing.T) {
 	l := newLaggard()
 	peer := l.machines[roster.PageSlots]
 	l.Commit(l.Amend(0, l.Retag(peer, trust.TagSet(staff))))
-	l.view = viewOf(l.Network)
+	v := viewOf(l.Network)
 	l.Commit(l.Amend(0, l.Retag(l.machines[0], "")))
-	l.view.Floor = l.State.Height()
+	v.Floor = l.State.Height()
+	l.start(v)
 	l.learnPageOf(roster.PageSlots)
-	if len(l.accessWith(peer).Out) > 0 {
+	if l.mayCall(peer) {
 		t.Error("the peer's page alone brings back the tag that the machine had lost")
 	}
 	l.learnPageOf(0)
-	if access := l.accessWith(peer); len(access.Out) > 0 || len(access.In) == 0 {
-		t.Errorf("with both pages the access is %+v", access)
+	if l.mayCall(peer) || !l.takesCallsFrom(peer) {
+		t.Errorf("with both pages the access is %+v", l.call(l.Credential(peer)))
 	}
 }
 
@@ -108,16 +152,16 @@ func TestP7EarlierRulesDoNotMeetALaterDepot(t *testing.T) {
 	l.Commit(l.Set(func(s *trust.Settings) {
 		s.SetAccess(enforcing(rules.Rule{Name: "south", To: rules.Selector{Depots: []string{"south"}}, Ports: rules.Everything()}))
 	}))
-	l.view = viewOf(l.Network)
-	l.Commit(l.Set(func(s *trust.Settings) { s.SetAccess(enforcing()) }))
+	l.start(viewOf(l.Network))
+	l.Commit(l.Rotate(l.machines[2]), l.Set(func(s *trust.Settings) { s.SetAccess(enforcing()) }))
 	l.Commit(l.Amendment(l.Relabel(peer, "", "south")))
 	l.learnPageOf(roster.PageSlots)
-	if len(l.accessWith(peer).Out) > 0 {
+	if l.mayCall(peer) {
 		t.Error("the machine may call a peer that no head lets it call")
 	}
 }
 
-func TestA2EarlierRulesGiveANewcomerOnlyWhatItsSignerCouldThenGrant(t *testing.T) {
+func TestA2EarlierRulesGiveANewcomerNothing(t *testing.T) {
 	l := newLaggard()
 	l.Commit(l.Set(func(s *trust.Settings) {
 		s.Tags = []trust.Tag{{Name: "staff", Granters: []trust.SignerID{0, 1}}, {Name: "guest", Granters: []trust.SignerID{1}}}
@@ -128,23 +172,21 @@ func TestA2EarlierRulesGiveANewcomerOnlyWhatItsSignerCouldThenGrant(t *testing.T
 		what   string
 		signer trust.SignerID
 		tag    trust.TagID
-		want   bool
 	}{
-		{"a tag that did not exist", 1, guest, false},
-		{"a tag that its signer could not grant", 1, staff, false},
-		{"a tag that its signer could grant", 0, staff, true},
+		{"a tag that did not exist", 1, guest},
+		{"a tag that its signer could not grant", 1, staff},
+		{"a tag that its signer could grant", 0, staff},
 	} {
 		newcomer := l.NewMachine("south")
 		l.Commit(l.AdmitTagged(c.signer, trust.TagSet(c.tag), newcomer))
-		l.learnPageOf(l.Credential(newcomer).Slot)
-		if got := l.takesCallsFrom(newcomer); got != c.want {
-			t.Errorf("a newcomer with %s: access is %v, want %v", c.what, got, c.want)
+		if l.learnPageOf(l.Credential(newcomer).Slot); l.takesCallsFrom(newcomer) {
+			t.Errorf("a newcomer with %s has access", c.what)
 		}
 	}
 }
 
 // The liar shows any true checkpoints, pages and whole heads, in any order, and the machine may restart from what it stores.
-func TestP7AccessIsNeverWiderThanAtOneTrueHeadAndNeverGoesBack(t *testing.T) {
+func TestP7EveryPairHasTheAccessOfTheGatesHeadWhichNeverGoesBack(t *testing.T) {
 	if fault := misleadLaggards(false); fault != nil {
 		t.Error(fault)
 	}
@@ -156,14 +198,13 @@ func TestP7ALaggardSeesThatATagWasTakenOffAndGivenBack(t *testing.T) {
 	}
 }
 
-// changeAtRandom changes rules and tags, and returns each head with the access to a peer there.
-func (l *laggard) changeAtRandom(random *rand.Rand, peer *trusttest.Machine, tagsComeBack bool) (heads []*trust.State, truth []*rules.Access) {
-	heads, truth = []*trust.State{l.State}, []*rules.Access{l.accessWith(peer)}
+// changeAtRandom changes rules and the tags of some machines, and returns each head.
+func (l *laggard) changeAtRandom(random *rand.Rand, tagged []*trusttest.Machine, tagsComeBack bool) (heads []*trust.State) {
+	heads = []*trust.State{l.State}
 	for port := range uint16(16) {
-		if retagged := random.IntN(6); retagged < 3 && port > 0 {
-			m := []*trusttest.Machine{l.machines[0], peer, l.machines[2*roster.PageSlots]}[retagged]
-			k, tag := l.Credential(m), guest
-			if tagsComeBack && l.State.Entry(k.Slot).Binding.Tags == trust.TagSet(guest) {
+		if retagged := random.IntN(6); retagged < len(tagged) && port > 0 {
+			m, tag := tagged[retagged], guest
+			if tagsComeBack && l.TagsOf(m) == trust.TagSet(guest) {
 				tag = staff
 			}
 			if l.TagsOf(m) == trust.TagSet(tag) {
@@ -173,44 +214,66 @@ func (l *laggard) changeAtRandom(random *rand.Rand, peer *trusttest.Machine, tag
 		} else {
 			l.Commit(l.Rotate(l.machines[random.IntN(3)*roster.PageSlots+1]), l.SetRules([]trust.Tag{{Name: "staff"}, {Name: "guest"}}, portForEachPair(4*port)))
 		}
-		l.view.Head = &l.State.Sight
-		heads, truth = append(heads, l.State), append(truth, l.accessWith(peer))
+		heads = append(heads, l.State)
 	}
-	return heads, truth
+	return heads
 }
 
-// misleadLaggards returns the first access that is too wide. In its histories, a tag that a machine has lost may come back only if asked.
+// accessAt works out from a whole head what its rules allow between two machines.
+func accessAt(head *trust.State, own, peer *trust.Credential) *rules.Access {
+	machine := func(k *trust.Credential) rules.Machine {
+		return rules.Machine{Tags: head.Entry(k.Slot).Binding.Tags, Depot: k.Depot}
+	}
+	return trusttest.Must(rules.Decode(head.Settings().Tags, head.Settings().Access())).Access(machine(own), machine(peer))
+}
+
+// misleadLaggards returns the first breach. In its histories, a tag that a machine has lost may come back only if asked.
 func misleadLaggards(tagsComeBack bool) error {
 	for seed := range uint64(6) {
 		l, random := newLaggard(), rand.New(rand.NewPCG(seed, 0))
-		peer := l.machines[roster.PageSlots]
-		heads, truth := l.changeAtRandom(random, peer, tagsComeBack)
+		first, tagged := l.view, []*trusttest.Machine{l.machines[0], l.machines[roster.PageSlots], l.machines[2*roster.PageSlots]}
+		heads := l.changeAtRandom(random, tagged, tagsComeBack)
 		for round := range 100 {
-			whole, reached := 0, 0
-			l.view.Head = &heads[0].Sight
+			l.start(first)
 			for step := range 12 {
-				shown := random.IntN(min(2*step+2, len(heads)))
-				switch sight := l.view.Head; random.IntN(8) {
-				case 0:
-					whole = max(whole, shown)
-					l.view.Head = sight.Over(heads[whole])
-				case 1:
-					l.restart()
-				default:
-					next, err := sight.Learn(l.Verifier, heads[shown].Prove(random.Uint32N(3)*roster.PageSlots, 0))
-					if !errors.Is(err, trust.ErrWrongEpoch) { // a trail keeps only recent epochs, and takes no page from the others
-						l.view.Head = trusttest.Must(next, err)
-					}
+				if err := l.mislead(random, heads, heads[random.IntN(min(2*step+2, len(heads)))], l.Credential(tagged[1+random.IntN(2)])); err != nil {
+					return fmt.Errorf("seed %d, round %d, step %d: %w", seed, round, step, err)
 				}
-				reached = max(reached, whole)
-				access := l.accessWith(peer)
-				ahead := slices.IndexFunc(truth[reached:], access.Equal)
-				provedApart := l.view.Head.At(0) != l.view.Head.At(roster.PageSlots) // then the pair may have to wait
-				if ahead < 0 && (!provedApart || !access.Equal(new(rules.Access))) {
-					return fmt.Errorf("seed %d, round %d, step %d: no head from number %d on allows %v", seed, round, step, reached, access)
-				}
-				reached += max(ahead, 0)
 			}
+		}
+	}
+	return nil
+}
+
+func (l *laggard) mislead(random *rand.Rand, heads []*trust.State, shown *trust.State, caller *trust.Credential) error {
+	sight, reached, live := l.view.Head, l.Gate.Head().Height(), l.Len()
+	switch random.IntN(8) {
+	case 0:
+		if shown.Height() > sight.Whole().Height() {
+			l.see(sight.Over(shown))
+		}
+	case 1:
+		l.restart()
+		live = 0
+	default:
+		next, err := sight.Learn(l.Verifier, shown.Prove(random.Uint32N(3)*roster.PageSlots, 0))
+		if !errors.Is(err, trust.ErrWrongEpoch) { // a trail keeps only recent epochs, and takes no page from the others
+			l.see(trusttest.Must(next, err))
+		}
+	}
+	if l.Len() < live {
+		return errors.New("a live peer was dropped")
+	}
+	if l.call(caller) == nil && l.Gate.Head().Known.Whole() {
+		return errors.New("a machine that goes by a whole head keeps a member waiting")
+	}
+	if height := l.Gate.Head().Height(); height < reached {
+		return fmt.Errorf("the head went back from %d to %d", reached, height)
+	}
+	head := heads[slices.IndexFunc(heads, func(h *trust.State) bool { return h.Height() == l.Gate.Head().Height() })]
+	for p := range l.All() {
+		if got, want := p.Terms().Access(), accessAt(head, l.own, p.Credential); !got.Equal(want) {
+			return fmt.Errorf("at height %d the access is %v, want %v", head.Height(), got, want)
 		}
 	}
 	return nil

@@ -40,7 +40,7 @@ func (g *Gate) changeOver(v View, old *Live) bool {
 	}
 	next := *old
 	next.Credential, next.Pass, next.next = &k, given, nil
-	if next.terms, err = g.Terms(v, &k); err != nil {
+	if _, err = g.admit(v, &next); err != nil { // the review that is under way follows any move
 		return false
 	}
 	g.config.Tunnel.(standByer).EndOldKey(old.Address())

@@ -58,6 +58,7 @@ func (g *Gate) Affected(v View, scope Scope) []uint32 {
 func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*trust.Credential) {
 	narrow := g.Affected(v, scope) != nil
 	g.reviewed = v
+	g.keepUp(v)
 	rejudge := func(p *Live) {
 		var err error
 		p.Pass, err = v.Rejudge(p.Credential, p.Pass)
@@ -77,6 +78,7 @@ func (g *Gate) Review(v View, scope Scope, own *trust.Credential) (denied []*tru
 		for _, p := range slices.Backward(g.live) {
 			rejudge(p)
 		}
+		g.follow(v, v.Head, g.live...)
 		g.reviewTerms(v, g.live)
 		g.former.review(v, g.former.slots(), own)
 		return denied
@@ -115,9 +117,12 @@ func (g *Gate) CarryOver(v View, revouched []trust.Credential) {
 		if old == nil || old.Credential.Revised() >= k.Revised() || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
 			continue
 		}
-		if given, err := v.Judge(k); err == nil {
-			next := *old
-			next.Credential, next.Pass = new(*k), given
+		given, err := v.Judge(k)
+		next := *old
+		if next.Credential, next.Pass = new(*k), given; err == nil {
+			_, err = g.admit(v, &next)
+		}
+		if err == nil {
 			if tell := g.config.Removed; tell != nil {
 				tell(old.Peer, errRevouched)
 			}

@@ -11,7 +11,7 @@ import (
 func TestA2AThiefsTagsEndBeforeItsRemovalIsSealedOrItsPagesHaveCome(t *testing.T) {
 	for _, sealed := range []bool{false, true} {
 		l := newLaggard()
-		removal := l.Remove(0, 1, l.State.Height()-1, true)
+		removal := l.Network.Remove(0, 1, l.State.Height()-1, true)
 		if !l.takesCallsFrom(l.machines[1]) {
 			t.Fatal("the tag never counted")
 		}
