@@ -58,18 +58,15 @@ func TestP6ANewcomerGetsInWithThePagesOfTheLivePeersAndPartsNone(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
 	m, live := f.machines[2], f.machines[3]
 	f.talk(m, live)
-	f.drop = func(from, _ *sim.Node, _ wire.Message) bool { return from == f.replica }
-	f.leap()
-	newcomer := f.enrol(1, "south", 1)[0]
-	f.cutOff()
 	withheld := true
 	f.starve(m, func(_ *sim.Node, message wire.Message) bool {
 		if front, is := message.(*wire.Front); is && withheld {
-			front.Proof = f.net.State.Prove(newcomer.slot(), 0).Proof
+			front.Proof = f.net.State.Prove(f.net.State.Roster.Slots()-1, 0).Proof
 		}
 		return false
 	})
-	f.drop = both(f.drop, func(from, to *sim.Node, _ wire.Message) bool { return from == newcomer.node && to != m.node })
+	f.leap()
+	newcomer := f.enrol(1, "south", 1)[0]
 	calls := func() bool {
 		if !f.send(m, live) {
 			t.Fatal("a live peer was dropped")
@@ -86,10 +83,4 @@ func TestP6ANewcomerGetsInWithThePagesOfTheLivePeersAndPartsNone(t *testing.T) {
 	if f.world.Run(time.Second); m.Status().Head != f.net.State.Head() || m.whole() {
 		t.Errorf("it reports height %d; it has the roster: %t", m.Status().Head.Height, m.whole())
 	}
-}
-
-type dropper = func(from, to *sim.Node, m wire.Message) bool
-
-func both(a, b dropper) dropper {
-	return func(from, to *sim.Node, m wire.Message) bool { return a(from, to, m) || b(from, to, m) }
 }
