@@ -296,7 +296,7 @@ func TestAHeadCountsOnlyWithItsRules(t *testing.T) {
 		expect(t, name+", in a jump", err, trust.ErrWrongState)
 	}
 	at := trusttest.Must(old.Learn(v, n.State.Prove(0, old.Height())))
-	if binding, _ := at.BindingOf(n.Credential(m)); at.Settings().Access() != last || binding.Tags != n.Tags("till") {
+	if binding, _ := at.BindingOf(n.State.StandIns()[0]); at.Settings().Access() != last || binding.Tags != n.Tags("till") {
 		t.Errorf("by evidence, %s has the tags %v and other rules", m.Application.Name, binding.Tags.Numbers())
 	}
 }

@@ -60,7 +60,7 @@ func (f *Feed) AskProof(link node.Link, slot uint32) {
 	case p == nil || f.owesFront(p):
 	case f.plan.Rank > 0 && f.hasParent() && f.crosses(p) && !f.leaps(p.Claim()) && f.Queued(link) && f.Downloading() && !p.triedPage:
 		f.SeekEntry(slot, p.Claim())
-	case f.config.Evidence.AwaitsHead():
+	case f.config.Evidence != nil && f.config.Evidence.AwaitsHead():
 		f.askForNeeds(p, true)
 	default:
 		f.askFor(p, []uint32{slot})

@@ -33,7 +33,7 @@ func (g *Gate) keepUp(v View) {
 			g.head = v.Head.Whole()
 		}
 	case next == g.head:
-	case next.Known.Whole() || g.head == nil || g.head.Height() < v.Floor, next.Height() == g.head.Height() && g.keepsAll(v, next):
+	case next.Known.Whole() || g.head == nil || g.head.Height() < v.Floor, next.Height() == g.head.Height() && g.judgesAll(v, next):
 		g.moveTo(next)
 	}
 	g.heldBack = g.heldBack && v.Head.Height() > g.head.Height()
@@ -50,10 +50,10 @@ func (g *Gate) moveTo(next *trust.Sight) {
 	}
 }
 
-// keepsAll reports whether every live peer passes at a checkpoint, but for those that the view shuts out anyway.
-func (g *Gate) keepsAll(v View, at *trust.Sight) bool {
+// judgesAll reports whether a checkpoint has the pages for every live peer, but for those that the view shuts out anyway.
+func (g *Gate) judgesAll(v View, at *trust.Sight) bool {
 	return !slices.ContainsFunc(g.live, func(p *Live) bool {
-		if _, err := g.termsAt(v, at, p); err == nil {
+		if _, err := g.rulesAt(v, at, p.Credential); err == nil && at.Known.Knows(p.Credential.Slot) {
 			return false
 		}
 		_, err := v.Rejudge(p.Credential, p.Pass)
@@ -61,7 +61,7 @@ func (g *Gate) keepsAll(v View, at *trust.Sight) bool {
 	})
 }
 
-// follow moves the head to a later checkpoint if that changes what one of some peers gets, and parts the machine from no live peer.
+// follow moves the head to a later checkpoint if that changes what one of some peers gets, and it can judge every live peer.
 func (g *Gate) follow(v View, to *trust.Sight, peers ...*Live) (moved bool) {
 	changes := func(p *Live) bool {
 		then, err := g.termsAt(v, to, p)
@@ -71,7 +71,7 @@ func (g *Gate) follow(v View, to *trust.Sight, peers ...*Live) (moved bool) {
 		now, err := g.termsAt(v, g.head, p)
 		return err != nil || !sameEffect(now, then)
 	}
-	if moved = to.Height() > g.head.Height() && slices.ContainsFunc(peers, changes) && g.keepsAll(v, to); moved {
+	if moved = to.Height() > g.head.Height() && slices.ContainsFunc(peers, changes) && g.judgesAll(v, to); moved {
 		g.moveTo(to)
 	}
 	return moved
