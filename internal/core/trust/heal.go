@@ -23,6 +23,13 @@ type Heal struct {
 	Votes []Vote
 }
 
+// HealOf returns a heal that comes from no branch. With it a quorum of signers finishes what approvers have asked for,
+// such as a denial that another change overtook. It has the name of that subject in the place of a rival head.
+func HealOf(subject Hash, ends []HealEnd) *Heal { return &Heal{Rival: Head{Hash: subject}, Ends: ends} }
+
+// HasSubject reports whether the heal is a HealOf.
+func (h *Heal) HasSubject() bool { return h.Final == nil && h.Rival.Height == 0 && h.Rival.Hash != Hash{} }
+
 // A HealEnd is a machine that the rival is stricter with than the log.
 type HealEnd struct {
 	Machine Ref

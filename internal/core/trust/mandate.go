@@ -2,6 +2,7 @@ package trust
 
 import (
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -274,12 +275,32 @@ func (g *Registry) Cancelled(signer SignerID, mandate Hash) bool {
 	return false
 }
 
+// ActsAtOnce reports whether an approved update shuts machines out, or recovers the log, before it is sealed. The authority is that of its approvers.
+func (u *Update) ActsAtOnce(a *Authority) bool {
+	return u.Kind == KindOrder || u.Change != nil && (u.Recovers() || u.Change.RemovesStolen(a))
+}
+
+// CanApproveWithout reports whether an authority has enough approvers beside some signers.
+func (a *Authority) CanApproveWithout(ids []SignerID) bool {
+	return len(slices.DeleteFunc(a.ActiveIDs(), func(id SignerID) bool { return slices.Contains(ids, id) })) >= a.Approvals()
+}
+
+// NeedsAny reports whether an update is the act of one of some suspected signers, or has too few approvals without them.
+// It is false of what ActsAtOnce, since leaving that unsealed would stop nothing, and where the others could approve nothing.
+func (u *Update) NeedsAny(a *Authority, suspects []SignerID) bool {
+	if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == KindHold || u.Kind == KindDenial {
+		return slices.Contains(suspects, u.Signer)
+	}
+	others := slices.DeleteFunc(slices.Clone(u.Approvals), func(v Vote) bool { return slices.Contains(suspects, v.Signer) })
+	return len(others) < min(len(u.Approvals), a.Approvals()) && !u.ActsAtOnce(a) && a.CanApproveWithout(suspects)
+}
+
 // CheckCancels returns ErrDiscarded if an update has too few approvals without those that were taken back.
 //
 // Machines enforce what shuts machines out as soon as it is complete, so no cancellation keeps that from its seal.
 // A recovery is exempt because servers that cross a gap may differ in the cancellations that they know.
 func (g *Registry) CheckCancels(a *Authority, u *Update) error {
-	if u.Kind == KindOrder || u.Change != nil && (u.Recovers() || u.Change.RemovesStolen(a)) {
+	if u.ActsAtOnce(a) {
 		return nil
 	}
 	standing, mandate := 0, u.Warrant.Hash()
