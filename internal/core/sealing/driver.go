@@ -85,6 +85,13 @@ func (d *Driver) Rejected() error {
 	return fmt.Errorf("signers refuse block %d: %q", d.ballot.height, d.phase.reason)
 }
 
+// Disputed reports whether a quorum has judged the block on offer, and some of it has called the block invalid.
+// They may be lying, and the rest may yet vote. But if the rest are down, only another block can be sealed.
+func (d *Driver) Disputed() bool {
+	return d.phase != nil && d.proposal != nil && d.phase.block == d.proposal && d.phase.request.Step == StepPrepare &&
+		d.weigh(Invalid) > 0 && d.weigh(Invalid)+d.weigh(Signed) >= d.ballot.Quorum()
+}
+
 // Propose sets the block to seal unless a lock turns up. It replaces any
 // earlier proposal, which costs a round and may come too late.
 func (d *Driver) Propose(block *trust.Block) *Call {
