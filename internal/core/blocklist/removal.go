@@ -95,9 +95,16 @@ func (l *List) HonouredTags(b roster.Binding) roster.Tags {
 	if b.Grants == "" {
 		return b.Tags
 	}
-	return l.head.Authority().HonouredTags(b).Without(b.Grants.Tags(func(g roster.Grant) bool {
-		return slices.ContainsFunc(l.removals, func(r removal) bool { return r.ousts(l, l.whole, trust.SignerID(g.Giver)).EndsGrant(g) })
-	}))
+	tags := l.head.Authority().HonouredTags(b)
+	for _, r := range l.removals {
+		tags = tags.Without(r.endsTags(l, b))
+	}
+	return tags
+}
+
+// endsTags returns those of a binding that the removal's stolen keys gave after their cut-offs.
+func (r removal) endsTags(l *List, b roster.Binding) roster.Tags {
+	return b.Grants.Tags(func(g roster.Grant) bool { return r.ousts(l, l.whole, trust.SignerID(g.Giver)).EndsGrant(g) })
 }
 
 // Stolen reports whether a removal in force takes a key for stolen, and the whole head has yet to.

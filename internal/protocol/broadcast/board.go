@@ -226,3 +226,13 @@ func (b *Board) RestoreDenials(denials []trust.Denial) {
 	b.enforce(nil)
 	b.Settle()
 }
+
+// TakeVerified enforces and stores denials that this node's role has verified, although the list would no longer take them.
+func (b *Board) TakeVerified(denials []trust.Denial) {
+	b.RestoreDenials(denials)
+	for _, d := range denials {
+		if b.denials.Enforces(d.ID()) {
+			b.keep(d, nil)
+		}
+	}
+}

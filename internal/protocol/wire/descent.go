@@ -66,6 +66,7 @@ type Ancestry struct{ Headers []trust.Header }
 func (m *Ancestry) Code(c *codec.Coder) { codec.List(c, &m.Headers, MaxAncestry) }
 
 // HealVote is the heal that a signer wants sealed next, with its own vote alone. It replaces that signer's last, and nil withdraws that.
+// A vote for a trust.HealOf some subject replaces only the last for that subject.
 type HealVote struct{ Heal *trust.Heal }
 
 // Code implements codec.Value.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -9,19 +10,34 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A healVote is the heal that a signer last voted for, and the statement that its verified vote signs.
+// A healVote is the heal that a signer has voted for, with the statement that its verified vote signs.
 type healVote struct {
 	heal      *trust.Heal
-	statement string
+	statement trust.Hash
+	// at is the healingPoint of the head for which the vote counts.
+	at string
 }
 
-// healVotes has each signer's. All replicas keep them, since any may come to lead.
-type healVotes map[trust.SignerID]healVote
+// healingPoint is the same for heads at which the same votes count.
+func healingPoint(head *trust.State) string {
+	return string(new(trust.Heal).Statement(head.Network, &head.Summary))
+}
 
-// receiveHealVote drops a vote that was given at another head. The signer repeats it every second.
+// maxHealVotes bounds those that a replica keeps of one signer. The largest proposal has fewer parts.
+const maxHealVotes = 400
+
+// healVotes has each signer's last vote for each subject, and under the zero hash its last for any other heal.
+// So a denial that only a few signers enforce holds no other heal up. All replicas keep the votes, since any may come to lead.
+type healVotes map[trust.SignerID]map[trust.Hash]healVote
+
+// receiveHealVote drops a vote that was given at another head. The signer repeats it.
 func (r *Replica) receiveHealVote(from trust.SignerID, m *wire.HealVote) {
-	delete(r.heals, from)
+	var subject trust.Hash
 	head, h := r.head(), m.Heal
+	if h != nil && h.HasSubject() {
+		subject = h.Rival.Hash
+	}
+	delete(r.heals[from], subject)
 	if h == nil || len(h.Votes) != 1 || h.Votes[0].Signer != from {
 		return
 	}
@@ -29,25 +45,29 @@ func (r *Replica) receiveHealVote(from trust.SignerID, m *wire.HealVote) {
 	if head.Authority().CheckVote(r.verifier, statement, h.Votes[0]) != nil {
 		return
 	}
-	if r.heals[from] = (healVote{h, string(statement)}); r.reign != nil {
+	if r.heals[from] == nil || len(r.heals[from]) >= maxHealVotes {
+		r.heals[from] = map[trust.Hash]healVote{}
+	}
+	if r.heals[from][subject] = (healVote{h, statement.Hash(), healingPoint(head)}); r.reign != nil {
 		r.reign.considerSoon()
 	}
 }
 
-// agreed returns the heal that a quorum has voted for and that may follow a head, or nil.
+// agreed returns a heal that a quorum has voted for and that may follow a head, or nil.
 func (votes healVotes) agreed(head *trust.State) *trust.Update {
-	authority, gathered, weights := head.Authority(), map[string][]trust.Vote{}, map[string]int{}
+	authority, gathered, weights := head.Authority(), map[trust.Hash][]trust.Vote{}, map[trust.Hash]int{}
 	for _, id := range slices.Sorted(maps.Keys(votes)) {
-		v := votes[id]
-		if authority.Weight(id) == 0 || v.statement != string(v.heal.Statement(head.Network, &head.Summary)) {
+		at := healingPoint(head)
+		if maps.DeleteFunc(votes[id], func(_ trust.Hash, v healVote) bool { return authority.Weight(id) == 0 || v.at != at }); len(votes[id]) == 0 {
 			delete(votes, id)
-			continue
 		}
-		gathered[v.statement] = append(gathered[v.statement], v.heal.Votes...)
-		if weights[v.statement] += authority.Weight(id); weights[v.statement] >= authority.Quorum() {
-			heal := *v.heal
-			heal.Votes = gathered[v.statement]
-			return &trust.Update{Kind: trust.KindHeal, Heal: &heal}
+		for _, v := range slices.SortedFunc(maps.Values(votes[id]), func(a, b healVote) int { return bytes.Compare(a.statement[:], b.statement[:]) }) {
+			gathered[v.statement] = append(gathered[v.statement], v.heal.Votes...)
+			if weights[v.statement] += authority.Weight(id); weights[v.statement] >= authority.Quorum() {
+				heal := *v.heal
+				heal.Votes = gathered[v.statement]
+				return &trust.Update{Kind: trust.KindHeal, Heal: &heal}
+			}
 		}
 	}
 	return nil

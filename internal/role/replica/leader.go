@@ -32,6 +32,7 @@ type reign struct {
 	pacer      node.Timer
 	posted     bool
 	rebuilding rebuilding
+	disputes   disputes
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
 	// carried counts those in which something was.
 	ignored, carried int
@@ -145,23 +146,9 @@ func (g *reign) tick() {
 	if g.ticks%ticksPerSecond == 0 && (g.owesSeal() || len(g.sealable().removals) > 0) { // both depend on which signers run
 		g.considerSoon()
 	}
-	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
-		g.env.Log().Warn("building the block again", "error", err)
-		g.refuseChange(err)
-		g.startHeight()
-	}
+	g.reviewRefusals()
 	g.rebuildForStarts()
 	g.tickBeacon()
-}
-
-// refuseChange ends the submission of a change that the signers have refused, so that other updates go on without it.
-// They judge a recovery or the end of a wait by the heads that they have been shown. Signers of 0.9.1 judge any change by their denials.
-func (g *reign) refuseChange(cause error) {
-	for i := range g.proposal.Entries {
-		if u := &g.proposal.Entries[i].Update; u.Change != nil && !u.Recovers() && g.pool.byHash[u.Hash()] != nil {
-			g.refuse([]refusal{{g.pool.byHash[u.Hash()], cause}})
-		}
-	}
 }
 
 // advanced follows each new head, from this leader's seal or from the feed.
@@ -233,7 +220,10 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: denials, waits: g.awaitsLearners, keptOut: g.ledger.KeptOut, builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{}}
+	k := packing{
+		head: g.head(), denials: denials, waits: g.waits, objection: g.objection(), keptOut: g.ledger.KeptOut,
+		builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{},
+	}
 	if !g.loading() {
 		k.builder.Recall(g.ledger.TagsOfName)
 	}
@@ -249,6 +239,10 @@ func (g *reign) build() {
 		g.propose(k.builder.Finish(g.date()))
 	} else if len(k.refused) > 0 {
 		g.refuse(k.refused)
+		g.considerSoon()
+	}
+	if g.disputes.makeWay {
+		g.disputes.makeWay = false
 		g.considerSoon()
 	}
 }

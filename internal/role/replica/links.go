@@ -53,6 +53,8 @@ type conn struct {
 	boot    uint64
 	dialled *target
 	running *wire.Running
+	// suspects are a signer's last wire.Suspects.
+	suspects []trust.SignerID
 	// health is its last word on itself, which came at healthAt. Until the first it is taken to be well.
 	health   wire.Health
 	healthAt time.Duration

@@ -16,6 +16,8 @@ type packing struct {
 	denials sealable
 	// waits reports a change that is to stay out of this block.
 	waits func(*submission) bool
+	// objection says why the leader's denials, or signers whose votes are needed, keep an update out.
+	objection func(*trust.Update) error
 	// keptOut is the ledger's KeptOut.
 	keptOut func(trust.Action) (uint64, error)
 	builder *trust.Builder
@@ -114,7 +116,7 @@ func (k *packing) take(s *submission) error {
 }
 
 func (k *packing) add(u *trust.Update) error {
-	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
+	if err := cmp.Or(u.CheckNewKeys(k.head.Authority()), k.objection(u)); err != nil {
 		return err
 	}
 	if height, err := k.keptOut(u.Action()); err != nil || height > 0 && u.Warrant.Nonce < ledger.NonceAfter(height) {

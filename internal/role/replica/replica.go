@@ -343,6 +343,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 	case *wire.HealVote:
 		r.receiveHealVote(from.signer, m)
 		return true
+	case *wire.Suspects:
+		from.suspects = m.Signers
+		return true
 	case *wire.Starting:
 		r.signerStarting(from, m)
 		return true

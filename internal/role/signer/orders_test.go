@@ -1,14 +1,12 @@
 package signer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/health"
 	"meshlock/internal/sim"
@@ -50,46 +48,6 @@ func setBudget(n uint32) Draft { return Draft{Edit: proposal.Edit{Budget: &n}} }
 func (s *testSigner) blockedOrGone(machine trust.Target) bool {
 	k := s.ledger.Directory().Target(machine)
 	return k == nil || s.state().Authority().Honours(k) != nil || s.Denials().Refuses(k) != nil
-}
-
-// The signers have committed to another change when the last approval comes, so the order or removal misses its epoch.
-func TestWhatMissesItsEpochStaysInForceUntilItIsRepeatedOrDismissed(t *testing.T) {
-	t.Parallel()
-	for name, draft := range map[string]func(trust.Target) Draft{
-		"revocation": func(machine trust.Target) Draft { return Draft{Revoke: []trust.Target{machine}} },
-		"suspension": func(machine trust.Target) Draft { return Draft{Suspend: []trust.Target{machine}} },
-		"removal":    func(trust.Target) Draft { return stolen("signer-0", 0) },
-	} {
-		for _, dismiss := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " ", dismiss), func(t *testing.T) {
-				c := newCluster(t, 5)
-				machine := c.enrol(0, 1)[0]
-				c.lockSigners(func() { c.approve(c.propose(1, setBudget(20)).must(), 2) })
-				late := c.submit(4, c.approve(c.propose(3, draft(machine)).must(), 4))
-				c.world.Run(time.Second)
-				c.world.Intercept = nil
-				c.want(late.wait(), trust.ErrWrongEpoch)
-				c.stopAndStart(2)
-				c.world.Run(time.Minute)
-				for i, s := range c.signers[1:] {
-					if !s.blockedOrGone(machine) || !s.Denials().Trouble().Any() || len(s.Proposals()) > 0 || s.state().Authority().Epoch != 1 {
-						t.Fatalf("signer %d reports %+v, and has %d proposals in epoch %d", 1+i, s.Denials().Trouble(), len(s.Proposals()), s.state().Authority().Epoch)
-					}
-				}
-				next := draft(machine)
-				if dismiss {
-					next = Draft{Edit: proposal.Edit{Dismiss: true}}
-					if plan := trusttest.Must(c.signers[1].Review(trusttest.Must(c.signers[1].Draft(next)))); name != "removal" && len(plan.Released) != 1 {
-						t.Errorf("the plan lets %v back in", plan.Released)
-					}
-				}
-				c.enact(next, 1, 2)
-				if in := c.gate(machine) == nil; in != dismiss || c.signers[3].Denials().Trouble().Any() {
-					t.Errorf("the machine is in: %t, and the trouble is %+v", in, c.signers[3].Denials().Trouble())
-				}
-			})
-		}
-	}
 }
 
 func TestAVoteDependsOnNoDenial(t *testing.T) {

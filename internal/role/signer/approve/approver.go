@@ -15,6 +15,7 @@
 //	enact.go, outcome.go    from complete to settled
 //	review.go, problem.go   what an operator is told before approving
 //	cancel.go               taking an approval back
+//	overtaken.go            complete denials whose epoch ended first
 //	recovery.go             proposals to go on without lost blocks
 //	stop.go                 ceasing to vouch once the signer's own removal is proposed
 package approve
@@ -64,12 +65,14 @@ type Approver struct {
 	// backed is the order to stop waiting that this signer's operator has proposed, approved or imported during this run.
 	backed trust.Hash
 	stop   stop
+	late   lateness
 }
 
 // New returns the Approver of the proposals on a shelf.
 func New(v *view.View, proposals *shelf.Shelf, cfg Config) *Approver {
 	a := &Approver{view: v, shelf: proposals, cfg: cfg, efforts: map[trust.Hash]*effort{}}
 	a.stop.arrivals = map[trust.SignerID][]trust.Hash{}
+	a.late = lateness{epoch: v.Head().Authority().Epoch, sparesNone: map[trust.Hash]bool{}}
 	v.Env.Post(a.Settle)
 	return a
 }
@@ -87,6 +90,7 @@ func (a *Approver) Settle() {
 			a.standBy(h)
 		}
 	}
+	a.followEpoch()
 	a.logCancels()
 	a.checkDrains()
 }

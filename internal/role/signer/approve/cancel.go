@@ -99,7 +99,9 @@ func (a *Approver) retractors(h *shelf.Held) []trust.SignerID {
 
 // discount takes the cancelled approvals out of a proposal, unless it is too late for that, and reports whether there were any.
 func (a *Approver) discount(h *shelf.Held) bool {
-	void := func(approval proposal.Approval) bool { return a.cancelled(h, approval.Signer) }
+	void := func(approval proposal.Approval) bool {
+		return a.cancelled(h, approval.Signer) || a.distrusts(h, approval.Signer)
+	}
 	if !slices.ContainsFunc(h.Approvals, void) {
 		return false
 	}

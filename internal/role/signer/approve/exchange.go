@@ -40,6 +40,7 @@ func (a *Approver) Receive(p *proposal.Proposal, behind bool) {
 	if a.settled(merged) {
 		if complete {
 			a.cfg.Doubts.NoteSpared(merged.Change())
+			a.takeLate(merged)
 		}
 		return
 	}

@@ -59,6 +59,11 @@ func (h *Held) onlyShutsOut() bool {
 	return !slices.ContainsFunc(h.Parts, func(part proposal.Part) bool { return part.Act() != proposal.Revoke })
 }
 
+// ActsAtOnce reports whether the proposal shuts machines out, or recovers the log, before it is sealed.
+func (h *Held) ActsAtOnce() bool {
+	return len(h.Parts) > 0 && new(trust.NewApproved(trust.Warrant{}, h.Parts[len(h.Parts)-1].Action, nil)).ActsAtOnce(h.Authority())
+}
+
 // Epoch returns the one in which the approvals count. The brief form of 0.9.1 tells that only by its change.
 func (h *Held) Epoch() uint32 {
 	if change := h.Change(); change != nil && !h.Authority().HasTickets() {

@@ -14,6 +14,7 @@
 //	lastvote.go, past.go, farewell.go  what it remembers apart from its store
 //	override.go                        approvers' orders to go on without the machines' answers
 //	voting.go, annex.go                votes, and what it wants the next block to say about branches
+//	overtaken.go                       votes on denials that the log can no longer take
 //	confirm.go, witness.go             what it asks and tells others about the head
 //	wake.go                            doubting the head after a pause
 package vote
@@ -76,6 +77,8 @@ type Sealer struct {
 	words  words
 	annex  annexWishes
 	past   Past
+	// suspected says that the replicas were last told of some suspects.
+	suspected bool
 	// abreastUntil is when a block that the signer has just been shown should have come.
 	abreastUntil time.Duration
 }

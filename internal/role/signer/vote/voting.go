@@ -1,6 +1,7 @@
 package vote
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -132,6 +133,7 @@ func (se *Sealer) vote(r request) {
 		}
 		if reply.Outcome == sealing.Invalid {
 			se.RepeatAnnex(r.from) // a replica that was behind may have dropped the signer's start
+			se.TellSuspects()
 		}
 	}
 	switch reply.Outcome {
@@ -149,13 +151,14 @@ func (se *Sealer) vote(r request) {
 	se.view.Disk.Then("vote for "+r.from.Peer().String(), send)
 }
 
-// CheckBlock decides whether a block may follow the head. It goes by sealed state alone, and the signer's own start.
+// CheckBlock decides whether a block may follow the head. Beside the sealed state it goes by the signer's own start and
+// its denials, of both of which it tells the replicas.
 func (se *Sealer) CheckBlock(block *trust.Block) error {
 	proposed, err := trust.CheckProposal(se.view.Head(), se.view.Ledger.Directory(), se.view.Verifier, block)
 	if err != nil {
 		return err
 	}
-	if err := se.checkAnnex(proposed); err != nil {
+	if err := cmp.Or(se.checkAnnex(proposed), se.checkSuspects(proposed)); err != nil {
 		return err
 	}
 	se.voting.checked = proposed

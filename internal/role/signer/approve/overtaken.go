@@ -1,0 +1,115 @@
+package approve
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/shelf"
+)
+
+// Another change may end a denial's epoch before the denial is sealed. No signer approves it again. Each that took it in time
+// votes for its effect on machines, and the votes of a quorum seal that. The removal of the key itself takes new approvals.
+
+const (
+	// carryEvery is how often a signer repeats those votes, and carryAtOnce for how many denials it votes each time.
+	carryEvery  = time.Second
+	carryAtOnce = 8
+	// crossing is how long after a change a signer still takes a proposal that was completed as the change was on its way.
+	// Only the last approver would otherwise have that. A thief gains nothing, since he could have completed it a moment earlier.
+	crossing = time.Second
+)
+
+type lateness struct {
+	// epoch and heals are those of the last head. A denial of the epoch before is taken until closes.
+	epoch  uint32
+	heals  uint64
+	closes time.Duration
+	// turn is where the next votes begin. It goes round, since a quorum may lack the first denials.
+	turn int
+	// timer is set while any denial is overtaken.
+	timer node.Timer
+	// sparesNone has the digests of the settled removals for which spared has nothing left.
+	sparesNone map[trust.Hash]bool
+}
+
+// followEpoch votes at once when a new head has voided the earlier votes.
+func (a *Approver) followEpoch() {
+	epoch, heals := a.view.Head().Authority().Epoch, a.view.Head().Healed().Count
+	if epoch == a.late.epoch && heals == a.late.heals && a.late.timer != nil {
+		return
+	}
+	if epoch != a.late.epoch {
+		a.late.closes = a.view.Env.Uptime() + crossing
+	}
+	a.late.epoch, a.late.heals, a.late.turn = epoch, heals, 0
+	a.carryOut()
+}
+
+// takeLate enforces a complete proposal that has crossed the change which ended its epoch, if it still has the approvals of enough current signers.
+func (a *Approver) takeLate(h *shelf.Held) {
+	authority := a.view.Head().Authority()
+	if a.view.Env.Uptime() >= a.late.closes || h.Epoch()+1 != authority.Epoch || !h.Authority().HasTickets() || !h.ActsAtOnce() || h.Recovers() ||
+		slices.ContainsFunc(h.Approvers(), func(id trust.SignerID) bool { return authority.Active(id) == nil }) {
+		return
+	}
+	a.view.Feed.Board().TakeVerified(h.Denials())
+	if !slices.ContainsFunc(a.shelf.Concluded(), func(other *shelf.Held) bool { return other.Hash == h.Hash && other.Missing() == 0 }) {
+		a.shelf.Conclude(h)
+	}
+	a.carryOut()
+}
+
+// carryOut votes for what the log lacks of some overtaken denials.
+func (a *Approver) carryOut() {
+	if a.late.timer != nil {
+		a.late.timer.Stop()
+	}
+	if a.late.timer = nil; !a.view.Head().Authority().HasTickets() {
+		return
+	}
+	a.cfg.Sealer.TellSuspects()
+	var heals []*trust.Heal
+	add := func(name trust.Hash, ends []trust.HealEnd) {
+		if len(ends) > 0 {
+			heals = append(heals, trust.HealOf(name, ends[:min(len(ends), trust.MaxItems)]))
+		}
+	}
+	overtaken := a.view.Denials().Overtaken()
+	for _, d := range overtaken {
+		add(d.Name, d.Ends(a.view.Ledger.Directory()))
+	}
+	for _, h := range a.shelf.Concluded() {
+		add(h.Hash, a.spared(h))
+	}
+	for range min(len(heals), carryAtOnce) {
+		a.cfg.Sealer.VoteFor(heals[a.late.turn%len(heals)])
+		a.late.turn++
+	}
+	if len(overtaken)+len(heals) > 0 {
+		a.late.timer = a.view.Env.After(carryEvery, a.carryOut)
+	}
+}
+
+// spared returns the revocations of the machines that a complete removal shuts out, and that the removal which overtook it has kept.
+// They have a new vouch, so no denial covers them any more.
+func (a *Approver) spared(h *shelf.Held) (ends []trust.HealEnd) {
+	if h.Missing() > 0 || h.Change() == nil || !h.Change().RemovesStolen(h.Authority()) || a.late.sparesNone[h.Hash] {
+		return nil
+	}
+	rival := a.view.Head().OpeningOf(h.Epoch() + 1)
+	for _, k := range bySlot(a.cfg.Doubts.StaysIn(h.Change())) {
+		if k.Vouched == rival.Header.Height && rival.EpochAfter() == h.Epoch()+1 {
+			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
+		}
+	}
+	a.late.sparesNone[h.Hash] = len(ends) == 0
+	return ends
+}
+
+// distrusts reports whether voters would leave a signer's approval of a proposal out of the count.
+func (a *Approver) distrusts(h *shelf.Held, id trust.SignerID) bool {
+	suspects := a.view.Denials().Suspects()
+	return slices.Contains(suspects, id) && !h.ActsAtOnce() && h.Authority().CanApproveWithout(suspects)
+}

@@ -1,0 +1,55 @@
+package vote
+
+import (
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// VoteFor votes for a trust.HealOf. The vote counts until the next heal or change is sealed.
+func (se *Sealer) VoteFor(heal *trust.Heal) {
+	id, err := se.view.ID()
+	if err != nil || !se.Sound() {
+		return
+	}
+	head := se.view.Head()
+	heal.Votes = []trust.Vote{{Signer: id, Signature: se.key.Sign(heal.Statement(head.Network, &head.Summary))}}
+	for _, link := range se.view.Replicas() {
+		node.Send(link, &wire.HealVote{Heal: heal})
+	}
+}
+
+// checkSuspects refuses a block in which a key acts whose approved removal was overtaken.
+// It lets a block pass that removes that key, so that even a leader of 0.10.0 can seal the repeat.
+func (se *Sealer) checkSuspects(block *trust.Proposal) error {
+	suspects := se.view.Denials().Suspects()
+	if len(suspects) == 0 || len(block.Entries) == 0 {
+		return nil
+	}
+	if change := block.Entries[len(block.Entries)-1].Update.Change; change != nil {
+		suspects = slices.DeleteFunc(suspects, func(id trust.SignerID) bool {
+			handOver := change.Authority.HandOver(id)
+			return handOver != nil && handOver.Stolen
+		})
+	}
+	for i := range block.Entries {
+		if block.Entries[i].Update.NeedsAny(se.view.Head().Authority(), suspects) {
+			return fmt.Errorf("update %d: %w", i, trust.ErrSignerSuspended)
+		}
+	}
+	return nil
+}
+
+// TellSuspects lets a leader that lacks such a removal build blocks that this signer will vote for.
+func (se *Sealer) TellSuspects() {
+	suspects := se.view.Denials().Suspects()
+	if len(suspects) > 0 || se.suspected {
+		for _, link := range se.view.Replicas() {
+			link.SendFirst(wire.Encode(&wire.Suspects{Signers: suspects}))
+		}
+	}
+	se.suspected = len(suspects) > 0
+}
