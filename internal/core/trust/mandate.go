@@ -297,20 +297,22 @@ func (u *Update) NeedsAny(a *Authority, suspects []SignerID) bool {
 
 // CheckCancels returns ErrDiscarded if an update has too few approvals without those that were taken back.
 //
-// Machines enforce what shuts machines out as soon as it is complete, so no cancellation keeps that from its seal.
-// A recovery is exempt because servers that cross a gap may differ in the cancellations that they know.
+// The rules exempt what ActsAtOnce. Servers that cross a gap may differ in the cancellations that they know,
+// and package blocklist keeps an honest leader from sealing a denial that was called off.
 func (g *Registry) CheckCancels(a *Authority, u *Update) error {
-	if u.ActsAtOnce(a) {
-		return nil
-	}
-	standing, mandate := 0, u.Warrant.Hash()
-	for _, approval := range u.Approvals {
-		if !g.Cancelled(approval.Signer, mandate) {
-			standing++
-		}
-	}
-	if standing < a.Approvals() {
+	if !u.ActsAtOnce(a) && u.LacksApprovals(a, g.Cancelled) {
 		return ErrDiscarded
 	}
 	return nil
+}
+
+// LacksApprovals reports whether an update with a Warrant has too few without those that were taken back.
+func (u *Update) LacksApprovals(a *Authority, cancelled func(signer SignerID, mandate Hash) bool) bool {
+	standing, mandate := 0, u.Warrant.Hash()
+	for _, approval := range u.Approvals {
+		if !cancelled(approval.Signer, mandate) {
+			standing++
+		}
+	}
+	return standing < a.Approvals()
 }
