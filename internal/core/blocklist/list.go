@@ -3,6 +3,7 @@ package blocklist
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -62,6 +63,7 @@ type List struct {
 	head, whole *trust.Sight
 	// entries are in the order of their arrival.
 	entries []*entry
+	cancels cancels
 	index
 }
 
@@ -74,7 +76,7 @@ func New(head *trust.Sight) *List {
 
 // Clone returns a list that later changes to this one leave alone.
 func (l *List) Clone() *List {
-	clone := &List{head: l.head, whole: l.whole}
+	clone := &List{head: l.head, whole: l.whole, cancels: cancels{l.cancels.logged, maps.Clone(l.cancels.seen)}}
 	for _, e := range l.entries {
 		clone.entries = append(clone.entries, new(*e))
 	}
@@ -154,6 +156,9 @@ func (l *List) weigh(e *entry) Outcome {
 	if _, isSecret := e.rule.(secret); !isSecret && slices.Contains([]Fate{ended, Lapsed}, e.fate(l)) {
 		return Outcome{}
 	}
+	if l.CalledOff(e.denial) {
+		return Outcome{Err: trust.ErrDiscarded}
+	}
 	err := cmp.Or(checkTwin(e.denial), e.refusal(l))
 	return Outcome{News: err == nil, Err: err}
 }
@@ -178,7 +183,7 @@ func (l *List) enter(e *entry) {
 type Change struct {
 	// Ended are the denials that the head has ended. A store may keep them, since a start at that head ends them again.
 	Ended []trust.Hash
-	// Leftovers take the places of the Replaced, which must not come back at a start.
+	// Leftovers take the places of the Replaced, which must not come back at a start. Nothing replaces one that was called off.
 	Leftovers []trust.Denial
 	Replaced  []trust.Hash
 }
@@ -207,6 +212,10 @@ func (l *List) Advance(head *trust.Sight) (change Change) {
 		l.leaveBranch(&change, last)
 	}
 	l.leaveOldOnes(&change, l.whole.Authority().Epoch != last.Authority().Epoch)
+	if ids := l.drop(func(e *entry) bool { return l.CalledOff(e.denial) }); len(ids) > 0 {
+		change.Replaced = append(change.Replaced, ids...)
+		l.reindex()
+	}
 	l.review(&change)
 	return change
 }

@@ -132,7 +132,7 @@ func (a *app) proposalDiscard() *cobra.Command {
 		Long: `Drop a proposal from this signer's list. Any approval that this signer has given is
 withdrawn for good, in the log, even one that its disk has forgotten. So this needs
 a quorum. This signer can then never approve that proposal, and the command that
-made it makes a new one.`,
+made it makes a new one. It exits with 3 if the proposal is in force already.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			result, err := a.discard(args[0])
@@ -158,6 +158,9 @@ func (a *app) discard(arg string) (control.Discarded, error) {
 	if control.Is(err, control.Unavailable) {
 		return result, fmt.Errorf("the log has not taken the approval back, so it may still count: %w", err)
 	}
+	if err == nil && result.TooLate {
+		return result, control.Errorf(control.Refused, "it is too late to discard the proposal: it has all its approvals, and is in force or can still take effect")
+	}
 	return result, err
 }
 
@@ -179,8 +182,6 @@ to end all the rest. Its plan lists the machines that this signer would let back
 
 func (a *app) printDiscarded(d control.Discarded) {
 	switch {
-	case d.TooLate:
-		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
 	case d.Void:
 		a.say("Discarded. Another change had already made it void.")
 	case d.Retracted:

@@ -12,6 +12,20 @@ import (
 // Board returns the part that spreads denials.
 func (st *station) Board() *broadcast.Board { return st.board }
 
+// registry is nil on a machine, and while a server's directory is loading.
+func (st *station) registry() *trust.Registry {
+	if directory := st.directory(); directory != nil {
+		return &directory.Registry
+	}
+	return nil
+}
+
+// ReviewDenials follows the loading of a server's directory, which may show that some were called off.
+func (f *Feed) ReviewDenials() {
+	f.board.Advance(f.denialsSight())
+	f.board.Settle()
+}
+
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
 func (st *station) Deny(d trust.Denial) error { return st.board.Deny(d) }
 

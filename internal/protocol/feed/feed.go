@@ -152,6 +152,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		env.AcceptProbes(f.onProbe)
 	}
 	st.board = broadcast.New(st.table, notices.Sift(store.Denials(), st.Sight()), forBoard{f}, store, broadcast.Config{Denied: config.Denied, StoreFailed: st.storeFailed, Trace: config.Trace})
+	st.board.List().Consult(st.registry)
 	st.denials = st.board.List()
 	st.board.Settle()
 	return f

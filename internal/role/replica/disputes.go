@@ -72,15 +72,21 @@ func (g *reign) setChangeAside(cause error) {
 	}
 }
 
-// objection returns the test of whether an update must stay out of the next block. ErrBlockFull leaves it for a later one.
+// objection returns the test of whether an update must stay out of the next block. ErrBlockFull and ErrNumberEarly leave it for a later one.
 func (g *reign) objection() func(*trust.Update) error {
 	authority, suspects := g.head().Authority(), g.suspects()
 	return func(u *trust.Update) error {
 		switch {
 		case len(suspects) > 0 && u.NeedsAny(authority, suspects):
 			return trust.ErrSignerSuspended
+		case len(g.feed.Blocklist().Endangered(u)) > 0:
+			return trust.ErrDenied
 		case u.Change != nil && !u.Recovers() && g.disputes.makeWay:
 			return trust.ErrBlockFull
+		case u.Kind == trust.KindOrder && g.loading(): // the directory may show that it was called off
+			return trust.ErrNumberEarly
+		case u.Warrant != nil && u.ActsAtOnce(authority) && g.feed.Blocklist().CalledOff(u.AsDenial(authority)):
+			return trust.ErrDiscarded
 		}
 		return nil
 	}

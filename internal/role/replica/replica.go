@@ -157,6 +157,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 // Loaded ends an Early start, with the result of the ledger's ReadDirectory.
 func (r *Replica) Loaded(directory *ledger.Loaded) {
 	r.ledger.SetDirectory(directory)
+	r.feed.ReviewDenials()
 	r.guard.Review()
 	r.bulletins.Advanced()
 	if len(r.door.queue) > 0 {

@@ -299,16 +299,50 @@ func TestAReturningSignerCompletesNothingUnaskedWithAnApprovalThatWasDiscarded(t
 	c.awaitApprovals(3, 1)
 }
 
-func TestARemovalThatIsOutStandsThoughAnApprovalWasDiscarded(t *testing.T) {
+func TestASignerThatIsBehindCompletesNoDenialWithADiscardedApproval(t *testing.T) {
+	t.Parallel()
+	for name, draft := range denialsOf {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 5)
+			machine := c.enrol(0, 1)[0]
+			p := c.propose(2, draft(machine)).must()
+			c.world.Isolate(c.signers[1].node)
+			c.mustDiscard(2, p)
+			complete := c.approve(p, 1)
+			late := c.submit(1, complete)
+			c.stopReplicas()
+			c.startReplicas()
+			c.world.Heal()
+			c.want(late.wait(), trust.ErrTooFewApprovals)
+			c.want(c.send(complete.Updates()[0]).wait(), trust.ErrDiscarded)
+			c.stopAndStart(1)
+			c.world.Run(time.Minute)
+			for i, s := range c.signers {
+				if s.blockedOrGone(machine) || c.outByTheLog(machine) || s.Denials().Len() > 0 {
+					t.Fatalf("signer %d has the machine out", i)
+				}
+			}
+			c.submit(3, c.approve(complete, 3)).must()
+		})
+	}
+}
+
+// The replicas get no denial, and so stand for a leader that works with the thief.
+func TestAStolenApproverCallsOffNoDenialThatAQuorumEnforces(t *testing.T) {
 	c := newCluster(t, 4)
-	d := stolen("signer-3", 0)
-	d.Edit.Remove[0].Release = true
-	p := c.propose(0, d).must()
-	c.world.Isolate(c.signers[1].node)
-	c.mustDiscard(0, p)
-	sealed := c.submit(1, c.approve(p, 1))
-	c.world.Heal()
-	sealed.must()
+	machine := c.enrol(0, 1)[0]
+	p := c.complete(Draft{Revoke: []trust.Target{machine}}, 2, 3)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != wire.Deny(p.Denials()[0]).Kind() }
+	for _, s := range c.signers[:3] {
+		c.check(s.feed.Deny(p.Denials()[0]))
+	}
+	c.send(c.steal(3, trust.NewRecord(&trust.Cancel{Mandate: p.Digest()})))
+	if c.world.Run(20 * time.Second); len(c.entries(trust.KindCancel)) > 0 || !c.signers[0].blockedOrGone(machine) {
+		t.Fatal("the denial was called off")
+	}
+	c.world.Intercept = nil
+	c.check(c.replicas[0].Feed().Deny(p.Denials()[0]))
+	c.awaitGone(machine)
 }
 
 func TestAnImageWithAnApprovalUndoesNoLaterDiscard(t *testing.T) {
@@ -340,6 +374,9 @@ func TestAReleaseThatALaggingSignerCompletesWithADiscardedApprovalWaitsForAnothe
 	c.want(late.wait(), trust.ErrTooFewApprovals)
 	if c.world.Run(time.Minute); c.head().Summary.Tickets(3).Halted {
 		t.Fatal("the release is sealed")
+	}
+	if c.signers[3].Denials().Frozen(3) {
+		t.Fatal("the release stops its signer")
 	}
 	c.submit(2, c.approve(p, 2)).must()
 }

@@ -75,12 +75,20 @@ func (a *Approver) logCancel(h *shelf.Held, done func(error)) {
 	}
 }
 
-// logCancels submits those that a restart has interrupted.
+// logCancels submits those that a restart has interrupted. It drops those that a denial has overtaken, since voters refuse them.
 func (a *Approver) logCancels() {
 	own, err := a.view.ID()
 	for _, h := range a.shelf.All() {
-		if err == nil && h.Discarded && h.Authority().HasTickets() && a.view.Ready() && !a.tooLate(h) && !a.view.Ledger.Directory().Registry.Cancelled(own, h.Hash) {
-			_ = a.cfg.Outbox.Enqueue(trust.NewRecord(&trust.Cancel{Mandate: h.Hash}), nil) // the next head tries again
+		cancel := trust.Cancel{Mandate: h.Hash}
+		switch {
+		case err != nil || !h.Discarded || !h.Authority().HasTickets() || !a.view.Ready():
+		case a.tooLate(h):
+			a.cfg.Outbox.Drop(trust.SequenceControl, func(u *trust.Update) bool {
+				queued, is := u.Record.(*trust.Cancel)
+				return is && *queued == cancel
+			}, nil)
+		case !a.view.Ledger.Directory().Registry.Cancelled(own, h.Hash):
+			_ = a.cfg.Outbox.Enqueue(trust.NewRecord(&cancel), nil) // the next head tries again
 		}
 	}
 }

@@ -53,3 +53,18 @@ func (se *Sealer) TellSuspects() {
 	}
 	se.suspected = len(suspects) > 0
 }
+
+// checkCancels refuses a block that would call off a denial which this signer enforces. The leader gets that denial, and seals it first.
+func (se *Sealer) checkCancels(block *trust.Proposal) error {
+	for i := range block.Entries {
+		for _, id := range se.view.Denials().Endangered(&block.Entries[i].Update) {
+			if !slices.ContainsFunc(block.Entries, func(e trust.Entry) bool {
+				d := e.Update.AsDenial(se.view.Head().Authority())
+				return d != nil && d.ID() == id
+			}) {
+				return fmt.Errorf("update %d takes back an approval of a denial that is in force", i)
+			}
+		}
+	}
+	return nil
+}

@@ -14,7 +14,7 @@
 //	lastvote.go, past.go, farewell.go  what it remembers apart from its store
 //	override.go                        approvers' orders to go on without the machines' answers
 //	voting.go, annex.go                votes, and what it wants the next block to say about branches
-//	overtaken.go                       votes on denials that the log can no longer take
+//	denials.go                         how the denials that it enforces bear on its votes
 //	confirm.go, witness.go             what it asks and tells others about the head
 //	wake.go                            doubting the head after a pause
 package vote

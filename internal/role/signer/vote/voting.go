@@ -158,7 +158,7 @@ func (se *Sealer) CheckBlock(block *trust.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(se.checkAnnex(proposed), se.checkSuspects(proposed)); err != nil {
+	if err := cmp.Or(se.checkAnnex(proposed), se.checkSuspects(proposed), se.checkCancels(proposed)); err != nil {
 		return err
 	}
 	se.voting.checked = proposed
