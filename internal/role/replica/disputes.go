@@ -39,7 +39,7 @@ func (g *reign) reviewRefusals() {
 	}
 	switch {
 	case err != nil && g.ticks%ticksPerSecond == 0:
-	case d.ticks >= d.patience && g.holdsOthersUp():
+	case d.ticks >= d.patience && g.proposal != nil && g.holdsOthersUp():
 		d.patience = min(2*d.patience, lastPatience)
 	default:
 		return
@@ -50,12 +50,15 @@ func (g *reign) reviewRefusals() {
 	g.startHeight()
 }
 
+// holdsOthersUp reports whether another block could leave out what signers dispute, and seal something else.
 func (g *reign) holdsOthersUp() bool {
-	entries := g.proposal.Entries
-	if len(entries) != 1 || entries[0].Update.Change == nil {
+	entries, objection := g.proposal.Entries, g.objection()
+	if slices.ContainsFunc(entries, func(e trust.Entry) bool { return objection(&e.Update) != nil }) {
 		return true
+	} else if len(entries) == 0 || entries[len(entries)-1].Update.Change == nil {
+		return false
 	}
-	change := entries[0].Update.Hash()
+	change := entries[len(entries)-1].Update.Hash()
 	return slices.ContainsFunc(g.pool.queued(), func(s *submission) bool { return s.hash != change }) || len(g.sealable().revocations) > 0 || g.healingDue()
 }
 
