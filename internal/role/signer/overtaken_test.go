@@ -168,6 +168,7 @@ func TestAKeyWhoseRemovalWasOvertakenGainsNothingAndStallsNothing(t *testing.T) 
 	}
 	c.admit(1, c.net.NewMachine("depot")).must()
 	c.submit(2, c.approve(change, 2)).must()
+	c.signers[0].node.Crash()
 	c.settle()
 	c.submit(4, c.approve(c.propose(3, stolen("signer-0", 0)).must(), 4)).must()
 }

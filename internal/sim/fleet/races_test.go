@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
@@ -26,6 +27,7 @@ var races = flag.Uint64("races", 40, "how many seeds race denials against change
 
 // While nothing is sealed, operators revoke, remove and change the authority in any order. Whom
 // the first machine has once refused, it must refuse from then on, and the log must come to agree, or else the machine must raise an alarm (VR4).
+// An alarm is not enough where a quorum of signers refuses the machine too.
 func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
 	t.Parallel()
 	seeds, log := [2]uint64{*first, *first + *races}, io.Writer(nil)
@@ -107,8 +109,12 @@ func (r *race) play() {
 	r.await("D5", func() error {
 		r.check()
 		for _, m := range r.victims {
-			if slot, in := r.newest().find(m.Key); r.refused[m] && in && r.newest().trusts(slot, m.tunnel.key) && !r.alarms(m) {
+			switch slot, in := r.newest().find(m.Key); {
+			case !in || !r.newest().trusts(slot, m.tunnel.key):
+			case r.refused[m] && !r.alarms(m):
 				return fmt.Errorf("the log still trusts %s, and no alarm says so", m.Name)
+			case r.quorumRefuses(m):
+				return fmt.Errorf("the log still trusts %s, which a quorum of signers refuses on approvers' word", m.Name)
 			}
 		}
 		for _, m := range r.spared {
@@ -160,6 +166,19 @@ func (r *race) alarms(m *machine) bool {
 	trouble := r.machines[0].agent.Blocklist().Trouble()
 	return slices.Contains(trouble.Unremoved, m.tunnel.own.Voucher) ||
 		slices.ContainsFunc(trouble.Stale, func(stale trust.Ref) bool { return stale.Names(m.tunnel.own.Target()) })
+}
+
+// quorumRefuses leaves out the holds of removed signers, which take approvers or a release.
+func (r *race) quorumRefuses(m *machine) bool {
+	votes, authority := 0, r.newest().authority
+	for _, s := range r.signers {
+		list := s.signer.Denials()
+		approved := slices.ContainsFunc(list.Cases(), func(c blocklist.Case) bool { return len(c.Signers) > 1 && c.Machine.Names(m.tunnel.own.Target()) })
+		if approved || errors.Is(list.Refuses(m.tunnel.own), trust.ErrSignerSuspended) {
+			votes += authority.Weight(s.id)
+		}
+	}
+	return votes >= authority.Quorum()
 }
 
 // kept is true of a machine that has a new vouch, even if it has yet to hear so.
@@ -240,6 +259,8 @@ func (r *race) removeSuspect() {
 	if sealed := r.newest().authority.Signers[r.suspect.id].HandOver; sealed != nil { // to ask for less now is to decide that machines come back
 		removal.CutOff, removal.Keep = new(min(*removal.CutOff, sealed.CutOff.Height)), nil
 	}
+	last := r.machines[len(r.machines)-1]
+	last.doomed = last.doomed || removal.Keep == nil
 	r.change(proposal.Edit{Remove: []proposal.Removal{removal}})
 }
 

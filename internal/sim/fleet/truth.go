@@ -119,6 +119,11 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		t.shutOut(u.Hold.Machine.Slot, u.Hold.Suspend)
 	case trust.KindOrder:
 		t.shutOut(u.Revocation.Machines[item].Slot, u.Revocation.Suspend)
+	case trust.KindHeal:
+		if item < len(u.Heal.Ends) && u.Heal.Ends[item].Untag == "" {
+			f.checkHealed(t, u.Heal.Ends[item].Machine.Slot)
+			t.shutOut(u.Heal.Ends[item].Machine.Slot, u.Heal.Ends[item].Standing.Suspended())
+		}
 	case trust.KindResume, trust.KindResumption:
 		t.setSuspended(u.Resumption.Machines[item].Slot, false)
 	case trust.KindReinstate:
@@ -135,6 +140,17 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	case trust.KindChange:
 		t.revouch(u.Change.Revouches[item].Machine.Slot, u.Change.Revouches[item].Voucher)
 	default:
+	}
+}
+
+// checkHealed lets signers vote a machine out only if somebody has asked for that, or for the removal of a signer on which it rests.
+func (f *fleet) checkHealed(t *truth, slot uint32) {
+	o := t.slots[slot]
+	removed := func(id trust.SignerID) bool { return f.signers[id].removed }
+	for _, m := range f.machines {
+		if m.Key == o.identity && !m.doomed && !removed(o.voucher) && !slices.ContainsFunc(o.issuer.IDs(), removed) {
+			f.fail("P6: at height %d a heal shuts out %s, unasked", t.height, m.Name)
+		}
 	}
 }
 
