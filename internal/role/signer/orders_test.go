@@ -99,8 +99,12 @@ func TestAStricterRemovalStaysInForceAfterAWeakerOneIsSealed(t *testing.T) {
 			t.Fatal("the thief's machine is back in")
 		}
 		c.enact(stolen("signer-0", 0), 3, 4)
-		c.want(c.gate(thiefs), trust.ErrVouchCutOff)
+		if !c.signers[1].view.IsCutOff(thiefs) {
+			t.Fatal("the repeat has not cut the machine off")
+		}
 		c.enact(stolen("signer-0", 1), 1, 2)
+		c.want(c.gate(thiefs), trust.ErrSuspended)
+		c.enact(Draft{Resume: []trust.Target{thiefs}}, 1, 2)
 		c.world.Run(time.Minute)
 		c.check(c.gate(thiefs))
 	}

@@ -28,6 +28,10 @@ func (c *cluster) overtake(d, other Draft) {
 	c.await("the other change", func() bool { return c.head().Authority().Epoch == 1 })
 }
 
+func (c *cluster) dropHealVotes() {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.HealVote).Kind() }
+}
+
 // outByTheLog reports whether a node that has only the log refuses a machine.
 func (c *cluster) outByTheLog(machine trust.Target) bool {
 	k := c.newest().ledger.Directory().Target(machine)
@@ -60,6 +64,18 @@ func TestTheLogGetsTheEffectOfAnOvertakenDenialThatAQuorumEnforces(t *testing.T)
 				c.check(c.gate(machine))
 			}
 		})
+	}
+}
+
+func TestTheLastApproverOfAnOvertakenRevocationGetsItsReceipt(t *testing.T) {
+	c := newCluster(t, 5)
+	machines := c.enrol(0, 2)
+	c.lockSigners(func() { c.approve(c.propose(1, setBudget(20)).must(), 2) })
+	late := c.submit(4, c.approve(c.propose(3, Draft{Revoke: machines}).must(), 4))
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	if receipt := late.must(); receipt.Update != c.entries(trust.KindHeal)[0].Update.Hash() || receipt.Outcomes[0].Refusal != 0 {
+		t.Errorf("the receipt is %+v", receipt)
 	}
 }
 
@@ -129,7 +145,7 @@ func TestDenialsThatFewSignersEnforceHoldNoOtherUp(t *testing.T) {
 	c.lockSigners(func() { c.approve(c.propose(1, setBudget(20)).must(), 2) })
 	c.approve(c.propose(3, Draft{Revoke: machines[:1]}).must(), 4)
 	c.world.Run(time.Second)
-	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.HealVote).Kind() }
+	c.dropHealVotes()
 	c.await("the other change", func() bool { return c.head().Authority().Epoch == 1 })
 	c.settle()
 	c.signers[1].feed.RestoreDenials(few[:20])

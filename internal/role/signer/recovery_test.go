@@ -16,7 +16,6 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/startup"
-	"meshlock/internal/role/signer/view"
 	"meshlock/internal/sim"
 )
 
@@ -160,6 +159,10 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kvtest.Memory) {
 			r.dropRevocations()
 			r.approveRecovery()
+			dropRevocations := r.world.Intercept
+			r.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+				return m.Kind() != new(wire.HealVote).Kind() && dropRevocations(from, to, m)
+			}
 			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
 			for _, k := range joined[1:] { // the leader seals the single signer's denial before anything else
 				r.send(trust.NewRestoration(r.head().Summary.Recovered(), k)).must()
@@ -187,13 +190,6 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 			}
 
 			end(r, joined, whole)
-			if err := together.wait(); name != "a disk with the blocks" { // a recovery ends the order's epoch
-				if r.want(err, trust.ErrWrongEpoch); r.signers[0].Denials().Refuses(joined[1]) == nil {
-					t.Fatal("the order has lapsed")
-				}
-				r.rest()
-				together = r.submit(1, r.approve(r.propose(0, Draft{Revoke: view.Retargeted(entries[1:], r.signers[0].view.AsLogged)}).must(), 1))
-			}
 			r.awaitGone(joined[0].Target(), joined[1].Target())
 			if receipt := alone.must(); receipt.Outcomes[0].Refusal != 0 || receipt.Head.Height == 0 {
 				t.Errorf("its receipt is %+v", receipt)

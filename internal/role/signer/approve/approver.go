@@ -101,6 +101,10 @@ func (a *Approver) conclude(h *shelf.Held) {
 	}
 	a.shelf.Conclude(h)
 	a.NameGuests(a.view.Replicas()...)
+	if e := a.effortOf(h); len(e.waiters) > 0 && a.awaitsVotes(h) {
+		a.awaitVotes(h, e.waiters)
+		e.waiters = nil
+	}
 	var receipt ledger.Receipt
 	var err error
 	if len(a.effortOf(h).waiters) > 0 {

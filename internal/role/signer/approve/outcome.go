@@ -95,7 +95,12 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 		machines = append(machines, k.Target())
 	}
 	if act == proposal.Revoke {
-		return a.view.EndOf(machines, func(u *trust.Update) bool { return u.Warrant != nil && u.Warrant.Hash() == h.Hash })
+		return a.view.EndOf(machines, func(u *trust.Update) bool {
+			if u.Heal != nil {
+				return h.Missing() == 0 && slices.ContainsFunc(h.Denials(), func(d trust.Denial) bool { return d.ID() == u.Heal.Rival.Hash })
+			}
+			return u.Warrant != nil && u.Warrant.Hash() == h.Hash
+		})
 	}
 	if act == proposal.Resume && len(a.view.Present(machines)) == 0 {
 		return receipt, fmt.Errorf("%w: every machine that it names has been revoked or has left", ErrOvertaken)
@@ -146,7 +151,7 @@ func (a *Approver) errVoid(h *shelf.Held) error {
 	case h.Recovers():
 		return fmt.Errorf("%w: another change came first; `meshlock recover` says whether a recovery is still needed", trust.ErrWrongEpoch)
 	case a.enforced(h):
-		return fmt.Errorf("%w: another change came first, so propose this one again; until then only the nodes that it has reached enforce it", trust.ErrWrongEpoch)
+		return fmt.Errorf("%w: another change came first, so propose this one again; the nodes that it has reached enforce it, and the log shuts its machines out if those include a quorum of signers", trust.ErrWrongEpoch)
 	default:
 		return fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
 	}

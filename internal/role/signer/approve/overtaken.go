@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/shelf"
 )
 
@@ -19,6 +21,8 @@ const (
 	// crossing is how long after a change a signer still takes a proposal that was completed as the change was on its way.
 	// Only the last approver would otherwise have that. A thief gains nothing, since he could have completed it a moment earlier.
 	crossing = time.Second
+	// votesTake is how long a command waits for the heal before it says that the proposal was overtaken.
+	votesTake = 3 * time.Second
 )
 
 type lateness struct {
@@ -30,8 +34,38 @@ type lateness struct {
 	turn int
 	// timer is set while any denial is overtaken.
 	timer node.Timer
+	waits []voteWait
 	// sparesNone has the digests of the settled removals for which spared has nothing left.
 	sparesNone map[trust.Hash]bool
+}
+
+// A voteWait is the commands that wait for the effect of an overtaken denial.
+type voteWait struct {
+	held    *shelf.Held
+	waiters []func(ledger.Receipt, error)
+	until   time.Duration
+}
+
+// awaitsVotes reports whether the votes can still change the outcome of a settled proposal.
+func (a *Approver) awaitsVotes(h *shelf.Held) bool {
+	return h.Change() == nil && a.enforced(h) || len(a.spared(h)) > 0
+}
+
+func (a *Approver) awaitVotes(h *shelf.Held, waiters []func(ledger.Receipt, error)) {
+	a.late.waits = append(a.late.waits, voteWait{h, waiters, a.view.Env.Uptime() + votesTake})
+}
+
+func (a *Approver) endVoteWaits() {
+	waits := a.late.waits
+	a.late.waits = nil
+	for _, w := range waits {
+		if a.awaitsVotes(w.held) && a.view.Env.Uptime() < w.until {
+			a.late.waits = append(a.late.waits, w)
+			continue
+		}
+		receipt, err := a.outcome(w.held)
+		retry.Tell(w.waiters, receipt, err)
+	}
 }
 
 // followEpoch votes at once when a new head has voided the earlier votes.
@@ -87,9 +121,10 @@ func (a *Approver) carryOut() {
 		a.cfg.Sealer.VoteFor(heals[a.late.turn%len(heals)])
 		a.late.turn++
 	}
-	if len(overtaken)+len(heals) > 0 {
+	if len(overtaken)+len(heals)+len(a.late.waits) > 0 {
 		a.late.timer = a.view.Env.After(carryEvery, a.carryOut)
 	}
+	a.endVoteWaits()
 }
 
 // spared returns the revocations of the machines that a complete removal shuts out, and that the removal which overtook it has kept.

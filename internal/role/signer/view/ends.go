@@ -105,7 +105,7 @@ func markRevoked(e *trust.Entry, bySlot map[uint32][]int, outcomes []trust.Outco
 }
 
 func revokes(u *trust.Update) bool {
-	return u.Kind == trust.KindRevoke || u.Kind == trust.KindDenial || u.Hold != nil && !u.Hold.Suspend || u.Revocation != nil && !u.Revocation.Suspend
+	return u.Kind == trust.KindRevoke || u.Kind == trust.KindDenial || u.Hold != nil && !u.Hold.Suspend || u.Revocation != nil && !u.Revocation.Suspend || u.Heal != nil
 }
 
 // CutOffAt gives only the height of a head from before a recovery, since servers may lack its block.
