@@ -7,7 +7,7 @@
 // Each kind of denial has one rule for when a node takes it, and one for when it ends:
 //
 //	          is taken if                      ends when a whole head shows
-//	hold      its ticket is given out, and     its ticket spent or burnt
+//	hold      its ticket is given out, and     its ticket spent on it, or burnt
 //	          the node has no other hold on it
 //	order     it is of the node's epoch        it fulfilled, or dismissed
 //	removal   it is of the node's epoch        it fulfilled, or dismissed
@@ -21,7 +21,8 @@
 // names a height after its signer's removal, which only a thief can have signed.
 //
 // A stolen key blocks one machine for each ticket. A thief can show each node another hold on one ticket. The leader
-// seals one of them, which ends the rest. A restored signer can do the same by accident, so such an end is reported as [Lapsed].
+// seals one of them. A restored signer can do the same by accident, so the other revocations are [Stale] until their machines
+// have gone or the signer is released. A node that has jumped cannot tell whether a suspension was sealed, so the others are [Lapsed].
 //
 // No old statement blocks a machine that has been resumed or reinstated. The head that lets the
 // machine in also shows the ticket spent, the order fulfilled, or another admission.

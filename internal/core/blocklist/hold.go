@@ -68,10 +68,14 @@ func (l *List) refusesKey(id trust.SignerID) error {
 func (h hold) fate(l *List) Fate {
 	tickets := l.whole.Summary.Tickets(h.Signer)
 	if tickets.Spent(h.Ticket) {
-		if h.Ticket >= tickets.Burnt && h.wasInVain(l.whole) {
+		switch {
+		case h.Ticket < tickets.Burnt || !h.wasInVain(l.whole):
+			return ended
+		case h.Suspend || l.byID[h.ID()] == nil:
 			return Lapsed
+		default: // only a person ends a revocation that the node has enforced
+			return l.fateOfHold(h.Signer, false, false)
 		}
-		return ended
 	}
 	if l.signedAfterRemoval(h.Signer, h.Machine.Seen) {
 		return ended

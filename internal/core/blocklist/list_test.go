@@ -159,18 +159,24 @@ func TestOneHoldCostsTheSameHoweverManyAreOpen(t *testing.T) {
 	}
 }
 
-func TestAHoldThatLosesItsTicketIsReportedForADay(t *testing.T) {
-	f := newFixture(t, 3)
-	f.take(f.Hold(1, 0, f.machines[0]), f.Suspension(1, 1, f.machines[1]))
-	f.commit(f.Hold(1, 0, f.machines[2]).Update(nil), f.Hold(1, 1, f.machines[2]).Update(nil))
-	if f.want("after the rivals' seal", 0); len(f.list.Trouble().Lapsed) != 2 {
-		t.Fatalf("it reports %+v", f.list.Trouble())
+func TestARevocationThatLosesItsTicketStaysAndASuspensionIsReportedForADay(t *testing.T) {
+	f := newFixture(t, 5)
+	lost, late := f.Hold(1, 0, f.machines[0]), f.Hold(1, 0, f.machines[3])
+	f.take(lost, f.Suspension(1, 1, f.machines[1]), f.Hold(1, 2, f.machines[4]))
+	f.commit(f.Hold(1, 0, f.machines[2]).Update(nil), f.Hold(1, 1, f.machines[2]).Update(nil), f.Hold(1, 2, f.machines[2]).Update(nil))
+	f.refuse("another hold on a spent ticket", late, nil)
+	if f.want("after the rivals' seal", 2, 0, 4); len(f.list.Trouble().Lapsed) != 1 || len(f.list.Open()) > 0 {
+		t.Fatalf("it reports %+v, and passes on %v", f.list.Trouble(), f.list.Open())
 	}
 	tomorrow := f.State.Sight
 	tomorrow.Header.Time += uint64(blocklist.ReportFor.Milliseconds())
-	if f.advance(&tomorrow); f.list.Trouble().Any() || len(f.list.All()) > 0 {
+	if f.advance(&tomorrow); len(f.list.Trouble().Lapsed) > 0 || len(f.list.All()) != 2 {
 		t.Errorf("a day later it reports %+v", f.list.Trouble())
 	}
+	f.commit(f.Revoke(2, f.machines[4]))
+	f.want("once one is revoked again", 1, 0)
+	f.commit(f.Burn(1))
+	f.want("after a release", 0)
 }
 
 func TestAnOrderThatOutlivesItsEpochStaysUntilItIsDismissed(t *testing.T) {

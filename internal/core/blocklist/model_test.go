@@ -44,11 +44,11 @@ func (w *world) enforces(n *modelNode, i int) bool {
 func (w *world) broken() string {
 	for node := range w.nodes {
 		n := &w.nodes[node]
-		held := 0
+		held := map[trust.Ticket]int{}
 		for i, s := range w.signed {
 			enforced := s.shutsOut() && n.list.Enforces(s.denial.ID())
 			if enforced && s.hold() != nil && s.hold().Signer == subject {
-				held++
+				held[s.hold().Ticket]++
 			}
 			if k := n.Credential(w.machines[s.machine]); !s.byThief && (n.acted.has(i) || enforced && k != nil && k.Target() == s.target && n.list.Blocks(s.target)) {
 				n.owes |= 1 << i
@@ -60,9 +60,10 @@ func (w *world) broken() string {
 				return fmt.Sprintf("node %d stops enforcing %s, and nobody decided that", node, s.name)
 			}
 		}
-		whole, newest := n.State.Summary.Tickets(subject), n.newest.State.Summary.Tickets(subject)
-		if held > len(whole.Unspent)+int(newest.Next-whole.Next) {
-			return fmt.Sprintf("node %d has more holds than there are tickets", node)
+		for ticket, count := range held {
+			if count > 1 || ticket >= n.newest.State.Summary.Tickets(subject).Next || ticket < n.State.Summary.Tickets(subject).Burnt {
+				return fmt.Sprintf("node %d has more holds than there are tickets", node)
+			}
 		}
 	}
 	return w.clone().drain()
@@ -87,7 +88,7 @@ func (w *world) excused(n *modelNode, i int) bool {
 		return true
 	default:
 		reported := slices.ContainsFunc(n.list.Cases(), func(c blocklist.Case) bool { return c.Machine.Slot == k.Slot })
-		return n.rivalled(w, h) && (reported || s.suspend && n.standing(k).Times > 0)
+		return s.suspend && n.rivalled(w, h) && (reported || n.standing(k).Times > 0)
 	}
 }
 

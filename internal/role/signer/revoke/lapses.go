@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"maps"
+	"math"
 	"slices"
 
 	"meshlock/internal/core/blocklist"
@@ -19,7 +20,7 @@ import (
 // A lapse is such a machine.
 type lapse struct {
 	machine trust.Target
-	// A suspension is sealed once the machine's count of them differs from times.
+	// A suspension is sealed once the machine's count of them differs from times, which may be unknownTimes.
 	suspend bool
 	times   uint16
 	// sealed says that the log has the signer's hold, with effect.
@@ -29,6 +30,9 @@ type lapse struct {
 	// ended is the log's date when the hold ended, or 0 while it is in force.
 	ended uint64
 }
+
+// unknownTimes stands for the count of a signer that has yet to catch up. Its disk may be old, and later blocks may have earlier suspensions.
+const unknownTimes = math.MaxUint16
 
 // Code implements codec.Value.
 func (l *lapse) Code(c *codec.Coder) {
@@ -58,8 +62,15 @@ func (all *lapses) load(v *view.View) error {
 // watch lets no suspension take the place of a revocation.
 func (all *lapses) watch(machine trust.Target, suspend, late bool) {
 	if known := all.byMachine[machine]; known == nil || known.suspend || !suspend {
-		all.keep(&lapse{machine: machine, suspend: suspend, times: all.view.Standing(machine).Times, late: late})
+		all.keep(&lapse{machine: machine, suspend: suspend, times: all.timesOf(machine), late: late})
 	}
+}
+
+func (all *lapses) timesOf(machine trust.Target) uint16 {
+	if !all.view.Ready() {
+		return unknownTimes
+	}
+	return all.view.Standing(machine).Times
 }
 
 func (all *lapses) keep(l *lapse) {
@@ -77,6 +88,13 @@ func (all *lapses) review(open []openHold, released bool) {
 	now := v.Head().Header.Time
 	for _, l := range all.sorted() {
 		sealed := l.suspend && v.Standing(l.machine).Times != l.times
+		if l.suspend && l.times == unknownTimes {
+			if l.times = all.timesOf(l.machine); l.times == unknownTimes {
+				continue
+			}
+			all.keep(l)
+			sealed = v.Standing(l.machine).Suspended() && covering(open, l.machine, true) == nil
+		}
 		if !v.StillIn(v.AsLogged(l.machine)) { // the hold is in vain if it named an admission that had ended, and there is a later one
 			sealed = v.Latest(l.machine) == l.machine || l.sealed
 		}

@@ -6,7 +6,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// An openHold is one of the signer's own that is in force. An old denial is given in the same form.
+// An openHold is one of the signer's own that is in force, and has not lost its ticket to another. An old denial is given in the same form.
 type openHold struct {
 	*trust.Hold
 	id trust.Hash
@@ -28,7 +28,7 @@ func (r *Revoker) open() (open []openHold) {
 		if h.Hold == nil || !r.view.IsOwn(h.Signer) {
 			continue
 		}
-		if h.id = d.ID(); list.Enforces(h.id) {
+		if h.id = d.ID(); list.Enforces(h.id) && !(h.ticketed && r.view.Head().Summary.Tickets(h.Signer).Spent(h.Ticket)) {
 			open = append(open, h)
 		}
 	}
