@@ -76,6 +76,8 @@ var shownAs = map[trust.Kind]trust.Kind{
 func KindOf(u *trust.Update) trust.Kind {
 	if u.Kind == trust.KindHold || u.Kind == trust.KindOrder || u.Kind == trust.KindEnd {
 		return ledger.Did(u, 0)
+	} else if ledger.IsKeepOut(u) {
+		return u.Kind
 	}
 	return cmp.Or(shownAs[u.Kind], u.Kind)
 }
@@ -166,6 +168,8 @@ func (v View) appendBlock(events []event, block *trust.Block, turn Turn) ([]even
 
 func (v View) appendEntry(events []event, header *trust.Header, e *trust.Entry) ([]event, error) {
 	switch u := &e.Update; {
+	case ledger.IsKeepOut(u):
+		return events, nil
 	case u.Kind == trust.KindNote, u.Kind == trust.KindSought:
 		return append(events, v.requestEvents(header.Height, u)...), nil
 	case u.Kind == trust.KindReason, u.Kind.IsRecord() && e.Outcomes[0].Refusal != 0:

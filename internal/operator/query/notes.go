@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/migrate/notes"
@@ -48,16 +49,19 @@ func (s Scribe) explainOld(revocation *trust.Entry, height uint64, old notes.OnM
 
 // requestItems are the items of a note in the log: one for each machine.
 func (v View) requestItems(u *trust.Update) (items []string) {
-	text := "no reason was given"
+	const noReason = "no reason was given"
+	text := noReason
 	if note := v.scribe().requestNote(&trust.Logged{Record: u.Record}); note != nil {
 		text = note.String()
 	}
 	machines := noteIn(u.Record).Machines
-	if len(machines) == 0 {
+	if ledger.IsKeepOut(u) {
+		text = "it was out already, and no earlier request may let it in" + strings.TrimSuffix("; "+text, "; "+noReason)
+	} else if len(machines) == 0 {
 		return []string{"on no machine: " + text}
 	}
 	for _, m := range machines {
-		items = append(items, fmt.Sprintf("on keeping out identity %.16s: %s", m.Identity, text))
+		items = append(items, fmt.Sprintf("on blocking identity %.16s: %s", m.Identity, text))
 	}
 	return items
 }

@@ -5,6 +5,21 @@ import "meshlock/internal/core/trust"
 // A request to revoke or suspend a machine that is out already is logged as a trust.Sought. It overtakes every earlier proposal to let
 // that machine in. A proposal shows that it is the later one by having the request's height in the upper half of its nonce.
 
+// KeepOut returns such a request. It is made at each repeat of a command, so it has no reason, and names only identities.
+func KeepOut(machines []trust.Target, permit trust.PublicKey) *trust.Sought {
+	request := &trust.Sought{Permit: permit}
+	for _, m := range machines {
+		request.Machines = append(request.Machines, trust.Target{Identity: m.Identity})
+	}
+	return request
+}
+
+// IsKeepOut tells what KeepOut makes from the request for machines that had left, which is logged once and names their admissions.
+func IsKeepOut(u *trust.Update) bool {
+	sought, is := u.Record.(*trust.Sought)
+	return is && len(sought.Machines) > 0 && sought.Machines[0] == trust.Target{Identity: sought.Machines[0].Identity}
+}
+
 // putSought notes the height of a request, and marks the machines that had left.
 func (w *writer) putSought(logged *trust.Logged, stored reader) {
 	for _, machine := range logged.Record.(*trust.Sought).Machines {
