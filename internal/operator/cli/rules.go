@@ -220,8 +220,7 @@ that you do not overwrite their change.`,
 			if err != nil {
 				return inFile(args[0], err)
 			}
-			vet := func(control.Review) error { return a.refuseRulesForOldAgents(compiled.Mode) }
-			return a.proposeWith(control.Draft{Edit: control.Edit{Access: compiled.Edit}}, proposalSteps{vet: vet, access: compiled.Access})
+			return a.proposeWith(control.Draft{Edit: control.Edit{Access: compiled.Edit}}, proposalSteps{access: compiled.Access})
 		}),
 	}
 	rulesFileFlags(cmd, &file)

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
@@ -47,39 +45,19 @@ func (a *app) noteOldServers() error {
 	return err
 }
 
-// countOldAgents polls the fleet, and says what it found in a sentence.
-func (a *app) countOldAgents() (old int, words string, _ error) {
+// noteOldAgents polls the fleet, and says what it found.
+func (a *app) noteOldAgents() error {
 	fleet, err := a.askFleet(control.FleetQuery{}, false)
-	unheard := fleet.Machines
+	old, unheard := 0, fleet.Machines
 	for release, machines := range fleet.Releases {
 		if unheard -= machines; control.IsOldRelease(release) {
 			old += machines
 		}
 	}
-	return old, fmt.Sprintf("Of %s, %d run 0.9.1 or older, and %d did not answer", terminal.Count(fleet.Machines, "machine"), old, unheard), err
-}
-
-func (a *app) noteOldAgents() error {
-	_, words, err := a.countOldAgents()
 	if err == nil {
-		a.note("%s. `meshlock fleet` lists them.", words)
+		a.note("Of %s, %d run 0.9.1 or older, and %d did not answer. `meshlock fleet` lists them.", terminal.Count(fleet.Machines, "machine"), old, unheard)
 	}
 	return err
-}
-
-// refuseRulesForOldAgents stops the first access rules, and the start of their enforcement, while an agent of 0.9.1 answers.
-// Such an agent cannot read a head with rules. It stays behind for good, and passes all traffic with others like it.
-func (a *app) refuseRulesForOldAgents(mode string) error {
-	current, err := a.service(a.signer()).Rules(a.ctx)
-	if err != nil || current.Mode == mode || current.Mode == rules.Enforce.String() {
-		return err
-	}
-	old, words, err := a.countOldAgents()
-	if err != nil || old == 0 {
-		return err
-	}
-	return control.Errorf(control.Refused, "old agents would pass what the rules forbid. %s", words).
-		WithHint("upgrade or revoke them first; `meshlock fleet --all` has each machine's release")
 }
 
 func describeRules(authority *control.Authority) string {

@@ -17,7 +17,7 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleDraft := func(route control.Route[control.Draft, control.Review], serve func(signerRole, control.Draft, func(control.Review, error))) {
 		handleLater(server, s, route, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-			if err := cmp.Or(refuseClones(k.role, draft.Reinstate), k.view().CheckReplaces(draft.Edit.Access)); err != nil {
+			if err := cmp.Or(refuseClones(k.role, draft.Reinstate), k.view().CheckReplaces(draft.Edit.Access), refuseRulesForOldAgents(k.role, draft.Edit.Access)); err != nil {
 				done(control.Review{}, err)
 			} else {
 				serve(k, draft, done)
@@ -55,20 +55,6 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		}
 		return reviews, nil
 	})
-}
-
-// refuseClones keeps a machine from its reinstatement if the signer has heard of a copy of it.
-func refuseClones(role *signer.Signer, machines []trust.Target) error {
-	if len(machines) > 0 && role.Bulletins().Fetching() {
-		return control.FetchingAlarms()
-	}
-	for _, machine := range machines {
-		if role.Bulletins().CloneAlarm(machine.Identity) && role.Ledger().Directory().ByIdentity(machine.Identity) == nil {
-			return control.Errorf(control.Refused, "identity %s has reported a clone alarm, so a copy of its disk could return in its place", machine.Identity).
-				WithHint("leave it out, and let it join again with a token")
-		}
-	}
-	return nil
 }
 
 func preview(k signerRole, draft control.Draft, done func(control.Review, error)) {
