@@ -33,8 +33,8 @@ type amendOrder struct {
 	file      machineFile
 	motive    control.Motive
 	newDepots []string
-	// columns are those of a file that the wishes come from, if flags do not give them.
-	columns []string
+	// columns are those of a file that the wishes come from, if flags do not give them. A file may have none of the rivals, which seem to say the same.
+	columns, rivals []string
 	// wish says what is wanted of the machine of a row. An argument has an empty row.
 	wish func(sheet.Row) (control.Wish, error)
 }
@@ -67,7 +67,7 @@ With --csv and no other flag, each machine gets exactly the tags in the file's
 				return invalid("--add and --remove name the same tag")
 			case clearAll || len(wish.Add)+len(remove) > 0:
 			case o.file.given():
-				o.columns = tagColumns
+				o.columns, o.rivals = tagColumns, []string{"new tags", "new tag"}
 				o.wish = func(row sheet.Row) (control.Wish, error) { return control.Wish{Clear: true, Add: tagsInRow(row)}, nil }
 			default:
 				return invalid("give --add, --remove, --set or --clear, or a CSV file with a column called tags")
@@ -157,9 +157,11 @@ func (a *app) amend(o *amendOrder, names []string) error {
 	if err := service.CheckMotive(o.motive); err != nil {
 		return err
 	}
-	chosen, err := a.readSelection(names, o.file, o.columns...)
+	chosen, err := a.readSelection(names, o.file, slices.Concat(o.columns, o.rivals)...)
 	if err != nil {
 		return err
+	} else if chosen.HasColumn(o.rivals...) {
+		return invalid("%s has a column called %s, which is not read", o.file.path, o.rivals[0]).WithHint("put what it says in the column called %s, and delete it", o.columns[0])
 	} else if len(o.columns) > 0 && !chosen.HasColumn(o.columns...) {
 		return invalid("%s has no column called %s", o.file.path, o.columns[0])
 	}

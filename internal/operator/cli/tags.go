@@ -83,17 +83,16 @@ func (a *app) checkTagsOf(requests []control.TokenRequest) error {
 }
 
 // tagsForSheet returns the network's tags, or nil if a table's tags are not to be read.
-// In a network that has none, such a column is another program's.
 func (a *app) tagsForSheet(s tokenSheet, table *sheet.Table) (*control.Rules, error) {
-	ignored := func(heading string) bool { return slices.Contains(tagColumns, sheet.Heading(heading)) }
-	if len(table.Has(tagColumns...)) == 0 || slices.ContainsFunc(s.ignored, ignored) {
+	if len(table.Has(tagColumns...)) == 0 || slices.ContainsFunc(tagColumns, s.ignores) {
 		return nil, nil
 	} else if err := a.catchUp(); err != nil {
 		return nil, err
 	}
 	current, err := call(a, a.signer(), control.RulesRoute, control.None{})
-	if err != nil || len(current.Tags) == 0 {
-		return nil, err
+	if err == nil && len(current.Tags) == 0 && slices.ContainsFunc(table.Rows, func(row sheet.Row) bool { return len(tagsInRow(row)) > 0 }) {
+		err = invalid("%s gives tags, but this network has no tags and no access rules for them, so every machine could call every other", s.path).
+			WithHint("run `meshlock rules set` first, or pass --ignore-column %s if those are another program's", table.Has(tagColumns...)[0])
 	}
-	return &current, nil
+	return &current, err
 }

@@ -30,6 +30,8 @@ var (
 		"uses":    regexp.MustCompile(`(^|[^a-z])(uses?|usages?|count|quantity|qty|machines|devices|seats|limit|max)($|[^a-z])|uses$`),
 		"expires": regexp.MustCompile(`expi|valid|life ?time|duration|deadline|(use|join)[ _-]?(by|before|within)|(^|[^a-z])(due|exp|ttl|until|ends?|lasts|life|days|hours|minutes)($|[^a-z])`),
 	}
+	// endsMembers matches the headings that seem to limit how long a machine stays, which only a flag can.
+	endsMembers = regexp.MustCompile(`member(ship)?[ _-]?(for|until|ends?|days|time|term)|ephemeral|temporary|^ends?([ _-]?(date|at|on|time))?$`)
 	// aboutPeople matches a heading such as "Depot manager", which limits nothing.
 	aboutPeople = regexp.MustCompile(`(manager|supervisor|owner|contact|phone|mail|note|comment)s?([ _](name|number|address))?$`)
 	// titleTerm matches a title such as "Depot: leeds".
@@ -83,6 +85,10 @@ func (a *app) tokenRequests(s tokenSheet) ([]control.TokenRequest, error) {
 		if !filled && heading == "" {
 			continue
 		}
+		if filled && s.defaults.Life == (control.Life{}) && endsMembers.MatchString(sheet.Heading(heading)) && !s.ignores(sheet.Heading(heading)) {
+			return nil, invalid("%s has the column %q, but no column ends a machine, so its machines would be members for good", s.path, heading).
+				WithHint("put those rows in a file of their own, and pass --member-for or --ephemeral; or pass --ignore-column %q", heading)
+		}
 		if term := s.termSuggestedBy(table, i); filled && term != "" {
 			return nil, invalid("%s has the column %q but none called %s, so its tokens could allow more than it says", s.path, heading, term).
 				WithHint("call that column %s, or pass --ignore-column %q", term, heading)
@@ -133,10 +139,14 @@ func (s tokenSheet) ownerIn(row sheet.Row, other int) (owner string, _ error) {
 	return owner, admit.CheckOwner(owner)
 }
 
+func (s tokenSheet) ignores(heading string) bool {
+	return slices.ContainsFunc(s.ignored, func(ignored string) bool { return sheet.Heading(ignored) == heading })
+}
+
 // termSuggestedBy returns the term that one of the table's other columns seems to limit, if its tokens would go without that limit.
 func (s tokenSheet) termSuggestedBy(table *sheet.Table, other int) string {
 	heading := sheet.Heading(table.Others[other])
-	if aboutPeople.MatchString(heading) || slices.ContainsFunc(s.ignored, func(ignored string) bool { return sheet.Heading(ignored) == heading }) {
+	if aboutPeople.MatchString(heading) || s.ignores(heading) {
 		return ""
 	}
 	holdsDurations := slices.ContainsFunc(table.Rows, func(row sheet.Row) bool {
