@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -65,37 +66,41 @@ func appendFragments(pieces [][]byte, ip header.IPv4, id uint16) [][]byte {
 	return pieces
 }
 
-// clampSegments lowers the segment size that a SYN offers. Done in both
-// directions, it also binds a peer that does nothing of the kind.
+// multipathOption is the kind of all the options of Multipath TCP.
+const multipathOption = 30
+
+// clampSegments lowers the segment size that a SYN offers. It also blanks an offer of Multipath TCP, whose connection would go on
+// outside the tunnel, and outlive the peer's revocation. Done in both directions, it also binds a peer that does nothing of the kind.
 func clampSegments(packet []byte) {
 	tcp := header.TCP(bodyOf(packet, header.TCPProtocolNumber))
 	if len(tcp) < header.TCPMinimumSize || !tcp.Flags().Contains(header.TCPFlagSyn) || int(tcp.DataOffset()) > len(tcp) {
 		return
 	}
-	offer := segmentOffer(tcp[header.TCPMinimumSize:max(header.TCPMinimumSize, tcp.DataOffset())])
-	if offer == nil || binary.BigEndian.Uint16(offer) <= maxSegment {
+	if !clampOptions(tcp[header.TCPMinimumSize:max(header.TCPMinimumSize, tcp.DataOffset())]) {
 		return
 	}
-	binary.BigEndian.PutUint16(offer, maxSegment)
 	ip := header.IPv4(packet)
 	pseudo := header.PseudoHeaderChecksum(header.TCPProtocolNumber, ip.SourceAddress(), ip.DestinationAddress(), uint16(len(tcp)))
 	tcp.SetChecksum(0)
 	tcp.SetChecksum(^checksum.Checksum(tcp, pseudo))
 }
 
-// segmentOffer returns the two bytes of the MSS option's value, or nil.
-func segmentOffer(options []byte) []byte {
-	for len(options) >= header.TCPOptionMSSLength && options[0] != header.TCPOptionEOL {
-		switch kind, size := options[0], int(options[1]); {
+func clampOptions(options []byte) (changed bool) {
+	for len(options) > 1 && options[0] != header.TCPOptionEOL {
+		kind, size := options[0], int(options[1])
+		switch {
 		case kind == header.TCPOptionNOP:
-			options = options[1:]
-		case kind == header.TCPOptionMSS && size == header.TCPOptionMSSLength:
-			return options[2:size]
+			size = 1
 		case size < 2 || size > len(options):
-			return nil
-		default:
-			options = options[size:]
+			return changed
+		case kind == header.TCPOptionMSS && size == header.TCPOptionMSSLength && binary.BigEndian.Uint16(options[2:]) > maxSegment:
+			binary.BigEndian.PutUint16(options[2:], maxSegment)
+			changed = true
+		case kind == multipathOption:
+			copy(options, bytes.Repeat([]byte{header.TCPOptionNOP}, size))
+			changed = true
 		}
+		options = options[size:]
 	}
-	return nil
+	return changed
 }
