@@ -16,7 +16,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// The package knows its own routes by their metrics, which are the three worst.
+// The package knows its own routes into the mesh's range by their metrics, which are the three worst.
 // They are marked as the kernel's, since systemd-networkd may delete any other.
 const (
 	unreachableMetric = 1<<31 - 1
@@ -153,7 +153,7 @@ func keepRoutes(found []route, metric int, wanted []route) (err error) {
 		}
 	}
 	for _, r := range found {
-		if (r.metric == metric || metric == interfaceMetric && r.table == meshTable) && !slices.Contains(wanted, r) {
+		if (r.metric == metric && InMesh(r.to) || metric == interfaceMetric && r.table == meshTable) && !slices.Contains(wanted, r) {
 			unwanted := r.netlink()
 			unwanted.Scope = unix.RT_SCOPE_NOWHERE // any
 			_ = netlink.RouteDel(unwanted)         // it may just have been replaced
@@ -219,7 +219,7 @@ func Clashes(name string, exclude ...netip.Prefix) (_ []Clash, gateways []netip.
 
 func gatewaysOf(routes []route) (gateways []netip.Addr) {
 	for _, r := range routes {
-		if r.hasGatewayInMesh() && r.metric != uplinkMetric && !slices.Contains(gateways, r.via) {
+		if r.hasGatewayInMesh() && r.table != uplinkTable && !slices.Contains(gateways, r.via) {
 			gateways = append(gateways, r.via)
 		}
 	}

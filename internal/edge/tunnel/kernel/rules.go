@@ -50,7 +50,7 @@ func prefixOf(network *net.IPNet) netip.Prefix {
 // Programs still reach the peers that have those addresses, since they send from the host's mesh address, own.
 func gatewayRules(routes []route, meshLink int, own netip.Addr) (rules []rule, unread error) {
 	for _, r := range routes {
-		if !trust.MeshPrefix.Contains(r.via) || r.link == meshLink || r.metric == uplinkMetric {
+		if !trust.MeshPrefix.Contains(r.via) || r.link == meshLink || r.table == uplinkTable {
 			continue
 		}
 		held, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4)
