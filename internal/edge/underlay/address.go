@@ -56,10 +56,16 @@ func (h Host) toward(replicas []trust.Coordinator, four bool) netip.Addr {
 			break
 		}
 	}
-	if ip := sourceFor(to); h.isOutward(ip) {
+	ip, link := routeTo(to)
+	if h.isOutward(ip) || !trust.MeshPrefix.Contains(to) && h.isOn(link, ip) {
 		return ip
 	}
 	return netip.Addr{}
+}
+
+// isOn tells a carrier's lease in the mesh's range from the mesh address, which a route borrows if its own link has none.
+func (h Host) isOn(link int, ip netip.Addr) bool {
+	return trust.MeshPrefix.Contains(ip) && slices.ContainsFunc(h, func(a address) bool { return a.ip == ip && a.link == link && a.up })
 }
 
 // No network has these two addresses, so the default routes lead to them.
@@ -96,10 +102,15 @@ func (h Host) outward() netip.Addr {
 // sourceFor returns the address from which the host reaches another, if it has a route. It names no port,
 // so a route that balances connections over several uplinks gives the same answer each time.
 func sourceFor(to netip.Addr) netip.Addr {
+	ip, _ := routeTo(to)
+	return ip
+}
+
+func routeTo(to netip.Addr) (source netip.Addr, link int) {
 	routes, err := netlink.RouteGet(to.AsSlice())
 	if err != nil || len(routes) == 0 {
-		return netip.Addr{}
+		return netip.Addr{}, 0
 	}
 	ip, _ := netip.AddrFromSlice(routes[0].Src)
-	return ip.Unmap()
+	return ip.Unmap(), routes[0].LinkIndex
 }

@@ -23,6 +23,8 @@ type address struct {
 	deprecated bool
 	// tentative is set for an IPv6 address that cannot be used yet.
 	tentative bool
+	// link is the number of the device.
+	link int
 }
 
 // Survey returns the host's addresses, if they can be known. Only the first call
@@ -75,7 +77,7 @@ func listAddresses() (host Host, _ error) {
 		if i := slices.IndexFunc(devices, func(d net.Interface) bool { return d.Index == a.LinkIndex }); i >= 0 {
 			ip, _ := netip.AddrFromSlice(a.IP)
 			deprecated := a.Flags&(unix.IFA_F_DEPRECATED|unix.IFA_F_TEMPORARY) == unix.IFA_F_DEPRECATED // a temporary one only ages
-			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0, deprecated, a.Flags&unix.IFA_F_TENTATIVE != 0})
+			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0, deprecated, a.Flags&unix.IFA_F_TENTATIVE != 0, a.LinkIndex})
 		}
 	}
 	return host, err
