@@ -1,6 +1,11 @@
 package userspace
 
-import "time"
+import (
+	"net"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+)
 
 // Shrink must come before any connection or listener.
 func (s *Stack) Shrink(connections int, probeEvery time.Duration) {
@@ -20,3 +25,8 @@ func (s *Stack) UsePorts(first, last uint16) { _ = s.ip.SetPortRange(first, last
 
 // GiveUpAfter must come before any connection.
 func (s *Stack) GiveUpAfter(timeouts uint64) { s.maxTimeouts = timeouts }
+
+// Timeouts counts how often a connection's timer has run out.
+func Timeouts(conn net.Conn) uint64 {
+	return conn.(*meshConn).endpoint.Stats().(*tcp.Stats).SendErrors.Timeouts.Value()
+}

@@ -3,9 +3,11 @@ package userspace_test
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,4 +140,58 @@ func TestASenderWaitsForAPausedReaderBeyondItsTimeouts(t *testing.T) {
 	if got, err := io.CopyN(io.Discard, reader, size); err != nil {
 		t.Fatalf("got %d bytes: %v", got, err)
 	}
+}
+
+func TestADownloadNeedsFewTimeoutsAfterAWholeWindowIsLost(t *testing.T) {
+	t.Parallel()
+	const size, mostTimeouts = 4 << 20, 10
+	var carried int
+	var until time.Time
+	reader, sender := download(t, 100, func(segment header.TCP) bool {
+		if carried += len(segment.Payload()); until.IsZero() && carried > size/2 {
+			until = time.Now().Add(time.Second)
+		}
+		return time.Now().After(until)
+	})
+	go func() { _, _ = sender.Write(make([]byte, size)) }()
+	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
+	if got, err := io.CopyN(io.Discard, reader, size); err != nil || userspace.Timeouts(sender) > mostTimeouts {
+		t.Fatalf("got %d bytes after %d timeouts: %v", got, userspace.Timeouts(sender), err)
+	}
+}
+
+func TestEveryDownloadEndsOnceTheLineIsSound(t *testing.T) {
+	t.Parallel()
+	const downloads, size, lossy = 1500, 50_000, 40_000
+	near, far := must(userspace.New()), must(userspace.New())
+	must(0, near.SetAddress(server.Prev()))
+	must(0, far.SetAddress(server))
+	losing := func(seed uint64) func(header.TCP) bool {
+		chance, left := rand.New(rand.NewPCG(seed, 0)), lossy
+		return func(segment header.TCP) bool {
+			left--
+			return left < 0 || segment.Flags().Contains(header.TCPFlagSyn) || chance.IntN(10) > 0
+		}
+	}
+	wire(t, near, far, losing(1))
+	wire(t, far, near, losing(2))
+	listener := must(far.Listen(echoPort))
+	go func() {
+		for sender, err := listener.Accept(); err == nil; sender, err = listener.Accept() {
+			go func() { _, _ = sender.Write(make([]byte, size)); sender.Close() }()
+		}
+	}()
+	var all sync.WaitGroup
+	for range downloads {
+		reader := must(near.Dial(t.Context(), netip.AddrPortFrom(server, echoPort)))
+		all.Go(func() {
+			defer reader.Close()
+			_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
+			if got, err := io.Copy(io.Discard, reader); err != nil || got != size {
+				t.Errorf("got %d bytes: %v", got, err)
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	all.Wait()
 }

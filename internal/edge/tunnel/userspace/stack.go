@@ -73,6 +73,7 @@ func New() (*Stack, error) {
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		new(tcpip.TCPSACKEnabled(true)),
+		new(tcpip.TCPRecovery(0)),                      // RACK is faster at steady loss, but can stop a sender's timer for good: see journal/userspace-tcp-under-loss.md
 		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)), // see maxTimeouts
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
