@@ -184,7 +184,6 @@ func (c *meshConn) Close() error {
 
 // look reports whether the connection holds nothing any more.
 func (c *meshConn) look(poolIsLow bool) (over bool) {
-	c.silence.review(c.endpoint)
 	if c.reading.TryLock() {
 		c.rescue()
 		c.reading.Unlock()

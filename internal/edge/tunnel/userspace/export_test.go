@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 )
 
@@ -24,7 +25,9 @@ func (s *Stack) Sessions() (n int) {
 func (s *Stack) UsePorts(first, last uint16) { _ = s.ip.SetPortRange(first, last) }
 
 // GiveUpAfter must come before any connection.
-func (s *Stack) GiveUpAfter(timeouts uint64) { s.maxTimeouts = timeouts }
+func (s *Stack) GiveUpAfter(timeouts uint64) {
+	_ = s.ip.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(timeouts)))
+}
 
 // Timeouts counts how often a connection's timer has run out.
 func Timeouts(conn net.Conn) uint64 {

@@ -16,6 +16,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/userspace"
 )
 
@@ -122,6 +123,21 @@ func TestASenderThatHearsNothingGivesUp(t *testing.T) {
 	}
 }
 
+func TestASenderGivesUpASegmentThatNeverArrivesThoughItsPeerTalks(t *testing.T) {
+	t.Parallel()
+	reader, sender := download(t, 3, func(segment header.TCP) bool { return len(segment.Payload()) == 0 })
+	_ = sender.SetDeadline(time.Now().Add(edgetest.Patience))
+	must(sender.Write([]byte("lost")))
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _ = reader.Write([]byte("here"))
+		}
+	}()
+	if _, err := io.Copy(io.Discard, sender); err == nil || !strings.Contains(err.Error(), new(tcpip.ErrTimeout).String()) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
+
 func TestASenderWaitsForAPausedReaderBeyondItsTimeouts(t *testing.T) {
 	t.Parallel()
 	const size, timeouts = 8 << 20, 3
@@ -144,33 +160,37 @@ func TestASenderWaitsForAPausedReaderBeyondItsTimeouts(t *testing.T) {
 
 func TestADownloadNeedsFewTimeoutsAfterAWholeWindowIsLost(t *testing.T) {
 	t.Parallel()
-	const size, mostTimeouts = 4 << 20, 10
-	var carried int
-	var until time.Time
-	reader, sender := download(t, 100, func(segment header.TCP) bool {
-		if carried += len(segment.Payload()); until.IsZero() && carried > size/2 {
-			until = time.Now().Add(time.Second)
-		}
-		return time.Now().After(until)
-	})
-	go func() { _, _ = sender.Write(make([]byte, size)) }()
+	const size, mostTimeouts = 500_000, 10
+	var down atomic.Bool
+	reader, sender := download(t, 100, func(header.TCP) bool { return !down.Load() })
 	_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
-	if got, err := io.CopyN(io.Discard, reader, size); err != nil || userspace.Timeouts(sender) > mostTimeouts {
-		t.Fatalf("got %d bytes after %d timeouts: %v", got, userspace.Timeouts(sender), err)
+	for round := range 5 { // the first open the window
+		before := userspace.Timeouts(sender)
+		if round == 4 {
+			down.Store(true)
+			time.AfterFunc(time.Second, func() { down.Store(false) })
+		}
+		go func() { _, _ = sender.Write(make([]byte, size)) }()
+		if got, err := io.CopyN(io.Discard, reader, size); err != nil || userspace.Timeouts(sender)-before > mostTimeouts {
+			t.Fatalf("got %d bytes after %d timeouts: %v", got, userspace.Timeouts(sender)-before, err)
+		}
 	}
 }
 
 func TestEveryDownloadEndsOnceTheLineIsSound(t *testing.T) {
 	t.Parallel()
-	const downloads, size, lossy = 1500, 50_000, 40_000
+	const downloads, size, scale = 1000, 50_000, 5
 	near, far := must(userspace.New()), must(userspace.New())
 	must(0, near.SetAddress(server.Prev()))
 	must(0, far.SetAddress(server))
+	var sound atomic.Bool
 	losing := func(seed uint64) func(header.TCP) bool {
-		chance, left := rand.New(rand.NewPCG(seed, 0)), lossy
+		chance := rand.New(rand.NewPCG(seed, 0))
 		return func(segment header.TCP) bool {
-			left--
-			return left < 0 || segment.Flags().Contains(header.TCPFlagSyn) || chance.IntN(10) > 0
+			if window := int(segment.WindowSize()) << scale; 0 < window && window < tunnel.MTU {
+				t.Errorf("a window of %d bytes is offered", window)
+			}
+			return sound.Load() || segment.Flags().Contains(header.TCPFlagSyn) || chance.IntN(10) > 0
 		}
 	}
 	wire(t, near, far, losing(1))
@@ -182,16 +202,20 @@ func TestEveryDownloadEndsOnceTheLineIsSound(t *testing.T) {
 		}
 	}()
 	var all sync.WaitGroup
+	var readers []net.Conn
 	for range downloads {
 		reader := must(near.Dial(t.Context(), netip.AddrPortFrom(server, echoPort)))
+		readers = append(readers, reader)
 		all.Go(func() {
-			defer reader.Close()
-			_ = reader.SetDeadline(time.Now().Add(edgetest.Patience))
 			if got, err := io.Copy(io.Discard, reader); err != nil || got != size {
 				t.Errorf("got %d bytes: %v", got, err)
 			}
 		})
-		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	sound.Store(true)
+	for _, reader := range readers {
+		_ = reader.SetDeadline(time.Now().Add(2 * edgetest.Patience))
 	}
 	all.Wait()
 }

@@ -8,7 +8,6 @@ package userspace
 import (
 	"context"
 	"fmt"
-	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -39,7 +38,6 @@ type Stack struct {
 	// maxSessions bounds all listeners together. A session takes a file, and the agent needs some to hear of revocations.
 	maxSessions int
 	probeEvery  time.Duration
-	maxTimeouts uint64
 
 	// alive ends at Close, and takes relays with it.
 	alive context.Context
@@ -68,13 +66,11 @@ func New() (*Stack, error) {
 		maxConnections: maxConnections,
 		maxSessions:    sockets.MaxOpen() / 4 * 3,
 		probeEvery:     probeEvery,
-		maxTimeouts:    maxTimeouts,
 	}
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		new(tcpip.TCPSACKEnabled(true)),
-		new(tcpip.TCPRecovery(0)),                      // RACK is faster at steady loss, but can stop a sender's timer for good: see journal/userspace-tcp-under-loss.md
-		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)), // see maxTimeouts
+		new(tcpip.TCPRecovery(0)), // RACK is faster at steady loss, but can stop a sender's timer for good: see journal/userspace-tcp-under-loss.md
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {
@@ -100,6 +96,7 @@ func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 	if send := l.send.Load(); send != nil {
 		for _, packet := range packets.AsSlice() {
 			view := packet.ToView()
+			widenWindow(view.AsSlice())
 			(*send)([][]byte{view.AsSlice()})
 			view.Release()
 		}

@@ -32,7 +32,6 @@ type meshConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
 	buffers
-	silence silence // belongs to look
 }
 
 func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn {
@@ -41,7 +40,7 @@ func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn 
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(s.probeEvery)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, maxProbes)
 	endpoint.SocketOptions().SetKeepAlive(true)
-	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}, silence: silence{limit: s.maxTimeouts}}
+	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}}
 	s.pool.add(c)
 	return c
 }
@@ -107,11 +106,8 @@ func (s *Stack) Dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 // makeWayFor ends the wait that follows a closed connection, if a packet opens one with the same ports. The
 // stack would ignore it for a minute unless its number is higher, and a caller that has restarted draws those afresh.
 func (s *Stack) makeWayFor(ip header.IPv4) {
-	if !ip.IsValid(len(ip)) || ip.TransportProtocol() != tcp.ProtocolNumber || ip.FragmentOffset() != 0 {
-		return
-	}
-	segment := header.TCP(ip.Payload())
-	if len(segment) < header.TCPMinimumSize || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagSyn {
+	segment := tcpIn(ip)
+	if segment == nil || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagSyn {
 		return
 	}
 	id := stack.TransportEndpointID{
