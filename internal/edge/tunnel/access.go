@@ -85,14 +85,20 @@ type guards struct {
 }
 
 // A recaller is a Device whose connections can be older than the Tunnel.
-type recaller interface{ Ports() filter.Ports }
+type recaller interface {
+	Ports() (filter.Ports, []filter.Connection)
+}
 
 func (t *Tunnel) startGuards() {
 	all := &t.guards
 	all.byAddress, all.machine.Ports = map[netip.Addr]*guard{}, filter.Ports{}
 	all.sweeps.maxWorkers, all.resets.maxWorkers = 1, 1
 	if device, ok := t.config.Device.(recaller); ok {
-		all.machine.Ports = device.Ports()
+		var connections []filter.Connection
+		all.machine.Ports, connections = device.Ports()
+		for _, c := range connections {
+			t.guardAt(c.Peer.Addr()).Recall(c, 0)
+		}
 	}
 	for _, s := range t.config.Streams {
 		t.guardAt(s.Peer).Resume(s.Stream, 0)

@@ -3,6 +3,7 @@ package filter
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ type end struct {
 }
 
 func (f *flow) isOpen() bool {
-	return f.ends[Out].acknowledged && f.ends[In].acknowledged && !f.reset && (!f.ends[Out].finished || !f.ends[In].finished)
+	return f.ends[Out].acknowledged && f.ends[In].acknowledged && !f.isClosed()
 }
 
 func (f *flow) expiry() time.Duration {
@@ -155,13 +156,22 @@ func (t *flowTable) expire(now time.Duration) {
 	t.drop(func(f *flow) bool { return now >= f.expiry() })
 }
 
-// shrinkTo drops the flows that would expire first.
+// isClosed reports whether a TCP connection seems over. If it is not, its next segment is taken up again.
+func (f *flow) isClosed() bool { return f.reset || f.ends[Out].finished && f.ends[In].finished }
+
+// shrinkTo drops closed connections, and then the flows that would expire first.
 func (t *flowTable) shrinkTo(size int) {
 	excess := len(t.byKey) - size
 	if excess <= 0 {
 		return
 	}
-	flows := slices.SortedFunc(maps.Values(t.byKey), func(a, b *flow) int { return cmp.Compare(a.expiry(), b.expiry()) })
+	worth := func(f *flow) time.Duration {
+		if f.isClosed() {
+			return f.used - openLasts
+		}
+		return f.expiry()
+	}
+	flows := slices.SortedFunc(maps.Values(t.byKey), func(a, b *flow) int { return cmp.Compare(worth(a), worth(b)) })
 	t.byKey, *t.total = make(map[flowKey]*flow, size), *t.total-excess // a map never gives memory back
 	for _, f := range flows[excess:] {
 		t.byKey[f.key] = f
@@ -195,4 +205,17 @@ func (f *Filter) Resume(s Stream, now time.Duration) {
 	}
 	flow := f.flows.add(flowKey{s.Ports, rules.UDP}, s.First, now)
 	flow.ends[Out].called, flow.ends[In].called, flow.used, flow.told = s.Called[Out], s.Called[In], now-s.Quiet, Accepted
+}
+
+// A Connection is an open TCP connection that is older than the filter, at a port whose use does not show which end called.
+type Connection struct {
+	Peer   netip.AddrPort
+	Port   uint16
+	Caller Direction
+}
+
+// Recall takes up such a connection. Its segments pass only if the rules allow it still.
+func (f *Filter) Recall(c Connection, now time.Duration) {
+	flow := f.flows.add(flowKey{[2]uint16{Out: c.Port, In: c.Peer.Port()}, rules.TCP}, c.Caller, now)
+	flow.ends[Out].acknowledged, flow.ends[In].acknowledged, flow.told = true, true, Accepted
 }

@@ -2,6 +2,7 @@ package filter_test
 
 import (
 	"maps"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -67,5 +68,32 @@ func TestA3ACalleeCannotPassAConnectionOffAsItsOwnCall(t *testing.T) {
 		if f.Pass(in, answer.bytes(), now) {
 			t.Errorf("after %s, the connection outlasts the rules of both directions", name)
 		}
+	}
+}
+
+func TestClosedConnectionsMakeWayBeforeALiveUDPFlow(t *testing.T) {
+	f := filterWith([]string{"udp:53", "tcp:443"}, nil)
+	call := packet{way: out, kind: "udp", from: 50_000, to: 53}
+	f.Pass(out, call.bytes(), 0)
+	for port := range uint16(20_000) {
+		last := connect(f, out, 10_000+port, 443)
+		last.flags = rst
+		f.Pass(out, last.bytes(), time.Second)
+	}
+	if !f.Pass(in, call.reversed().bytes(), time.Second) {
+		t.Error("the answer is dropped")
+	}
+}
+
+func TestARecalledConnectionAtASharedPortGoesOnWhileItsCallIsAllowed(t *testing.T) {
+	machine := newMachine()
+	machine.Ports[22] = filter.PortUse{Accepts: true, Calls: true}
+	f, segment := filter.New(machine, func(filter.Call) {}), packet{way: in, kind: "tcp", from: 443, to: 22, flags: ack}
+	f.Recall(filter.Connection{Peer: netip.AddrPortFrom(addresses[in], 443), Port: 22, Caller: in}, 0)
+	if f.SetAccess(access(nil, []string{"tcp:22"}), addresses[out], addresses[in], 0); !f.Pass(in, segment.bytes(), time.Hour) {
+		t.Error("an allowed connection is refused")
+	}
+	if f.SetAccess(access([]string{"tcp:443"}, nil), addresses[out], addresses[in], time.Hour); f.Pass(in, segment.bytes(), time.Hour) {
+		t.Error("the connection outlasts its rule")
 	}
 }

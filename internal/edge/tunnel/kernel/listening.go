@@ -14,8 +14,22 @@ import (
 
 // Ports tells the packet filter who opened the connections that are older than the agent. It comes after Recall, and works before SetAddress.
 // The record knows that of guests' connections too, and of those whose listener has closed.
-func (d *Device) Ports() filter.Ports {
-	return d.record.ports(listeningPorts())
+// It lists the connections at the ports that have had both uses.
+func (d *Device) Ports() (filter.Ports, []filter.Connection) {
+	ports := d.record.ports(listeningPorts())
+	return ports, d.record.atSharedPorts(ports)
+}
+
+func (h *flowRecord) atSharedPorts(ports filter.Ports) (connections []filter.Connection) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	callers := map[caller]filter.Direction{thisHost: filter.Out, thePeer: filter.In}
+	for e := range h.flows.open() {
+		if caller, known := callers[e.caller]; known && e.stage&ended == 0 && ports[e.port].Accepts && ports[e.port].Calls {
+			connections = append(connections, filter.Connection{Peer: e.peer, Port: e.port, Caller: caller})
+		}
+	}
+	return connections
 }
 
 // ports judges a port by its open flows and its listener. Without either, it goes by the flows that seem over, as a false reset can make them.
