@@ -95,9 +95,7 @@ func (t *Translator) publish() {
 
 func (t *Translator) keepAsking(ctx context.Context, asked func()) {
 	for pause := firstAskPause; ctx.Err() == nil; pause = min(2*pause, lastAskPause) {
-		if t.ask(ctx) {
-			pause = lastAskPause
-		}
+		t.ask(ctx) // an early answer may be the last network's, so it settles nothing
 		asked()
 		select {
 		case <-ctx.Done():
@@ -108,20 +106,19 @@ func (t *Translator) keepAsking(ctx context.Context, asked func()) {
 }
 
 // ask leaves the prefix as it is if the resolver fails.
-func (t *Translator) ask(ctx context.Context) (found bool) {
+func (t *Translator) ask(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	answers, err := net.DefaultResolver.LookupNetIP(ctx, "ip6", sockets.NAT64Name)
 	if failure, is := errors.AsType[*net.DNSError](err); is && !failure.IsNotFound {
-		return false
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if ctx.Err() == nil {
-		t.through.Prefix, found = sockets.NAT64Prefix(answers)
+		t.through.Prefix, _ = sockets.NAT64Prefix(answers)
 		t.publish()
 	}
-	return found
 }
 
 // catchUp looks at the host now, and waits for the first answer of a network that is new. It reports whether there is a NAT64.
