@@ -1,5 +1,7 @@
 # Verified names
 
+Since 0.10.1 the agent [takes fewer queries](taking-fewer-queries.md) than this page describes.
+
 ## The problem
 
 No program could reach a machine by name, but through the SOCKS proxy, and that asked a replica. The roster's bindings hold 8 bytes of each name's hash, so a machine can answer by itself.

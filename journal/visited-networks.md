@@ -59,3 +59,18 @@ Giving it the whole link, as before, would have spared it that choice. With no m
 - A query to port 53 of a machine whose address the network's resolver has goes to the network. Queries for the mesh's own names never do.
 - A login page at a machine's address that is not the gateway looks the same as that machine, and stays the machine's.
 - An agent that starts on a link which holds its resolver's address takes the resolver for the network's.
+
+## No margins
+
+Both margins above were shown to leak. A reinstatement gives an ended machine's address back, and a reserved range moves the next address by any distance. Mending each would have left a guess, so both are deleted: before `agent login-page`, the network gets no address. Every login page in the range now needs the command.
+
+The resolver cannot wait for a command, since it is needed for as long as the host stays. `getent` and `dig @MEMBER` send the same packet to it, so again no rule is right for both.
+
+| Option | Verdict |
+|---|---|
+| Try the member first | The network can drop the tunnel, and then gets the query. |
+| Route ports 53 and 853 to the uplink, as before | Anything that is sent there leaves in clear, mesh names in streams too. |
+| Leave them in the tunnel, and have the agent ask the network | Chosen. Only well-formed queries for outside names leave. Sockets that are bound to the uplink, as systemd-resolved's are, go straight there. |
+| Keep the address for a machine that has ever answered this host | Chosen too. It is the only evidence that the network cannot forge. The agent's own look-ups still go to the network, so that it finds its relays. |
+
+What remains is a host's first query ever to a member whose address the network has given its resolver.

@@ -63,7 +63,7 @@ func newNamedPair(t *testing.T) *pair {
 func (h *host) everyProgramResolves(name, address string) {
 	h.t.Helper()
 	for _, program := range []string{
-		"./glibc", "./musl", namesVariable + "=lookup " + must(os.Executable()), "dig +search +short", "dig +search +short +tcp",
+		"./glibc", "./musl", namesVariable + "=lookup " + must(os.Executable()), "dig +search +short",
 		`node -e 'dns.promises.lookup(process.argv[1]).then(a => console.log(a.address))'`,
 		`node -e 'dns.promises.resolve4(process.argv[1]).then(a => console.log(a[0]))'`,
 	} {
@@ -76,16 +76,10 @@ func (h *host) everyProgramResolves(name, address string) {
 	}
 }
 
-// awaitStreams waits until the agent has seen the host's resolvers, and asks none of them about a member.
-func (h *host) awaitStreams(resolver string) {
-	h.t.Helper()
-	h.await("dig +tcp +tries=1 +time=2 @%s -x 100.64.0.0 | grep 'flags:.* aa'", resolver)
-}
-
 func (p *pair) noMeshNameLeft() {
 	p.t.Helper()
 	for line := range strings.Lines(p.core.run("cat ../resolver.log")) {
-		if name := strings.TrimSpace(line); strings.Contains(name, "mesh.internal") || name == "b." || strings.HasSuffix(name, "100.in-addr.arpa.") && !strings.HasPrefix(name, "0.0.64.") {
+		if name := strings.TrimSpace(line); strings.Contains(name, "mesh.internal") {
 			p.t.Errorf("the LAN's resolver was asked about %s", name)
 		}
 	}
@@ -97,8 +91,8 @@ func (h *host) killAgent() {
 	h.run(signalAgent+"; while [ -d /proc/$pid ]; do sleep 0.05; done", "KILL")
 }
 
-// followNames takes the commands by which a asks for names and calls b. It ends with b denied, and the replica down.
-func (p *pair) followNames(dig, curl string) {
+// followNames takes the commands by which a asks for names, asks the agent's own server, and calls b. It ends with b denied, and the replica down.
+func (p *pair) followNames(dig, digAgent, curl string) {
 	t, server := p.t, p.b.meshAddress()
 	var addresses []string
 	for i, name := range []string{"Till 7", "Web1.Example.com"} {
@@ -109,31 +103,32 @@ func (p *pair) followNames(dig, curl string) {
 		addresses = append(addresses, odd.meshAddress())
 		p.a.await("%s +short %s | grep -Fx %s", dig, label, addresses[i])
 	}
-	p.a.await("%s +short -x %s | grep -Fx web1.example.com.mesh.internal.", dig, addresses[1])
+	p.a.await("%s +short -x %s | grep -Fx web1.example.com.mesh.internal.", digAgent, addresses[1])
 	p.core.run("meshlock suspend --yes Web1.Example.com")
 	p.a.await("%s web1.example.com.mesh.internal | grep NXDOMAIN", dig)
 	p.core.run("meshlock resume --yes Web1.Example.com")
 	p.a.await("%s +short web1.example.com.mesh.internal | grep -Fx %s", dig, addresses[1])
 	p.core.run("meshlock rename --yes Web1.Example.com printer")
-	p.a.await("%s +short printer | grep -Fx %s", dig, addresses[1])
+	p.a.await("%s +short printer.mesh.internal | grep -Fx %s", dig, addresses[1])
+	p.a.run("%s +short printer | grep -Fx 10.0.0.3", dig)
 	contains(t, p.a.run("%s web1.example.com.mesh.internal", dig), "NXDOMAIN")
 
 	p.core.run("systemctl stop meshlock-replica; systemctl stop meshlock-signer")
-	contains(t, p.a.await("%s --max-time 2 http://b.mesh.internal/ http://B/", curl), "hello")
+	contains(t, p.a.await("%s --max-time 2 http://b.mesh.internal/", curl), "hello")
 	contains(t, p.a.run("meshlock ping b.mesh.internal"), server)
-	for _, transport := range []string{"+notcp", "+tcp"} {
-		contains(t, p.a.run("%s %s B.Mesh.Internal", dig, transport), "\t0\tIN\tA\t"+server)
-		contains(t, p.a.run("%s %s +short -x %s", dig, transport, server), "b.mesh.internal.")
-		contains(t, p.a.run("%s %s b.mesh.internal AAAA", dig, transport), "NOERROR", "ANSWER: 0")
-		contains(t, p.a.run("%s %s nobody.mesh.internal", dig, transport), "NXDOMAIN")
-		contains(t, p.a.run("%s %s +short lan.example", dig, transport), "10.0.0.3")
+	for _, dig := range []string{dig, digAgent, digAgent + " +tcp"} {
+		contains(t, p.a.run("%s B.Mesh.Internal", dig), "\t0\tIN\tA\t"+server)
+		contains(t, p.a.run("%s b.mesh.internal AAAA", dig), "NOERROR", "ANSWER: 0")
+		contains(t, p.a.run("%s nobody.mesh.internal", dig), "NXDOMAIN")
+		contains(t, p.a.run("%s +short lan.example", dig), "10.0.0.3")
 	}
+	contains(t, p.a.run("%s +tcp +short -x %s", digAgent, server), "b.mesh.internal.")
 
 	p.core.run("systemctl start meshlock-replica; systemctl start meshlock-signer")
 	p.core.await("meshlock token create >/dev/null")
 	p.core.run("systemctl stop meshlock-replica; meshlock revoke --yes b >revoke.log 2>&1 &")
 	p.a.await("%s b.mesh.internal | grep NXDOMAIN", dig)
-	contains(t, p.a.run("%s b; %[1]s -x %s", dig, server), "NXDOMAIN")
+	contains(t, p.a.run("%s -x %s", digAgent, server), "NXDOMAIN")
 	p.noMeshNameLeft()
 }
 
@@ -142,16 +137,15 @@ func TestA5NamesFollowTheMachinesWithAnInterface(t *testing.T) {
 	container := p.masqueraded()
 	container.useResolvers("100.64.0.0")
 	container.run("cp ../a/glibc ../a/musl .")
-	container.everyProgramResolves("b", p.b.meshAddress())
+	container.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
 	container.everyProgramResolves("lan.example", "10.0.0.3")
 	p.a.run("nft flush ruleset") // so that it forwards for the LAN, and masquerades nobody
 	p.core.run("ip route add 100.64.0.0/32 via %s", p.a.address)
 	p.core.refuse("dig @100.64.0.0 +tries=1 +time=1 b.mesh.internal")
 	port := p.a.run(`nft list ruleset | sed -n 's/.*udp dport \([0-9]*\) iifname.*/\1/p'`)
-	p.core.refuse("dig @%s -p %d +tries=1 +time=1 stranger || grep stranger ../resolver.log", p.a.address, must(strconv.Atoi(port)))
+	p.core.refuse("dig @%s -p %d +tries=1 +time=1 b.mesh.internal", p.a.address, must(strconv.Atoi(port)))
 
-	p.a.awaitStreams("10.0.0.1")
-	p.followNames("dig", "curl -sS")
+	p.followNames("dig", "dig @100.64.0.0", "curl -sS")
 	p.a.run("meshlock agent configure --dns off; systemctl restart meshlock-agent")
 	p.a.refuse("./glibc a.mesh.internal")
 }
@@ -160,7 +154,8 @@ func TestA5NamesFollowTheMachinesInUserspace(t *testing.T) {
 	p := newNamedPair(t)
 	contains(t, p.a.refuse("meshlock agent configure --dns 0.0.0.0:5300"), "loopback")
 	p.a.run("meshlock agent configure --userspace --socks 127.0.0.1:1080 --dns 127.0.0.1:5300; systemctl restart meshlock-agent")
-	p.followNames("dig @127.0.0.1 -p 5300", "curl -sS --socks5-hostname 127.0.0.1:1080")
+	contains(t, p.a.await("curl -sS --max-time 2 --socks5-hostname 127.0.0.1:1080 http://B/"), "hello")
+	p.followNames("dig @127.0.0.1 -p 5300", "dig @127.0.0.1 -p 5300", "curl -sS --socks5-hostname 127.0.0.1:1080")
 }
 
 // likeDocker translates the queries for 127.0.0.11 to another resolver.
@@ -176,8 +171,7 @@ func TestA5NamesResolveWhereTheHostTranslatesItsQueries(t *testing.T) {
 	p := newNamedPair(t)
 	p.a.run(publishedPort)
 	p.a.useResolvers(p.a.address + " 10.0.0.1")
-	p.a.awaitStreams(p.a.address)
-	p.a.everyProgramResolves("b", p.b.meshAddress())
+	p.a.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
 	p.a.run("dig +short @%s printer | grep -Fx 10.0.0.3", p.a.address)
 
 	p.core.run("ip address add 10.0.0.53/24 dev eth0")
@@ -212,20 +206,18 @@ func TestA5EveryProgramResolvesNamesWhicheverResolverItAsks(t *testing.T) {
 		}
 		p.a.useResolvers(resolvers)
 		p.a.run("./musl b.mesh.internal 50") // at once
-		p.a.awaitStreams(strings.Fields(resolvers)[0])
 		p.a.await("./glibc lan.example")
-		for name, address := range map[string]string{"b.mesh.internal": server, "b": server, "lan.example": "10.0.0.3", "printer": "10.0.0.3"} {
+		for name, address := range map[string]string{"b.mesh.internal": server, "lan.example": "10.0.0.3", "printer": "10.0.0.3"} {
 			p.a.everyProgramResolves(name, address)
 		}
 	}
 	p.a.useResolvers("fe80::1%eth0")
-	p.a.awaitStreams("fe80::1%eth0")
 	p.a.await("./glibc printer")
-	contains(t, p.a.run("./glibc b; RES_OPTIONS=use-vc ./glibc printer"), server, "10.0.0.3")
+	contains(t, p.a.run("./glibc b.mesh.internal; RES_OPTIONS=use-vc ./glibc printer"), server, "10.0.0.3")
 
 	p.a.useResolvers("10.0.0.1")
-	p.a.run("printf 'search corp.example\\noptions ndots:5\\n' >>/etc/resolv.conf")
-	p.a.awaitStreams("10.0.0.1")
+	p.a.run("printf 'search short.mesh.internal corp.example\\noptions ndots:5\\n' >>/etc/resolv.conf")
+	p.a.await("dig nobody.mesh.internal.corp.example | grep 'flags:.* aa'; : >../resolver.log")
 	p.a.everyProgramResolves("b.mesh.internal", server)
 	p.a.everyProgramResolves("b", server)
 	contains(t, p.a.refuse("./glibc nobody.mesh.internal"), "no such name")
@@ -236,22 +228,19 @@ func TestA5EveryProgramResolvesNamesWhicheverResolverItAsks(t *testing.T) {
 func TestA5TheHostKeepsItsDNSWhateverBefallsTheAgent(t *testing.T) {
 	p := newNamedPair(t)
 	const lan = "dig +tries=1 +short lan.example | grep -Fx 10.0.0.3; ./musl lan.example"
-	p.a.awaitStreams("10.0.0.1")
 	p.a.pauseAgent()
 	p.a.run(lan)
-	p.a.await("dig +tries=1 +time=1 +short printer | grep -Fx 10.0.0.3")
 	p.a.everyProgramResolves("printer", "10.0.0.3")
 	p.a.run("./glibc large.example; RES_OPTIONS=use-vc ./glibc lan.example")
 	p.a.refuse("dig +tries=1 +time=1 b.mesh.internal || dig +tries=1 +time=1 +tcp b.mesh.internal")
 	p.noMeshNameLeft()
 	p.a.run(signalAgent, "CONT")
-	p.a.awaitStreams("10.0.0.1")
-	p.a.everyProgramResolves("b", p.b.meshAddress())
+	p.a.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
 	p.a.killAgent()
 	p.a.everyProgramResolves("printer", "10.0.0.3")
 	p.a.run("systemctl start meshlock-agent")
-	p.a.await("./glibc b; nft list ruleset >saved")
-	p.a.run("nft flush ruleset; nft -f saved; ./glibc b; systemctl stop meshlock-agent; nft flush ruleset; nft -f saved")
+	p.a.await("./glibc b.mesh.internal; nft list ruleset >saved")
+	p.a.run("nft flush ruleset; nft -f saved; ./glibc b.mesh.internal; systemctl stop meshlock-agent; nft flush ruleset; nft -f saved")
 	p.a.everyProgramResolves("printer", "10.0.0.3")
 	p.a.run(`test "$(cat /etc/resolv.conf)" = 'nameserver 10.0.0.1'`)
 }
@@ -274,7 +263,8 @@ func TestP6AMemberCannotTakeOverTheShortNameOfAReplica(t *testing.T) {
 		h.run("meshlock join --name %s <token", name)
 	}
 	a.await("dig +short printer.mesh.internal | grep -Fx %s", b.meshAddress())
-	a.run("dig +short printer | grep -Fx 10.0.0.3")
+	a.run("echo search short.mesh.internal >>/etc/resolv.conf")
+	a.await("dig +search +short printer | grep -Fx 10.0.0.3")
 }
 
 // useResolved starts systemd-resolved on a, with some services for glibc's look-ups. Installing it replaces a machine's resolver,
@@ -293,9 +283,8 @@ func useResolved(t *testing.T, services string) *pair {
 		ln -sf /run/systemd/resolve/stub-resolv.conf /etc/resolv.conf
 		echo 'hosts: files %s' >/etc/nsswitch.conf
 		/usr/lib/polkit-1/polkitd >/run/meshlock-polkit.log 2>&1 &
-		/lib/systemd/systemd-resolved >/run/meshlock-resolved.log 2>&1 &`, services)
+		/lib/systemd/systemd-resolved >/run/meshlock-resolved.log 2>&1 & echo $! >/run/meshlock-resolved.pid`, services)
 	p.a.await(`status=$(meshlock status); echo "$status"; grep 'through systemd-resolved' <<<$status`)
-	p.a.awaitStreams("127.0.0.53")
 	return p
 }
 
@@ -310,7 +299,6 @@ func (p *pair) takesNoOtherName() {
 
 func TestA5ResolvedsStubKeepsTheLANsNames(t *testing.T) {
 	p := useResolved(t, "dns")
-	p.a.everyProgramResolves("b", p.b.meshAddress())
 	p.a.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
 	p.takesNoOtherName()
 	p.a.everyProgramResolves("lan", "10.0.0.3")
@@ -324,23 +312,79 @@ func TestA5ResolvedsStubKeepsTheLANsNames(t *testing.T) {
 func TestA5NamesResolveThroughSystemdResolved(t *testing.T) {
 	p := useResolved(t, "resolve [!UNAVAIL=return] dns")
 	server := p.b.meshAddress()
-	p.a.await("./glibc b; grep mesh.internal /etc/resolv.conf")
+	p.a.refuse("./glibc b || grep mesh.internal /etc/resolv.conf")
 	contains(t, p.a.run("resolvectl status meshlock0"), "-DefaultRoute", "mesh.internal", "100.64.0.0")
-	for name, address := range map[string]string{"b.mesh.internal": server, "b": server, "lan.example": "10.0.0.3"} {
+	for name, address := range map[string]string{"b.mesh.internal": server, "lan.example": "10.0.0.3"} {
 		p.a.everyProgramResolves(name, address)
 	}
 	contains(t, p.a.run("getent hosts %s", server), "b.mesh.internal")
+	p.a.run("printf 'DNSStubListenerExtra=%s\\n' >>/etc/systemd/resolved.conf; kill $(cat /run/meshlock-resolved.pid); sleep 1; /lib/systemd/systemd-resolved >/dev/null 2>&1 &", p.a.address)
+	p.a.await("dig +short @127.0.0.53 -x %s | grep b.mesh.internal", server)
+	p.core.await("dig +short @%s lan.example | grep -Fx 10.0.0.3", p.a.address)
+	for _, question := range []string{"b.mesh.internal", "+tcp b.mesh.internal", "-x " + server, "+tcp -x " + server} {
+		p.core.refuse("dig +tries=1 +time=2 @%s %s | grep NOERROR", p.a.address, question)
+	}
 	p.a.untroubled()
 	p.noMeshNameLeft()
 
 	p.a.run("ip link delete meshlock0")
-	p.a.await("./glibc b")
+	p.a.await("./glibc b.mesh.internal")
 	p.a.killAgent()
 	p.a.everyProgramResolves("lan.example", "10.0.0.3")
 	p.a.run("systemctl start meshlock-agent")
-	p.a.await("./glibc b")
+	p.a.await("./glibc b.mesh.internal")
 	p.takesNoOtherName()
 	p.core.run("meshlock revoke --yes lan")
 	p.a.await("dig @100.64.0.0 lan.mesh.internal | grep NXDOMAIN")
 	contains(t, p.a.refuse("./glibc lan.mesh.internal"), "no such name")
+}
+
+// hostsOfAllKinds are settings that have each kept queries from the agent, or the agent's answers from programs.
+var hostsOfAllKinds = map[string]string{
+	"a firewall that tracks connections": strictFirewall,
+	"a traffic class": `nft 'table ip class {
+		chain o { type route hook output priority mangle; th dport 53 meta priority set 0x10010; }
+		chain p { type filter hook postrouting priority mangle; th dport 53 meta priority set 0x10010; }
+	}'`,
+	"a rule against spoofing": `nft 'table ip vpn { chain p { type filter hook prerouting priority raw; iifname != eth0 ip daddr 10.0.0.2 fib saddr type != local drop; }; }'`,
+	"a redirected port":       `nft 'table ip there { chain o { type nat hook output priority -100; ip daddr 10.0.0.1 meta l4proto { tcp, udp } th dport 53 dnat to 10.0.0.1:5353; }; }'`,
+	"no checksum offload":     `perl -e 'socket S, 2, 2, 0; $off = pack "II", 0x17, 0; ioctl S, 0x8946, pack "a16Px16", "eth0", $off or die $!'`,
+}
+
+func TestA5OutsideNamesResolveAsWithoutTheAgentOnAnyHost(t *testing.T) {
+	p := newNamedPair(t)
+	p.core.run(`nft 'table ip back { chain p { type nat hook prerouting priority -100; meta l4proto { tcp, udp } th dport 5353 dnat to 10.0.0.1:53; }; }'`)
+	p.a.run("ip address add 10.0.0.22/24 dev eth0")
+	const outside = `for name in printer b lan.example large.example r1.mesh.internal.example.com '-x 100.64.0.2'; do for how in +notcp +tcp; do
+		dig -b 10.0.0.22 +tries=1 +noall +comments +answer $how $name | grep -oE 'status: [A-Z]+|flags: [a-z ]+;|10\.0\.0\.3'; done; done`
+	p.a.run("systemctl stop meshlock-agent")
+	without := p.a.run(outside)
+	p.a.run("systemctl start meshlock-agent")
+	for kind, setting := range hostsOfAllKinds {
+		p.a.run("nft flush ruleset; %s", setting)
+		p.a.await("./glibc b.mesh.internal")
+		p.a.everyProgramResolves("b.mesh.internal", p.b.meshAddress())
+		p.a.pauseAgent() // so that it can have no part in the answers
+		if with := p.a.run(outside); with != without {
+			t.Errorf("with %s, outside names give\n%s\nand not\n%s", kind, with, without)
+		}
+		p.a.run(signalAgent, "CONT")
+	}
+	p.core.refuse(`grep 'mesh\.internal\.$' ../resolver.log`)
+}
+
+func TestA5StatusSaysThatNamesWorkOnlyWhileTheyDo(t *testing.T) {
+	p := newNamedPair(t)
+	const works, fails = "meshlock status | grep 'for every program'", "meshlock status | grep 'look-up .* has failed' | grep -v 'for every program'"
+	p.a.await(works)
+	p.a.run(`nft 'table inet narrow { chain i { type filter hook input priority 0; iif lo ip saddr != 127.0.0.0/8 drop; }; }'`)
+	p.a.await(fails)
+	p.a.run("./glibc printer; nft delete table inet narrow")
+	p.a.await(works)
+	p.a.run("echo options use-vc >>/etc/resolv.conf")
+	p.a.await(fails)
+	p.a.run("sed -i '1i nameserver 100.64.0.0' /etc/resolv.conf")
+	p.a.await(works)
+	p.a.run("./glibc b.mesh.internal; ./glibc printer; systemctl stop meshlock-agent; ./glibc printer")
+	p.noMeshNameLeft()
 }

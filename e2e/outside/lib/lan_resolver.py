@@ -78,7 +78,7 @@ def pair(net, *flags, resolver_flags=()):
     need(within(10, lambda: net.status("laptop")), "laptop did not start")
     need(net.join("laptop", token)[0] == 0, "laptop did not join")
     need(net.talks("laptop", "wms"), "the machines do not talk")
-    need("off" in flags or within(10, lambda: glibc("laptop", "wms") == [net.mesh["wms"]]), "no name resolves")
+    need("off" in flags or within(10, lambda: glibc("laptop", "wms.mesh.internal") == [net.mesh["wms"]]), "no name resolves")
     return token
 
 

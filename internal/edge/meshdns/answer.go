@@ -26,8 +26,6 @@ type Finding struct {
 	Certain bool
 	Address netip.Addr
 	Name    roster.NameHash
-	// Claimed says that the mesh has the first claim to the name without its Domain, even if it does not resolve just now.
-	Claimed bool
 }
 
 // A Source is a machine's verified state.
@@ -41,13 +39,13 @@ type Source interface {
 
 // answer returns nil for a query that is not the mesh's. Each record has a TTL of zero, so that no cache outlasts a denial.
 func (s *Server) answer(query *dns.Msg) *dns.Msg {
-	if len(query.Question) != 1 {
+	if len(query.Question) != 1 || s.source == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	q := query.Question[0]
-	n, ours := s.lookUp(ctx, q, query.RecursionDesired && query.Opcode == dns.OpcodeQuery)
+	n, ours := s.lookUp(ctx, q)
 	if !ours {
 		return nil
 	}
@@ -88,10 +86,7 @@ type node struct {
 	certain bool
 }
 
-// zoneTypes are what resolvers ask about a top-level domain, which a member's short name must not hide.
-var zoneTypes = []uint16{dns.TypeNS, dns.TypeSOA, dns.TypeDS, dns.TypeDNSKEY, dns.TypeAXFR, dns.TypeIXFR}
-
-func (s *Server) lookUp(ctx context.Context, q dns.Question, fromProgram bool) (_ node, ours bool) {
+func (s *Server) lookUp(ctx context.Context, q dns.Question) (_ node, ours bool) {
 	const zone = Domain + "."
 	labels := dns.SplitDomainName(trust.FoldName(q.Name))
 	switch address, before := reversed(labels), domainAt(labels); {
@@ -100,17 +95,14 @@ func (s *Server) lookUp(ctx context.Context, q dns.Question, fromProgram bool) (
 	case before == 0 && len(labels) == 2:
 		return node{zone, startOf(q.Name), true}, true
 	case before == 2 && len(labels) == 4 && labels[1] == searchedLabel:
-		if found := s.find(ctx, labels[0]); found.Claimed {
-			return addressNode(zone, q.Name, found), true
+		if slices.Contains(s.search.Load().Spared, labels[0]) { // a member that took over a server's short name could cut the machine off
+			return node{zone, nil, true}, true
 		}
-		return node{zone, nil, true}, true // the search goes on
+		return addressNode(zone, q.Name, s.find(ctx, labels[0])), true
 	case before > 0 && before == len(labels)-2:
 		return addressNode(zone, q.Name, s.find(ctx, strings.Join(labels[:before], "."))), true
-	case before >= 0: // a client has added a domain of its search list to a mesh name
+	case before >= 0 && s.search.Load().extends(labels, before+2):
 		return node{q.Name, nil, true}, true
-	case len(labels) == 1 && fromProgram && !slices.Contains(zoneTypes, q.Qtype):
-		found := s.find(ctx, labels[0])
-		return addressNode(q.Name, q.Name, found), found.Claimed
 	}
 	return node{}, false
 }

@@ -2,6 +2,7 @@ package meshdns
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -14,13 +15,13 @@ import (
 )
 
 // fewMachines has three members at 100.64.0.7 to 9, and cannot spell the last one's name.
-// It has shut out "denied", cannot tell about "unsure", and never answers about "stuck".
+// It cannot tell about "unsure", and never answers about "stuck".
 type fewMachines struct{}
 
 var members = []string{"WMS", "web1.example.com", "com"}
 
 func member(i int) Finding {
-	return Finding{Certain: true, Address: trust.HostAddress(roster.Host(7 + i)), Name: trust.NameHashOf(members[i]), Claimed: true}
+	return Finding{Certain: true, Address: trust.HostAddress(roster.Host(7 + i)), Name: trust.NameHashOf(members[i])}
 }
 
 func (fewMachines) ByName(ctx context.Context, name roster.NameHash) Finding {
@@ -28,13 +29,11 @@ func (fewMachines) ByName(ctx context.Context, name roster.NameHash) Finding {
 		return member(i)
 	}
 	switch name {
-	case trust.NameHashOf("denied"):
-		return Finding{Certain: true, Claimed: true}
 	case trust.NameHashOf("stuck"):
 		<-ctx.Done()
 		fallthrough
 	case trust.NameHashOf("unsure"):
-		return Finding{Claimed: true}
+		return Finding{}
 	}
 	return Finding{Certain: true}
 }
@@ -69,7 +68,6 @@ var questions = []struct {
 	{"mesh.internal.", dns.TypeSOA, dns.RcodeSuccess, "mesh.internal."},
 	{"mesh.internal.", dns.TypeAXFR, dns.RcodeRefused, ""},
 	{"nobody.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
-	{"denied.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"www.wms.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"wms.mesh.internal.corp.example.", dns.TypeA, dns.RcodeNameError, ""},
 	{`web1\.example.com.mesh.internal.`, dns.TypeA, dns.RcodeNameError, ""},
@@ -78,10 +76,10 @@ var questions = []struct {
 	{"unsure.short.mesh.internal.", dns.TypeA, dns.RcodeServerFailure, ""},
 	{"printer.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"web1.example.com.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
-	{"WMS.", dns.TypeA, dns.RcodeSuccess, "100.64.0.7"},
-	{"wms.", dns.TypeAAAA, dns.RcodeSuccess, ""},
-	{"denied.", dns.TypeA, dns.RcodeNameError, ""},
-	{"unsure.", dns.TypeA, dns.RcodeServerFailure, ""},
+	{"com.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
+	{"r1.mesh.internal.corp.example.", dns.TypeA, passedOn, ""},
+	{"wms.mesh.internal.example.com.", dns.TypeA, passedOn, ""},
+	{"wms.", dns.TypeA, passedOn, ""},
 	{"7.0.64.100.in-addr.arpa.", dns.TypePTR, dns.RcodeSuccess, "wms.mesh.internal."},
 	{"9.0.64.100.in-addr.arpa.", dns.TypePTR, dns.RcodeSuccess, hashedName(trust.NameHashOf("com")) + "."},
 	{"10.0.64.100.in-addr.arpa.", dns.TypePTR, dns.RcodeNameError, ""},
@@ -95,7 +93,8 @@ var questions = []struct {
 }
 
 func newServer(t testing.TB, resolvers ...netip.AddrPort) *Server {
-	s := NewServer(fewMachines{}, func() []netip.AddrPort { return resolvers })
+	s := NewServer(fewMachines{}, Host{Resolvers: func() []netip.AddrPort { return resolvers }, Dial: new(net.Dialer).DialContext})
+	s.SetSearch(Search{Domains: []string{"corp.example"}, Spared: []string{"r1.mesh.internal.corp.example", "com"}})
 	t.Cleanup(s.Close)
 	return s
 }
@@ -120,14 +119,6 @@ func TestEachQuestionGetsItsAnswerAndNoneMayBeCached(t *testing.T) {
 	}
 }
 
-func TestAResolversQuestionAboutATopLevelDomainIsNoShortName(t *testing.T) {
-	query := new(dns.Msg).SetQuestion("com.", dns.TypeA)
-	query.RecursionDesired = false
-	if reply := newServer(t).answer(query); reply != nil {
-		t.Error(reply)
-	}
-}
-
 func TestAnAgentThatIsStuckGivesATemporaryFailure(t *testing.T) {
 	if reply := newServer(t).answer(new(dns.Msg).SetQuestion("stuck.mesh.internal.", dns.TypeA)); reply.Rcode != dns.RcodeServerFailure {
 		t.Error(reply)
@@ -140,8 +131,8 @@ func FuzzQuery(f *testing.F) {
 	}
 	server := newServer(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		query := new(dns.Msg)
-		if query.Unpack(data) != nil || len(query.Question) != 1 {
+		query := queryIn(data)
+		if query == nil || len(query.Question) != 1 {
 			return
 		}
 		name, reply := trust.FoldName(query.Question[0].Name), server.answer(query)
@@ -156,7 +147,7 @@ func FuzzQuery(f *testing.F) {
 		}
 		labels, _ := CutDomain(name)
 		for _, record := range reply.Answer {
-			if _, is := record.(*dns.A); is && !strings.HasPrefix(labels, hashedPrefix) && !slices.Contains([]string{"wms", "web1.example.com", "com", "wms.short", "com.short"}, labels) {
+			if _, is := record.(*dns.A); is && !strings.HasPrefix(labels, hashedPrefix) && !slices.Contains([]string{"wms", "web1.example.com", "com", "wms.short"}, labels) {
 				t.Fatalf("a name that nobody has got the answer %s", record)
 			}
 		}

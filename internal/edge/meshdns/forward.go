@@ -13,32 +13,27 @@ import (
 )
 
 const (
-	// forwardLimit is how long the resolvers have between them. Programs ask again after 5 s.
-	forwardLimit = 4 * time.Second
-	idBytes      = 2
+	// turn is how long a resolver has before the next is asked too. It ends just before programs ask again, which is after 5 s.
+	turn                        = 4 * time.Second
+	idBytes, rcodeAt, rcodeBits = 2, 3, 0x0f
 )
 
 var errNoResolver = errors.New("the host has no other resolver")
 
-// tryEach gives each resolver in turn an equal share of the time.
-func tryEach[T any](ctx context.Context, resolvers []netip.AddrPort, try func(context.Context, netip.AddrPort) (T, error)) (result T, err error) {
-	err = errNoResolver
-	for i := 0; i < len(resolvers) && err != nil; i++ {
-		turn, cancel := context.WithTimeout(ctx, forwardLimit/time.Duration(len(resolvers)))
-		result, err = try(turn, resolvers[i])
-		cancel()
-	}
-	return result, err
+// An onward gives the resolvers for the queries that are not the mesh's.
+type onward func() []netip.AddrPort
+
+func nowhere() []netip.AddrPort { return nil }
+
+// passesOver reports whether the C library asks the next resolver after an answer with this code.
+func passesOver(rcode int) bool {
+	return rcode == dns.RcodeServerFailure || rcode == dns.RcodeRefused || rcode == dns.RcodeNotImplemented
 }
 
-// forward returns a resolver's answer to a datagram. Equal queries share one exchange,
-// so one that a resolver sends back here waits for itself and fails, and does not go round again.
+// forward returns a resolver's answer to a datagram. Equal queries share one exchange, so a client that asks again
+// loses no time, and a query that a resolver sends back here waits for itself and does not go round again.
 func (s *Server) forward(query []byte, resolvers []netip.AddrPort) ([]byte, error) {
-	shared, err, _ := s.flights.Do(fmt.Sprint(resolvers)+string(query[idBytes:]), func() (any, error) {
-		return tryEach(s.ctx, resolvers, func(ctx context.Context, resolver netip.AddrPort) ([]byte, error) {
-			return s.exchange(ctx, query, resolver)
-		})
-	})
+	shared, err, _ := s.flights.Do(fmt.Sprint(resolvers)+string(query[idBytes:]), func() (any, error) { return s.askInTurn(query, resolvers) })
 	if err != nil {
 		return nil, err
 	}
@@ -46,53 +41,82 @@ func (s *Server) forward(query []byte, resolvers []netip.AddrPort) ([]byte, erro
 	return slices.Concat(query[:idBytes], answer[idBytes:]), nil
 }
 
-func (s *Server) exchange(ctx context.Context, query []byte, resolver netip.AddrPort) ([]byte, error) {
-	conn, err := s.dialer.DialContext(ctx, "udp", resolver.String())
+// askInTurn goes on to the next resolver when one fails or has had its turn, and still takes a late answer. If all fail, it returns the last that it got.
+func (s *Server) askInTurn(query []byte, resolvers []netip.AddrPort) (failure []byte, _ error) {
+	ctx, cancel := context.WithTimeout(s.ctx, turn*time.Duration(len(resolvers)+1))
+	defer cancel()
+	answers := make(chan []byte, len(resolvers))
+	for waiting := 0; waiting > 0 || len(resolvers) > 0; {
+		if len(resolvers) > 0 {
+			go func(resolver netip.AddrPort) { answers <- s.exchange(ctx, query, resolver) }(resolvers[0])
+			resolvers, waiting = resolvers[1:], waiting+1
+		}
+		select {
+		case <-time.After(turn):
+		case answer := <-answers:
+			if waiting--; answer != nil && !passesOver(int(answer[rcodeAt]&rcodeBits)) {
+				return answer, nil
+			} else if answer != nil {
+				failure = answer
+			}
+		}
+	}
+	if failure == nil {
+		return nil, errNoResolver
+	}
+	return failure, nil
+}
+
+// exchange returns nil if no answer comes.
+func (s *Server) exchange(ctx context.Context, query []byte, resolver netip.AddrPort) []byte {
+	conn, err := s.host.Dial(ctx, "udp", resolver.String())
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if _, err := conn.Write(query); err != nil {
-		return nil, err
-	}
-	for answer := make([]byte, dns.MaxMsgSize); ; {
-		n, err := conn.Read(answer)
-		if err != nil || n > idBytes && [idBytes]byte(answer) == [idBytes]byte(query) {
-			return answer[:n], err
+	_, err = conn.Write(query)
+	for answer := make([]byte, dns.MaxMsgSize); err == nil; {
+		var n int
+		if n, err = conn.Read(answer); n > rcodeAt && [idBytes]byte(answer) == [idBytes]byte(query) {
+			return answer[:n]
 		}
 	}
+	return nil
 }
 
-// A relay passes a stream's other queries to one resolver, and all that comes back to the client.
+// A relay passes a stream's other queries to the first resolver that takes a connection, and all that comes back to the client.
 type relay struct {
 	server    *Server
 	resolvers []netip.AddrPort
 	client    *dns.Conn
-	// upstream is nil until the first such query.
+	// upstream is nil until the first such query, and ended is closed when it has no more answers.
 	upstream *dns.Conn
+	ended    chan struct{}
 }
 
 func (r *relay) send(query []byte) error {
-	if r.upstream == nil {
-		conn, err := tryEach(r.server.ctx, r.resolvers, func(ctx context.Context, resolver netip.AddrPort) (net.Conn, error) {
-			return r.server.dialer.DialContext(ctx, "tcp", resolver.String())
-		})
-		if err != nil {
-			return err
+	for i := 0; r.upstream == nil; i++ {
+		if i == len(r.resolvers) {
+			return errNoResolver
 		}
-		r.upstream = &dns.Conn{Conn: conn}
-		go r.passAnswers(r.upstream)
+		ctx, cancel := context.WithTimeout(r.server.ctx, turn)
+		conn, err := r.server.host.Dial(ctx, "tcp", r.resolvers[i].String())
+		if cancel(); err == nil {
+			r.upstream, r.ended = &dns.Conn{Conn: conn}, make(chan struct{})
+			go r.passAnswers()
+		}
 	}
-	_ = r.upstream.SetWriteDeadline(time.Now().Add(forwardLimit)) // a broken stream fails the write
+	_ = r.upstream.SetWriteDeadline(time.Now().Add(turn)) // a broken stream fails the write
 	_, err := r.upstream.Write(query)
 	return err
 }
 
-func (r *relay) passAnswers(upstream *dns.Conn) {
+func (r *relay) passAnswers() {
+	defer close(r.ended)
 	defer r.client.Close()
 	for {
-		answer, err := upstream.ReadMsgHeader(nil)
+		answer, err := r.upstream.ReadMsgHeader(nil)
 		if err == nil {
 			_ = r.client.SetDeadline(time.Now().Add(idleLimit)) // a broken stream fails the write
 			_, err = r.client.Write(answer)
@@ -103,9 +127,13 @@ func (r *relay) passAnswers(upstream *dns.Conn) {
 	}
 }
 
+// close waits for the answers that are on their way, since a client may end its half of the stream after its last query.
 func (r *relay) close() {
-	r.client.Close()
 	if r.upstream != nil {
+		_ = r.upstream.Conn.(*net.TCPConn).CloseWrite() // a broken stream has ended already
+		_ = r.upstream.SetReadDeadline(time.Now().Add(turn))
+		<-r.ended
 		r.upstream.Close()
 	}
+	r.client.Close()
 }

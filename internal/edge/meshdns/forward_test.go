@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,11 +51,12 @@ func TestOtherQueriesGoToTheFirstResolverThatAnswersAndNoMeshNameDoes(t *testing
 		_ = w.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeYXDomain))
 	})
 	own, datagrams, streams := bothSockets(t)
-	newServer(t, own, Address, netip.MustParseAddrPort("127.0.0.1:0"), resolver).serveAt(own, datagrams, streams)
+	s := newServer(t, own, Address, netip.MustParseAddrPort("127.0.0.1:0"), resolver)
+	s.serve(s.allBut(own), datagrams, streams)
 	for _, network := range []string{"udp", "tcp"} {
 		conn := trusttest.Must(dns.Dial(network, own.String()))
-		for _, name := range []string{"a.example.", "wms.", "b.example.", "wms.mesh.internal."} {
-			if reply := askOn(conn, name); (reply.Rcode == dns.RcodeYXDomain) == (name[0] == 'w') {
+		for _, name := range []string{"a.example.", "WMS.mesh.internal.corp.example.", "b.example.", "wms.mesh.internal."} {
+			if reply := askOn(conn, name); (reply.Rcode == dns.RcodeYXDomain) == strings.Contains(name, Domain) {
 				t.Errorf("over %s:\n%s", network, reply)
 			}
 		}
@@ -68,6 +70,7 @@ func TestOtherQueriesGoToTheFirstResolverThatAnswersAndNoMeshNameDoes(t *testing
 }
 
 func TestAQueryThatAResolverSendsBackDoesNotGoRound(t *testing.T) {
+	t.Parallel()
 	own, datagrams, streams := bothSockets(t)
 	var rounds atomic.Int32
 	resolver := startResolver(t, func(_ dns.ResponseWriter, query *dns.Msg) {
@@ -75,10 +78,69 @@ func TestAQueryThatAResolverSendsBackDoesNotGoRound(t *testing.T) {
 		query.Id++
 		_, _ = dns.Exchange(query, own.String())
 	})
-	newServer(t, resolver).serveAt(own, datagrams, streams)
+	s := newServer(t, resolver)
+	s.serve(s.allBut(own), datagrams, streams)
 	conn := trusttest.Must(dns.Dial("udp", own.String()))
 	defer conn.Close()
 	if reply := askOn(conn, "a.example."); reply.Rcode != dns.RcodeServerFailure || rounds.Load() > 2 {
 		t.Errorf("after %d rounds:\n%s", rounds.Load(), reply)
+	}
+}
+
+// answering returns a resolver that gives one code after a delay.
+func answering(t *testing.T, code int, delay time.Duration) netip.AddrPort {
+	return startResolver(t, func(w dns.ResponseWriter, query *dns.Msg) {
+		time.Sleep(delay)
+		_ = w.WriteMsg(new(dns.Msg).SetRcode(query, code))
+	})
+}
+
+func forwarderTo(t *testing.T, network string, resolvers ...netip.AddrPort) *dns.Conn {
+	own, datagrams, streams := bothSockets(t)
+	s := newServer(t, resolvers...)
+	s.serve(s.allBut(own), datagrams, streams)
+	conn := trusttest.Must(dns.Dial(network, own.String()))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestTheForwarderFallsBackAsTheCLibraryDoes(t *testing.T) {
+	t.Parallel()
+	const sound = dns.RcodeYXDomain
+	quick := func(code int) netip.AddrPort { return answering(t, code, 0) }
+	for name, c := range map[string]struct {
+		resolvers []netip.AddrPort
+		want      int
+	}{
+		"three kinds of failure": {[]netip.AddrPort{quick(dns.RcodeRefused), quick(dns.RcodeServerFailure), quick(dns.RcodeNotImplemented), quick(sound)}, sound},
+		"a denial is final":      {[]netip.AddrPort{quick(dns.RcodeNameError), quick(sound)}, dns.RcodeNameError},
+		"all refuse":             {[]netip.AddrPort{quick(dns.RcodeRefused), quick(dns.RcodeRefused)}, dns.RcodeRefused},
+		"a late answer":          {[]netip.AddrPort{answering(t, sound, turn+time.Second), quick(dns.RcodeRefused)}, sound},
+		"a silent resolver":      {[]netip.AddrPort{startResolver(t, func(dns.ResponseWriter, *dns.Msg) {}), quick(sound)}, sound},
+	} {
+		if reply := askOn(forwarderTo(t, "udp", c.resolvers...), "a.example."); reply.Rcode != c.want {
+			t.Errorf("%s:\n%s", name, reply)
+		}
+	}
+}
+
+func TestAStreamIsClosedIfNoResolverTakesItAndAnsweredAfterItsLastQuery(t *testing.T) {
+	query := new(dns.Msg).SetQuestion("a.example.", dns.TypeA)
+	for resolver, answers := range map[netip.AddrPort]bool{netip.MustParseAddrPort("127.0.0.1:0"): false, answering(t, dns.RcodeSuccess, 50*time.Millisecond): true} {
+		conn := forwarderTo(t, "tcp", resolver)
+		trusttest.Must(0, conn.WriteMsg(query))
+		_ = conn.Conn.(*net.TCPConn).CloseWrite()
+		if reply, err := conn.ReadMsg(); (err == nil) != answers {
+			t.Errorf("by %s: %v, %v", resolver, reply, err)
+		}
+	}
+}
+
+func TestAQueryWithAnOptionThatCannotBeReadIsAnswered(t *testing.T) {
+	query := new(dns.Msg).SetQuestion("wms.mesh.internal.", dns.TypeA).SetEdns0(offeredSize, false)
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: dns.EDNS0ZONEVERSION}}
+	reply := new(dns.Msg)
+	if err := reply.Unpack(newServer(t).handleDatagram(datagram{query: packed(query)}, nowhere)); err != nil || len(reply.Answer) != 1 {
+		t.Errorf("%v:\n%s", err, reply)
 	}
 }

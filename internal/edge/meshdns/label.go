@@ -3,10 +3,12 @@
 //
 //	label.go     the DNS name of a machine
 //	answer.go    which queries are the mesh's, and their answers
+//	search.go    mesh names to which a program has added a domain of the host's search list
 //	forward.go   passing the others on
 //	serve.go     datagrams and streams, and a loopback address
 //	divert.go    the queries that the host's programs send to other resolvers
-//	tap.go       the server's address inside a TUN device
+//	probe.go     whether those get their answers
+//	tap.go       the server's address inside a TUN device, and a visited network's resolvers
 //	resolved.go  telling systemd-resolved about that address
 package meshdns
 
@@ -22,7 +24,7 @@ import (
 // Domain holds the name of every machine.
 const Domain = "mesh.internal"
 
-// searchedLabel precedes the Domain in a host's search list, and only names of one label exist under it.
+// searchedLabel precedes the Domain in the search list of a host whose operator wants short names, and only names of one label exist under it.
 // Resolvers add that list to any name, so with the bare Domain there a member could call itself bank.example.com.
 const searchedLabel = "short"
 

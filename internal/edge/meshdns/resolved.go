@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/godbus/dbus/v5"
 	"github.com/vishvananda/netlink"
@@ -33,9 +32,9 @@ type (
 	}
 )
 
-// Register has systemd-resolved send the Domain, and nothing else, to Address, and if asked to, search it for short names.
+// Register has systemd-resolved send the Domain, and nothing else, to Address.
 // It changes nothing if that is so already. The settings vanish with the interface, so a killed agent leaves nothing to undo.
-func Register(ctx context.Context, device string, search bool) error {
+func Register(ctx context.Context, device string) error {
 	bus, err := dbus.ConnectSystemBus(dbus.WithContext(ctx))
 	if err != nil {
 		return ErrNoResolved
@@ -59,11 +58,8 @@ func Register(ctx context.Context, device string, search bool) error {
 	var servers []linkServer
 	var domains []linkDomain
 	held, wanted := bus.Object(resolvedName, path), []linkDomain{{Domain, true}}
-	if search {
-		wanted = append(wanted, linkDomain{searchedLabel + "." + Domain, false})
-	}
 	err = errors.Join(held.StoreProperty(resolvedName+".Link.DNS", &servers), held.StoreProperty(resolvedName+".Link.Domains", &domains))
-	if err != nil || len(servers) > 0 && slices.Equal(domains, wanted) {
+	if err != nil || len(servers) > 0 && slices.Contains(domains, wanted[0]) {
 		return err
 	}
 	// The server comes last, so that it never gets the host's other names.
@@ -82,18 +78,6 @@ func Register(ctx context.Context, device string, search bool) error {
 		}
 	}
 	return nil
-}
-
-// CallsResolved reports whether the C library hands names to systemd-resolved without a packet, by the text of nsswitch.conf.
-// Short names then need its search list, which sends no name of one label to any server.
-func CallsResolved(nsswitch string) bool {
-	for line := range strings.Lines(nsswitch) {
-		line, _, _ = strings.Cut(line, "#")
-		if services, isHosts := strings.CutPrefix(strings.TrimSpace(line), "hosts:"); isHosts {
-			return slices.Contains(strings.Fields(services), "resolve")
-		}
-	}
-	return false
 }
 
 // sharesNetwork reports whether systemd-resolved runs in this process's network namespace. A container may be given its host's bus,

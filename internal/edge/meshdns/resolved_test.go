@@ -49,7 +49,7 @@ func (m *mockResolved) property(_, name string) (dbus.Variant, *dbus.Error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if name == "Domains" {
-		return dbus.MakeVariant([]linkDomain{{Domain, true}, {"short." + Domain, false}}), nil
+		return dbus.MakeVariant([]linkDomain{{Domain, true}}), nil
 	}
 	return dbus.MakeVariant(make([]linkServer, min(1, len(m.settings)))), nil
 }
@@ -63,7 +63,7 @@ func (m *mockResolved) forget() (settings []string) {
 
 func TestResolvedGetsOnlyTheDomain(t *testing.T) {
 	bus, m := privateBus(t), new(mockResolved)
-	if err := Register(t.Context(), "lo", true); !errors.Is(err, ErrNoResolved) {
+	if err := Register(t.Context(), "lo"); !errors.Is(err, ErrNoResolved) {
 		t.Fatalf("without systemd-resolved: %v", err)
 	}
 	trusttest.Must(0, bus.ExportMethodTable(map[string]any{
@@ -76,17 +76,13 @@ func TestResolvedGetsOnlyTheDomain(t *testing.T) {
 	}, resolvedPath, resolvedName+".Manager"))
 	trusttest.Must(0, bus.ExportMethodTable(map[string]any{"Get": m.property}, "/link", "org.freedesktop.DBus.Properties"))
 	trusttest.Must(bus.RequestName(resolvedName, 0))
-	want := []string{"1 domains [{mesh.internal true} {short.mesh.internal false}]", "1 default false", "1 dnssec no", "1 tls no", "1 servers [{2 [100 64 0 0]}]"}
+	want := []string{"1 domains [{mesh.internal true}]", "1 default false", "1 dnssec no", "1 tls no", "1 servers [{2 [100 64 0 0]}]"}
 	for _, when := range []string{"at first", "once it has forgotten"} {
 		for range 2 {
-			trusttest.Must(0, Register(t.Context(), "lo", true))
+			trusttest.Must(0, Register(t.Context(), "lo"))
 		}
 		if got := m.forget(); !slices.Equal(got, want) {
 			t.Errorf("%s, two looks set %q, want %q", when, got, want)
 		}
-	}
-	trusttest.Must(0, errors.Join(Register(t.Context(), "lo", true), Register(t.Context(), "lo", false)))
-	if got := m.forget(); !slices.Contains(got, "1 domains [{mesh.internal true}]") {
-		t.Errorf("the domain is still searched after %q", got)
 	}
 }

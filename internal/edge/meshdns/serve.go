@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -27,13 +28,19 @@ const (
 	faultPause = 100 * time.Millisecond
 )
 
+// A Host is the way to the resolvers for all other names.
+type Host struct {
+	// Resolvers returns the host's, in their order.
+	Resolvers func() []netip.AddrPort
+	Dial      func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
 // A Server answers from a Source. All that it opens is closed when its context ends.
 type Server struct {
-	ctx    context.Context
-	source Source
-	// resolvers returns the host's, in their order.
-	resolvers          func() []netip.AddrPort
-	dialer             net.Dialer
+	ctx                context.Context
+	source             Source
+	host               Host
+	search             atomic.Pointer[Search]
 	waiting, forwarded *semaphore.Weighted
 	flights            singleflight.Group
 	// sockets are those that Close must not return without closing.
@@ -41,11 +48,11 @@ type Server struct {
 	stop    context.CancelFunc
 }
 
-// NewServer returns a server that listens nowhere yet.
-func NewServer(source Source, resolvers func() []netip.AddrPort) *Server {
-	s := &Server{source: source, resolvers: resolvers, dialer: net.Dialer{Control: exempt},
-		waiting: semaphore.NewWeighted(maxWaiting), forwarded: semaphore.NewWeighted(maxForwarded)}
+// NewServer returns a server that listens nowhere yet. With no source it only passes queries on.
+func NewServer(source Source, host Host) *Server {
+	s := &Server{source: source, host: host, waiting: semaphore.NewWeighted(maxWaiting), forwarded: semaphore.NewWeighted(maxForwarded)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.SetSearch(Search{})
 	return s
 }
 
@@ -69,29 +76,28 @@ func (s *Server) Listen(address netip.AddrPort) error {
 		return err
 	}
 	s.sockets = append(s.sockets, streams)
-	s.serveAt(address, datagrams, streams)
+	s.serve(s.allBut(address), datagrams, streams)
 	return nil
 }
 
-// An onward gives the resolvers for a client's other queries.
-type onward func(client net.Addr) []netip.AddrPort
-
-// serveAt passes other queries to the host's resolvers, but for the server's own addresses.
-func (s *Server) serveAt(own netip.AddrPort, datagrams net.PacketConn, streams net.Listener) {
-	others := func(net.Addr) []netip.AddrPort {
-		return slices.DeleteFunc(slices.Clone(s.resolvers()), func(r netip.AddrPort) bool { return r == own || r == Address })
+// allBut gives the host's resolvers, but for the server's own addresses.
+func (s *Server) allBut(own netip.AddrPort) onward {
+	return func() []netip.AddrPort {
+		return slices.DeleteFunc(slices.Clone(s.host.Resolvers()), func(r netip.AddrPort) bool { return r == own || r == Address })
 	}
-	go s.serveStreams(streams, others)
-	go s.serveDatagrams(others, func(room []byte) (datagram, error) {
+}
+
+func (s *Server) serve(next onward, datagrams net.PacketConn, streams net.Listener) {
+	go s.serveStreams(next, streams)
+	go s.serveDatagrams(next, func(room []byte) (datagram, error) {
 		n, client, err := datagrams.ReadFrom(room)
-		return datagram{room[:n], client, func(answer []byte) (int, error) { return datagrams.WriteTo(answer, client) }}, err
+		return datagram{room[:n], func(answer []byte) (int, error) { return datagrams.WriteTo(answer, client) }}, err
 	})
 }
 
 type datagram struct {
-	query  []byte
-	client net.Addr
-	reply  func(answer []byte) (int, error)
+	query []byte
+	reply func(answer []byte) (int, error)
 }
 
 func (s *Server) serveDatagrams(next onward, read func(room []byte) (datagram, error)) {
@@ -113,9 +119,18 @@ func (s *Server) serveDatagrams(next onward, read func(room []byte) (datagram, e
 
 var errBusy = errors.New("too many queries wait for resolvers")
 
-func (s *Server) handleDatagram(d datagram, next onward) []byte {
+// queryIn returns nil for what is no query. What follows the question may be unreadable here, and still mean something to a resolver.
+func queryIn(data []byte) *dns.Msg {
 	query := new(dns.Msg)
-	if query.Unpack(d.query) != nil || query.Response {
+	if err := query.Unpack(data); err != nil && len(query.Question) == 0 || query.Response {
+		return nil
+	}
+	return query
+}
+
+func (s *Server) handleDatagram(d datagram, next onward) []byte {
+	query := queryIn(d.query)
+	if query == nil {
 		return nil
 	}
 	if reply := s.answer(query); reply != nil {
@@ -124,7 +139,7 @@ func (s *Server) handleDatagram(d datagram, next onward) []byte {
 	answer, err := []byte(nil), errBusy
 	if s.forwarded.TryAcquire(1) {
 		defer s.forwarded.Release(1)
-		answer, err = s.forward(d.query, next(d.client))
+		answer, err = s.forward(d.query, next())
 	}
 	if err != nil {
 		return packed(replyTo(query, dns.RcodeServerFailure))
@@ -137,12 +152,12 @@ func packed(reply *dns.Msg) []byte {
 	return data
 }
 
-func (s *Server) serveStreams(streams net.Listener, next onward) {
+func (s *Server) serveStreams(next onward, streams net.Listener) {
 	for streams = netutil.LimitListener(streams, maxConnections); s.ctx.Err() == nil; {
 		if conn, err := streams.Accept(); err != nil {
 			time.Sleep(faultPause)
 		} else {
-			go s.serveStream(&relay{server: s, resolvers: next(conn.RemoteAddr()), client: &dns.Conn{Conn: conn}})
+			go s.serveStream(&relay{server: s, resolvers: next(), client: &dns.Conn{Conn: conn}})
 		}
 	}
 }
@@ -153,15 +168,16 @@ func (s *Server) serveStream(r *relay) {
 	for {
 		_ = r.client.SetDeadline(time.Now().Add(idleLimit)) // a broken stream fails the read
 		data, err := r.client.ReadMsgHeader(nil)
-		query := new(dns.Msg)
-		if err != nil || query.Unpack(data) != nil {
+		query := queryIn(data)
+		if err != nil || query == nil {
 			return
 		}
-		reply := s.answer(query)
-		if reply == nil && r.send(data) != nil {
-			reply = replyTo(query, dns.RcodeServerFailure)
+		if reply := s.answer(query); reply != nil {
+			err = r.client.WriteMsg(reply)
+		} else {
+			err = r.send(data)
 		}
-		if reply != nil && r.client.WriteMsg(reply) != nil {
+		if err != nil { // the C library would take a failure in an answer as final, but tries its next resolver after this
 			return
 		}
 	}

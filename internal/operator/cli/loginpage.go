@@ -15,8 +15,9 @@ func (a *app) agentLoginPage() *cobra.Command {
 		Short: "Let this host reach the login page of a guest network that uses the mesh's addresses",
 		Long: `A guest network may use addresses that machines of the mesh have, or may have got
 since this machine last heard. Those stay with the mesh, so the network's login
-page does not open. This gives the gateway and the web ports on its link to the
-network for five minutes. What programs send there meanwhile leaves in clear.`,
+page does not open. For five minutes, this gives the network its gateway, its
+resolvers, and the web ports of the addresses that no known machine has had. What
+programs send there meanwhile leaves in clear.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			page, err := call(a, a.agent(), control.LoginPageRoute, control.None{})

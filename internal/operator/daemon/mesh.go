@@ -151,7 +151,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 			m.close()
 			return nil, err
 		}
-		m.visitor = startVisitor(m.device, d.Dir, log)
+		m.visitor = startVisitor(m.device, names.tap, p, d.Dir, log)
 		if m.wgStatus, err = kernel.ServeStatus(p.tun, t); err != nil {
 			m.wgStatus = nil
 			log.Warn("wg show will not work", "error", err)

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"net/url"
@@ -39,32 +38,20 @@ func (d *agentDaemon) nameSource(plan *meshPlan) nameSource {
 	return s
 }
 
-// needed returns the short names by which the machine reaches its replicas and relays. A member that took one over could cut it off.
-func (s nameSource) needed(m *machine) (names []roster.NameHash) {
-	addresses := slices.Clone(s.configured)
-	if head := m.agent.Head(); head != nil {
-		for _, replica := range head.Authority().Coordinators {
-			addresses = append(addresses, replica.Address)
+// needed returns the names by which the machine reaches its replicas and relays. It fails until the machine has joined, and so knows them.
+func (s nameSource) needed(ctx context.Context) ([]string, error) {
+	return lookAt(ctx, s.daemon, func(m *machine, done func([]string)) {
+		var names []string
+		for _, address := range slices.Concat(s.configured, m.agent.ServerAddresses()) {
+			host, _, _ := net.SplitHostPort(address)
+			names = append(names, strings.TrimSuffix(trust.FoldName(host), "."))
 		}
-		for _, relay := range head.Settings().Relays {
-			addresses = append(addresses, relay.Places()[0])
-		}
-	}
-	for _, address := range addresses {
-		if host, _, _ := net.SplitHostPort(address); !strings.ContainsAny(host, ".:") && len(host) <= trust.MaxName {
-			names = append(names, trust.NameHashOf(host))
-		}
-	}
-	return names
+		done(names)
+	})
 }
 
 func (s nameSource) ByName(ctx context.Context, name roster.NameHash) meshdns.Finding {
-	found, err := lookAt(ctx, s.daemon, func(m *machine, done func(meshdns.Finding)) {
-		found := meshdns.Finding(m.agent.ByName(name))
-		found.Claimed = found.Claimed && !slices.Contains(s.needed(m), name)
-		done(found)
-	})
-	found.Claimed = found.Claimed || errors.Is(err, context.DeadlineExceeded) // the agent runs, and is only slow
+	found, _ := lookAt(ctx, s.daemon, func(m *machine, done func(meshdns.Finding)) { done(meshdns.Finding(m.agent.ByName(name))) })
 	return found
 }
 

@@ -15,18 +15,17 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/meshdns"
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/operator/control"
 )
 
-// On a network in the mesh's range, an address may mean a machine or something of that network's. The host gets
-// its resolvers, the addresses that lie far beyond any machine's, and the web ports of a gateway at an address that is free.
-// A login page at any other address takes a person's word.
+// On a network in the mesh's range, an address may mean a machine or something of that network's. No host can tell which,
+// or which addresses machines have got since it last heard, so all stay with the mesh. The agent asks the network's
+// resolvers on behalf of the host's programs, and a login page takes a person's word.
 
 const (
 	dnsPort, dnsOverTLSPort = 53, 853
-	// guestNetworkBits is the size of the largest network that is taken to have login pages of its own. A carrier's is larger.
-	guestNetworkBits = 16
 	// The host's files are read this often on such a network, and elsewhere, for the changes that no watch shows.
 	visitingInterval, homeInterval = 2 * time.Second, 10 * time.Second
 )
@@ -44,9 +43,9 @@ type visit struct {
 	meshResolvers []netip.Addr
 	// loggingIn says that a login holds.
 	loggingIn bool
-	// gatewayIsFree says that no machine has the gateway's address, as far as isFree can tell.
-	gatewayIsFree bool
-	// gatewayIsWebServer says that the gateway's address is among the host's webServers.
+	// usedResolvers are the resolvers at whose addresses a machine has answered this host's queries.
+	usedResolvers []netip.Addr
+	// gatewayIsWebServer says that the host has used the web ports of a machine with the gateway's address.
 	gatewayIsWebServer bool
 }
 
@@ -55,80 +54,65 @@ func (v *visit) mayBeMachine(ip netip.Addr) bool {
 	return host <= v.givenOut
 }
 
-// isFree reports whether an address's machine has ended, or whether it is well beyond those that the next machines get.
-// That margin is over two days' admissions at a firm of 40,000, and ends short of 100.64.0.254 in a small network.
-func isFree(ip netip.Addr, head *trust.Sight) bool {
-	const leastMargin, shareOfMargin = 128, 8
-	host, inMesh := trust.HostOf(ip)
-	if !inMesh || head == nil {
-		return false
-	}
-	last := head.Whole().Summary.LastHost()
-	_, held := head.Locate(host)
-	return !held && (host <= last || host > last+leastMargin+last/shareOfMargin)
-}
-
-// firstUnused is beyond the machines that may have joined while this one heard nothing. It is round, so that few admissions move it.
-func (v *visit) firstUnused() netip.Addr {
-	return trust.HostAddress((v.givenOut + likelySlots) | 0xffff + 1)
-}
-
 func (v *visit) isOnLink(ip netip.Addr) bool {
 	return v.uplink.Network.Contains(ip) || ip == v.uplink.Gateway
 }
 
-func (v *visit) isNetworksResolver(ip netip.Addr) bool {
-	return slices.Contains(v.leased, ip) || !v.mayBeMachine(ip) || v.isOnLink(ip) && !slices.Contains(v.meshResolvers, ip)
+// networksResolvers returns the resolvers that are the visited network's, and no machines.
+func (v *visit) networksResolvers() []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(v.resolvers), func(ip netip.Addr) bool {
+		theirs := slices.Contains(v.leased, ip) || !v.mayBeMachine(ip) || v.isOnLink(ip) && !slices.Contains(v.meshResolvers, ip)
+		return !theirs || v.uplink == (kernel.Uplink{})
+	})
+}
+
+// standIns returns those that the agent asks for the host's programs. Programs may mean the machine at the address of any other.
+func (v *visit) standIns() []netip.Addr {
+	return slices.DeleteFunc(v.networksResolvers(), func(ip netip.Addr) bool { return !v.loggingIn && slices.Contains(v.usedResolvers, ip) })
 }
 
 // services lists what goes by the uplink.
 func (v *visit) services() (services []kernel.Service) {
-	if v.uplink == (kernel.Uplink{}) {
-		return nil
+	for _, ip := range v.networksResolvers() { // for the agent, and for systemd-resolved, which knows each resolver's link
+		services = append(services,
+			kernel.Service{First: ip, Last: ip, Protocol: unix.IPPROTO_UDP, Port: dnsPort, Bound: true},
+			kernel.Service{First: ip, Last: ip, Protocol: unix.IPPROTO_TCP, Port: dnsPort, Bound: true},
+			kernel.Service{First: ip, Last: ip, Protocol: unix.IPPROTO_TCP, Port: dnsOverTLSPort, Bound: true})
 	}
-	spare := func(first, last netip.Addr, protocol byte, ports ...uint16) {
-		for _, port := range ports {
-			services = append(services, kernel.Service{First: first, Last: last, Protocol: protocol, Port: port})
-		}
+	if !v.loggingIn {
+		return services
 	}
-	const everyProtocol, everyPort = 0, 0
-	for _, ip := range v.resolvers {
-		if v.isNetworksResolver(ip) {
-			spare(ip, ip, unix.IPPROTO_UDP, dnsPort)
-			spare(ip, ip, unix.IPPROTO_TCP, dnsPort, dnsOverTLSPort)
+	spareWeb := func(first, last netip.Addr) {
+		for _, port := range webPorts {
+			services = append(services, kernel.Service{First: first, Last: last, Protocol: unix.IPPROTO_TCP, Port: port})
 		}
 	}
 	switch gateway := v.uplink.Gateway; {
-	case !gateway.IsValid(), v.gatewayIsWebServer, v.hidesGateway():
-	case gateway.Less(v.firstUnused()) && !v.loggingIn, v.mayBeMachine(gateway) && !v.gatewayIsFree:
-		spare(gateway, gateway, unix.IPPROTO_TCP, webPorts...)
+	case !gateway.IsValid(), v.gatewayIsWebServer:
+	case v.mayBeMachine(gateway):
+		spareWeb(gateway, gateway)
 	default:
-		spare(gateway, gateway, everyProtocol, everyPort)
+		services = append(services, kernel.Service{First: gateway, Last: gateway})
 	}
-	first, last := v.uplink.Network.Addr(), kernel.LastOf(v.uplink.Network)
-	if v.loggingIn && v.uplink.Network.Bits() >= guestNetworkBits && !v.mayBeMachine(last) && first.Less(v.firstUnused()) {
-		if v.mayBeMachine(first) {
-			first = trust.HostAddress(v.givenOut + 1)
-		}
-		spare(first, last, unix.IPPROTO_TCP, webPorts...)
-	}
-	if first := v.firstUnused(); trust.MeshPrefix.Contains(first) {
-		spare(first, kernel.LastOf(trust.MeshPrefix), unix.IPPROTO_TCP, everyPort)
+	if first := trust.HostAddress(v.givenOut + 1); trust.MeshPrefix.Contains(first) {
+		spareWeb(first, kernel.LastOf(trust.MeshPrefix))
 	}
 	return services
 }
 
-// hidesGateway reports whether the gateway's address stays with the mesh until a person asks for a login page.
-func (v *visit) hidesGateway() bool {
-	return v.uplink.Gateway.IsValid() && v.uplink.Gateway.Less(v.firstUnused()) && !v.gatewayIsFree && !v.loggingIn
-}
-
 // takenPorts names the ports of machines' addresses that the network has.
 func (v *visit) takenPorts() (taken []string) {
+	take := func(ip netip.Addr, port uint16) {
+		if v.mayBeMachine(ip) {
+			taken = append(taken, netip.AddrPortFrom(ip, port).String())
+		}
+	}
+	for _, ip := range v.standIns() {
+		take(ip, dnsPort)
+	}
 	for _, s := range v.services() {
-		free := s.First == v.uplink.Gateway && v.gatewayIsFree
-		if at := netip.AddrPortFrom(s.First, s.Port).String(); v.mayBeMachine(s.First) && !free && !slices.Contains(taken, at) {
-			taken = append(taken, at)
+		if !s.Bound {
+			take(s.First, s.Port)
 		}
 	}
 	return taken
@@ -140,7 +124,7 @@ func (v *visit) troubles(stale bool) (troubles []control.Trouble) {
 		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "reach that machine by another port, or from another network", Detail: fmt.Sprintf(
 			"the network on %s has a resolver or a login page at a machine's mesh address, so %s lead to that network, in clear", v.uplink.Device, strings.Join(taken, ", "))})
 	}
-	if stale && v.hidesGateway() {
+	if stale && !v.loggingIn {
 		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "meshlock agent login-page", Detail: fmt.Sprintf(
 			"the network on %s uses the mesh's addresses; if it has a login page, that opens only after `meshlock agent login-page`", v.uplink.Device)})
 	}
@@ -149,30 +133,33 @@ func (v *visit) troubles(stale bool) (troubles []control.Trouble) {
 
 // A visitor keeps a device's spared services up to date.
 type visitor struct {
-	device   *kernel.Device
-	web      *webServers
+	device *kernel.Device
+	tap    *meshdns.Tap
+	log    *slog.Logger
+	// takes reports whether an address is routed to the mesh.
+	takes    func(netip.Addr) bool
+	used     *usedServers
 	givenOut atomic.Uint32
 	latest   atomic.Pointer[visit]
-	head     atomic.Pointer[trust.Sight]
 	// advanced has a value once there is another head.
 	advanced chan struct{}
 	logins   chan login
 	stop     func()
 }
 
-func startVisitor(device *kernel.Device, dir home.Dir, log *slog.Logger) *visitor {
+func startVisitor(device *kernel.Device, tap *meshdns.Tap, plan *meshPlan, dir home.Dir, log *slog.Logger) *visitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	v := &visitor{device: device, web: keepWebServers(ctx, dir.Path(webServersFile), log), advanced: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
-	device.OnAnswer(v.web.answered)
+	v := &visitor{device: device, tap: tap, log: log, takes: plan.takes, used: keepUsedServers(ctx, dir.Path(usedServersFile), log),
+		advanced: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
+	device.OnAnswer(v.used.answered)
 	v.latest.Store(&visit{givenOut: likelySlots})
 	go v.run(ctx)
 	return v
 }
 
-// sawHead also notes the last address that has been given out. Once the addresses have wrapped, the highest stands.
+// sawHead notes the last address that has been given out. Once the addresses have wrapped, the highest stands.
 func (v *visitor) sawHead(head *trust.Sight) {
 	v.givenOut.Store(max(v.givenOut.Load(), uint32(head.Whole().Summary.LastHost())))
-	v.head.Store(head)
 	nudge(v.advanced)
 }
 
@@ -186,9 +173,14 @@ func (v *visitor) run(ctx context.Context) {
 			asked.until = time.Time{} // another network may have the same addresses
 		}
 		resolvers.renew()
-		now.read(roster.Host(v.givenOut.Load()))
-		now.gatewayIsFree, now.gatewayIsWebServer = isFree(now.uplink.Gateway, v.head.Load()), v.web.has(now.uplink.Gateway)
+		now.read(roster.Host(v.givenOut.Load()), v.takes)
+		now.gatewayIsWebServer = v.used.has(now.uplink.Gateway, webPorts[0])
+		now.usedResolvers = slices.DeleteFunc(slices.Clone(now.resolvers), func(ip netip.Addr) bool { return !v.used.has(ip, dnsPort) })
 		v.device.Spare(now.uplink, now.services())
+		visited.Store(&visitedResolvers{now.uplink.Device, now.networksResolvers()})
+		if err := v.tap.StandIn(now.standIns()); err != nil {
+			v.log.Warn("cannot ask this network's resolver for the host", "error", err)
+		}
 		v.latest.Store(new(now))
 		if asked.applied != nil {
 			asked.applied <- now
@@ -211,11 +203,11 @@ func (v *visitor) run(ctx context.Context) {
 }
 
 // read takes in the host's files. givenOut is zero before the first head.
-func (v *visit) read(givenOut roster.Host) {
+func (v *visit) read(givenOut roster.Host, takes func(netip.Addr) bool) {
 	if v.givenOut = givenOut; givenOut == 0 {
 		v.givenOut = likelySlots
 	}
-	v.takeResolvers(hostResolvers())
+	v.takeResolvers(slices.DeleteFunc(hostResolvers(), func(ip netip.Addr) bool { return !takes(ip) }))
 	if v.leased = nil; len(v.resolvers) > 0 {
 		v.leased = leasedResolvers()
 	}

@@ -19,7 +19,7 @@ func guestNetwork(network string) kernel.Uplink {
 func (v *visit) spares(protocol byte, address string) bool {
 	to := netip.MustParseAddrPort(address)
 	return slices.ContainsFunc(v.services(), func(s kernel.Service) bool {
-		return !to.Addr().Less(s.First) && !s.Last.Less(to.Addr()) && (s.Protocol == 0 || s.Protocol == protocol) && (s.Port == 0 || s.Port == to.Port())
+		return !s.Bound && !to.Addr().Less(s.First) && !s.Last.Less(to.Addr()) && (s.Protocol == 0 || s.Protocol == protocol) && (s.Port == 0 || s.Port == to.Port())
 	})
 }
 
@@ -31,41 +31,40 @@ func TestAResolverStaysWhoseItWasWhenItWasListed(t *testing.T) {
 		v.uplink = uplink
 		v.takeResolvers([]netip.Addr{firms, guests})
 	}
-	if v.spares(unix.IPPROTO_UDP, "100.64.0.5:53") || !v.spares(unix.IPPROTO_UDP, "100.64.0.9:53") || v.spares(unix.IPPROTO_UDP, "100.64.0.9:514") {
-		t.Errorf("it spares %v", v.services())
+	if !slices.Equal(v.standIns(), []netip.Addr{guests}) || v.spares(unix.IPPROTO_UDP, "100.64.0.9:53") || v.spares(unix.IPPROTO_TCP, "100.64.0.9:853") {
+		t.Errorf("it asks %v, and spares %v", v.standIns(), v.services())
 	}
-	if v.leased = optionIn("DNS=10.0.0.1 100.64.0.5\n", "DNS", "domain_name_servers"); !v.spares(unix.IPPROTO_UDP, "100.64.0.5:53") {
+	if v.leased = optionIn("DNS=10.0.0.1 100.64.0.5\n", "DNS", "domain_name_servers"); !slices.Contains(v.standIns(), firms) {
 		t.Error("a resolver that the lease names is left to the mesh")
+	}
+	if v.usedResolvers = []netip.Addr{firms}; slices.Contains(v.standIns(), firms) {
+		t.Error("the network gets the queries for a machine that has answered the host before")
+	}
+	if v.loggingIn = true; !slices.Contains(v.standIns(), firms) {
+		t.Error("no name resolves during a login")
 	}
 }
 
-func TestMO5AnAddressThatAMachineMayHaveGoesToTheNetworkOnlyDuringALogin(t *testing.T) {
-	const never, inLogin, always = 0, 1, 2
-	for network, wanted := range map[string]map[string]int{
-		"100.64.0.0/24": {"100.64.0.1:80": inLogin, "100.64.0.1:443": inLogin, "100.64.0.1:22": never, "100.64.0.100:80": never, "100.64.0.101:80": inLogin, "100.64.0.101:22": never},
-		"100.64.0.0/10": {"100.64.0.101:80": never, "100.100.0.1:8080": always},
-		"100.65.0.0/24": {"100.65.0.1:8080": inLogin, "100.64.0.1:80": never},
-		"100.99.0.0/24": {"100.99.0.1:8080": always},
+func TestAnAddressInTheRangeGoesToTheNetworkOnlyDuringALogin(t *testing.T) {
+	for network, inLogin := range map[string]map[string]bool{
+		"100.64.0.0/24":  {"100.64.0.1:80": true, "100.64.0.1:443": true, "100.64.0.1:22": false, "100.64.0.100:80": false, "100.64.0.101:80": true, "100.64.0.101:22": false},
+		"100.64.0.0/10":  {"100.64.0.101:22": false, "100.100.0.1:443": true, "100.100.0.1:5432": false},
+		"100.65.0.0/24":  {"100.65.0.1:8080": true, "100.64.0.1:80": false},
+		"100.127.0.0/24": {"100.127.0.1:8080": true, "100.127.255.254:22": false},
 	} {
 		unasked, asked := visit{uplink: guestNetwork(network), givenOut: 100}, visit{uplink: guestNetwork(network), givenOut: 100, loggingIn: true}
-		for to, when := range wanted {
-			if unasked.spares(unix.IPPROTO_TCP, to) != (when == always) || asked.spares(unix.IPPROTO_TCP, to) != (when != never) {
+		if spared := unasked.services(); len(spared) > 0 {
+			t.Errorf("on %s it spares %v unasked", network, spared)
+		}
+		for to, wanted := range inLogin {
+			if asked.spares(unix.IPPROTO_TCP, to) != wanted {
 				t.Errorf("on %s, %s is wrongly spared or kept", network, to)
 			}
 		}
 	}
-}
-
-func TestMO5AGatewayAtAFreeAddressGetsOnlyItsWebPortsUnasked(t *testing.T) {
-	for _, network := range []string{"100.64.0.0/24", "100.65.0.0/24"} {
-		v := visit{uplink: guestNetwork(network), givenOut: 100, gatewayIsFree: true}
-		gateway, neighbour := v.uplink.Gateway.String(), v.uplink.Gateway.Next().String()
-		if !v.spares(unix.IPPROTO_TCP, gateway+":443") || v.spares(unix.IPPROTO_TCP, gateway+":22") || v.spares(unix.IPPROTO_TCP, neighbour+":80") || v.takenPorts() != nil {
-			t.Errorf("on %s it spares %v", network, v.services())
-		}
-		if v.gatewayIsWebServer = true; v.spares(unix.IPPROTO_TCP, gateway+":80") {
-			t.Errorf("on %s it gives away a web server that the host has used", network)
-		}
+	v := visit{uplink: guestNetwork("100.64.0.0/24"), givenOut: 100, loggingIn: true, gatewayIsWebServer: true}
+	if v.spares(unix.IPPROTO_TCP, "100.64.0.1:80") {
+		t.Error("it gives away a web server that the host has used")
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 type names struct {
 	known []trust.Credential
 	file  *store.File
-	// spelling says that a replica is being asked for a name, which one reverse look-up at a time may do.
-	spelling bool
+	// spelling counts the reverse look-ups that are asking a replica for a name.
+	spelling int
 }
 
 func (n *names) Code(c *codec.Coder) { codec.List(c, &n.known, maxNames) }

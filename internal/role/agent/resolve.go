@@ -2,6 +2,7 @@ package agent
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -10,22 +11,33 @@ import (
 	"meshlock/internal/role/agent/gate"
 )
 
-// spellingPatience is how long a reverse look-up waits for a replica to spell a name.
-const spellingPatience = 500 * time.Millisecond
+// A reverse look-up waits spellingPatience for a replica to spell a name. While maxSpelling do that, any other fails.
+const spellingPatience, maxSpelling = 500 * time.Millisecond, 64
 
 // ServesNames reports whether the machine can tell which members have which names.
 func (a *Agent) ServesNames() bool { return a.ready() == nil && a.head.Settings().Binds }
 
+// ServerAddresses returns each address at which the machine may dial a replica or a relay.
+func (a *Agent) ServerAddresses() (addresses []string) {
+	replicas := slices.Concat(a.keys.pinned, a.override.Replicas)
+	if a.head != nil {
+		replicas = slices.Concat(replicas, a.head.Authority().Coordinators, a.extraCoordinators())
+		for _, relay := range a.head.Settings().Relays {
+			addresses = append(addresses, relay.Places()...)
+		}
+	}
+	for _, replica := range replicas {
+		addresses = append(addresses, replica.Address)
+	}
+	return addresses
+}
+
 // ByName finds the member with a name, and asks nobody.
 func (a *Agent) ByName(name roster.NameHash) gate.Finding {
-	if a.head == nil || a.self.credential == nil || a.self.gone || a.keys.departed {
+	if a.head == nil || a.self.credential == nil || a.self.gone || a.keys.departed || !a.ServesNames() {
 		return gate.Finding{}
 	}
-	found := a.gateView().ByName(name)
-	if !a.ServesNames() {
-		return gate.Finding{Claimed: found.Claimed}
-	}
-	return found
+	return a.gateView().ByName(name)
 }
 
 // ByAddress finds the member with a mesh address, and spells its name if it can. The roster holds only the name's hash.
@@ -44,18 +56,21 @@ func (a *Agent) ByAddress(address netip.Addr, done func(found gate.Finding, spel
 		return found, spelt
 	}
 	found, spelt := answer(a.self.credential, a.peers.Met(host))
-	if spelt != "" || !found.Address.IsValid() || a.names.spelling {
+	if spelt != "" || !found.Address.IsValid() {
 		done(found, spelt)
+		return
+	} else if a.names.spelling == maxSpelling {
+		done(gate.Finding{}, "")
 		return
 	}
 	var deadline node.Timer
 	end := func(k *trust.Credential) bool {
-		a.names.spelling = false
+		a.names.spelling--
 		deadline.Stop()
 		done(answer(k))
 		return true
 	}
-	a.names.spelling = true
+	a.names.spelling++
 	call := a.client.Lookup(a.slotOf(host), "", end)
 	deadline = a.env.After(spellingPatience, func() { call.Cancel(); end(nil) })
 }

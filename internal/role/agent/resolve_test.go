@@ -32,6 +32,21 @@ func TestA5AReverseLookUpTakesFromAReplicaOnlyTheTrueSpelling(t *testing.T) {
 	expect("of a peer", k.Name)
 }
 
+func TestA5ReverseLookUpsThatOverlapAreAllSpelt(t *testing.T) {
+	f, spelt := newFleet(t, 1, 4), 0
+	for _, other := range f.machines[1:] {
+		k := other.Status().Credential
+		f.machines[0].ByAddress(k.MeshAddress(), func(_ gate.Finding, name string) {
+			if name == k.Name {
+				spelt++
+			}
+		})
+	}
+	if f.world.Run(time.Second); spelt != 3 {
+		t.Errorf("%d of 3 were spelt", spelt)
+	}
+}
+
 func TestA5ARenamedPeerIsFoundOnlyByItsNewName(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	m, peer := f.machines[0], f.machines[1]

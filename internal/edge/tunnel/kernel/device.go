@@ -134,10 +134,12 @@ func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
 	return d.current().Write(buffers, offset)
 }
 
+// headroom is where the device puts its header before a packet.
+const headroom = 16
+
 // deliver writes a packet of the package's own, and reports whether it could.
 func (d *Device) deliver(packet []byte) bool {
-	const offset = 16 // the device puts its header there
-	_, err := d.Write([][]byte{append(make([]byte, offset), packet...)}, offset)
+	_, err := d.Write([][]byte{append(make([]byte, headroom), packet...)}, headroom)
 	return err == nil
 }
 

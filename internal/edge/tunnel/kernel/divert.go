@@ -4,106 +4,78 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
-
-	"meshlock/internal/core/trust"
 )
 
-// A diversion turns DNS queries for the mesh's names round to a port of this host, whichever resolver they were sent to.
+// A diversion turns DNS datagrams for the mesh's names round to a port of this host, whichever resolver they were sent to.
+// The kernel picks them by their names, so no other query is touched or depends on this process. A stream cannot be picked
+// before it is open, so none is taken, and one that asks for a mesh name is reset.
 //
-// It swaps a packet's two addresses and replaces the port 53, and does the same to the answer. So the packets themselves
+// It swaps a packet's two addresses and replaces the resolver's port, and does the same to the answer. So the packets themselves
 // remember the resolver, and the host needs no connection tracking. Queries are turned after the host's firewall and answers
 // before it, so a firewall that does track connections sees an ordinary exchange with that resolver.
-// The host's NAT would redo its translations on a turned query. So a query is turned only to be routed to the loopback interface,
-// crosses that as it was, and is turned for good on arrival.
 //
-// The kernel picks datagrams by their names, so others never depend on this process. Streams and names of one label
-// may be anyone's, so they are taken only under a lease, which runs out when the process is frozen.
+// Both cross the loopback interface from the host's address to the resolver's. Otherwise the host's NAT would redo its
+// translations on a turned query, and a rule against spoofing, such as wg-quick's, would drop the answer.
 
 // divertingTable is owned, and its name ends in a space, for the reasons that ownedTable's does.
 var divertingTable = &nftables.Table{Family: nftables.TableFamilyINet, Name: "meshlock-names "}
 
-// Undiverted is the SO_PRIORITY of a socket whose queries go where they are sent. It takes CAP_NET_ADMIN, and no queue gives it a meaning.
-const Undiverted = 0x7411_0000
-
-// Lease is how long a datagram from an Undiverted socket to the Pulse shows that the process runs.
-// Programs ask again after this time.
-const Lease = 5 * time.Second
-
-// leases is a set that is empty unless the Lease lasts. Its key is one that all queries share, since nft cannot load a saved constant there.
-const leases = "leases"
+// PortAt is where a diverted query carries the resolver's port, which the host's NAT may have changed, and where the answer must repeat it.
+// It is the offset of a DNS message's count of questions, which is always one. A query also loses the count of answers, which is zero,
+// since nft cannot load a saved rule that copies just a port there.
+const PortAt = 4
 
 const (
 	dnsPort = 53
-	// turned is the priority of a query that is on its way to the process.
-	turned = Undiverted + 1
-	// These are offsets from the start of a UDP or TCP header.
-	sourcePortAt, destinationPortAt, dnsFlagsAt, questionAt = 0, 2, 10, 20
-	// deepestDomain is how far into a name the domain is looked for. No machine's name takes over half of that, which leaves room for a TCP header.
-	deepestDomain = 2 * (trust.MaxName + 1)
+	// These are the priorities of a query that has been picked, and of its answer. No queue gives them a meaning.
+	picked, answering = 0x7411_0001, 0x7411_0002
+	// These are offsets from the start of a UDP header. The first two hold for TCP too.
+	sourcePortAt, destinationPortAt, udpChecksumAt, dnsFlagsAt, carriedAt, questionAt = 0, 2, 6, 10, 8 + PortAt, 20
 )
-
-// dockerResolver is reached by a translation of its port, so its queries must be turned before that.
-var dockerResolver = netip.AddrFrom4([4]byte{127, 0, 0, 11})
 
 // Diverted says what a Diversion takes, and where to.
 type Diverted struct {
-	// Domain is diverted, and so are names of one label and reverse look-ups in 100.0.0.0/8.
-	Domain string
-	// Server answers such queries itself.
+	// Server answers for the mesh itself.
 	Server netip.Addr
-	// UDP and TCP are the ports of sockets that are bound to every address. Only diverted packets can reach them.
-	UDP, TCP uint16
-}
-
-// Pulse is where the process renews its Lease.
-func (d Diverted) Pulse() netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), d.UDP)
+	// Port is that of a UDP socket that is bound to every address. Only diverted packets can reach it.
+	Port uint16
 }
 
 // A Diversion lasts until Close, or until the process ends.
 type Diversion struct {
 	Diverted
-	owner     *owner
-	resolvers []netip.Addr
+	owner *owner
+	names Names
 }
 
-// Divert starts to divert datagrams.
-func Divert(what Diverted) (*Diversion, error) {
+// Divert starts to divert the queries for some names.
+func Divert(to Diverted, names Names) (*Diversion, error) {
 	o, err := ownTable(divertingTable)
 	if err != nil {
 		return nil, err
 	}
-	d := &Diversion{Diverted: what, owner: o}
-	err = o.AddSet(&nftables.Set{Table: divertingTable, Name: leases, KeyType: nftables.TypePktType, Dynamic: true, HasTimeout: true}, nil)
-	if err == nil {
-		err = d.write(d.chains()...)
-	}
-	if err != nil {
+	d := &Diversion{to, o, names}
+	if err := d.write(append(names.chains(), d.chains()...)...); err != nil {
 		d.Close()
 		return nil, err
 	}
 	return d, nil
 }
 
-// TakeStreams also diverts all TCP queries to these resolvers while the Lease lasts, in place of those of the last call.
-func (d *Diversion) TakeStreams(resolvers []netip.Addr) error {
-	if slices.Equal(resolvers, d.resolvers) {
+// Take replaces the names.
+func (d *Diversion) Take(names Names) error {
+	if reflect.DeepEqual(names, d.names) {
 		return nil
 	}
-	streams := chain{Chain: nftables.Chain{Name: "streams"}}
-	for _, resolver := range resolvers {
-		streams.rules = append(streams.rules, append(isFor(resolver), jumpTo("turn")...))
-	}
-	err := d.write(streams)
+	err := d.write(names.chains()...)
 	if err == nil {
-		d.resolvers = resolvers
+		d.names = names
 	}
 	return err
 }
@@ -128,112 +100,67 @@ func (d *Diversion) write(chains ...chain) error {
 	})
 }
 
+// chains picks a query anew after each of the host's own chains, which may give it a priority of their own.
 func (d *Diversion) chains() []chain {
-	plain := func(name string, rules ...[]expr.Any) chain { return chain{nftables.Chain{Name: name}, rules} }
 	hooked := func(name string, kind nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority, rules ...[]expr.Any) chain {
 		return chain{nftables.Chain{Name: name, Type: kind, Hooknum: hook, Priority: &priority}, rules}
 	}
-	isOnLoopback := func(comparison expr.CmpOp) []expr.Any {
-		return []expr.Any{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Op: comparison, Register: 1, Data: paddedName("lo")}}
-	}
-	turn := [][]expr.Any{{&expr.Immediate{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, turned)}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1}}}
-	arrive := [][]expr.Any{slices.Concat(hasPriority(turned), isOnLoopback(expr.CmpOpEq), jumpTo("turn"))}
-	leaseKey := &expr.Meta{Key: expr.MetaKeyPKTTYPE, Register: 1}
-	renew := slices.Concat(hasPriority(Undiverted), isUDP(), hasPort(destinationPortAt, d.UDP), isFor(d.Pulse().Addr()),
-		[]expr.Any{leaseKey, &expr.Dynset{SrcRegKey: 1, SetName: leases, Operation: unix.NFT_DYNSET_OP_UPDATE, Timeout: Lease}}, decide(expr.VerdictDrop))
-	var unturn, turnBack, queries [][]expr.Any
-	for _, own := range []struct {
-		protocol byte
-		port     uint16
-	}{{unix.IPPROTO_UDP, d.UDP}, {unix.IPPROTO_TCP, d.TCP}} {
-		is := isProtocol(expr.CmpOpEq, own.protocol)
-		for _, version := range ipVersions {
-			turn = append(turn, slices.Concat(is, version.turning(destinationPortAt, own.port)))
-			unturn = append(unturn, slices.Concat(is, version.turning(destinationPortAt, dnsPort)))
-			turnBack = append(turnBack, slices.Concat(is, hasPort(sourcePortAt, own.port), version.turning(sourcePortAt, dnsPort)))
-		}
-		arrive = append(arrive, slices.Concat(is, hasPort(destinationPortAt, own.port), isOnLoopback(expr.CmpOpNeq), decide(expr.VerdictDrop)))
-		queries = append(queries, slices.Concat(is, hasPort(destinationPortAt, dnsPort), jumpTo("queries")))
-	}
-	// Every packet that the host sends crosses these chains, so their first rules dismiss all that the others cannot match.
-	noQuery := lacksPort(destinationPortAt, dnsPort)
-	unrelated := slices.Concat(noQuery, lacksPort(destinationPortAt, d.UDP), lacksPort(sourcePortAt, d.UDP), lacksPort(sourcePortAt, d.TCP))
-	early := slices.Concat([][]expr.Any{append(unrelated, decide(expr.VerdictAccept)...)}, turnBack, [][]expr.Any{renew})
-	for _, query := range queries {
-		early = append(early, append(isFor(dockerResolver), query...))
-	}
-	leased := []expr.Any{leaseKey, &expr.Lookup{SourceRegister: 1, SetName: leases}}
-	late := *nftables.ChainPrioritySELinuxLast + 10
+	onLoopback := isInterface(expr.MetaKeyIIFNAME, "lo")
+	fromOutside := []expr.Any{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: paddedName("lo")}}
+	isTCP, isUDP := isProtocol(expr.CmpOpEq, unix.IPPROTO_TCP), isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP)
+	isQuery, isPicked, isAnswer := hasPort(destinationPortAt, dnsPort), hasPriority(picked), hasPriority(answering)
+	pick, swap := append(slices.Clone(isQuery), jumpTo("pick")...), jumpTo("swap")
+	reset := slices.Concat(isPicked, isTCP, []expr.Any{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	beforeNAT, last := *nftables.ChainPriorityNATDest-1, *nftables.ChainPrioritySELinuxLast+10
 	return []chain{
-		plain("turn", turn...), plain("unturn", unturn...), plain("streams"),
-		plain("domain", picking(inDomain(d.Domain))...), plain("reverse", picking(inReverseZone())...), plain("short", picking(ofOneLabel())...),
-		plain("queries", append(hasPriority(Undiverted), decide(expr.VerdictAccept)...), append(isFor(d.Server), decide(expr.VerdictAccept)...),
-			slices.Concat(isProtocol(expr.CmpOpEq, unix.IPPROTO_TCP), leased, jumpTo("streams")),
-			jumpTo("domain"), // this resets any other stream that asks about the mesh
-			append(isUDP(), jumpTo("reverse")...), slices.Concat(isUDP(), leased, jumpTo("short"))),
-		hooked("early", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10, early...),
-		hooked("late", nftables.ChainTypeRoute, nftables.ChainHookOutput, late, slices.Insert(queries, 0, append(noQuery, decide(expr.VerdictAccept)...))...),
-		hooked("routed", nftables.ChainTypeFilter, nftables.ChainHookOutput, late+1, append(hasPriority(turned), jumpTo("unturn")...)),
-		hooked("arrive", nftables.ChainTypeFilter, nftables.ChainHookInput, late, arrive...),
+		plainChain("swap", ipVersions[0].swapping(), ipVersions[1].swapping()),
+		plainChain("pick", append(isFor(d.Server), decide(expr.VerdictReturn)...), append(slices.Clone(isTCP), jumpTo(namesChain)...),
+			slices.Concat(isUDP, hasMasked(dnsFlagsAt, []byte{0x80, 0, 0xff, 0xff}, []byte{0, 0, 0, 1}), jumpTo(namesChain))), // one question, and no answer
+		// A resolver on this host would pass the mesh's answers on to whoever asks it.
+		plainChain("strangers", jumpTo("pick"), jumpTo(reverseChain), reset,
+			append(slices.Clone(isPicked), &expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_PORT_UNREACH})),
+		hooked("answer", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10,
+			slices.Concat(isUDP, hasPort(sourcePortAt, d.Port), copying(carriedAt, sourcePortAt, 2), writing(carriedAt, 1), setPriority(answering), swap)),
+		hooked("before-nat", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeNAT, pick, reset),
+		hooked("route", nftables.ChainTypeRoute, nftables.ChainHookOutput, last, pick, slices.Concat(isPicked, swap)),
+		hooked("routed", nftables.ChainTypeFilter, nftables.ChainHookOutput, last+1, slices.Concat(isPicked, swap)),
+		hooked("answer-leaves", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, last, slices.Concat(isAnswer, swap)),
+		hooked("answer-arrives", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, beforeNAT, slices.Concat(isAnswer, onLoopback, swap)),
+		hooked("arrive", nftables.ChainTypeFilter, nftables.ChainHookInput, last,
+			slices.Concat(isQuery, fromOutside, jumpTo("strangers")), pick,
+			slices.Concat(isUDP, hasPort(destinationPortAt, d.Port), fromOutside, decide(expr.VerdictDrop)),
+			slices.Concat(isPicked, isUDP, copying(destinationPortAt, carriedAt, 4), writing(destinationPortAt, d.Port), swap)),
 	}
 }
 
-// picking turns the packets that have any of some matches. It takes many, since nftables compares only at fixed offsets.
-func picking(matches [][]expr.Any) (rules [][]expr.Any) {
-	for _, match := range matches {
-		rules = append(rules, append(match, jumpTo("turn")...))
-	}
-	return rules
+func plainChain(name string, rules ...[]expr.Any) chain {
+	return chain{nftables.Chain{Name: name}, rules}
 }
-
-func inDomain(domain string) (matches [][]expr.Any) {
-	for at := range uint32(deepestDomain) {
-		matches = append(matches, hasLabels(questionAt+at, domain))
-	}
-	return matches
-}
-
-func inReverseZone() (matches [][]expr.Any) {
-	for at := uint32(len(".0.0.0")); at <= uint32(len(".255.255.255")); at++ {
-		matches = append(matches, hasLabels(questionAt+at, "100.in-addr"))
-	}
-	return matches
-}
-
-func ofOneLabel() (matches [][]expr.Any) {
-	// A program's query asks for recursion, and has one question. Port 53 may also carry what is no DNS.
-	fromProgram := hasMasked(dnsFlagsAt, []byte{0xf9, 0, 0xff, 0xff}, []byte{0x01, 0, 0, 1})
-	for length := byte(1); length <= trust.MaxName; length++ {
-		matches = append(matches, slices.Concat(hasBytes(questionAt, []byte{length}), hasBytes(questionAt+1+uint32(length), []byte{0}), fromProgram))
-	}
-	return matches
-}
-
-func isUDP() []expr.Any { return isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP) }
 
 func hasPriority(priority uint32) []expr.Any {
 	return []expr.Any{&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: 1}, &expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, priority)}}
 }
 
-// hasLabels compares up to 15 bytes of a name, in either letter case.
-func hasLabels(at uint32, name string) []expr.Any {
-	const caseBit = 0x20
-	var mask, wanted []byte
-	for label := range strings.SplitSeq(name, ".") {
-		mask, wanted = append(mask, 0xff), append(wanted, byte(len(label)))
-		for _, char := range []byte(label) {
-			mask, wanted = append(mask, ^byte(caseBit)), append(wanted, char&^caseBit)
-		}
-	}
-	return hasMasked(at, mask, wanted)
+func setPriority(priority uint32) []expr.Any {
+	return []expr.Any{&expr.Immediate{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, priority)}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1}}
 }
 
 func loadTransport(at uint32, length int) expr.Any {
 	return &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: at, Len: uint32(length)}
 }
 
-func hasBytes(at uint32, wanted []byte) []expr.Any {
-	return []expr.Any{loadTransport(at, len(wanted)), &expr.Cmp{Register: 1, Data: wanted}}
+// storeInDatagram mends the checksum unless that is left to the device.
+func storeInDatagram(at, length uint32) expr.Any {
+	return &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: at, Len: length,
+		CsumType: expr.CsumTypeInet, CsumOffset: udpChecksumAt}
+}
+
+func copying(from, to, length uint32) []expr.Any {
+	return []expr.Any{loadTransport(from, int(length)), storeInDatagram(to, length)}
+}
+
+func writing(at uint32, value uint16) []expr.Any {
+	return []expr.Any{&expr.Immediate{Register: 1, Data: binary.BigEndian.AppendUint16(nil, value)}, storeInDatagram(at, 2)}
 }
 
 func hasMasked(at uint32, mask, wanted []byte) []expr.Any {
@@ -242,11 +169,7 @@ func hasMasked(at uint32, mask, wanted []byte) []expr.Any {
 }
 
 func hasPort(at uint32, port uint16) []expr.Any {
-	return hasBytes(at, binary.BigEndian.AppendUint16(nil, port))
-}
-
-func lacksPort(at uint32, port uint16) []expr.Any {
-	return []expr.Any{loadTransport(at, 2), &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}}
+	return []expr.Any{loadTransport(at, 2), &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)}}
 }
 
 func jumpTo(name string) []expr.Any {
@@ -269,22 +192,15 @@ func (v ipVersion) load(register, at uint32) expr.Any {
 	return &expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: at, Len: v.length}
 }
 
+// isFor takes an IPv4 address.
 func isFor(address netip.Addr) []expr.Any {
-	v := ipVersions[0]
-	if address.Is6() {
-		v = ipVersions[1]
-	}
-	return append(v.matches(), v.load(1, v.destinationAt), &expr.Cmp{Register: 1, Data: address.AsSlice()})
+	return append(ipVersions[0].matches(), ipVersions[0].load(1, destination), &expr.Cmp{Register: 1, Data: address.AsSlice()})
 }
 
-// turning swaps the addresses, which changes no checksum, and sets one port.
-func (v ipVersion) turning(portAt uint32, port uint16) []expr.Any {
+// swapping exchanges the addresses, which changes no checksum.
+func (v ipVersion) swapping() []expr.Any {
 	store := func(register, at uint32) expr.Any {
 		return &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: at, Len: v.length}
 	}
-	return slices.Concat(v.matches(), []expr.Any{
-		v.load(1, v.sourceAt), v.load(2, v.destinationAt), store(2, v.sourceAt), store(1, v.destinationAt),
-		&expr.Immediate{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
-		&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: portAt, Len: 2, CsumFlags: unix.NFT_PAYLOAD_L4CSUM_PSEUDOHDR},
-	}, decide(expr.VerdictAccept))
+	return append(v.matches(), v.load(1, v.sourceAt), v.load(2, v.destinationAt), store(2, v.sourceAt), store(1, v.destinationAt))
 }

@@ -21,7 +21,7 @@ type flowRecord struct {
 	answered func(netip.AddrPort)
 }
 
-// OnAnswer has f told of each peer's port that takes a TCP call from this host. Packets wait for f.
+// OnAnswer has f told of each peer's port that takes a TCP call from this host, and of each that sends it DNS over UDP. Packets wait for f.
 func (d *Device) OnAnswer(f func(netip.AddrPort)) {
 	d.record.mu.Lock()
 	defer d.record.mu.Unlock()
@@ -139,6 +139,9 @@ func (h *flowRecord) watch(buffers [][]byte, offset int) {
 	for _, buffer := range buffers {
 		switch tcp, peer, own := tcpOf(buffer[offset:]); {
 		case tcp == nil:
+			if ip := header.IPv4(buffer[offset:]); h.answered != nil && isFromResolver(ip) {
+				h.answered(netip.AddrPortFrom(ipOf(ip.SourceAddressSlice()), dnsPort))
+			}
 		case !tcp.Flags().Contains(header.TCPFlagSyn):
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil && e.stage&ended == 0 {
 				h.flows.follow(e, tcp.Flags(), gotFIN)
@@ -147,6 +150,11 @@ func (h *flowRecord) watch(buffers [][]byte, offset int) {
 			h.answered(peer)
 		}
 	}
+}
+
+func isFromResolver(ip header.IPv4) bool {
+	return ip.IsValid(len(ip)) && ip.TransportProtocol() == header.UDPProtocolNumber && ip.FragmentOffset() == 0 &&
+		len(ip.Payload()) >= header.UDPMinimumSize && header.UDP(ip.Payload()).SourcePort() == dnsPort
 }
 
 // keepAlives returns one for each connection that may still receive from some sorted addresses, and whose numbers are known.

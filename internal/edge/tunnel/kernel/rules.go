@@ -20,6 +20,8 @@ type rule struct {
 	from, to        netip.Prefix
 	protocol        int
 	port            uint16
+	// device is the interface that a socket asks for.
+	device string
 }
 
 var meshRule = rule{priority: rulePriority, table: meshTable, to: trust.MeshPrefix}
@@ -27,7 +29,7 @@ var meshRule = rule{priority: rulePriority, table: meshTable, to: trust.MeshPref
 func (r rule) netlink() *netlink.Rule {
 	made := netlink.NewRule()
 	made.Dst, made.Table, made.Priority, made.Protocol = ipNet(r.to), r.table, r.priority, unix.RTPROT_KERNEL
-	if r.from.IsValid() {
+	if made.OifName = r.device; r.from.IsValid() {
 		made.Src = ipNet(r.from)
 	}
 	if made.IPProto = r.protocol; r.port != 0 {
@@ -75,7 +77,7 @@ func keepRules(all bool, wanted ...rule) (earlier []rule, _ error) {
 		return nil, fmt.Errorf("cannot read the routing rules: %w", err)
 	}
 	for _, f := range found {
-		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst), f.IPProto, cmp.Or(f.Dport, new(netlink.RulePortRange)).Start}
+		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst), f.IPProto, cmp.Or(f.Dport, new(netlink.RulePortRange)).Start, f.OifName}
 		switch own := r == meshRule || (r.priority == gatewayPriority || r.priority == ownSourcePriority) && f.Protocol == unix.RTPROT_KERNEL && InMesh(r.to); {
 		case own && all && !slices.Contains(wanted, r):
 			_ = netlink.RuleDel(r.netlink()) // it does no harm if it stays

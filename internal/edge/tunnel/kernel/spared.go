@@ -29,6 +29,8 @@ type Service struct {
 	// Protocol is TCP or UDP. Zero means all, and so does a Port of zero.
 	Protocol byte
 	Port     uint16
+	// Bound spares it only for sockets that ask for the uplink's interface.
+	Bound bool
 }
 
 // spared is the services that go by one uplink.
@@ -137,8 +139,12 @@ func (s spared) rules(own netip.Addr) (rules []rule) {
 		}
 	}
 	for _, service := range s.services {
-		for _, part := range cover(trust.MeshPrefix, service.First, service.Last) {
-			rules = append(rules, rule{priority: gatewayPriority, table: uplinkTable, to: part, protocol: int(service.Protocol), port: service.Port})
+		spare := rule{priority: gatewayPriority, table: uplinkTable, protocol: int(service.Protocol), port: service.Port}
+		if service.Bound {
+			spare.device = s.uplink.Device
+		}
+		for _, spare.to = range cover(trust.MeshPrefix, service.First, service.Last) {
+			rules = append(rules, spare)
 		}
 	}
 	return rules

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -9,23 +10,29 @@ import (
 
 // A tap is a server inside the device. Its packets never enter the tunnel, so no peer can reach it or answer for it.
 type tap struct {
-	address netip.AddrPort
-	take    func(packet []byte)
+	addresses atomic.Pointer[[]netip.Addr]
+	take      func(packet []byte)
 	// own is the machine's mesh address, which is the only one that may ask.
 	own atomic.Pointer[netip.Addr]
 }
 
-// Tap hands over the packets that the host sends to a UDP or TCP port of a mesh address, which take must copy. It returns the way back, and must come before Start.
-func (d *Device) Tap(address netip.AddrPort, take func(packet []byte)) (answer func(packet []byte)) {
-	d.tap.address, d.tap.take = address, take
-	return func(packet []byte) { d.deliver(packet) }
+// Tap hands over the packets that the host sends to the DNS port of some mesh addresses, which take must copy. It returns the way back.
+// It must come before Start, and so must a first TapAt.
+func (d *Device) Tap(take func(packet []byte)) (answer func(packet []byte)) {
+	d.tap.take = take
+	return func(packet []byte) { // past the record, which would take it for a peer's
+		_, _ = d.current().Write([][]byte{append(make([]byte, headroom), packet...)}, headroom) // the client asks again
+	}
 }
 
+// TapAt replaces those addresses.
+func (d *Device) TapAt(addresses []netip.Addr) { d.tap.addresses.Store(&addresses) }
+
 func (t *tap) wants(ip header.IPv4) bool {
-	if len(ip) < header.IPv4MinimumSize || [4]byte(ip[destination:]) != t.address.Addr().As4() || !ip.IsValid(len(ip)) {
+	if len(ip) < header.IPv4MinimumSize || !slices.Contains(*t.addresses.Load(), netip.AddrFrom4([4]byte(ip[destination:]))) || !ip.IsValid(len(ip)) {
 		return false
 	}
-	return len(ip.Payload()) >= header.UDPMinimumSize && header.UDP(ip.Payload()).DestinationPort() == t.address.Port() // TCP has its port there too
+	return ip.FragmentOffset() == 0 && len(ip.Payload()) >= header.UDPMinimumSize && header.UDP(ip.Payload()).DestinationPort() == dnsPort // TCP has its port there too
 }
 
 func (d *Device) tapping(send func(packets [][]byte)) func(packets [][]byte) {

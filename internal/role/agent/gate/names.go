@@ -13,8 +13,6 @@ type Finding struct {
 	Certain bool
 	Address netip.Addr
 	Name    roster.NameHash
-	// Claimed says that the roster has such a machine, even if it is shut out or its entry is too old to count.
-	Claimed bool
 }
 
 // ByName finds the member with a name. A machine that is revoked or suspended is none, whether or not that is sealed.
@@ -45,7 +43,7 @@ func (v View) ByHost(host roster.Host) Finding {
 
 // memberAmong cannot tell if two members are left, since two machines from before bindings may share a name.
 func (v View) memberAmong(slots []uint32) Finding {
-	found, unsure := Finding{Certain: true, Claimed: len(slots) > 0}, Finding{Claimed: true}
+	found, unsure := Finding{Certain: true}, Finding{}
 	for _, slot := range slots {
 		at := v.Head.At(slot)
 		entry := at.Entry(slot)

@@ -23,8 +23,8 @@ func TestA5ANameIsRightForItsViewOrUncertain(t *testing.T) {
 	net := trusttest.New(1, 4)
 	m := net.Enrol(0, "north", 3)[1]
 	k := net.Credential(m)
-	member := gate.Finding{Certain: true, Address: k.MeshAddress(), Name: k.NameHash(), Claimed: true}
-	shutOut, absent := gate.Finding{Certain: true, Claimed: true}, gate.Finding{Certain: true}
+	member := gate.Finding{Certain: true, Address: k.MeshAddress(), Name: k.NameHash()}
+	absent := gate.Finding{Certain: true}
 	expect := func(when string, v gate.View, want gate.Finding) {
 		t.Helper()
 		if byName, byHost := v.ByName(member.Name), v.ByHost(k.Host()); byName != want || byHost != want {
@@ -34,13 +34,13 @@ func TestA5ANameIsRightForItsViewOrUncertain(t *testing.T) {
 	expect("as a member", viewOf(net), member)
 	behind := viewOf(net)
 	behind.Floor = behind.Head.Height() + 1
-	expect("below the floor", behind, gate.Finding{Claimed: true})
+	expect("below the floor", behind, gate.Finding{})
 
 	v, suspension := viewOf(net), net.OrderSuspension(m)
 	v.Denials.Add(v.Verifier, net.Denial(suspension))
-	expect("before its suspension is sealed", v, shutOut)
+	expect("before its suspension is sealed", v, absent)
 	net.Commit(suspension)
-	expect("while it is suspended", viewOf(net), shutOut)
+	expect("while it is suspended", viewOf(net), absent)
 	net.Commit(net.Approved(net.Resumption(m)))
 	expect("once it is resumed", viewOf(net), member)
 
@@ -53,7 +53,7 @@ func TestA5ANameIsRightForItsViewOrUncertain(t *testing.T) {
 
 	v = viewOf(net)
 	v.Denials.Add(v.Verifier, denialOf(net, 0, m))
-	expect("before its revocation is sealed", v, shutOut)
+	expect("before its revocation is sealed", v, absent)
 	net.Commit(net.Revoke(0, m))
 	expect("once it is revoked", viewOf(net), absent)
 	behind, lockOff := viewOf(net), viewOf(net)
@@ -100,7 +100,7 @@ func BenchmarkANameAmong400000(b *testing.B) {
 	v := gate.View{Head: head, Denials: blocklist.New(head)}
 	v.ByName(roster.NameHash{}) // which builds the index
 
-	server, at := meshdns.NewServer(viewSource{view: v}, nil), netip.MustParseAddrPort("127.0.53.1:5353")
+	server, at := meshdns.NewServer(viewSource{view: v}, meshdns.Host{}), netip.MustParseAddrPort("127.0.53.1:5353")
 	defer server.Close()
 	trusttest.Must(0, server.Listen(at))
 	conn := trusttest.Must(dns.Dial("udp", at.String()))
