@@ -83,6 +83,7 @@ func (l *link) open(other *link) {
 	l.other, l.peer, l.stirred = other, other.process.node.Key, l.world.now
 	l.roundTrip = (l.world.now - min(l.madeAt, other.madeAt)) / 2
 	l.process.Post(func() {
+		l.process.charge(l.process.node.Costs.Handshake)
 		if !l.silenced {
 			l.handler.Opened(l)
 		}
@@ -108,6 +109,7 @@ func (l *link) send(frame wire.Frame, by func(wire.Frame)) {
 	case l.world.chance(l.world.Network.Reset):
 		l.abort(ErrReset)
 	default:
+		l.process.charge(l.process.node.Costs.Send)
 		l.unread += len(frame)
 		by(frame)
 	}

@@ -215,6 +215,7 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 }
 
 func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
+	p.charge(p.node.Costs.Send)
 	w := p.world
 	if !p.alive() || len(probe) > node.MaxProbe || w.chance(w.Network.Loss) {
 		return

@@ -22,6 +22,8 @@ type Node struct {
 	Skew time.Duration
 	// Distance is added to the delay of its links, each way.
 	Distance time.Duration
+	// Costs is how long its work takes. By default that is no time at all.
+	Costs Costs
 	// Uplink, if set, limits what it exchanges with nodes that do not share it.
 	Uplink *Uplink
 	// Err is the last error with which the program failed, or failed to start.

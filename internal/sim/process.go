@@ -2,7 +2,6 @@ package sim
 
 import (
 	"encoding/binary"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -63,7 +62,6 @@ func (p *process) lead() time.Duration { return max(0, p.blockedUntil-p.world.no
 func (p *process) Now() time.Time        { return Epoch.Add(p.world.now + p.lead()).Add(p.node.Skew) }
 func (p *process) Uptime() time.Duration { return p.world.now + p.lead() - p.started }
 func (p *process) Rand() *rand.Rand      { return p.rand }
-func (p *process) Entropy() io.Reader    { return p.entropy }
 func (p *process) Log() *slog.Logger     { return p.log }
 
 func (p *process) Accept(h node.Handler)                       { p.accept = h }
@@ -78,7 +76,7 @@ func (p *process) call(f func()) {
 	case p.paused || p.lead() > 0 || len(p.held) > 0:
 		p.held = append(p.held, f)
 	default:
-		f()
+		p.run(f)
 	}
 }
 
@@ -86,7 +84,7 @@ func (p *process) drain() {
 	for p.alive() && !p.paused && p.lead() == 0 && len(p.held) > 0 {
 		f := p.held[0]
 		p.held = p.held[1:]
-		f()
+		p.run(f)
 	}
 }
 
@@ -102,7 +100,11 @@ func (t *timer) fire() {
 
 func (p *process) After(d time.Duration, f func()) node.Timer {
 	t := &timer{f}
-	p.world.After(p.lead()+max(d, 0), func() { p.call(t.fire) })
+	p.world.After(p.lead()+max(d, 0), func() {
+		if t.f != nil {
+			p.call(t.fire)
+		}
+	})
 	return t
 }
 

@@ -45,6 +45,7 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	if !p.alive() {
 		return
 	}
+	p.charge(n.Costs.Send)
 	from := netip.AddrPortFrom(n.address.Addr(), s.port)
 	if n.nat != nil && n.nat.inside[to] == nil && w.socketAt(n.nat, to) == nil {
 		from = n.nat.mapOut(s, to, w.now)
