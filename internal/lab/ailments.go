@@ -52,6 +52,19 @@ func (c *conductor) planAilment(o occasion) {
 	})
 }
 
+// planSlowness makes some machines' processors slower for the whole run.
+func (c *conductor) planSlowness(times int, slow []*machine) {
+	const noEvent = -1
+	if times <= 1 {
+		return
+	}
+	c.at(0, func(ctx context.Context, _ record.Time) error {
+		return c.byWorker(slow, func(w *remote.Peer, ids []record.MachineID) error {
+			return worker.Afflict.Do(ctx, w, worker.Affliction{Event: noEvent, Machines: ids, Slower: times})
+		})
+	})
+}
+
 // findRelays asks every machine whom it follows, and picks those on which the most depend.
 func (c *conductor) findRelays(ctx context.Context, count int) ([]*machine, error) {
 	var mu sync.Mutex

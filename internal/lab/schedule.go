@@ -38,6 +38,8 @@ func (c *conductor) plan() error {
 	}
 	c.fleet.finishPlan()
 	c.planRotations()
+	c.planSlowness(c.scenario.Fleet.SlowRelays, c.fleet.trafficRelays)
+	c.planSlowness(c.scenario.Fleet.SlowServer, c.fleet.busiest(1))
 	slices.SortStableFunc(c.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	return nil
 }

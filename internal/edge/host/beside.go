@@ -10,7 +10,14 @@ func (h *Host) Beside(work, done func()) { h.addChore(&h.chores, chore{work, don
 func (h *Host) Urgently(work, done func()) { h.addChore(&h.urgent, chore{work, done}) }
 
 // Apart implements node.Env.
-func (h *Host) Apart(work, done func()) { h.addChore(&h.apart, chore{work, done}) }
+func (h *Host) Apart(work, done func()) {
+	h.addChore(&h.apart, chore{func() {
+		if step := h.config.Step; step != nil {
+			defer step()()
+		}
+		work()
+	}, done})
+}
 
 func (h *Host) addChore(lane *[]chore, c chore) {
 	h.mu.Lock()

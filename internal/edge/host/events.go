@@ -126,6 +126,9 @@ func (h *Host) runRound(round []event, until time.Duration) (finished []event) {
 // handle does an event, or as many of its messages as it can until an uptime, and at least one.
 // It reports whether the event is finished. A datagram that waits goes first, so a denial does not queue behind blocks.
 func (h *Host) handle(e *event, until time.Duration) bool {
+	if step := h.config.Step; step != nil {
+		defer step()()
+	}
 	defer h.writeHeld()
 	h.handleProbe()
 	if e.call != nil && (e.last || !h.ended.Load()) {

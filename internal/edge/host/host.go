@@ -50,6 +50,8 @@ type Config struct {
 	// Log defaults to discarding.
 	Log    *slog.Logger
 	Limits Limits
+	// Step, if set, is called before each event and each piece of work apart, and what it returns afterwards. The lab slows a node with it.
+	Step func() (end func())
 }
 
 // A Host runs one node. Post, Do, Stop, Done, Err, Address and Stats may be
@@ -85,9 +87,10 @@ type Host struct {
 	err          error
 	queue, spare []event
 	// arrived are the datagrams that wait for the node. Each has an event in the queue, but may be handled sooner.
-	arrived []datagram
-	running bool
-	closed  bool // it has ended, and its sockets are closed
+	// Calls have a list of their own, so that a rush of them neither delays a denial nor takes its room.
+	arrived, calls []datagram
+	running        bool
+	closed         bool // it has ended, and its sockets are closed
 	// afterProbes belongs to callbacks.
 	afterProbes []afterProbes
 	probes      sockets.PacketConn

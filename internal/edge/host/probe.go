@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/sockets"
+	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/node"
 )
 
@@ -90,7 +91,7 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	burst := room[:0]
 	for read, more := 1, true; more; read++ {
 		h.received.Add(uint64(size))
-		if size <= node.MaxProbe && int(h.probesIn.Load())+len(burst) < maxProbes {
+		if size <= node.MaxProbe {
 			burst = append(burst, datagram{from: sockets.Unmap(from), data: slices.Clone(buffer[:size])})
 		}
 		if read == mostAtOnce {
@@ -103,10 +104,16 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	if h.borrowLoopLocked() {
 		defer h.runBorrowedLocked()
 	}
-	h.arrived = append(h.arrived, burst...)
-	h.probesIn.Add(int32(len(burst)))
-	for range burst {
-		h.enqueueLocked(event{})
+	for _, d := range burst {
+		queue := &h.arrived
+		if lane.TypeOf(d.data) == lane.Call {
+			queue = &h.calls
+		}
+		if len(*queue) < maxProbes {
+			*queue = append(*queue, d)
+			h.probesIn.Add(1)
+			h.enqueueLocked(event{})
+		}
 	}
 }
 
@@ -117,14 +124,18 @@ type datagram struct {
 	opened func()
 }
 
-// handleProbe handles the oldest datagram that waits, if any. One for each other event lets a flood starve nothing.
+// handleProbe handles the oldest datagram that waits, if any, and Calls last. One for each other event lets a flood starve nothing.
 func (h *Host) handleProbe() {
 	if h.probesIn.Load() == 0 || h.ended.Load() {
 		return
 	}
 	h.mu.Lock()
-	next := h.arrived[0]
-	h.arrived[0], h.arrived = datagram{}, h.arrived[1:]
+	queue := &h.arrived
+	if len(h.arrived) == 0 {
+		queue = &h.calls
+	}
+	next := (*queue)[0]
+	(*queue)[0], *queue = datagram{}, (*queue)[1:]
 	h.probesIn.Add(-1)
 	h.mu.Unlock()
 	if next.opened != nil {
@@ -145,11 +156,13 @@ func (h *Host) handleProbe() {
 
 // An afterProbes is a call that waits for so many datagrams to be handled.
 type afterProbes struct {
-	ahead int32
+	ahead int
 	call  func()
 }
 
 // AfterProbes implements node.Env.
 func (h *Host) AfterProbes(f func()) {
-	h.afterProbes = append(h.afterProbes, afterProbes{1 + h.probesIn.Load(), f})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.afterProbes = append(h.afterProbes, afterProbes{1 + len(h.arrived), f})
 }

@@ -60,6 +60,10 @@ type Fleet struct {
 	// DataCentre is how many of the machines, and of those that run, stand in the data centre and in no depot.
 	// It has no cap, no NAT and the lowest delay. Its machines take the top ranks of Load.PeerSkew, and are never revoked.
 	DataCentre int `json:"data_centre,omitempty"`
+	// SlowRelays and SlowServer make the agents of the traffic relays, and of the busiest peer, so many times slower from the start
+	// of the load. A small fleet then loads them as a large one would. The checker excuses nothing for it.
+	SlowRelays int `json:"slow_relays,omitempty"`
+	SlowServer int `json:"slow_server,omitempty"`
 	// NAT puts shares of the depots behind NAT. Pairs that cannot dial each other then need TrafficRelays: the checker excuses
 	// none.
 	NAT NATShares `json:"nat,omitzero"`

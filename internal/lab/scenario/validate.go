@@ -95,6 +95,8 @@ func (f Fleet) validate(p *problems) {
 	}
 	within(p, "fleet.data_centre", f.DataCentre, 0, max(0, cmp.Or(f.Running, f.Machines)-2))
 	within(p, "fleet.traffic_relays", f.TrafficRelays, 0, trust.MaxRelays)
+	within(p, "fleet.slow_relays", f.SlowRelays, 0, 1000)
+	within(p, "fleet.slow_server", f.SlowServer, 0, 1000)
 	within(p, "fleet.nat.easy", f.NAT.Easy, 0, 1)
 	within(p, "fleet.nat.random", f.NAT.Random, 0, 1)
 	within(p, "fleet.nat.no_udp", f.NAT.NoUDP, 0, 1)

@@ -35,6 +35,10 @@ func (w *Worker) Cure(event int, _ *remote.None) error {
 }
 
 func (m *machine) afflict(affliction Affliction) (cure func()) {
+	if affliction.Slower > 0 {
+		m.processor.times.Store(int32(affliction.Slower))
+		return func() { m.processor.times.Store(0) }
+	}
 	switch affliction.Do {
 	case scenario.SlowDisks:
 		return m.brake.Slow(affliction.Sync)

@@ -14,10 +14,11 @@ import (
 
 // ailments are the faults in force on a machine, and its meter. They outlast its lives.
 type ailments struct {
-	net    *netem.Machine
-	brake  brake.Brake
-	full   atomic.Int32
-	stalls stalls
+	net       *netem.Machine
+	brake     brake.Brake
+	full      atomic.Int32
+	stalls    stalls
+	processor processor
 	// syncs counts those asked of the disk.
 	syncs atomic.Uint64
 }

@@ -167,7 +167,7 @@ func (m *machine) boot() error {
 		return fmt.Errorf("machine %d: %w", m.ID, err)
 	}
 	clock := func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
-	if l.host, err = host.New(host.Config{Key: identity, Listen: m.listen().String(), Network: network, Clock: clock, Log: log}); err != nil {
+	if l.host, err = host.New(host.Config{Key: identity, Listen: m.listen().String(), Network: network, Clock: clock, Log: log, Step: m.processor.step}); err != nil {
 		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.endpoint.Close()))
 	}
 	l.fuse.onBlow = func() { l.host.Fail(disktest.ErrPowerOff) }

@@ -232,6 +232,8 @@ type Affliction struct {
 	Machines []record.MachineID
 	// Sync is how long each sync of a slow disk takes.
 	Sync time.Duration
+	// Slower, if set, makes the processor so many times slower, and nothing else.
+	Slower int
 }
 
 // Cloning boots a copy of a machine's disk.

@@ -71,7 +71,7 @@ type Env interface {
 	// AcceptProbes hands f each datagram, with the source that it claims. f must not keep the slice.
 	AcceptProbes(f func(from netip.AddrPort, probe []byte))
 	// AfterProbes may be called only by that function. It calls f once the datagrams that have already
-	// been read are handled. Like those, and unlike a Post, f passes the work that is queued.
+	// been read are handled, but for a contact's Calls. Like those, and unlike a Post, f passes the work that is queued.
 	AfterProbes(f func())
 
 	// Fail ends the node as a crash would: its links close and no more of its
