@@ -13,6 +13,7 @@
 //	end.go       the life of one end
 //	dial.go      reaching a relay at one of its addresses
 //	rank.go      which relays a depot uses
+//	batch.go     how much arithmetic to do at once
 //	handover.go  datagrams on links
 package circuit
 

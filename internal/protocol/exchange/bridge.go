@@ -22,6 +22,8 @@ const (
 	maxUnproved = 16
 	// A bridge rings up to four times. The callee may say of each that it is busy and then that it is behind, and still answer.
 	maxPutOffs = 8
+	// A copy of a Call is rung anew once the last bridge for it has rung for ringAnewAfter, since the callee may have come back.
+	ringAnewAfter = 1500 * time.Millisecond
 	// ringAgain is set in the ticket of a bridge's last ring, which the depot would otherwise drop as a copy.
 	ringAgain = 1 << 63
 )
@@ -34,10 +36,13 @@ type bridge struct {
 	request  *greeting.Request
 	caller   *caller
 	// ends has the caller's and then the callee's, which is unset until the bridge is joined.
-	ends  [2]bridgeEnd
-	ring  *sentRing
-	until time.Duration
-	timer node.Timer
+	ends [2]bridgeEnd
+	ring *sentRing
+	// said is the caller's last reply, which its copies get again.
+	said *greeting.Reply
+	// The timer ends the bridge, and ringer takes the next step while the callee is silent.
+	began, until  time.Duration
+	timer, ringer node.Timer
 	// reached says that the callee has spoken, and putOffs is how often it has asked the caller to wait.
 	reached bool
 	putOffs int
@@ -54,14 +59,43 @@ type bridgeEnd struct {
 	unproved int
 }
 
-// beginBridge rings the callee, and reports whether the call counted against the caller's allowance.
+// A callKey is the same for the copies of one Call that came the same way, although agents of 0.10.0 seal each afresh.
+type callKey struct {
+	caller, callee uint32
+	id             greeting.ID
+	hints          greeting.Hints
+	way            way
+}
+
+func (b *bridge) key() callKey {
+	r := b.request
+	return callKey{r.Credential.Slot, r.Callee, greeting.IDOf(r.Datagram), greeting.HintsOf(r.Datagram), b.ends[0].way}
+}
+
+// takeCall returns the ticket of a request's bridge, or zero if the request has not counted against the caller's allowance.
 // A caller that is not served is told to use a link, on which the relay can give its reason.
-func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
-	b := &bridge{exchange: x, request: r, ends: [2]bridgeEnd{end}, until: x.env.Uptime() + joinWithin}
+func (x *Exchange) takeCall(end bridgeEnd, r *greeting.Request) uint64 {
+	now := x.env.Uptime()
+	b := &bridge{exchange: x, request: r, ends: [2]bridgeEnd{end}, began: now, until: now + joinWithin}
 	if end.gate() != nil || !x.allow(r.Credential.Slot) {
 		b.reply(&greeting.Reply{})
-		return false
+		return 0
 	}
+	if first := x.bridgeByCall[b.key()]; first != nil && (first.joined() || now-first.began < ringAnewAfter) {
+		first.request = r // for its reply key
+		first.replyAgain()
+		return first.ticket
+	} else if first != nil {
+		first.ringer.Stop()
+	}
+	b.begin()
+	return b.ticket
+}
+
+// begin rings the callee.
+func (b *bridge) begin() {
+	x, r, end := b.exchange, b.request, b.ends[0]
+	x.bridgeByCall[b.key()] = b
 	b.caller = x.callerIn(r.Credential.Slot)
 	b.caller.circuits++
 	for !greeting.ShowsTicket(greeting.TagOfTicket(b.ticket)) || x.unanswered[greeting.TagOfTicket(b.ticket)] != nil || x.bridges[b.ticket] != nil {
@@ -71,13 +105,11 @@ func (x *Exchange) beginBridge(end bridgeEnd, r *greeting.Request) bool {
 	x.unanswered[greeting.TagOfTicket(b.ticket)] = b
 	b.enter(end)
 	x.noteWay(r.Credential.Slot, end.way)
-	if b.ring = x.ring(b.ringFor(b.ticket, 0)); b.ring != nil {
-		b.unlessAnswered(x.answerTime(r.Callee, 1), b.overdue)
-	} else {
+	b.unlessAnswered(x.answerTime(r.Callee, 1), b.overdue)
+	if b.ring = x.ring(b.ringFor(b.ticket, 0)); b.ring == nil {
 		b.reply(&greeting.Reply{})
 		b.close()
 	}
-	return true
 }
 
 // enter has an end's slot and its link lead to the bridge.
@@ -94,11 +126,7 @@ func (b *bridge) enter(end bridgeEnd) {
 
 // unlessAnswered takes a step after a time, unless the callee has spoken or the bridge is closed by then.
 func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
-	b.exchange.env.After(wait, func() {
-		if b.exchange.bridges[b.ticket] == b && !b.reached {
-			step()
-		}
-	})
+	b.ringer = b.exchange.env.After(wait, step)
 }
 
 // overdue follows a ring that has had no answer. The caller learns that its datagrams get through, and so waits.
@@ -117,16 +145,15 @@ func (b *bridge) overdue() {
 func (b *bridge) insist() {
 	x, callee := b.exchange, b.request.Callee
 	b.ring.repeat()
-	b.unlessAnswered(x.answerTime(callee, 1), func() {
+	wait := x.answerTime(callee, 1)
+	b.unlessAnswered(wait, func() {
 		if !x.hasUDP(callee) && !x.cfg.Feed.Sight().Settings().OldAgentsEnded {
 			b.reply(&greeting.Reply{})
 		}
-	})
-	b.unlessAnswered(longestAnswer, func() {
-		if !x.hasUDP(callee) { // the callee may have answered, and have yet to find out that it has no UDP
-			b.ringOnLinks()
+		if b.ends[0].way.carrier == nil { // a caller on a link has already lost time in finding out that it has no UDP
+			wait = longestAnswer - wait
 		}
-		b.awaitDoors()
+		b.unlessAnswered(wait, b.ringOnLinks)
 	})
 }
 
@@ -137,20 +164,35 @@ func (b *bridge) awaitDoors() {
 	}
 }
 
-// ringOnLinks tells the callee to answer on a link.
+// ringOnLinks tells a callee whose depot has sent no datagram to answer on a link. It may have answered, and have yet to find out that it has no UDP.
 func (b *bridge) ringOnLinks() {
 	x := b.exchange
-	if x.cfg.Own() == nil {
+	var again *sentRing
+	if x.cfg.Own() != nil && !x.hasUDP(b.request.Callee) {
+		again = x.ring(b.ringFor(b.ticket|ringAgain, greeting.DepotOnLinks))
+	}
+	if again == nil {
+		b.awaitDoors()
 		return
 	}
-	if again := x.ring(b.ringFor(b.ticket|ringAgain, greeting.DepotOnLinks)); again != nil {
-		b.unlessAnswered(x.answerTime(b.request.Callee, dialTrips), again.repeat)
-	}
+	b.unlessAnswered(x.answerTime(b.request.Callee, dialTrips), func() {
+		again.repeat()
+		b.awaitDoors()
+	})
 }
 
 func (b *bridge) joined() bool { return b.ends[1].gate != nil }
 
-func (b *bridge) reply(r *greeting.Reply) { b.exchange.reply(b.ends[0].way, b.request, r) }
+func (b *bridge) reply(r *greeting.Reply) {
+	b.said = r
+	b.replyAgain()
+}
+
+func (b *bridge) replyAgain() {
+	if b.said != nil {
+		b.exchange.reply(b.ends[0].way, b.request, b.said)
+	}
+}
 
 // answered passes on the callee's Answer or Decline. An Answer joins the bridge, and may follow word that the callee is busy or behind.
 func (b *bridge) answered(callee bridgeEnd, response []byte) {
@@ -160,6 +202,7 @@ func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	} else if x.noteWay(b.request.Callee, callee.way); !b.reached && callee.way.carrier == nil {
 		b.ring.answered()
 	}
+	b.ringer.Stop()
 	if b.reached = true; lane.TypeOf(response) != lane.Answer {
 		b.reply(&greeting.Reply{Datagram: response})
 		b.putOffs++
@@ -238,7 +281,11 @@ func (b *bridge) expire() {
 func (b *bridge) close() {
 	x := b.exchange
 	b.timer.Stop()
+	b.ringer.Stop()
 	b.caller.circuits--
+	if x.bridgeByCall[b.key()] == b {
+		delete(x.bridgeByCall, b.key())
+	}
 	delete(x.bridges, b.ticket)
 	ends := b.ends[:]
 	if !b.joined() {

@@ -101,16 +101,18 @@ type Exchange struct {
 	doors                 doorIndex
 	totals                lane.Totals
 	calls, callsOverLimit uint64
+	opened                uint64
 
 	// These are for calls in datagrams, and are unset until the machine is a relay.
-	party       *greeting.Party
-	opener      *greeting.Opener
-	intake      intake
-	requests    requests
-	held        []*heldRequest
-	depots      map[roster.Depot]depotRecord
-	bridges     map[uint64]*bridge // by ticket
-	bridgeByTag map[lane.Tag]*bridge
+	party        *greeting.Party
+	opener       *greeting.Opener
+	intake       intake
+	requests     requests
+	held         []*heldRequest
+	depots       map[roster.Depot]depotRecord
+	bridges      map[uint64]*bridge // by ticket
+	bridgeByTag  map[lane.Tag]*bridge
+	bridgeByCall map[callKey]*bridge // the latest for each
 	// unanswered has those that are not joined, by the tags of their tickets.
 	unanswered    map[lane.Tag]*bridge
 	bridgesBySlot map[uint32]map[*bridge]bool
@@ -135,13 +137,15 @@ type Status struct {
 	Circuits int
 	// These count since the start. The bytes are those of datagrams.
 	Calls, CallsOverLimit, Bytes, BytesOverLimit uint64
+	// Opened counts the requests that have cost a key exchange.
+	Opened uint64
 	// Trouble is why a port is not open.
 	Trouble error
 }
 
 // Status returns the relay's state.
 func (x *Exchange) Status() Status {
-	return Status{Relaying: len(x.ports) > 0, Circuits: x.circuits + len(x.bridgeByTag)/2, Trouble: x.trouble,
+	return Status{Relaying: len(x.ports) > 0, Circuits: x.circuits + len(x.bridgeByTag)/2, Trouble: x.trouble, Opened: x.opened,
 		Calls: x.calls, CallsOverLimit: x.callsOverLimit, Bytes: x.totals.Passed.Load(), BytesOverLimit: x.totals.OverLimit.Load()}
 }
 
@@ -152,7 +156,7 @@ func (x *Exchange) Review() {
 		x.ports = ports
 		x.party = &greeting.Party{Network: x.cfg.Feed.Sight().Network, Identity: x.cfg.Identity, Entropy: x.env.Entropy()}
 		x.opener, x.bridges, x.bridgeByTag = x.party.Opener(), map[uint64]*bridge{}, map[lane.Tag]*bridge{}
-		x.unanswered, x.bridgesBySlot = map[lane.Tag]*bridge{}, map[uint32]map[*bridge]bool{}
+		x.bridgeByCall, x.unanswered, x.bridgesBySlot = map[callKey]*bridge{}, map[lane.Tag]*bridge{}, map[uint32]map[*bridge]bool{}
 	}
 	x.listen()
 	x.reviewHeld()

@@ -8,25 +8,30 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
 )
 
 const (
-	// openedAtOnce requests are opened in one piece of work. While more than that wait, a caller is told that its request has come.
-	openedAtOnce = 32
+	// batchTime is about how long one batch of requests may take, and so hold up a denial.
+	batchTime = 4 * time.Millisecond
 	// leastShare is the fewest that are worth a processor of their own.
 	leastShare = 4
-	// A request is dropped unopened once it has waited for longestUnopened, or if maxUnopened newer ones wait. Its caller has turned to another relay.
+	// A caller's request is dropped unopened once it has waited for longestUnopened, or if maxUnopened newer ones wait. Its caller has turned to another relay.
 	longestUnopened, maxUnopened = 500 * time.Millisecond, 4096
 )
 
 // An intake opens requests beside the loop, which also passes denials on. Opening one takes a key exchange and a signature check.
-// Callees go first, since their answers end work that has been paid for. Of callers the newest go first, so that in an overload those who are served are served in time.
+// Callees go first, since their answers end work that has been paid for. Callers that have been heard already go last, since another relay may be serving them.
+// Of callers the newest go first, so that in an overload those who are served are served in time.
 type intake struct {
-	answers, calls []*sealedRequest
-	opening        bool
+	answers, calls, repeats []*sealedRequest
+	opening                 bool
+	batcher                 circuit.Batcher
 }
+
+func (in *intake) waiting() int { return len(in.answers) + len(in.calls) + len(in.repeats) }
 
 // A sealedRequest is charged to strays unless it counts against some member's allowance.
 type sealedRequest struct {
@@ -41,16 +46,20 @@ type sealedRequest struct {
 // requested takes a datagram that may be a caller's Request or a callee's.
 func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 	in, r := &x.intake, &sealedRequest{way: by, datagram: datagram, at: x.env.Uptime(), strays: strays}
+	if b := x.bridges[x.requests.ticketOf(greeting.IDOf(datagram))]; b != nil && b.ends[0].way == by {
+		b.replyAgain()
+	}
 	if !x.worthOpening(r) {
 		return
 	}
-	tag := lane.TagOf(datagram)
-	if greeting.ShowsTicket(tag) {
-		in.answers = append(in.answers[max(0, len(in.answers)+1-maxUnopened):], r)
-	} else {
-		in.calls = append(in.calls[max(0, len(in.calls)+1-maxUnopened):], r)
+	tag, queue := lane.TagOf(datagram), &in.answers
+	if tag == greeting.NoReceipt {
+		queue = &in.repeats
+	} else if tag == 0 {
+		queue = &in.calls
 	}
-	if tag == 0 && len(in.calls) > openedAtOnce && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
+	*queue = append((*queue)[max(0, len(*queue)+1-maxUnopened):], r)
+	if tag == 0 && in.waiting() > in.batcher.Size(batchTime) && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
 	x.openSome()
@@ -58,34 +67,39 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 
 // worthOpening is false for a copy, and for an answer to a call that no longer rings.
 func (x *Exchange) worthOpening(r *sealedRequest) bool {
-	tag := lane.TagOf(r.datagram)
-	return len(x.ports) > 0 && x.cfg.Own() != nil && !x.requests.has(greeting.IDOf(r.datagram)) && (!greeting.ShowsTicket(tag) || x.unanswered[tag] != nil) &&
-		x.env.Uptime()-r.at < longestUnopened && r.strays.TokensAt(x.clock()) >= 1
+	awaited := x.env.Uptime()-r.at < longestUnopened
+	if tag := lane.TagOf(r.datagram); greeting.ShowsTicket(tag) {
+		awaited = x.unanswered[tag] != nil
+	}
+	return awaited && len(x.ports) > 0 && x.cfg.Own() != nil && !x.requests.has(greeting.IDOf(r.datagram)) && r.strays.TokensAt(x.clock()) >= 1
 }
 
 func (x *Exchange) openSome() {
-	if x.intake.opening {
+	in := &x.intake
+	if in.opening {
 		return
 	}
 	var batch []*sealedRequest
-	for len(batch) < openedAtOnce && len(x.intake.answers)+len(x.intake.calls) > 0 {
-		if r := x.intake.next(); x.worthOpening(r) {
+	for size := in.batcher.Size(batchTime); len(batch) < size && in.waiting() > 0; {
+		if r := in.next(); x.worthOpening(r) {
 			batch = append(batch, r)
 		}
 	}
 	if len(batch) == 0 {
-		x.intake = intake{}
+		*in = intake{batcher: in.batcher}
 		return
 	}
-	opener := x.opener
-	x.intake.opening = true
+	opener, began := x.opener, x.env.Uptime()
+	in.opening = true
+	x.opened += uint64(len(batch))
 	x.env.Apart(func() { openAll(opener, batch) }, func() {
 		for _, r := range batch {
 			if !x.take(r) {
 				r.strays.ReserveN(x.clock(), 1)
 			}
 		}
-		x.intake.opening = false
+		in.batcher.Note(len(batch), x.env.Uptime()-began)
+		in.opening = false
 		x.openSome()
 	})
 }
@@ -113,10 +127,13 @@ func openAll(opener *greeting.Opener, batch []*sealedRequest) {
 }
 
 func (in *intake) next() (r *sealedRequest) {
-	if len(in.answers) > 0 {
+	switch {
+	case len(in.answers) > 0:
 		r, in.answers = in.answers[0], in.answers[1:]
-	} else {
+	case len(in.calls) > 0:
 		r, in.calls = in.calls[len(in.calls)-1], in.calls[:len(in.calls)-1]
+	default:
+		r, in.repeats = in.repeats[len(in.repeats)-1], in.repeats[:len(in.repeats)-1]
 	}
 	return r
 }

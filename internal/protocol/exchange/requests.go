@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,18 +15,25 @@ import (
 const holdFor, maxHeld = time.Second, 1024
 
 // requests remembers the requests of the last bridgeLife at least, so that a copy is not opened and spends nobody's allowance.
+// A caller's leads to the ticket of its bridge.
 type requests struct {
-	recent, older map[greeting.ID]bool
+	recent, older map[greeting.ID]uint64
 	since         time.Duration
 }
 
-func (r *requests) has(id greeting.ID) bool { return r.recent[id] || r.older[id] }
+func (r *requests) ticketOf(id greeting.ID) uint64 { return cmp.Or(r.recent[id], r.older[id]) }
 
-func (r *requests) add(id greeting.ID, now time.Duration) {
+func (r *requests) has(id greeting.ID) bool {
+	_, recent := r.recent[id]
+	_, older := r.older[id]
+	return recent || older
+}
+
+func (r *requests) add(id greeting.ID, ticket uint64, now time.Duration) {
 	if r.recent == nil || now-r.since >= bridgeLife {
-		r.older, r.recent, r.since = r.recent, map[greeting.ID]bool{}, now
+		r.older, r.recent, r.since = r.recent, map[greeting.ID]uint64{}, now
 	}
-	r.recent[id] = true
+	r.recent[id] = ticket
 }
 
 // A heldRequest waits for the relay to catch up with its sender.
@@ -51,12 +59,18 @@ func (x *Exchange) serve(h *heldRequest) bool {
 	if len(x.ports) == 0 || x.cfg.Own() == nil || x.requests.has(h.id) || h.end.way.carrier != nil && h.end.way.carrier.over {
 		return false
 	}
-	if b := x.bridges[r.Ticket&^ringAgain]; b != nil && !b.joined() && b.request.Callee == r.Credential.Slot {
+	var ticket uint64
+	switch b := x.bridges[r.Ticket&^ringAgain]; {
+	case r.Ticket == 0:
+		if ticket = x.takeCall(h.end, r); ticket == 0 {
+			return false
+		}
+	case b != nil && !b.joined() && b.request.Callee == r.Credential.Slot:
 		b.answered(h.end, r.Datagram)
-	} else if r.Ticket != 0 || !x.beginBridge(h.end, r) {
+	default:
 		return false
 	}
-	x.requests.add(h.id, x.env.Uptime())
+	x.requests.add(h.id, ticket, x.env.Uptime())
 	return true
 }
 

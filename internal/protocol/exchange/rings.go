@@ -47,16 +47,21 @@ func (r *sentRing) taken() bool {
 	return slices.ContainsFunc(r.links, func(link node.Link) bool { return r.exchange.heardSince(link, r.at) })
 }
 
-// repeat sends the ring to every door, unless the depot has taken it and has had its share of repeats.
+// repeat sends the ring to the other doors, unless the depot has taken it and has had its share of repeats.
+// A relay that is behind has no time for that, and may have the answer among its unopened requests.
 func (r *sentRing) repeat() {
 	x, callee := r.exchange, r.ring.Route().Callee
+	doors := x.doorsTo(callee)
 	if r.taken() {
-		if r.charged = x.chargeRepeat(callee); !r.charged {
+		if r.charged = x.intake.waiting() == 0 && x.chargeRepeat(callee); !r.charged {
 			return
+		}
+		if others := those(doors, func(d door) bool { return !slices.Contains(r.links, d.link) }); len(others) > 0 {
+			doors = others
 		}
 	}
 	r.at = x.env.Uptime()
-	r.send(x.doorsTo(callee), true)
+	r.send(doors, true)
 }
 
 // tryNewDoors sends the ring on the links that a depot has made since it fell silent, as it does after a change of line.

@@ -17,7 +17,7 @@ import (
 const (
 	// An answer waits for its Confirm for answerLife at least, and for twice that at most. A full line can hold a datagram for many seconds.
 	answerLife = 2 * circuit.KeepAlive
-	// maxAnswers bounds the unconfirmed answers of one answerLife.
+	// Only if more than maxAnswers stay unconfirmed in that time are the older ones forgotten sooner.
 	maxAnswers = 1 << 14
 )
 
@@ -45,6 +45,22 @@ type ring struct {
 	from  netip.AddrPort
 	// linksOnly says that the caller wants no UDP.
 	linksOnly bool
+	// request is the Answer as it was sealed for the ring's ticket.
+	ticket  uint64
+	request []byte
+}
+
+// sealedFor returns the request that a copy of a ring has already been answered with, or nil.
+func (a *answer) sealedFor(in arrival) []byte {
+	if a == nil {
+		return nil
+	}
+	for _, r := range a.rings {
+		if r.relay.Machine == in.relay.Machine && r.ticket == in.ring.Ticket {
+			return r.request
+		}
+	}
+	return nil
 }
 
 // answers are kept in two generations, so that one timer forgets them all.
@@ -89,6 +105,9 @@ func (m *Meetings) Unconfirmed() (slots []uint32) {
 
 func (m *Meetings) keep(id greeting.ID, a *answer) {
 	s := &m.answers
+	if len(s.recent) >= maxAnswers {
+		s.older, s.recent = s.recent, nil
+	}
 	if s.recent == nil {
 		if s.older == nil {
 			m.After(answerLife, m.forgetAnswers)
@@ -104,7 +123,6 @@ func (m *Meetings) forgetAnswers() {
 	if s.older != nil {
 		m.After(answerLife, m.forgetAnswers)
 	}
-	m.serveWaiting()
 }
 
 // Rung takes a Call that a relay has brought.
@@ -118,25 +136,31 @@ func (m *Meetings) called(in arrival) {
 	if m.cfg.Tunnel == nil || m.own == nil {
 		return
 	}
-	switch id := greeting.IDOf(in.call); {
-	case m.answers.find(id) != nil, m.sessions[id] != nil: // it is a copy, and costs no cryptography
-		m.serveCalls([]arrival{in})
-		return
-	case m.busy() && (in.ring == nil || m.Spares()): // opening all the copies of a rush could leave the machine no time to serve any
-		m.sayBusy(in)
+	id := greeting.IDOf(in.call)
+	switch a := m.answers.find(id); {
+	case m.sessions[id] != nil:
+	case a != nil && (in.ring == nil || a.sealedFor(in) != nil):
+		m.reply(in, a.datagram, a)
+	case a != nil, in.ring != nil && m.behind.holds(id):
+		m.queue.repeats.add(in, in.at)
+	default:
+		if in.ring == nil && m.busy() {
+			m.sayBusy(id, in.from)
+		}
+		m.queue.calls.add(in, in.at)
 	}
-	m.enqueue(in)
 	m.serveWaiting()
 }
 
 // sayBusy keeps that word off the loop if it can. Each caller that waits needs it again and again, which in a long rush would take all the loop's time.
-func (m *Meetings) sayBusy(in arrival) {
-	party, own, id := m.party, m.fingerprint, greeting.IDOf(in.call)
+// It never goes through a relay, where it would cost as much as the Answer.
+func (m *Meetings) sayBusy(id greeting.ID, to netip.AddrPort) {
+	party, own := m.party, m.fingerprint
 	decline := func() []byte { return party.Decline(own, id, greeting.Busy) }
-	if aside, ok := m.Env.(node.Aside); ok && in.ring == nil {
-		aside.SendAside(in.from, decline)
+	if aside, ok := m.Env.(node.Aside); ok {
+		aside.SendAside(to, decline)
 	} else {
-		m.reply(in, decline(), nil, true)
+		m.SendProbe(to, decline())
 	}
 }
 
@@ -154,18 +178,18 @@ func (m *Meetings) serveCalls(calls []arrival) {
 	for i, in := range calls {
 		switch a := answers[i]; {
 		case declines[i] != nil:
-			m.reply(in, declines[i], nil, false)
+			m.reply(in, declines[i], nil)
 		case a != nil && a.channel != nil:
-			m.reply(in, a.datagram, a, false)
+			m.reply(in, a.datagram, a)
 		case a != nil: // the caller's key is a weak one
 			m.answers.forget(greeting.IDOf(in.call))
 		}
 	}
 }
 
-func (m *Meetings) reply(in arrival, response []byte, a *answer, busy bool) {
+func (m *Meetings) reply(in arrival, response []byte, a *answer) {
 	if in.ring != nil {
-		m.answerRing(in, response, a, busy)
+		m.answerRing(in, response, a)
 		return
 	}
 	if a != nil {
@@ -176,7 +200,7 @@ func (m *Meetings) reply(in arrival, response []byte, a *answer, busy bool) {
 
 // answerRing sends to the relay first, as a caller does. Later rings for one Call show that UDP has not carried the Answer.
 // Those that have waited together for a slow machine show nothing.
-func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool) {
+func (m *Meetings) answerRing(in arrival, response []byte, a *answer) {
 	r, hints := in.ring, greeting.HintsOf(in.call)
 	linksOnly := hints&greeting.LinksOnly != 0
 	deaf := hints&greeting.Unconfirmed != 0 && !m.hadUDPSince(m.Uptime()-longestLead) // by UDP its Answer would win again
@@ -188,12 +212,15 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 	onLink := linksOnly || deaf || advised || m.LacksUDP()
 	var link *relayLink
 	switch {
-	case a != nil && (onLink || m.doubtsUDP(a.rounds-1)):
+	case a != nil && (onLink || m.doubtsUDP(a.rounds-1, a.at)):
 		link = m.linkInTurn(in.relay, &a.nextDialAt)
-	case a == nil && (onLink || !busy && greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
+	case a == nil && (onLink || greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
 		link = m.linkTo(in.relay)
 	}
-	request := m.seal(in.relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
+	request := a.sealedFor(in)
+	if request == nil {
+		request = m.seal(in.relay, &greeting.Request{Callee: r.Callee, Ticket: r.Ticket, Datagram: response})
+	}
 	if !linksOnly && !deaf {
 		m.request(in.relay, request, nil)
 	}
@@ -203,7 +230,7 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer, busy bool)
 	if a == nil {
 		return
 	}
-	rung := ring{relay: in.relay, name: r.Name, linksOnly: linksOnly}
+	rung := ring{relay: in.relay, name: r.Name, linksOnly: linksOnly, ticket: r.Ticket, request: request}
 	if hints&(greeting.LinksOnly|greeting.CallerOnLink) == 0 && m.usable(r.From) {
 		rung.from = r.From
 		m.cfg.Tunnel.SendDatagram(lane.Origin{From: r.From}, greeting.AsPunch(response))

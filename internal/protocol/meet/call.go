@@ -18,7 +18,7 @@ const (
 	resendAfter = 200 * time.Millisecond
 	// A Call's deadline lies between these, by how long recent answers took. The rest of 5 s is enough for another attempt.
 	shortestLead, longestLead = 1500 * time.Millisecond, 2 * time.Second
-	// busyLead is how long a callee may go on saying that it is busy. A relay could forge that word, and so gets only longestLead.
+	// busyLead is how long a callee that says it is busy can put the deadline off. A relay could forge that word, and so gets only longestLead.
 	busyLead = 10 * time.Second
 )
 
@@ -136,6 +136,14 @@ func (c *Call) Lead() time.Duration {
 // Referred reports whether the Call has met something that datagrams do not settle, such as a refusal. Silence is no such thing.
 func (c *Call) Referred() bool { return c != nil && c.referred }
 
+// Present reports whether the callee has lately spoken at its own address. Nobody need then ring it, or look for it.
+func (c *Call) Present() bool { return c != nil && c.m.Uptime() < c.route.presentUntil }
+
+// Relayed reports whether some relay has the Call in hand. Silence then says nothing of where the callee is.
+func (c *Call) Relayed() bool {
+	return c != nil && c.state != over && slices.ContainsFunc(c.route.asked, (*asked).working)
+}
+
 // CalleeBehind reports whether the callee has said that its head lacks this machine's credential.
 func (c *Call) CalleeBehind() bool { return c != nil && c.calleeBehind }
 
@@ -247,7 +255,7 @@ func (c *Call) resend() {
 func (c *Call) take(from way, datagram []byte) {
 	switch kind := lane.TypeOf(datagram); {
 	case greeting.IsReceipt(datagram):
-		c.route.hasUDP = c.route.hasUDP || from.link == nil
+		c.takeReceipt(from, greeting.IDOf(datagram))
 	case kind == lane.Reply:
 		c.takeReply(from, datagram)
 	case c.state != calling || from.link != nil:
@@ -279,11 +287,15 @@ func (c *Call) declined(reason greeting.Reason, direct bool) {
 	if direct {
 		until = c.began + busyLead
 	}
+	if direct && reason != 0 {
+		c.route.presentUntil = now + 2*longestLead
+	}
 	switch c.hear(); {
-	case reason == greeting.Busy && now < until:
+	case reason == greeting.Busy && now >= until: // a link would only make it busier
+	case reason == greeting.Busy:
 		least, most := resendAfter/2, min(resendAfter+now-c.began, longestLead/2)
 		if direct { // the callee answers its queue unasked, and each copy takes time from that
-			most = min(resendAfter+now-c.began, longestLead)
+			most = min(2*(resendAfter+now-c.began), longestLead)
 			least = most / 2
 		}
 		wait := node.Jitter(c.m, least, most)

@@ -1,6 +1,9 @@
 package meet
 
 import (
+	"slices"
+	"sync"
+
 	"meshlock/internal/core/parallel"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
@@ -13,14 +16,47 @@ type confirm struct {
 	done     func()
 }
 
+// waitingConfirms is safe for concurrent use.
+type waitingConfirms struct {
+	mu    sync.Mutex
+	order []confirm
+}
+
+// add returns how many wait now.
+func (w *waitingConfirms) add(c confirm) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.order = append(w.order, c)
+	return len(w.order)
+}
+
+func (w *waitingConfirms) len() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.order)
+}
+
+func (w *waitingConfirms) take(most int) (oldest []confirm) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.order) <= most {
+		oldest, w.order = w.order, nil
+	} else {
+		oldest, w.order = w.order[:most], w.order[most:]
+	}
+	return oldest
+}
+
 // serveConfirms checks their signatures on all the cores, and then runs the gate on each.
 func (m *Meetings) serveConfirms(confirms []confirm) {
 	answers, greetings := make([]*answer, len(confirms)), make([]*greeting.Greeting, len(confirms))
+	originals := make([]int, len(confirms)) // a Confirm comes on each path, and is read once
 	for i, c := range confirms {
 		answers[i] = m.answers.find(greeting.IDOf(c.datagram))
+		originals[i] = slices.IndexFunc(confirms, func(other confirm) bool { return greeting.SameButForTag(other.datagram, c.datagram) })
 	}
 	parallel.For(len(confirms), func(i int) {
-		if answers[i] != nil {
+		if answers[i] != nil && originals[i] == i {
 			greetings[i] = answers[i].channel.ReadConfirm(confirms[i].datagram)
 		}
 	})
@@ -30,8 +66,8 @@ func (m *Meetings) serveConfirms(confirms []confirm) {
 		case c.from.link != nil && tag == 0:
 		case session != nil && session.channel.IsConfirm(c.datagram):
 			session.acknowledge(c.from, tag)
-		case session == nil && greetings[i] != nil && m.answers.find(id) == answers[i]:
-			m.confirmed(answers[i], greetings[i], c.from, tag)
+		case session == nil && greetings[originals[i]] != nil && m.answers.find(id) == answers[i]:
+			m.confirmed(answers[i], greetings[originals[i]], c.from, tag)
 		}
 		c.done()
 	}

@@ -24,10 +24,13 @@ type heldCall struct {
 	since  time.Duration
 }
 
+func (q *behind) holds(id greeting.ID) bool {
+	return slices.ContainsFunc(q.held, func(h heldCall) bool { return greeting.IDOf(h.call) == id })
+}
+
 // hold keeps a Call until the machine has caught up with its caller. Without room, a later copy gets the Answer.
 func (m *Meetings) hold(in arrival, caller greeting.Caller) {
-	q, id := &m.behind, greeting.IDOf(in.call)
-	if len(q.held) < maxHeld && !slices.ContainsFunc(q.held, func(h heldCall) bool { return greeting.IDOf(h.call) == id }) {
+	if q := &m.behind; len(q.held) < maxHeld && !q.holds(greeting.IDOf(in.call)) {
 		q.held = append(q.held, heldCall{in, caller, m.Uptime()})
 	}
 	m.keepAsking()
@@ -60,7 +63,7 @@ func (m *Meetings) reviewHeld() {
 		if h.waited = m.Uptime() - h.since; !m.cfg.Gate.Expects(h.caller, h.waited) && m.cfg.Gate.CatchesUp(h.caller.Slot, h.caller.Since) {
 			m.behind.held = append(m.behind.held, h)
 		} else {
-			m.enqueue(h.arrival)
+			m.queue.calls.add(h.arrival, m.Uptime())
 		}
 	}
 	m.serveWaiting()

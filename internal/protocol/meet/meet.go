@@ -12,7 +12,8 @@
 //	route.go        where the copies of a Call go
 //	answer.go       the callee, until the Confirm
 //	confirm.go      the callee's verdict
-//	queue.go        the Calls and Confirms that wait at a busy callee
+//	queue.go        what a busy callee does first
+//	waiting.go      the order of its Calls
 //	held.go         the Calls that wait at a callee which is behind
 //	session.go      the paths to a peer
 //	relaylink.go    doing without UDP
@@ -23,7 +24,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -108,8 +108,6 @@ type Meetings struct {
 	answers answers
 	queue   queue
 	behind  behind
-	// unread counts the datagrams that have been handed over, and wait behind the machine's other work.
-	unread atomic.Int32
 
 	sessions map[greeting.ID]*Session
 	bySlot   map[uint32]*Session
@@ -137,13 +135,13 @@ func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 	})
 }
 
-// Hand is Take for the tunnel's goroutines.
+// Hand is Take for the tunnel's goroutines. A Confirm joins the queue at once, or later Calls would pass it while the machine is behind.
 func (m *Meetings) Hand(from lane.Origin, datagram []byte, done func()) {
-	m.unread.Add(1)
-	m.Post(func() {
-		m.unread.Add(-1)
-		m.Take(from, datagram, done)
-	})
+	if lane.TypeOf(datagram) != lane.Confirm {
+		m.Post(func() { m.Take(from, datagram, done) })
+	} else if m.queue.confirms.add(confirm{way{Origin: from}, datagram, done}) == 1 {
+		m.Post(m.serveWaiting)
+	}
 }
 
 // Take handles a contact's datagram that came on WireGuard's socket, and calls done. The tunnel bounds how many are not done.
@@ -153,7 +151,7 @@ func (m *Meetings) Take(from lane.Origin, datagram []byte, done func()) {
 
 func (m *Meetings) takeInTurn(from way, datagram []byte, done func()) {
 	if lane.TypeOf(datagram) == lane.Confirm {
-		m.queue.confirms = append(m.queue.confirms, confirm{from, datagram, done})
+		m.queue.confirms.add(confirm{from, datagram, done})
 	} else {
 		m.take(from, datagram)
 		done()

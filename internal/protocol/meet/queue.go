@@ -2,9 +2,10 @@ package meet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
-	"meshlock/internal/protocol/meet/greeting"
+	"meshlock/internal/protocol/circuit"
 )
 
 const (
@@ -13,88 +14,47 @@ const (
 	shortestTurn, longestTurn = 2 * time.Millisecond, 8 * time.Millisecond
 	// longestYield ends that wait at the next datagram. A machine with seconds of blocks to replay still gives its callers a small share of its time.
 	longestYield = busyAfter
-	// maxBatch bounds the callers whose arithmetic is spread over the cores at once.
-	maxBatch = 32
-	// Calls pass the machine's other work, and Confirms do not. So Calls also wait while over maxUnread datagrams wait there.
-	maxUnread = 128
+	// Most of what a caller costs comes after its Confirm, and is WireGuard's work or a program's. That shows only in how long the machine's own work waits.
+	// While that is swampedAfter or more, it answers one Call for each such wait.
+	swampedAfter = resendAfter
+	// Once a caller has waited for overloadedAfter, the machine does nothing for peers that may have gone.
+	overloadedAfter = time.Second
 	// An Answer is cheap beside its Confirm. So for one round trip only maxAwaited go out, whose Confirms all fit in the tunnel's queue.
 	maxAwaited = 768
 	// Once the oldest Call has waited for busyAfter, new ones are told that the machine is busy. In a shorter queue the Answer comes before the caller tries again.
 	busyAfter = resendAfter / 4
-	// maxQueued is a second or two of Calls.
-	maxQueued = 8192
-	// A Call that has waited for longestQueued is dropped, since its caller would give up before the contact was of use.
-	longestQueued = 2500 * time.Millisecond
-	// A busy machine checks a ring's signature, or seals a word for a relay, once in asideEvery after the first asideBurst. That is about a tenth of its time.
-	asideEvery, asideBurst = 2 * time.Millisecond, 64
 )
 
-// A queue is the callers' work that a callee has yet to do. Confirms go first, since they end work that has been paid for.
+// A queue is the callers' work that a callee has yet to do. All of its arithmetic is done from here, so taking a datagram or a ring costs next to nothing.
+// Confirms go first, since they end work that has been paid for. New Calls come next.
 type queue struct {
-	confirms []confirm
-	// calls are answered in order, since of callers that only try again at random, some would stay unlucky for many times the queue's length.
-	calls  []arrival
-	queued map[copyOf]bool
-	// dropped has those that waited too long, and droppedEarlier those of the generation before. A busy machine does not queue them again.
-	dropped, droppedEarlier map[greeting.ID]bool
+	confirms waitingConfirms
+	calls    waitingCalls
+	// repeats are Calls that have had a reply, and now want one through another relay. They get only the time that is left over.
+	repeats waitingCalls
 
 	// awaited counts the Answers since awaitedSince, less the Confirms. Waking is set while a timer will start that count afresh.
 	awaited      int
 	awaitedSince time.Duration
 	waking       bool
 
-	// spent is how much of their turn the callers have had, and each what one of the last batch took.
-	turn, spent, each time.Duration
+	// spent is how much of their turn the callers have had.
+	turn, spent time.Duration
+	batcher     circuit.Batcher
 	// yielding is set from the end of one turn, at yieldedAt, until the next.
 	yielding  bool
 	yieldedAt time.Duration
-	// asideUntil is the uptime by which the work that served no caller is paid for.
-	asideUntil time.Duration
+	// posted is set while the next turn waits behind the machine's other work, and swamped if the last one waited for swampedAfter.
+	posted, swamped bool
 }
 
-// A copyOf names the copies of one Call that came by one kind of way. Only one of those ways may lead back to the caller.
-type copyOf struct {
-	id   greeting.ID
-	rung bool
-}
+// Spares reports whether the machine has time to check a ring's signature. A busy one has callers enough without that ring.
+func (m *Meetings) Spares() bool { return !m.busy() }
 
-func (in arrival) copyOf() copyOf { return copyOf{greeting.IDOf(in.call), in.ring != nil} }
+// Overloaded reports whether callers have long been waiting for the processor.
+func (m *Meetings) Overloaded() bool { return m.queue.calls.longestWait(m.Uptime()) >= overloadedAfter }
 
-func (m *Meetings) busy() bool {
-	calls := m.queue.calls
-	return len(calls) >= maxQueued || m.unread.Load() > maxUnread || len(calls) > 0 && m.Uptime()-calls[0].at-calls[0].waited >= busyAfter
-}
-
-// Spares reports whether the machine has time for a piece of arithmetic that serves no caller, and counts it if so. The callers of a slow machine
-// turn to relays, and each then brings many rings. Checking and declining them all would leave no time for the contacts that end them.
-func (m *Meetings) Spares() bool {
-	q, now := &m.queue, m.Uptime()
-	if !m.busy() {
-		return true
-	} else if q.asideUntil-now >= asideBurst*asideEvery {
-		return false
-	}
-	q.asideUntil = max(q.asideUntil, now) + asideEvery
-	return true
-}
-
-func (m *Meetings) enqueue(in arrival) {
-	q, key := &m.queue, in.copyOf()
-	if q.queued[key] || len(q.calls) >= maxQueued || (q.dropped[key.id] || q.droppedEarlier[key.id]) && m.busy() {
-		return
-	}
-	if q.queued == nil {
-		q.queued = map[copyOf]bool{}
-	}
-	q.calls, q.queued[key] = append(q.calls, in), true
-}
-
-func (q *queue) drop(id greeting.ID) {
-	if q.dropped == nil || len(q.dropped) >= 2*maxQueued {
-		q.droppedEarlier, q.dropped = q.dropped, map[greeting.ID]bool{}
-	}
-	q.dropped[id] = true
-}
+func (m *Meetings) busy() bool { return m.queue.calls.longestWait(m.Uptime()) >= busyAfter }
 
 // serveWaiting works until the callers' turn is over, or nothing is left that may be served.
 func (m *Meetings) serveWaiting() {
@@ -104,28 +64,29 @@ func (m *Meetings) serveWaiting() {
 	}
 	for !q.yielding {
 		began, turn := m.Uptime(), cmp.Or(q.turn, shortestTurn)
-		served := m.serveBatch(min(int((turn-q.spent)/max(q.each, 1))+1, maxBatch))
+		served := m.serveBatch(q.batcher.Size(turn - q.spent))
 		if served == 0 {
 			break
 		}
 		took := m.Uptime() - began
-		if q.each, q.spent = took/time.Duration(served), q.spent+took; q.spent >= turn {
-			m.yield()
+		q.batcher.Note(served, took)
+		if q.spent += took; q.spent >= turn {
+			q.yielding, q.yieldedAt = true, m.Uptime()
+			m.postTurn()
 		}
-	}
-	if len(q.confirms)+len(q.calls) == 0 {
-		q.confirms, q.calls, q.queued, q.dropped, q.droppedEarlier = nil, nil, nil, nil, nil
 	}
 }
 
-func (m *Meetings) yield() {
+func (m *Meetings) postTurn() {
 	q, since := &m.queue, m.Uptime()
-	q.yielding, q.yieldedAt = true, since
+	if q.posted {
+		return
+	}
+	q.posted = true
 	m.Post(func() {
-		if q.yielding && q.yieldedAt == since {
-			q.beginTurn(m.Uptime())
-			m.serveWaiting()
-		}
+		q.posted, q.swamped = false, m.Uptime()-since >= swampedAfter
+		q.beginTurn(m.Uptime())
+		m.serveWaiting()
 	})
 }
 
@@ -136,33 +97,49 @@ func (q *queue) beginTurn(now time.Duration) {
 // serveBatch returns how many it has served.
 func (m *Meetings) serveBatch(most int) int {
 	q := &m.queue
-	if n := min(most, len(q.confirms)); n > 0 {
-		batch := q.confirms[:n]
-		q.confirms, q.awaited = q.confirms[n:], max(0, q.awaited-n)
+	if batch := q.confirms.take(most); len(batch) > 0 {
+		q.awaited = max(0, q.awaited-len(batch))
 		m.serveConfirms(batch)
-		return n
+		return len(batch)
 	}
-	var batch []arrival
-	for most = min(most, m.roomForAnswers()); len(batch) < most && len(q.calls) > 0; q.calls = q.calls[1:] {
-		next := q.calls[0]
-		delete(q.queued, next.copyOf())
-		if m.Uptime()-next.at < longestQueued {
-			batch = append(batch, next)
-		} else {
-			q.drop(greeting.IDOf(next.call))
-		}
+	if q.swamped && q.posted {
+		return 0
+	} else if q.swamped {
+		most = 1
 	}
-	q.awaited += len(batch)
+	batch := m.nextCalls(&q.calls, min(most, m.roomForAnswers()))
+	if q.awaited += len(batch); len(batch) == 0 && !m.busy() {
+		batch = m.nextCalls(&q.repeats, 1)
+	}
+	if q.swamped && len(batch) > 0 {
+		m.postTurn()
+	}
 	m.serveCalls(batch)
 	return len(batch)
+}
+
+// nextCalls picks one copy of each: the one that came directly, whose reply needs no seal, or else the latest. Its others become repeats.
+func (m *Meetings) nextCalls(from *waitingCalls, most int) (batch []arrival) {
+	for now := m.Uptime(); len(batch) < most; {
+		copies := from.next(now)
+		if len(copies) == 0 {
+			break
+		}
+		best := slices.IndexFunc(copies, func(in arrival) bool { return in.ring == nil })
+		if best < 0 {
+			best = len(copies) - 1
+		}
+		batch = append(batch, copies[best])
+		for _, other := range slices.Delete(copies, best, best+1) {
+			m.queue.repeats.add(other, now)
+		}
+	}
+	return batch
 }
 
 // roomForAnswers sees to it that a queue without room is served again.
 func (m *Meetings) roomForAnswers() int {
 	q, now := &m.queue, m.Uptime()
-	if m.unread.Load() > maxUnread || len(m.answers.recent) >= maxAnswers { // each datagram that is read serves the queue, and so does forgetAnswers
-		return 0
-	}
 	if now-q.awaitedSince >= resendAfter {
 		q.awaited, q.awaitedSince = 0, now
 	}

@@ -53,10 +53,11 @@ func (m *Meetings) noteNoUDP(began time.Duration) {
 // LacksUDP reports whether only a link got the machine's last contact through a relay.
 func (m *Meetings) LacksUDP() bool { return m.Uptime() < m.udp.lacksUntil }
 
-// doubtsUDP reports whether so many datagrams have left in vain that the next is to go on a link too. It counts, since a starved machine's clock runs on without it.
-func (m *Meetings) doubtsUDP(unanswered int) bool {
-	if m.Uptime() < m.udp.worksUntil {
-		return unanswered >= circuit.PerDepot
+// doubtsUDP reports whether so many datagrams have left in vain since an uptime that the next is to go on a link too.
+// It counts, since a starved machine's clock runs on without it. If UDP has worked lately, the relays are more likely slow, and a link would slow them further.
+func (m *Meetings) doubtsUDP(unanswered int, since time.Duration) bool {
+	if now := m.Uptime(); now < m.udp.worksUntil {
+		return unanswered >= circuit.PerDepot && now-since >= shortestLead && !m.hadUDPSince(since)
 	}
 	return unanswered >= circuit.PerDepot-1
 }
@@ -157,7 +158,7 @@ func (l *relayLink) Received(_ node.Link, message wire.Message) {
 		if s := l.sessions[tag]; s != nil && lane.IsWireGuard(run[0]) {
 			lane.Tag(0).Mark(run...)
 			l.m.cfg.Tunnel.Deliver(s.Endpoint, run)
-		} else if len(l.m.queue.confirms) < maxQueued {
+		} else if l.m.queue.confirms.len() < maxQueued {
 			l.m.takeInTurn(way{lane.Origin{From: l.address}, l}, run[0], func() {})
 		}
 	}

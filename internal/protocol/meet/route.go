@@ -28,6 +28,10 @@ type route struct {
 	asked                  []*asked
 	// hasUDP says that a datagram has come back.
 	hasUDP bool
+	// crowded says that a relay has had no time to open a request.
+	crowded bool
+	// presentUntil follows the callee's last word from its own address.
+	presentUntil time.Duration
 	// link leads to the last relay that was asked on one, and has had its time at nextDialAt.
 	link       *relayLink
 	nextDialAt time.Duration
@@ -42,9 +46,13 @@ type asked struct {
 	id    greeting.ID
 	key   [32]byte
 	at    time.Duration
-	// ringing says that the relay has served the request, and refused that it would not.
-	ringing, refused bool
+	// request is sent again as it is for longestLead, so that the relay knows a copy without opening it.
+	request []byte
+	// arrived says that the relay has got the request, ringing that it has served it, and refused that it would not.
+	arrived, ringing, refused bool
 }
+
+func (a *asked) working() bool { return a.arrived && !a.refused }
 
 func (m *Meetings) soleWay() bool { return len(m.cfg.Head().Settings().Relays) == 0 }
 
@@ -67,7 +75,7 @@ func (c *Call) sendCall() {
 	}
 	onlyRelays := len(r.untried) > 0 && (c.callee.Keep || c.callee.LinksOnly || c.record.holds(m.Uptime()))
 	switch {
-	case c.callee.LinksOnly, r.copies == 1 && !onlyRelays && c.looksDirect():
+	case c.callee.LinksOnly, !onlyRelays && (c.Present() || r.copies == 1 && c.looksDirect()):
 		relays = 0
 	case r.copies >= circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
 		relays = 2
@@ -102,7 +110,7 @@ func (c *Call) looksDirect() bool {
 // needsLink reports whether datagrams seem to reach no relay. A relay whose callee is silent says that it is ringing.
 func (c *Call) needsLink() bool {
 	r := &c.route
-	return c.callee.LinksOnly || !c.callee.Keep && len(r.asked) > 0 && !r.hasUDP && (c.m.LacksUDP() || c.m.doubtsUDP(r.copies-1))
+	return c.callee.LinksOnly || !c.callee.Keep && len(r.asked) > 0 && !r.hasUDP && (c.m.LacksUDP() || c.m.doubtsUDP(r.copies-1, c.began))
 }
 
 func (c *Call) askByLink() {
@@ -134,7 +142,36 @@ func (c *Call) linkFailed(l *relayLink) {
 	}
 }
 
+// ask sends a request to a relay. However late the answer is, no more than the depot's first few relays get a new one in each longestLead.
 func (c *Call) ask(relay trust.Relay, link *relayLink) {
+	if r := &c.route; r.crowded && len(r.asked) > 1 && c.m.Uptime()-r.asked[len(r.asked)-1].at < shortestLead {
+		return // even to drop a request takes a relay some time
+	}
+	working := 0
+	for _, a := range c.route.asked {
+		switch {
+		case c.m.Uptime()-a.at >= longestLead:
+		case a.relay.Machine == relay.Machine && a.link == link:
+			c.sendRequest(a)
+			return
+		case a.working():
+			working++
+		}
+	}
+	if working < circuit.PerDepot {
+		c.askAnew(relay, link)
+	}
+}
+
+func (c *Call) sendRequest(a *asked) {
+	request := slices.Clone(a.request)
+	if c.route.hasUDP {
+		greeting.NoReceipt.Mark(request)
+	}
+	c.m.request(a.relay, request, a.link)
+}
+
+func (c *Call) askAnew(relay trust.Relay, link *relayLink) {
 	next, call := &asked{relay: relay, link: link, at: c.m.Uptime()}, c.outgoing.Call
 	_, _ = io.ReadFull(c.m.Entropy(), next.key[:]) // it never fails
 	if c.callee.LinksOnly {
@@ -142,20 +179,29 @@ func (c *Call) ask(relay trust.Relay, link *relayLink) {
 	} else if c.session != nil && c.confirm != nil {
 		call = greeting.Hinted(call, greeting.Unconfirmed)
 	}
-	request := c.m.seal(relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: call})
-	if request == nil {
+	next.request = c.m.seal(relay, &greeting.Request{Callee: c.callee.Slot, ReplyKey: next.key, Datagram: call})
+	if next.request == nil {
 		return
-	}
-	if c.route.hasUDP {
-		greeting.NoReceipt.Mark(request)
 	}
 	if r := &c.route; len(r.asked) == maxAsked {
 		delete(c.m.calls, r.asked[0].id)
 		r.asked = r.asked[1:]
 	}
-	next.id = greeting.IDOf(request)
+	next.id = greeting.IDOf(next.request)
 	c.route.asked, c.m.calls[next.id] = append(c.route.asked, next), c
-	c.m.request(relay, request, link)
+	c.sendRequest(next)
+}
+
+// takeReceipt notes that a busy relay has got a request.
+func (c *Call) takeReceipt(from way, id greeting.ID) {
+	for _, a := range c.route.asked {
+		a.arrived = a.arrived || a.id == id
+	}
+	c.route.crowded = true
+	if from.link == nil {
+		c.route.hasUDP = true
+		c.m.noteUDP()
+	}
 }
 
 func (c *Call) takeReply(from way, datagram []byte) {
@@ -170,6 +216,7 @@ func (c *Call) takeReply(from way, datagram []byte) {
 			} else if !c.callee.LinksOnly {
 				c.m.noteNoUDP(c.began)
 			}
+			a.arrived = true
 			c.replied(a, c.m.pathThrough(a.relay, reply.Name, from, reply.Tag), reply)
 			return
 		}

@@ -122,16 +122,16 @@ func TestACalleeThatLostTheProcessorForAMomentIsNotBusy(t *testing.T) {
 }
 
 func TestACalleeTakesNoMoreCallsWhileConfirmsQueueBehindItsOtherWork(t *testing.T) {
-	p := newPair(t)
-	for range 500 {
-		p.meetings.Hand(lane.Origin{From: farEnd}, nil, func() {})
+	p, waiting := newPair(t), 500
+	for range waiting {
+		p.meetings.Hand(lane.Origin{From: farEnd}, append([]byte{byte(lane.Confirm)}, make([]byte, 99)...), func() {
+			if waiting--; p.host.response != nil {
+				t.Fatal("it answered another Call")
+			}
+		})
 	}
-	if !p.isBusy() {
-		t.Error("it answered another Call")
-	}
-	p.world.Run(time.Second)
-	if p.isBusy() {
-		t.Error("it stays busy")
+	if p.isBusy() || waiting > 0 {
+		t.Errorf("%d Confirms still wait, or it stays busy", waiting)
 	}
 }
 
@@ -168,25 +168,15 @@ func TestACalleesWishForALinkDoesNotWaitBehindTheCallersOtherWork(t *testing.T) 
 	}
 }
 
-func TestABusyCalleeRationsItsArithmeticForRings(t *testing.T) {
+func TestABusyCalleeChecksNoRingsSignature(t *testing.T) {
 	p := newPair(t)
-	spared := func() (times int) {
-		for range 1000 {
-			if p.meetings.Spares() {
-				times++
-			}
-		}
-		return times
-	}
-	if times := spared(); times != 1000 {
-		t.Errorf("an idle machine had time for %d of 1,000", times)
-	}
-	for range 500 {
-		p.meetings.Hand(lane.Origin{From: farEnd}, nil, func() {})
-	}
-	first := spared()
+	idle := p.meetings.Spares()
+	p.stall = 10 * time.Millisecond
+	p.isBusy() // which uses up the callers' turn
+	p.isBusy()
 	p.host.stalled += 100 * time.Millisecond
-	if later := spared(); first == 0 || first > 100 || later != 50 {
-		t.Errorf("a busy machine had time for %d at once, and for %d more after 0.1 s", first, later)
+	busy := p.meetings.Spares()
+	if p.world.Run(time.Second); !idle || busy || !p.meetings.Spares() {
+		t.Errorf("it had time when idle: %t, when busy: %t, and afterwards: %t", idle, busy, p.meetings.Spares())
 	}
 }

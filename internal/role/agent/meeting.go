@@ -70,7 +70,7 @@ func (w *want) mayLink() bool {
 // lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.
 // A shorter silence shows nothing, since the machine's other calls may have used up its copies.
 func (w *want) lacksRelays() bool {
-	return (len(w.agent.head.Settings().Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
+	return (len(w.agent.head.Settings().Relays) == 0 && !w.call.Present() || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins

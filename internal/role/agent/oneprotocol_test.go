@@ -58,6 +58,9 @@ func TestAnEndWithoutUDPMakesTheSameContactOnOneLink(t *testing.T) {
 		t.Run(c.caller+" to "+c.callee, func(t *testing.T) {
 			w := newWAN(t, 70, 3)
 			a, b := w.inner("leeds", c.caller), w.inner("york", c.callee)
+			for i := range time.Duration(80) { // a stale machine dials others at random, and may pick a relay
+				w.world.After(i*5*time.Second, func() { w.commit() })
+			}
 			for _, trips := range []time.Duration{c.first, c.later} {
 				gap := w.stream(a, b, 5*time.Second)
 				if t.Logf("%.1f round trips", float64(gap)/float64(roundTrip)); gap > trips*roundTrip {

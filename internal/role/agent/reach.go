@@ -155,6 +155,10 @@ func (a *Agent) needed(host roster.Host) {
 	if a.room.bySlot[slot] == nil && !a.worthWanting(slot) {
 		return
 	}
+	if a.meetings.Overloaded() && a.mayHaveGone(slot) {
+		a.giveUpOn(slot)
+		return
+	}
 	if p := a.peers.At(slot); p == nil || a.env.Uptime()-p.Contacted >= min(max(recontactRest, recontactTrips*p.RoundTrip), longestRecontactRest) {
 		a.need(slot, host, needFor)
 	}
@@ -266,7 +270,7 @@ func (w *want) pursue() time.Duration {
 		return lead
 	}
 	mayLink := w.mayLink()
-	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy {
+	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy && !w.call.Present() {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
 		}

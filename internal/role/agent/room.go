@@ -59,6 +59,26 @@ func (a *Agent) worthWanting(slot uint32) bool {
 	return a.hasTurn(slot)
 }
 
+// mayHaveGone reports whether the tunnel asks for a peer that has fallen silent, or for a machine that has failed lately.
+func (a *Agent) mayHaveGone(slot uint32) bool {
+	_, failed := a.room.failed[slot]
+	return failed || a.peers.At(slot) != nil
+}
+
+// giveUpOn is an overloaded machine's way with one that may have gone. It makes no call, and parts with a peer that
+// stays silent, for which the tunnel would go on sending pings and handshakes for minutes. The tunnel asks again while traffic waits.
+func (a *Agent) giveUpOn(slot uint32) {
+	p, now := a.peers.At(slot), a.env.Uptime()
+	tunnel, hears := a.cfg.Tunnel.(hearer)
+	switch since, failed := a.room.failed[slot]; {
+	case p == nil || !hears:
+	case !failed || tunnel.HeardWithin(p.Address(), now-since):
+		a.room.noteFailure(slot, now)
+	case now-since >= longestRecontactRest:
+		a.peers.Remove(slot, errGaveWay)
+	}
+}
+
 // hasTurn is false for a machine that has failed too lately, given how many have.
 func (a *Agent) hasTurn(slot uint32) bool {
 	r := &a.room

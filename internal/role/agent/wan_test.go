@@ -41,6 +41,9 @@ type site struct {
 	// resets counts the sessions that were begun, and got the packets that came.
 	resets, got    int
 	added, lastGot time.Duration
+	// gotFrom has when the last packet came from each peer, and peerCost is how long adding one takes.
+	gotFrom  map[netip.Addr]time.Duration
+	peerCost time.Duration
 
 	relaying *sim.Socket
 	handlers lane.Events
@@ -125,10 +128,16 @@ func (s *site) SetEvents(events tunnel.Events) {
 
 func (s *site) AddPeer(peer tunnel.Peer) error {
 	s.resets, s.added = s.resets+1, s.wan.world.Elapsed()
+	if s.peerCost > 0 {
+		s.m.node.Block(s.peerCost)
+	}
 	return s.fakeTunnel.AddPeer(peer)
 }
 
-func (s *site) HeardWithin(_ netip.Addr, d time.Duration) bool {
+func (s *site) HeardWithin(peer netip.Addr, d time.Duration) bool {
+	if at, got := s.gotFrom[peer]; s.gotFrom != nil {
+		return got && s.wan.world.Elapsed()-at < d
+	}
 	return s.got > 0 && s.wan.world.Elapsed()-s.lastGot < d
 }
 
@@ -146,6 +155,9 @@ func (s *site) Deliver(_ netip.AddrPort, datagrams [][]byte) {
 	for _, peer := range s.peers {
 		if slices.Equal(datagrams[0][4:], slices.Concat(peer.Key[:], s.key[:])) {
 			s.got, s.lastGot = s.got+1, s.wan.world.Elapsed()
+			if s.gotFrom != nil {
+				s.gotFrom[peer.Address] = s.lastGot
+			}
 		}
 	}
 }

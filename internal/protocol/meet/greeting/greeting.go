@@ -16,6 +16,7 @@
 package greeting
 
 import (
+	"bytes"
 	"io"
 	"net/netip"
 
@@ -35,6 +36,9 @@ type ID [idSize]byte
 
 // IDOf returns the ID in a datagram for which lane.TypeOf is not zero.
 func IDOf(datagram []byte) ID { return ID(datagram[headerSize:]) }
+
+// SameButForTag reports whether two datagrams of one type are copies, which may have come on different paths.
+func SameButForTag(a, b []byte) bool { return bytes.Equal(a[headerSize:], b[headerSize:]) }
 
 func header(kind lane.Type, room int) []byte {
 	return append(make([]byte, 0, room), byte(kind), 0, 0, 0)
