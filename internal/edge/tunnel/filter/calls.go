@@ -31,7 +31,7 @@ type Call struct {
 
 func callOf(verdict Verdict, caller Direction, key flowKey) Call {
 	call := Call{Verdict: verdict, Caller: caller, Protocol: key.protocol}
-	if key.protocol != rules.ICMP {
+	if key.protocol == rules.TCP || key.protocol == rules.UDP {
 		call.Port, call.CallersPort = key.ports[caller.Back()], key.ports[caller]
 	}
 	return call

@@ -195,7 +195,9 @@ func (f *Filter) takeUp(key flowKey, now time.Duration) *flow {
 	if !known {
 		return nil
 	} else if !mayCall(f.enforced, caller, key) {
-		f.tellRefused(caller, key, now)
+		if _, used := f.machine.Ports[key.ports[Out]]; used { // else the caller is only a guess, as after a crash
+			f.tellRefused(caller, key, now)
+		}
 		return nil
 	}
 	flow := f.flows.add(key, caller, now)

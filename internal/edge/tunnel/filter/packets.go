@@ -11,11 +11,17 @@ import (
 	"meshlock/internal/core/rules"
 )
 
+// hasPorts reports whether a protocol's header begins with two ports: those are TCP, UDP, DCCP, SCTP and UDP-Lite.
+func hasPorts(protocol rules.Protocol) bool {
+	const dccp, sctp, udpLite = 33, 132, 136
+	return protocol == rules.TCP || protocol == rules.UDP || protocol == dccp || protocol == sctp || protocol == udpLite
+}
+
 // keyOf reads the first eight bytes of a packet's body, which is all that an ICMP error need quote.
 func keyOf(d Direction, protocol rules.Protocol, body []byte) (key flowKey, valid bool) {
 	key.protocol = protocol
 	switch {
-	case protocol != rules.TCP && protocol != rules.UDP && protocol != rules.ICMP:
+	case !hasPorts(protocol) && protocol != rules.ICMP:
 	case len(body) < header.UDPMinimumSize:
 		return key, false
 	case protocol == rules.ICMP:

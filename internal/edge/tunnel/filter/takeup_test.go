@@ -97,3 +97,25 @@ func TestARecalledConnectionAtASharedPortGoesOnWhileItsCallIsAllowed(t *testing.
 		t.Error("the connection outlasts its rule")
 	}
 }
+
+func TestOnlyAnswersComeBackInAnyProtocolThatHasPorts(t *testing.T) {
+	for _, protocol := range []byte{33, 132, 136} {
+		f := filterWith([]string{"*"}, nil)
+		passes := func(way filter.Direction, from, to uint16) bool {
+			ip := packet{way: way, kind: "udp", from: from, to: to}.bytes()
+			ip[9] = protocol
+			return f.Pass(way, ip, 0)
+		}
+		if !passes(out, 40_000, 2905) || !passes(in, 2905, 40_000) || passes(in, 50_000, 22) {
+			t.Errorf("protocol %d: a call or its answer is dropped, or a call back passes", protocol)
+		}
+	}
+}
+
+func TestASegmentForAPortThatWasNeverUsedIsRefusedAndToldAsNoCall(t *testing.T) {
+	f := filter.New(newMachine(), func(call filter.Call) { t.Errorf("it tells of %+v", call) })
+	f.SetAccess(access(nil, []string{"tcp:443"}), addresses[out], addresses[in], 0)
+	if f.Pass(in, packet{way: in, kind: "tcp", from: 50_000, to: 443, flags: ack}.bytes(), 0) {
+		t.Error("it passes")
+	}
+}

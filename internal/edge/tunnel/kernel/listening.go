@@ -4,8 +4,11 @@ import (
 	"container/list"
 	"encoding/binary"
 	"maps"
+	"net/netip"
+	"sync"
 
 	nl "github.com/mdlayher/netlink"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"meshlock/internal/core/trust"
@@ -16,8 +19,36 @@ import (
 // The record knows that of guests' connections too, and of those whose listener has closed.
 // It lists the connections at the ports that have had both uses.
 func (d *Device) Ports() (filter.Ports, []filter.Connection) {
+	d.record.learnCallers(trackedCalls)
 	ports := d.record.ports(listeningPorts())
 	return ports, d.record.atSharedPorts(ports)
+}
+
+// learnCallers completes the records of 0.9.1, which have no caller. No listener shows that of a port which the host publishes by NAT.
+func (h *flowRecord) learnCallers(accepted func() map[flow]bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	accepted = sync.OnceValue(accepted)
+	for e := range h.flows.open() {
+		if e.caller == 0 && accepted()[e.flow] {
+			e.caller = thePeer
+		}
+	}
+}
+
+// trackedCalls returns the TCP connections that mesh addresses have opened, if the kernel tracks any.
+func trackedCalls() map[flow]bool {
+	calls := map[flow]bool{}
+	if setting("netfilter/nf_conntrack_count") == 0 { // asking would load the module
+		return calls
+	}
+	tracked, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // what it lacks is judged by its port
+	for _, c := range tracked {
+		if first := c.Forward; first.Protocol == unix.IPPROTO_TCP && trust.MeshPrefix.Contains(ipOf(first.SrcIP)) {
+			calls[flow{first.DstPort, netip.AddrPortFrom(ipOf(first.SrcIP), first.SrcPort)}] = true
+		}
+	}
+	return calls
 }
 
 func (h *flowRecord) atSharedPorts(ports filter.Ports) (connections []filter.Connection) {

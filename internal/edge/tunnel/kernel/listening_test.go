@@ -28,3 +28,18 @@ func TestA3ARestartedAgentKnowsWhoOpenedEachConnection(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestARecordWithNoCallerTakesThatFromTheKernel(t *testing.T) {
+	const published, called = 1, 2
+	d := restarted(t, filepath.Join(t.TempDir(), "flows"))
+	for _, port := range []uint16{published, called} {
+		for _, flags := range []header.TCPFlags{header.TCPFlagSyn | header.TCPFlagAck, header.TCPFlagAck} {
+			d.passes(filter.Segment(flow{port, successors.peer}.own(), successors.peer, flags, 7, 9))
+		}
+		d.record.flows.entry(flow{port, successors.peer}).caller = 0
+	}
+	d.record.learnCallers(func() map[flow]bool { return map[flow]bool{{published, successors.peer}: true} })
+	if got, want := d.record.ports(nil), (filter.Ports{published: {Accepts: true}, called: {}}); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
