@@ -10,7 +10,7 @@ import (
 
 // Shrink must come before any connection or listener.
 func (s *Stack) Shrink(connections int, probeEvery time.Duration) {
-	s.maxConnections, s.probeEvery = connections, probeEvery
+	s.maxConnections, s.probeEvery, s.maxProbes = connections, probeEvery, 8
 }
 
 func (s *Stack) Sessions() (n int) {

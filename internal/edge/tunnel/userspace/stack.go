@@ -38,6 +38,7 @@ type Stack struct {
 	// maxSessions bounds all listeners together. A session takes a file, and the agent needs some to hear of revocations.
 	maxSessions int
 	probeEvery  time.Duration
+	maxProbes   int
 
 	// alive ends at Close, and takes relays with it.
 	alive context.Context
@@ -66,6 +67,7 @@ func New() (*Stack, error) {
 		maxConnections: maxConnections,
 		maxSessions:    sockets.MaxOpen() / 4 * 3,
 		probeEvery:     probeEvery,
+		maxProbes:      maxProbes,
 	}
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	for _, option := range []tcpip.SettableTransportProtocolOption{

@@ -22,9 +22,9 @@ import (
 
 const (
 	// A quiet connection is probed this often. A peer that has restarted resets
-	// it at the first probe, and one that has vanished gets maxProbes.
+	// it at the first probe, and one that has vanished gets maxProbes, which is as long as the stack repeats a segment.
 	probeEvery = 15 * time.Second
-	maxProbes  = 8
+	maxProbes  = 60
 )
 
 // A meshConn keeps the endpoint that gonet hides, which alone can send a reset.
@@ -38,7 +38,7 @@ func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn 
 	// These fail only for an endpoint that is not TCP's.
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(s.probeEvery)))
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(s.probeEvery)))
-	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, maxProbes)
+	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, s.maxProbes)
 	endpoint.SocketOptions().SetKeepAlive(true)
 	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}}
 	s.pool.add(c)
