@@ -13,10 +13,15 @@ import (
 // PerDepot is how many of a depot's relays every door and mobile machine links to, and a call tries one by one.
 const PerDepot = 3
 
-// Ranked returns the named relays that are still members, in the order in which a depot uses them.
+// serves reports whether a relay is still a member, and not suspended.
+func serves(head *trust.Sight, r trust.Relay) bool {
+	return !head.Gone(r.Machine) && !head.Standing(r.Machine.Slot).Suspended()
+}
+
+// Ranked returns the named relays that serve, in the order in which a depot uses them.
 // The order is by a hash of both, so depots spread evenly and a change of one relay moves few of them.
 func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
-	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return head.Gone(r.Machine) })
+	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return !serves(head, r) })
 	scores := make(map[uint32]trust.Hash, len(relays))
 	for i, r := range relays {
 		relays[i] = located(head, r)
@@ -53,10 +58,10 @@ func alsoAt(relay trust.Relay, ip netip.Addr) trust.Relay {
 	return relay
 }
 
-// Named returns the relay in a slot, if the head names one and it is still a member.
+// Named returns the relay in a slot, if the head names one and it serves.
 func Named(head *trust.Sight, slot uint32) (trust.Relay, bool) {
 	for _, r := range head.Settings().Relays {
-		if r.Machine.Slot == slot && !head.Gone(r.Machine) {
+		if r.Machine.Slot == slot && serves(head, r) {
 			return located(head, r), true
 		}
 	}

@@ -66,6 +66,14 @@ func (a *Agent) credentialIfIn() *trust.Credential {
 	return a.self.credential
 }
 
+// credentialIfHonoured also returns nil if the machine is cut off, which only its credential shows.
+func (a *Agent) credentialIfHonoured() *trust.Credential {
+	if own := a.credentialIfIn(); own != nil && (a.head == nil || !a.head.Authority().CutsOff(own)) {
+		return own
+	}
+	return nil
+}
+
 // credentialIfWhole also returns nil if the machine knows that its view lacks something that it once had.
 func (a *Agent) credentialIfWhole() *trust.Credential {
 	if a.behind() || a.kept.awaited {
@@ -82,7 +90,7 @@ func (a *Agent) startExchange() {
 		Limit:     a.cfg.RelayLimit,
 		Feed:      a.feed,
 		Identity:  a.identity,
-		Own:       a.credentialIfIn,
+		Own:       a.credentialIfHonoured,
 		Gate: func(k *trust.Credential) func() error {
 			var last gate.Pass
 			return func() (err error) {
