@@ -11,6 +11,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/operator/api"
 	"meshlock/internal/operator/control"
 )
@@ -49,12 +50,12 @@ func openAPI(s *supervisor[signerRole], sealing trust.PrivateKey) (_ *control.AP
 // listenForAPI takes an address that the host lacks for one that is published to it, and listens on that port of every interface.
 func listenForAPI(config home.Config) (net.Listener, error) {
 	if config.APIListen != "" {
-		return net.Listen("tcp", config.APIListen)
+		return sockets.OS{}.Listen(config.APIListen)
 	}
-	listener, err := net.Listen("tcp", permitListener(config.API, net.LookupIP))
+	listener, err := sockets.OS{}.Listen(permitListener(config.API, net.LookupIP))
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		_, port, _ := net.SplitHostPort(config.API) // Listen has read it
-		return net.Listen("tcp", ":"+port)
+		return sockets.OS{}.Listen(":" + port)
 	}
 	return listener, err
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/metrics"
 )
@@ -15,7 +15,7 @@ func (s *supervisor[T]) serveMetrics() (stop func(), err error) {
 	if s.Config.Metrics == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", s.Config.Metrics)
+	listener, err := sockets.OS{}.Listen(s.Config.Metrics)
 	if err != nil {
 		return nil, fmt.Errorf("metrics: %w", err)
 	}
