@@ -18,7 +18,7 @@ func TestABindingThatGetsNoFileOutlastsARestartUntilItIsRebound(t *testing.T) {
 		} else if b.volatile = VolatileDirs(b.dir)[1]; os.Mkdir(b.volatile, 0o700) != nil {
 			t.Fatal("no volatile directory")
 		}
-		wanted := map[string]binding{"db": {"db", trust.PublicKey{1}, "abcd", 3}, "100.64.0.9": {Occupant: "0123", Height: 4}}
+		wanted := map[string]binding{"db": {"db", trust.PublicKey{1}, "abcd", 3, ""}, "100.64.0.9": {Occupant: "0123", Height: 4}}
 		for host, bound := range wanted {
 			if err := os.MkdirAll(filepath.Join(bindingPath(b.dir, host)+".new", "in the way"), 0o700); err != nil {
 				t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
@@ -28,6 +29,8 @@ func (d *agentDaemon) reachOrExplain(ctx context.Context, name string, by reache
 		_, _ = awaitEnrolled(ctx, d, func(m *machine, done func(control.None, error)) { // without trials the plain error stands
 			if address, err := netip.ParseAddr(name); err == nil {
 				trials = m.agent.TryPaths(address)
+			} else if found := m.agent.ByName(trust.NameHashOf(name)); found.Address.IsValid() {
+				trials = m.agent.TryPaths(found.Address)
 			} else if k := m.agent.Remembered(name); k != nil {
 				trials = m.agent.TryPaths(k.MeshAddress())
 			}

@@ -26,6 +26,8 @@ type binding struct {
 	Occupant string `json:"occupant,omitempty"`
 	// Height is one at which it held its slot. Marks repeat, but whoever follows it is admitted later.
 	Height uint64 `json:"height,omitempty"`
+	// Start is the start of that identity, if the roster has it. It tells a reinstated machine from a successor.
+	Start string `json:"start,omitempty"`
 }
 
 const (
@@ -47,8 +49,14 @@ func (b binding) isNamed(name string) bool { return trust.FoldName(b.Name) == tr
 func (b binding) allows(found binding) bool {
 	if b.isExact() {
 		return b.Identity == found.Identity
+	} else if b.Start != "" {
+		return b.Start == startOf(found.Identity[:])
 	}
 	return !b.isSet() || b.Occupant == found.Occupant && (b.Height == 0 || found.Height <= b.Height)
+}
+
+func startOf(identity []byte) string {
+	return hex.EncodeToString(identity[:len(roster.Binding{}.Identity)])
 }
 
 // A target is where forwards lead. Names and addresses pass to other machines,
@@ -143,7 +151,7 @@ func (t *target) accept(found binding) error {
 // gate there. It waits for a machine that is starting, be it this one or that.
 func (t *target) locate(ctx context.Context) (netip.Addr, error) {
 	for {
-		address, err := t.daemon.resolve(ctx, t.host)
+		address, err := t.address(ctx)
 		if err == nil {
 			err = t.meet(ctx, address)
 		}
@@ -156,6 +164,24 @@ func (t *target) locate(ctx context.Context) (netip.Addr, error) {
 		}
 		time.Sleep(firstPause)
 	}
+}
+
+// address follows a machine that has been renamed, for as long as no other has its former name.
+func (t *target) address(ctx context.Context) (netip.Addr, error) {
+	bound, _ := t.state()
+	if _, err := netip.ParseAddr(t.host); err != nil && bound.isExact() {
+		renamed, _ := lookAt(ctx, t.daemon, func(m *machine, done func(netip.Addr)) {
+			var address netip.Addr
+			if named := m.agent.ByName(trust.NameHashOf(t.host)); named.Certain && !named.Address.IsValid() {
+				address = m.agent.AddressOfIdentity(bound.Identity)
+			}
+			done(address)
+		})
+		if renamed.IsValid() {
+			return renamed, nil
+		}
+	}
+	return t.daemon.resolve(ctx, t.host)
 }
 
 // meet returns the machine at an address, once it has passed the gate.
@@ -193,7 +219,7 @@ func identify(a *agent.Agent, k *trust.Credential) binding {
 	if k == nil {
 		return binding{}
 	}
-	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Host()), k.Admitted}
+	return binding{Name: k.Name, Identity: k.Identity, Occupant: occupantOf(a.Head(), k.Host()), Height: k.Admitted}
 }
 
 // occupantOf is empty for an address that no machine is known to have had.
@@ -270,7 +296,11 @@ func (t *target) bind(ctx context.Context) (waits bool) {
 			done(binding{}, trust.ErrNoSuchMachine)
 		default:
 			slot, _ := head.Locate(host)
-			done(binding{Occupant: occupantOf(head, host), Height: head.At(slot).Height()}, nil)
+			there := binding{Occupant: occupantOf(head, host), Height: head.At(slot).Height()}
+			if listed := head.Entry(slot).Binding; listed.Bound() && there.Occupant != nobody {
+				there.Start = startOf(listed.Identity[:])
+			}
+			done(there, nil)
 		}
 	})
 	t.mu.Lock()

@@ -40,6 +40,19 @@ func (a *Agent) ByName(name roster.NameHash) gate.Finding {
 	return a.gateView().ByName(name)
 }
 
+// AddressOfIdentity returns the mesh address that the roster has for an identity, if any. Unless that is a peer's, it reads every entry.
+func (a *Agent) AddressOfIdentity(identity trust.PublicKey) netip.Addr {
+	if p := a.peers.Find(func(k *trust.Credential) bool { return k.Identity == identity }); p != nil {
+		return p.Credential.MeshAddress()
+	}
+	for slot := range a.head.Summary.Slots {
+		if e := a.head.Entry(slot); e.Occupied() && e.Binding.Bound() && e.Binding.Identity == [8]byte(identity[:]) {
+			return trust.HostAddress(e.HostIn(slot))
+		}
+	}
+	return netip.Addr{}
+}
+
 // ByAddress finds the member with a mesh address, and spells its name if it can. The roster holds only the name's hash.
 // So the spelling comes from a credential that is at hand, or else from a replica, and counts only if it has that hash.
 func (a *Agent) ByAddress(address netip.Addr, done func(found gate.Finding, spelt string)) {
