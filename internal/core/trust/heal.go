@@ -28,7 +28,17 @@ type Heal struct {
 func HealOf(subject Hash, ends []HealEnd) *Heal { return &Heal{Rival: Head{Hash: subject}, Ends: ends} }
 
 // HasSubject reports whether the heal is a HealOf.
-func (h *Heal) HasSubject() bool { return h.Final == nil && h.Rival.Height == 0 && h.Rival.Hash != Hash{} }
+func (h *Heal) HasSubject() bool {
+	return h.Final == nil && h.Rival.Height == 0 && h.Rival.Hash != Hash{}
+}
+
+// Suspension returns the end that suspends a machine until approvers resume it. While the log can suspend nobody, it revokes the machine.
+func (s *Settings) Suspension(machine Ref) HealEnd {
+	if !s.OldAgentsEnded {
+		return HealEnd{Machine: machine}
+	}
+	return HealEnd{Machine: machine, Standing: roster.Standing{Holder: roster.Approvers}}
+}
 
 // A HealEnd is a machine that the rival is stricter with than the log.
 type HealEnd struct {

@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"cmp"
+
 	"net/netip"
 
 	"meshlock/internal/core/codec"
@@ -117,26 +119,35 @@ func (b *Builder) placeReturning(m *Returning) Outcome {
 	return o
 }
 
-func (r *run) reinstate(m *Returning, o Outcome) Refusal {
-	_, reserved := r.summary.Extension.Settings.reservedEnd(m.Host)
+// CheckReturning says why the state's rules would not let the next block reinstate a machine, if so.
+func (t *Trail) CheckReturning(m *Returning) error {
+	return t.Summary.refusesReturning(m, t.Height()+1).Err()
+}
+
+func (s *Summary) refusesReturning(m *Returning, height uint64) Refusal {
+	_, reserved := s.Extension.Settings.reservedEnd(m.Host)
 	switch {
 	case CheckName(m.Name) != nil || CheckName(m.Depot) != nil:
 		return ErrBadName
 	case CheckAddress(m.Address) != nil:
 		return ErrBadAddress
-	case m.Host == 0 || m.Host > r.summary.LastHost() || m.Ended == 0 || m.Ended >= r.height,
-		m.Grants.Tags(func(g roster.Grant) bool { return g.Height >= r.height }) != "":
+	case m.Host == 0 || m.Host > s.LastHost() || m.Ended == 0 || m.Ended >= height,
+		m.Grants.Tags(func(g roster.Grant) bool { return g.Height >= height }) != "":
 		return ErrMalformed
-	case !r.summary.Extension.Settings.HasTags(m.Tags):
+	case !s.Extension.Settings.HasTags(m.Tags):
 		return ErrUnknownTag
-	case m.Term != roster.Term{} && !r.summary.Extension.Settings.OldAgentsEnded:
+	case m.Term != roster.Term{} && !s.Extension.Settings.OldAgentsEnded:
 		return ErrOldAgents
 	case reserved:
 		return ErrAddressTaken
-	case r.summary.Authority.Active(m.Voucher) == nil:
+	case s.Authority.Active(m.Voucher) == nil:
 		return ErrNotSigner
 	}
-	if refusal := r.checkSlot(o.Slot); refusal != 0 {
+	return 0
+}
+
+func (r *run) reinstate(m *Returning, o Outcome) Refusal {
+	if refusal := cmp.Or(r.summary.refusesReturning(m, r.height), r.checkSlot(o.Slot)); refusal != 0 {
 		return refusal
 	}
 	logged := &Logged{Height: r.height, Signer: m.Voucher, Record: &Reinstated{m.Identity, m.Ended}}
