@@ -40,15 +40,15 @@ func (l *List) Overtaken() (all []Overtaken) {
 
 // Ends returns, by slot, what the log lacks of the denial's effect on machines. The directory is that of the list's head.
 //
-// The machines that a removal cuts off are suspended, since approvers may yet want some of them. While the log can suspend nobody, they are revoked.
+// The machines that a removal cuts off are suspended, since approvers may yet want some of them.
 func (o Overtaken) Ends(directory *trust.Directory) (ends []trust.HealEnd) {
-	head, suspension := o.list.whole, roster.Standing{Holder: roster.Approvers}
+	head := o.list.whole
 	add := func(k *trust.Credential, suspend bool) {
-		end := trust.HealEnd{Machine: k.Target().Ref()}
-		if suspend && head.Settings().OldAgentsEnded {
-			end.Standing = suspension
+		if suspend {
+			ends = append(ends, head.Settings().Suspension(k.Target().Ref()))
+		} else {
+			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
 		}
-		ends = append(ends, end)
 	}
 	for item := range o.entry.count() {
 		if k := directory.Ref(o.entry.ref(item)); k != nil && !o.entry.done(head, item) {
@@ -67,6 +67,15 @@ func (o Overtaken) Ends(directory *trust.Directory) (ends []trust.HealEnd) {
 	}
 	slices.SortStableFunc(ends, func(a, b trust.HealEnd) int { return cmp.Compare(a.Machine.Slot, b.Machine.Slot) })
 	return ends
+}
+
+// Dismissed returns the list as a dismissal would leave it.
+func (l *List) Dismissed() *List {
+	after := l.Clone()
+	after.drop(func(e *entry) bool { return e.now == Stale && !isHold(e.rule) })
+	after.reindex()
+	after.review(nil)
+	return after
 }
 
 // Suspects lists the current signers that an overtaken removal takes for stolen.

@@ -170,7 +170,9 @@ func (a *app) proposalDismiss() *cobra.Command {
 		Short: "Propose to end the approved revocations and removals that can no longer be sealed",
 		Long: `An approved revocation, suspension or removal is enforced before it is sealed. If
 a change of signers or settings is sealed first, the log can no longer take it. It
-then stays in force on the nodes that it reached, and raises the unsealed alarm.
+then stays in force on the nodes that it reached. If those include a quorum of
+signers, the log revokes or suspends its machines. Otherwise, and for a removal,
+it raises the unsealed alarm.
 
 Repeat the command that made it if it is still wanted. Then this command proposes
 to end all the rest. Its plan lists the machines that this signer would let back in.`,

@@ -156,8 +156,11 @@ func (a *app) vouchAgain(identities []string, file machineFile) error {
 	for _, m := range machines {
 		if m.State == control.StateCutOff {
 			cutOff = append(cutOff, m)
-		} else if m.State != control.StateTrusted {
+		} else if m.State != control.StateTrusted && m.State != control.StateSuspended {
 			return control.Errorf(control.Refused, "%s is not cut off but %s: %s", m.Name, m.State, m.Reason)
+		}
+		if m.Suspended != nil {
+			a.note("%q is suspended, and stays out until `meshlock resume` ends that.", m.Name)
 		}
 	}
 	if len(cutOff) == 0 {

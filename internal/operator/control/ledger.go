@@ -301,7 +301,7 @@ const (
 // Passage says whether the machine's peers accept it. With the lock off they take a replica's word in place of its vouch.
 func (m *Machine) Passage(lockOff bool) Passage {
 	switch {
-	case m.State == StateTrusted, m.State == StateCutOff && lockOff:
+	case m.State == StateTrusted, m.State == StateCutOff && lockOff && m.Suspended == nil:
 		return Passes
 	case m.State == StateUnknown:
 		return MayPass

@@ -164,8 +164,12 @@ func (v View) StateOf(k *trust.Credential) control.Machine {
 // describeStanding adds what keeps out a machine that is in the roster.
 func (v View) describeStanding(k *trust.Credential, out *control.Machine) {
 	if entry := v.head.Roster.Entry(k.Slot); entry.Standing.Suspended() && k.Target().Ref().In(entry) {
-		if out.State = control.StateSuspended; !v.brief {
-			out.Reason, out.Suspended = v.describeSuspended(k.Slot)
+		var reason string
+		if !v.brief {
+			reason, out.Suspended = v.describeSuspended(k.Slot)
+		}
+		if out.State != control.StateCutOff { // no resumption would let that in
+			out.State, out.Reason = control.StateSuspended, reason
 		}
 	}
 	switch blocked := v.denials.Blocks(k.Target()); {

@@ -27,7 +27,7 @@ func TestARemovalIsNotDoneWhileAMachineThatAnotherKeptIsIn(t *testing.T) {
 		c.lockSigners(func() { c.approve(c.propose(1, stolen("signer-0", late, machines...)).must(), 2) })
 		strict := c.submit(4, c.approve(c.propose(3, stolen("signer-0", early, agreed)).must(), 4))
 		c.world.Run(time.Second)
-		c.dropHealVotes() // or they would revoke those machines
+		c.dropHealVotes() // or they would suspend those machines
 		names := func(what, text string) {
 			t.Helper()
 			if !strings.Contains(text, "meshlock revoke") || !strings.Contains(text, intruder.Identity.String()) || strings.Contains(text, agreed.Identity.String()) {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -112,22 +114,27 @@ func TestWhatFewSignersEnforceStaysInForceThereUntilItIsRepeatedOrDismissed(t *t
 				late := c.submit(4, p)
 				c.world.Heal()
 				c.want(late.wait(), trust.ErrWrongEpoch)
-				c.signers[1].ask(c.mailFrom(4, &wire.Proposed{Proposal: *p}))
 				c.stopAndStart(4)
 				c.world.Run(time.Minute)
 				if !s.blockedOrGone(machine) || !s.Denials().Trouble().Any() || c.outByTheLog(machine) || c.signers[1].blockedOrGone(machine) {
 					t.Fatalf("it reports %+v, and the log has the machine out: %t", s.Denials().Trouble(), c.outByTheLog(machine))
 				}
+				if alarms := c.signers[1].Status().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], "unsealed") {
+					t.Errorf("another signer's alarms are %q", alarms)
+				}
 				next := draft(machine)
 				if dismiss {
 					next = Draft{Edit: proposal.Edit{Dismiss: true}}
-					if plan := trusttest.Must(s.Review(trusttest.Must(s.Draft(next)))); name != "removal" && len(plan.Released) != 1 {
+					if plan := trusttest.Must(s.Review(trusttest.Must(s.Draft(next)))); len(plan.Released) != 1 {
 						t.Errorf("the plan lets %v back in", plan.Released)
 					}
 				}
 				c.enact(next, 1, 2)
 				if in := !s.blockedOrGone(machine) && !c.outByTheLog(machine); in != dismiss || s.Denials().Trouble().Any() {
 					t.Errorf("the machine is in: %t, and the trouble is %+v", in, s.Denials().Trouble())
+				}
+				if alarms := c.signers[1].Status().Alarms; len(alarms) > 0 {
+					t.Errorf("another signer's alarms stay: %q", alarms)
 				}
 			})
 		}
@@ -189,14 +196,43 @@ func TestAKeyWhoseRemovalWasOvertakenGainsNothingAndStallsNothing(t *testing.T) 
 	c.submit(4, c.approve(c.propose(3, stolen("signer-0", 0)).must(), 4)).must()
 }
 
-func TestAMachineThatTheOvertakingRemovalKeepsIsRevoked(t *testing.T) {
+func TestAMachineThatTheOvertakingRemovalKeepsIsSuspendedOnce(t *testing.T) {
 	c := newCluster(t, 5)
 	machines := c.enrol(0, 2)
+	c.signers[0].node.Crash()
 	c.overtake(stolen("signer-0", 0, machines[1]), stolen("signer-0", 0, machines...))
-	c.awaitGone(machines[0])
-	c.world.Run(time.Minute)
+	c.dropHealVotes()
+	c.world.Run(time.Second)
+	c.stopAndStart(1)
+	c.world.Intercept = nil
+	c.await("the suspension", func() bool { return c.outByTheLog(machines[0]) })
+	c.settle()
 	c.check(c.gate(machines[1]))
-	if alarms := c.signers[1].Status().Alarms; len(alarms) > 0 {
-		t.Error(alarms)
+	c.enact(Draft{Resume: machines[:1]}, 1, 2)
+	for signer := range 4 {
+		c.stopAndStart(1 + signer)
+	}
+	c.world.Run(time.Minute)
+	c.check(c.gate(machines[0]))
+}
+
+func TestOneSignersRepeatEndsAnOvertakenSuspension(t *testing.T) {
+	c := newCluster(t, 5)
+	machines, s := c.enrol(0, 2), c.signers[4]
+	p := c.propose(3, Draft{Suspend: machines}).must()
+	c.world.Isolate(s.node)
+	c.submit(2, c.approve(c.propose(1, setBudget(20)).must(), 2)).must()
+	c.world.Run(2 * time.Second)
+	c.approve(p, 4)
+	c.world.Heal()
+	c.world.Run(time.Minute)
+	repeat := expect[ledger.Receipt](c)
+	c.signers[1].Suspend(machines, Motive{}, repeat.done)
+	repeat.must()
+	c.await("the order to end", func() bool { return s.Denials().Len() == 0 })
+	c.settle()
+	c.enact(Draft{Resume: machines}, 1, 2)
+	if c.world.Run(time.Minute); s.blockedOrGone(machines[0]) || c.outByTheLog(machines[0]) {
+		t.Error("the machine is still out")
 	}
 }

@@ -83,3 +83,18 @@ func TestUP3AChangeThatCanWaitForTheSwitchIsNotApprovedBeforeIt(t *testing.T) {
 
 	c.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-3", Stolen: true, CutOff: new(uint64(0))}}}}, 0, 1)
 }
+
+func TestSupportForOldAgentsDoesNotEndWhileASignerRunsAnOldRelease(t *testing.T) {
+	c := newCluster(t, 4, trusttest.ThirdRules)
+	c.world.Run(2 * health.Round)
+	c.enact(theSwitch, 0, 1)
+	end, nonce := Draft{Edit: proposal.Edit{EndOldAgents: true}}, trust.Hash{1}
+	word := &wire.Running{Release: wire.Release{0, 9, 1}, Rules: trust.RulesRecords}
+	word.Signature = c.net.Signers[3].Sealing.Sign(word.Statement(c.net.ID, nonce))
+	c.signers[0].rollout.NoteSigner(3, word, nonce)
+	if _, err := c.signers[0].Draft(end); err == nil || !strings.Contains(err.Error(), "signer-3 runs 0.9.1") {
+		t.Errorf("the draft gives %v", err)
+	}
+	c.world.Run(2 * health.Round)
+	c.enact(end, 0, 1)
+}

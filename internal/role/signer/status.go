@@ -76,7 +76,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.health.Voters()
-	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.revoker.Alarms(), s.book.Alarms(), hoardAlarms(&state.Summary))
+	status.Releases, status.Alarms = s.rollout.Releases(), slices.Concat(s.doubts.Alarms(), s.approver.Alarms(), s.revoker.Alarms(), s.book.Alarms(), hoardAlarms(&state.Summary))
 	status.Unswitched = s.rollout.Progress()
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.view.Dismissed()

@@ -259,7 +259,7 @@ func (r *race) removeSuspect() {
 	if sealed := r.newest().authority.Signers[r.suspect.id].HandOver; sealed != nil { // to ask for less now is to decide that machines come back
 		removal.CutOff, removal.Keep = new(min(*removal.CutOff, sealed.CutOff.Height)), nil
 	}
-	last := r.machines[len(r.machines)-1]
+	last := r.machines[len(r.machines)-1] // another removal may keep it, with a new voucher
 	last.doomed = last.doomed || removal.Keep == nil
 	r.change(proposal.Edit{Remove: []proposal.Removal{removal}})
 }

@@ -16,6 +16,8 @@
 //	review.go, problem.go   what an operator is told before approving
 //	cancel.go               taking an approval back
 //	overtaken.go            complete denials whose epoch ended first
+//	reported.go             those that only other signers enforce
+//	spared.go               machines that one removal keeps against another
 //	recovery.go             proposals to go on without lost blocks
 //	stop.go                 ceasing to vouch once the signer's own removal is proposed
 package approve
@@ -24,6 +26,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/recovery"
@@ -33,6 +36,7 @@ import (
 	"meshlock/internal/role/signer/motive"
 	"meshlock/internal/role/signer/outbox"
 	"meshlock/internal/role/signer/rollout"
+	"meshlock/internal/role/signer/rows"
 	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
@@ -72,7 +76,9 @@ type Approver struct {
 func New(v *view.View, proposals *shelf.Shelf, cfg Config) *Approver {
 	a := &Approver{view: v, shelf: proposals, cfg: cfg, efforts: map[trust.Hash]*effort{}}
 	a.stop.arrivals = map[trust.SignerID][]trust.Hash{}
-	a.late = lateness{epoch: v.Head().Authority().Epoch, sparesNone: map[trust.Hash]bool{}}
+	a.late = lateness{epoch: v.Head().Authority().Epoch, reported: blocklist.New(v.Feed.Sight())}
+	sparings, err := rows.Load[sparing](v.Disk, sparedRows)
+	a.late.sparings, _ = sparings, v.Fatal(err)
 	v.Env.Post(a.Settle)
 	return a
 }
@@ -86,6 +92,9 @@ func (a *Approver) Settle() {
 		case a.recount(h):
 		case a.effortOf(h).started:
 			a.submit(h)
+			if a.effortOf(h).started {
+				a.standBy(h)
+			}
 		default:
 			a.standBy(h)
 		}
@@ -99,6 +108,7 @@ func (a *Approver) conclude(h *shelf.Held) {
 	if h.Missing() == 0 && a.cfg.Doubts.NoteSpared(h.Change()) {
 		a.broadcast(h) // so that every signer names those machines
 	}
+	a.noteSpared(h)
 	a.shelf.Conclude(h)
 	a.NameGuests(a.view.Replicas()...)
 	if e := a.effortOf(h); len(e.waiters) > 0 && a.awaitsVotes(h) {

@@ -1,12 +1,14 @@
 package approve
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/shelf"
 )
 
@@ -93,6 +95,19 @@ func (a *Approver) logCancels() {
 	}
 }
 
+// refusable reports whether a complete proposal has met an obstacle that may pass, and would then take effect by itself.
+// A command reports that obstacle only once the proposal has been called off.
+func refusable(h *shelf.Held, problem error) bool {
+	return problem != nil && h.Missing() == 0 && h.Change() == nil && !h.ActsAtOnce() && !errors.Is(problem, retry.ErrBehind) && !errors.Is(problem, ErrOvertaken)
+}
+
+// callOff takes back this signer's approval of such a proposal.
+func (a *Approver) callOff(h *shelf.Held) {
+	if own, err := a.view.ID(); err == nil && h.ApprovedBy(own) && a.view.Ready() {
+		_ = a.cfg.Outbox.Enqueue(trust.NewRecord(&trust.Cancel{Mandate: h.Hash}), nil) // the next head tries again
+	}
+}
+
 // cancelled reports whether a signer has taken back its approval of a proposal.
 func (a *Approver) cancelled(h *shelf.Held, id trust.SignerID) bool {
 	registry := &a.view.Ledger.Directory().Registry
@@ -131,7 +146,7 @@ func (a *Approver) recount(h *shelf.Held) bool {
 	}
 	a.save(h)
 	if h.Missing() > 0 {
-		a.end(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
+		a.end(h, ledger.Receipt{}, cmp.Or(a.problem(h), error(trust.ErrTooFewApprovals)))
 	}
 	return true
 }

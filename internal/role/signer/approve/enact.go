@@ -67,19 +67,21 @@ func (a *Approver) answer(h *shelf.Held, receipt ledger.Receipt, err error, done
 	a.cfg.Reasons.Await([]trust.Hash{h.Reason.Digest()}, receipt, done)
 }
 
-// standBy has the signer enact a complete proposal if nobody else does first.
+// standBy has the signer enact a complete proposal if nobody else does first, or call it off if the log refuses it.
 func (a *Approver) standBy(h *shelf.Held) {
 	if _, err := a.view.ID(); err != nil || h.Missing() > 0 || h.Discarded {
 		return
 	}
 	e := a.beginEffort(h)
-	if e.started || e.timer != nil {
+	if e.timer != nil || e.started && !refusable(h, a.problem(h)) {
 		return
 	}
 	e.timer = a.view.Env.After(a.turn(h), func() {
 		if e.timer = nil; a.view.TrailsMost() && !h.EndsWait() {
 			a.standBy(h)
-		} else if err := a.problem(h); err != nil {
+		} else if err := a.problem(h); refusable(h, err) {
+			a.callOff(h)
+		} else if err != nil {
 			a.end(h, ledger.Receipt{}, err)
 		} else if err := a.enact(h); err != nil {
 			a.view.Env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)

@@ -40,7 +40,7 @@ func (a *Approver) Receive(p *proposal.Proposal, behind bool) {
 	if a.settled(merged) {
 		if complete {
 			a.cfg.Doubts.NoteSpared(merged.Change())
-			a.takeLate(merged)
+			a.takeOvertaken(merged)
 		}
 		return
 	}
@@ -67,14 +67,15 @@ func (a *Approver) Holdings(nonce trust.Hash) *wire.Holdings {
 	return &m
 }
 
-// SendMissing sends another signer the proposals of which it lacks an approval.
+// SendMissing sends another signer the proposals of which it lacks an approval, and the overtaken ones that this signer enforces.
 func (a *Approver) SendMissing(via node.Link, sender trust.SignerID, m *wire.Holdings) {
 	theirs := map[trust.Hash][]trust.SignerID{}
 	a.stop.arrivals[sender] = nil
 	for _, holding := range m.Held {
 		theirs[holding.ID], a.stop.arrivals[sender] = holding.Approvers, append(a.stop.arrivals[sender], holding.ID)
 	}
-	for _, h := range a.shelf.Listed() {
+	overtaken := slices.DeleteFunc(a.shelf.Concluded(), func(h *shelf.Held) bool { return a.late.timer == nil || h.Missing() > 0 || !a.enforced(h) })
+	for _, h := range slices.Concat(a.shelf.Listed(), overtaken) {
 		lacking := slices.ContainsFunc(h.Approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.Hash], id) })
 		if !lacking || mail.Congested(via) {
 			continue

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -35,8 +36,9 @@ type lateness struct {
 	// timer is set while any denial is overtaken.
 	timer node.Timer
 	waits []voteWait
-	// sparesNone has the digests of the settled removals for which spared has nothing left.
-	sparesNone map[trust.Hash]bool
+	// reported has the overtaken denials that other signers have sent. It blocks nobody.
+	reported *blocklist.List
+	sparings []*sparing
 }
 
 // A voteWait is the commands that wait for the effect of an overtaken denial.
@@ -48,7 +50,7 @@ type voteWait struct {
 
 // awaitsVotes reports whether the votes can still change the outcome of a settled proposal.
 func (a *Approver) awaitsVotes(h *shelf.Held) bool {
-	return h.Change() == nil && a.enforced(h) || len(a.spared(h)) > 0
+	return h.Change() == nil && a.enforced(h) || a.spares(h)
 }
 
 func (a *Approver) awaitVotes(h *shelf.Held, waiters []func(ledger.Receipt, error)) {
@@ -70,6 +72,7 @@ func (a *Approver) endVoteWaits() {
 
 // followEpoch votes at once when a new head has voided the earlier votes.
 func (a *Approver) followEpoch() {
+	a.late.reported.Advance(a.view.Feed.Sight())
 	epoch, heals := a.view.Head().Authority().Epoch, a.view.Head().Healed().Count
 	if epoch == a.late.epoch && heals == a.late.heals && a.late.timer != nil {
 		return
@@ -78,20 +81,6 @@ func (a *Approver) followEpoch() {
 		a.late.closes = a.view.Env.Uptime() + crossing
 	}
 	a.late.epoch, a.late.heals, a.late.turn = epoch, heals, 0
-	a.carryOut()
-}
-
-// takeLate enforces a complete proposal that has crossed the change which ended its epoch, if it still has the approvals of enough current signers.
-func (a *Approver) takeLate(h *shelf.Held) {
-	authority := a.view.Head().Authority()
-	if a.view.Env.Uptime() >= a.late.closes || h.Epoch()+1 != authority.Epoch || !h.Authority().HasTickets() || !h.ActsAtOnce() || h.Recovers() ||
-		slices.ContainsFunc(h.Approvers(), func(id trust.SignerID) bool { return authority.Active(id) == nil }) {
-		return
-	}
-	a.view.Feed.Board().TakeVerified(h.Denials())
-	if !slices.ContainsFunc(a.shelf.Concluded(), func(other *shelf.Held) bool { return other.Hash == h.Hash && other.Missing() == 0 }) {
-		a.shelf.Conclude(h)
-	}
 	a.carryOut()
 }
 
@@ -114,9 +103,10 @@ func (a *Approver) carryOut() {
 	for _, d := range overtaken {
 		add(d.Name, d.Ends(a.view.Ledger.Directory()))
 	}
-	for _, h := range a.shelf.Concluded() {
-		add(h.Hash, a.spared(h))
+	for _, d := range a.heardOf().Overtaken() {
+		add(d.Name, a.repeated(d))
 	}
+	a.reviewSparings(add)
 	for range min(len(heals), carryAtOnce) {
 		a.cfg.Sealer.VoteFor(heals[a.late.turn%len(heals)])
 		a.late.turn++
@@ -125,22 +115,6 @@ func (a *Approver) carryOut() {
 		a.late.timer = a.view.Env.After(carryEvery, a.carryOut)
 	}
 	a.endVoteWaits()
-}
-
-// spared returns the revocations of the machines that a complete removal shuts out, and that the removal which overtook it has kept.
-// They have a new vouch, so no denial covers them any more.
-func (a *Approver) spared(h *shelf.Held) (ends []trust.HealEnd) {
-	if h.Missing() > 0 || h.Change() == nil || !h.Change().RemovesStolen(h.Authority()) || a.late.sparesNone[h.Hash] {
-		return nil
-	}
-	rival := a.view.Head().OpeningOf(h.Epoch() + 1)
-	for _, k := range bySlot(a.cfg.Doubts.StaysIn(h.Change())) {
-		if k.Vouched == rival.Header.Height && rival.EpochAfter() == h.Epoch()+1 {
-			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
-		}
-	}
-	a.late.sparesNone[h.Hash] = len(ends) == 0
-	return ends
 }
 
 // distrusts reports whether voters would leave a signer's approval of a proposal out of the count.

@@ -1,6 +1,7 @@
 package approve
 
 import (
+	"cmp"
 	"fmt"
 
 	"meshlock/internal/core/trust"
@@ -43,7 +44,7 @@ func (a *Approver) keptOut(h *shelf.Held) error {
 	case err != nil:
 		return err
 	case h.Nonce < ledger.NonceAfter(height):
-		return fmt.Errorf("%w: the request at height %d to revoke or suspend one of its machines came later, as `meshlock log --kind note` shows; if it is still wanted, %v them again",
+		return fmt.Errorf("%w: the request at height %d to revoke or suspend one of its machines came later, as `meshlock log` shows; if it is still wanted, %v them again",
 			ErrOvertaken, height, h.Parts[0].Act())
 	case h.Nonce >= ledger.NonceAfter(a.view.Furthest().Height()+1):
 		return retry.ErrBehind
@@ -63,7 +64,7 @@ func (a *Approver) returningProblem(m *trust.Returning) error {
 	if was.Subject != m.Subject || was.Admitted != m.Ended || was.Host() != m.Host || a.view.TagsAtEnd(was) != m.Tagging {
 		return fmt.Errorf("%w: the proposal does not give %q as it was last revoked", trust.ErrMalformed, was.Name)
 	}
-	if err := a.view.Ledger.Directory().CheckReturning(m); err != nil {
+	if err := cmp.Or(a.view.Ledger.Directory().CheckReturning(m), a.view.Head().CheckReturning(m)); err != nil {
 		return fmt.Errorf("%q cannot be reinstated: %w", m.Name, err)
 	}
 	return nil

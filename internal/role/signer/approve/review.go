@@ -121,6 +121,14 @@ func (a *Approver) foretellDenials(h *shelf.Held) (released, leftOver []*trust.C
 			}
 		}
 	}
+	if now := a.view.Denials(); change.Dismiss && now.HasRemovals() {
+		after := now.Dismissed()
+		for k := range a.view.Ledger.Credentials() {
+			if now.Refuses(k) != nil && after.Refuses(k) == nil && !a.view.IsCutOff(k.Target()) && !a.view.Standing(k.Target()).Suspended() {
+				released = append(released, k)
+			}
+		}
+	}
 	released = slices.DeleteFunc(released, func(k *trust.Credential) bool { return staysBlocked[k.Slot] })
 	return bySlot(released), bySlot(leftOver)
 }

@@ -63,8 +63,9 @@ func (a *Approver) take(p *proposal.Proposal, approve bool) (*shelf.Held, error)
 		_, err := a.outcome(merged)
 		return merged, err
 	}
-	if err := cmp.Or(a.problem(merged), a.cfg.Rollout.CheckOldChange(&merged.Proposal)); err != nil {
-		return nil, err
+	problem := cmp.Or(a.problem(merged), a.cfg.Rollout.CheckOldChange(&merged.Proposal))
+	if problem != nil && !refusable(merged, problem) {
+		return nil, problem
 	}
 	if approve && merged.Missing() > 0 {
 		if id, listed := merged.Authority().Find(a.view.SigningKey); listed && a.cancelled(merged, id) {
@@ -88,7 +89,11 @@ func (a *Approver) take(p *proposal.Proposal, approve bool) (*shelf.Held, error)
 		a.backed = h.Hash
 		a.view.Env.Post(a.cfg.Ordered)
 	}
-	err = a.enact(h) // the denials leave before anything else
+	if problem == nil {
+		err = a.enact(h) // the denials leave before anything else
+	} else {
+		a.standBy(h)
+	}
 	if news {
 		a.save(h)
 	}

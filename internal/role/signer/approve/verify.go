@@ -33,13 +33,32 @@ func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err 
 	case p.Recovers():
 		err = a.verifyRecovery(p)
 	default:
-		err = cmp.Or(a.checkNames(p), merged.VerifyContent(a.view.Verifier))
+		a.followAmendments(merged)
+		err = cmp.Or(a.checkNames(&merged.Proposal), merged.VerifyContent(a.view.Verifier))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	a.discount(merged)
 	return merged, known, nil
+}
+
+// followAmendments shows the machines of a list by their present names, where the log has amended them in the proposal's epoch. No approval signs a name.
+func (a *Approver) followAmendments(h *shelf.Held) {
+	h.Parts = slices.Clone(h.Parts)
+	for i := range h.Parts {
+		part := &h.Parts[i]
+		if act := part.Act(); act != proposal.Revoke && act != proposal.Suspend && act != proposal.Resume {
+			continue
+		}
+		part.Machines = slices.Clone(part.Machines)
+		for j, shown := range part.Machines {
+			k := a.view.Ledger.Directory().Target(shown.Target())
+			if k != nil && k.Subject != shown.Subject && a.view.Head().Entry(k.Slot).Binding.Amended > h.Opening().Header.Height {
+				part.Machines[j] = *k
+			}
+		}
+	}
 }
 
 // checkNames compares the names and addresses that approvers will read with the log's. A stolen signer can sign any name for any machine.

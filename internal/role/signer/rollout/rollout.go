@@ -129,12 +129,26 @@ func (t *Tracker) CheckSwitch(next *trust.Authority) error {
 
 // CheckOldChange refuses any change before the switch that can wait for it. Under the old rules an approval is
 // taken back by a discard, which this release does not read. No discard ever held back a recovery or a stolen key's removal.
+// After the switch it refuses only to end the support for old agents too early.
 func (t *Tracker) CheckOldChange(p *proposal.Proposal) error {
 	change := p.Change()
+	if change != nil && change.Settings != nil && change.Settings.OldAgentsEnded && !p.Summary().Extension.Settings.OldAgentsEnded {
+		return t.checkNoOldSigner(&change.Authority)
+	}
 	if change == nil || change.Authority.HasTickets() || p.EndsWait() || change.RemovesStolen(p.Authority()) {
 		return nil
 	}
 	return t.Explain(proposal.ErrNeedsSwitch)
+}
+
+// checkNoOldSigner keeps the old form of denials alive while a signer knows no other. No node would take its revocations.
+func (t *Tracker) checkNoOldSigner(next *trust.Authority) error {
+	for _, id := range next.ActiveIDs() {
+		if word, heard := t.said[next.Signers[id].SealingKey]; heard && word.Rules < trust.RulesTickets {
+			return fmt.Errorf("%w: signer %s runs %v, and could no longer revoke; upgrade it or remove it first", trust.ErrBadAuthority, next.Signers[id].Name, word.Release)
+		}
+	}
+	return nil
 }
 
 // Explain adds the servers that are still old to a refusal for want of the switch. It returns any other error as it is.

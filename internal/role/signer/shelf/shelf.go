@@ -25,7 +25,8 @@ const (
 	MaxCharged         = 256
 	maxChargedMachines = 100_000
 	// The log does not name proposals. So a signer keeps the latest that were settled, and a command can be repeated with their IDs.
-	keptConcluded = 64
+	// Above the first number it keeps only as many as two signers may have open.
+	keptConcluded, mostConcluded = 64, 2 * MaxCharged
 )
 
 // ErrNoProposal reports an ID that names no proposal held here.
@@ -172,7 +173,12 @@ func (s *Shelf) Conclude(h *Held) {
 		kept.order = s.concluded[n-1].order + 1
 	}
 	var batch kv.Batch
-	if len(s.concluded) >= keptConcluded {
+	machines := kept.countMachines()
+	for _, other := range s.concluded {
+		machines += other.countMachines()
+	}
+	for len(s.concluded) >= mostConcluded || len(s.concluded) >= keptConcluded && machines > 2*maxChargedMachines {
+		machines -= s.concluded[0].countMachines()
 		batch.Delete(s.concluded[0].concludedRow())
 		s.concluded = slices.Delete(s.concluded, 0, 1)
 	}
