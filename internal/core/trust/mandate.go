@@ -267,12 +267,17 @@ func (k *Cancel) Code(c *codec.Coder) { k.Mandate.Code(c) }
 
 // Cancelled reports whether a signer has taken back its approval of a proposal.
 func (g *Registry) Cancelled(signer SignerID, mandate Hash) bool {
+	return g.CancelledAt(signer, mandate) > 0
+}
+
+// CancelledAt returns the height at which it did, or 0.
+func (g *Registry) CancelledAt(signer SignerID, mandate Hash) uint64 {
 	for ; g != nil; g = g.under {
-		if g.cancels[approver{signer, mandate}] {
-			return true
+		if height, found := g.cancels[approver{signer, mandate}]; found {
+			return height
 		}
 	}
-	return false
+	return 0
 }
 
 // ActsAtOnce reports whether an approved update shuts machines out, or recovers the log, before it is sealed. The authority is that of its approvers.

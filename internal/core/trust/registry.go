@@ -18,7 +18,8 @@ type Registry struct {
 	closed   map[Closure]uint64
 	adopted  map[adopter]uint64
 	discards map[approver][]Hash
-	cancels  map[approver]bool
+	// cancels has the height of each.
+	cancels map[approver]uint64
 	// reinstated has the height of each identity's latest reinstatement, and reinstatements counts them all.
 	reinstated     map[PublicKey]uint64
 	reinstatements uint64
@@ -50,7 +51,7 @@ type approver struct {
 func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
 		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
-		g.cancels, g.reinstated, g.freed = map[approver]bool{}, map[PublicKey]uint64{}, map[roster.NameHash]roster.Tags{}
+		g.cancels, g.reinstated, g.freed = map[approver]uint64{}, map[PublicKey]uint64{}, map[roster.NameHash]roster.Tags{}
 		g.permits, g.charged = map[PublicKey]permitUse{}, map[chargedDay]uint32{}
 	}
 	g.addUse(l)
@@ -69,7 +70,7 @@ func (g *Registry) Add(l *Logged) {
 		pair := adopter{l.Signer, record.Issuer}
 		g.adopted[pair] = max(g.adopted[pair], record.Through)
 	case *Cancel:
-		g.cancels[approver{l.Signer, record.Mandate}] = true
+		g.cancels[approver{l.Signer, record.Mandate}] = l.Height
 	case *Reinstated:
 		g.reinstated[record.Identity] = max(g.reinstated[record.Identity], l.Height)
 		g.reinstatements++
