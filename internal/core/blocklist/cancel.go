@@ -17,30 +17,53 @@ type cancels struct {
 	// logged is a server's registry, which has them all. It may return nil.
 	logged func() *trust.Registry
 	// seen are those in the blocks that the node has been given since it started. A machine knows no others.
-	seen map[trust.SignerID][]trust.Hash
+	seen map[trust.SignerID][]cancel
+}
+
+type cancel struct {
+	mandate trust.Hash
+	height  uint64
 }
 
 // Consult has the list look cancellations up in a server's registry.
 func (l *List) Consult(logged func() *trust.Registry) { l.cancels.logged = logged }
 
-// NoteCancels takes the blocks that lead to the next head, before Advance does.
-func (l *List) NoteCancels(applied []trust.Applied) {
-	for i := range applied {
-		for j := range applied[i].Entries {
-			u := &applied[i].Entries[j].Update
-			if cancel, is := u.Record.(*trust.Cancel); is {
-				if l.cancels.seen == nil {
-					l.cancels.seen = map[trust.SignerID][]trust.Hash{}
-				}
-				seen := append(l.cancels.seen[u.Signer], cancel.Mandate)
-				l.cancels.seen[u.Signer] = seen[max(0, len(seen)-maxCancels):]
+// NoteCancels takes the entries of a sealed block, and reports whether they have any that are news. The next Advance acts on them.
+func (l *List) NoteCancels(height uint64, entries []trust.Entry) (news bool) {
+	for i := range entries {
+		u := &entries[i].Update
+		if record, is := u.Record.(*trust.Cancel); is && l.cancels.height(u.Signer, record.Mandate) == 0 {
+			if news = true; l.cancels.seen == nil {
+				l.cancels.seen = map[trust.SignerID][]cancel{}
 			}
+			seen := append(slices.Clip(l.cancels.seen[u.Signer]), cancel{record.Mandate, height})
+			l.cancels.seen[u.Signer] = seen[max(0, len(seen)-maxCancels):]
 		}
 	}
+	return news
 }
 
-func (c *cancels) has(id trust.SignerID, mandate trust.Hash) bool {
-	return slices.Contains(c.seen[id], mandate) || c.logged != nil && c.logged().Cancelled(id, mandate)
+// height returns that of a signer's cancellation, or 0.
+func (c *cancels) height(id trust.SignerID, mandate trust.Hash) uint64 {
+	if at := slices.IndexFunc(c.seen[id], func(seen cancel) bool { return seen.mandate == mandate }); at >= 0 {
+		return c.seen[id][at].height
+	} else if c.logged != nil {
+		return c.logged().CancelledAt(id, mandate)
+	}
+	return 0
+}
+
+func (c *cancels) has(id trust.SignerID, mandate trust.Hash) bool { return c.height(id, mandate) > 0 }
+
+// CancelHeights returns those of the blocks that take back approvals of a denial.
+func (l *List) CancelHeights(d trust.Denial) (heights []uint64) {
+	if u := l.cancellable(d); u != nil {
+		for _, approval := range u.Approvals {
+			heights = append(heights, l.cancels.height(approval.Signer, u.Warrant.Hash()))
+		}
+	}
+	slices.Sort(heights)
+	return slices.DeleteFunc(slices.Compact(heights), func(height uint64) bool { return height == 0 })
 }
 
 // updateOf returns what seals an order or a removal, and nil for any other denial.
@@ -70,15 +93,28 @@ func (l *List) CalledOff(d trust.Denial) bool {
 	return u != nil && u.LacksApprovals(l.whole.Authority(), l.cancels.has)
 }
 
+// Concerns reports whether an update takes back an approval of a denial that the list keeps.
+func (l *List) Concerns(by *trust.Update) bool {
+	return slices.ContainsFunc(l.entries, func(e *entry) bool { return l.cancelledBy(e, by) != nil })
+}
+
+// cancelledBy returns the update of a denial, if another update takes back one of its approvals.
+func (l *List) cancelledBy(e *entry, by *trust.Update) *trust.Update {
+	if record, is := by.Record.(*trust.Cancel); is {
+		if u := l.cancellable(e.denial); u != nil && slices.Contains(Signers(e.denial), by.Signer) && u.Warrant.Hash() == record.Mandate {
+			return u
+		}
+	}
+	return nil
+}
+
 // Endangered returns the IDs of the denials in force that shut machines out, and from which an update would take an approval.
 func (l *List) Endangered(by *trust.Update) (ids []trust.Hash) {
-	cancel, is := by.Record.(*trust.Cancel)
-	if !is {
+	if by.Kind != trust.KindCancel {
 		return nil
 	}
 	for _, e := range l.entries {
-		u := l.cancellable(e.denial)
-		if u != nil && e.inForce() && u.ActsAtOnce(l.whole.Authority()) && slices.Contains(Signers(e.denial), by.Signer) && u.Warrant.Hash() == cancel.Mandate {
+		if u := l.cancelledBy(e, by); u != nil && e.inForce() && u.ActsAtOnce(l.whole.Authority()) {
 			ids = append(ids, e.id)
 		}
 	}

@@ -80,6 +80,9 @@ func (l *List) Dismissed() *List {
 
 // Suspects lists the current signers that an overtaken removal takes for stolen.
 func (l *List) Suspects() (ids []trust.SignerID) {
+	if !l.whole.Authority().HasTickets() {
+		return nil // a leader of 0.9.1 could not learn what voters refuse
+	}
 	for _, r := range l.removals {
 		for _, id := range l.whole.Authority().ActiveIDs() {
 			if r.ousts(l, l.whole, id) != nil && r.fate(l) == Stale && !slices.Contains(ids, id) {

@@ -52,6 +52,8 @@ type LazyStore interface {
 type Feed interface {
 	// ShowSummary sends a peer this node's sync summary.
 	ShowSummary(*neighbour.Peer)
+	// Review has the denials judged again at the present head.
+	Review()
 	// Hurry fetches a link's head without waiting for the tree.
 	Hurry(node.Link)
 	// Announce returns what is flooded in place of a denial whose frame is too large for that, or nil. Nodes fetch such a denial.
@@ -82,6 +84,8 @@ type Board struct {
 
 	// unsettled is what the latest heads ask of the store.
 	unsettled blocklist.Change
+	// cancelling are the latest blocks that took an approval back, each with those up to the next seal.
+	cancelling [][]trust.SealedBlock
 	// parked are the peers that have sent denials from above the head.
 	parked []*neighbour.Peer
 
@@ -113,6 +117,8 @@ type link struct {
 	// passed counts the new denials that it has been sent while the link was not a standing one.
 	passed int
 	doubts doubts
+	// provesAgainAt is when it may next be sent a wire.CalledOff.
+	provesAgainAt time.Duration
 	// owed are the denials that it gets at the next repair.
 	owed []trust.Denial
 	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
@@ -145,6 +151,8 @@ func (b *Board) Handle(p *neighbour.Peer, message wire.Message) {
 		b.onInventory(p, m)
 	case *wire.NoDatagrams:
 		b.onNoDatagrams(p)
+	case *wire.CalledOff:
+		b.onCalledOff(m.Blocks.Blocks)
 	case *wire.Even:
 		b.links.Of(p).isEven = true
 	}

@@ -33,6 +33,8 @@ func (b *Board) Take(from *neighbour.Peer, d trust.Denial) {
 	l.doubts.note(signer, err, !byOneSigner(d), now)
 	if errors.Is(err, blocklist.ErrAhead) {
 		b.park(from, d)
+	} else if errors.Is(err, trust.ErrDiscarded) {
+		b.proveCalledOff(from, d)
 	}
 }
 

@@ -78,7 +78,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	f.guess = next.Roster
 	haste := wave.HasteOf(f.denials, applied)
 	f.caughtUp(next)
-	f.board.List().NoteCancels(applied)
+	f.board.NoteCancels(applied)
 	f.board.Advance(f.denialsSight())
 	f.dropOvertaken()
 	f.GainOnShown()

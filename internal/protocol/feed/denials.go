@@ -20,7 +20,7 @@ func (st *station) registry() *trust.Registry {
 	return nil
 }
 
-// ReviewDenials follows the loading of a server's directory, which may show that some were called off.
+// ReviewDenials follows news of cancellations that came with no head, as when a server's directory is loaded.
 func (f *Feed) ReviewDenials() {
 	f.board.Advance(f.denialsSight())
 	f.board.Settle()
@@ -75,6 +75,7 @@ func (st *station) Admitted(link node.Link) {
 type forBoard struct{ feed *Feed }
 
 func (b forBoard) ShowSummary(p *neighbour.Peer) { b.feed.Compare(p.Link) }
+func (b forBoard) Review()                       { b.feed.ReviewDenials() }
 func (b forBoard) Hurry(link node.Link)          { b.feed.Hurry(link) }
 func (b forBoard) Arrived(d trust.Denial)        { b.feed.denialArrived(d) }
 func (b forBoard) Queued(link node.Link) bool    { return b.feed.Queued(link) }

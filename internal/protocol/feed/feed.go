@@ -233,7 +233,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onSharedChunk(f.hear(link), m)
 	case *wire.PullManifest:
 		f.servePages(f.hear(link), &pageRequest{0, m})
-	case *wire.Denial, *wire.Decree, *wire.OldDenial, *wire.OldDecree, *wire.AskHead, *wire.Inventory, *wire.Even, *wire.NoDatagrams:
+	case *wire.Denial, *wire.Decree, *wire.OldDenial, *wire.OldDecree, *wire.AskHead, *wire.Inventory, *wire.Even, *wire.NoDatagrams, *wire.CalledOff:
 		f.board.Handle(&f.hear(link).Peer, m)
 	case *wire.Saved:
 		f.onSaved(link)

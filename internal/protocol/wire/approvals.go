@@ -5,9 +5,22 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-const kindSuspects Kind = 231
+// Messages about approved denials that the log will not take.
+const (
+	kindSuspects Kind = 226 + iota
+	kindCalledOff
+)
 
-func init() { define[Suspects](1 << 10) }
+func init() {
+	define[Suspects](1 << 10)
+	define[CalledOff](MaxBody)
+}
+
+// CalledOff answers a denial whose approval was taken back. The first block has that cancellation, and the last has a seal.
+type CalledOff struct{ Blocks }
+
+// Kind implements Message.
+func (*CalledOff) Kind() Kind { return kindCalledOff }
 
 // Suspects tells a replica for which signers' updates the sender will not vote, because it enforces their overtaken removals.
 // It replaces the last on its link.
