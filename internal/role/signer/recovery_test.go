@@ -158,11 +158,11 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 		"a recovery": func(r *rack, _ []*trust.Credential, _ *kvtest.Memory) { r.approveRecovery() },
 		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kvtest.Memory) {
 			r.dropRevocations()
-			r.approveRecovery()
 			dropRevocations := r.world.Intercept
 			r.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 				return m.Kind() != new(wire.HealVote).Kind() && dropRevocations(from, to, m)
 			}
+			r.approveRecovery()
 			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
 			for _, k := range joined[1:] { // the leader seals the single signer's denial before anything else
 				r.send(trust.NewRestoration(r.head().Summary.Recovered(), k)).must()
