@@ -167,7 +167,7 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 		review.Does = append(review.Does, k.view().NotesOnAmends(r.Proposal)...)
 	}
 	if change := r.Proposal.Change(); change != nil && !r.Done {
-		review.Does = slices.Concat(review.Does, k.view().TagsInRemoval(change), k.view().LabelsInRemoval(change))
+		review.Does = append(review.Does, k.view().NotesOnRemoval(change)...)
 	}
 	return review
 }

@@ -198,7 +198,20 @@ func concernsMachines(kind trust.Kind) bool {
 
 const carriedOver = "carried over from a lost branch"
 
+// causeOfHeal says why a heal does something to a machine.
+func causeOfHeal(h *trust.Heal) string {
+	if h.HasSubject() {
+		return "carried out by a quorum of signers, to finish an approved revocation, suspension or removal"
+	}
+	return carriedOver
+}
+
 func describeHeal(h *trust.Heal) string {
+	if h.HasSubject() {
+		return fmt.Sprintf("restrictions of %d machines are %s", len(h.Ends), causeOfHeal(h))
+	} else if h.Final != nil && h.Final.Shared == h.Rival.Height && h.Items() == 0 {
+		return fmt.Sprintf("block %.16s at height %d is confirmed as this log's own, for a machine that had stopped there", h.Rival.Hash, h.Rival.Height)
+	}
 	text := fmt.Sprintf("restrictions of %d machines and the ends of %d tokens or permits are %s, whose head was %.16s at height %d", len(h.Ends), len(h.Tokens), carriedOver, h.Rival.Hash, h.Rival.Height)
 	if h.Final != nil {
 		text += "; that branch is superseded"
@@ -238,7 +251,7 @@ func (v View) machineEvents(height uint64, e *trust.Entry) (events []event, _ er
 		case trust.KindRotate, trust.KindLeave:
 			one.By = []string{k.Name}
 		case trust.KindHeal:
-			one.Detail = carriedOver
+			one.Detail = causeOfHeal(u.Heal)
 		case trust.KindEnd:
 			one.Detail = causes[u.Ending.Cause].why
 		case trust.KindReinstate:

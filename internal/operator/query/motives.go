@@ -76,6 +76,8 @@ func (s Scribe) deciders(u *trust.Update) (names []string, proposer string) {
 // Who says on whose word an update at a height did something to a machine.
 func (s Scribe) Who(act control.Act, u *trust.Update, height uint64) string {
 	switch names, proposer := s.deciders(u); {
+	case u.Kind == trust.KindHeal && u.Heal.HasSubject():
+		return fmt.Sprintf("it was %s at height %d, which was %s", act.Done(), height, causeOfHeal(u.Heal))
 	case u.Kind == trust.KindHeal:
 		return fmt.Sprintf("it was %s on a lost branch of the log, and that was carried over at height %d", act.Done(), height)
 	case u.Kind == trust.KindEnd:

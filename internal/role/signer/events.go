@@ -25,6 +25,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.outbox.Settle(sealed)
 	s.approver.Settle()
 	s.returns.Review()
+	s.sweeper.Advanced()
 	s.watch.Advanced(applied)
 	s.book.Advanced(applied)
 	s.bulletins.Advanced()

@@ -65,6 +65,7 @@ import (
 	"meshlock/internal/role/signer/rollout"
 	"meshlock/internal/role/signer/shelf"
 	"meshlock/internal/role/signer/startup"
+	"meshlock/internal/role/signer/theft"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
 )
@@ -129,6 +130,7 @@ type Signer struct {
 	reasons  *motive.Keeper
 	counter  motive.Counter
 	doubts   *doubt.List
+	sweeper  *theft.Sweeper
 	rollout  *rollout.Tracker
 }
 
@@ -225,6 +227,9 @@ func (s *Signer) startVoting() error {
 }
 
 func (s *Signer) startWatching() (err error) {
+	if s.sweeper, err = theft.Start(s.view, s.sealer.VoteFor); err != nil {
+		return err
+	}
 	s.watch, err = ends.Start(s.view, ends.Config{
 		Key: s.cfg.Sealing, Links: roll.Links{Head: s.ledger.Sight, Members: s.guard.Members, Upper: s.feed.Upper},
 		Clock: s.clock, Mail: s.mail, Outbox: s.outbox, Bulletins: s.bulletins.Book,

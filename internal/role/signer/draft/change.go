@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/theft"
 )
 
 // change adds a change of a head's authority, after what has to be sealed before it.
@@ -45,11 +46,15 @@ func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposa
 	if err := cmp.Or(current.CheckSuccessor(&change.Authority), dr.Rollout.CheckSwitch(&change.Authority)); err != nil {
 		return err
 	}
-	kept, err := dr.keep(change, keep)
+	left, _, err := theft.Foretell(dr.View.Ledger.Ledger, current, change)
+	if dr.View.Fatal(err) != nil {
+		return err
+	}
+	kept, err := dr.keep(change, keep, left)
 	if err != nil {
 		return err
 	}
-	if err := dr.precedeRemovals(p, head, change); err != nil {
+	if err := dr.precedeRemovals(p, head, change, left); err != nil {
 		return err
 	}
 	return p.Add(change, kept...)
@@ -70,7 +75,7 @@ func (dr *Drafter) whyNothing(edit *proposal.Edit, keep []trust.Target) error {
 }
 
 // keep has a change vouch again for some machines that it would cut off, and returns their credentials.
-func (dr *Drafter) keep(change *trust.Change, machines []trust.Target) (kept []trust.Credential, err error) {
+func (dr *Drafter) keep(change *trust.Change, machines []trust.Target, left []theft.Leftover) (kept []trust.Credential, err error) {
 	directory := dr.View.Ledger.Directory()
 	if len(machines) == 0 {
 		return nil, nil
@@ -78,6 +83,11 @@ func (dr *Drafter) keep(change *trust.Change, machines []trust.Target) (kept []t
 	machines = slices.DeleteFunc(machines, func(t trust.Target) bool { return !dr.View.StillIn(t) && directory.EverAdmitted(t.Identity) })
 	if change.Revouches, err = dr.Revouches(machines, &change.Authority); err != nil {
 		return nil, err
+	}
+	for _, l := range left { // its vouch is good, so this one only records that approvers keep it
+		if id, _ := dr.View.ID(); l.Reinstated && !l.StandsIn() && slices.Contains(machines, l.Target()) && !change.Keeps(l.Target()) {
+			change.Revouches = append(change.Revouches, trust.Revouch{Machine: l.Target(), Voucher: id, Vouch: dr.Key.Sign(l.VouchStatement(dr.View.Head().Network))})
+		}
 	}
 	if len(change.Revouches) > trust.MaxItems {
 		return nil, fmt.Errorf("a removal can keep %d machines, not %d: vouch for the others after it", trust.MaxItems, len(change.Revouches))

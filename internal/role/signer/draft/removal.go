@@ -7,8 +7,8 @@ import (
 
 	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/theft"
 )
 
 // handOver removes a signer from next, with this signer as its successor. For one
@@ -44,8 +44,8 @@ func (dr *Drafter) handOver(head *trust.State, next *trust.Authority, r *proposa
 }
 
 // precedeRemovals adds what must be sealed before a change removes some signers. The log takes no hold of a removed key,
-// so approvers repeat those that are open, unless the change releases them. And they suspend again what a thief has resumed, or still could.
-func (dr *Drafter) precedeRemovals(p *proposal.Proposal, head *trust.State, change *trust.Change) error {
+// so approvers repeat those that are open, unless the change releases them. And they shut out the machines that a thief has let in, or could still resume.
+func (dr *Drafter) precedeRemovals(p *proposal.Proposal, head *trust.State, change *trust.Change, left []theft.Leftover) error {
 	removed := head.Authority().NewHandOvers(&change.Authority)
 	if len(removed) == 0 || !head.Authority().HasTickets() {
 		return nil
@@ -63,29 +63,22 @@ func (dr *Drafter) precedeRemovals(p *proposal.Proposal, head *trust.State, chan
 			revoke = append(revoke, *k)
 		}
 	}
-	for _, id := range removed {
-		if handOver := change.Authority.HandOver(id); handOver.Stolen {
-			again, err := dr.atThiefsMercy(id, handOver.CutOff.Height)
-			if err != nil {
-				return err
-			}
-			suspend = append(suspend, again...)
+	for _, l := range left {
+		switch out := l.Resumed || l.Reinstated && !change.Keeps(l.Target()); {
+		case out && head.Settings().OldAgentsEnded:
+			suspend = append(suspend, *l.Credential)
+		case out:
+			revoke = append(revoke, *l.Credential)
+		}
+	}
+	for k := range dr.View.Ledger.Credentials() {
+		holder, single := dr.View.Head().Roster.Entry(k.Slot).Standing.Holder.Signer()
+		if id := trust.SignerID(holder); single && slices.Contains(removed, id) && change.Authority.HandOver(id).Stolen && dr.View.Head().Authority().Active(id) != nil {
+			suspend = append(suspend, *k)
 		}
 	}
 	if err := p.Revoke(revoke, trust.Motive{}); err != nil || len(suspend) == 0 {
 		return err
 	}
 	return p.Suspend(head, suspend, trust.Motive{})
-}
-
-// atThiefsMercy returns the machines that a stolen key could resume, and those that are in because it did so after its cut-off.
-func (dr *Drafter) atThiefsMercy(id trust.SignerID, cutOff uint64) (machines []trust.Credential, err error) {
-	head := dr.View.Head()
-	for k := range dr.View.Ledger.Credentials() {
-		if head.Roster.Entry(k.Slot).Standing.Holder == roster.HeldBy(uint16(id)) && head.Authority().Active(id) != nil {
-			machines = append(machines, *k)
-		}
-	}
-	resumed, err := dr.View.ResumedBy(id, cutOff)
-	return append(machines, resumed...), err
 }

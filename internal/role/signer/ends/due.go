@@ -16,8 +16,6 @@ import (
 type judge struct {
 	view     *view.View
 	register *register
-	// resumed has the standing of each machine that a stolen signer resumed while its removal was being approved.
-	resumed  map[uint32]history
 	recalled [trust.Causes]finding
 }
 
@@ -44,9 +42,9 @@ func (j *judge) due(cause trust.Cause) (slots []uint32, next time.Duration) {
 	case trust.CauseTime:
 		return j.overTime()
 	case trust.CauseIdle:
-		slots = append(j.register.withinRate(j.view.Head().Settings(), j.silent(0)), j.resumedByThieves()...)
+		slots = j.register.withinRate(j.view.Head().Settings(), j.silent(0))
 		slices.Sort(slots)
-		return slices.Compact(slots), longestSleep
+		return slots, longestSleep
 	default:
 		return j.silent(roster.Idleness), longestSleep
 	}
@@ -124,37 +122,4 @@ func (g *register) withinRate(settings *trust.Settings, slots []uint32) []uint32
 		room[m.depot]--
 		return room[m.depot] < g.expired[m.depot]
 	})
-}
-
-// noteThefts follows new blocks, and reports whether one removes a stolen signer. Any signer may resume an idle machine,
-// so the removal could not take those out of the thief's hands beforehand, as it does the thief's own suspensions.
-func (j *judge) noteThefts(applied []trust.Applied) (found bool) {
-	head := j.view.Head()
-	for i := range applied {
-		header := &applied[i].Header
-		if header.Epoch == head.Authority().Epoch || head.OpeningOf(header.Epoch+1).Header.Height != header.Height {
-			continue
-		}
-		for _, id := range head.OpeningOf(header.Epoch).Summary.Authority.NewHandOvers(head.Authority()) {
-			if handOver := head.Authority().HandOver(id); handOver.Stolen {
-				machines, _ := j.view.ResumedBy(id, handOver.CutOff.Height) // a failure ends the signer
-				for _, k := range machines {
-					j.resumed[k.Slot], found = j.register.machines[k.Slot].history, true
-				}
-			}
-		}
-	}
-	return found
-}
-
-func (j *judge) resumedByThieves() (slots []uint32) {
-	for slot, was := range j.resumed {
-		m := j.register.at(slot)
-		if m == nil || m.identity != was.identity || m.standing != was.standing || j.view.Head().Settings().IdleLimit(m.term) == 0 {
-			delete(j.resumed, slot)
-		} else {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
 }

@@ -63,7 +63,7 @@ func Start(v *view.View, cfg Config) (*Watch, error) {
 	w := &Watch{view: v, register: &register{env: v.Env, clock: cfg.Clock}}
 	w.rounds = rounds{view: v, register: w.register, bulletins: cfg.Bulletins, closed: w.wakeSoon}
 	w.rounds.caller = &caller{view: v, register: w.register, links: cfg.Links, key: cfg.Key}
-	w.ballots = ballots{view: v, mail: cfg.Mail, outbox: cfg.Outbox, key: cfg.Key, judge: judge{view: v, register: w.register, resumed: map[uint32]history{}}}
+	w.ballots = ballots{view: v, mail: cfg.Mail, outbox: cfg.Outbox, key: cfg.Key, judge: judge{view: v, register: w.register}}
 	if err := w.register.load(v.Disk, v.Head()); err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (w *Watch) Advanced(applied []trust.Applied) {
 	head := w.view.Head()
 	hasTerms, policy := w.register.follow(head), head.Settings().ExpireAfter
 	w.register.noteUpdates(applied, w.view.Ready())
-	if w.ballots.judge.noteThefts(applied) || hasTerms || policy != w.rounds.policy {
+	if hasTerms || policy != w.rounds.policy {
 		w.wakeSoon()
 	}
 }

@@ -132,7 +132,15 @@ func (v *View) Revoked(identity trust.PublicKey) (*trust.Credential, error) {
 	case v.Head().Authority().Honours(m.Credential) != nil, errors.Is(v.Denials().Refuses(m.Credential), trust.ErrSignerSuspended):
 		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, m.Name, identity)
 	}
-	return m.Credential, nil
+	// A reinstatement from before the removal has replaced the thief's vouch.
+	past, err := v.Ledger.PastOf(identity)
+	atEnd := v.Head().Back(m.End.Height)
+	if slices.ContainsFunc(past, func(p ledger.Past) bool {
+		return !p.StandsIn() && v.Head().Authority().CutsOff(p.Credential) && !atEnd.Authority().CutsOff(p.Credential)
+	}) {
+		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, m.Name, identity)
+	}
+	return m.Credential, v.Fatal(err)
 }
 
 var (
