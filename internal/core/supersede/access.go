@@ -25,7 +25,7 @@ func (d *departures) untags(live roster.Entry) roster.Tags {
 		return ""
 	}
 	settings := d.live.Settings()
-	if theirs.Depot != live.Depot && d.readsDepotOf(live.Binding.Tags) {
+	if d.movedAway(live, theirs) {
 		return live.Binding.Tags
 	}
 	kept := d.rival.Settings().TagNames(theirs.Binding.Tags)
@@ -34,11 +34,12 @@ func (d *departures) untags(live roster.Entry) roster.Tags {
 	})...)
 }
 
-func (d *departures) readsDepotOf(tags roster.Tags) bool {
+// movedAway reports whether a machine is in another depot on the rival, and the access rules go by its depot.
+func (d *departures) movedAway(live, theirs roster.Entry) bool {
 	if settings := d.live.Settings(); d.rules == nil {
 		d.rules, _ = rules.Decode(settings.Tags, settings.Access())
 	}
-	return d.rules.ReadsDepotOf(tags)
+	return theirs.Depot != live.Depot && d.rules.ReadsDepotOf(live.Binding.Tags)
 }
 
 // unrepeatedAccess names the rival's changes of the access rules and of granters that no later epoch of the live log has.

@@ -58,7 +58,11 @@ func TestAHealGivesNoMachineBackATagOrADepotThatTheRivalTook(t *testing.T) {
 			t.Error("a machine that jumps from the rival suspects nothing")
 		}
 		live.heal(t, lost.State)
-		for slot, want := range [][]string{{"a"}, {"b"}, nil, {"a", "b", "c"}, {"a", "b"}} {
+		regiven := []string{"b", "c"}
+		if recovers {
+			regiven = []string{"b"} // nothing says that the machine lacked c at the fork
+		}
+		for slot, want := range [][]string{{"a"}, regiven, nil, {"a", "b", "c"}, {"a", "b"}} {
 			if got := live.State.Settings().TagNames(live.State.Roster.Entry(uint32(slot)).Binding.Tags); !slices.Equal(got, want) {
 				t.Errorf("after a recovery: %t; machine %d has %q, not %q", recovers, slot, got, want)
 			}

@@ -2,11 +2,15 @@ package supersede
 
 import (
 	"slices"
+	"sync"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
 )
+
+// An identity is as much of one as a roster has.
+type identity = [8]byte
 
 // A departures tells which machines have gone on a rival branch. A roster has no list of those. But a vacant slot
 // keeps its last machine's binding until it is used again, and mesh addresses are given out in order.
@@ -14,8 +18,8 @@ type departures struct {
 	live, rival *trust.State
 	parting     Parting
 	// members has the rival's machines by identity, and gone the addresses of those that its vacant slots remember.
-	members map[[8]byte]uint32
-	gone    map[[8]byte]bool
+	members map[identity]uint32
+	gone    map[identity]bool
 	// held has each address that some machine is known to have, or to have had, on the rival.
 	held    map[roster.Host]bool
 	wrapped bool
@@ -24,17 +28,22 @@ type departures struct {
 }
 
 func departuresOf(live, rival *trust.State, parting Parting) *departures {
-	d := &departures{live, rival, parting, map[[8]byte]uint32{}, map[[8]byte]bool{}, map[roster.Host]bool{}, false, nil}
+	d := &departures{live, rival, parting, map[identity]uint32{}, map[identity]bool{}, map[roster.Host]bool{}, false, nil}
 	last := rival.Summary.LastHost()
-	d.wrapped = rival.Summary.Admissions > uint64(last)
+	// A reinstatement counts as an admission and takes no address, so only a count beyond all addresses shows that they have wrapped.
+	d.wrapped = rival.Summary.Admissions > uint64(roster.MaxHost) ||
+		slices.ContainsFunc(rival.Epochs, func(k trust.Checkpoint) bool { return k.Summary.LastHost() > last })
 	for slot := range rival.Roster.Slots() {
-		switch entry := rival.Roster.Entry(slot); {
+		entry := rival.Roster.Entry(slot)
+		switch {
 		case entry.Occupied():
-			d.members[entry.Binding.Identity], d.held[entry.HostIn(slot)] = slot, true
-			d.wrapped = d.wrapped || entry.HostIn(slot) > last
+			d.members[entry.Binding.Identity] = slot
 		case entry.Binding.Bound():
-			d.gone[entry.Binding.Identity], d.held[entry.Binding.Host] = true, true
+			d.gone[entry.Binding.Identity] = true
+		default:
+			continue
 		}
+		d.held[entry.HostIn(slot)], d.wrapped = true, d.wrapped || entry.HostIn(slot) > last
 	}
 	return d
 }
@@ -48,13 +57,13 @@ func (d *departures) ends(k *trust.Credential, reinstated bool) bool {
 	if target.Since() <= d.parting.Certain {
 		return true
 	}
-	identity, host := entry.Binding.Identity, entry.HostIn(k.Slot)
-	slot, member := d.members[identity]
+	id, host := entry.Binding.Identity, entry.HostIn(k.Slot)
+	slot, member := d.members[id]
 	readmitted := member && d.rival.Roster.Entry(slot).HostIn(slot) == host // a reinstatement keeps the address
 	switch mayPredate := d.mayPredate(k, host); {
 	case entry.Binding.Bound() && readmitted:
 		return mayPredate
-	case entry.Binding.Bound() && d.gone[identity]:
+	case entry.Binding.Bound() && d.gone[id]:
 		return mayPredate || d.parting.Fresh
 	default:
 		// The machine was never on a rival that has not given out its address, or has given it to another.
@@ -71,7 +80,8 @@ func (d *departures) suspends(live roster.Entry) (_ roster.Standing, stricter bo
 		return theirs, false // whoever may resume it here may there too
 	}
 	takenOver := ours.Holder == roster.Approvers && ours.After(theirs)
-	return theirs, member && theirs.Suspended() && (theirs.After(ours) || d.parting.Fresh && !takenOver)
+	counted := d.rival.Roster.Entry(slot).Occupant == live.Occupant && theirs.After(ours) // each admission counts from zero
+	return theirs, member && theirs.Suspended() && (counted || d.parting.Fresh && !takenOver)
 }
 
 // mayPredate reports whether an admission may be from before the branches parted.
@@ -99,25 +109,46 @@ func (d *departures) mayPredate(k *trust.Credential, host roster.Host) bool {
 	return host <= after.LastHost() && (!theirs.Occupied() || theirs.HostIn(k.Slot) > host)
 }
 
-// Ends returns, by slot, the live machines that the rival is stricter with. A log that still supports
-// agents of 0.9.1 can hold no suspension, so it revokes such a machine, which approvers can undo.
-func Ends(live, rival *trust.State, directory *trust.Directory, parting Parting) (ends []trust.HealEnd) {
-	d := departuresOf(live, rival, parting)
+// Ends returns, by slot, the live machines that the rival has been stricter with since the fork. Until the Log has read the Fork,
+// it leaves out those that the log may have let back in, and is not whole.
+// A log that still supports agents of 0.9.1 can hold no suspension, so it revokes such a machine, which approvers can undo.
+func Ends(log Log, rival *trust.State, parting Parting) (ends []trust.HealEnd, whole bool) {
+	live, d := log.Head, departuresOf(log.Head, rival, parting)
+	recall := sync.OnceValue(func() *past {
+		if fork := log.Fork(parting); fork != nil {
+			return pastOf(d, fork)
+		}
+		return nil
+	})
+	whole = true
 	for slot := range live.Roster.Depots() {
-		k, entry := directory.Slot(slot), live.Roster.Entry(slot)
+		k, entry := log.Directory.Slot(slot), live.Roster.Entry(slot)
+		revoked, tags := d.ends(k, log.Directory.Registry.WasReinstated(k.Identity)), d.untags(entry)
 		standing, suspended := d.suspends(entry)
-		if d.ends(k, directory.Registry.WasReinstated(k.Identity)) || suspended && !live.Settings().OldAgentsEnded {
+		// Below a recovery, signers differ in the blocks that they have.
+		disputed := parting.Likely >= live.Summary.Recovered() && (k.Target().Since() > parting.Likely && (revoked || suspended || tags != "") ||
+			suspended && entry.Standing.Times != 0 || tags != "" && entry.Binding.Amended > parting.Likely)
+		if disputed {
+			p := recall()
+			if p == nil {
+				whole = false
+				continue
+			}
+			revoked = revoked && (k.Target().Since() <= parting.AtMost || p.revoked(entry))
+			suspended, tags = suspended && p.suspended(entry), p.untagged(entry, tags)
+		}
+		if revoked || suspended && !live.Settings().OldAgentsEnded {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref()})
 			continue
 		}
 		if suspended {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Standing: standing})
 		}
-		if tags := d.untags(entry); tags != "" {
+		if tags != "" {
 			ends = append(ends, trust.HealEnd{Machine: k.Target().Ref(), Untag: tags})
 		}
 	}
-	return ends
+	return ends, whole
 }
 
 // Revives reports whether a head seems to have a machine that an earlier one had ended, suspended or taken a tag from. A machine, which has no

@@ -51,9 +51,11 @@ type Log struct {
 	Head      *trust.State
 	Directory *trust.Directory
 	Records   []*trust.Logged
+	// Fork is asked only about a parting at or above the latest recovery. It returns nil until the blocks have been read.
+	Fork func(Parting) *Fork
 }
 
-// NextHeal returns what the log must seal next for a rival, without votes. It is nil while that is for approvers to do.
+// NextHeal returns what the log must seal next for a rival, without votes. It is nil while that is for approvers to do, or waits for the Fork.
 // Signers whose heads are near each other get the same, since it reads no clock and nothing that is unsealed.
 func NextHeal(log Log, rival *trust.State, standing Standing) *trust.Heal {
 	live := &log.Head.Trail
@@ -66,10 +68,11 @@ func NextHeal(log Log, rival *trust.State, standing Standing) *trust.Heal {
 		heal.Final = final
 		return heal
 	}
-	ends, tokens := Ends(log.Head, rival, log.Directory, parting), sharedTokens(log, parting, rival.Header.Time)
+	ends, whole := Ends(log, rival, parting)
+	tokens := sharedTokens(log, parting, rival.Header.Time)
 	heal.Ends = ends[:min(len(ends), trust.MaxItems)]
 	heal.Tokens = tokens[:min(len(tokens), trust.MaxItems-len(heal.Ends))]
-	if heal.Items() == len(ends)+len(tokens) && len(Unrepeated(live, &rival.Trail)) == 0 {
+	if whole && heal.Items() == len(ends)+len(tokens) && len(Unrepeated(live, &rival.Trail)) == 0 {
 		final.NextAddress, final.NewEpoch = rival.Summary.Extension.NextAddress, live.Opened().Header.Height <= parting.AtMost
 		heal.Final = final
 	} else if heal.Items() == 0 {

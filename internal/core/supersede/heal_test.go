@@ -11,7 +11,7 @@ import (
 )
 
 func (b branch) next(rival *trust.State, standing Standing) *trust.Heal {
-	log := Log{Head: b.State, Directory: b.Directory}
+	log := Log{Head: b.State, Directory: b.Directory, Fork: b.fork}
 	_, applied, _ := b.Begin().Replay(b.Verifier, b.Blocks)
 	for _, block := range applied {
 		for _, effect := range block.Effects {

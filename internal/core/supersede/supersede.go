@@ -4,7 +4,7 @@
 // to a head that supersedes their own, so that head must keep all of those. A trust.Heal carries over the
 // revocations, suspensions, departures and lost tags. Releases and changes of authority are for approvers to repeat.
 //
-// The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
+// The package is pure, and goes by the two heads and the log's own state at the fork. Blocks of the rival are not needed.
 package supersede
 
 import (

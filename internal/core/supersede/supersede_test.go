@@ -28,7 +28,8 @@ func parted() (live, lost branch) {
 
 // ended returns the live machines that the next heal would revoke or suspend.
 func (b branch) ended(rival *trust.State) (targets []trust.Target) {
-	for _, end := range Ends(b.State, rival, b.Directory, PartingOf(&b.State.Trail, &rival.Trail, Unknown)) {
+	ends, _ := Ends(Log{Head: b.State, Directory: b.Directory, Fork: b.fork}, rival, PartingOf(&b.State.Trail, &rival.Trail, Unknown))
+	for _, end := range ends {
 		targets = append(targets, b.Directory.Slot(end.Machine.Slot).Target())
 	}
 	return targets

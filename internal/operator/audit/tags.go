@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/rules"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // TagsOf names the tags that the machine in a slot had at the chosen head.
@@ -29,10 +30,7 @@ func (p *pass) keepStateAt(start *trust.State, blocks []trust.SealedBlock) (err 
 	if p.passed || count <= 0 {
 		return nil
 	}
-	// A rehearsal ends with a seal, and reads none of its signatures. The next seal is of the same epoch.
-	upTo, later := slices.Clone(blocks[:count]), blocks[count-1:]
-	upTo[count-1].Seal = later[slices.IndexFunc(later, func(b trust.SealedBlock) bool { return !b.Seal.Empty() })].Seal
-	p.stateAt, _, err = start.Rehearse(upTo)
+	p.stateAt, err = ledger.RehearseFirst(start, blocks, count)
 	return err
 }
 

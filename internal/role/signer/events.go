@@ -89,5 +89,5 @@ func (s *Signer) reviewRivals() {
 	for _, rival := range s.feed.Rivals() {
 		s.doubts.NoteLostVouches(rival)
 	}
-	s.sealer.VoteToHeal()
+	s.healer.Vote()
 }

@@ -116,6 +116,7 @@ type Signer struct {
 	outbox *outbox.Outbox
 
 	sealer   *vote.Sealer
+	healer   *vote.Healer
 	startup  *startup.Check
 	health   *health.Monitor
 	courier  *restore.Courier
@@ -181,7 +182,7 @@ func (s *Signer) startServices() error {
 		Stamps: s.stamps, Bridge: s.bridge, Past: cfg.Past, Remember: cfg.Remember, Farewell: cfg.Farewell, Dials: cfg.Dials,
 		Backed: func() *trust.Update { return s.approver.Backed() }, CaughtUp: s.caughtUp, Enacted: s.followRecovery,
 	})
-	s.startup = s.sealer.Startup()
+	s.startup, s.healer = s.sealer.Startup(), vote.NewHealer(s.sealer)
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
