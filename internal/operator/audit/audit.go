@@ -336,18 +336,25 @@ func replay(state *trust.State, blocks []trust.SealedBlock) error {
 		}
 		for i := range applied {
 			for _, e := range applied[i].Effects {
-				if k := e.New; e.Kind == trust.KindReinstate && !v.Verify(next.Authority().Signers[k.Voucher].SigningKey, k.VouchStatement(next.Network), k.Vouch) {
-					return fmt.Errorf("block %d: the vouch for %q: %w", applied[i].Header.Height, k.Name, trust.ErrBadSignature)
-				}
-				if e.Kind != trust.KindAdmit && e.Kind != trust.KindRevouch && e.Kind != trust.KindRestore {
-					continue
-				}
-				if err := next.CheckSignatures(v, e.New); err != nil {
+				if err := checkVouch(v, next, e); err != nil {
 					return fmt.Errorf("block %d: the credential of %q: %w", applied[i].Header.Height, e.New.Name, err)
 				}
 			}
 		}
 		state, blocks = next, blocks[sealed+1:]
+	}
+	return nil
+}
+
+// checkVouch verifies a credential that an effect logs, if it does. A reinstated machine has no claim until it has made a new key.
+func checkVouch(v *trust.Verifier, head *trust.State, e trust.Effect) error {
+	switch k := e.New; {
+	case !slices.Contains([]trust.Kind{trust.KindAdmit, trust.KindReinstate, trust.KindRevouch, trust.KindRestore}, e.Kind):
+		return nil
+	case e.Kind == trust.KindAdmit || !k.AwaitsKey():
+		return head.CheckSignatures(v, k)
+	case int(k.Voucher) >= len(head.Authority().Signers) || !v.Verify(head.Authority().Signers[k.Voucher].SigningKey, k.VouchStatement(head.Network), k.Vouch):
+		return trust.ErrBadSignature
 	}
 	return nil
 }

@@ -80,10 +80,8 @@ func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
 		p.noteStanding(e, height, cause)
 		return
 	}
-	for i := 0; e.Kind == trust.KindReinstate && !p.passed && i < len(p.Endings); i++ {
-		if p.Endings[i].Machine.Identity == e.New.Identity { // its earlier keys still lead to it
-			p.Picked[e.New.Slot] = slices.Clip(p.Endings[i].Picked)
-		}
+	if e.Kind == trust.KindReinstate {
+		p.noteReturn(e.New)
 	}
 	if e.New != nil {
 		p.noteCredential(e.New)
@@ -93,6 +91,23 @@ func (p *pass) noteEffect(e trust.Effect, height uint64, cause *trust.Entry) {
 	if e.Old != nil {
 		delete(p.earlier, e.Old.Slot)
 	}
+}
+
+// noteReturn lets the earlier keys of a machine that is in again lead to it, if the Point asks about that machine.
+func (p *pass) noteReturn(k *trust.Credential) {
+	for _, e := range slices.Backward(p.Endings) {
+		if !p.passed && sameIdentity(e.Machine, k) {
+			if p.Picked[k.Slot] = slices.Clip(e.Picked); !k.HasName(e.Machine.Name) { // lost blocks have renamed it
+				p.rename(k)
+			}
+			return
+		}
+	}
+}
+
+// sameIdentity goes by as much of an identity as a stand-in has.
+func sameIdentity(a, b *trust.Credential) bool {
+	return a.Identity == b.Identity || (a.StandsIn() || b.StandsIn()) && [8]byte(a.Identity[:]) == [8]byte(b.Identity[:])
 }
 
 func (p *pass) noteStanding(e trust.Effect, height uint64, cause *trust.Entry) {

@@ -120,6 +120,9 @@ func (p *pass) beginAgain(at *trust.State) {
 	}
 	p.earlier, p.directory = earlier, trust.RecoveredDirectory(at, nil)
 	for k := range p.directory.Credentials() {
+		if p.Picked[k.Slot] == nil {
+			p.noteReturn(k)
+		}
 		p.noteCredential(k)
 	}
 }

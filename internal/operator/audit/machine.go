@@ -36,7 +36,7 @@ func (r *Result) Find(text string) (in *trust.Credential, gone []Ending, _ error
 		in = r.Credentials[i]
 	}
 	for _, e := range r.Endings {
-		if e.Machine.Identity == meaning.Machine.Identity || query.ReadText(spelling).Fit(e.Picked...).PassesOn() {
+		if e.Machine.Identity == meaning.Machine.Identity || in != nil && sameIdentity(e.Machine, in) || query.ReadText(spelling).Fit(e.Picked...).PassesOn() {
 			gone = append(gone, e)
 		}
 	}
@@ -51,7 +51,7 @@ func (r *Result) resolve(text query.Text) control.Resolution {
 		}
 	}
 	for _, e := range slices.Backward(r.Endings) {
-		if slices.ContainsFunc(candidates, func(c query.Candidate) bool { return c.Identity == e.Machine.Identity }) {
+		if slices.ContainsFunc(candidates, func(c query.Candidate) bool { return sameIdentity(c.Credential, e.Machine) }) {
 			continue // it was reinstated
 		}
 		m := ledger.Machine{Credential: e.Machine, End: &ledger.End{Height: e.Height}}

@@ -42,16 +42,34 @@ func (p *pass) noteAmend(e trust.Effect) {
 		return
 	}
 	earlier := p.Picked[slot]
-	delete(p.Picked, slot)
-	for _, k := range earlier {
-		p.noteCredential(called(k, e.New.Name))
-	}
+	p.rename(e.New)
 	if p.noteCredential(e.New); earlier != nil || p.Picked[slot] != nil {
 		p.Interruptions++
 	}
 	if e.Old != e.New {
 		delete(p.earlier, slot)
 	}
+}
+
+// rename keeps those picks of a machine, in any of its admissions, that still fit under its new name.
+func (p *pass) rename(now *trust.Credential) {
+	renamed := func(picked []*trust.Credential) (still []*trust.Credential) {
+		for _, k := range picked {
+			if k = called(k, now.Name); p.point.Machine(k) {
+				still = append(still, k)
+			}
+		}
+		return still
+	}
+	if p.Picked[now.Slot] = renamed(p.Picked[now.Slot]); p.Picked[now.Slot] == nil {
+		delete(p.Picked, now.Slot)
+	}
+	for i := range p.Endings {
+		if e := &p.Endings[i]; sameIdentity(e.Machine, now) {
+			e.Picked = renamed(e.Picked)
+		}
+	}
+	p.Endings = slices.DeleteFunc(p.Endings, func(e Ending) bool { return e.Picked == nil })
 }
 
 func (p *pass) checkRename(m *trust.Amend) error {

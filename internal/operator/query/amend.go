@@ -26,7 +26,7 @@ func (v View) PlanAmend(plan amend.Plan, newDepots []string) Answer[control.Amen
 			m := &plan.Amends[i]
 			before := control.Labels{Name: k.Name, Depot: k.Depot, Tags: set.TagNames(v.tagsOf(k.Slot))}
 			after := control.Labels{Name: cmp.Or(m.Name, k.Name), Depot: cmp.Or(m.Depot, k.Depot), Tags: set.TagNames(m.Tags)}
-			if err := checkDepot(after.Depot); err != nil {
+			if err := checkDepot(m.Depot); m.Depot != "" && err != nil {
 				return answer, control.Errorf(control.Invalid, "%v", err)
 			}
 			answer.Changes = append(answer.Changes, control.Change{Identity: k.Identity, Before: before, After: after})
@@ -37,7 +37,7 @@ func (v View) PlanAmend(plan amend.Plan, newDepots []string) Answer[control.Amen
 			}
 		}
 		if set.Mode != rules.Open {
-			answer.Access = rules.Preview(set, set, f.members)
+			answer.Access = f.preview(set, set)
 		}
 		return answer, nil
 	}

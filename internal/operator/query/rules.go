@@ -85,6 +85,24 @@ func (v View) outlook() func() outlook {
 	}
 }
 
+// preview says who gains and loses access. A stand-in has only the hash of its depot, so it first takes the name that has that hash.
+func (f outlook) preview(current, next *rules.Set) []string {
+	depots := slices.Concat(current.Depots(), next.Depots())
+	for _, m := range f.members {
+		depots = append(depots, m.Before.Depot, m.After.Depot)
+	}
+	slices.Sort(depots)
+	named := map[string]string{}
+	for _, depot := range slices.Compact(depots) {
+		named[trust.UnknownDepot(trust.DepotOf(depot))] = depot
+	}
+	for i := range f.members {
+		m := &f.members[i]
+		m.Before.Depot, m.After.Depot = cmp.Or(named[m.Before.Depot], m.Before.Depot), cmp.Or(named[m.After.Depot], m.After.Depot)
+	}
+	return rules.Preview(current, next, f.members)
+}
+
 // depotCheck returns what refuses a depot that has no machine, that no rule names, and that the operator has not called new.
 func (f outlook) depotCheck(current *rules.Set, fresh []string) func(depot string) error {
 	known := map[string]bool{}
@@ -177,7 +195,7 @@ func (v View) CompileRules(q control.RulesFile) (Answer[control.CompiledRules], 
 		compiled = control.SummaryOf(next)
 		compiled.Edit = &proposal.Access{Replaces: current.Version(), Tags: next.Tags, Rules: next.Encode()}
 		if compiled.Does = rules.Describe(current, next, v.head.Authority()); len(compiled.Does) > 0 {
-			compiled.Access = rules.Preview(current, next, f.members)
+			compiled.Access = f.preview(current, next)
 		}
 		return compiled, nil
 	}, nil
@@ -224,7 +242,7 @@ func (v View) AccessPreview(p *proposal.Proposal) Answer[[]string] {
 			next = rulesOf(change.Settings)
 		}
 		v.amend(f, p.Amends())
-		lines := rules.Preview(current, next, f.members)
+		lines := f.preview(current, next)
 		if err := f.checkTests(next); err != nil {
 			lines = append(lines, fmt.Sprintf("A TEST FAILS for the tags that machines have: %v. What a test denies is refused anyway.", err))
 		}

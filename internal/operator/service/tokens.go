@@ -66,10 +66,13 @@ func (s Service) OwnedBy(ctx context.Context, owner string, q control.Query) (co
 	for _, token := range tokens {
 		q.Tokens = append(q.Tokens, token.ID)
 	}
-	if len(s.Depots) > 0 && control.Is(err, control.NotFound) { // or the caller would learn of other depots' owners
-		q.Tokens, err = []trust.PublicKey{{}}, nil
+	if q.ByOwner = true; control.Is(err, control.NotFound) {
+		// Lost blocks may have had its tokens. And a caller that keeps to some depots must not learn of other depots' owners.
+		q.Tokens = []trust.PublicKey{{}}
+		if list, failure := s.List(ctx, q); failure != nil || len(list.Unsure) > 0 || len(s.Depots) > 0 {
+			err = failure
+		}
 	}
-	q.ByOwner = true
 	return q, err
 }
 

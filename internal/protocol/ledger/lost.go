@@ -40,6 +40,19 @@ func (l *Ledger) standingIn(identity trust.PublicKey) Machine {
 	return Machine{}
 }
 
+// LastKnown returns the last real credential that the ledger has had for a machine that has gone.
+// It is nil if there is none, or if lost blocks have renamed or moved the machine.
+func (l *Ledger) LastKnown(m Machine) (*trust.Credential, error) {
+	if !m.StandsIn() {
+		return m.Credential, nil
+	}
+	k := new(trust.Credential)
+	if found, err := l.get(lastKnownRows.key(m.Identity[:]...), k); !found || err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
 // FormerMachine returns a machine that has gone. Its Credential is nil if there is none. Any goroutine may call it.
 func (l *Ledger) FormerMachine(identity trust.PublicKey) (m Machine, _ error) {
 	if _, err := l.get(formerRows.key(identity[:]...), &m); err != nil {

@@ -136,7 +136,7 @@ func (l *Ledger) former(head *trust.State, withPast bool, matches func(Machine) 
 		}
 		return nil
 	})
-	if len(former) > 0 && !withPast && len(l.Gaps()) > 0 { // a row may have outlived a reinstatement in lost blocks
+	if len(former) > 0 && !withPast && (len(l.Gaps()) > 0 || head.Summary.Recovered() > 0) { // a stand-in's row outlives a reinstatement, and so may one from before a gap
 		in := identitiesIn(head)
 		former = slices.DeleteFunc(former, func(m Machine) bool { return in[[8]byte(m.Identity[:])] })
 	}

@@ -57,6 +57,7 @@ const (
 	gapRows        table = 'g' // by its last height: a Gap
 	landingRows    table = 's' // by the same: a snapshot of the state there
 	earlierRows    table = 'o' // by slot: the credential last known of a machine that has a stand-in
+	lastKnownRows  table = 'O' // by the identity of a stand-in that has gone: the credential last known of its machine
 	stoodInRows    table = 'i' // by identity: that of the stand-in with which that machine went, or of what took that stand-in's place
 )
 

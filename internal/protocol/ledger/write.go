@@ -72,7 +72,7 @@ func (r reader) nameStandIn(k *trust.Credential) (named, before *trust.Credentia
 
 // putPast keeps what an effect takes out of the directory.
 func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, stored reader) {
-	if e.Old.StandsIn() {
+	if bare := e.Old; bare.StandsIn() {
 		var before *trust.Credential
 		if e.Old, before = stored.nameStandIn(e.Old); before != nil {
 			if e.New == nil || e.New.NodeKey != before.NodeKey {
@@ -80,6 +80,9 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 			}
 			if e.New == nil {
 				w.put(stoodInRows.key(before.Identity[:]...), &e.Old.Identity)
+			}
+			if e.New == nil && before.Name != bare.Name && before.Depot != bare.Depot {
+				w.put(lastKnownRows.key(e.Old.Identity[:]...), before)
 			}
 		}
 		if w.batch.Delete(earlierRows.at(uint64(e.Old.Slot))); e.New != nil {

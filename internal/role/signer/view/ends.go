@@ -119,28 +119,35 @@ func (v *View) CutOffAt(height uint64) (trust.Head, error) {
 
 // Revoked returns the last credential of a machine that could be reinstated, or why it could not.
 func (v *View) Revoked(identity trust.PublicKey) (*trust.Credential, error) {
-	m, err := v.Ledger.Machine(identity)
+	m, err := v.Ledger.Identified(identity)
 	switch {
 	case v.Fatal(err) != nil:
 		return nil, err
-	case m.Credential == nil || m.StandsIn():
+	case m.Credential == nil:
 		return nil, fmt.Errorf("machine %s: %w", identity, trust.ErrNoSuchMachine)
 	case m.End == nil:
 		return nil, fmt.Errorf("%w: its log has no revocation of %q yet", retry.ErrBehind, m.Name)
 	case m.End.Kind == trust.KindLeave:
 		return nil, fmt.Errorf("%w: %q has left, and must join again", ErrNotRevoked, m.Name)
-	case v.Head().Authority().Honours(m.Credential) != nil, errors.Is(v.Denials().Refuses(m.Credential), trust.ErrSignerSuspended):
-		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, m.Name, identity)
+	case m.End.Kind == ledger.EndLost:
+		return nil, fmt.Errorf("%w: lost blocks hide whether %q was revoked or left, and which tags it had then, so it must join again", ErrNotRevoked, m.Name)
+	}
+	k, knownErr := v.Ledger.LastKnown(m)
+	if err := v.Fatal(knownErr); err != nil {
+		return nil, err
+	} else if k == nil {
+		return nil, fmt.Errorf("%w: lost blocks had the credential of %q, so it must join again; reinstate any others without it", ErrNotRevoked, m.Name)
 	}
 	// A reinstatement from before the removal has replaced the thief's vouch.
-	past, err := v.Ledger.PastOf(identity)
-	atEnd := v.Head().Back(m.End.Height)
-	if slices.ContainsFunc(past, func(p ledger.Past) bool {
-		return !p.StandsIn() && v.Head().Authority().CutsOff(p.Credential) && !atEnd.Authority().CutsOff(p.Credential)
-	}) {
-		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, m.Name, identity)
+	past, err := v.Ledger.PastOf(k.Identity)
+	now, atEnd := v.Head().Authority(), v.Head().Back(m.End.Height)
+	hidden := func(p ledger.Past) bool {
+		return !p.StandsIn() && now.CutsOff(p.Credential) && !atEnd.Authority().CutsOff(p.Credential)
 	}
-	return m.Credential, v.Fatal(err)
+	if now.Honours(k) != nil || errors.Is(v.Denials().Refuses(k), trust.ErrSignerSuspended) || slices.ContainsFunc(past, hidden) {
+		return nil, fmt.Errorf("%w: %q (identity %s) may be the thief's", ErrThiefsVouch, k.Name, k.Identity)
+	}
+	return k, v.Fatal(err)
 }
 
 var (
@@ -152,7 +159,7 @@ var (
 
 // TagsAtEnd returns the tags with which a Revoked machine went.
 func (v *View) TagsAtEnd(k *trust.Credential) trust.Tagging {
-	m, err := v.Ledger.Machine(k.Identity)
+	m, err := v.Ledger.Identified(k.Identity)
 	if v.Fatal(err) != nil || m.End == nil {
 		return trust.Tagging{}
 	}
