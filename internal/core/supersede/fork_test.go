@@ -33,6 +33,22 @@ type life struct {
 	acts []string
 }
 
+func newLife(recovered bool, history []string) *life {
+	l := &life{branch: branch{Network: trusttest.New(1, 4)}}
+	l.BeginRun("founding")
+	l.setRules(shopRules)
+	l.machines = []*trusttest.Machine{l.NewMachine("oslo")}
+	l.Commit(l.AdmitTagged(0, l.Tags("a", "b"), l.machines...))
+	if k := l.Credential(l.machines[0]); recovered {
+		l.Commit(l.Recover())
+		l.Commit(trust.Update{Kind: trust.KindRestore, Credential: k, Recovered: l.State.Height()})
+	}
+	l.do(history...)
+	l.Commit()
+	l.acts = nil
+	return l
+}
+
 // A condition is what restricts a machine.
 type condition struct{ revoked, suspended, untagged bool }
 
@@ -90,20 +106,8 @@ func TestAHealCarriesEachActOfTheRivalOnceAndNothingElse(t *testing.T) {
 			}
 			return acts
 		}
-		live, lost, history := new(life), new(life), draw(3)
-		for _, l := range []*life{live, lost} {
-			l.Network = trusttest.New(1, 4)
-			l.BeginRun("founding")
-			l.setRules(shopRules)
-			l.machines = []*trusttest.Machine{l.NewMachine("oslo")}
-			if l.Commit(l.AdmitTagged(0, l.Tags("a", "b"), l.machines...)); seed%4 == 0 {
-				l.Commit(l.Recover())
-				l.Commit(trust.Update{Kind: trust.KindRestore, Credential: l.firstCredential(), Recovered: l.State.Height()})
-			}
-			l.do(history...)
-			l.Commit()
-			l.acts = nil
-		}
+		history := draw(3)
+		live, lost := newLife(seed%4 == 0, history), newLife(seed%4 == 0, history)
 		atFork := lost.condition()
 		live.BeginRun("restored")
 		live.NewMachine("rome") // the branches now draw different keys
@@ -135,13 +139,6 @@ func TestAHealCarriesEachActOfTheRivalOnceAndNothingElse(t *testing.T) {
 			live.acts = append(live.acts, "heal")
 		}
 	}
-}
-
-// firstCredential returns that of the first machine to be admitted.
-func (b branch) firstCredential() *trust.Credential {
-	_, applied, _ := b.Begin().Rehearse(b.Blocks)
-	at := slices.IndexFunc(applied, func(a trust.Applied) bool { return len(a.Effects) > 0 && a.Effects[0].Kind == trust.KindAdmit })
-	return applied[at].Effects[0].New
 }
 
 func TestRevocationsDoNotWaitForTheFork(t *testing.T) {
