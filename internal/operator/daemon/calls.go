@@ -96,6 +96,7 @@ var classes = []struct {
 	{trust.ErrOldAgents, control.Refused, "upgrade the agents that `meshlock fleet` counts as old, and approve `meshlock policy set --end-old-agents`; until then, `revoke` shuts a machine out, and `reinstate` lets a revoked one back in"},
 	{trust.ErrNameTaken, control.Refused, "revoke the machine that has it, or pass another --name to a machine that joins"},
 	{trust.ErrUnknownTag, control.Invalid, "`meshlock rules tags` lists the tags"},
+	{signer.ErrKeepInstead, control.Refused, "repeat the removal here with the same cut-off and `--keep IDENTITY`, which makes a proposal"},
 	{trust.ErrTagNotGranted, control.Refused, "`meshlock rules tags` says which signers may; if none may, let the machine join without the tag, and propose it with `meshlock tag`"},
 	{trust.ErrNameHadTags, control.Refused, "then, on a signer: meshlock rename OTHER-NAME NAME --tag TAGS"},
 	{trust.ErrTokenNeedsDepot, control.Refused, "make the token with --depot"},

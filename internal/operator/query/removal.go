@@ -55,6 +55,9 @@ func (v View) tagsInRemoval(change *trust.Change) (lines []string) {
 		if lost := binding.Tags.Without(change.Authority.HonouredTags(binding)); lost != "" {
 			k := v.Ledger.InSlot(slot)
 			lines = append(lines, fmt.Sprintf("Take the tags %q off %q of depot %q, which got them after the cut-off.", settings.TagNames(lost), k.Name, k.Depot))
+			if change.Keeps(k.Target()) {
+				lines = append(lines, fmt.Sprintf("INTERRUPT the traffic that those tags allow %q, although it is kept. Give them again afterwards, with `meshlock tag`.", k.Name))
+			}
 		}
 	}
 	for _, r := range change.Revouches {

@@ -68,11 +68,15 @@ func (v View) keptBy(change *trust.Entry) (events []event) {
 	return events
 }
 
-// movedBy returns an event for each machine whose vouch a change at some height ended, or made to count again.
+// movedBy returns an event for each machine whose vouch a change at some height ended or made to count again, or from which it took tags.
 func (v View) movedBy(change *trust.Update, before *trust.Authority, height uint64, turn Turn) (events []event, _ error) {
 	after := &change.Change.Authority
 	if len(before.NewHandOvers(after)) == 0 {
 		return nil, nil
+	}
+	untagged, err := v.Ledger.Untagged(height)
+	if err != nil {
+		return nil, err
 	}
 	members, err := v.membersAt(height, turn)
 	for _, k := range members {
@@ -80,6 +84,10 @@ func (v View) movedBy(change *trust.Update, before *trust.Authority, height uint
 			events = append(events, v.changeEvent(kindCutOff, change, k))
 		} else if was && !is {
 			events = append(events, v.changeEvent(kindReinstate, change, k))
+		} else if _, found := slices.BinarySearch(untagged, k.Slot); found {
+			e := v.changeEvent(trust.KindAmend.String(), change, k)
+			e.Detail = k.Name + " loses the tags that a stolen signer gave it"
+			events = append(events, e)
 		}
 	}
 	return events, err

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -134,6 +136,16 @@ func (l *Ledger) Suspension(slot uint32, head uint64) (_ *trust.Entry, height ui
 		}
 	}
 	return nil, 0, damaged("block %d does not suspend slot %d", height, slot)
+}
+
+// Untagged returns, in rising order, the slots from which a stolen signer's removal at a height took tags. Any goroutine may call it.
+func (l *Ledger) Untagged(height uint64) (slots []uint32, err error) {
+	_, err = l.get(untaggedRows.at(height), slotList(&slots))
+	return slots, err
+}
+
+func slotList(slots *[]uint32) codec.Func {
+	return func(c *codec.Coder) { codec.ListOf(c, slots, roster.MaxSlots, codec.Uint) }
 }
 
 // Suspended counts the machines that are suspended at the head.

@@ -41,6 +41,7 @@ const (
 	keptOutRows   table = 'O' // by the start of an identity: the height of the latest request to keep that machine out
 	suspendedRows table = 'z' // by slot and height: the height of a suspension, or 0 for a resumption
 	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
+	untaggedRows  table = 'T' // by height: the slots from which a stolen signer's removal took tags
 	pastRows      table = 'F' // by identity and the height of its end: a Machine that has since been reinstated
 
 	denialRows     table = 'D' // by ID: a denial

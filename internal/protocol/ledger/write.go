@@ -26,6 +26,9 @@ func (w *writer) putBlock(block *trust.Applied, stored reader) {
 			}
 		}
 	}
+	if len(effects) > 0 && effects[0].Kind == trust.KindBind { // the one effect of no item
+		w.put(untaggedRows.at(height), slotList(&effects[0].Bound))
+	}
 	for _, e := range block.Effects {
 		switch e.Kind {
 		case trust.KindNote:

@@ -132,6 +132,9 @@ func (s *Signer) EarlierCutOff(signer string) (height uint64, ok bool) {
 	return earlier.Binding, err == nil && earlier.Binding != shelf.NoCutOff
 }
 
+// ErrKeepInstead refuses a new vouch that would give a machine tags which this signer may not.
+var ErrKeepInstead = fmt.Errorf("%w, so approvers must let it back", trust.ErrTagNotGranted)
+
 // Revouch vouches again for machines that are cut off. It passes over those
 // that are not, so it is safe to repeat.
 func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error)) {
@@ -150,7 +153,9 @@ func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error
 		}
 		outbox.EnqueueAll(s.outbox, items, build, func(receipt ledger.Receipt, err error) {
 			for i, outcome := range receipt.Outcomes {
-				if outcome.Refusal != 0 && outcome.Refusal != trust.ErrVouchStillGood {
+				if outcome.Refusal == trust.ErrTagNotGranted {
+					err = errors.Join(err, fmt.Errorf("machine %s: %w", items[i].Machine.Identity, ErrKeepInstead))
+				} else if outcome.Refusal != 0 && outcome.Refusal != trust.ErrVouchStillGood {
 					err = errors.Join(err, fmt.Errorf("machine %s: %w", items[i].Machine.Identity, outcome.Refusal))
 				}
 			}

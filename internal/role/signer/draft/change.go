@@ -40,7 +40,7 @@ func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposa
 	if change.RemovesStolen(current) {
 		change.Authority.FitPolicy() // it cannot wait for a change of policy to be sealed
 	}
-	if proposal.ChangesNothing(current, change) {
+	if proposal.ChangesNothing(current, change) && !slices.ContainsFunc(keep, dr.needsApprovers) {
 		return dr.whyNothing(edit, keep)
 	}
 	if err := cmp.Or(current.CheckSuccessor(&change.Authority), dr.Rollout.CheckSwitch(&change.Authority)); err != nil {
@@ -58,6 +58,13 @@ func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposa
 		return err
 	}
 	return p.Add(change, kept...)
+}
+
+// needsApprovers reports whether a machine is cut off, and has tags that keep this signer from letting it back alone.
+func (dr *Drafter) needsApprovers(machine trust.Target) bool {
+	id, _ := dr.View.ID()
+	head := dr.View.Head()
+	return dr.View.IsCutOff(machine) && head.Settings().Ungranted(id, head.Roster.Entry(machine.Slot).Binding.Tags) != ""
 }
 
 // whyNothing is for an edit that the log has already.
