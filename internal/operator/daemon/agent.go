@@ -218,7 +218,7 @@ func reportAgent(m *machine, status *control.Status) {
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Network, status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Denials, own.Stale, own.ClockSkew
-	if state := m.agent.Stored(); state != nil {
+	if state := m.agent.Reported(); state != nil {
 		reportHead(status, state)
 	}
 	if head := m.agent.Head(); head != nil && (status.Authority == nil || status.Authority.Epoch < head.Authority().Epoch) {

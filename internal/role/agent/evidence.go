@@ -80,8 +80,8 @@ func (a *Agent) headMoved(head *trust.Sight) {
 	}
 }
 
-// reported returns the head by which a restart would judge, or nil if none is durable.
-func (a *Agent) reported() *trust.Sight {
+// Reported returns the head by which a restart would judge, or nil if none is durable.
+func (a *Agent) Reported() *trust.Sight {
 	stored := a.Stored()
 	if stored != nil && a.storedAhead != nil && a.storedAhead.Height() > stored.Height() {
 		return a.storedAhead

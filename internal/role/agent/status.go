@@ -142,7 +142,7 @@ func (a *Agent) Status() Status {
 	for p := range a.peers.All() {
 		s.Peers = append(s.Peers, p.Peer)
 	}
-	if stored := a.reported(); stored != nil {
+	if stored := a.Reported(); stored != nil {
 		s.Head, s.Epoch, s.Machines = stored.Head(), a.chain.Proved().Authority().Epoch, stored.Summary.Machines
 	}
 	if a.feed != nil {
