@@ -6,7 +6,7 @@
 
 **Cause:** An end in lost blocks was taken for a revocation, with the tags from before the gap.
 
-**Fix:** `reinstate` refuses such a machine, and says why.
+**Fix:** `reinstate` refuses such a machine, and says why. `--since` names the machines that it leaves out for that reason.
 
 **Cost:** A machine that was revoked in lost blocks must join again.
 

@@ -70,7 +70,7 @@ func (s Service) listPicked(ctx context.Context, p *Picking) (identities []strin
 	if err != nil {
 		return nil, err
 	}
-	var cutOff []control.Machine
+	var cutOff, lost []control.Machine
 	for _, depot := range depots {
 		q.Depot = depot
 		list, err := s.List(ctx, q)
@@ -86,10 +86,14 @@ func (s Service) listPicked(ctx context.Context, p *Picking) (identities []strin
 		case len(list.Machines) == 0 && depot != "" && owner == "":
 			return nil, control.Errorf(control.NotFound, "no machine has ever joined depot %q", depot).WithHint("`meshlock list` shows the depots")
 		}
-		for _, m := range slices.DeleteFunc(list.Machines, func(m control.Machine) bool { return !concerns(p.Act, &m, p.Since) }) {
-			if m.CutOff {
+		for _, m := range list.Machines {
+			switch {
+			case p.Act == control.Reinstate && m.State == control.StateRevoked && m.Revoked == nil:
+				lost = append(lost, m)
+			case !concerns(p.Act, &m, p.Since):
+			case m.CutOff:
 				cutOff = append(cutOff, m)
-			} else {
+			default:
 				identities = append(identities, m.Identity.String())
 			}
 		}
@@ -97,6 +101,10 @@ func (s Service) listPicked(ctx context.Context, p *Picking) (identities []strin
 	if len(cutOff) > 0 {
 		s.note("This leaves out %s that a stolen signer vouched for after its cut-off:", terminal.Count(len(cutOff), "machine"))
 		ListSome(s.note, cutOff)
+	}
+	if len(lost) > 0 {
+		s.note("This leaves out %s that went in lost blocks, and can only join again:", terminal.Count(len(lost), "machine"))
+		ListSome(s.note, lost)
 	}
 	return identities, nil
 }
