@@ -8,7 +8,51 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// This file finds the earlier holders of a name that the log alone does not show.
+// This file finds the revoked machines that had a name or mesh address before its present holder.
+
+// predecessors returns a pass over the former machines, for searches that have each found one current machine.
+// It is needed only for a name or address that the ledger knows to have had a revoked or a renamed holder.
+func (v View) predecessors(searches []*search) (finish func() error) {
+	named, byHost, renamed := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}, map[trust.PublicKey][]*search{}
+	for _, s := range searches {
+		if s.host != 0 && v.Ledger.MayHaveRevokedHost(s.host) {
+			byHost[s.host] = append(byHost[s.host], s)
+		}
+		if !s.has(byName) {
+			continue
+		}
+		if name := trust.NameHashOf(s.text); v.Ledger.MayHaveRevokedName(name) {
+			named[name] = append(named[name], s)
+		}
+		for _, r := range s.renamed {
+			renamed[r.Identity] = append(renamed[r.Identity], s)
+		}
+	}
+	if len(named)+len(byHost)+len(renamed) == 0 {
+		return func() error { return nil }
+	}
+	concerned := func(m ledger.Machine) []*search {
+		found := slices.Concat(named[m.NameHash()], byHost[m.Host()], renamed[m.Identity])
+		return slices.DeleteFunc(found, func(s *search) bool { return s.candidates[0].Identity == m.Identity }) // it was reinstated
+	}
+	find := v.Ledger.Search(ledger.Filter{Former: true, Past: true, OnlyFormer: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
+	return func() error {
+		revoked, err := find()
+		for _, m := range slices.Backward(revoked) { // the latest to go comes last
+			if m.End.Kind == trust.KindLeave {
+				if meant, err := v.Ledger.Requested(m, v.records); err != nil {
+					return err
+				} else if !meant {
+					continue
+				}
+			}
+			for _, s := range concerned(m) {
+				s.predecessor = &m
+			}
+		}
+		return err
+	}
+}
 
 // lostPredecessors returns a pass for names whose holders joined after the start of a gap. A machine that went
 // in that gap and left no record may have had the name first.

@@ -17,6 +17,8 @@ import (
 type search struct {
 	Text
 	candidates []Candidate
+	// renamed are the machines that gave up the name for another.
+	renamed []ledger.Renaming
 	// predecessor is the last revoked machine that had the name or mesh address before the machine that was found.
 	predecessor *ledger.Machine
 	// lostPredecessor is set if such a machine may have gone in lost blocks, and left no name.
@@ -39,6 +41,16 @@ func (s *search) add(fit Fit, machines ...ledger.Machine) {
 // has reports whether a candidate fits in one of some ways.
 func (s *search) has(fit Fit) bool {
 	return slices.ContainsFunc(s.candidates, func(c Candidate) bool { return c.Fit&fit != 0 })
+}
+
+// forgetEarlierHolders keeps a name whose last holder was renamed from standing for a machine that had it before.
+func (s *search) forgetEarlierHolders() {
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		if c.End != nil && slices.ContainsFunc(s.renamed, func(r ledger.Renaming) bool { return r.Height >= c.End.Height && r.Identity != c.Identity }) {
+			c.Fit &^= byName
+		}
+	}
 }
 
 // Resolve finds the machine that each text names: by name, mesh address, or
@@ -89,10 +101,15 @@ func (v View) resolve(q control.LookUp, describe func(ledger.Machine) control.Ma
 func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost uint64, describe func(ledger.Machine) control.Machine) []control.Resolution {
 	resolutions := make([]control.Resolution, len(searches))
 	for i, s := range searches {
+		s.forgetEarlierHolders()
 		found := Choose(s.candidates)
 		switch len(found) {
 		case 0:
 			resolutions[i] = s.Refusal(found)
+			if len(s.renamed) > 0 {
+				last := slices.MaxFunc(s.renamed, func(a, b ledger.Renaming) int { return cmp.Compare(a.Height, b.Height) })
+				resolutions[i].Problem += fmt.Sprintf("; its last holder, identity %s, has been renamed", last.Identity)
+			}
 			if v.Furthest != v.head {
 				resolutions[i].Problem += "; one that joined in the lost blocks is known only by its mesh address"
 			}
@@ -145,7 +162,8 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 	if s.host != 0 {
 		s.add(byAddress, v.atHost(s.host))
 	}
-	return len(s.candidates) > 0 && s.digits == "", nil
+	s.renamed, err = v.Ledger.RenamedFrom(trust.NameHashOf(s.text))
+	return len(s.candidates) > 0 && s.digits == "", err
 }
 
 // atHost returns the machine that has a mesh address. It gives a stand-in for one that joined in lost blocks.
@@ -182,43 +200,6 @@ func (v View) scan(searches []*search) (finish func() error) {
 		for _, m := range found {
 			for _, s := range w.mayFit(m) {
 				s.add(s.Fit(m.Credential, cmp.Or(earlierOf(w.earlier, m), m.Credential)), m)
-			}
-		}
-		return err
-	}
-}
-
-// predecessors returns a pass over the former machines, for searches that have each found one current machine.
-// It is needed only for a name or address that the ledger knows to have had a revoked holder.
-func (v View) predecessors(searches []*search) (finish func() error) {
-	named, byHost := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}
-	for _, s := range searches {
-		if s.host != 0 && v.Ledger.MayHaveRevokedHost(s.host) {
-			byHost[s.host] = append(byHost[s.host], s)
-		}
-		if name := trust.NameHashOf(s.text); s.has(byName) && v.Ledger.MayHaveRevokedName(name) {
-			named[name] = append(named[name], s)
-		}
-	}
-	if len(named)+len(byHost) == 0 {
-		return func() error { return nil }
-	}
-	concerned := func(m ledger.Machine) []*search {
-		return slices.Concat(named[m.NameHash()], byHost[m.Host()])
-	}
-	find := v.Ledger.Search(ledger.Filter{Former: true, OnlyFormer: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
-	return func() error {
-		revoked, err := find()
-		for _, m := range slices.Backward(revoked) { // the latest to go comes last
-			if m.End.Kind == trust.KindLeave {
-				if meant, err := v.Ledger.Requested(m, v.records); err != nil {
-					return err
-				} else if !meant {
-					continue
-				}
-			}
-			for _, s := range concerned(m) {
-				s.predecessor = &m
 			}
 		}
 		return err

@@ -24,10 +24,11 @@ const (
 	deniedRow  table = 'N' // how many denial rows there are, or missing for none
 	forkRow    table = 'x' // the evidence of a fork, if one was seen
 	countRow   table = 'm' // how many token rows there are, which the head does not say
-	vacatedRow table = 'v' // the height up to which the next two tables are complete
+	vacatedRow table = 'U' // the height up to which the next three tables are complete; 'v' said that of two
 
 	vacatedNameRows table = 'V' // by folded name: a machine that had it was revoked
 	vacatedHostRows table = 'A' // by mesh address: the same
+	renamedRows     table = 'a' // by folded name and identity: the height at which that machine took another name
 
 	recordCountRow table = 'R' // how many record rows there are, or missing for none
 	recordRows     table = 'r' // by number: a record, with its place in the log

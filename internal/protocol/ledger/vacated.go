@@ -39,6 +39,15 @@ func (l *Ledger) completeVacated(w *writer, height uint64) error {
 		}
 		for _, m := range former {
 			w.putVacated(m.Credential, m.End.Kind)
+			w.putFirstName(m.Credential, l.reader)
+		}
+		for k := range l.Credentials() {
+			w.putFirstName(k, l.reader)
+		}
+		for _, m := range w.ended {
+			if m != nil {
+				w.putFirstName(m.Credential, l.reader)
+			}
 		}
 	}
 	l.vacatedTo = height

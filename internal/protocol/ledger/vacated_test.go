@@ -38,3 +38,27 @@ func TestARevokedNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
 	commit(n.Admit(0, n.NewMachine("hq")))
 	check("after the next block", true)
 }
+
+func TestAFirstNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
+	n, db := trusttest.New(1, 4), kvtest.NewMemory()
+	l := trusttest.Must(Open(db, n.Genesis, n.Verifier))
+	commit := func(u trust.Update) {
+		applied := n.Commit(u)
+		trusttest.Must(0, l.Append(n.State, []trust.Applied{applied}))
+	}
+	commit(n.Set(func(s *trust.Settings) { s.Binds, s.OldAgentsEnded = true, true }))
+	m := n.NewMachine("hq")
+	commit(n.Admit(0, m))
+	name := trust.NameHashOf(m.Application.Name)
+	commit(n.Amendment(n.Relabel(m, "shop", "")))
+	want := Renaming{m.Application.Identity, n.State.Height()}
+	var older kv.Batch
+	older.Delete(vacatedRow.key())
+	older.Delete(renamedRow(name, want.Identity))
+	trusttest.Must(0, db.Write(&older))
+	l = trusttest.Must(Open(db, n.Genesis, n.Verifier))
+	commit(n.Admit(0, n.NewMachine("hq")))
+	if got := trusttest.Must(l.RenamedFrom(name)); len(got) != 1 || got[0] != want {
+		t.Errorf("got %v", got)
+	}
+}

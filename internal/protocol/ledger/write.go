@@ -56,6 +56,8 @@ func (w *writer) putEffect(e trust.Effect, cause *trust.Update, outcome trust.Ou
 		w.put(suspendedRows.ofSlot(e.Old.Slot, height), number(new(uint64)))
 	case e.Kind == trust.KindReinstate:
 		w.putReturn(e.New.Identity, height, stored)
+	case e.Kind == trust.KindAmend && e.Old.NameHash() != e.New.NameHash():
+		w.put(renamedRow(e.Old.NameHash(), e.Old.Identity), number(&height))
 	case e.Old != nil && e.Kind != trust.KindRevouch && e.Kind != trust.KindAmend:
 		w.putPast(e, cause, height, stored)
 	}
