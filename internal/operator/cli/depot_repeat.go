@@ -53,7 +53,7 @@ func splitAtClosure(machines []control.Machine, depot string, closed uint64) (ea
 	for _, m := range machines {
 		switch {
 		case !admit.SameDepot(m.Depot, depot):
-		case m.Admitted > closed || m.Target().StandsIn(): // the height of a stand-in's admission is lost
+		case cameAfter(m, closed) || m.Target().StandsIn(): // the height of a stand-in's admission is lost
 			later++
 		default:
 			earlier = append(earlier, m.Identity.String())
@@ -61,6 +61,9 @@ func splitAtClosure(machines []control.Machine, depot string, closed uint64) (ea
 	}
 	return earlier, later
 }
+
+// cameAfter reports whether a machine may have come to its depot above a height. Its record does not tell a move from a rename.
+func cameAfter(m control.Machine, height uint64) bool { return max(m.Admitted, m.Relabelled) > height }
 
 func countLive(tokens []control.Token, depot string) (live int) {
 	for _, t := range tokens {

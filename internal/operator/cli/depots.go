@@ -121,9 +121,13 @@ func (a *app) revokePresent(client *control.Client, closed *depotClosure, motive
 	if err != nil {
 		return err
 	}
+	shown := map[trust.Target]bool{}
+	for _, m := range closed.Machines {
+		shown[m.Target()] = true
+	}
 	closed.Machines = []control.Machine{}
 	for _, m := range machines {
-		if m.Admitted <= closed.Closure.Height {
+		if shown[m.Target()] || !cameAfter(m, closed.Closure.Height) {
 			closed.Machines = append(closed.Machines, m)
 		} else {
 			closed.Later = append(closed.Later, m)

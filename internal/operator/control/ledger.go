@@ -108,6 +108,8 @@ type Machine struct {
 	Admitted   uint64          `json:"admitted"`
 	Voucher    string          `json:"voucher"`
 	Vouched    uint64          `json:"vouched"`
+	// Relabelled is the height of its latest rename or move, or 0. Only lists have it.
+	Relabelled uint64 `json:"-"`
 	// Tags are those that it has, or had when it went.
 	Tags []string `json:"tags,omitempty"`
 	// Term is likewise.
@@ -146,8 +148,9 @@ func (list *Machines) Code(c *codec.Coder) {
 		(*list)[i].code(c)
 	}
 	// What later releases added comes last, and only if it is needed, so a command and a daemon of different releases can share a list.
+	isRelabelled := func(m Machine) bool { return m.Relabelled > 0 }
 	hasMore := func(m Machine) bool {
-		return m.Suspended != nil || m.Suspending || m.CutOff || len(m.Tags) > 0 || m.Term != Term{} || m.Revoked != nil && m.Revoked.Cause != ""
+		return isRelabelled(m) || m.Suspended != nil || m.Suspending || m.CutOff || len(m.Tags) > 0 || m.Term != Term{} || m.Revoked != nil && m.Revoked.Cause != ""
 	}
 	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, func(m Machine) bool { return m.Revoked != nil || hasMore(m) }) {
 		return
@@ -167,6 +170,12 @@ func (list *Machines) Code(c *codec.Coder) {
 		if revoked := (*list)[i].Revoked; revoked != nil {
 			codeTexts(c, &revoked.Cause)
 		}
+	}
+	if c.AtEnd() || !c.Decoding() && !slices.ContainsFunc(*list, isRelabelled) {
+		return
+	}
+	for i := range *list {
+		codec.Uint(c, &(*list)[i].Relabelled)
 	}
 }
 

@@ -116,7 +116,7 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 	out := control.Machine{
 		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: k.MeshAddress(), Address: k.Address,
 		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
-		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
+		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched, Relabelled: k.Relabelled,
 	}
 	if k.StandsIn() {
 		out.State, out.Voucher, out.Reason = control.StateUnknown, "", "it is in the roster, but its credential has not turned up since blocks were lost"
