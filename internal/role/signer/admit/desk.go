@@ -86,6 +86,9 @@ func (d *Desk) bearsOut(k *trust.Credential, application *trust.Application, tag
 	if err := d.cfg.head().Authority().Honours(k); err != nil {
 		return fmt.Errorf("%w; `meshlock sign --again %s` lets it back in", err, k.Identity)
 	}
+	if d.cfg.head().Roster.Entry(k.Slot).Standing.Suspended() {
+		return fmt.Errorf("%w; `meshlock resume %s` lets it back in", trust.ErrSuspended, k.Identity)
+	}
 	return d.cfg.Signer.Denies(k)
 }
 

@@ -46,9 +46,11 @@ func (a *Approver) MayVouch() error {
 }
 
 // Suspects reports whether an open proposal, or a denial in force, takes a signer's key for stolen.
+// One signer's word counts only against the first that it named, so that a stolen key cannot stop everybody's tokens.
 func (a *Approver) Suspects(id trust.SignerID) bool {
 	return a.view.Denials().Stolen(id) || slices.ContainsFunc(a.shelf.Listed(), func(h *shelf.Held) bool {
-		return slices.Contains(h.Removed(), id) && h.Change().Authority.HandOver(id).Stolen
+		return slices.Contains(h.Removed(), id) && h.Change().Authority.HandOver(id).Stolen &&
+			(len(h.Approvals) > 1 || a.namesFirst(a.shelf.Listed(), h.Approvals[0].Signer, id))
 	})
 }
 

@@ -5,6 +5,7 @@
 package draft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -112,7 +113,9 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 		if later := dr.View.Furthest(); later.Authority().Epoch > at.Authority().Epoch && d.removesOnlyStolen() {
 			at, p = later, proposal.New(&later.Trail) // machines take approvals of their newest epoch only
 		}
-		err = dr.change(p, at, &d.Edit, confirmed)
+		if err = dr.change(p, at, &d.Edit, confirmed); errors.Is(err, ErrNothingToDo) {
+			err = cmp.Or(dr.checkNotUndone(&d.Edit), err)
+		}
 	}
 	if err != nil {
 		return nil, dr.Rollout.Explain(err)
