@@ -77,7 +77,7 @@ func newAgentDaemon(o Options) *agentDaemon {
 	saved, _ := o.Dir.Config() // if it is unreadable, any that can be read later is newer
 	d := &agentDaemon{supervisor: &supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, settings: o.Config, saved: saved,
 		bindings: &bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, writing: &writeLock{dir: o.Dir}}
-	d.mayWrite, d.start = d.writing.take, d.startMachine
+	d.mayWrite, d.start, d.beside, d.beforeStop = d.writing.take, d.startMachine, d.rejoiner(), d.part
 	return d
 }
 

@@ -62,7 +62,9 @@ type supervisor[T any] struct {
 	height func(role T) uint64
 	// close, if set, is how the role ends itself when it is to stop.
 	close func(*life[T])
-	// beside, if set, starts a server that reaches the role through the control routes.
+	// beforeStop, if set, precedes a stop that a command asks for.
+	beforeStop func(context.Context)
+	// beside, if set, starts what runs beside the role, such as a server that reaches it through the control routes.
 	beside func(local *control.Client) (stop func())
 	// mayWrite is set for a role whose process may start while a write of the last hangs. It reports whether that one has gone.
 	mayWrite func() bool
@@ -120,6 +122,9 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	routes(server)
 	control.Handle(server, control.StatusRoute, s.status)
 	control.Handle(server, control.StopRoute, func(context.Context, control.None) (control.None, error) {
+		if s.beforeStop != nil {
+			s.beforeStop(ctx)
+		}
 		time.AfterFunc(50*time.Millisecond, stop) // lets the reply out
 		return control.None{}, nil
 	})

@@ -41,25 +41,35 @@ func describeSighting(s ends.Sighting) control.Sighting {
 const partingPatience = 5 * time.Second
 
 // afterParting returns a context that ends once ctx has, and an ephemeral machine has had time to leave.
-// Commands that restart the agent stop it in another way, so those leave the machine in.
 func (d *agentDaemon) afterParting(ctx context.Context) (context.Context, context.CancelFunc) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	unwatch := context.AfterFunc(ctx, func() {
-		defer stop()
-		if !d.ephemeral.Load() {
-			return
-		}
-		patient, cancel := context.WithTimeout(running, partingPatience)
-		defer cancel()
-		if _, err := d.leave(patient, control.None{}); err != nil {
-			d.Log.Warn("this ephemeral machine could not leave, so the signers will end it", "error", err)
-		} else {
-			d.Log.Info("this ephemeral machine has left")
-		}
+		d.part(running)
+		stop()
 	})
 	return running, func() {
 		unwatch()
 		stop()
+	}
+}
+
+// part has an ephemeral machine leave as its agent stops, unless a person has shut it out.
+func (d *agentDaemon) part(ctx context.Context) {
+	if !d.ephemeral.Load() {
+		return
+	}
+	patient, cancel := context.WithTimeout(ctx, partingPatience)
+	defer cancel()
+	shutOut, err := awaitEnrolled(patient, d, func(m *machine, done func(bool, error)) { done(m.agent.ShutOut(), nil) })
+	if shutOut {
+		return
+	} else if err == nil {
+		_, err = d.leave(patient, control.None{})
+	}
+	if err != nil {
+		d.Log.Warn("this ephemeral machine could not leave, so the signers will end it", "error", err)
+	} else {
+		d.Log.Info("this ephemeral machine has left")
 	}
 }
 

@@ -17,7 +17,7 @@ var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kin
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{
-		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.Pulse{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}},
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.Pulse{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskWhyOut{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}},
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
@@ -28,7 +28,7 @@ var audiences = func() (table [256]audience) {
 			// Only a reader is told the name by which this is asked for.
 			&wire.DenialPiece{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
-			&wire.JoinReply{}, &wire.Reinstated{}, &wire.BulletinKept{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
+			&wire.JoinReply{}, &wire.Reinstated{}, &wire.WhyOut{}, &wire.BulletinKept{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{}, &wire.Declined{},
 			// Datagrams, which their makers have sealed.
 			&wire.Carried{},
 		},

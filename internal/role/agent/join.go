@@ -210,15 +210,15 @@ func (j *joining) admitted() bool {
 	if !a.gateView().Proves(offered.Slot) {
 		return false
 	}
-	// A machine that is cut off or suspended is in the roster all the same, and needs its credential to leave or to be vouched for again.
+	// A machine that is cut off, suspended or reinstated is in the roster all the same, and needs its credential to leave or to return.
 	err := a.head.Gate(a.verifier, offered)
-	suspended := errors.Is(err, trust.ErrSuspended) && a.head.Shows(offered)
-	if err != nil && !suspended && !errors.Is(err, trust.ErrVouchCutOff) {
+	held := (errors.Is(err, trust.ErrSuspended) || errors.Is(err, trust.ErrAwaitsKey)) && a.head.Shows(offered)
+	if err != nil && !held && !errors.Is(err, trust.ErrVouchCutOff) {
 		return false
 	}
 	a.show(offered)
 	a.noteSuspension()
-	if a.keys.holds(offered) == nil {
+	if a.keys.holds(offered) == nil && !offered.AwaitsKey() {
 		a.rotation.displaced(offered)
 	}
 	// A page is enough to be admitted by, so its roster may yet have to come from the parent that it has.

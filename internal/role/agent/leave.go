@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/wire"
 )
 
 type leaving struct {
@@ -13,6 +14,9 @@ type leaving struct {
 	// saved is set once the replicas hold the departure, or an earlier end of the machine.
 	saved   bool
 	waiters []func(error)
+	// why is what a replica has said of the machine's end, and asking the question under way.
+	why    *wire.WhyOut
+	asking *client.Call
 }
 
 // Leave retires the machine. Done gets nil once a durable head shows it gone, and
@@ -39,14 +43,21 @@ func (a *Agent) Leave(done func(error)) {
 	if l.waiters = append(l.waiters, done); l.call != nil {
 		return
 	}
-	update := trust.NewLeave(a.keys.network, a.identity, a.self.credential.Target())
+	l.submit(a.self.credential)
+}
+
+// submit ends one admission of the machine.
+func (l *leaving) submit(admission *trust.Credential) {
+	a := l.agent
+	update := trust.NewLeave(a.keys.network, a.identity, admission.Target())
 	gone := func() bool { return a.self.gone || a.keys.departed }
 	l.call = a.client.SubmitUnlessProved(&update, gone, func(receipt client.Receipt, err error) {
 		l.call = nil
-		l.saved = l.saved || err == nil || gone() && errors.Is(err, trust.ErrNoSuchMachine)
-		switch {
+		switch l.saved = l.saved || err == nil; {
 		case a.offerIfAsked(err):
 			a.env.After(resubmitDelay, func() { a.Leave(func(error) {}) })
+		case !l.saved && gone() && errors.Is(err, trust.ErrNoSuchMachine):
+			l.endAnyReturn(admission)
 		case !l.saved:
 			l.tell(err)
 		case a.keys.departed:
@@ -54,6 +65,33 @@ func (a *Agent) Leave(done func(error)) {
 		case !gone():
 			a.await.receipt(receipt)
 		}
+	})
+}
+
+// endAnyReturn follows the end of an admission. Approvers may have reinstated the machine since, unknown to it.
+func (l *leaving) endAnyReturn(ended *trust.Credential) {
+	a := l.agent
+	finish := func() {
+		if l.saved = true; a.keys.departed {
+			l.succeed()
+		}
+	}
+	if !a.head.Authority().HasTickets() { // the replicas may not know the question
+		finish()
+		return
+	}
+	l.call = a.client.Ask(func(tag uint64) wire.Message { return &wire.AskReinstated{Tag: tag} }, func(m wire.Message) bool {
+		found, ok := m.(*wire.Reinstated)
+		if !ok {
+			return false
+		}
+		l.call = nil
+		if k := found.Credential; k != nil && k.Identity == ended.Identity && k.Admitted > ended.Admitted {
+			l.submit(k)
+		} else {
+			finish()
+		}
+		return true
 	})
 }
 

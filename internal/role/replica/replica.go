@@ -280,6 +280,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		r.lookUp(waiter{from, m.Tag}, m)
 	case *wire.AskReinstated:
 		r.tellOwn(waiter{from, m.Tag})
+	case *wire.AskWhyOut:
+		r.tellWhyOut(waiter{from, m.Tag})
 	case *wire.PostBulletin:
 		r.postBulletin(waiter{from, m.Tag}, m.Bulletin)
 	case *wire.Crowd:
