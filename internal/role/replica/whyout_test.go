@@ -18,7 +18,7 @@ func TestAReplicaGivesNoCauseForARevocationThatWasAskedFor(t *testing.T) {
 	c.save(time.Second, c.network.Leave(machines[1]))
 	for i, want := range []wire.WhyOut{{Admitted: admitted}, {Admitted: admitted, Over: true}, {}} {
 		p, r, key := &probe{}, c.leader(), machines[i].Identity
-		c.Add(key.Public().String(), netip.AddrPort{}, key, func(env node.Env) error {
+		c.Add(key.Public().String(), netip.AddrPort{}, key.Public(), func(env node.Env) error {
 			p.Link = env.Dial(r.Address().String(), r.Key, p)
 			return nil
 		})

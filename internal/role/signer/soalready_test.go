@@ -29,6 +29,7 @@ func TestAnEditIsNotSoAlreadyWhileAnApprovedChangeWouldUndoIt(t *testing.T) {
 func TestOneProposerStopsTheTokensOfOneSignerOnly(t *testing.T) {
 	c := newCluster(t, 5)
 	token := c.token(1, TokenSpec{Uses: 5, Lifetime: time.Hour})
+	c.settle()
 	c.signers[1].node.Crash()
 	for _, id := range []int{4, 1} {
 		c.propose(3, Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[id].Name, Stolen: true, CutOff: new(c.head().Height())}}}}).must()
