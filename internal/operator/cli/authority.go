@@ -46,7 +46,7 @@ they hold the log by the time their votes are needed.`,
 		var edit control.Edit
 		for _, card := range cards {
 			signer := card.Signer()
-			if cmd.Flags().Changed("votes") {
+			if cmd.Flags().Changed("votes") && !card.Cold {
 				signer.Votes = votes
 			}
 			edit.AddSigners = append(edit.AddSigners, signer)

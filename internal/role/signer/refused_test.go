@@ -63,6 +63,9 @@ func TestAProposalReachesASignerThatWasOffWhileItsMachineWasRenamed(t *testing.T
 	if name := held.Machines(proposal.Revoke)[0].Name; name != "lobby" {
 		t.Errorf("it shows the machine as %q", name)
 	}
+	if name := trusttest.Must(c.signers[2].Review(p)).Proposal.Machines(proposal.Revoke)[0].Name; name != "lobby" {
+		t.Errorf("a signer that had the proposal shows the machine as %q", name)
+	}
 	c.submit(4, c.approve(held, 4)).must()
 }
 

@@ -75,6 +75,7 @@ func (a *Approver) overtaken() []*shelf.Held {
 
 func (a *Approver) review(h *shelf.Held) Review {
 	r := Review{Proposal: h.Copy(), Missing: h.Missing(), Denied: a.enforced(h)}
+	a.followAmendments(r.Proposal)
 	if a.settled(h) {
 		_, r.Problem = a.outcome(h)
 		r.Done = r.Problem == nil

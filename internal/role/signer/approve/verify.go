@@ -33,7 +33,7 @@ func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err 
 	case p.Recovers():
 		err = a.verifyRecovery(p)
 	default:
-		a.followAmendments(merged)
+		a.followAmendments(&merged.Proposal)
 		err = cmp.Or(a.checkNames(&merged.Proposal), merged.VerifyContent(a.view.Verifier))
 	}
 	if err != nil {
@@ -44,17 +44,17 @@ func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err 
 }
 
 // followAmendments shows the machines of a list by their present names, where the log has amended them in the proposal's epoch. No approval signs a name.
-func (a *Approver) followAmendments(h *shelf.Held) {
-	h.Parts = slices.Clone(h.Parts)
-	for i := range h.Parts {
-		part := &h.Parts[i]
+func (a *Approver) followAmendments(p *proposal.Proposal) {
+	p.Parts = slices.Clone(p.Parts)
+	for i := range p.Parts {
+		part := &p.Parts[i]
 		if act := part.Act(); act != proposal.Revoke && act != proposal.Suspend && act != proposal.Resume {
 			continue
 		}
 		part.Machines = slices.Clone(part.Machines)
 		for j, shown := range part.Machines {
 			k := a.view.Ledger.Directory().Target(shown.Target())
-			if k != nil && k.Subject != shown.Subject && a.view.Head().Entry(k.Slot).Binding.Amended > h.Opening().Header.Height {
+			if k != nil && k.Subject != shown.Subject && a.view.Head().Entry(k.Slot).Binding.Amended > p.Opening().Header.Height {
 				part.Machines[j] = *k
 			}
 		}
