@@ -98,3 +98,14 @@ func TestSupportForOldAgentsDoesNotEndWhileASignerRunsAnOldRelease(t *testing.T)
 	c.world.Run(2 * health.Round)
 	c.enact(end, 0, 1)
 }
+
+func TestBeforeTheSwitchAReleaseOfNothingHoldsNoRemovalUp(t *testing.T) {
+	c := newCluster(t, 5, trusttest.ThirdRules)
+	machine, d := c.enrol(1, 1)[0], stolen("signer-0", 0)
+	d.Edit.Remove[0].Release = true
+	trusttest.Must(c.signers[2].Draft(d))
+	c.stopReplicas()
+	c.check(c.signers[2].feed.Deny(c.net.Deny(0, machine)))
+	_, err := c.signers[2].Draft(d)
+	c.want(err, proposal.ErrNeedsSwitch)
+}

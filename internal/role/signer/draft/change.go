@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/blocklist"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/signer/theft"
@@ -39,6 +40,9 @@ func (dr *Drafter) change(p *proposal.Proposal, head *trust.State, edit *proposa
 	}
 	if change.RemovesStolen(current) {
 		change.Authority.FitPolicy() // it cannot wait for a change of policy to be sealed
+		if err := dr.omitOldRelease(current, change); err != nil {
+			return err
+		}
 	}
 	if proposal.ChangesNothing(current, change) && !slices.ContainsFunc(keep, dr.needsApprovers) {
 		return dr.whyNothing(edit, keep)
@@ -65,6 +69,18 @@ func (dr *Drafter) needsApprovers(machine trust.Target) bool {
 	id, _ := dr.View.ID()
 	head := dr.View.Head()
 	return dr.View.IsCutOff(machine) && head.Settings().Ungranted(id, head.Roster.Entry(machine.Slot).Binding.Tags) != ""
+}
+
+// omitOldRelease lets a stolen signer's removal go ahead before the switch, if its release has nothing to end. The old rules cannot seal one.
+func (dr *Drafter) omitOldRelease(current *trust.Authority, change *trust.Change) error {
+	if current.HasTickets() {
+		return nil
+	}
+	if slices.ContainsFunc(dr.View.Denials().Cases(), func(c blocklist.Case) bool { return c.Hold && slices.Contains(change.Burn, c.Signers[0]) }) {
+		return fmt.Errorf("remove the signer without --release now, and `reinstate` what it has revoked after the switch; as for --release, %w", proposal.ErrNeedsSwitch)
+	}
+	change.Burn = nil
+	return nil
 }
 
 // whyNothing is for an edit that the log has already.
