@@ -9,8 +9,8 @@
 //	          is taken if                      ends when a whole head shows
 //	hold      its ticket is given out, and     its ticket spent on it, or burnt
 //	          the node has no other hold on it
-//	order     it is of the node's epoch        it fulfilled, or dismissed
-//	removal   it is of the node's epoch        it fulfilled, or dismissed
+//	order     it is of the node's epoch        it fulfilled, dismissed or called off
+//	removal   it is of the node's epoch        it fulfilled, dismissed or called off
 //	secret    the newest authority lists it    (it ends when that stops listing it)
 //
 // Three properties follow, which model_test.go searches.

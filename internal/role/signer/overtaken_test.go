@@ -103,41 +103,43 @@ func TestWhatFewSignersEnforceStaysInForceThereUntilItIsRepeatedOrDismissed(t *t
 	t.Parallel()
 	for name, draft := range denialsOf {
 		for _, dismiss := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " ", dismiss), func(t *testing.T) {
-				c := newCluster(t, 5)
-				machine, s := c.enrol(0, 1)[0], c.signers[4]
-				p := c.propose(3, draft(machine)).must()
-				c.world.Isolate(s.node)
-				c.submit(2, c.approve(c.propose(1, setBudget(20)).must(), 2)).must()
-				c.world.Run(2 * time.Second)
-				p = c.approve(p, 4)
-				late := c.submit(4, p)
-				c.world.Heal()
-				c.want(late.wait(), trust.ErrWrongEpoch)
-				c.stopAndStart(4)
-				c.world.Run(time.Minute)
-				if !s.blockedOrGone(machine) || !s.Denials().Trouble().Any() || c.outByTheLog(machine) || c.signers[1].blockedOrGone(machine) {
-					t.Fatalf("it reports %+v, and the log has the machine out: %t", s.Denials().Trouble(), c.outByTheLog(machine))
-				}
-				if alarms := c.signers[1].Status().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], "unsealed") {
-					t.Errorf("another signer's alarms are %q", alarms)
-				}
-				next := draft(machine)
-				if dismiss {
-					next = Draft{Edit: proposal.Edit{Dismiss: true}}
-					if plan := trusttest.Must(s.Review(trusttest.Must(s.Draft(next)))); len(plan.Released) != 1 {
-						t.Errorf("the plan lets %v back in", plan.Released)
-					}
-				}
-				c.enact(next, 1, 2)
-				if in := !s.blockedOrGone(machine) && !c.outByTheLog(machine); in != dismiss || s.Denials().Trouble().Any() {
-					t.Errorf("the machine is in: %t, and the trouble is %+v", in, s.Denials().Trouble())
-				}
-				if alarms := c.signers[1].Status().Alarms; len(alarms) > 0 {
-					t.Errorf("another signer's alarms stay: %q", alarms)
-				}
-			})
+			t.Run(fmt.Sprint(name, " ", dismiss), func(t *testing.T) { testLateDenial(t, draft, dismiss) })
 		}
+	}
+}
+
+func testLateDenial(t *testing.T, draft func(trust.Target) Draft, dismiss bool) {
+	c := newCluster(t, 5)
+	machine, s := c.enrol(0, 1)[0], c.signers[4]
+	p := c.propose(3, draft(machine)).must()
+	c.world.Isolate(s.node)
+	c.submit(2, c.approve(c.propose(1, setBudget(20)).must(), 2)).must()
+	c.world.Run(2 * time.Second)
+	p = c.approve(p, 4)
+	late := c.submit(4, p)
+	c.world.Heal()
+	c.want(late.wait(), trust.ErrWrongEpoch)
+	c.stopAndStart(4)
+	c.world.Run(time.Minute)
+	if !s.blockedOrGone(machine) || !s.Denials().Trouble().Any() || c.outByTheLog(machine) || c.signers[1].blockedOrGone(machine) {
+		t.Fatalf("it reports %+v, and the log has the machine out: %t", s.Denials().Trouble(), c.outByTheLog(machine))
+	}
+	if alarms := c.signers[1].Status().Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0], "unsealed") {
+		t.Errorf("another signer's alarms are %q", alarms)
+	}
+	next := draft(machine)
+	if dismiss {
+		next = Draft{Edit: proposal.Edit{Dismiss: true}}
+		if plan := trusttest.Must(s.Review(trusttest.Must(s.Draft(next)))); len(plan.Released) != 1 {
+			t.Errorf("the plan lets %v back in", plan.Released)
+		}
+	}
+	c.enact(next, 1, 2)
+	if in := !s.blockedOrGone(machine) && !c.outByTheLog(machine); in != dismiss || s.Denials().Trouble().Any() {
+		t.Errorf("the machine is in: %t, and the trouble is %+v", in, s.Denials().Trouble())
+	}
+	if alarms := c.signers[1].Status().Alarms; len(alarms) > 0 {
+		t.Errorf("another signer's alarms stay: %q", alarms)
 	}
 }
 
