@@ -197,6 +197,7 @@ paths:
       security: [{permit: [revoke]}, {permit: [read]}]
       parameters:
         - $ref: "#/components/parameters/machine"
+        - $ref: "#/components/parameters/allow_unreached"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -228,6 +229,7 @@ paths:
       security: [{permit: [suspend]}, {permit: [read]}]
       parameters:
         - $ref: "#/components/parameters/machine"
+        - $ref: "#/components/parameters/allow_unreached"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -328,6 +330,7 @@ components:
   parameters:
     machine: {name: machine, in: path, required: true, description: "An identity, name or mesh address.", schema: {type: string}}
     local: {name: local, in: query, description: "Answer from the signer's own head, which may be old, without asking a quorum.", schema: {type: boolean}}
+    allow_unreached: {name: allow_unreached, in: query, description: "The percentage of each depot that may give no answer, and may lack the change.", schema: {type: number, minimum: 0, maximum: 100, default: 0}}
     timeout: {name: timeout, in: query, description: "The seconds that each wait may take.", schema: {type: integer, minimum: 1, maximum: 300, default: 10}}
 
   requestBodies:
@@ -568,11 +571,11 @@ components:
       description: The counts and `complete` cover the whole fleet. The lists have only machines in the permit's depots.
       required: [complete, machines, confirmed, not_reached, "off", unconfirmed, seconds]
       properties:
-        complete: {type: boolean, description: "No machine is behind, and every site has confirmed."}
+        complete: {type: boolean, description: "Every machine has confirmed, but for those under `off`."}
         machines: {type: integer}
         confirmed: {type: integer}
         not_reached: {type: integer, description: "The machines that gave no answer, in either list."}
-        "off": {$ref: "#/components/schemas/Reports", description: "Machines that were not reached, and do not keep it from being complete. They may be running."}
+        "off": {$ref: "#/components/schemas/Reports", description: "Machines that were not reached, and that `allow_unreached` accepts or that are shut out themselves. They may be running."}
         unconfirmed: {$ref: "#/components/schemas/Reports"}
         seconds: {type: number}
 
@@ -631,7 +634,6 @@ components:
           reported_height: {type: integer}
           reported_conditions: {$ref: "#/components/schemas/Texts"}
           reported_release: {type: string}
-          site_confirmed: {type: boolean}
           mobile: {type: boolean}
 
     Event:

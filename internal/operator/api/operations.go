@@ -43,9 +43,9 @@ var (
 		{"GET /v1/machines", reads, []string{"name", "depot", "owner", "tag", "state", "idle_seconds", "after", "limit", "local", "timeout"}, (*call).listMachines},
 		{"GET /v1/machines/{machine}", reads, []string{"local", "timeout"}, (*call).showMachine},
 		{"POST /v1/revocations", revokes, []string{"timeout"}, acting(control.Revoke)},
-		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"timeout"}, following(control.Revoke)},
+		{"GET /v1/revocations/{machine}", []string{control.ScopeRevoke, control.ScopeRead}, []string{"allow_unreached", "timeout"}, following(control.Revoke)},
 		{"POST /v1/suspensions", suspends, []string{"timeout"}, acting(control.Suspend)},
-		{"GET /v1/suspensions/{machine}", []string{control.ScopeSuspend, control.ScopeRead}, []string{"timeout"}, following(control.Suspend)},
+		{"GET /v1/suspensions/{machine}", []string{control.ScopeSuspend, control.ScopeRead}, []string{"allow_unreached", "timeout"}, following(control.Suspend)},
 		{"POST /v1/resumptions", suspends, []string{"timeout"}, acting(control.Resume)},
 		{"POST /v1/reinstatements", suspends, []string{"timeout"}, acting(control.Reinstate)},
 		{"GET /v1/rules", reads, []string{"local", "timeout"}, (*call).showRules},
@@ -203,7 +203,12 @@ func (c *call) act(act control.Act) error {
 	return c.answer(http.StatusOK, revocation{State: service.Stage(act.Done()), Revocation: result}, err)
 }
 
-func (c *call) showProgress(act control.Act) error {
+func (c *call) showProgress(act control.Act) (err error) {
+	if query := c.r.URL.Query(); query.Has("allow_unreached") {
+		if c.service.AllowUnreached, err = service.ParsePercentage(query.Get("allow_unreached")); err != nil {
+			return invalid("allow_unreached: %v", err)
+		}
+	}
 	found, err := c.service.Progress(c.r.Context(), act, c.r.PathValue("machine"))
 	return c.answer(http.StatusOK, struct {
 		service.Progress

@@ -196,9 +196,8 @@ type Server struct {
 	Denials [8]byte
 	// ReachesFleet says that answers can come back.
 	ReachesFleet bool
-	// Sites has the last that each machine has signed. LacksSites says that the server is still fetching those.
-	Sites      map[trust.PublicKey]wire.Site
-	LacksSites bool
+	// Sites has the last that each machine has signed. It only says which are mobile.
+	Sites map[trust.PublicKey]wire.Site
 }
 
 // countIn adds a machine's report to the figures of the fleet, and of its depot.
@@ -230,7 +229,6 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
-	confirmed := map[site]bool{}
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
@@ -250,9 +248,6 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if slices.Contains(report.Conditions, control.DenialAlarm) && !c.held.of(k.Identity, q.Since).has(math.MaxInt) {
 			fleet.UnnamedHolders++
 		}
-		if q.Limit > 0 && report.Answer == control.Confirmed && report.FormsSite() { // a command that only counts asks many times a second
-			confirmed[s.siteOf(&report)] = !s.LacksSites
-		}
 		switch {
 		case len(q.Only) > 0 && !slices.Contains(q.Only, k.Identity):
 		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && !control.IsOldRelease(report.Release)):
@@ -265,10 +260,6 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	if len(fleet.Listed) > q.Limit {
 		slices.SortStableFunc(fleet.Listed, control.ByUrgency)
 		fleet.Listed, fleet.Unlisted = fleet.Listed[:q.Limit], len(fleet.Listed)-q.Limit
-	}
-	for i := range fleet.Listed {
-		m := &fleet.Listed[i]
-		m.SiteConfirmed = !m.Reported() && m.FormsSite() && confirmed[s.siteOf(m)]
 	}
 	slices.SortFunc(fleet.Depots, func(a, b control.DepotTally) int { return cmp.Compare(a.Depot, b.Depot) })
 	return fleet

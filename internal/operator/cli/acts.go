@@ -53,7 +53,7 @@ func (a *app) actCommand(act control.Act, cmd *cobra.Command) *cobra.Command {
 	if act == control.Reinstate {
 		cmd.Flags().Uint64Var(&f.Since, "since", 0, "take the machines that were revoked at this `height` or later")
 	} else {
-		waitFlag(cmd, &f.wait)
+		a.partialWaitFlags(cmd, &f.wait)
 	}
 	return a.withDryRun(cmd)
 }

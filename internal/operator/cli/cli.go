@@ -32,6 +32,8 @@ type app struct {
 	dryRun  bool
 	local   bool
 	timeout time.Duration
+	// allowUnreached is the percentage of each depot that a wait may miss.
+	allowUnreached float64
 
 	// clients has one for each directory, so that a head which was confirmed binds the rest of the command.
 	clients map[string]*control.Client

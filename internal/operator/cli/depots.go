@@ -66,7 +66,7 @@ depot has gained a token or a machine since its tokens were first withdrawn,
 		}),
 	}
 	motiveFlags(cmd, &motive)
-	waitFlag(cmd, &wait)
+	a.partialWaitFlags(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 

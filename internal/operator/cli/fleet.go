@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -134,17 +136,25 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 }
 
 func waitFlag(cmd *cobra.Command, wait *bool) {
-	cmd.Flags().BoolVar(wait, "wait", false, "wait, up to --timeout, until the machines confirm, and name those that do not")
+	cmd.Flags().BoolVar(wait, "wait", false, "wait, up to --timeout, until every machine confirms, and name those that do not")
+}
+
+// partialWaitFlags are those of a wait that the operator may accept with some machines unreached.
+func (a *app) partialWaitFlags(cmd *cobra.Command, wait *bool) {
+	waitFlag(cmd, wait)
+	cmd.Flags().Func("allow-unreached", "wait, but accept that this `percentage` of each depot gives no answer, and may lack the change", func(text string) (err error) {
+		*wait = true
+		a.allowUnreached, err = service.ParsePercentage(text)
+		return err
+	})
 }
 
 func (a *app) printEnforcement(e *control.Enforcement) {
 	if e != nil {
 		a.say("%d of %s confirmed within %.2f s.", e.Confirmed, terminal.Count(e.Machines, "machine"), e.Seconds)
 		if e.NotReached > 0 {
-			a.say("Not reached: %s. Each may be running, and may lack the change until its next contact.", terminal.Count(e.NotReached, "machine"))
-		}
-		if depots := unheardDepots(e); len(depots) > 0 {
-			a.say("No machine confirmed at a site of %s.", strings.Join(depots, ", "))
+			unreached := slices.DeleteFunc(slices.Concat(e.Unconfirmed, e.Off), func(m control.MachineReport) bool { return m.Reported() })
+			a.say("Not reached: %s. Each may be running, and may lack the change until its next contact.", query.CountByDepot(depotsOfReports(unreached)))
 		}
 		rest := slices.Concat(e.Unconfirmed, e.Off)
 		shown := min(len(rest), shownMachines)
@@ -152,15 +162,11 @@ func (a *app) printEnforcement(e *control.Enforcement) {
 	}
 }
 
-// unheardDepots names, in order, the depots that have a site with no answer.
-func unheardDepots(e *control.Enforcement) (depots []string) {
-	for _, m := range e.Unconfirmed {
-		if m.AtUnheardSite() {
-			depots = append(depots, m.Depot)
-		}
+func depotsOfReports(machines []control.MachineReport) (depots []string) {
+	for _, m := range machines {
+		depots = append(depots, m.Depot)
 	}
-	slices.Sort(depots)
-	return slices.Compact(depots)
+	return depots
 }
 
 // incomplete is the error of a wait that some machines did not answer.
@@ -168,6 +174,6 @@ func incomplete(e *control.Enforcement) error {
 	if e == nil || e.Complete {
 		return nil
 	}
-	return control.Errorf(control.Unavailable, "no confirmation from %s", terminal.Count(len(e.Unconfirmed), "machine")).
+	return control.Errorf(control.Unavailable, "the change is made, but there is no confirmation from %s", terminal.Count(len(e.Unconfirmed), "machine")).
 		WithHint("each catches up at its next contact with any other; `meshlock fleet` asks again")
 }

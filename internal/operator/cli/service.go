@@ -10,7 +10,7 @@ import (
 
 // service runs the workflows that the commands share with the API, and shows their progress.
 func (a *app) service(client *control.Client) service.Service {
-	return service.Service{Node: client, Timeout: a.timeout, Tell: a.showProgress}
+	return service.Service{Node: client, Timeout: a.timeout, AllowUnreached: a.allowUnreached, Tell: a.showProgress}
 }
 
 func (a *app) showProgress(p control.Progress) {

@@ -160,18 +160,8 @@ type MachineReport struct {
 	Release    string   `json:"reported_release,omitempty"`
 	// Call is empty if the machine has reported, or no direct call to it has ended since the poll.
 	Call string `json:"direct_call,omitempty"`
-	// SiteConfirmed is set for a machine that has not reported, if another at its site is enforcing.
-	SiteConfirmed bool `json:"site_confirmed,omitempty"`
 	// Mobile is set if the machine last said that it is away from its depot.
 	Mobile bool `json:"mobile,omitempty"`
-}
-
-// FormsSite reports whether the machine counts as one of its site's.
-func (m *MachineReport) FormsSite() bool { return !m.Mobile && m.Refused == "" }
-
-// AtUnheardSite reports whether the machine has not answered, and no other at its site has confirmed.
-func (m *MachineReport) AtUnheardSite() bool {
-	return !m.Reported() && m.FormsSite() && !m.SiteConfirmed
 }
 
 // ByUrgency orders first the machines that have not answered, then those that are behind, and last those of which nothing can be known yet.

@@ -68,7 +68,8 @@ type Enforcement struct {
 	Confirmed int  `json:"confirmed"`
 	// NotReached counts the machines that gave no answer, in either list.
 	NotReached int `json:"not_reached"`
-	// Off, despite its name, has the machines that were not reached and do not fail the wait. Nothing shows whether they run.
+	// Off, despite its name, has the machines that were not reached and do not fail the wait, since the caller allowed that or they are shut out themselves.
+	// Nothing shows whether they run.
 	// Unconfirmed has the others that have not confirmed.
 	Off         []MachineReport `json:"off"`
 	Unconfirmed []MachineReport `json:"unconfirmed"`

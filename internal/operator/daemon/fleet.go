@@ -50,7 +50,7 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: statusOf(s, k).ReachesFleet()}
 			if bulletins := k.role.Bulletins(); q.Limit > 0 {
-				own.Sites, own.LacksSites = bulletins.Sites(), bulletins.Fetching()
+				own.Sites = bulletins.Sites()
 			}
 			head = view.Ledger.State()
 			own.Idle = func(k *trust.Credential) bool { return head.Roster.Entry(k.Slot).Standing.Holder == roster.Idleness }

@@ -2,11 +2,14 @@ package service
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/selection"
 )
@@ -66,7 +69,7 @@ func isLetIn(m control.Machine) bool { return !m.Gone() && !isBlocked(m) && m.Su
 
 func isBlocked(m control.Machine) bool { return m.State == control.StateBlocked }
 
-// AwaitRefusal waits until the machines that can be reached refuse some others, which must have gone, or be suspended or blocked. It needs no quorum.
+// AwaitRefusal waits until the machines refuse some others, which must have gone, or be suspended or blocked. It needs no quorum.
 func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*control.Enforcement, error) {
 	var blocked []string
 	for _, m := range refused {
@@ -91,6 +94,15 @@ func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*
 	return enforcement, nil
 }
 
+// ParsePercentage reads a Service's AllowUnreached, with or without a percent sign.
+func ParsePercentage(text string) (float64, error) {
+	share, err := strconv.ParseFloat(strings.TrimSpace(strings.TrimSuffix(text, "%")), 64)
+	if err != nil || !(share >= 0 && share <= 100) {
+		return 0, errors.New("it takes a percentage from 0 to 100")
+	}
+	return share, nil
+}
+
 // AwaitLockOff waits until every machine has its lock off. It excuses none, since a machine that is off would start with its lock on.
 func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error) {
 	return s.await(ctx, control.FleetQuery{LockOff: true})
@@ -107,28 +119,39 @@ func (s Service) await(ctx context.Context, query control.FleetQuery) (*control.
 	query.Height, query.Limit = status.Height, math.MaxInt32
 	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
-		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return sortOut(quiet, query.LockOff).Complete })
+		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return !query.LockOff && s.expectsNoMore(quiet) })
 	}
 	if control.IsFleetBusy(err) {
 		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
 	} else if err != nil {
 		return nil, err
 	}
-	polledTwice := time.Since(started) > pollAgain+quietFleet
-	e, unseen := sortOut(&fleet, query.LockOff || !polledTwice), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
+	e, unseen := s.sortOut(&fleet, query.LockOff), func(m control.MachineReport) bool { return !s.sees(m.Depot) }
 	e.Off, e.Unconfirmed, e.Seconds = slices.DeleteFunc(e.Off, unseen), slices.DeleteFunc(e.Unconfirmed, unseen), time.Since(started).Seconds()
 	return e, nil
 }
 
-// sortOut finds the machines that fail a wait. Unless it needs them all, those are the ones that are behind, whose agents took
-// a call and gave no report, or whose whole site gave no answer. Such a site may be running behind a broken uplink.
-func sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
+// isUnreached reports whether nothing has come from a machine. One that is off and one that is cut off look the same.
+func isUnreached(m *control.MachineReport) bool { return !m.Reported() && m.Call != control.CallAnswered }
+
+func depotsOf(fleet *control.Fleet) map[string]*control.Tally {
+	depots := map[string]*control.Tally{}
+	for i := range fleet.Depots {
+		depots[trust.FoldName(fleet.Depots[i].Depot)] = &fleet.Depots[i].Tally
+	}
+	return depots
+}
+
+// sortOut finds the machines that fail a wait. Those are all that have not confirmed, but for the unreached that are shut out themselves,
+// or whose depot has no more of them than the caller allows.
+func (s Service) sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
 	e := &control.Enforcement{Machines: fleet.Machines, Confirmed: fleet.Enforcing(), NotReached: fleet.Unanswered() + fleet.Unasked,
 		Off: []control.MachineReport{}, Unconfirmed: []control.MachineReport{}}
+	depots := depotsOf(fleet)
 	for _, m := range fleet.Listed {
-		switch {
+		switch depot := depots[trust.FoldName(m.Depot)]; {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case !needsAll && !m.Reported() && m.Call != control.CallAnswered && (m.SiteConfirmed || !m.FormsSite() && fleet.Polled):
+		case !needsAll && isUnreached(&m) && (m.Refused != "" || float64(100*(depot.Unanswered()+depot.Unasked)) <= s.AllowUnreached*float64(depot.Machines)):
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)
@@ -136,4 +159,13 @@ func sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
 	}
 	e.Complete = len(e.Unconfirmed) == 0
 	return e
+}
+
+// expectsNoMore reports whether a wait may end before its timeout, now that the fleet is quiet. That excuses nobody.
+// It goes on for a machine that has been heard, and for a depot that has not, whose line may only be slow.
+func (s Service) expectsNoMore(quiet *control.Fleet) bool {
+	depots := depotsOf(quiet)
+	return !slices.ContainsFunc(s.sortOut(quiet, false).Unconfirmed, func(m control.MachineReport) bool {
+		return !isUnreached(&m) || !m.Mobile && depots[trust.FoldName(m.Depot)].Enforcing() == 0
+	})
 }

@@ -33,6 +33,8 @@ type Service struct {
 	Timeout time.Duration
 	// Depots, unless there are none, are the only depots whose machines the caller may see or name.
 	Depots []string
+	// AllowUnreached is the percentage of each depot's machines that a wait may leave unreached.
+	AllowUnreached float64
 	// Tell hears of progress, unless it is nil. It is not called after a workflow has returned.
 	Tell func(control.Progress)
 }
