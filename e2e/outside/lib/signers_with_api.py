@@ -103,6 +103,15 @@ def seen(net, machine, signer="s2"):
     return net.must(signer, "show", machine).get("last_seen")
 
 
+def stays_in_and_is_named(net, machines):
+    """Returns a complaint, unless the machines are trusted, and `list --idle` says that their silence cannot be judged."""
+    listed = {m["name"]: m for m in net.must("s2", "list", "--idle", "5s")}
+    for name in machines:
+        m = listed.get(name)
+        if not m or m["state"] != "trusted" or not m["last_seen"].get("site_silent"):
+            return f"{name} is {state(net, name)}, and `list --idle` has {m and m['last_seen']}"
+
+
 def ephemeral(net, depot, limit, uses=50):
     return net.must("s1", "token", "create", "--depot", depot, "--uses", str(uses), "--ephemeral", limit)["token"]
 

@@ -49,7 +49,7 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 	case 0:
 		d.add("Stop suspending machines that stay away.")
 	default:
-		d.add("Suspend each machine that has been silent for %s, and revoke it after as long again. Silence so far counts too: `meshlock list --idle` shows it.", describeSeconds(next.ExpireAfter))
+		d.add("Suspend each machine that has been silent for %s. Silence so far counts too: `meshlock list --idle` shows it.", describeSeconds(next.ExpireAfter))
 	}
 	if next.ExpireRate != old.ExpireRate {
 		d.add("Let up to %d%% of a depot be suspended in a day for staying away.", cmp.Or(next.ExpireRate, trust.DefaultExpireRate))

@@ -12,6 +12,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/operator/terminal"
 )
 
@@ -152,15 +153,17 @@ func seenCell(m *control.Machine) string {
 // noteUnwitnessed warns of idle machines that may only be cut off.
 func (a *app) noteUnwitnessed(machines []control.Machine) {
 	var depots []string
+	var unjudged []control.Machine
 	for _, m := range machines {
 		if seen := m.LastSeen; seen != nil && seen.SiteSilent {
-			depots = append(depots, m.Depot)
+			depots, unjudged = append(depots, m.Depot), append(unjudged, m)
 		}
 	}
 	if count := len(depots); count > 0 {
 		slices.Sort(depots)
-		a.note("No machine answered this signer's roll call from the sites of %s, in %s. Those may be running, and only cut off.",
+		a.note("No neighbour answered this signer's roll call from the sites of %s, in %s, so their silence does not count. Those may be running, and only cut off:",
 			terminal.Count(count, "machine"), terminal.Count(len(slices.Compact(depots)), "depot"))
+		service.ListSome(a.note, unjudged)
 	}
 }
 

@@ -104,7 +104,7 @@ type Sighting struct {
 	Unheard uint64 `json:"unheard_seconds"`
 	// Counted is the part of those that counts toward its end, since others of its site answered.
 	Counted uint64 `json:"counted_seconds"`
-	// SiteSilent says that no other machine of its site answered when the signer last listed the idle.
+	// SiteSilent says that its site or its neighbours did not answer the last roll call, so its silence does not count. Only listing the idle sets it.
 	SiteSilent bool `json:"site_silent,omitempty"`
 }
 

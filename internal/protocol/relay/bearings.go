@@ -23,8 +23,8 @@ const viewLifePerLink = 500 * time.Microsecond
 type guests struct {
 	*Relay
 	byKey map[trust.PublicKey]*guest
-	// depots is made from the links, and used until an uptime.
-	depots map[roster.Depot]*depotView
+	// byLine has the guests' own addresses. It is made from the links, and used until an uptime.
+	byLine map[line][]netip.AddrPort
 	until  time.Duration
 }
 
@@ -35,10 +35,10 @@ type guest struct {
 	knocking, dialable bool
 }
 
-// A depotView has the public addresses from which a depot's doors come, and its guests' own addresses by their public ones.
-type depotView struct {
-	doors  []netip.Addr
-	guests map[netip.Addr][]netip.AddrPort
+// A line is the public address from which some machines of one depot come.
+type line struct {
+	depot   roster.Depot
+	address netip.Addr
 }
 
 func lineOf(link node.Link) netip.Addr { return link.Remote().Addr().Unmap().WithZone("") }
@@ -80,33 +80,22 @@ func (s *guests) answer(g *guest, slot uint32) {
 	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g, s.feed.Sight().Location(slot).Depot)})
 }
 
-// matesOf leaves out the two or three machines that have met in a hotel, while their depot's doors are somewhere else.
+// matesOf returns some of the depot's other machines on a guest's line.
 func (s *guests) matesOf(g *guest, depot roster.Depot) []netip.AddrPort {
-	view, line := s.view(depot), lineOf(g.link)
-	mates := view.guests[line]
-	if len(mates) < smallDepot && slices.ContainsFunc(view.doors, func(door netip.Addr) bool { return door != line }) {
-		return nil
-	}
+	mates := s.lines()[line{depot, lineOf(g.link)}]
 	mates = slices.DeleteFunc(slices.Clone(mates[:min(len(mates), wire.MaxNearMates+1)]), func(mate netip.AddrPort) bool { return mate == g.address })
 	return mates[:min(len(mates), wire.MaxNearMates)]
 }
 
-func (s *guests) view(depot roster.Depot) *depotView {
+func (s *guests) lines() map[line][]netip.AddrPort {
 	if now := s.env.Uptime(); now >= s.until {
 		links := slices.Concat(s.feed.Dependants(), s.served)
-		s.depots, s.until = map[roster.Depot]*depotView{}, now+max(hedge, time.Duration(len(links))*viewLifePerLink)
+		s.byLine, s.until = map[line][]netip.AddrPort{}, now+max(hedge, time.Duration(len(links))*viewLifePerLink)
 		for _, link := range links {
 			s.note(link)
 		}
 	}
-	return s.viewOf(depot)
-}
-
-func (s *guests) viewOf(depot roster.Depot) *depotView {
-	if s.depots[depot] == nil {
-		s.depots[depot] = &depotView{guests: map[netip.Addr][]netip.AddrPort{}}
-	}
-	return s.depots[depot]
+	return s.byLine
 }
 
 // note passes over a link that has been silent for longer than any that is alive.
@@ -115,11 +104,9 @@ func (s *guests) note(link node.Link) {
 	if !member || link.Silence() > doorQuiet+pingTime {
 		return
 	}
-	view, line := s.viewOf(s.feed.Sight().Location(slot).Depot), lineOf(link)
-	if g := s.byKey[link.Peer()]; g == nil {
-		view.doors = append(view.doors, line)
-	} else if g.link == link && trust.CheckAddress(g.address) == nil {
-		view.guests[line] = append(view.guests[line], g.address)
+	if g := s.byKey[link.Peer()]; g != nil && g.link == link && trust.CheckAddress(g.address) == nil {
+		at := line{s.feed.Sight().Location(slot).Depot, lineOf(link)}
+		s.byLine[at] = append(s.byLine[at], g.address)
 	}
 }
 

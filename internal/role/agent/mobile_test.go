@@ -381,14 +381,15 @@ func TestARenumberedDepotFindsItselfAgain(t *testing.T) {
 	}
 }
 
-func TestTwoMachinesThatMeetInAHotelStayMobile(t *testing.T) {
+// Nobody can tell two handhelds in a hotel from a small branch that has a new router.
+func TestTwoMachinesThatFindEachOtherOnANewNetworkSettleThere(t *testing.T) {
 	w := newWAN(t, 10, 2)
 	york, hotel := w.hidden("york", 6), w.carrier()
 	for i, s := range york[4:] {
 		s.unplug().moveTo(hotel, netip.AddrFrom4([4]byte{10, 70, 0, byte(10 + i)}))
 	}
-	if w.keepFresh(2 * time.Minute); !york[4].isMobile() || !york[5].isMobile() {
-		t.Error("they have made a site of the hotel")
+	if w.keepFresh(2 * time.Minute); york[4].isMobile() || york[5].isMobile() {
+		t.Error("they are hidden from each other")
 	}
 }
 

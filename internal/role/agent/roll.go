@@ -70,13 +70,13 @@ func (a *Agent) Term() roster.Term {
 	return roster.Term{}
 }
 
-// review follows each head. A machine that may stay away for ever keeps no timer.
+// review follows each head and each new credential, which may come in either order. A machine that may stay away for ever keeps no timer.
 func (p *presence) review() {
 	a := p.agent
 	if tell := a.cfg.Observer.Ephemeral; tell != nil {
 		tell(a.Term().Idle > 0 && !a.keys.cloned)
 	}
-	if p.timer != nil || a.self.credential == nil || a.self.gone {
+	if p.timer != nil || a.head == nil || a.self.credential == nil || a.self.gone {
 		return
 	}
 	limit := roll.Seconds(a.head.Settings().IdleLimit(a.Term()))

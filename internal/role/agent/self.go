@@ -130,6 +130,7 @@ func (a *Agent) show(credential *trust.Credential) {
 		c.startOver()
 	}
 	a.bulletins.review()
+	a.presence.review()
 }
 
 // locate finds the machine in a new head. The roster alone says which of its

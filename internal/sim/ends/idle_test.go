@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // late is by when a machine that has been silent for the limit must have ended.
@@ -28,12 +29,14 @@ func (w *world) resume(by int, m *machine) {
 	w.Run(time.Second)
 }
 
-func TestA6AMachineThatStaysAwayIsSuspendedAndThenRevoked(t *testing.T) {
+func TestA6AMachineThatStaysAwayIsSuspendedAndNeverRevoked(t *testing.T) {
 	withAndWithoutRelays(t, func(w *world) {
 		dead := w.in("leeds")[0]
 		dead.PowerOff()
 		w.becomes(dead, idle, limit-10*time.Second, late) // its last sign of life is from before it stopped
-		w.becomes(dead, gone, limit-10*time.Second, late)
+		if w.Run(4 * limit); w.stateOf(dead) != idle {
+			w.t.Errorf("it is %s", w.stateOf(dead))
+		}
 		w.spared(dead)
 	})
 }
@@ -70,6 +73,50 @@ func TestA6ADepotOrASiteThatIsCutOffLosesNoMachine(t *testing.T) {
 		w.Run(limit)
 		w.spared()
 	})
+}
+
+// The two sites have one name, or none, and each has a line of its own.
+func TestA6ASiteThatIsCutOffLosesNoMachineWhateverItIsCalled(t *testing.T) {
+	for _, name := range []wire.Site{{LAN: [8]byte{7}}, {}} {
+		p := small
+		p.relays = 2
+		w := p.start(t)
+		york := w.in("york")
+		for i, site := range [][]*machine{york[:3], york[3:]} {
+			router := sim.NewNAT(netip.AddrFrom4([4]byte{203, 0, 113, byte(1 + i)}))
+			for _, m := range site {
+				m.site = name
+				m.Hide(router)
+				m.Restart()
+			}
+		}
+		w.Run(limit)
+		w.cutOff(york[3:])
+		if w.Run(4 * limit); name == (wire.Site{}) {
+			w.spared()
+			continue
+		}
+		if slices.ContainsFunc(york, func(m *machine) bool { return w.stateOf(m) == gone }) {
+			t.Error("a running machine is revoked")
+		}
+		simtest.ExpectFault(t, slices.ContainsFunc(york, func(m *machine) bool { return w.stateOf(m) == idle }), "a running machine that has had a link to its twin site is suspended")
+	}
+}
+
+func TestA6AMachineThatNoRollCallHasReachedDoesNotEndWhileTheReplicasWithholdPolls(t *testing.T) {
+	w := small.start(t)
+	w.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		_, isPoll := message.(*wire.Poll)
+		return !isPoll && (from.Name != "booth" && to.Name != "booth" || slices.Contains(w.replicas, from) || slices.Contains(w.replicas, to))
+	}
+	booth, err := w.tryJoin(w.token(admit.TokenSpec{}), "booth", "leeds")
+	w.check(err)
+	for _, other := range w.machines {
+		w.Cut(booth.Node, other.Node)
+		w.Cut(other.Node, booth.Node)
+	}
+	w.Run(4 * limit)
+	w.spared()
 }
 
 func TestA6AMobileMachineEndsThoughItsLastNetworkHadNoOther(t *testing.T) {
@@ -163,7 +210,7 @@ func TestA6ALyingCoordinatorEndsNoMachine(t *testing.T) {
 			return true
 		}
 		w.Run(4 * limit)
-		if w.spared(dead); w.stateOf(dead) != gone {
+		if w.spared(dead); w.stateOf(dead) != idle {
 			w.t.Errorf("the dead machine is %s", w.stateOf(dead))
 		}
 	})

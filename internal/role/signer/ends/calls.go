@@ -159,7 +159,7 @@ func (k *caller) count(a *answer) {
 		return
 	}
 	m.locate(a.presence.Site)
-	for _, p := range m.answersFor() {
+	for _, p := range append(m.answersFor(), place{scope: oneMachine, slot: a.slot}) {
 		a.call.witnesses[p] = true
 	}
 	if _, isRelay := circuit.Named(k.links.Head(), a.slot); isRelay {
@@ -167,5 +167,6 @@ func (k *caller) count(a *answer) {
 	}
 	for _, n := range a.presence.Neighbours {
 		k.register.hear(n.Slot, roll.Seconds(uint64(n.Silence)))
+		k.register.sponsor(n.Slot, a.slot)
 	}
 }

@@ -46,7 +46,8 @@ func (j *judge) due(cause trust.Cause) (slots []uint32, next time.Duration) {
 		slices.Sort(slots)
 		return slots, longestSleep
 	default:
-		return j.silent(roster.Idleness), longestSleep
+		// A machine that is cut off looks like one that is off. So only people revoke one that lasts.
+		return slices.DeleteFunc(j.silent(roster.Idleness), func(slot uint32) bool { return !j.register.at(slot).ephemeral() }), longestSleep
 	}
 }
 

@@ -12,7 +12,8 @@
 // Ending a machine that runs is the worst fault, so every doubt delays an end:
 //
 //   - Any sign of life counts, by whatever way it comes. Silence counts only from one roll call to the next,
-//     and only if another machine of the site answered both of them, past the replicas.
+//     and only if the machine's site and one of its neighbours answered both of them, past the replicas.
+//   - Only an ephemeral machine is revoked for its silence.
 //   - Silence is timed by the monotonic clock. The wall clock only lines up the signers' roll calls.
 //   - A signer votes on its own observations, and only just after a roll call that the machine has missed.
 //

@@ -1,12 +1,17 @@
 package ends
 
-import "meshlock/internal/core/roster"
+import (
+	"slices"
 
-// A place is a site, a depot's wired machines, a whole depot, or one of the two that belong to no depot.
+	"meshlock/internal/core/roster"
+)
+
+// A place is a site, a depot's wired machines, a whole depot, one machine, or one of the two that belong to no depot.
 type place struct {
 	depot roster.Depot
 	scope scope
 	lan   [8]byte
+	slot  uint32
 }
 
 type scope uint8
@@ -17,6 +22,7 @@ const (
 	wholeDepot
 	mobiles
 	relays
+	oneMachine
 )
 
 var allMobiles, allRelays = place{scope: mobiles}, place{scope: relays}
@@ -31,7 +37,7 @@ func (m *machine) answersFor() []place {
 }
 
 func (m *machine) places() [3]place {
-	return [...]place{site: {m.depot, site, m.lan}, wired: {depot: m.depot, scope: wired}, wholeDepot: {depot: m.depot, scope: wholeDepot}}
+	return [...]place{site: {depot: m.depot, scope: site, lan: m.lan}, wired: {depot: m.depot, scope: wired}, wholeDepot: {depot: m.depot, scope: wholeDepot}}
 }
 
 // anchors reports whether a machine can be expected to answer from where it is.
@@ -56,11 +62,42 @@ func (r *rounds) anchors() map[place]int {
 	return anchors
 }
 
-// witnessedIn reports whether a call would have reached the machine, as far as the answers of others show.
+// witnessedIn reports whether a call would have reached a machine, as far as the answers of others show.
+//
+// Two sites can have one name, and a machine may have no link that a summons takes. So for a wired machine that lasts, the name of its site
+// is never enough: one of the machines that last spoke for it must have answered too, unless all of those have ended since.
+func (g *register) witnessedIn(m *machine, c *call, anchors map[place]int) bool {
+	if m.mobile || m.ephemeral() {
+		return m.placedIn(c, anchors)
+	}
+	answered, ended := false, 0
+	for _, slot := range m.sponsors {
+		if other := g.at(slot); other == nil || other.idle() {
+			ended++
+		}
+		answered = answered || c.witnesses[place{scope: oneMachine, slot: slot}]
+	}
+	return m.lan != [8]byte{} && c.witnesses[m.places()[site]] && (answered || ended > 0 && ended == len(m.sponsors))
+}
+
+// maxSponsors is how many of the machines that have spoken for another are kept.
+const maxSponsors = 4
+
+// sponsor notes that a wired machine of its own depot has named a machine as its neighbour.
+func (g *register) sponsor(slot, by uint32) {
+	m, other := g.at(slot), g.at(by)
+	if m == nil || slot == by || other.depot != m.depot || other.mobile || other.ephemeral() {
+		return
+	}
+	m.sponsors = slices.DeleteFunc(m.sponsors, func(known uint32) bool { return known == by })
+	m.sponsors = append(slices.Delete(m.sponsors, 0, max(0, len(m.sponsors)+1-maxSponsors)), by)
+}
+
+// placedIn is witnessedIn for a machine that is mobile or ephemeral, and so goes by places alone.
 //
 // A mobile machine's depot shows nothing of the way to it: the signers may be cut off together with that depot. So a relay must have
 // answered too, and another mobile machine if there is one. The calls for ephemeral machines seek no others, so those go by the relays.
-func (m *machine) witnessedIn(c *call, anchors map[place]int) bool {
+func (m *machine) placedIn(c *call, anchors map[place]int) bool {
 	otherMobiles := anchors[allMobiles]
 	if m.anchors() {
 		otherMobiles--
@@ -77,12 +114,8 @@ func (m *machine) witnessedIn(c *call, anchors map[place]int) bool {
 // witnessedFrom returns the place from which another machine must answer, for this one's silence to count. That is its site.
 // But a machine may have a network to itself, as containers often do. It then goes by the narrowest place that has an anchor.
 func (m *machine) witnessedFrom(anchors map[place]int) place {
-	own, itself := m.places(), 0
-	if m.anchors() && !m.mobile {
-		itself = 1
-	}
-	switch {
-	case anchors[own[site]] > itself:
+	switch own := m.places(); {
+	case anchors[own[site]] > 0:
 		return own[site]
 	case anchors[own[wired]] > 0:
 		return own[wired]

@@ -29,7 +29,9 @@ type register struct {
 // A machine is one slot of the register. The zero value is a vacant one.
 type machine struct {
 	history
-	depot roster.Depot
+	// sponsors are the slots of the last machines to name it as their neighbour. They are stored too.
+	sponsors []uint32
+	depot    roster.Depot
 	term  roster.Term
 	// heardAt is the uptime of its last sign of life, and dueUntil that up to which its last roll call is recent enough for a vote.
 	heardAt, dueUntil time.Duration
@@ -77,7 +79,7 @@ func (g *register) follow(head *trust.State) (hasTerms bool) {
 		if m.vacant() {
 			m.heardAt, m.dueUntil = never, never
 		} else if m.depot != entry.Depot {
-			m.located, m.silent = false, 0
+			m.located, m.silent, m.sponsors = false, 0, nil
 		}
 		m.depot, m.term = entry.Depot, entry.Binding.Term
 		if m.standing != entry.Standing {

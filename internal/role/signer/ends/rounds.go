@@ -131,7 +131,7 @@ func (r *rounds) count(g group, earlier, c *call) {
 		}
 		most := max(0, c.began-m.heardAt)
 		m.unheard, m.dueUntil = min(m.unheard+between, most), never
-		if m.witnessedIn(earlier, anchors) && m.witnessedIn(c, anchors) {
+		if r.register.witnessedIn(m, earlier, anchors) && r.register.witnessedIn(m, c, anchors) {
 			m.silent, m.dueUntil = min(m.silent+between, most), now+g.spread()+2*g.wait()
 		}
 	}

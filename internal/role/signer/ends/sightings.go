@@ -17,7 +17,7 @@ type Sighting struct {
 	Unheard time.Duration
 	// Silent is the part of that which counts toward its next end, since others of its site answered past the replicas.
 	Silent time.Duration
-	// Unwitnessed says that no other machine of its site answered the last Look in that way.
+	// Unwitnessed says that the last Look, or a later round, had no such answers, so the signer cannot tell whether the machine is off or cut off.
 	Unwitnessed bool
 }
 
@@ -32,8 +32,10 @@ func (w *Watch) Sighting(slot uint32) (s Sighting) {
 	}
 	g := r.groupOf(m.term)
 	if series, look := r.groups[g], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
-		s.Unwitnessed = !m.witnessedIn(look, w.anchors)
+		s.Unwitnessed = !w.register.witnessedIn(m, look, w.anchors)
 		s.Unheard = min(m.unheard+min(look.began-series.last.began, 2*g.pace), max(0, look.began-m.heardAt))
+	} else if series != nil && look != nil && m.unheard > 0 {
+		s.Unwitnessed = !w.register.witnessedIn(m, series.last, w.anchors)
 	}
 	return s
 }

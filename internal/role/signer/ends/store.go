@@ -46,6 +46,17 @@ func (h *history) Code(c *codec.Coder) {
 	}
 }
 
+// A sponsorPage has the sponsors of the same slots as a page.
+type sponsorPage struct {
+	first    uint32
+	sponsors [][]uint32
+}
+
+func (p *sponsorPage) Code(c *codec.Coder) {
+	codec.Uint(c, &p.first)
+	codec.ListOf(c, &p.sponsors, pageSlots, func(c *codec.Coder, slots *[]uint32) { codec.ListOf(c, slots, maxSponsors, codec.Uint) })
+}
+
 // An expiredRow is one depot of register.expired, rounded up.
 type expiredRow struct {
 	depot roster.Depot
@@ -64,11 +75,12 @@ func (r *expiredRows) Code(c *codec.Coder) { codec.List(c, (*[]expiredRow)(r), r
 func (g *register) save(disk *kv.Writer) {
 	now := uint64(max(0, g.now().Unix()))
 	for first := 0; first < len(g.machines); first += pageSlots {
-		p := page{first: uint32(first), saved: now}
+		p, beside := page{first: uint32(first), saved: now}, sponsorPage{first: uint32(first)}
 		for _, m := range g.machines[first:min(first+pageSlots, len(g.machines))] {
-			p.histories = append(p.histories, m.history)
+			p.histories, beside.sponsors = append(p.histories, m.history), append(beside.sponsors, m.sponsors)
 		}
 		rows.Put(disk, binary.BigEndian.AppendUint32([]byte(rows.Seen), p.first), &p)
+		rows.Put(disk, binary.BigEndian.AppendUint32([]byte(rows.Sponsors), p.first), &beside)
 	}
 	var expired expiredRows
 	for _, depot := range slices.Sorted(maps.Keys(g.expired)) {
@@ -90,6 +102,17 @@ func (g *register) load(disk kv.Reader, head *trust.State) error {
 			if slot := uint64(p.first) + uint64(i); slot < uint64(len(g.machines)) {
 				h.silent = max(0, h.silent-away)
 				g.machines[slot].history = h
+			}
+		}
+	}
+	besides, err := rows.Load[sponsorPage](disk, rows.Sponsors)
+	if err != nil {
+		return err
+	}
+	for _, p := range besides {
+		for i, sponsors := range p.sponsors {
+			if slot := uint64(p.first) + uint64(i); slot < uint64(len(g.machines)) {
+				g.machines[slot].sponsors = sponsors
 			}
 		}
 	}

@@ -12,6 +12,7 @@ const (
 	Doubts    = "SQ" // by identity: a machine that is in, or out, against an operator's order
 	Lapses    = "SL" // by machine: one that the signer has blocked alone, and that the log has yet to
 	Seen      = "SH" // by first slot: what the signer has seen of some machines
+	Sponsors  = "SI" // by the same: the machines that last spoke for those
 	Expired   = "SX" // how many machines of each depot were lately suspended as idle
 	Swept     = "SY" // by its name: a stolen signer's removal that has left nothing over
 	Reasons   = "SW" // by digest: a reason that the log may lack
