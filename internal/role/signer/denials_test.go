@@ -242,7 +242,7 @@ func TestG4ARestoredSignerThatOverspendsHasTheFirstDenialToArriveSealedAndTheOth
 	c.want(later.wait(), trust.ErrBudgetSpent)
 	c.awaitGone(targets[1])
 
-	if trouble := c.signers[0].Denials().Trouble(); !names(trouble.Lapsed, targets[2]) {
+	if trouble := c.signers[0].Denials().Trouble(); !names(trouble.Stale, targets[2]) || !c.signers[0].Denials().Blocks(targets[2]) {
 		t.Fatalf("it reports %+v", trouble)
 	}
 	c.revoke(1, targets[2]).must()
