@@ -132,7 +132,9 @@ func (s Service) await(ctx context.Context, query control.FleetQuery) (*control.
 }
 
 // isUnreached reports whether nothing has come from a machine. One that is off and one that is cut off look the same.
-func isUnreached(m *control.MachineReport) bool { return !m.Reported() && m.Call != control.CallAnswered }
+func isUnreached(m *control.MachineReport) bool {
+	return !m.Reported() && m.Call != control.CallAnswered
+}
 
 func depotsOf(fleet *control.Fleet) map[string]*control.Tally {
 	depots := map[string]*control.Tally{}

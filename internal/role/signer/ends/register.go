@@ -32,7 +32,7 @@ type machine struct {
 	// sponsors are the slots of the last machines to name it as their neighbour. They are stored too.
 	sponsors []uint32
 	depot    roster.Depot
-	term  roster.Term
+	term     roster.Term
 	// heardAt is the uptime of its last sign of life, and dueUntil that up to which its last roll call is recent enough for a vote.
 	heardAt, dueUntil time.Duration
 }
