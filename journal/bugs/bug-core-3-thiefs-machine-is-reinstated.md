@@ -10,4 +10,4 @@
 
 **Cost:** While agents of 0.9.1 are supported, the machine is revoked instead.
 
-**Test:** `TestAfterARemovalNoMachineHasMoreAccessThanWithoutTheThief`, `TestAReinstatedMachineStaysOnlyIfTheRemovalKeepsIt`, and `trust/thiefs-machine-reinstated-early-outlives-the-removal`.
+**Test:** `TestAfterARemovalNoMachineHasMoreAccessThanWithoutTheThief`, `TestAReinstatedMachineStaysOnlyIfTheRemovalKeepsIt`, `TestScripts/stolen_reinstated`, and `trust/thiefs-machine-reinstated-early-outlives-the-removal`.
