@@ -49,10 +49,14 @@ func TestVR2NodesWithRivalHoldsFallSilentUntilTheLogDecides(t *testing.T) {
 		w.Commit(d.(*trust.Hold).Update(nil))
 	}
 	w.offer(a)
-	w.await("the end of the other node's holds", 5*time.Second, func() bool { return b.Feed.Blocklist().InForce() == 0 })
-	if lapsed := b.Feed.Blocklist().Trouble().Lapsed; len(lapsed) != 16 {
-		t.Errorf("it reports %d lapsed holds", len(lapsed))
+	w.await("the loss of the other node's tickets", 5*time.Second, func() bool { return len(b.Feed.Blocklist().Open()) == 0 })
+	told = 0
+	if w.Run(time.Minute); len(b.Feed.Blocklist().Trouble().Stale) != 16 || a.Feed.Blocklist().InForce() > 0 || told > 0 {
+		t.Errorf("it reports %+v, and they told each other %d denials", b.Feed.Blocklist().Trouble(), told)
 	}
+	w.Commit(w.Burn(1))
+	w.offer(a)
+	w.await("the end of its holds", 5*time.Second, func() bool { return b.Feed.Blocklist().InForce() == 0 })
 }
 
 func TestVR4AStolenSignersRemovalWithABurnLiftsItsHoldsOnEveryNode(t *testing.T) {
