@@ -6,6 +6,6 @@
 
 **Cause.** Only names in `mesh.internal` were looked up in the roster.
 
-**Fix.** Every name is looked up there first.
+**Fix.** A search for a name tries the roster's slot once the replicas have had their second. A first fix looked in the roster before anything else, which left the test of a lying replica with nothing to ask.
 
 **Test.** `connections/forward-needs-a-server-for-a-name`.

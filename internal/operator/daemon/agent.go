@@ -284,10 +284,8 @@ func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, err
 	if address, err := netip.ParseAddr(name); err == nil {
 		return address, nil
 	}
-	if _, inDomain := meshdns.CutDomain(name); inDomain || trust.CheckName(name) == nil {
-		if address, err := d.meetInRoster(ctx, name); address.IsValid() || err != nil {
-			return address, err
-		}
+	if _, inDomain := meshdns.CutDomain(name); inDomain {
+		return d.meetInRoster(ctx, name)
 	}
 	return awaitEnrolled(ctx, d, func(m *machine, done func(netip.Addr, error)) {
 		m.agent.Find(name, func(found *trust.Credential, err error) {

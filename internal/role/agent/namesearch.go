@@ -92,6 +92,9 @@ func (s *nameSearch) askMachines() {
 	}
 	s.widened = true
 	a := s.agent
+	if host, listed := trust.HostOf(a.ByName(trust.NameHashOf(s.name)).Address); listed {
+		s.try(a.slotOf(host))
+	}
 	if slot, known := a.nameIndex.slotOf(a.older, a.self.credential, s.name); known {
 		s.try(slot)
 	}
