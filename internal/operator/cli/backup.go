@@ -187,7 +187,8 @@ type stillStore struct {
 
 // blame makes a missing file of the store a failure. Any other missing file counts as a mistyped path.
 func (s stillStore) blame(err error) error {
-	if missing, is := errors.AsType[*fs.PathError](err); is && errors.Is(missing, fs.ErrNotExist) && strings.HasPrefix(missing.Path, s.Data()) {
+	// The store's library does not always give the file's path.
+	if missing, named := errors.AsType[*fs.PathError](err); errors.Is(err, fs.ErrNotExist) && (!named || strings.HasPrefix(missing.Path, s.Data())) {
 		return control.Errorf(control.Failed, "the store has lost a file: %v", err)
 	}
 	return err

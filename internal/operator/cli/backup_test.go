@@ -269,6 +269,9 @@ func TestAStoreThatGoesDuringItsBackupIsAFailureAndNoMistypedPath(t *testing.T) 
 	if err := store.blame(s.dir.Archive(s.file+"/none/backup", s.dir, files, false)); classified(err).Code != control.Invalid {
 		t.Errorf("a mistyped path gave %+v", classified(err))
 	}
+	if err := store.blame(fmt.Errorf("its files are damaged: table 5: %w", os.ErrNotExist)); classified(err).Code != control.Failed {
+		t.Errorf("a table that the library misses gave %+v", classified(err))
+	}
 	s.check(os.RemoveAll(s.dir.Data()))
 	if err := store.blame(s.dir.Archive(s.file, s.dir, files, false)); classified(err).Code != control.Failed {
 		t.Errorf("a lost store gave %+v", classified(err))
