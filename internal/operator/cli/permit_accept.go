@@ -25,7 +25,8 @@ func (a *app) permitAccept() *cobra.Command {
 		Short: "Let another signer's permit revoke and suspend on this signer too",
 		Long: `Let another signer's permit revoke and suspend on this signer's tickets. Its daily
 limit is then one for all those signers, and without a quorum each uses only its share.
-Only the permit's withdrawal undoes this.
+The issuer must be running, to give up part of the limit. Only the permit's
+withdrawal undoes this.
 
 Reading and fetching tokens need no acceptance. For any permit, the command prints
 this signer's addresses and certificate, to be added to the end of the permit's file.

@@ -115,6 +115,7 @@ var classes = []struct {
 	{proposal.ErrNeedsSwitch, control.Unavailable, "upgrade the servers, and approve `meshlock policy set --rules 4`"},
 	{signer.ErrUnsealed, control.Unavailable, "repeat the command once that is sealed"},
 	{signer.ErrUncharged, control.Unavailable, "repeat the request at another signer that has accepted the permit; `meshlock revoke` on a signer needs no quorum"},
+	{signer.ErrUnshared, control.Unavailable, "repeat the command once the issuer runs this release, or has been removed"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrOverruled, control.Refused, "revoke again if the machines must stay out"},

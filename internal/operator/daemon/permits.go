@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/rules"
@@ -14,6 +15,7 @@ import (
 	"meshlock/internal/edge/host"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/service"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -33,6 +35,8 @@ type permitDesk struct {
 	signer *supervisor[signerRole]
 	// api is where their holders reach the HTTP API, or nil.
 	api *control.API
+	// server is set once it has the signer's routes.
+	server atomic.Pointer[control.Server]
 }
 
 // openPermitDesk listens if the signer's settings say where.
@@ -85,8 +89,9 @@ func (d *permitDesk) routes(server *control.Server) {
 		k.role.Book().Authenticate(key, func(p admit.PermitInfo, err error) { done(describePermit(k, p), err) })
 	})
 	handleLater(server, d.signer, control.PermitAcceptRoute, func(k signerRole, key trust.PublicKey, done func(control.Receipt, error)) {
-		k.role.Book().Accept(key, receipting(k, done))
+		k.role.AcceptPermit(key, receipting(k, done))
 	})
+	d.server.Store(server)
 }
 
 func describePermit(k signerRole, p admit.PermitInfo) control.Permit {
@@ -164,6 +169,10 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 
 // fetch serves both the permit port and the API.
 func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (control.Token, error) {
+	held, unknown := await(ctx, d.signer, func(k signerRole, done func(admit.PermitInfo, error)) { done(k.role.Book().Permit(asked.Permit)) })
+	if err := d.checkTags(ctx, held.Tags); err != nil {
+		return control.Token{}, err
+	}
 	wanted := wire.TokenWanted{Depot: asked.Depot, Uses: asked.Uses, Seconds: asked.Seconds, Owner: asked.Owner, MemberFor: asked.MemberFor, Idle: asked.Ephemeral}
 	fetched, err := await(ctx, d.signer, func(k signerRole, done func(admit.Fetched, error)) {
 		k.role.Book().Fetch(asked.Permit, wanted, admit.Idempotency{Key: asked.Idempotency, Seed: asked.Seed}, func(f admit.Fetched, err error) {
@@ -173,6 +182,9 @@ func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (contr
 			onceSaved(k, f, f.Receipt, err, done)
 		})
 	})
+	if err == nil && unknown != nil { // the signer has caught up meanwhile
+		err = d.checkTags(ctx, fetched.Since.Tags)
+	}
 	if err != nil {
 		return control.Token{}, err
 	}
@@ -181,4 +193,17 @@ func (d *permitDesk) fetch(ctx context.Context, asked control.TokenFetch) (contr
 	token.Used, token.State, token.Tags = fetched.Since.Used, tokenStates[fetched.Since.Refusal], fetched.Since.Tags
 	token.Owner = fetched.Since.Owner
 	return token, nil
+}
+
+// checkTags refuses a token whose machine would break a test, which may be newer than the permit. The signer judges the tags otherwise.
+func (d *permitDesk) checkTags(ctx context.Context, tags []string) error {
+	server := d.server.Load()
+	if server == nil {
+		return classify(signer.ErrBusy)
+	}
+	err := service.Service{Node: server.Local(), Timeout: issuePatience / 2}.CheckTags(ctx, tags)
+	if control.Is(err, control.Invalid) {
+		return nil
+	}
+	return err
 }

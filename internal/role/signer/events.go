@@ -32,6 +32,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.desk.FlushSoon()
 	s.sealer.AnswerConfirmed() // last, since its callers go on to read the other parts
 	s.env.Post(s.followRecovery)
+	s.env.Post(s.shares.makeRoom)
 }
 
 // denied follows a new denial, or with nil some that were put back. Nothing here comes before its way onto the links.
@@ -66,6 +67,7 @@ func (s *Signer) caughtUp() {
 	s.desk.FlushSoon()
 	s.env.Post(func() { // the last blocks that it replayed are yet to be followed
 		s.reasons.Review()
+		s.shares.makeRoom()
 		s.revoker.Advanced(nil)
 		s.approver.Settle()
 		s.returns.Review()

@@ -16,7 +16,7 @@ import (
 func (c *cluster) accept(signer int, permit trust.PublicKey) {
 	c.t.Helper()
 	r := expect[ledger.Receipt](c)
-	c.signers[signer].Book().Accept(permit, r.done)
+	c.signers[signer].AcceptPermit(permit, r.done)
 	r.must()
 	c.settle()
 }

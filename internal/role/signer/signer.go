@@ -130,6 +130,7 @@ type Signer struct {
 	watch    *ends.Watch
 	reasons  *motive.Keeper
 	counter  motive.Counter
+	shares   sharer
 	doubts   *doubt.List
 	sweeper  *theft.Sweeper
 	rollout  *rollout.Tracker
@@ -203,7 +204,7 @@ func (s *Signer) startDeciding() (err error) {
 	if s.reasons, err = motive.Open(v, s.outbox, func(digest trust.Hash) (*trust.Reason, time.Duration) { return s.approver.ReasonOf(digest) }); err != nil {
 		return err
 	}
-	s.counter = motive.Counter{View: v, Stamps: s.stamps}
+	s.counter, s.shares = motive.Counter{View: v, Stamps: s.stamps}, sharer{s: s}
 	s.approver = approve.New(v, s.shelf, approve.Config{
 		Key: key, Mail: s.mail, Outbox: s.outbox, Reasons: s.reasons, Doubts: s.doubts, Sealer: s.sealer, Bridge: s.bridge, Health: s.health, Rollout: s.rollout, Ordered: s.followRecovery,
 	})
@@ -221,6 +222,7 @@ func (s *Signer) startVoting() error {
 	s.clock = clock.Start(s.view, s.mail, s.cfg.Sealing)
 	node.Every(s.env, health.Round*3/4, health.Round*5/4, func() {
 		s.health.RenewNonce()
+		s.shares.makeRoom() // if it was behind or unsure of the time at the last head
 		s.mail.Broadcast(s.holdings())
 	})
 	s.machines = relay.ForSigner(s.env, s.feed)

@@ -56,6 +56,11 @@ type PermitInfo struct {
 	Accepted  bool
 }
 
+// Signers lists the issuer and then the acceptors.
+func (p *PermitInfo) Signers() []trust.SignerID {
+	return append([]trust.SignerID{p.Issuer}, p.Acceptors...)
+}
+
 func (p *PermitInfo) record(tags roster.Tags) *trust.Permit {
 	return &trust.Permit{
 		Key: p.Key, Label: p.Label, Scopes: p.scopes(), Depots: p.Depots, MachinesPerDay: p.PerDay, RevocationsPerDay: p.RevocationsPerDay,

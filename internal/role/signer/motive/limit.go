@@ -14,6 +14,7 @@ import (
 // A Counter holds a signer's permits to their daily limits. The count is what the log has sealed with the
 // permit's key, and what is still open. So it survives an old or empty disk, and a machine that is asked for again counts once.
 // But each suspension on a ticket counts, or a permit could spend them all on one machine that it resumes in between.
+// The signer that has spent most on a machine gives its count, so a retry at another signer is free.
 type Counter struct {
 	View   *view.View
 	Stamps *stampbook.Book
@@ -28,6 +29,12 @@ type Asked struct {
 	Signers []trust.SignerID
 	// Unsealed are the machines that the log lacks, and Suspending those of them on whose suspension a ticket is to be spent.
 	Unsealed, Suspending []trust.Target
+}
+
+// With adds a request's machines.
+func (a Asked) With(request Asked) Asked {
+	a.Unsealed, a.Suspending = slices.Concat(a.Unsealed, request.Unsealed), slices.Concat(a.Suspending, request.Suspending)
+	return a
 }
 
 // Charge returns all that a permit has asked for since a day began.
@@ -65,31 +72,28 @@ func (c *Counter) count(asked Asked) (total int, _ error) {
 
 // counts says how often each machine counts, by the start of its identity.
 func (c *Counter) counts(request Asked) (map[[8]byte]int, error) {
-	var all []ledger.Asked
+	counts := map[[8]byte]int{} // a stand-in shares that much with its machine
 	for _, id := range request.Signers {
-		sealed, err := c.View.Ledger.AskedBy(id, request.Permit, c.dayBegan)
+		all, err := c.View.Ledger.AskedBy(id, request.Permit, c.dayBegan)
 		if err != nil {
 			return nil, c.View.Fatal(err)
 		}
-		all = append(all, sealed...)
-	}
-	for _, t := range request.Unsealed {
-		all = append(all, ledger.Asked{Identity: t.Identity})
-	}
-	for _, t := range request.Suspending {
-		all = append(all, ledger.Asked{Identity: t.Identity, Ticketed: true})
-	}
-	tickets := map[[8]byte]int{} // a stand-in shares that much with its machine
-	for _, asked := range all {
-		machine := [8]byte(asked.Identity[:])
-		if spent := tickets[machine]; asked.Ticketed {
-			tickets[machine] = spent + 1
-		} else {
-			tickets[machine] = spent
+		if c.View.IsOwn(id) {
+			for _, t := range request.Unsealed {
+				all = append(all, ledger.Asked{Identity: t.Identity})
+			}
+			for _, t := range request.Suspending {
+				all = append(all, ledger.Asked{Identity: t.Identity, Ticketed: true})
+			}
+		}
+		tickets := map[[8]byte]int{}
+		for _, asked := range all {
+			machine := [8]byte(asked.Identity[:])
+			if asked.Ticketed {
+				tickets[machine]++
+			}
+			counts[machine] = max(counts[machine], tickets[machine], 1)
 		}
 	}
-	for machine, spent := range tickets {
-		tickets[machine] = max(1, spent)
-	}
-	return tickets, nil
+	return counts, nil
 }
