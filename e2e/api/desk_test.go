@@ -67,7 +67,8 @@ func TestAnAcceptedPermitRevokesWithEveryReplicaDown(t *testing.T) {
 	mdm.want(200, "/v1/permit", "")
 	f.Replicas[0].Kill()
 	mdm.says(503, `"effect":"spreading"`, "/v1/revocations?timeout=8", named("stolen"))
-	mdm.says(503, "cannot check permits", "/v1/machines?local=true", "")
+	mdm.says(200, "till", "/v1/machines?local=true", "")
+	mdm.says(503, "local=true", "/v1/machines?timeout=1", "")
 }
 
 func (f *firm) serveAPI(signer *localnet.Node) *localnet.Node {

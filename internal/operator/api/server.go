@@ -150,21 +150,21 @@ func (s *server) serve(op operation, held control.Permit, w http.ResponseWriter,
 	return op.serve(c)
 }
 
-// blocking are the calls that wait for no quorum, even to have the permit judged.
-var blocking = []string{"POST /v1/revocations", "POST /v1/suspensions"}
-
 // authenticate asks the signer each time, so a withdrawal takes effect at the next request.
+// A signer at which the permit acts judges it by its own head, since a revocation waits for no quorum.
 func (s *server) authenticate(r *http.Request) (control.Permit, error) {
 	secret, err := secretOf(r)
 	if err != nil {
 		return control.Permit{}, err
 	}
-	if slices.Contains(blocking, r.Pattern) {
-		if held, err := s.checkPermit(r.Context(), secret.Public()); err == nil && held.ActsHere {
-			return held, nil
-		}
+	if held, err := s.checkPermit(r.Context(), secret.Public()); err == nil && held.ActsHere {
+		return held, nil
 	}
-	return s.findPermit(r.Context(), control.AuthenticateRoute, secret.Public())
+	held, err := s.findPermit(r.Context(), control.AuthenticateRoute, secret.Public())
+	if control.Is(err, control.Unavailable) && r.Pattern != commandsPattern { // a command's earlier calls may have acted
+		err = control.AsError(err).WithEffect(control.EffectNone)
+	}
+	return held, err
 }
 
 func secretOf(r *http.Request) (trust.PrivateKey, error) {
@@ -188,7 +188,7 @@ func (s *server) findPermit(ctx context.Context, route control.Route[trust.Publi
 	held, err := route.Call(ctx, s.signer, key)
 	switch {
 	case control.Is(err, control.Unavailable), control.Is(err, control.Refused): // a signer that was removed refuses, and another may not
-		return held, control.Errorf(control.Unavailable, "the signer cannot check permits until it has started and caught up with the log").WithEffect(control.EffectNone)
+		return held, control.Errorf(control.Unavailable, "the signer cannot check permits until it has started, and a quorum has confirmed its head")
 	case err != nil:
 		return held, control.Errorf(unauthenticated, "no such permit: it has expired or was withdrawn, or this signer does not serve it")
 	}

@@ -89,5 +89,8 @@ func (c *call) confirmPermit() error {
 		return control.AsError(err).WithEffect(control.EffectNone)
 	}
 	_, err := c.server.checkPermit(c.r.Context(), c.permit.Key)
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(err).WithEffect(control.EffectNone)
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"meshlock/internal/core/codec"
 )
@@ -17,24 +19,35 @@ import (
 // RemotePrefix comes before a route's path, under the API's URL.
 const RemotePrefix = "/commands"
 
+// probePatience is how long a signer has to show that it has a quorum, before the others are tried.
+const probePatience = time.Second
+
 // A Remote says how signers' APIs are reached, and with which permit.
 type Remote struct {
 	URLs   []string
 	Bearer string
-	TLS    *tls.Config
+	// TLS says, by URL, which certificates are trusted.
+	TLS map[string]*tls.Config
 }
 
-// DialRemote returns a client for the first of some signers that serves the permit. It keeps to that one, as a workflow needs.
-// Each signer has until the end of a context from turn.
-func DialRemote(remote Remote, turn func() (context.Context, context.CancelFunc)) (*Client, error) {
-	transport := &http.Transport{TLSClientConfig: remote.TLS, Proxy: http.ProxyFromEnvironment}
+func (r *Remote) client(url string) *Client {
+	transport := &http.Transport{TLSClientConfig: r.TLS[url], Proxy: http.ProxyFromEnvironment}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // the secret goes to no other address
+	return &Client{url: url, bearer: r.Bearer, http: &http.Client{Transport: transport, CheckRedirect: stay}, required: new(atomic.Uint64)}
+}
+
+// DialRemote returns a client for the first of some signers that serves the permit, unless that has no quorum and a later one has.
+// It keeps to that one, as a workflow needs. Each signer has until the end of a context from turn.
+func DialRemote(remote Remote, turn func() (context.Context, context.CancelFunc)) (*Client, error) {
 	var failures error
-	for _, url := range remote.URLs {
-		c := &Client{url: url, bearer: remote.Bearer, http: &http.Client{Transport: transport, CheckRedirect: stay}, required: new(atomic.Uint64)}
+	for i, url := range remote.URLs {
+		c := remote.client(url)
 		ctx, cancel := turn()
 		_, err := c.Status(ctx)
 		if cancel(); err == nil {
+			if later := remote.URLs[i+1:]; len(later) > 0 && !c.hasQuorum(turn) {
+				return cmp.Or(remote.withQuorum(later, turn), c), nil
+			}
 			return c, nil
 		} else if !Is(err, Unavailable) {
 			return nil, err
@@ -43,6 +56,35 @@ func DialRemote(remote Remote, turn func() (context.Context, context.CancelFunc)
 	}
 	return nil, Errorf(Unavailable, "no signer in the permit's file has answered, and nothing was done: %v", failures).WithEffect(EffectNone).
 		WithHint("`meshlock permit accept` on another signer prints lines that add it to the file")
+}
+
+// withQuorum asks some signers at once, so that a revocation without a quorum does not wait for each. It returns nil if none has one.
+func (r *Remote) withQuorum(urls []string, turn func() (context.Context, context.CancelFunc)) *Client {
+	answers := make(chan *Client, len(urls))
+	for _, url := range urls {
+		go func() {
+			if c := r.client(url); c.hasQuorum(turn) {
+				answers <- c
+			} else {
+				answers <- nil
+			}
+		}()
+	}
+	for range urls {
+		if c := <-answers; c != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+func (c *Client) hasQuorum(turn func() (context.Context, context.CancelFunc)) bool {
+	ctx, cancel := turn()
+	defer cancel()
+	ctx, stop := context.WithTimeout(ctx, 2*probePatience)
+	defer stop()
+	_, err := ConfirmRoute.Call(ctx, c, probePatience)
+	return err == nil
 }
 
 // IsRemote reports whether the client goes through an API.

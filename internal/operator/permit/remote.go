@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,9 +11,9 @@ import (
 )
 
 // ParseRemote reads the part of a permit's file that is for the API. Errors never quote the text.
-// It trusts the file's certificates alone, or the system's if the file has none.
+// For a URL that a certificate follows, it trusts the file's certificates alone. For any other it trusts the system's too.
 func ParseRemote(text []byte) (control.Remote, error) {
-	remote := control.Remote{URLs: values(text, urlField), TLS: &tls.Config{MinVersion: tls.VersionTLS12}}
+	remote := control.Remote{URLs: values(text, urlField), TLS: map[string]*tls.Config{}}
 	secrets := values(text, "Authorization: Bearer")
 	if len(secrets) != 1 || len(remote.URLs) == 0 {
 		return remote, errors.New("not the file of one permit for the API, which has a URL line and an Authorization line")
@@ -25,9 +26,28 @@ func ParseRemote(text []byte) (control.Remote, error) {
 			return remote, errors.New("each URL must start with https://")
 		}
 	}
-	if pinned := x509.NewCertPool(); pinned.AppendCertsFromPEM(text) {
-		remote.TLS.RootCAs = pinned
+	pinned := pinnedURLs(text)
+	for _, url := range remote.URLs {
+		roots, err := x509.SystemCertPool()
+		if err != nil || pinned[url] {
+			roots = x509.NewCertPool()
+		}
+		roots.AppendCertsFromPEM(text)
+		remote.TLS[url] = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}
 	}
 	remote.Bearer = secrets[0]
 	return remote, nil
+}
+
+// pinnedURLs finds those that a certificate follows before the next URL.
+func pinnedURLs(text []byte) map[string]bool {
+	pinned, last := map[string]bool{}, ""
+	for line := range bytes.Lines(text) {
+		if urls := values(line, urlField); len(urls) > 0 {
+			last = urls[0]
+		} else if bytes.Contains(line, []byte("BEGIN CERTIFICATE")) {
+			pinned[last] = true
+		}
+	}
+	return pinned
 }
