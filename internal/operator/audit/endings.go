@@ -152,6 +152,10 @@ func (p *pass) keepRecord(logged *trust.Logged) {
 		p.permitLabels[record.Key] = record.Label
 	case *trust.Discard:
 		p.discards = append(p.discards, logged)
+	case *trust.Sought: // it has the motive of a sealed twin
+		if !ledger.IsKeepOut(new(trust.NewRecord(record))) {
+			p.keepRecord(&trust.Logged{Height: logged.Height, Signer: logged.Signer, Record: (*trust.Note)(record)})
+		}
 	case *trust.Note:
 		for _, m := range record.Machines {
 			subject := notes.SubjectOf(m.Identity)

@@ -21,12 +21,17 @@ func IsKeepOut(u *trust.Update) bool {
 }
 
 // putSought notes the height of a request, and marks the machines that had left.
+// One that names the admission of a revoked machine has the motive of a sealed twin, and is indexed as a note of 0.9.1 is.
 func (w *writer) putSought(logged *trust.Logged, stored reader) {
 	for _, machine := range logged.Record.(*trust.Sought).Machines {
 		w.put(keptOutRows.key(machine.Identity[:8]...), number(&logged.Height))
 		if m := w.former(machine.Identity, stored); m != nil && m.End.Kind == trust.KindLeave {
 			w.put(soughtRows.key(m.Identity[:]...), nothing)
 			w.putVacated(m.Credential, trust.KindRevoke)
+		} else if m != nil && machine != (trust.Target{Identity: machine.Identity}) {
+			note := trust.Note(*logged.Record.(*trust.Sought))
+			note.Machines = []trust.Target{machine}
+			w.putNote(&trust.Logged{Height: logged.Height, Signer: logged.Signer, Record: &note}, stored)
 		}
 	}
 }

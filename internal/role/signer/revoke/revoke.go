@@ -49,6 +49,9 @@ type Revoker struct {
 	lapses lapses
 	// sending puts the open holds that have a reason to the replicas, with its text.
 	sending []sending
+	// twinned are the open holds whose twins lack their motives, and explaining the unsealed motives of sealed twins.
+	twinned    []openHold
+	explaining []*trust.Sought
 }
 
 type sending struct {
@@ -59,6 +62,7 @@ type sending struct {
 // Open loads what the signer has blocked and the log has yet to.
 func Open(v *view.View, cfg Config) (*Revoker, error) {
 	r := &Revoker{view: v, cfg: cfg}
+	r.watchTwins()
 	return r, r.lapses.load(v)
 }
 
@@ -115,6 +119,7 @@ func (r *Revoker) sign(request Request) error {
 	} else {
 		err = r.signOldDenials(id, fresh, request.Motive)
 	}
+	r.watchTwins()
 	open := r.open()
 	for _, machine := range fresh {
 		if covering(open, machine, request.Suspend) != nil {
@@ -199,6 +204,7 @@ func (r *Revoker) achieved(machine trust.Target, suspend bool) bool {
 // Advanced follows each new head, and each denial that may end holds. Applied is then nil.
 func (r *Revoker) Advanced(applied []trust.Applied) {
 	r.dropOldNotes()
+	r.explainTwins(applied)
 	if len(r.waits)+len(r.lapses.byMachine)+len(r.sending) == 0 {
 		return
 	}

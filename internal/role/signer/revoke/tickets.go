@@ -113,5 +113,10 @@ func (r *Revoker) AskedBy(permit trust.PublicKey) (machines, suspending []trust.
 			machines = append(machines, note.Machines...)
 		}
 	}
+	for _, note := range r.explaining {
+		if note.Permit == permit {
+			machines = append(machines, note.Machines...)
+		}
+	}
 	return machines, suspending
 }

@@ -72,7 +72,13 @@ func (r *Revoker) settle(w *wait) {
 		retry.Tell(waiters, receipt, err)
 		return
 	}
-	r.cfg.Reasons.Await(w.reasons, receipt, func(receipt ledger.Receipt, err error) { retry.Tell(waiters, receipt, err) })
+	r.cfg.Reasons.Await(w.reasons, receipt, func(receipt ledger.Receipt, err error) {
+		if err != nil {
+			retry.Tell(waiters, receipt, err)
+		} else {
+			r.awaitExplained(w.Machines, receipt, func(receipt ledger.Receipt, err error) { retry.Tell(waiters, receipt, err) })
+		}
+	})
 }
 
 // obstacle says why some machines of a wait will stay in, if so.
