@@ -45,6 +45,8 @@ can delay or drop traffic and sees who calls whom, but cannot read or admit anyt
 			}
 			if m.State != control.StateTrusted {
 				return control.Errorf(control.Refused, "%s cannot relay: it is %s", m.Name, m.State)
+			} else if ends := m.Ends(); ends != "" {
+				return control.Errorf(control.Refused, "%s cannot relay: it ends %s, with no approval", m.Name, ends).WithHint("name a machine that joined with no --member-for or --ephemeral")
 			}
 			relay, err := parseRelayAddresses(addresses, m.Address.Addr())
 			if err != nil {
@@ -127,7 +129,7 @@ func (a *app) relayToRemove(text string) (identity trust.PublicKey, _ error) {
 		return identity, err
 	}
 	m, err := a.findRelay("relay remove", text, !a.yes)
-	if i := slices.IndexFunc(relays, func(r listedRelay) bool { return r.Is(&m) }); i >= 0 {
+	if i := slices.IndexFunc(relays, func(r listedRelay) bool { return r.Identity == m.Identity || r.Is(&m) }); i >= 0 {
 		return relays[i].Identity, err
 	}
 	for _, r := range relays {
@@ -156,6 +158,10 @@ func (a *app) listRelays() ([]listedRelay, error) {
 		machines, err := a.service(a.ledger()).Find(a.ctx, selection.Of(relay.Identity.String()))
 		if listed[i].Relay = relay; err == nil {
 			listed[i].Name, listed[i].State, listed[i].meshIP = machines[0].Name, machines[0].State, machines[0].MeshIP
+			if !machines[0].Gone() && !relay.Is(&machines[0]) {
+				listed[i].State = "lapsed"
+				a.note("%s has been reinstated, and relays only once `meshlock relay add` has been approved again.", machines[0].Name)
+			}
 		} else if !control.Is(err, control.NotFound) {
 			return nil, err
 		}

@@ -270,9 +270,9 @@ type Relay struct {
 	Admitted uint64 `json:"admitted"`
 }
 
-// Is reports whether a machine is the relay.
+// Is reports whether a machine is the relay. A reinstatement is a new admission, which does not relay.
 func (r *Relay) Is(m *Machine) bool {
-	return r.Identity == m.Identity || SameMachine(trust.Target{Identity: r.Identity, Slot: r.Slot, Admitted: r.Admitted}, m.Target())
+	return SameMachine(trust.Target{Identity: r.Identity, Slot: r.Slot, Admitted: r.Admitted}, m.Target())
 }
 
 // Signer is a current or removed signer.

@@ -18,6 +18,11 @@ func (e *exam) checkRelays(ctx context.Context) {
 	query := control.FleetQuery{All: true, Limit: len(e.authority.Relays)}
 	for _, relay := range e.authority.Relays {
 		query.Only = append(query.Only, relay.Identity)
+		found, err := control.LookUpRoute.Call(ctx, control.Dial(string(e.dir)), control.LookUp{Texts: []string{relay.Identity.String()}})
+		if err == nil && found[0].Machine != nil && !found[0].Machine.Gone() && !relay.Is(found[0].Machine) {
+			e.found(Warning, "relays", "`meshlock relay add` names it again, and `meshlock relay remove` drops it", "%s has not relayed since its reinstatement", found[0].Machine.Name)
+			return
+		}
 	}
 	fleet, err := control.Dial(string(e.dir)).Survey(ctx, query, time.Second, func(f *control.Fleet) bool { return f.Unanswered() == 0 })
 	if err != nil || !fleet.Polled || fleet.Busy {

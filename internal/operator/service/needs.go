@@ -97,10 +97,14 @@ func statesOf(machines []control.Machine) string {
 // refuseReturns finds what would stop a reinstatement, and names the suspensions that it ends, before anyone is asked to confirm it.
 func (r *run) refuseReturns(ctx context.Context) error {
 	names, addresses := map[string]bool{}, map[netip.Addr]bool{}
+	status, _ := r.service.RunningStatus(ctx) // it only informs
 	for _, m := range r.result.Machines {
 		if names[trust.FoldName(m.Name)] || addresses[m.MeshIP] {
 			return control.Errorf(control.Refused, "%q cannot be reinstated together with another machine that had its name or address", m.Name).
 				WithHint("give the machines by identity or in a file, and leave one of the two out")
+		}
+		if status.Authority != nil && slices.ContainsFunc(status.Authority.Relays, func(relay control.Relay) bool { return relay.Is(&m) }) {
+			r.service.note("%s was a relay, and relays again only once `meshlock relay add` has been approved.", m.Name)
 		}
 		names[trust.FoldName(m.Name)], addresses[m.MeshIP] = true, true
 	}
