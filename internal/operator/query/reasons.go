@@ -69,10 +69,18 @@ func (v View) eachUnexplained(digest trust.Hash, below uint64, visit func(height
 func (v View) appendNotes(events []event, height uint64, e *trust.Entry) ([]event, error) {
 	acts, err := v.machineEvents(height, e)
 	for _, act := range acts {
-		act.Kind, act.Detail = kindNote, "on its "+actOf(&e.Update, 0).Noun()
+		act.Kind, act.Detail = kindNote, "on its "+nounOf(&e.Update)
 		events = append(events, act)
 	}
 	return events, err
+}
+
+// nounOf names what an update with a motive does.
+func nounOf(u *trust.Update) string {
+	if ledger.Did(u, 0) == trust.KindAmend {
+		return "change of tags, name or depot"
+	}
+	return actOf(u, 0).Noun()
 }
 
 // actOf returns what an item of a revocation, suspension, resumption or reinstatement does.
@@ -86,7 +94,7 @@ func (v View) reasonItems(height uint64, reason *trust.Reason) (items []string) 
 	_ = v.eachUnexplained(reason.Digest(), height, func(at uint64, e *trust.Entry) error { // the reason is shown in any case
 		acts, err := v.machineEvents(at, e)
 		for _, act := range acts {
-			items = append(items, "on the "+actOf(&e.Update, 0).Noun()+" of "+act.Name+": "+text)
+			items = append(items, "on the "+nounOf(&e.Update)+" of "+act.Name+": "+text)
 		}
 		return err
 	})
