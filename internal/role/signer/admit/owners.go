@@ -1,11 +1,11 @@
 package admit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"meshlock/internal/core/trust"
 )
@@ -14,16 +14,23 @@ import (
 
 // CheckOwner says why a text, which may be empty, cannot name an owner.
 func CheckOwner(owner string) error {
-	if len(composed(owner)) > trust.MaxOwner || !utf8.ValidString(owner) || strings.TrimSpace(owner) != owner || strings.ContainsFunc(owner, unicode.IsControl) {
+	if strings.ContainsRune(owner, unicode.ReplacementChar) {
+		return errors.New(`the owner is not UTF-8; save a spreadsheet as "CSV UTF-8"`)
+	} else if len(composed(owner)) > trust.MaxOwner || strings.TrimSpace(owner) != owner || strings.ContainsFunc(owner, unicode.IsControl) {
 		return fmt.Errorf("an owner must be at most %d bytes of UTF-8, with no control characters and no space at either end", trust.MaxOwner)
 	}
 	return nil
 }
 
-// SameOwner ignores letter case and the kind and number of spaces between words,
+// SameOwner ignores letter case, invisible marks, and the kind and number of spaces between words,
 // so that `revoke --owner` misses no machine of Ann@example.com, or of a name that a spreadsheet wrote with a no-break space.
 func SameOwner(a, b string) bool {
-	return slices.EqualFunc(strings.Fields(composed(a)), strings.Fields(composed(b)), strings.EqualFold)
+	return slices.EqualFunc(visibleWords(a), visibleWords(b), strings.EqualFold)
+}
+
+func visibleWords(text string) []string {
+	parts := strings.FieldsFunc(text, func(r rune) bool { return unicode.Is(unicode.Cf, r) })
+	return strings.Fields(composed(strings.Join(parts, "")))
 }
 
 // checkOwned refuses an owner while old agents run, since they could not read its record.
