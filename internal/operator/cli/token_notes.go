@@ -9,18 +9,18 @@ import (
 	"meshlock/internal/operator/service"
 )
 
-// tokensThatReadmit asks for the live tokens with which some machines could join their depots again.
+// tokensThatReadmit asks for the live tokens with which some machines could join again: those of their depots, and those that admitted them.
 // The answer only informs, so a failure is noted and does not fail the command.
 func (a *app) tokensThatReadmit(machines []control.Machine) control.SomeTokens {
 	if len(machines) == 0 {
 		return control.SomeTokens{}
 	}
-	depots := make([]string, len(machines))
-	for i, m := range machines {
-		depots[i] = m.Depot
+	var asked []string
+	for _, m := range machines {
+		asked = append(asked, m.Depot, m.Identity.String())
 	}
-	slices.Sort(depots)
-	live, err := call(a, a.signer(), control.ReadmittingRoute, slices.Compact(depots))
+	slices.Sort(asked)
+	live, err := call(a, a.signer(), control.ReadmittingRoute, slices.Compact(asked))
 	if err != nil {
 		a.note("The tokens that still work could not be listed: %v. `meshlock token list` shows them.", err)
 	}

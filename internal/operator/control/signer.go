@@ -21,7 +21,7 @@ var (
 	// UnfinishedRoute raises the alarm for a withdrawal that had no quorum, and returns once that is on disk. FinishedRoute ends the alarm.
 	UnfinishedRoute = Route[WithdrawalSubjects, None]{Path: "/v1/tokens/unfinished"}
 	FinishedRoute   = Route[WithdrawalSubjects, None]{Path: "/v1/tokens/finished"}
-	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
+	// ReadmittingRoute lists the live tokens with which a machine could join one of some depots. An identity among those adds the token that admitted a moved machine.
 	ReadmittingRoute = Route[[]string, SomeTokens]{Path: "/v1/tokens/readmitting"}
 	WithdrawRoute    = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	AdmitRoute       = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}

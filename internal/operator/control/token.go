@@ -54,6 +54,7 @@ const (
 	TokenExpired   = "expired"
 	TokenWithdrawn = "withdrawn"
 	// TokenBarred admits nobody while the access rules keep its signer from giving its tags, or need it to name a depot.
+	// So does one whose machine to replace has been changed.
 	TokenBarred = "barred"
 )
 

@@ -131,13 +131,19 @@ func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control
 }
 
 // readmitting lists the live tokens that admit to one of some depots.
-func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
-	asked := map[string]bool{"": true}
-	for _, depot := range depots {
-		asked[trust.FoldName(depot)] = true
+func readmitting(k signerRole, texts []string) (control.SomeTokens, error) {
+	asked, admitting := map[string]bool{"": true}, map[trust.PublicKey]bool{}
+	for _, text := range texts {
+		var identity trust.PublicKey
+		if identity.UnmarshalText([]byte(text)) != nil { // no name is as long
+			asked[trust.FoldName(text)] = true
+		} else if m, err := k.role.Ledger().Machine(identity); err == nil && m.Credential != nil && m.Relabelled > 0 {
+			token, _ := k.role.Ledger().TokenOf(m.Credential) // lost blocks may hide it
+			admitting[token] = true
+		}
 	}
 	return someTokens(k, func(t *admit.TokenInfo) bool {
-		return asked[trust.FoldName(t.Depot)] || asked[trust.UnknownDepot(trust.DepotOf(t.Depot))]
+		return admitting[t.Key] || asked[trust.FoldName(t.Depot)] || asked[trust.UnknownDepot(trust.DepotOf(t.Depot))]
 	}), nil
 }
 
@@ -186,6 +192,7 @@ var tokenStates = map[trust.Refusal]string{
 	trust.ErrNotSigner:       control.TokenWithdrawn, // with its signer
 	trust.ErrTagNotGranted:   control.TokenBarred,
 	trust.ErrTokenNeedsDepot: control.TokenBarred,
+	trust.ErrAmendedSince:    control.TokenBarred,
 }
 
 func describeTokens(authority *trust.Authority, list []admit.TokenInfo) []control.Token {

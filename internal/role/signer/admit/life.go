@@ -42,10 +42,30 @@ func (c *Config) checkLife(spec *TokenSpec, tags roster.Tags) error {
 
 // replaced returns the machine that a life replaces, while that is in and has the name.
 func (c *Config) replaced(life trust.Life) *trust.Credential {
-	if k := c.Ledger.Directory().Target(life.Replaces); life.Name != "" && k != nil && k.HasName(life.Name) {
+	if k := c.toReplace(life); k != nil && k.HasName(life.Name) {
 		return k
 	}
 	return nil
+}
+
+// toReplace finds that machine under any name, and after a reinstatement too.
+func (c *Config) toReplace(life trust.Life) *trust.Credential {
+	if life.Name == "" {
+		return nil
+	}
+	return cmp.Or(c.Ledger.Directory().Target(life.Replaces), c.Ledger.Directory().ByIdentity(life.Replaces.Identity))
+}
+
+// outdated reports whether the machine that a token replaces has been changed since the issue, and the token would not give what that machine has now.
+func (c *Config) outdated(token trust.RecordedToken) bool {
+	life := token.Batch().Life
+	old := c.toReplace(life)
+	if old == nil || old.StandsIn() {
+		return false
+	}
+	binding := c.head().Roster.Entry(old.Slot).Binding
+	alike := SameDepot(old.Depot, token.Depot) && binding.Tags == trust.TagSet(token.Batch().Tags...)
+	return !old.HasName(life.Name) || max(binding.Amended, old.Admitted) >= token.Height && !alike
 }
 
 // mayReplace says why a machine with some tags could not take the name of another, once this signer had revoked that.

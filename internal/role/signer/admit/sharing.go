@@ -33,6 +33,9 @@ func (b *Book) checkAdmitter(id trust.SignerID, token trust.RecordedToken) error
 
 // refusesEverywhere says why no current signer may admit on a recorded token, if so. A barred token may work again under other access rules.
 func (b *Book) refusesEverywhere(token trust.RecordedToken) trust.Refusal {
+	if b.cfg.outdated(token) {
+		return trust.ErrAmendedSince
+	}
 	head, refusal := &b.cfg.head().Trail, trust.ErrNotSigner
 	for _, id := range append([]trust.SignerID{token.Signer}, head.Authority().ActiveIDs()...) {
 		switch err := b.cfg.registry().CheckAdmitter(head, id, token); {
