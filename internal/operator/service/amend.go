@@ -42,6 +42,9 @@ func (s Service) Amend(ctx context.Context, order AmendOrder) (result Amended, _
 		return result, err
 	}
 	result.AmendPlan, err = call(ctx, s, control.PlanAmendRoute, request)
+	if err == nil && !order.DryRun && len(result.Changes) < len(request.Wishes) {
+		result.AmendPlan, err = s.planAfterBarrier(ctx, request)
+	}
 	switch {
 	case err != nil || order.DryRun:
 		return result, err
@@ -63,6 +66,14 @@ func (s Service) Amend(ctx context.Context, order AmendOrder) (result Amended, _
 	}
 	result.Height, err = s.checkAmended(ctx, request)
 	return result, err
+}
+
+// planAfterBarrier is for an order with machines that look as wished. An earlier request may still be on its way to change them.
+func (s Service) planAfterBarrier(ctx context.Context, request control.Amendment) (control.AmendPlan, error) {
+	if _, err := callOnceCaughtUp(ctx, s, control.AmendRoute, control.Amendment{Motive: request.Motive}); err != nil {
+		return control.AmendPlan{}, fmt.Errorf("some machines are as wished, but the log has yet to note this request, so an earlier one could still change them: %w", err)
+	}
+	return call(ctx, s, control.PlanAmendRoute, request)
 }
 
 // readWishes returns one wish for each machine. It names every bad row before it returns any.

@@ -221,7 +221,7 @@ func (g *reign) build() {
 		return
 	}
 	k := packing{
-		head: g.head(), denials: denials, waits: g.waits, objection: g.objection(), keptOut: g.ledger.KeptOut,
+		head: g.head(), denials: denials, waits: g.waits, objection: g.objection(), keptOut: g.ledger.KeptOut, barred: g.ledger.Barred,
 		builder: trust.NewBuilder(g.head(), directory, g.verifier), tried: map[trust.Hash]error{},
 	}
 	if !g.loading() {

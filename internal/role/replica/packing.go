@@ -18,8 +18,9 @@ type packing struct {
 	waits func(*submission) bool
 	// objection says why the leader's denials, or signers whose votes are needed, keep an update out.
 	objection func(*trust.Update) error
-	// keptOut is the ledger's KeptOut.
+	// keptOut and barred are the ledger's.
 	keptOut func(trust.Action) (uint64, error)
+	barred  func(*trust.Update) (bool, error)
 	builder *trust.Builder
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
@@ -121,6 +122,9 @@ func (k *packing) add(u *trust.Update) error {
 	}
 	if height, err := k.keptOut(u.Action()); err != nil || height > 0 && u.Warrant.Nonce < ledger.NonceAfter(height) {
 		return cmp.Or(err, trust.ErrDenied.Err())
+	}
+	if barred, err := k.barred(u); err != nil || barred {
+		return cmp.Or(err, trust.ErrAmendedSince.Err())
 	}
 	_, err := k.builder.AddChecked(u)
 	return err

@@ -15,7 +15,14 @@ import (
 
 // Amend retags, renames or moves machines on the signer's own tickets. It passes over those that are as wished. It signs nothing
 // if it fails with trust.ErrTooFewApprovals, for a tag that the signer may not grant, or with trust.ErrBudgetSpent.
+// With no wishes it logs a barrier, after which no signer's earlier amendment takes effect.
 func (r *Revoker) Amend(wishes []amend.Wish, why motive.Motive, done func(ledger.Receipt, error)) {
+	if len(wishes) == 0 && r.view.Head().Settings().OldAgentsEnded {
+		if err := r.cfg.Outbox.Enqueue(trust.NewRecord(ledger.NewBarrier(why.Permit)), done); err != nil {
+			done(ledger.Receipt{}, err)
+		}
+		return
+	}
 	plan, err := r.PlanAmendment(wishes)
 	if err != nil || len(plan.Amends) == 0 {
 		done(ledger.Receipt{Head: r.view.Head().Head()}, err)
@@ -62,7 +69,7 @@ func (r *Revoker) PlanAmendment(wishes []amend.Wish) (amend.Plan, error) {
 	}
 	free := r.freeTickets(id)
 	for i := range plan.Amends {
-		plan.Amends[i].Ticket = free[len(free)-1-i]
+		plan.Amends[i].Ticket, plan.Amends[i].Machine.Seen = free[len(free)-1-i], r.view.Head().Height()+1
 	}
 	return plan, nil
 }
@@ -75,4 +82,14 @@ func (r *Revoker) unsealedAmends() (amends []trust.Amend) {
 		}
 	}
 	return amends
+}
+
+var errBarred = fmt.Errorf("%w: a later request to amend machines was sealed first", retry.ErrBehind)
+
+// dropBarred gives up the amendments that no leader will seal. A command that still waits asks again.
+func (r *Revoker) dropBarred() {
+	r.cfg.Outbox.Drop(trust.SequenceControl, func(u *trust.Update) bool {
+		barred, err := r.view.Ledger.Barred(u)
+		return r.view.Fatal(err) == nil && barred
+	}, errBarred)
 }

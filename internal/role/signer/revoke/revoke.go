@@ -205,6 +205,7 @@ func (r *Revoker) achieved(machine trust.Target, suspend bool) bool {
 func (r *Revoker) Advanced(applied []trust.Applied) {
 	r.dropOldNotes()
 	r.explainTwins(applied)
+	r.dropBarred()
 	if len(r.waits)+len(r.lapses.byMachine)+len(r.sending) == 0 {
 		return
 	}

@@ -1,0 +1,34 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/retry"
+	"meshlock/internal/sim"
+)
+
+func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
+	c := newFirm(t)
+	machine := c.enrol(2, 1)[0]
+	c.settle()
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		_, submits := m.(*wire.Submit)
+		return !submits || from != c.signers[0].node
+	}
+	wish := Wish{Machine: machine, Add: []string{"till"}}
+	earlier, unsealed := c.amend(0, wish), func() int { return len(c.signers[0].outbox.Unsealed(trust.SequenceControl)) }
+	c.await("the amendment is signed", func() bool { return unsealed() == 1 })
+	signed := *c.signers[0].outbox.Unsealed(trust.SequenceControl)[0]
+	c.amend(1).must()
+	c.want(earlier.wait(), retry.ErrBehind)
+	c.world.Intercept = nil
+	sending := c.signers[1].outbox.Submit(signed) // a copy that was still on its way
+	c.world.Run(2 * time.Second)
+	sending.Cancel()
+	c.wantTags(machine)
+	c.amend(0, wish).must()
+	c.wantTags(machine, "till")
+}
