@@ -69,7 +69,7 @@ func describeReturns(s *trust.Settings) string {
 
 func describeRelays(s *trust.Settings) (relays []string) {
 	for _, r := range s.Relays {
-		relays = append(relays, fmt.Sprintf("the machine with identity %s at %v", r.Machine.Identity, r.Places()))
+		relays = append(relays, fmt.Sprintf("the machine with identity %s, as admitted at height %d, at %v", r.Machine.Identity, r.Machine.Since(), r.Places()))
 	}
 	return relays
 }

@@ -2,11 +2,13 @@ package signer
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 func TestAnEditIsNotSoAlreadyWhileAnApprovedChangeWouldUndoIt(t *testing.T) {
@@ -47,4 +49,28 @@ func TestSigningForASuspendedMachineFails(t *testing.T) {
 	c.suspend(0, c.admit(0, m).must().Credential.Target()).must()
 	c.settle()
 	c.want(c.admit(0, m).wait(), trust.ErrSuspended)
+}
+
+func TestAPlanNamesItsMachinesAsTheLogNowDoes(t *testing.T) {
+	c := newCluster(t, 4)
+	machines := c.enrol(0, 2)
+	p := c.propose(0, Draft{Revoke: machines}).must()
+	c.enact(Draft{Amend: []Wish{{Machine: machines[0], Name: "lobby"}}}, 0, 1)
+	c.settle()
+	if name := trusttest.Must(c.signers[1].Review(p)).Proposal.Parts[0].Machines[0].Name; name != "lobby" {
+		t.Errorf("it shows the machine as %q", name)
+	}
+}
+
+func TestAProposalThatIsOvertakenInPartSaysWhatIsInForce(t *testing.T) {
+	c := newCluster(t, 4)
+	machines := c.enrol(0, 3)
+	p := c.propose(0, Draft{Revoke: machines}).must()
+	c.revoke(2, machines[0]).must()
+	c.settle()
+	c.enact(Draft{Reinstate: machines[:1]}, 2, 3)
+	c.settle()
+	if err := c.submit(1, c.approve(p, 1)).wait(); !errors.Is(err, ErrOvertaken) || !strings.Contains(err.Error(), "IN FORCE for 2 of its 3") {
+		t.Errorf("got %v", err)
+	}
 }

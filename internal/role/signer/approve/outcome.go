@@ -87,12 +87,9 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 		return receipt, err
 	}
 	act := h.Parts[0].Act()
-	var machines []trust.Target
-	for _, k := range h.Machines(act) {
-		if err := a.checkResult(act, &k); err != nil {
-			return receipt, err
-		}
-		machines = append(machines, k.Target())
+	machines, err := a.checkResults(act, h.Machines(act))
+	if err != nil {
+		return receipt, err
 	}
 	if act == proposal.Revoke {
 		return a.view.EndOf(machines, func(u *trust.Update) bool {
@@ -115,6 +112,20 @@ func (a *Approver) outcome(h *shelf.Held) (receipt ledger.Receipt, err error) {
 		receipt.Outcomes = a.view.Absences(machines)
 	}
 	return receipt, nil
+}
+
+// checkResults returns the machines if all are as an act would leave them. The log acts on the others even if some are not.
+func (a *Approver) checkResults(act proposal.Act, all []trust.Credential) (done []trust.Target, first error) {
+	for _, k := range all {
+		err := a.checkResult(act, &k)
+		if first = cmp.Or(first, err); err == nil {
+			done = append(done, k.Target())
+		}
+	}
+	if first != nil && len(done) > 0 {
+		return nil, fmt.Errorf("it is IN FORCE for %d of its %d machines, but for the rest %w", len(done), len(all), first)
+	}
+	return done, first
 }
 
 // checkResult says why a machine is not as an act would leave it, although nothing is left to seal.
