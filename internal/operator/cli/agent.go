@@ -112,7 +112,8 @@ func (a *app) agentRun() *cobra.Command {
 ` + "`meshlock join`" + `. Flags hold for this run; ` + "`meshlock agent configure`" + ` saves them.
 
 With --token-file, as in a container, a machine that is not a member joins by itself,
-under its host's name with ten digits added.`,
+under its host's name with ten digits added. It joins again if silence ends it, but not
+if a person has revoked or suspended it.`,
 		Args:    cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "token-file") },
 		RunE: a.run(func([]string) error {

@@ -47,7 +47,8 @@ signer's budget it makes proposals, and exits with code 7.
 Tokens that name no depot are not touched, nor are permits, and tokens that are
 issued afterwards work. An interrupted run is finished by running it again. If the
 depot has gained a token or a machine since its tokens were first withdrawn,
---yes is refused, so that a late repeat spares those.`,
+--yes is refused, so that a late repeat spares those. A machine that was moved or
+renamed since then counts as gained.`,
 		Example: "  meshlock depot close leeds --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.run(func(depots []string) error {
