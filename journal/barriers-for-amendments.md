@@ -18,4 +18,6 @@ What it costs:
 - A barrier also ends other machines' unsealed amendments. A command that still waits asks again by itself, and one that exited with 5 has no effect.
 - A stolen signer can log barriers without end, and so delay other signers' amendments. Approved ones are not barred.
 
-Still open: an approved amendment that is complete and unsealed can follow a barrier, and a leader of 0.10.0, or one that lies, ignores barriers.
+A barrier for all machines must not end proposals. So a signer that holds a complete, unsealed amendment of a machine refuses to call that machine as wished.
+
+Still open: a signer may not have heard of that last approval, and a leader of 0.10.0, or one that lies, ignores barriers.

@@ -40,6 +40,9 @@ func planAmend(k signerRole, request control.Amendment) (query.Answer[control.Am
 	if refusal != nil && !control.Is(classify(refusal), control.NeedsApprovals) {
 		return nil, refusal
 	}
+	if err := k.role.CheckUnchanged(request.Wishes, plan); err != nil {
+		return nil, err
+	}
 	describe := k.view().PlanAmend(plan, request.NewDepots)
 	return func() (control.AmendPlan, error) {
 		answer, err := describe()

@@ -32,3 +32,21 @@ func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
 	c.amend(0, wish).must()
 	c.wantTags(machine, "till")
 }
+
+func TestNoWishIsFulfilledWhileAnApprovedAmendmentWaits(t *testing.T) {
+	c := newFirm(t)
+	machine := c.enrol(2, 1)[0]
+	c.settle()
+	c.stopReplicas()
+	add, remove := []Wish{{Machine: machine, Add: []string{"wms"}}}, []Wish{{Machine: machine, Remove: []string{"wms"}}}
+	check := func(wishes []Wish) error {
+		plan, _ := c.signers[1].PlanAmend(wishes) // it may need approvals
+		return c.signers[1].CheckUnchanged(wishes, plan)
+	}
+	p := c.propose(0, Draft{Amend: add}).must()
+	c.world.Run(time.Second)
+	c.check(check(remove))
+	c.approve(p, 1)
+	c.want(check(remove), ErrBusy)
+	c.check(check(add))
+}
