@@ -30,7 +30,6 @@ func (a *Approver) verify(p *proposal.Proposal) (merged, known *shelf.Held, err 
 		offered := merged
 		merged = &shelf.Held{Proposal: *known.Copy(), Hash: known.Hash, Discarded: known.Discarded}
 		err = merged.MergeUnverified(a.view.Verifier, &offered.Proposal)
-		a.followAmendments(&merged.Proposal)
 	case p.Recovers():
 		err = a.verifyRecovery(p)
 	default:
