@@ -59,7 +59,8 @@ func (s *Signer) checkMotive(act proposal.Act, targets []trust.Target, why Motiv
 	if act == proposal.Suspend {
 		request.Suspending = s.revoker.Fresh(revoke.Request{Machines: targets, Suspend: true})
 	}
-	step, within := none, false
+	var step chargeStep
+	var within bool
 	if len(permit.Acceptors) == 0 {
 		within, err = s.counter.Within(s.askedAt(permit.Key, permit.Signers()).With(request), int(min(permit.RevocationsPerDay, math.MaxInt32)), s.shares.today())
 	} else {

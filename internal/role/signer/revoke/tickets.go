@@ -28,7 +28,7 @@ func (r *Revoker) open() (open []openHold) {
 		if h.Hold == nil || !r.view.IsOwn(h.Signer) {
 			continue
 		}
-		if h.id = d.ID(); list.Enforces(h.id) && !(h.ticketed && r.view.Head().Summary.Tickets(h.Signer).Spent(h.Ticket)) {
+		if h.id = d.ID(); list.Enforces(h.id) && (!h.ticketed || !r.view.Head().Summary.Tickets(h.Signer).Spent(h.Ticket)) {
 			open = append(open, h)
 		}
 	}
